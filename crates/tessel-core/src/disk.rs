@@ -1,0 +1,118 @@
+//! What a node asks of its disk, and what it finds there when it starts.
+//!
+//! A finished write is one more input, so a test can crash a node on either side of it. A write
+//! that fails is never reported: the driver stops the node.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tessel_wire::log::{Ballot, Entry, Point, Record};
+use tessel_wire::{ClusterMap, HostId, Term};
+
+use crate::state::State;
+
+/// Work for the disk.
+#[derive(Debug)]
+pub enum DiskJob {
+    /// Logs the records after those of every earlier `Append`, and flushes them.
+    Append {
+        /// Whose records they are.
+        host: HostId,
+        /// Rises with each of this host's appends.
+        number: u64,
+        /// In order.
+        records: Vec<Record>,
+    },
+    /// Replaces the host's snapshot, all or nothing, without holding up appends. One host's
+    /// snapshots are saved in order. The entries that it covers need not be kept afterwards.
+    Snapshot(HostId, Snapshot),
+    /// Replaces the node's copy of the map, all or nothing.
+    Map(Arc<ClusterMap>),
+}
+
+/// News from the disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskEvent {
+    /// The host's appends up to this number are durable.
+    Flushed(HostId, u64),
+    /// The host's snapshot at this point is durable.
+    Saved(HostId, Point),
+    /// A new snapshot of this host would let the log shrink. Repeated while that is so.
+    WantSnapshot(HostId),
+}
+
+/// A host's committed state as of a point in its log.
+#[derive(Clone, Debug)]
+pub struct Snapshot {
+    /// The last entry that it includes.
+    pub point: Point,
+    /// Shares its memory with the live state.
+    pub state: State,
+}
+
+impl Snapshot {
+    /// What a host starts from. Only founding a cluster or joining one writes this, so a copy that
+    /// has lost its disk can never pass for a new host.
+    pub fn founding(host: HostId) -> Self {
+        Self { point: Point { term: Term(1), index: 1 }, state: State::founding(host) }
+    }
+}
+
+/// All the copies that a node found on its disk.
+pub type Stored = BTreeMap<HostId, StoredCopy>;
+
+/// One copy, as read back. The default is a blank one, to be refilled by its leader.
+#[derive(Clone, Debug, Default)]
+pub struct StoredCopy {
+    /// Nothing if the copy is blank.
+    pub snapshot: Option<Snapshot>,
+    /// The last one logged.
+    pub ballot: Ballot,
+    /// Consecutive, from the one after the snapshot.
+    pub entries: Vec<Entry>,
+}
+
+/// The log does not join up with the snapshot, so part of one of them is lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the snapshot reaches entry {snapshot}, but the log needs it to reach {needed}")]
+pub struct Gap {
+    snapshot: u64,
+    needed: u64,
+}
+
+impl StoredCopy {
+    /// Rebuilds a copy from its newest snapshot and its records, oldest first. The earliest
+    /// records may be missing, if the snapshot covers their entries and a later one has the ballot.
+    pub fn replay(
+        snapshot: Option<Snapshot>,
+        records: impl IntoIterator<Item = Record>,
+    ) -> Result<Self, Gap> {
+        let base = snapshot.as_ref().map_or(Point::default(), |snapshot| snapshot.point);
+        let (mut ballot, mut entries, mut needed) = (Ballot::default(), Vec::<Entry>::new(), 0);
+        for record in records {
+            match record {
+                Record::Ballot(latest) => ballot = latest,
+                Record::Restart(point) => (entries, needed) = (Vec::new(), point.index),
+                Record::Entries(new) => {
+                    let Some(first) = new.first().map(|entry| entry.point.index) else { continue };
+                    entries.truncate(entries.partition_point(|entry| entry.point.index < first));
+                    if entries.last().is_none_or(|last| last.point.index + 1 != first) {
+                        (entries, needed) = (Vec::new(), first.saturating_sub(1));
+                    }
+                    entries.extend(new);
+                }
+            }
+        }
+        if base.index < needed {
+            return Err(Gap { snapshot: base.index, needed });
+        }
+        // A crash between saving a leader's snapshot and logging the restart leaves a log that
+        // disagrees with the snapshot, and so was never committed.
+        let disagrees = |entry: &Entry| entry.point.index == base.index && entry.point != base;
+        if entries.iter().any(disagrees) {
+            entries.clear();
+        }
+        entries.retain(|entry| entry.point.index > base.index);
+        Ok(Self { snapshot, ballot, entries })
+    }
+}

@@ -1,0 +1,103 @@
+//! The safety rules that a test can switch off, to show that breaking each one is noticed.
+//!
+//! Without the `sabotage` feature [`Rule::kept`] is the constant `true`.
+
+macro_rules! rules {
+    ($($(#[$doc:meta])* $name:ident,)*) => {
+        /// A rule that some promise rests on.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Rule {
+            $($(#[$doc])* $name,)*
+        }
+
+        impl Rule {
+            /// Every rule.
+            pub const ALL: &[Self] = &[$(Self::$name,)*];
+        }
+    };
+}
+
+rules! {
+    // Reading.
+
+    /// A read waits for the undecided commits that could change its answer.
+    ReadWaitsForMarks,
+    /// So does a confirmation.
+    ConfirmWaitsForMarks,
+    /// A confirmation raises the host's clock.
+    ConfirmRaisesClock,
+    /// Every participant raises its clock to the final stamp before it unmarks.
+    DecisionRaisesClock,
+    /// A clock stays under a durable ceiling, and a new leader starts above it.
+    ClockUnderCeiling,
+    /// Before a body sees an answer outside its span, the earlier reads are confirmed.
+    SpansOverlap,
+    /// An attempt that meets two terms of one host reruns.
+    OneTermPerHost,
+
+    // Committing.
+
+    /// A result or a vote waits until what it depends on is durable.
+    VoteWaitsForDisk,
+    /// So does a confirmation.
+    ConfirmWaitsForDisk,
+    /// So does a wakeup.
+    WakeWaitsForDisk,
+    /// A confirmation waits until the leader knows that it still leads.
+    ConfirmChecksLead,
+    /// A body's own error is confirmed like a read-only transaction.
+    ErrorIsConfirmed,
+    /// A prepare marks what it only read, too.
+    ReadsAreMarked,
+    /// A host with no record logs a fence before it says no.
+    FenceBeforeNo,
+    /// A commit or prepare is sent at most once.
+    PrepareOnce,
+    /// A leader deposed with a yes in its log answers "unknown", never "no".
+    DeposedSaysUnknown,
+    /// A commit or prepare born below the watermark is refused.
+    WatermarkRefuses,
+    /// A commit is remembered until its worker has released it.
+    RememberForWorker,
+    /// A commit is remembered until every participant has durably decided it.
+    RememberForHosts,
+    /// A leader checks that it still leads before it trusts the absence of a record.
+    AbsenceChecksLead,
+    /// A count's change is admitted only if all bounds hold whichever way undecided commits go.
+    Escrow,
+
+    // Coming back.
+
+    /// A restarted copy takes no part until all the others have answered it.
+    AskBeforeVoting,
+}
+
+impl Rule {
+    /// Whether the code is to follow this rule.
+    #[inline]
+    pub fn kept(self) -> bool {
+        #[cfg(feature = "sabotage")]
+        if BROKEN.get() == Some(self) {
+            return false;
+        }
+        true
+    }
+
+    /// Runs `test` with this rule switched off on this thread.
+    #[cfg(feature = "sabotage")]
+    pub fn broken_in<T>(self, test: impl FnOnce() -> T) -> T {
+        struct Restore(Option<Rule>);
+        impl Drop for Restore {
+            fn drop(&mut self) {
+                BROKEN.set(self.0);
+            }
+        }
+        let _restore = Restore(BROKEN.replace(Some(self)));
+        test()
+    }
+}
+
+#[cfg(feature = "sabotage")]
+thread_local! {
+    static BROKEN: std::cell::Cell<Option<Rule>> = const { std::cell::Cell::new(None) };
+}

@@ -1,0 +1,98 @@
+//! A state that runs ahead of its log.
+//!
+//! A leader applies each edit at once, so the next transaction need not wait for a flush. The
+//! overlay keeps the inverse of every edit that is not yet durable, to take it back if the lead is
+//! lost. Reads then have one place to look, whatever kind of variable they ask about.
+
+use std::collections::VecDeque;
+
+use tessel_wire::frame;
+use tessel_wire::log::Edit;
+
+use super::{State, Undo};
+
+/// A count of the edits made through an overlay.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Position(u64);
+
+/// See the [module](self).
+#[derive(Clone, Debug, Default)]
+pub struct Overlay {
+    state: State,
+    /// For the edits after `durable`, oldest first.
+    undo: VecDeque<Undo>,
+    durable: Position,
+    /// The encoded edits that have not been handed to the log, and how many they are.
+    batch: Vec<u8>,
+    batched: usize,
+}
+
+impl Overlay {
+    /// Starts from a committed state.
+    pub fn new(state: State) -> Self {
+        Self { state, ..Self::default() }
+    }
+
+    /// The newest state, durable or not.
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    /// Applies an edit now, and adds it to the next batch.
+    pub fn edit(&mut self, edit: Edit) {
+        frame::encode_into(&edit, &mut self.batch);
+        self.batched += 1;
+        self.undo.push_back(self.state.exchange(edit));
+    }
+
+    /// Everything in [`Self::state`] is durable once this position is.
+    pub fn head(&self) -> Position {
+        Position(self.durable.0 + self.undo.len() as u64)
+    }
+
+    /// How far the edits are durable.
+    pub fn durable(&self) -> Position {
+        self.durable
+    }
+
+    /// The size of the next batch so far.
+    pub fn batch_bytes(&self) -> usize {
+        self.batch.len()
+    }
+
+    /// The edits since the last batch, as an encoded `Vec<Edit>`, and the position they reach.
+    pub fn take_batch(&mut self) -> Option<(Vec<u8>, Position)> {
+        if self.batched == 0 {
+            return None;
+        }
+        let mut data = frame::encode(&std::mem::take(&mut self.batched));
+        data.append(&mut self.batch);
+        Some((data, self.head()))
+    }
+
+    /// The batch that reached `position` is durable.
+    pub fn settle(&mut self, position: Position) {
+        self.undo.drain(..(position.0 - self.durable.0) as usize);
+        self.durable = position;
+    }
+
+    /// Takes back every edit that is not known to be durable.
+    pub fn roll_back(&mut self) {
+        self.undo.drain(..).rev().for_each(|undo| self.state.undo(undo));
+        self.batch.clear();
+        self.batched = 0;
+    }
+
+    /// Applies an edit that some leader has committed.
+    pub fn follow(&mut self, edit: Edit) {
+        assert!(self.undo.is_empty(), "a copy rolls back before it follows");
+        self.state.apply(edit);
+    }
+
+    /// The state as of [`Self::durable`], for a snapshot.
+    pub fn durable_state(&self) -> State {
+        let mut state = self.state.clone();
+        self.undo.iter().rev().for_each(|undo| state.undo(undo.clone()));
+        state
+    }
+}

@@ -1,0 +1,163 @@
+//! The layout in memory of one variable, array, bag or queue.
+
+use std::iter::once;
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use tessel_wire::log::Edit;
+use tessel_wire::{Cell, Content, Shape, Stamp, Value, VarId, limits};
+
+/// Small, because a write to a page that a snapshot shares copies the page.
+const PAGE_CELLS: usize = 128;
+
+/// Cheap to clone: the clones share whatever neither has changed.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Variable {
+    /// A lone variable or counter.
+    One(Cell),
+    /// Many of them.
+    Array(Arc<Array>),
+    /// A bag or a queue.
+    Items(Arc<Items>),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Array {
+    len: u64,
+    /// What the elements of an absent page hold.
+    fill: Cell,
+    pages: Vec<Option<Arc<[Cell]>>>,
+}
+
+/// A bag or a queue: a counter of its length, and items that are each a key of their own.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Items {
+    /// [`Shape::Bag`] or [`Shape::Queue`].
+    pub shape: Shape,
+    /// The count of the items.
+    pub head: Cell,
+    /// By index, which is the head's version when the item was put, so the oldest comes first.
+    pub items: OrdMap<u64, Value>,
+}
+
+impl Items {
+    /// Whether items leave strictly in order.
+    pub fn is_queue(&self) -> bool {
+        matches!(self.shape, Shape::Queue { .. })
+    }
+}
+
+impl Variable {
+    /// As it is when created at `version`.
+    pub fn new(shape: Shape, version: Stamp) -> Self {
+        match shape {
+            Shape::One(content) => Self::One(Cell { version, content }),
+            Shape::Array { len, fill } => {
+                let len = len.min(limits::ARRAY_LEN);
+                let fill = Cell { version, content: fill };
+                Self::Array(Arc::new(Array { len, fill, pages: Vec::new() }))
+            }
+            Shape::Bag | Shape::Queue { .. } => {
+                let head = Cell { version, content: Content::Count(0) };
+                Self::Items(Arc::new(Items { shape, head, items: OrdMap::new() }))
+            }
+        }
+    }
+
+    /// The head, or an element.
+    pub fn cell(&self, index: u64) -> Option<&Cell> {
+        match self {
+            Self::One(cell) => (index == 0).then_some(cell),
+            Self::Items(items) => (index == 0).then_some(&items.head),
+            Self::Array(array) => (index < array.len).then(|| array.get(index as usize)),
+        }
+    }
+
+    /// Its items, if it is a bag or a queue.
+    pub fn items(&self) -> Option<&Items> {
+        if let Self::Items(items) = self { Some(items) } else { None }
+    }
+
+    /// The version of a cell or an item; [`Stamp::NEVER`] if there is none.
+    pub fn version(&self, index: u64) -> Stamp {
+        match self {
+            Self::Items(items) if items.items.contains_key(&index) => Stamp(index),
+            _ => self.cell(index).map_or(Stamp::NEVER, |cell| cell.version),
+        }
+    }
+
+    pub(super) fn cell_mut(&mut self, index: u64) -> Option<&mut Cell> {
+        self.cell(index)?;
+        Some(match self {
+            Self::One(cell) => cell,
+            Self::Items(items) => &mut Arc::make_mut(items).head,
+            Self::Array(array) => Arc::make_mut(array).get_mut(index as usize),
+        })
+    }
+
+    pub(super) fn swap_cells(&mut self, first: u64, cells: &mut [Cell]) {
+        for (index, new) in (first..u64::MAX).zip(cells) {
+            let Some(old) = self.cell_mut(index) else { return };
+            std::mem::swap(old, new);
+        }
+    }
+
+    pub(super) fn set_item(&mut self, index: u64, value: Option<Value>) -> Option<Value> {
+        let Self::Items(items) = self else { return None };
+        let items = &mut Arc::make_mut(items).items;
+        match value {
+            Some(value) => items.insert(index, value),
+            None => items.remove(&index),
+        }
+    }
+
+    pub(super) fn into_edits(self, var: VarId) -> Box<dyn Iterator<Item = Edit> + Send> {
+        match self {
+            Self::One(cell) => {
+                Box::new(once(Edit::Create(var, Shape::One(cell.content), cell.version)))
+            }
+            Self::Array(array) => {
+                let Array { len, fill, pages } = Arc::unwrap_or_clone(array);
+                let create =
+                    Edit::Create(var, Shape::Array { len, fill: fill.content }, fill.version);
+                let written = (0..).step_by(PAGE_CELLS).zip(pages);
+                let runs =
+                    written.filter_map(move |(first, page)| Some(page_edits(var, first, &page?)));
+                Box::new(once(create).chain(runs.flatten()))
+            }
+            Self::Items(items) => {
+                let Items { shape, head, items } = Arc::unwrap_or_clone(items);
+                let start = [Edit::Create(var, shape, head.version), Edit::Cell(var.head(), head)];
+                let item = move |(index, value)| Edit::Item(var.at(index), Some(value));
+                Box::new(start.into_iter().chain(items.into_iter().map(item)))
+            }
+        }
+    }
+}
+
+/// One edit for a page, unless that would make a huge one.
+fn page_edits(var: VarId, first: u64, page: &[Cell]) -> Vec<Edit> {
+    if page.iter().map(|cell| cell.content.weight()).sum::<usize>() <= limits::VALUE_BYTES {
+        return vec![Edit::Cells(var.at(first), page.to_vec())];
+    }
+    (first..).zip(page).map(|(index, cell)| Edit::Cell(var.at(index), cell.clone())).collect()
+}
+
+impl Array {
+    fn get(&self, index: usize) -> &Cell {
+        match self.pages.get(index / PAGE_CELLS) {
+            Some(Some(page)) => &page[index % PAGE_CELLS],
+            _ => &self.fill,
+        }
+    }
+
+    fn get_mut(&mut self, index: usize) -> &mut Cell {
+        let number = index / PAGE_CELLS;
+        if self.pages.len() <= number {
+            self.pages.resize(number + 1, None);
+        }
+        let cells = PAGE_CELLS.min(self.len as usize - number * PAGE_CELLS);
+        let page = self.pages[number].get_or_insert_with(|| vec![self.fill.clone(); cells].into());
+        &mut Arc::make_mut(page)[index % PAGE_CELLS]
+    }
+}

@@ -1,0 +1,67 @@
+//! Time as the driver tells it, and the logical clock that follows it.
+
+use std::ops::{Add, Sub};
+use std::time::Duration;
+
+use tessel_wire::Stamp;
+
+/// Microseconds on one process's monotonic clock. No safety rule rests on it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Time(pub u64);
+
+impl Time {
+    /// The time of a timer that is not set.
+    pub const NEVER: Self = Self(u64::MAX);
+}
+
+impl Add<Duration> for Time {
+    type Output = Self;
+
+    fn add(self, span: Duration) -> Self {
+        Self(self.0.saturating_add(span.as_micros() as u64))
+    }
+}
+
+impl Sub<Duration> for Time {
+    type Output = Self;
+
+    fn sub(self, span: Duration) -> Self {
+        Self(self.0.saturating_sub(span.as_micros() as u64))
+    }
+}
+
+impl Sub for Time {
+    type Output = Duration;
+
+    fn sub(self, earlier: Self) -> Duration {
+        Duration::from_micros(self.0.saturating_sub(earlier.0))
+    }
+}
+
+/// A logical clock that keeps running between the stamps it is shown.
+///
+/// Every message carries one, so the clocks of processes that talk stay within a message's delay
+/// of each other, whatever their wall clocks say.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Clock {
+    stamp: Stamp,
+    at: Time,
+}
+
+impl Clock {
+    /// Never less than a stamp that it has been shown.
+    pub fn read(&self, now: Time) -> Stamp {
+        Stamp(self.stamp.0 + now.0.saturating_sub(self.at.0))
+    }
+
+    /// Moves up to `stamp`, if it is behind.
+    pub fn observe(&mut self, stamp: Stamp, now: Time) {
+        *self = Self { stamp: self.read(now).max(stamp.min(Stamp::LIMIT)), at: now };
+    }
+
+    /// A stamp later than any that it has shown or been shown.
+    pub fn draw(&mut self, now: Time) -> Stamp {
+        *self = Self { stamp: self.read(now).next(), at: now };
+        self.stamp
+    }
+}

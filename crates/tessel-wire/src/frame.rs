@@ -1,0 +1,90 @@
+//! Encoding, and the frames that carry messages over a stream.
+//!
+//! Each side of a connection first sends the [`preamble`], then frames: a little-endian `u32`
+//! length and that many bytes of one message.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// The version of the wire format.
+pub const VERSION: u16 = 1;
+
+const MAGIC: &[u8; 6] = b"TESSEL";
+pub const PREAMBLE_BYTES: usize = 8;
+const LENGTH_BYTES: usize = 4;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FrameError {
+    #[error("the other side does not speak Tessel's protocol")]
+    NotTessel,
+    #[error(
+        "the other side speaks version {0} of Tessel's protocol, and this is version {VERSION}"
+    )]
+    Version(u16),
+    #[error("a frame of {size} bytes is over the limit of {limit}")]
+    TooLarge { size: usize, limit: usize },
+    #[error("a message could not be decoded: {0}")]
+    Garbled(#[from] postcard::Error),
+    #[error("a message was followed by {0} stray bytes")]
+    Trailing(usize),
+}
+
+pub fn preamble() -> [u8; PREAMBLE_BYTES] {
+    let mut bytes = [0; PREAMBLE_BYTES];
+    bytes[..MAGIC.len()].copy_from_slice(MAGIC);
+    bytes[MAGIC.len()..].copy_from_slice(&VERSION.to_le_bytes());
+    bytes
+}
+
+pub fn check_preamble(bytes: [u8; PREAMBLE_BYTES]) -> Result<(), FrameError> {
+    let [magic @ .., low, high] = bytes;
+    match u16::from_le_bytes([low, high]) {
+        _ if magic != *MAGIC => Err(FrameError::NotTessel),
+        VERSION => Ok(()),
+        other => Err(FrameError::Version(other)),
+    }
+}
+
+/// Appends `message` to `out`, unframed.
+pub fn encode_into<T: Serialize + ?Sized>(message: &T, out: &mut Vec<u8>) {
+    postcard::to_io(message, out).expect("wire types always encode");
+}
+
+pub fn encode<T: Serialize + ?Sized>(message: &T) -> Vec<u8> {
+    let mut out = Vec::new();
+    encode_into(message, &mut out);
+    out
+}
+
+pub fn encoded_len<T: Serialize + ?Sized>(message: &T) -> usize {
+    postcard::experimental::serialized_size(message).expect("wire types always encode")
+}
+
+/// Decodes exactly one unframed message.
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, FrameError> {
+    match postcard::take_from_bytes(bytes)? {
+        (message, []) => Ok(message),
+        (_, rest) => Err(FrameError::Trailing(rest.len())),
+    }
+}
+
+/// Appends `message` to `out` as one frame.
+pub fn put<T: Serialize>(message: &T, out: &mut Vec<u8>) {
+    let start = out.len();
+    out.extend_from_slice(&[0; LENGTH_BYTES]);
+    encode_into(message, out);
+    let size = (out.len() - start - LENGTH_BYTES) as u32;
+    out[start..][..LENGTH_BYTES].copy_from_slice(&size.to_le_bytes());
+}
+
+/// Takes one frame off the front of `input`, if all of it has arrived.
+pub fn take<T: DeserializeOwned>(input: &mut &[u8], limit: usize) -> Result<Option<T>, FrameError> {
+    let Some((length, rest)) = input.split_first_chunk::<LENGTH_BYTES>() else { return Ok(None) };
+    let size = u32::from_le_bytes(*length) as usize;
+    if size > limit {
+        return Err(FrameError::TooLarge { size, limit });
+    }
+    let Some((body, rest)) = rest.split_at_checked(size) else { return Ok(None) };
+    *input = rest;
+    decode(body).map(Some)
+}

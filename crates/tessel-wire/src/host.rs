@@ -1,0 +1,116 @@
+//! Between a gateway and the leader of a host.
+//!
+//! These messages may be lost, delayed and reordered, but the network never repeats one.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::*;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ToHost {
+    pub host: HostId,
+    pub id: RequestId,
+    /// The gateway's clock.
+    pub clock: Stamp,
+    pub request: Request,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Request {
+    /// Gets `Answer`.
+    Query(Ticket, Arc<Query>),
+    /// A one-host commit, or a prepare if there are several hosts. Gets `Vote`.
+    Commit(Arc<Proposal>),
+    /// What became of this transaction here? If nothing, nothing ever will. Gets `Vote`.
+    Inquire(TxId),
+    /// Gets `Done` once the decision is durable.
+    Decide(TxId, Decision),
+    /// No one will ask about these commits again. Gets `Done`.
+    Forget(Vec<TxId>),
+    /// Gets `Versions`, and [`News`] at each key's next change.
+    Watch(Vec<Key>),
+    /// Withdraws watches, each named with the request that set it. Gets `Done`.
+    Unwatch(Vec<(Key, RequestId)>),
+    /// Acknowledges the [`News`] of this term with this number.
+    Heard(Term, u64),
+    /// Keeps these tickets' turns and places in line.
+    Renew(Vec<Ticket>),
+    Leave(Ticket),
+    Return(Ticket, Key),
+    /// Who leads? Gets `Done` from a leader that is serving.
+    Probe,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proposal {
+    pub id: TxId,
+    pub ticket: Ticket,
+    /// Every participant.
+    pub hosts: Vec<HostId>,
+    pub share: Share,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Decision {
+    Commit(Stamp),
+    /// A participant refused its prepare.
+    Refused,
+    /// A participant answered an inquiry with [`Vote::Absent`].
+    Absent,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FromHost {
+    pub host: HostId,
+    pub id: RequestId,
+    pub term: Term,
+    pub clock: Stamp,
+    pub reply: Reply,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Reply {
+    Answer(Answer),
+    Vote(Vote),
+    Versions(Vec<Change>),
+    Done,
+    /// Unprompted, and repeated until it is heard.
+    News(News),
+    /// This copy does not lead, and did nothing with the request. It names the leader if it can.
+    Elsewhere(Option<NodeId>),
+    /// The leader did nothing with the request, and asks for it again in a moment.
+    Busy,
+    /// The leader was deposed with the request in hand. It may or may not take effect.
+    Unknown,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Vote {
+    /// Durably prepared, with this proposed stamp.
+    Yes(Stamp),
+    /// Durably committed, with this final stamp.
+    Committed(Stamp),
+    No(Refusal),
+    /// The host has no record of it, and has made sure that it will never accept it.
+    Absent,
+}
+
+/// Keys whose watches have fired. A new leader announces itself with an empty one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct News {
+    pub number: u64,
+    pub changes: Vec<Change>,
+}
+
+/// A key's durable version.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Change {
+    pub key: Key,
+    pub version: Stamp,
+    /// How long ago the key may first have changed, if the host knows.
+    pub age_us: Option<u64>,
+    /// For a bag or queue, how many of the node's parked workers could get an item now.
+    pub items: Option<u32>,
+}

@@ -1,0 +1,133 @@
+//! The names of things.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! number {
+    ($(#[$doc:meta])* $name:ident($int:ty), $format:literal) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Serialize, Deserialize)]
+        pub struct $name(pub $int);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+                write!(f, $format, self.0)
+            }
+        }
+    };
+}
+
+number! {
+    /// Drawn at random when a cluster is founded.
+    ClusterId(u64), "{:016x}"
+}
+number! {
+    /// A process with a data folder. Numbered from 1.
+    NodeId(u32), "{}"
+}
+number! {
+    /// An owner of variables. It has the number of the node it was made for.
+    HostId(u32), "{}"
+}
+number! {
+    /// Drawn at random each time a worker starts, and kept across its reconnections.
+    SessionId(u64), "{:016x}"
+}
+number! {
+    /// A reading of a logical clock. It tends to advance by one each microsecond.
+    Stamp(u64), "{}"
+}
+number! {
+    /// One leader's reign over a host: Raft's term.
+    Term(u64), "{}"
+}
+number! {
+    /// Pairs an answer with its request. The asker chooses it.
+    RequestId(u64), "{}"
+}
+
+impl HostId {
+    /// The host that keeps the [`ClusterMap`](crate::ClusterMap) and nothing else.
+    pub const DIRECTORY: Self = Self(0);
+}
+
+impl Stamp {
+    /// The version of whatever does not exist.
+    pub const NEVER: Self = Self(0);
+    /// No honest clock gets this far, so refusing larger stamps rules out overflow.
+    pub const LIMIT: Self = Self(1 << 62);
+
+    #[must_use]
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
+
+/// A variable, array, bag or queue.
+///
+/// Its maker numbers it, so making one needs no message and no identity is used twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct VarId {
+    pub host: HostId,
+    #[serde(with = "postcard::fixint::le")]
+    pub maker: u64,
+    pub serial: u32,
+}
+
+impl VarId {
+    /// The length of [`VarId::root`].
+    pub const ROOT_LEN: u64 = 4096;
+
+    /// The array of empty values that every host is born with. It holds the buckets of names, and
+    /// on the directory its first element holds the map.
+    pub const fn root(host: HostId) -> Self {
+        Self { host, maker: 0, serial: 0 }
+    }
+
+    pub const fn at(self, index: u64) -> Key {
+        Key { var: self, index }
+    }
+
+    /// The cell of a lone variable or counter, or the length of a bag or queue.
+    pub const fn head(self) -> Key {
+        self.at(0)
+    }
+}
+
+impl fmt::Display for VarId {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}.{:x}.{}", self.host, self.maker, self.serial)
+    }
+}
+
+/// The unit of conflict: an element of an array, an item of a bag or queue, or a [`VarId::head`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Key {
+    pub var: VarId,
+    pub index: u64,
+}
+
+impl Key {
+    pub const fn host(self) -> HostId {
+        self.var.host
+    }
+}
+
+/// One attempt to commit. It is submitted once and never again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TxId {
+    /// Later than every stamp the session has seen or used.
+    pub born: Stamp,
+    pub session: SessionId,
+}
+
+/// A transaction's place in every line, kept until it commits or parks. The smaller is the older.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Ticket {
+    pub drawn: Stamp,
+    pub session: SessionId,
+}

@@ -1,0 +1,31 @@
+//! Everything Tessel writes to a socket or a disk, as plain Rust types.
+//!
+//! - [`worker`]: between a worker and the gateway in its node.
+//! - [`host`]: between a gateway and the leader of a host.
+//! - [`replica`]: between the copies of one host.
+//! - [`log`]: what a copy keeps on disk.
+//!
+//! The encoding is `postcard`, which goes by position: add enum variants at the end, and raise
+//! [`frame::VERSION`] for any other change. No type here is recursive, so no input can exhaust a
+//! decoder's stack.
+
+// A field is documented when its name and its type's comment leave something unsaid.
+#![allow(missing_docs)]
+
+pub mod frame;
+pub mod host;
+mod ids;
+pub mod limits;
+pub mod log;
+mod map;
+pub mod peer;
+pub mod replica;
+pub mod status;
+mod txn;
+mod value;
+pub mod worker;
+
+pub use ids::*;
+pub use map::*;
+pub use txn::*;
+pub use value::*;

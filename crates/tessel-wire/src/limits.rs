@@ -1,0 +1,14 @@
+//! Sizes that workers keep to and nodes enforce.
+
+/// One encoded value.
+pub const VALUE_BYTES: usize = 1 << 20;
+/// One encoded request from a worker, and so one transaction. Also one answer to a read.
+pub const TRANSACTION_BYTES: usize = 8 << 20;
+/// One frame on any connection.
+pub const FRAME_BYTES: usize = 32 << 20;
+/// The elements of one array.
+pub const ARRAY_LEN: u64 = 1 << 28;
+/// The requests that one connection may have unanswered, parks aside.
+pub const OPEN_REQUESTS: usize = 8192;
+/// The transactions that one connection may have parked.
+pub const PARKS: usize = 1 << 20;

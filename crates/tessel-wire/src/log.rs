@@ -1,0 +1,70 @@
+//! What a copy of a host keeps on disk: a snapshot, and the Raft log that follows it.
+//!
+//! Both are made of [`Edit`]s. An edit is a plain assignment, so a mirror applies it without
+//! judgement, and a snapshot is just the edits that build a state from nothing.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::host::Proposal;
+use crate::*;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Edit {
+    Create(VarId, Shape, Stamp),
+    Cell(Key, Cell),
+    /// A run of elements, from this one on.
+    Cells(Key, Vec<Cell>),
+    /// Adds or removes an item of a bag or queue.
+    Item(Key, Option<Value>),
+    Outcome(TxId, Option<Outcome>),
+    /// Enrols or drops a node that a new leader must announce itself to.
+    Reader(NodeId, bool),
+    /// No leader so far has shown a stamp above this.
+    Ceiling(Stamp),
+    /// Transactions born before this are refused, so their fences can go.
+    Watermark(Stamp),
+}
+
+/// What a host remembers of a transaction.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// It voted yes, proposing this stamp, and has not heard the decision.
+    Prepared(Stamp, Arc<Proposal>),
+    Committed(Stamp),
+    /// It was asked before the transaction arrived, and said no.
+    Fenced,
+}
+
+/// A place in a Raft log. The order is Raft's: the later term is the more up to date.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Point {
+    pub term: Term,
+    pub index: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub point: Point,
+    /// An encoded `Vec<Edit>`, or nothing for the entry that opens a term.
+    pub data: Bytes,
+}
+
+/// The latest term a copy has seen, and whom it backed in it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ballot {
+    pub term: Term,
+    pub vote: Option<NodeId>,
+}
+
+/// One step in the log of one copy. A node's copies share a log, so one flush serves them all.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Record {
+    /// Consecutive entries, which replace any at or after the first one's index.
+    Entries(Vec<Entry>),
+    Ballot(Ballot),
+    /// Drops every entry: the log goes on from a snapshot at this point, which is already saved.
+    Restart(Point),
+}

@@ -1,0 +1,19 @@
+//! Everything that one node says to another.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::host::{FromHost, ToHost};
+use crate::{ClusterMap, HostId, replica};
+
+/// May be lost, delayed or reordered, but is never delivered twice.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum PeerMessage {
+    ToHost(ToHost),
+    FromHost(FromHost),
+    Replica(HostId, replica::Message),
+    /// The epoch of the sender's map. Whoever has the newer map sends it to the other.
+    Epoch(u64),
+    Map(Arc<ClusterMap>),
+}

@@ -1,0 +1,65 @@
+//! What a node reports about itself.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{HostId, NodeId, Term};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub node: NodeId,
+    pub gateway: GatewayStatus,
+    pub copies: Vec<CopyStatus>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct GatewayStatus {
+    pub workers: u64,
+    pub parked: u64,
+    pub watches: u64,
+    /// Commits that are undecided, or not yet released.
+    pub rounds: u64,
+    /// Since the node started.
+    pub commits: u64,
+    pub conflicts: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct CopyStatus {
+    pub host: HostId,
+    pub replica: ReplicaStatus,
+    /// An array counts as one.
+    pub variables: u64,
+    pub undecided: u64,
+    /// Outcomes and fences remembered.
+    pub outcomes: u64,
+    /// Only on the leader.
+    pub leader: Option<LeaderStatus>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    pub role: Role,
+    pub term: Term,
+    pub leader: Option<NodeId>,
+    pub last_index: u64,
+    pub applied_index: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    /// It has restarted, and may take no part until these copies have answered it.
+    Waiting(Vec<NodeId>),
+    CatchingUp,
+    #[default]
+    Mirror,
+    Leader,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LeaderStatus {
+    pub watches: u64,
+    /// Requests waiting in a line.
+    pub waiting: u64,
+    /// Requests taken in and replies sent, in this term.
+    pub messages: u64,
+}

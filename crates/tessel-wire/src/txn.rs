@@ -1,0 +1,195 @@
+//! The parts of a transaction: what it asks, what it relies on, and what it changes.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Key, Shape, Stamp, Term, Value, VarId};
+
+bitflags::bitflags! {
+    /// How a transaction uses a key. Turns and marks both conflict by this.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+    pub struct Access: u8 {
+        /// Relies on exactly what is there.
+        const READ = 1;
+        /// Changes a count by some amount, or relies on it staying within bounds.
+        const CHANGE = 2;
+        /// Adds to the back of a queue.
+        const PUSH = 4;
+        /// Removes from the front of a queue.
+        const POP = 8;
+        /// Excludes everyone else.
+        const WRITE = Self::READ.bits() | Self::CHANGE.bits();
+    }
+}
+
+impl Access {
+    /// Whether the order of the two could be told from the outcome.
+    pub fn conflicts_with(self, other: Self) -> bool {
+        let disturbs = |a: Self, b: Self| a.contains(Self::READ) && b.intersects(!Self::READ);
+        disturbs(self, other)
+            || disturbs(other, self)
+            || (self & other).intersects(Self::PUSH | Self::POP)
+    }
+}
+
+/// The counts from `min` to `max`, both included.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bounds {
+    pub min: i64,
+    pub max: i64,
+}
+
+impl Bounds {
+    pub const ANY: Self = Self { min: i64::MIN, max: i64::MAX };
+
+    pub const fn exactly(count: i64) -> Self {
+        Self { min: count, max: count }
+    }
+
+    pub fn covers(self, other: Self) -> bool {
+        self.min <= other.min && other.max <= self.max
+    }
+
+    /// The counts that are in both.
+    #[must_use]
+    pub fn and(self, other: Self) -> Self {
+        Self { min: self.min.max(other.min), max: self.max.min(other.max) }
+    }
+}
+
+/// One question about one key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ask {
+    pub key: Key,
+    pub want: Want,
+    pub turn: Turn,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Want {
+    /// The value, or the exact count or length.
+    Exact,
+    /// Whether the count is within bounds: [`Found::Within`] if so, or else the exact count.
+    Within(Bounds),
+    /// An item of the bag or queue whose head this is, other than those the attempt has taken
+    /// already, or else the exact length. The item is lent whatever the ask's [`Turn`].
+    Item { taken: Vec<u64> },
+    /// Only a turn, with this access, for a key that the attempt changes without reading it.
+    Turn(Access),
+}
+
+/// How firmly a read keeps younger transactions from spoiling its answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Turn {
+    /// Not at all, as suits a first attempt.
+    None,
+    /// It shares the key with whoever uses it the same way: readers, or changers of a count.
+    Shared,
+    /// It has the key to itself.
+    Sole,
+}
+
+/// The answer to an [`Ask`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seen {
+    pub found: Found,
+    /// The version of the key that was asked about: what to park on, and for an exact answer
+    /// what to rely on.
+    pub version: Stamp,
+    /// The start of the answer's span. The span ends at the clock in [`Answer::Read`].
+    pub since: Stamp,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Found {
+    Value(Value),
+    Count(i64),
+    Within,
+    /// An item's version is its index, for as long as it is there.
+    Item {
+        index: u64,
+        value: Value,
+    },
+    Turn,
+    /// There is no such variable or element. Its version is [`Stamp::NEVER`].
+    Missing,
+    /// It is not the kind of variable that the question suits.
+    WrongKind,
+}
+
+/// Something an attempt saw, and that must still be true when it commits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fact {
+    Version(Key, Stamp),
+    /// The bounds are on the count before this transaction's own change.
+    Within(Key, Bounds),
+}
+
+impl Fact {
+    pub fn key(self) -> Key {
+        let (Self::Version(key, _) | Self::Within(key, _)) = self;
+        key
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Write {
+    Set(Key, Value),
+    Add(Key, i64),
+    /// Adds an item to a bag or queue, and one to its length.
+    Put(VarId, Value),
+    /// Removes an item, and one from the length. The item must still be there.
+    Take(Key),
+}
+
+/// One host's part of a transaction. Its variables are created first, then its writes are applied
+/// in order. A key has at most one `Set`, `Add` or `Take`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Share {
+    pub facts: Vec<Fact>,
+    pub creates: Vec<(VarId, Shape)>,
+    pub writes: Vec<Write>,
+}
+
+/// A request to one host that changes no variable, and so may be repeated.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Query {
+    /// Answers all the asks from one state, with a clock of at least `at`.
+    Read { asks: Vec<Ask>, at: Stamp },
+    /// Checks that the facts are true from `at` on, and raises the clock to `at`.
+    Extend { facts: Vec<Fact>, at: Stamp },
+    /// As `Extend`, but answers only once all that this leader has shown is durable and it is known
+    /// to lead still. It ends a transaction that writes nothing.
+    Confirm { facts: Vec<Fact>, at: Stamp },
+}
+
+/// A host's answer to a [`Query`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    /// `seen` may stop short of the asks, to keep within the size limit. Ask again for the rest.
+    Read {
+        seen: Vec<Seen>,
+        clock: Stamp,
+        term: Term,
+    },
+    Holds {
+        clock: Stamp,
+        term: Term,
+    },
+    /// A fact no longer holds, or a read without a turn keeps being overtaken. Rerun, with turns.
+    Conflict,
+}
+
+/// Why a transaction was not applied, and never will be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    /// It met another transaction, or a fence. A rerun may succeed.
+    Conflict,
+    /// It writes to a variable or element that does not exist.
+    Missing(Key),
+    /// It uses a variable as another kind than it is.
+    WrongKind(Key),
+    /// It would take a count above the most that the count can hold.
+    Overflow(Key),
+    /// It breaks a limit or a rule of [`Share`]; no correct worker sends this.
+    Malformed,
+}

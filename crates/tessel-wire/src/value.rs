@@ -1,0 +1,139 @@
+//! What variables hold.
+
+use std::fmt;
+use std::sync::Arc;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::{Stamp, VarId};
+
+/// Opaque bytes, and the variables they refer to. Cheap to clone.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Value(Repr);
+
+/// The most that keeps a [`Cell`] at 24 bytes.
+const INLINE_BYTES: usize = 14;
+
+#[derive(Clone, PartialEq, Eq)]
+enum Repr {
+    Inline { len: u8, bytes: [u8; INLINE_BYTES] },
+    Shared(Arc<Shared>),
+}
+
+#[derive(PartialEq, Eq)]
+struct Shared {
+    bytes: Box<[u8]>,
+    refs: Box<[VarId]>,
+}
+
+impl Value {
+    pub fn new(bytes: &[u8], refs: Vec<VarId>) -> Self {
+        if bytes.len() > INLINE_BYTES || !refs.is_empty() {
+            return Self(Repr::Shared(Arc::new(Shared { bytes: bytes.into(), refs: refs.into() })));
+        }
+        let mut inline = [0; INLINE_BYTES];
+        inline[..bytes.len()].copy_from_slice(bytes);
+        Self(Repr::Inline { len: bytes.len() as u8, bytes: inline })
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        match &self.0 {
+            Repr::Inline { len, bytes } => &bytes[..usize::from(*len)],
+            Repr::Shared(shared) => &shared.bytes,
+        }
+    }
+
+    pub fn refs(&self) -> &[VarId] {
+        match &self.0 {
+            Repr::Inline { .. } => &[],
+            Repr::Shared(shared) => &shared.refs,
+        }
+    }
+
+    /// About how many bytes it takes to store or send.
+    pub fn weight(&self) -> usize {
+        self.bytes().len() + size_of_val(self.refs())
+    }
+}
+
+impl Default for Value {
+    fn default() -> Self {
+        Self::from(&[][..])
+    }
+}
+
+impl From<&[u8]> for Value {
+    fn from(bytes: &[u8]) -> Self {
+        Self::new(bytes, Vec::new())
+    }
+}
+
+impl fmt::Debug for Value {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "\"{}\"", self.bytes().escape_ascii())?;
+        self.refs().iter().try_for_each(|var| write!(f, "&{var}"))
+    }
+}
+
+/// Makes serde copy a slice whole rather than byte by byte.
+struct Run<'a>(&'a [u8]);
+
+impl Serialize for Run<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self.0)
+    }
+}
+
+impl Serialize for Value {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (Run(self.bytes()), self.refs()).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Value {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (bytes, refs) = Deserialize::deserialize(deserializer)?;
+        Ok(Self::new(bytes, refs))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Content {
+    Value(Value),
+    /// A counter, or the length of a bag or queue. Never negative.
+    Count(i64),
+}
+
+impl Content {
+    /// About how many bytes it takes to store or send.
+    pub fn weight(&self) -> usize {
+        match self {
+            Self::Value(value) => value.weight(),
+            Self::Count(count) => size_of_val(count),
+        }
+    }
+}
+
+/// What a [`Key`](crate::Key) holds, and since when.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cell {
+    pub version: Stamp,
+    pub content: Content,
+}
+
+const _: () = assert!(size_of::<Cell>() == 24, "a host keeps millions of these");
+
+/// What kind of thing to create, and what it holds at first.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Shape {
+    /// A lone variable or counter.
+    One(Content),
+    Array {
+        len: u64,
+        fill: Content,
+    },
+    Bag,
+    Queue {
+        capacity: Option<i64>,
+    },
+}

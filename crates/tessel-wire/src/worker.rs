@@ -1,0 +1,119 @@
+//! Between a worker and the gateway in its node.
+//!
+//! A connection delivers in order until it breaks. The gateway then forgets the worker's requests,
+//! turns and parks. On its next connection the worker repeats its queries and parks, but for each
+//! unanswered commit it sends [`Request::Resolve`]: a commit is never sent twice.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::status::NodeStatus;
+use crate::*;
+
+/// A request. The id of one that has no response is ignored.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FromWorker {
+    pub id: RequestId,
+    pub request: Request,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Request {
+    /// At most one query for each host. Gets `Answers`, `Again` or `Unreachable`.
+    /// `attempt` counts from 1 for each ticket; later attempts may keep their turns for longer.
+    Query { ticket: Ticket, attempt: u32, queries: Vec<(HostId, Query)> },
+    /// Gets `Committed`, `Refused` or, if no host was sent anything, `Unreachable`.
+    /// Success ends the ticket's turns. A refusal keeps them for the rerun.
+    Commit { id: TxId, ticket: Ticket, shares: Vec<(HostId, Share)> },
+    /// Learns a commit's outcome, making sure it can no longer change. Gets `Committed` or `Refused`.
+    Resolve { id: TxId, hosts: Vec<HostId> },
+    /// Ends the ticket's turns, and gets `Rerun` once one of the keys has another version.
+    Park { ticket: Ticket, reads: Vec<Parked> },
+    /// Gives up the request with this message's id. A commit still runs to its end.
+    Cancel,
+    /// Ends the ticket's turns and loans.
+    Leave(Ticket),
+    /// Ends one loan.
+    Return(Ticket, Key),
+    /// This session knows that its commit succeeded and has handed out no `InDoubt` for it, so no
+    /// one will ask again and the hosts may forget it. May be repeated.
+    Release(Receipt),
+    /// Keeps this connection's turns while a body runs. Any other request does as well.
+    Alive,
+    /// Gets `Pong`: tells a stalled node from a slow answer.
+    Ping,
+    /// Gets `Map`.
+    Map,
+    /// Gets `Status`.
+    Status,
+    /// An operator's order that this node's copy of `host` stop waiting to hear from `gone`.
+    /// Gets `Status`.
+    Override { host: HostId, gone: NodeId },
+}
+
+/// Something that a parked attempt read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Parked {
+    pub key: Key,
+    pub version: Stamp,
+    pub term: Term,
+}
+
+/// A committed transaction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub id: TxId,
+    pub hosts: Vec<HostId>,
+    pub stamp: Stamp,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ToWorker {
+    pub id: RequestId,
+    /// The gateway's clock, which the worker's follows.
+    pub clock: Stamp,
+    pub response: Response,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Response {
+    /// The first message on every connection.
+    Welcome(Box<Welcome>),
+    /// In the order of the queries.
+    Answers(Vec<Answer>),
+    /// The query left its line because this worker seemed paused. Send it again.
+    Again,
+    Committed(Stamp),
+    Refused(Refusal),
+    Unreachable(HostId),
+    Rerun(Reason),
+    Pong,
+    Map(Arc<ClusterMap>),
+    Status(Box<NodeStatus>),
+    /// The request breaks a rule or a limit, and nothing was done about it.
+    Invalid(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Welcome {
+    pub cluster: ClusterId,
+    pub node: NodeId,
+    /// Where this node's workers create their variables.
+    pub home: HostId,
+    /// See [`ClusterMap::name_hosts`].
+    pub name_hosts: Vec<HostId>,
+    /// A few other nodes' addresses, to try if this one goes away.
+    pub fallbacks: Vec<String>,
+}
+
+/// Why an attempt runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reason {
+    /// It is the call's first.
+    First,
+    /// What the last attempt read did not stand.
+    Conflict,
+    /// The last attempt parked, and a commit has since changed something that it read.
+    Woken,
+}
