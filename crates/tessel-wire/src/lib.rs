@@ -1,5 +1,6 @@
 //! Everything Tessel writes to a socket or a disk, as plain Rust types.
 //!
+//! - [`handshake`]: how every connection begins.
 //! - [`worker`]: between a worker and the gateway in its node.
 //! - [`host`]: between a gateway and the leader of a host.
 //! - [`replica`]: between the copies of one host.
@@ -13,6 +14,7 @@
 #![allow(missing_docs)]
 
 pub mod frame;
+pub mod handshake;
 pub mod host;
 mod ids;
 pub mod limits;

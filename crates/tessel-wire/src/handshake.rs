@@ -1,0 +1,93 @@
+//! How every connection begins.
+//!
+//! The caller sends the preamble and a [`Hello`]. The node answers with the preamble and a
+//! [`Greeting`], and closes the connection if that is a refusal. What follows depends on the hello.
+
+use std::sync::Arc;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::frame::{self, FrameError};
+use crate::{ClusterId, ClusterMap, Member, NodeId};
+
+/// The most that a node will read from a stranger.
+pub const HELLO_BYTES: usize = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Hello {
+    /// Gets `Worker`, and then the frames of [`worker`](crate::worker) flow. Requests may be sent
+    /// without waiting for the greeting.
+    Worker,
+    /// Gets `Peer`, and only then do the frames of [`peer`](crate::peer) flow.
+    Peer { cluster: ClusterId, from: NodeId, to: NodeId, link: LinkId },
+    /// Gets `Map` from a member. Any other node answers `Candidate` and waits for a [`Charter`].
+    Founder,
+    /// Gets `Map`, and the connection ends.
+    Map,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Greeting {
+    Refused(Rejection),
+    /// `socket` names the node's Unix socket in the abstract namespace. The name is drawn at each
+    /// start, so a worker that can reach it is on the node's machine, and should switch to it.
+    Worker {
+        socket: Option<String>,
+    },
+    Peer(LinkId),
+    Candidate(Member),
+    Map(Arc<ClusterMap>),
+}
+
+/// One node's name for a connection to another, which tells a new dial from a belated one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkId {
+    /// Drawn at random each time the node starts.
+    pub run: u64,
+    /// Rises with each connection of that run.
+    pub serial: u64,
+}
+
+/// Why a node turned a connection away.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Rejection {
+    #[error("the node is not part of a cluster yet; `tessel init` founds one")]
+    NoCluster,
+    #[error("the node belongs to another cluster, {0}")]
+    OtherCluster(ClusterId),
+    #[error("the node at that address is node {0}")]
+    OtherNode(NodeId),
+    #[error("the two nodes are using another connection")]
+    Duplicate,
+    #[error("another `tessel init` is talking to the node")]
+    OtherFounder,
+    #[error("the node's Unix socket is for its own user; use its TCP address")]
+    OtherUser,
+    #[error("the node could not accept what it was sent: {0}")]
+    Invalid(String),
+}
+
+/// Makes a candidate a member. It answers with a `Result<(), Rejection>` once that is on its disk.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Charter {
+    pub node: NodeId,
+    pub map: Arc<ClusterMap>,
+}
+
+/// Appends the preamble and a [`Hello`] or [`Greeting`] to `out`.
+pub fn put<T: Serialize>(opening: &T, out: &mut Vec<u8>) {
+    out.extend_from_slice(&frame::preamble());
+    frame::put(opening, out);
+}
+
+/// Takes the preamble and a [`Hello`] or [`Greeting`] off the front of `input`, if both are there.
+pub fn take<T: DeserializeOwned>(input: &mut &[u8], limit: usize) -> Result<Option<T>, FrameError> {
+    let Some((preamble, mut rest)) = input.split_first_chunk() else { return Ok(None) };
+    frame::check_preamble(*preamble)?;
+    let opening = frame::take(&mut rest, limit)?;
+    if opening.is_some() {
+        *input = rest;
+    }
+    Ok(opening)
+}
