@@ -1,0 +1,70 @@
+//! What can go wrong with a data folder.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use tessel_wire::{ClusterId, HostId, NodeId};
+
+use crate::file::VERSION;
+
+pub(crate) type Result<T, E = StoreError> = std::result::Result<T, E>;
+
+/// Why a data folder cannot be used, or cannot be used any longer.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message explains its variant")]
+pub enum StoreError {
+    #[error("{path} is in use by {}; stop it, or choose another folder", process(*pid))]
+    InUse { path: PathBuf, pid: Option<u32> },
+    #[error("{path} is not a Tessel folder (it holds {stranger}); choose a new or empty one")]
+    NotTessel { path: PathBuf, stranger: String },
+    #[error(
+        "{path} is in version {found} of Tessel's disk format, and this is version {VERSION}; \
+         run the release that wrote it"
+    )]
+    Version { path: PathBuf, found: u32 },
+    #[error(
+        "{path} belongs to node {node} of cluster {cluster}, which this is not; \
+         choose this node's own folder, or an empty one"
+    )]
+    Foreign { path: PathBuf, cluster: ClusterId, node: NodeId },
+    #[error("{path} is not a member of a cluster; found or join one first")]
+    NotEnrolled { path: PathBuf },
+    #[error("{path} is damaged: {problem}")]
+    Damaged { path: PathBuf, problem: String },
+    #[error(
+        "{damage}. Host {host} has no other copy to be refilled from, so nothing was changed; \
+         restore the folder from a backup"
+    )]
+    OnlyCopy { host: HostId, damage: Box<StoreError> },
+    #[error("could not {action} {path}: {error}")]
+    Io { action: &'static str, path: PathBuf, error: io::Error },
+}
+
+impl StoreError {
+    pub(crate) fn damaged(path: &Path, problem: impl ToString) -> Self {
+        Self::Damaged { path: path.into(), problem: problem.to_string() }
+    }
+}
+
+fn process(pid: Option<u32>) -> String {
+    pid.map_or("another process".into(), |pid| format!("pid {pid}"))
+}
+
+/// Says what was being done, and to which file.
+pub(crate) trait Doing<T> {
+    fn doing(self, action: &'static str, path: &Path) -> Result<T>;
+}
+
+impl<T> Doing<T> for io::Result<T> {
+    fn doing(self, action: &'static str, path: &Path) -> Result<T> {
+        self.map_err(|error| StoreError::Io { action, path: path.into(), error })
+    }
+}
+
+/// Parts damage, which may be survived, from the errors that never are.
+pub(crate) fn survivable<T>(result: Result<T>) -> Result<Result<T>> {
+    match result {
+        Ok(_) | Err(StoreError::Damaged { .. }) => Ok(result),
+        Err(fatal) => Err(fatal),
+    }
+}

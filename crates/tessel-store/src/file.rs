@@ -1,0 +1,245 @@
+//! The layout that every file starts with, and how one is replaced.
+//!
+//! ```text
+//! header   magic:8  version:4  cluster:8  node:4  crc:4
+//! chunk    length:4  crc:4  body
+//! chunk    ...
+//! ```
+//!
+//! The header is the same in every version, and has its own checksum, so that a flipped bit is
+//! never taken for another version or owner. Each chunk's checksum continues the one before, so
+//! chunks cannot be dropped or reordered.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{ErrorKind, Read, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tessel_wire::{ClusterId, NodeId, frame};
+
+use crate::error::{Doing, Result, StoreError};
+
+/// The version of the disk format.
+pub const VERSION: u32 = 1;
+
+const MAGIC: [u8; 8] = *b"TESSELDB";
+/// The extension of a file or folder that is not yet in its place.
+pub const UNFINISHED: &str = "new";
+/// The most that a background writer leaves unflushed, and so the most that a flush of the log
+/// can find ahead of it.
+pub const STEP_BYTES: usize = 1 << 20;
+
+/// Whose a file is. The default is no one's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Owner {
+    pub cluster: ClusterId,
+    pub node: NodeId,
+}
+
+/// A folder of one owner's files.
+#[derive(Clone, Debug)]
+pub struct Shelf {
+    pub path: PathBuf,
+    pub owner: Owner,
+}
+
+impl Shelf {
+    /// Replaces a file, all or nothing, with the chunks that `fill` puts. Returns its size.
+    pub fn replace(&self, name: &str, fill: impl FnOnce(&mut Writer) -> Result<()>) -> Result<u64> {
+        let path = self.path.join(name);
+        let draft = path.with_extension(UNFINISHED);
+        let file = private().truncate(true).open(&draft).doing("create", &draft)?;
+        let mut writer = Writer::start(&file, &draft, self.owner)?;
+        fill(&mut writer)?;
+        file.sync_all().doing("flush", &draft)?;
+        rename(&draft, &path)?;
+        sync_folder(&self.path)?;
+        Ok(writer.written as u64)
+    }
+
+    /// Replaces a file that holds one value.
+    pub fn save(&self, name: &str, value: &impl Serialize) -> Result<()> {
+        self.replace(name, |writer| writer.put(&frame::encode(value))).map(drop)
+    }
+
+    pub fn open(&self, name: &str) -> Result<Reader> {
+        let reader = Reader::open(&self.path.join(name))?;
+        reader.expect_owner(self.owner)?;
+        Ok(reader)
+    }
+
+    pub fn load<T: DeserializeOwned>(&self, name: &str) -> Result<T> {
+        self.open(name)?.value()
+    }
+}
+
+/// Writes a header, then chunks.
+pub struct Writer<'a> {
+    file: &'a File,
+    path: &'a Path,
+    crc: u32,
+    written: usize,
+}
+
+impl<'a> Writer<'a> {
+    pub fn start(file: &'a File, path: &'a Path, owner: Owner) -> Result<Self> {
+        let (cluster, node) = (owner.cluster.0.to_le_bytes(), owner.node.0.to_le_bytes());
+        let fields = [&MAGIC[..], &VERSION.to_le_bytes(), &cluster, &node].concat();
+        let mut writer = Self { file, path, crc: crc32fast::hash(&fields), written: 0 };
+        writer.write(&[&fields[..], &writer.crc.to_le_bytes()].concat())?;
+        Ok(writer)
+    }
+
+    pub fn put(&mut self, body: &[u8]) -> Result<()> {
+        let length = u32::try_from(body.len()).expect("a chunk is small").to_le_bytes();
+        self.crc = chain(self.crc, length, body);
+        self.write(&[length, self.crc.to_le_bytes()].concat())?;
+        self.write(body)
+    }
+
+    fn write(&mut self, bytes: &[u8]) -> Result<()> {
+        self.file.write_all(bytes).doing("write", self.path)?;
+        let step = self.written / STEP_BYTES;
+        self.written += bytes.len();
+        if self.written / STEP_BYTES > step {
+            self.file.sync_data().doing("flush", self.path)?;
+        }
+        Ok(())
+    }
+}
+
+/// Reads a header, then chunks. A file that is missing or ends early is damaged.
+pub struct Reader {
+    pub path: PathBuf,
+    pub owner: Owner,
+    file: File,
+    crc: u32,
+    buffer: Vec<u8>,
+}
+
+impl Reader {
+    pub fn open(path: &Path) -> Result<Self> {
+        let file = match File::open(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                return Err(StoreError::damaged(path, "it is missing"));
+            }
+            opened => opened.doing("open", path)?,
+        };
+        let mut reader =
+            Self { path: path.into(), owner: Owner::default(), file, crc: 0, buffer: Vec::new() };
+        reader.read_header()?;
+        Ok(reader)
+    }
+
+    fn read_header(&mut self) -> Result<()> {
+        let (magic, version) = (self.array::<8>()?, self.array()?);
+        let (cluster, node) = (self.array()?, self.array()?);
+        self.crc = crc32fast::hash(&[&magic[..], &version, &cluster, &node].concat());
+        if magic != MAGIC || self.array()? != self.crc.to_le_bytes() {
+            return Err(self.damage("its header is garbled"));
+        }
+        self.owner.cluster = ClusterId(u64::from_le_bytes(cluster));
+        self.owner.node = NodeId(u32::from_le_bytes(node));
+        match u32::from_le_bytes(version) {
+            VERSION => Ok(()),
+            found => Err(StoreError::Version { path: self.path.clone(), found }),
+        }
+    }
+
+    pub fn expect_owner(&self, owner: Owner) -> Result<()> {
+        if self.owner == owner {
+            return Ok(());
+        }
+        let Owner { cluster, node } = self.owner;
+        Err(StoreError::Foreign { path: self.path.clone(), cluster, node })
+    }
+
+    pub fn chunk(&mut self) -> Result<&[u8]> {
+        let (length, crc) = (self.array()?, self.array()?);
+        self.fill(u32::from_le_bytes(length).into())?;
+        self.crc = chain(self.crc, length, &self.buffer);
+        if crc != self.crc.to_le_bytes() {
+            return Err(self.damage("a checksum is wrong"));
+        }
+        Ok(&self.buffer)
+    }
+
+    /// The next chunk, as one value.
+    pub fn value<T: DeserializeOwned>(&mut self) -> Result<T> {
+        frame::decode(self.chunk()?).map_err(|error| self.damage(error))
+    }
+
+    pub fn size(&self) -> Result<u64> {
+        Ok(self.file.metadata().doing("examine", &self.path)?.len())
+    }
+
+    pub fn damage(&self, problem: impl ToString) -> StoreError {
+        StoreError::damaged(&self.path, problem)
+    }
+
+    fn array<const N: usize>(&mut self) -> Result<[u8; N]> {
+        self.fill(N as u64)?;
+        Ok(self.buffer[..].try_into().expect("just filled"))
+    }
+
+    /// The buffer grows only as bytes arrive, so a garbled length cannot exhaust memory.
+    fn fill(&mut self, length: u64) -> Result<()> {
+        self.buffer.clear();
+        let read = (&self.file).take(length).read_to_end(&mut self.buffer);
+        if read.doing("read", &self.path)? as u64 != length {
+            return Err(self.damage("it is cut short"));
+        }
+        Ok(())
+    }
+}
+
+fn chain(previous: u32, length: [u8; 4], body: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new_with_initial(previous);
+    hasher.update(&length);
+    hasher.update(body);
+    hasher.finalize()
+}
+
+/// Opens a file to read and write, creating it for this user alone if need be.
+pub fn private() -> OpenOptions {
+    let mut options = OpenOptions::new();
+    options.read(true).write(true).create(true).mode(0o600);
+    options
+}
+
+pub fn rename(from: &Path, to: &Path) -> Result<()> {
+    fs::rename(from, to).doing("rename", from)
+}
+
+/// Removes a folder and its contents, if it exists.
+pub fn remove_folder(path: &Path) -> Result<()> {
+    match fs::remove_dir_all(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        removed => removed.doing("remove", path),
+    }
+}
+
+/// Makes a folder's list of names durable.
+pub fn sync_folder(path: &Path) -> Result<()> {
+    File::open(path).and_then(|folder| folder.sync_all()).doing("flush", path)
+}
+
+/// The names in a folder, in order. A missing folder has none.
+pub fn names(path: &Path) -> Result<Vec<String>> {
+    let entries = match fs::read_dir(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+        entries => entries.doing("list", path)?,
+    };
+    let names = entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
+    let mut names = names.collect::<std::io::Result<Vec<_>>>().doing("list", path)?;
+    names.sort();
+    Ok(names)
+}
+
+/// A random number, to be kept in the file at `path`.
+pub fn draw_for(path: &Path) -> Result<u64> {
+    let drawn = getrandom::u64().map_err(|error| std::io::Error::other(error.to_string()));
+    drawn.doing("draw a random number for", path)
+}

@@ -1,0 +1,213 @@
+//! Locking a data folder, and making it a member of a cluster.
+//!
+//! The `store` folder is built under another name and renamed into place. So whatever is found in
+//! it once belonged to a member, and is never overwritten to found a cluster.
+
+use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
+use std::os::unix::fs::{DirBuilderExt, FileExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use tessel_core::disk::{DiskEvent, Snapshot, Stored};
+use tessel_wire::{ClusterMap, HostId, NodeId};
+
+use crate::error::{Doing, Result, StoreError, survivable};
+use crate::file::{self, Owner, Reader, Shelf};
+use crate::log::{self, Limit};
+use crate::{Store, recovery, snapshot};
+
+const LOCK: &str = "lock";
+const TOKEN: &str = "token";
+const STORE: &str = "store";
+const IDENTITY: &str = "identity";
+pub(crate) const MAP: &str = "map";
+
+/// Which member of its cluster a folder is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Identity {
+    /// Its number in the map.
+    pub node: NodeId,
+    /// See [`Folder::token`].
+    pub token: u64,
+}
+
+/// A data folder that this process alone may use.
+#[derive(Debug)]
+pub struct Folder {
+    path: PathBuf,
+    lock: Lock,
+    membership: Option<(Identity, Arc<ClusterMap>)>,
+    limit: Limit,
+}
+
+impl Folder {
+    /// Locks the folder, creating it if need be.
+    pub fn open(path: &Path) -> Result<Self> {
+        let path = std::path::absolute(path).doing("find", path)?;
+        create_durably(&path)?;
+        refuse_strangers(&path)?;
+        let lock = Lock::take(&path)?;
+        // An earlier run may have died between a rename and the flush that makes it last.
+        file::sync_folder(&path)?;
+        let membership = survivable(read_membership(&path.join(STORE)))?;
+        if let Err(damage) = &membership
+            && path.join(STORE).exists()
+        {
+            tracing::warn!("{damage}; this node must ask its peers who it is");
+        }
+        Ok(Self { path, lock, membership: membership.ok(), limit: Limit::default() })
+    }
+
+    /// Where it is.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Nothing if the folder is new or emptied, or its identity or map was damaged.
+    pub fn membership(&self) -> Option<(Identity, Arc<ClusterMap>)> {
+        self.membership.clone()
+    }
+
+    /// A random number that lasts, by which a node can tell whether its joining went through.
+    pub fn token(&mut self) -> Result<u64> {
+        if let Some((identity, _)) = &self.membership {
+            return Ok(identity.token);
+        }
+        let shelf = Shelf { path: self.path.clone(), owner: Owner::default() };
+        if let Ok(token) = survivable(shelf.load(TOKEN))? {
+            return Ok(token);
+        }
+        let token = file::draw_for(&self.path)?;
+        shelf.save(TOKEN, &token)?;
+        Ok(token)
+    }
+
+    /// Makes the folder a member, all or nothing. The hosts in `founded` get their founding
+    /// snapshot, and its other copies are blank.
+    ///
+    /// If the folder was this same member before, it keeps its copies and founds nothing.
+    pub fn enrol(
+        &mut self,
+        identity: Identity,
+        map: &ClusterMap,
+        founded: &[HostId],
+    ) -> Result<()> {
+        let shelf = self.shelf(identity, map);
+        if is_occupied(&shelf, !founded.is_empty())? {
+            write_membership(&shelf, identity, map)?;
+        } else {
+            let draft = Shelf { path: shelf.path.with_extension(file::UNFINISHED), ..shelf };
+            file::remove_folder(&draft.path)?;
+            DirBuilder::new().mode(0o700).create(&draft.path).doing("create", &draft.path)?;
+            for &host in founded {
+                snapshot::save(&draft, host, Snapshot::founding(host))?;
+            }
+            log::create(&draft)?;
+            write_membership(&draft, identity, map)?;
+            file::rename(&draft.path, &shelf.path)?;
+            file::sync_folder(&self.path)?;
+        }
+        self.membership = Some((identity, Arc::new(map.clone())));
+        Ok(())
+    }
+
+    /// Asks for snapshots whenever the log is over this size, however large they are. Left alone,
+    /// the limit follows the snapshots' size, from 64 MiB to 256 MiB.
+    pub fn set_log_limit(&mut self, bytes: u64) {
+        self.limit = Limit::Fixed(bytes);
+    }
+
+    /// Reads everything back, and starts the threads that write. They call `notify` with each
+    /// event, or for the last time with the error that stopped them.
+    pub fn start(
+        self,
+        notify: impl Fn(Result<DiskEvent>) + Send + Sync + 'static,
+    ) -> Result<(Store, Stored)> {
+        let Some((identity, map)) = &self.membership else {
+            return Err(StoreError::NotEnrolled { path: self.path });
+        };
+        let shelf = self.shelf(*identity, map);
+        let (log, stored) = recovery::recover(&shelf, map)?;
+        Ok((Store::start(shelf, log, self.limit, self.lock, Box::new(notify))?, stored))
+    }
+
+    fn shelf(&self, identity: Identity, map: &ClusterMap) -> Shelf {
+        let owner = Owner { cluster: map.cluster, node: identity.node };
+        Shelf { path: self.path.join(STORE), owner }
+    }
+}
+
+/// Held for as long as anything may write to the folder.
+#[derive(Debug)]
+pub(crate) struct Lock(File);
+
+impl Lock {
+    fn take(folder: &Path) -> Result<Self> {
+        let path = folder.join(LOCK);
+        let file = file::private().open(&path).doing("open", &path)?;
+        match file.try_lock() {
+            Ok(()) => {}
+            Err(TryLockError::Error(error)) => return Err(error).doing("lock", &path),
+            Err(TryLockError::WouldBlock) => {
+                let pid = fs::read_to_string(&path).ok().and_then(|pid| pid.trim().parse().ok());
+                return Err(StoreError::InUse { path: folder.into(), pid });
+            }
+        }
+        let pid = format!("{:<10}\n", std::process::id());
+        file.write_all_at(pid.as_bytes(), 0).doing("write", &path)?;
+        fs::set_permissions(folder, Permissions::from_mode(0o700)).doing("make private", folder)?;
+        Ok(Self(file))
+    }
+}
+
+impl Drop for Lock {
+    fn drop(&mut self) {
+        // Closing is not enough while a forked child shares the descriptor.
+        _ = self.0.unlock();
+    }
+}
+
+fn create_durably(path: &Path) -> Result<()> {
+    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
+    create_durably(parent)?;
+    DirBuilder::new().recursive(true).mode(0o700).create(path).doing("create", path)?;
+    file::sync_folder(parent)
+}
+
+/// A folder is ours if we have been there before, or if it is as good as empty.
+fn refuse_strangers(path: &Path) -> Result<()> {
+    let names = file::names(path)?;
+    if names.iter().any(|name| name == LOCK) || path.join(STORE).join(MAP).exists() {
+        return Ok(());
+    }
+    match names.into_iter().find(|name| name != "lost+found") {
+        Some(stranger) => Err(StoreError::NotTessel { path: path.into(), stranger }),
+        None => Ok(()),
+    }
+}
+
+fn read_membership(path: &Path) -> Result<(Identity, Arc<ClusterMap>)> {
+    let mut reader = Reader::open(&path.join(IDENTITY))?;
+    let identity = Identity { node: reader.owner.node, token: reader.value()? };
+    Ok((identity, Shelf { path: path.into(), owner: reader.owner }.load(MAP)?))
+}
+
+fn write_membership(shelf: &Shelf, identity: Identity, map: &ClusterMap) -> Result<()> {
+    shelf.save(MAP, map)?;
+    shelf.save(IDENTITY, &identity.token)
+}
+
+/// Whether the shelf holds anything. It is an error if that is another's, or if a host is about to
+/// be founded and no one can tell whose it is.
+fn is_occupied(shelf: &Shelf, founding: bool) -> Result<bool> {
+    let names = file::names(&shelf.path)?;
+    let mut recognised = false;
+    for name in &names {
+        recognised |= shelf.path.join(name).is_file() && survivable(shelf.open(name))?.is_ok();
+    }
+    if founding && !recognised && !names.is_empty() {
+        let problem = "nothing in it can be read; restore it from a backup, or empty it";
+        return Err(StoreError::damaged(&shelf.path, problem));
+    }
+    Ok(!names.is_empty())
+}

@@ -1,0 +1,29 @@
+//! A node's data folder. It carries out the core's [`DiskJob`](tessel_core::disk::DiskJob)s, and
+//! reads back what they left.
+//!
+//! ```text
+//! lock                locked by the running node, whose pid it holds
+//! token               drawn before joining
+//! store/              appears whole, when the node becomes a member
+//!     identity, map
+//!     manifest        which segments make up the log, in order
+//!     segment-N       the log, shared by all the node's copies
+//!     snapshot-HOST
+//! ```
+//!
+//! - Nothing is reported or read back before it is durable.
+//! - After a failed write, nothing more is reported.
+//! - A crash loses only what was never reported. Any other loss is *damage*: the copies that it
+//!   touches come back blank, or the start fails if one of them is its host's only copy.
+
+mod error;
+mod file;
+mod folder;
+mod log;
+mod recovery;
+mod snapshot;
+mod store;
+
+pub use error::StoreError;
+pub use folder::{Folder, Identity};
+pub use store::Store;

@@ -1,0 +1,84 @@
+//! One batch, as bytes.
+//!
+//! ```text
+//! salt:8  number:8  length:8  body's crc:4  header's crc:4  body  padding
+//! ```
+//!
+//! A segment draws a new salt for each of its lives, so nothing left from an earlier one, and
+//! nothing that a program stores, can pass for a header. Headers are aligned to their own size, so
+//! none is ever torn across two sectors.
+
+use tessel_wire::log::Record;
+use tessel_wire::{HostId, frame};
+
+pub const HEADER_BYTES: usize = 32;
+const CHECKED_BYTES: usize = HEADER_BYTES - 4;
+
+/// What a batch's body decodes to.
+pub type Batch = Vec<(HostId, Vec<Record>)>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Header {
+    pub number: u64,
+    length: u64,
+    crc: u32,
+}
+
+impl Header {
+    /// Says that every batch before `next` is durable.
+    pub fn seal(next: u64) -> Self {
+        Self::of(next, &[])
+    }
+
+    pub fn of(number: u64, body: &[u8]) -> Self {
+        Self { number, length: body.len() as u64, crc: crc32fast::hash(body) }
+    }
+
+    pub fn to_bytes(self, salt: u64) -> [u8; HEADER_BYTES] {
+        let mut bytes = [0; HEADER_BYTES];
+        bytes[..8].copy_from_slice(&salt.to_le_bytes());
+        bytes[8..16].copy_from_slice(&self.number.to_le_bytes());
+        bytes[16..24].copy_from_slice(&self.length.to_le_bytes());
+        bytes[24..CHECKED_BYTES].copy_from_slice(&self.crc.to_le_bytes());
+        let crc = crc32fast::hash(&bytes[..CHECKED_BYTES]);
+        bytes[CHECKED_BYTES..].copy_from_slice(&crc.to_le_bytes());
+        bytes
+    }
+
+    /// The header that `bytes` start with, if they do.
+    pub fn parse(bytes: &[u8], salt: u64) -> Option<Self> {
+        let (number, rest) = bytes.strip_prefix(&salt.to_le_bytes())?.split_first_chunk()?;
+        let (length, rest) = rest.split_first_chunk()?;
+        let header = Self {
+            number: u64::from_le_bytes(*number),
+            length: u64::from_le_bytes(*length),
+            crc: u32::from_le_bytes(*rest.first_chunk()?),
+        };
+        bytes.starts_with(&header.to_bytes(salt)).then_some(header)
+    }
+}
+
+/// Replaces `out` with a batch. Its header is left for the caller, who has yet to pick a segment.
+pub fn encode(number: u64, batch: &Batch, out: &mut Vec<u8>) -> Header {
+    out.clear();
+    out.resize(HEADER_BYTES, 0);
+    frame::encode_into(batch, out);
+    let header = Header::of(number, &out[HEADER_BYTES..]);
+    out.resize(out.len().next_multiple_of(HEADER_BYTES), 0);
+    header
+}
+
+/// If `bytes` start with the whole of this batch: its body, and the room that it takes.
+pub fn take(bytes: &[u8], salt: u64, number: u64) -> Option<(&[u8], usize)> {
+    let header = Header::parse(bytes, salt)?;
+    let body = bytes[HEADER_BYTES..].get(..usize::try_from(header.length).ok()?)?;
+    let room = (HEADER_BYTES + body.len()).next_multiple_of(HEADER_BYTES);
+    let whole = !body.is_empty() && room <= bytes.len() && header == Header::of(number, body);
+    whole.then_some((body, room))
+}
+
+/// The highest number in any header in `bytes`.
+pub fn highest_number(bytes: &[u8], salt: u64) -> Option<u64> {
+    let headers = bytes.chunks_exact(HEADER_BYTES).filter_map(|bytes| Header::parse(bytes, salt));
+    headers.map(|header| header.number).max()
+}

@@ -1,0 +1,122 @@
+//! The log's slow chores: readying the next segment, retiring old ones, and asking for the
+//! snapshots that let them go. While the log runs, only the keeper writes the manifest.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::time::{Duration, Instant};
+
+use tessel_wire::HostId;
+
+use super::ledger::{Ledger, SharedLedger};
+use super::manifest::{SMALLEST_SEGMENT, Segment};
+use crate::error::{Doing, Result};
+use crate::file::Shelf;
+
+const LARGEST_SEGMENT: u64 = 8 << 20;
+/// Files kept for reuse beyond those that the limit fills, since the log grows during a snapshot.
+const SPARE_SLOTS: u64 = 8;
+
+/// How large the log may grow before snapshots are asked for.
+#[derive(Clone, Copy, Debug, Default)]
+pub enum Limit {
+    /// As large as the snapshots, so that they at most double what is written. But not so small
+    /// that they are frequent, nor so large that a restart is slow.
+    #[default]
+    Balanced,
+    Fixed(u64),
+}
+
+impl Limit {
+    fn bytes(self, ledger: &Ledger) -> u64 {
+        match self {
+            Self::Balanced => ledger.snapshot_bytes().clamp(64 << 20, 256 << 20),
+            Self::Fixed(bytes) => bytes,
+        }
+    }
+
+    fn full_segment(self, ledger: &Ledger) -> u64 {
+        (self.bytes(ledger) / 8).clamp(SMALLEST_SEGMENT, LARGEST_SEGMENT)
+    }
+}
+
+pub struct Keeper {
+    shelf: Shelf,
+    ledger: SharedLedger,
+    limit: Limit,
+    asked: BTreeMap<HostId, Instant>,
+}
+
+impl Keeper {
+    pub fn new(shelf: Shelf, ledger: SharedLedger, limit: Limit) -> Self {
+        Self { shelf, ledger, limit, asked: BTreeMap::new() }
+    }
+
+    pub fn tidy(&self) -> Result<()> {
+        self.retire()?;
+        self.extend()
+    }
+
+    /// Records where the log ends, so that the loss of any of it will be noticed.
+    pub fn close(self) -> Result<()> {
+        self.save_manifest()
+    }
+
+    pub fn is_over_limit(&self) -> bool {
+        let ledger = self.ledger.lock();
+        ledger.closed_bytes() > self.limit.bytes(&ledger)
+    }
+
+    /// The hosts to ask for a snapshot now. None is asked twice within `gap`.
+    pub fn wishes(&mut self, gap: Duration) -> Vec<HostId> {
+        if !self.is_over_limit() {
+            return Vec::new();
+        }
+        self.asked.retain(|_, asked| asked.elapsed() < gap);
+        let ledger = self.ledger.lock();
+        let hosts: Vec<_> = ledger.laggards().filter(|it| !self.asked.contains_key(it)).collect();
+        self.asked.extend(hosts.iter().map(|&host| (host, Instant::now())));
+        hosts
+    }
+
+    fn retire(&self) -> Result<()> {
+        let (retired, slots) = {
+            let mut ledger = self.ledger.lock();
+            let filled = self.limit.bytes(&ledger) / self.limit.full_segment(&ledger);
+            (ledger.retire(), filled + SPARE_SLOTS)
+        };
+        if retired.is_empty() {
+            return Ok(());
+        }
+        self.save_manifest()?;
+        for surplus in retired.iter().filter(|segment| segment.slot >= slots) {
+            let path = self.shelf.path.join(surplus.name());
+            fs::remove_file(&path).doing("remove", &path)?;
+        }
+        Ok(())
+    }
+
+    /// Segments grow with use, so that a node with little to log takes little room.
+    fn extend(&self) -> Result<()> {
+        let (mut manifest, size) = {
+            let ledger = self.ledger.lock();
+            if !ledger.wants_segment() {
+                return Ok(());
+            }
+            let (segment, end) = ledger.tail();
+            let grown = 4 * segment.size.max(end).next_power_of_two();
+            (ledger.manifest(), grown.min(self.limit.full_segment(&ledger)))
+        };
+        let is_free = |slot: &u64| manifest.segments.iter().all(|segment| segment.slot != *slot);
+        let slot = (0..).find(is_free).expect("the list is finite");
+        let segment = Segment::prepare(&self.shelf, slot, size)?;
+        manifest.segments.push(segment);
+        manifest.save(&self.shelf)?;
+        self.ledger.lock().add_ready(segment);
+        Ok(())
+    }
+
+    fn save_manifest(&self) -> Result<()> {
+        let manifest = self.ledger.lock().manifest();
+        manifest.save(&self.shelf)
+    }
+}

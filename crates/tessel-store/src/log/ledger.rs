@@ -1,0 +1,193 @@
+//! What is in which segment, and so which segments can go.
+//!
+//! The ledger hears of a batch or a snapshot only once it is durable. Segments leave from the old
+//! end only, and no one does I/O while holding the ledger.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use tessel_wire::log::{Ballot, Point, Record};
+use tessel_wire::{HostId, Term};
+
+use super::batch::Batch;
+use super::manifest::{FIRST_OFFSET, Manifest, Segment};
+use crate::snapshot::Saved;
+
+#[derive(Clone)]
+pub struct SharedLedger(Arc<Mutex<Ledger>>);
+
+impl SharedLedger {
+    pub fn new(ledger: Ledger) -> Self {
+        Self(Arc::new(Mutex::new(ledger)))
+    }
+
+    pub fn lock(&self) -> MutexGuard<'_, Ledger> {
+        self.0.lock().expect("the ledger's methods do not panic")
+    }
+}
+
+pub struct Ledger {
+    /// Oldest first. Batches go to the last, so there is always one.
+    used: VecDeque<Used>,
+    /// Listed, and still empty.
+    ready: VecDeque<Segment>,
+    next_batch: u64,
+    hosts: BTreeMap<HostId, Account>,
+}
+
+struct Used {
+    segment: Segment,
+    first_batch: u64,
+    /// Where its last batch ends.
+    end: u64,
+    /// Each host's last entry in it that nothing has since replaced.
+    tops: BTreeMap<HostId, Point>,
+}
+
+impl Used {
+    fn new(segment: Segment, first_batch: u64) -> Self {
+        Self { segment, first_batch, end: FIRST_OFFSET, tops: BTreeMap::new() }
+    }
+}
+
+#[derive(Default)]
+struct Account {
+    ballot: Ballot,
+    saved: Saved,
+    /// How many snapshots are on their way to the disk.
+    saving: usize,
+}
+
+impl Ledger {
+    /// As it stands before the manifest's first batch.
+    pub fn new(manifest: &Manifest) -> Self {
+        let account = |(&host, &ballot)| (host, Account { ballot, ..Account::default() });
+        Self {
+            used: [Used::new(manifest.segments[0], manifest.first_batch)].into(),
+            ready: manifest.segments[1..].iter().copied().collect(),
+            next_batch: manifest.first_batch,
+            hosts: manifest.ballots.iter().map(account).collect(),
+        }
+    }
+
+    pub fn manifest(&self) -> Manifest {
+        let used = self.used.iter().map(|used| used.segment);
+        Manifest {
+            segments: used.chain(self.ready.iter().copied()).collect(),
+            first_batch: self.used[0].first_batch,
+            next_batch: self.next_batch,
+            ballots: self.hosts.iter().map(|(&host, it)| (host, it.ballot)).collect(),
+            floors: self.hosts.iter().map(|(&host, it)| (host, it.saved.point.index)).collect(),
+        }
+    }
+
+    pub fn next_batch(&self) -> u64 {
+        self.next_batch
+    }
+
+    /// The segment in use, and where its last batch ends.
+    pub fn tail(&self) -> (Segment, u64) {
+        let last = self.used.back().expect("a segment is in use");
+        (last.segment, last.end)
+    }
+
+    /// Moves on to the next segment, if one is ready.
+    pub fn roll(&mut self) -> Option<Segment> {
+        let segment = self.ready.pop_front()?;
+        self.used.push_back(Used::new(segment, self.next_batch));
+        Some(segment)
+    }
+
+    pub fn wants_segment(&self) -> bool {
+        let (segment, end) = self.tail();
+        self.ready.is_empty() && end > segment.size / 2
+    }
+
+    pub fn add_ready(&mut self, segment: Segment) {
+        self.ready.push_back(segment);
+    }
+
+    /// Enters a batch that ends at `end` in the segment in use.
+    pub fn note_batch(&mut self, batch: &Batch, end: u64) {
+        for (host, records) in batch {
+            records.iter().for_each(|record| self.note_record(*host, record));
+        }
+        self.next_batch += 1;
+        self.last().end = end;
+    }
+
+    fn note_record(&mut self, host: HostId, record: &Record) {
+        match record {
+            Record::Ballot(ballot) => self.account(host).ballot = *ballot,
+            Record::Restart(_) => self.used.iter_mut().for_each(|used| _ = used.tops.remove(&host)),
+            Record::Entries(entries) => {
+                let Some((first, last)) = entries.first().zip(entries.last()) else { return };
+                // The term of what is left on top is unknown, and no snapshot has term 0.
+                let left = Point { term: Term(0), index: first.point.index.saturating_sub(1) };
+                let tops = self.used.iter_mut().rev().filter_map(|used| used.tops.get_mut(&host));
+                tops.take_while(|top| top.index > left.index).for_each(|top| *top = left);
+                self.last().tops.insert(host, last.point);
+            }
+        }
+    }
+
+    pub fn begin_saving(&mut self, host: HostId) {
+        self.account(host).saving += 1;
+    }
+
+    pub fn end_saving(&mut self, host: HostId, saved: Saved) {
+        self.account(host).saving -= 1;
+        self.note_saved(host, saved);
+    }
+
+    pub fn note_saved(&mut self, host: HostId, saved: Saved) {
+        self.account(host).saved = saved;
+    }
+
+    pub fn ballot(&self, host: HostId) -> Ballot {
+        self.hosts.get(&host).map_or(Ballot::default(), |account| account.ballot)
+    }
+
+    pub fn has_entries(&self, host: HostId) -> bool {
+        self.used.iter().any(|used| used.tops.contains_key(&host))
+    }
+
+    /// Forgets the old segments that no host needs, and returns them.
+    pub fn retire(&mut self) -> Vec<Segment> {
+        let closed = self.used.range(..self.used.len() - 1);
+        let count = closed.take_while(|used| self.pinning(used).next().is_none()).count();
+        self.used.drain(..count).map(|used| used.segment).collect()
+    }
+
+    /// The hosts that need the oldest segment, and have no snapshot on its way.
+    pub fn laggards(&self) -> impl Iterator<Item = HostId> {
+        let idle = |host: &HostId| self.hosts.get(host).is_none_or(|account| account.saving == 0);
+        self.pinning(&self.used[0]).filter(idle)
+    }
+
+    /// An entry that disagrees with the snapshot at the snapshot's own index is kept: it is all
+    /// that shows that the entries after it are void.
+    fn pinning(&self, used: &Used) -> impl Iterator<Item = HostId> {
+        used.tops.iter().filter_map(|(&host, &top)| {
+            let saved = self.hosts.get(&host).map_or(Point::default(), |it| it.saved.point);
+            (top.index >= saved.index && top != saved).then_some(host)
+        })
+    }
+
+    /// The size of the segments that snapshots could free.
+    pub fn closed_bytes(&self) -> u64 {
+        self.used.iter().rev().skip(1).map(|used| used.end.max(used.segment.size)).sum()
+    }
+
+    pub fn snapshot_bytes(&self) -> u64 {
+        self.hosts.values().map(|account| account.saved.bytes).sum()
+    }
+
+    fn last(&mut self) -> &mut Used {
+        self.used.back_mut().expect("a segment is in use")
+    }
+
+    fn account(&mut self, host: HostId) -> &mut Account {
+        self.hosts.entry(host).or_default()
+    }
+}

@@ -1,0 +1,117 @@
+//! The list of the log's segments.
+//!
+//! A segment is durable before it is listed, listed before a batch is written to it, and durably
+//! unlisted before it is reused.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+
+use serde::{Deserialize, Serialize};
+use tessel_wire::log::Ballot;
+use tessel_wire::{HostId, frame};
+
+use crate::error::{Doing, Result};
+use crate::file::{self, STEP_BYTES, Shelf, Writer};
+
+const MANIFEST: &str = "manifest";
+const SEGMENT_PREFIX: &str = "segment-";
+/// Where a segment's batches begin, past the block that says what it is.
+pub const FIRST_OFFSET: u64 = 4096;
+/// The size of a new log, and the least of any segment.
+pub const SMALLEST_SEGMENT: u64 = 32 << 10;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Manifest {
+    /// Oldest first. The last may be still empty.
+    pub segments: Vec<Segment>,
+    /// The number of the first batch in them.
+    pub first_batch: u64,
+    /// Every batch before this one was durable when the manifest was written.
+    pub next_batch: u64,
+    /// Each host's latest, which may have been logged in a segment that is gone.
+    pub ballots: BTreeMap<HostId, Ballot>,
+    /// The entry that each host's snapshot had reached.
+    pub floors: BTreeMap<HostId, u64>,
+}
+
+impl Manifest {
+    pub fn load(shelf: &Shelf) -> Result<Self> {
+        let mut reader = shelf.open(MANIFEST)?;
+        let manifest: Self = reader.value()?;
+        if manifest.segments.is_empty() || manifest.first_batch > i64::MAX as u64 {
+            return Err(reader.damage("it describes no log"));
+        }
+        Ok(manifest)
+    }
+
+    pub fn save(&self, shelf: &Shelf) -> Result<()> {
+        shelf.save(MANIFEST, self)
+    }
+}
+
+/// One life of a segment's file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Segment {
+    /// Which file it is.
+    pub slot: u64,
+    pub salt: u64,
+    /// How much of it was filled in advance. Batches may run on past this.
+    pub size: u64,
+}
+
+impl Segment {
+    /// Gives a file that is not listed a new life, keeping whatever blocks it has.
+    pub fn prepare(shelf: &Shelf, slot: u64, size: u64) -> Result<Self> {
+        let segment = Self { slot, size, salt: file::draw_for(&shelf.path)? };
+        let path = shelf.path.join(segment.name());
+        let file = file::private().open(&path).doing("create", &path)?;
+        resize(&file, size).doing("fill", &path)?;
+        Writer::start(&file, &path, shelf.owner)?.put(&frame::encode(&segment))?;
+        file.sync_all().doing("flush", &path)?;
+        file::sync_folder(&shelf.path)?;
+        Ok(segment)
+    }
+
+    /// All of its bytes.
+    pub fn read(self, shelf: &Shelf) -> Result<Vec<u8>> {
+        let mut reader = shelf.open(&self.name())?;
+        if reader.value::<Self>()? != self {
+            return Err(reader.damage("it is not the segment that the manifest lists"));
+        }
+        let bytes = std::fs::read(&reader.path).doing("read", &reader.path)?;
+        if (bytes.len() as u64) < self.size.max(FIRST_OFFSET) {
+            return Err(reader.damage("it is cut short"));
+        }
+        Ok(bytes)
+    }
+
+    pub fn name(self) -> String {
+        format!("{SEGMENT_PREFIX}{}", self.slot)
+    }
+}
+
+/// Writes real zeros, because the first write to a hole or a merely reserved block changes metadata.
+fn resize(file: &File, size: u64) -> std::io::Result<()> {
+    let mut filled = file.metadata()?.len();
+    while filled < size {
+        let zeros = vec![0; STEP_BYTES.min((size - filled) as usize)];
+        file.write_all_at(&zeros, filled)?;
+        filled += zeros.len() as u64;
+        if filled < size {
+            file.sync_data()?;
+        }
+    }
+    file.set_len(size)
+}
+
+/// Makes an empty log.
+pub fn create(shelf: &Shelf) -> Result<()> {
+    let segments = vec![Segment::prepare(shelf, 0, SMALLEST_SEGMENT)?];
+    Manifest { segments, ..Manifest::default() }.save(shelf)
+}
+
+/// Whether a file of this name is part of the log.
+pub fn owns(name: &str) -> bool {
+    name == MANIFEST || name.starts_with(SEGMENT_PREFIX)
+}

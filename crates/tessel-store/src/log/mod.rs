@@ -1,0 +1,23 @@
+//! The one log that a node's copies share.
+//!
+//! It is a run of numbered *batches*, each one write and one flush, laid in *segments*. A segment
+//! is filled before it is needed and reused afterwards, so a flush has no metadata to write. The
+//! *manifest* lists the segments, so the loss of any is noticed.
+//!
+//! A batch is written only when the one before is durable. So a batch that cannot be read is a torn
+//! write if nothing with a later number is on the disk, and damage if something is. To give the last
+//! batch such a witness, an empty one, the *seal*, is written after each flush. It has no flush of
+//! its own unless the log falls idle, and the next batch overwrites it.
+
+mod appender;
+mod batch;
+mod keeper;
+mod ledger;
+mod manifest;
+mod replay;
+
+pub use appender::Appender;
+pub use keeper::{Keeper, Limit};
+pub use ledger::SharedLedger;
+pub use manifest::{create, owns};
+pub use replay::{History, Replay, read};

@@ -1,0 +1,87 @@
+//! Reading the log back. It changes nothing on the disk.
+
+use std::collections::BTreeMap;
+
+use tessel_wire::log::Record;
+use tessel_wire::{HostId, frame};
+
+use super::batch::{self, Batch};
+use super::ledger::Ledger;
+use super::manifest::{FIRST_OFFSET, Manifest, Segment};
+use crate::error::{Result, StoreError};
+use crate::file::Shelf;
+
+/// Everything in the log, up to any torn write at its end.
+pub struct Replay {
+    pub histories: BTreeMap<HostId, History>,
+    pub ledger: Ledger,
+    /// The last batch's bytes, if nothing shows that its flush succeeded.
+    pub(super) unsealed: Vec<u8>,
+}
+
+/// What the log has of one host.
+#[derive(Default)]
+pub struct History {
+    /// Oldest first.
+    pub records: Vec<Record>,
+    /// Its snapshot has reached at least this entry.
+    pub floor: u64,
+}
+
+pub fn read(shelf: &Shelf) -> Result<Replay> {
+    let manifest = Manifest::load(shelf)?;
+    let mut replay = Replay::new(&manifest);
+    // Every batch before this one is known to have been durable.
+    let mut witnessed = manifest.next_batch;
+    for &segment in &manifest.segments {
+        let bytes = segment.read(shelf)?;
+        let rest = replay.take_batches(shelf, segment, &bytes)?;
+        witnessed = witnessed.max(batch::highest_number(rest, segment.salt).unwrap_or(0));
+    }
+    let next = replay.ledger.next_batch();
+    if witnessed > next {
+        let path = shelf.path.join(replay.ledger.tail().0.name());
+        let problem = format!("the log breaks off at batch {next}, which had been flushed");
+        return Err(StoreError::damaged(&path, problem));
+    }
+    if witnessed == next {
+        replay.unsealed.clear();
+    }
+    Ok(replay)
+}
+
+impl Replay {
+    fn new(manifest: &Manifest) -> Self {
+        let mut histories = BTreeMap::<HostId, History>::new();
+        for (&host, &ballot) in &manifest.ballots {
+            histories.entry(host).or_default().records.push(Record::Ballot(ballot));
+        }
+        for (&host, &floor) in &manifest.floors {
+            histories.entry(host).or_default().floor = floor;
+        }
+        Self { histories, ledger: Ledger::new(manifest), unsealed: Vec::new() }
+    }
+
+    /// Takes the batches that carry the log on, and returns the bytes after them.
+    fn take_batches<'a>(
+        &mut self,
+        shelf: &Shelf,
+        segment: Segment,
+        bytes: &'a [u8],
+    ) -> Result<&'a [u8]> {
+        let mut rest = &bytes[FIRST_OFFSET as usize..];
+        while let Some((body, room)) = batch::take(rest, segment.salt, self.ledger.next_batch()) {
+            let batch: Batch = frame::decode(body)
+                .map_err(|error| StoreError::damaged(&shelf.path.join(segment.name()), error))?;
+            self.unsealed.clear();
+            self.unsealed.extend_from_slice(&rest[..room]);
+            rest = &rest[room..];
+            while self.ledger.tail().0 != segment && self.ledger.roll().is_some() {}
+            self.ledger.note_batch(&batch, (bytes.len() - rest.len()) as u64);
+            for (host, records) in batch {
+                self.histories.entry(host).or_default().records.extend(records);
+            }
+        }
+        Ok(rest)
+    }
+}

@@ -1,0 +1,72 @@
+//! A host's snapshot: a chunk with its host and point, chunks of edits, and an empty chunk.
+
+use tessel_core::disk::Snapshot;
+use tessel_core::state::State;
+use tessel_wire::log::Point;
+use tessel_wire::{HostId, frame};
+
+use crate::error::Result;
+use crate::file::Shelf;
+
+const PREFIX: &str = "snapshot-";
+/// A chunk ends with the first edit that takes it past this size.
+const CHUNK_BYTES: usize = 256 << 10;
+
+/// What the log needs to know of a durable snapshot.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Saved {
+    pub point: Point,
+    pub bytes: u64,
+}
+
+pub fn name(host: HostId) -> String {
+    format!("{PREFIX}{host}")
+}
+
+/// Whose snapshot a file of this name is.
+pub fn host_of(name: &str) -> Option<HostId> {
+    name.strip_prefix(PREFIX)?.parse().ok().map(HostId)
+}
+
+pub fn save(shelf: &Shelf, host: HostId, Snapshot { point, state }: Snapshot) -> Result<Saved> {
+    let bytes = shelf.replace(&name(host), |writer| {
+        writer.put(&frame::encode(&(host, point)))?;
+        let mut edits = state.into_edits().fuse();
+        let mut chunk = Vec::new();
+        loop {
+            while chunk.len() < CHUNK_BYTES
+                && let Some(edit) = edits.next()
+            {
+                frame::encode_into(&edit, &mut chunk);
+            }
+            writer.put(&chunk)?;
+            if chunk.is_empty() {
+                return Ok(());
+            }
+            chunk.clear();
+        }
+    })?;
+    Ok(Saved { point, bytes })
+}
+
+pub fn load(shelf: &Shelf, host: HostId) -> Result<(Snapshot, Saved)> {
+    let mut reader = shelf.open(&name(host))?;
+    let (found, point): (HostId, Point) = reader.value()?;
+    if found != host {
+        return Err(reader.damage(format_args!("it is a snapshot of host {found}")));
+    }
+    let mut state = State::default();
+    while let chunk @ [_, ..] = reader.chunk()? {
+        apply(&mut state, chunk).map_err(|error| reader.damage(error))?;
+    }
+    Ok((Snapshot { point, state }, Saved { point, bytes: reader.size()? }))
+}
+
+fn apply(state: &mut State, mut edits: &[u8]) -> postcard::Result<()> {
+    while !edits.is_empty() {
+        let (edit, rest) = postcard::take_from_bytes(edits)?;
+        state.apply(edit);
+        edits = rest;
+    }
+    Ok(())
+}

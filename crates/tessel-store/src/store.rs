@@ -1,0 +1,197 @@
+//! The three threads that write to a data folder. Each sleeps until it has work.
+//!
+//! One appends to the log and does nothing else. One saves snapshots. The *keeper* does the log's
+//! slow chores ahead of need, and saves the map.
+
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
+use std::sync::{Arc, Mutex};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use tessel_core::disk::{DiskEvent, DiskJob, Snapshot};
+use tessel_wire::log::Record;
+use tessel_wire::{ClusterMap, HostId};
+
+use crate::error::{Doing, Result};
+use crate::file::Shelf;
+use crate::folder::{Lock, MAP};
+use crate::log::{Appender, Keeper, Limit, SharedLedger};
+use crate::snapshot;
+
+/// How long the log must be quiet before its last seal is worth a flush of its own.
+const IDLE: Duration = Duration::from_millis(200);
+/// How soon a wish for a snapshot is repeated.
+const REMIND: Duration = Duration::from_millis(200);
+
+type Notify = Box<dyn Fn(Result<DiskEvent>) + Send + Sync>;
+type Append = (HostId, u64, Vec<Record>);
+
+/// A running data folder. Dropping it finishes the jobs submitted, then unlocks the folder.
+///
+/// Its queues never refuse a job: the core bounds how much it leaves unreported.
+pub struct Store {
+    // Fields drop in order: closing the queues ends the threads, and the lock outlasts them.
+    appends: Sender<Vec<Append>>,
+    snapshots: Sender<(HostId, Snapshot)>,
+    chores: Sender<Chore>,
+    ledger: SharedLedger,
+    _threads: [Joined; 3],
+    _lock: Lock,
+}
+
+enum Chore {
+    /// The ledger has changed in a way that may make work.
+    Look,
+    Map(Arc<ClusterMap>),
+}
+
+impl Store {
+    pub(crate) fn start(
+        shelf: Shelf,
+        log: Appender,
+        limit: Limit,
+        lock: Lock,
+        notify: Notify,
+    ) -> Result<Self> {
+        let ledger = log.ledger().clone();
+        let keeper = Keeper::new(shelf.clone(), ledger.clone(), limit);
+        let crew =
+            Arc::new(Crew { shelf, ledger: ledger.clone(), notify: Mutex::new(Some(notify)) });
+        // Declared first so that, if a thread cannot be started, the queues close before the wait.
+        let (appending, saving, keeping);
+        let (appends, append_queue) = channel();
+        let (snapshots, snapshot_queue) = channel();
+        let (chores, chore_queue) = channel();
+        let (after_append, after_save) = (chores.clone(), chores.clone());
+        appending =
+            crew.spawn("tessel-log", |crew| crew.append(log, append_queue, after_append))?;
+        saving = crew.spawn("tessel-snapshot", |crew| crew.save(snapshot_queue, after_save))?;
+        keeping = crew.spawn("tessel-keeper", |crew| crew.keep(keeper, chore_queue))?;
+        let threads = [appending, saving, keeping];
+        Ok(Self { appends, snapshots, chores, ledger, _threads: threads, _lock: lock })
+    }
+
+    /// Hands over jobs, without waiting for the disk. The appends among them share one flush.
+    pub fn submit(&self, jobs: impl IntoIterator<Item = DiskJob>) {
+        // A send fails only if its thread has stopped, and that has been reported.
+        let mut appends = Vec::new();
+        for job in jobs {
+            match job {
+                DiskJob::Append { host, number, records } => appends.push((host, number, records)),
+                DiskJob::Snapshot(host, snapshot) => {
+                    self.ledger.lock().begin_saving(host);
+                    _ = self.snapshots.send((host, snapshot));
+                }
+                DiskJob::Map(map) => _ = self.chores.send(Chore::Map(map)),
+            }
+        }
+        if !appends.is_empty() {
+            _ = self.appends.send(appends);
+        }
+    }
+}
+
+/// What the threads share.
+struct Crew {
+    shelf: Shelf,
+    ledger: SharedLedger,
+    /// Taken by the first failure.
+    notify: Mutex<Option<Notify>>,
+}
+
+impl Crew {
+    fn spawn(
+        self: &Arc<Self>,
+        name: &str,
+        work: impl FnOnce(&Self) -> Result<()> + Send + 'static,
+    ) -> Result<Joined> {
+        let crew = self.clone();
+        let thread = thread::Builder::new().name(name.into()).spawn(move || {
+            if let Err(error) = work(&crew)
+                && let Some(notify) = crew.notify.lock().expect("notify does not panic").take()
+            {
+                notify(Err(error));
+            }
+        });
+        Ok(Joined(Some(thread.doing("start a thread for", &self.shelf.path)?)))
+    }
+
+    fn report(&self, events: impl IntoIterator<Item = DiskEvent>) {
+        if let Some(notify) = &*self.notify.lock().expect("notify does not panic") {
+            events.into_iter().for_each(|event| notify(Ok(event)));
+        }
+    }
+
+    fn has_failed(&self) -> bool {
+        self.notify.lock().expect("notify does not panic").is_none()
+    }
+
+    fn append(
+        &self,
+        mut log: Appender,
+        queue: Receiver<Vec<Append>>,
+        chores: Sender<Chore>,
+    ) -> Result<()> {
+        let (mut batch, mut numbers) = (Vec::new(), Vec::new());
+        loop {
+            let first = match queue.recv_timeout(IDLE) {
+                Ok(appends) => Some(appends),
+                Err(_) => log.settle().map(|()| queue.recv().ok())?,
+            };
+            let Some(first) = first.filter(|_| !self.has_failed()) else { return Ok(()) };
+            for (host, number, records) in first.into_iter().chain(queue.try_iter().flatten()) {
+                batch.push((host, records));
+                numbers.retain(|&(other, _)| other != host);
+                numbers.push((host, number));
+            }
+            let needs_keeper = log.append(&batch)?;
+            self.report(numbers.drain(..).map(|(host, number)| DiskEvent::Flushed(host, number)));
+            batch.clear();
+            if needs_keeper {
+                _ = chores.send(Chore::Look);
+            }
+        }
+    }
+
+    fn save(&self, queue: Receiver<(HostId, Snapshot)>, chores: Sender<Chore>) -> Result<()> {
+        for (host, snapshot) in queue.iter().take_while(|_| !self.has_failed()) {
+            let saved = snapshot::save(&self.shelf, host, snapshot)?;
+            self.ledger.lock().end_saving(host, saved);
+            self.report([DiskEvent::Saved(host, saved.point)]);
+            _ = chores.send(Chore::Look);
+        }
+        Ok(())
+    }
+
+    fn keep(&self, mut keeper: Keeper, queue: Receiver<Chore>) -> Result<()> {
+        while !self.has_failed() {
+            keeper.tidy()?;
+            self.report(keeper.wishes(REMIND).into_iter().map(DiskEvent::WantSnapshot));
+            let patience = if keeper.is_over_limit() { REMIND } else { Duration::MAX };
+            let first = match queue.recv_timeout(patience) {
+                Ok(chore) => chore,
+                Err(RecvTimeoutError::Timeout) => continue,
+                Err(RecvTimeoutError::Disconnected) if self.has_failed() => break,
+                Err(RecvTimeoutError::Disconnected) => return keeper.close(),
+            };
+            let maps =
+                [first].into_iter().chain(queue.try_iter()).filter_map(|chore| match chore {
+                    Chore::Map(map) => Some(map),
+                    Chore::Look => None,
+                });
+            if let Some(map) = maps.last() {
+                self.shelf.save(MAP, &map)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A thread that is waited for when this is dropped.
+struct Joined(Option<JoinHandle<()>>);
+
+impl Drop for Joined {
+    fn drop(&mut self) {
+        _ = self.0.take().map(JoinHandle::join);
+    }
+}
