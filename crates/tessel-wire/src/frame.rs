@@ -11,7 +11,7 @@ pub const VERSION: u16 = 1;
 
 const MAGIC: &[u8; 6] = b"TESSEL";
 pub const PREAMBLE_BYTES: usize = 8;
-const LENGTH_BYTES: usize = 4;
+pub(crate) const LENGTH_BYTES: usize = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FrameError {

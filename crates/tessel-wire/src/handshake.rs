@@ -8,7 +8,7 @@ use std::sync::Arc;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::frame::{self, FrameError};
+use crate::frame::{self, FrameError, LENGTH_BYTES, PREAMBLE_BYTES};
 use crate::{ClusterId, ClusterMap, Member, NodeId};
 
 /// The most that a node will read from a stranger.
@@ -66,6 +66,10 @@ pub enum Rejection {
     OtherUser,
     #[error("the node could not accept what it was sent: {0}")]
     Invalid(String),
+    #[error("the node waited too long for a hello")]
+    Silent,
+    #[error("the node has as many connections as its limit on open files allows")]
+    Full,
 }
 
 /// Makes a candidate a member. It answers with a `Result<(), Rejection>` once that is on its disk.
@@ -90,4 +94,11 @@ pub fn take<T: DeserializeOwned>(input: &mut &[u8], limit: usize) -> Result<Opti
         *input = rest;
     }
     Ok(opening)
+}
+
+/// How many more bytes can be read after `input` without going past the hello or greeting.
+pub fn missing(input: &[u8]) -> usize {
+    let length = input.get(PREAMBLE_BYTES..).and_then(<[u8]>::first_chunk::<LENGTH_BYTES>);
+    let size = length.map_or(0, |length| u32::from_le_bytes(*length) as usize);
+    (PREAMBLE_BYTES + LENGTH_BYTES + size).saturating_sub(input.len())
 }

@@ -1,0 +1,121 @@
+//! Short, blocking conversations with a node.
+
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::TcpStream;
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use tessel_wire::frame::{self, FrameError};
+use tessel_wire::handshake::{self, Charter, Greeting, Hello, Rejection};
+use tessel_wire::{ClusterMap, limits};
+
+use crate::system;
+
+/// Why a node gave no answer, or not the one hoped for.
+#[derive(Debug, thiserror::Error)]
+pub enum CallError {
+    /// Nothing listens there, or the connection broke.
+    #[error(transparent)]
+    Unreachable(#[from] io::Error),
+    /// It is paused, overloaded or still reading its folder.
+    #[error("the node did not answer in time")]
+    Timeout,
+    /// It said no.
+    #[error(transparent)]
+    Rejected(#[from] Rejection),
+    /// It is not a node of this version.
+    #[error(transparent)]
+    Garbled(#[from] FrameError),
+    /// Its greeting does not go with the hello.
+    #[error("the node answered a different question")]
+    Unexpected,
+}
+
+/// Asks one node, once, for the newest map that it has seen.
+pub fn fetch_map(address: &str, timeout: Duration) -> Result<Arc<ClusterMap>, CallError> {
+    match Call::open(address, Hello::Map, timeout)? {
+        (_, Greeting::Map(map)) => Ok(map),
+        _ => Err(CallError::Unexpected),
+    }
+}
+
+pub(crate) struct Call(TcpStream);
+
+impl Call {
+    /// `timeout` applies to each step. A refusal is an error.
+    pub fn open(
+        address: &str,
+        hello: Hello,
+        timeout: Duration,
+    ) -> Result<(Self, Greeting), CallError> {
+        let mut call = Self(connect(address, timeout)?);
+        let mut bytes = Vec::new();
+        handshake::put(&hello, &mut bytes);
+        match call.exchange(&bytes, timeout, handshake::take)? {
+            Greeting::Refused(rejection) => Err(rejection.into()),
+            greeting => Ok((call, greeting)),
+        }
+    }
+
+    /// Returns once the candidate has the charter on its disk.
+    pub fn grant(mut self, charter: &Charter, timeout: Duration) -> Result<(), CallError> {
+        let mut bytes = Vec::new();
+        frame::put(charter, &mut bytes);
+        let verdict: Result<(), Rejection> = self.exchange(&bytes, timeout, frame::take)?;
+        Ok(verdict?)
+    }
+
+    fn exchange<T>(
+        &mut self,
+        request: &[u8],
+        timeout: Duration,
+        take: fn(&mut &[u8], usize) -> Result<Option<T>, FrameError>,
+    ) -> Result<T, CallError> {
+        self.0.set_write_timeout(Some(timeout))?;
+        self.0.set_read_timeout(Some(timeout))?;
+        self.0.write_all(request)?;
+        let (mut input, mut buffer) = (Vec::new(), [0; 4096]);
+        loop {
+            if let Some(answer) = take(&mut &*input, limits::FRAME_BYTES)? {
+                return Ok(answer);
+            }
+            match self.0.read(&mut buffer) {
+                Ok(0) => return Err(io::Error::from(ErrorKind::ConnectionReset).into()),
+                Ok(count) => input.extend_from_slice(&buffer[..count]),
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    return Err(CallError::Timeout);
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+    }
+}
+
+fn connect(address: &str, timeout: Duration) -> io::Result<TcpStream> {
+    let found = system::resolve(address)?;
+    let connect = |address| TcpStream::connect_timeout(address, timeout);
+    let stream = found[1..].iter().fold(connect(&found[0]), |so_far, next| {
+        so_far.or_else(|error| connect(next).map_err(|_| error))
+    })?;
+    // A connect to a closed port on this machine can draw that very port, and meet itself.
+    if stream.local_addr()? == stream.peer_addr()? {
+        return Err(ErrorKind::ConnectionRefused.into());
+    }
+    stream.set_nodelay(true)?;
+    Ok(stream)
+}
+
+/// Gives each item a thread, since each may wait long for its node.
+pub(crate) fn in_parallel<T: Send, R: Send>(
+    items: impl IntoIterator<Item = T>,
+    work: impl Fn(T) -> R + Sync,
+) -> Vec<R> {
+    let work = &work;
+    thread::scope(|scope| {
+        let threads: Vec<_> =
+            items.into_iter().map(|item| scope.spawn(move || work(item))).collect();
+        threads.into_iter().map(|thread| thread.join().expect("calls do not panic")).collect()
+    })
+}

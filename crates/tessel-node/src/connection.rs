@@ -1,0 +1,221 @@
+//! Frames over one non-blocking socket, in as few system calls as can be.
+//!
+//! - A short read has emptied the socket and a short write has filled it, so neither is followed by
+//!   a call that could only say so.
+//! - It asks to hear of room to write only while it is short of room. A Unix socket would otherwise
+//!   wake the loop each time the other side read.
+//! - Bytes are read into the caller's buffer, and only an unfinished frame is kept.
+
+use std::io::{self, ErrorKind, Read};
+use std::time::Duration;
+
+use mio::Interest;
+use mio::event::Event;
+use rustix::io::Errno;
+use rustix::net::SendFlags;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use socket2::{Socket, TcpKeepalive};
+use tessel_wire::frame::{self, FrameError};
+use tessel_wire::handshake;
+
+use crate::reactor::{Owner, Registry};
+
+/// The most that an empty send buffer holds on to.
+const SPARE_BYTES: usize = 4096;
+
+/// Why a connection is of no more use.
+#[derive(Debug, thiserror::Error)]
+pub enum Broken {
+    #[error("the other side closed the connection")]
+    Closed,
+    #[error(transparent)]
+    Garbled(#[from] FrameError),
+    #[error(transparent)]
+    Failed(io::Error),
+}
+
+impl From<io::Error> for Broken {
+    fn from(error: io::Error) -> Self {
+        use ErrorKind::*;
+        match error.kind() {
+            ConnectionReset | ConnectionRefused | BrokenPipe => Self::Closed,
+            _ => Self::Failed(error),
+        }
+    }
+}
+
+pub struct Connection {
+    socket: Socket,
+    registry: Registry,
+    owner: Owner,
+    interest: Interest,
+    readable: bool,
+    writable: bool,
+    hung_up: bool,
+    /// The start of a frame.
+    partial: Vec<u8>,
+    outbox: Vec<u8>,
+    /// How much of the outbox the kernel has taken.
+    sent: usize,
+}
+
+impl Connection {
+    pub fn new(
+        socket: Socket,
+        registry: &Registry,
+        owner: Owner,
+        interest: Interest,
+    ) -> io::Result<Self> {
+        registry.add(&socket, owner, interest)?;
+        Ok(Self {
+            socket,
+            registry: registry.clone(),
+            owner,
+            interest,
+            readable: false,
+            writable: true,
+            hung_up: false,
+            partial: Vec::new(),
+            outbox: Vec::new(),
+            sent: 0,
+        })
+    }
+
+    pub fn socket(&self) -> &Socket {
+        &self.socket
+    }
+
+    /// Sends its events to `owner` from now on, beginning with one for any input that is waiting.
+    pub fn hand_to(&mut self, owner: Owner) -> io::Result<()> {
+        self.owner = owner;
+        self.registry.change(&self.socket, owner, self.interest)
+    }
+
+    /// Has the kernel notice, within half a minute, if the other side's machine is gone.
+    pub fn keep_alive(&self) -> io::Result<()> {
+        let (idle, interval) = (Duration::from_secs(10), Duration::from_secs(5));
+        let probes = TcpKeepalive::new().with_time(idle).with_interval(interval).with_retries(4);
+        self.socket.set_tcp_keepalive(&probes)
+    }
+
+    /// An event that was meant for an earlier socket of the same owner does no harm.
+    pub fn note(&mut self, event: &Event) {
+        self.hung_up |= event.is_read_closed() || event.is_error();
+        self.readable |= event.is_readable() || self.hung_up;
+        self.writable |= event.is_writable() || self.hung_up;
+    }
+
+    pub fn has_hung_up(&self) -> bool {
+        self.hung_up
+    }
+
+    pub fn can_receive(&self) -> bool {
+        self.readable
+    }
+
+    pub fn can_flush(&self) -> bool {
+        self.writable && self.unsent() > 0
+    }
+
+    pub fn unsent(&self) -> usize {
+        self.outbox.len() - self.sent
+    }
+
+    /// Reads once, up to the size of `buffer`, and delivers every message that is then whole.
+    pub fn receive<T: DeserializeOwned>(
+        &mut self,
+        buffer: &mut [u8],
+        limit: usize,
+        mut deliver: impl FnMut(T),
+    ) -> Result<(), Broken> {
+        let mut take_all = |mut input: &[u8]| {
+            while let Some(message) = frame::take(&mut input, limit)? {
+                deliver(message);
+            }
+            Ok::<_, FrameError>(input.len())
+        };
+        let fresh = self.read(buffer)?;
+        if self.partial.is_empty() {
+            let left = take_all(fresh)?;
+            self.partial = fresh[fresh.len() - left..].to_vec();
+        } else {
+            self.partial.extend_from_slice(fresh);
+            let left = take_all(&self.partial)?;
+            if left < self.partial.len() {
+                self.partial = self.partial.split_off(self.partial.len() - left);
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads the other side's hello or greeting, and not a byte beyond it.
+    pub fn receive_opening<T: DeserializeOwned>(&mut self) -> Result<Option<T>, Broken> {
+        let mut buffer = [0; handshake::HELLO_BYTES];
+        while self.readable {
+            let missing = handshake::missing(&self.partial).min(buffer.len());
+            let fresh = self.read(&mut buffer[..missing])?;
+            self.partial.extend_from_slice(fresh);
+            if let Some(opening) = handshake::take(&mut &*self.partial, handshake::HELLO_BYTES)? {
+                self.partial = Vec::new();
+                return Ok(Some(opening));
+            }
+        }
+        Ok(None)
+    }
+
+    fn read<'a>(&mut self, buffer: &'a mut [u8]) -> Result<&'a [u8], Broken> {
+        match (&self.socket).read(buffer) {
+            Ok(0) => Err(Broken::Closed),
+            Ok(count) => {
+                // An end that came with the data brings no event of its own.
+                self.readable = count == buffer.len() || self.hung_up;
+                Ok(&buffer[..count])
+            }
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                (self.readable, self.hung_up) = (false, false);
+                Ok(&[])
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Where to append frames, for the next flush.
+    pub fn outbox(&mut self) -> &mut Vec<u8> {
+        &mut self.outbox
+    }
+
+    pub fn queue_opening(&mut self, opening: &impl Serialize) {
+        handshake::put(opening, &mut self.outbox);
+    }
+
+    /// Writes once, if there is something to write and there may be room.
+    pub fn flush(&mut self) -> Result<(), Broken> {
+        if !self.can_flush() {
+            return Ok(());
+        }
+        match rustix::net::send(&self.socket, &self.outbox[self.sent..], SendFlags::NOSIGNAL) {
+            Ok(count) => self.sent += count,
+            Err(Errno::AGAIN) => {}
+            Err(error) => return Err(io::Error::from(error).into()),
+        }
+        if self.sent >= self.unsent() {
+            self.outbox.drain(..self.sent);
+            self.sent = 0;
+        }
+        self.writable = self.outbox.is_empty();
+        if self.writable {
+            self.outbox.shrink_to(SPARE_BYTES);
+        }
+        let interest = if self.writable {
+            Interest::READABLE
+        } else {
+            Interest::READABLE | Interest::WRITABLE
+        };
+        if interest != self.interest {
+            self.interest = interest;
+            self.hand_to(self.owner)?;
+        }
+        Ok(())
+    }
+}

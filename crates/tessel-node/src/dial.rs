@@ -1,0 +1,212 @@
+//! Making a link to one peer, for as long as there is traffic for it.
+//!
+//! TCP waits a second before it repeats a lost SYN, and a cluster cannot wait so long after a
+//! partition heals. So a dial starts a fresh connect every tenth of a second. It also keeps its
+//! oldest one going, for a peer that is merely far away.
+//!
+//! Messages are held here, and none is written before the peer's greeting. Giving up a dial in
+//! favour of the peer's own therefore loses nothing.
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use mio::Interest;
+use mio::event::Event;
+use socket2::{Domain, Socket, Type};
+use tessel_wire::NodeId;
+use tessel_wire::handshake::{Greeting, Hello, LinkId, Rejection};
+
+use crate::addresses::Addresses;
+use crate::connection::{Broken, Connection};
+use crate::reactor::{Owner, Registry};
+
+const CONNECT_EVERY: Duration = Duration::from_millis(100);
+const RETRY_AFTER: Duration = Duration::from_millis(50);
+/// How long a connect may take, or a greeting. A busy peer is slow to greet, but the network's own
+/// faults show sooner, by [`STALL`].
+const PATIENCE: Duration = Duration::from_secs(1);
+/// How long a message is held, and how long dialling goes on after the last.
+const HOLD: Duration = Duration::from_secs(1);
+/// How long a retransmission may go unacknowledged before a link is given up. It is the peer's
+/// kernel that acknowledges, so a peer that is only busy does not trip this.
+pub const STALL: Duration = Duration::from_millis(300);
+
+/// What all of a node's dials share.
+pub struct Dialler {
+    pub me: NodeId,
+    pub addresses: Addresses,
+    pub registry: Registry,
+    pub last_link: LinkId,
+}
+
+impl Dialler {
+    pub fn next_link(&mut self) -> LinkId {
+        self.last_link.serial += 1;
+        self.last_link
+    }
+
+    fn connect(&self, peer: NodeId, address: SocketAddr) -> io::Result<Connection> {
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+        socket.set_tcp_nodelay(true)?;
+        // The port that this draws may be one that a stopped node is about to listen on again.
+        socket.set_reuse_address(true)?;
+        if let Err(error) = socket.connect(&address.into())
+            && error.raw_os_error() != Some(rustix::io::Errno::INPROGRESS.raw_os_error())
+        {
+            return Err(error);
+        }
+        Connection::new(socket, &self.registry, Owner::Peer(peer), Interest::WRITABLE)
+    }
+}
+
+pub enum Progress {
+    Pending,
+    Linked(Connection, LinkId),
+    /// The peer is not there, and messages for it were dropped. Dialling goes on.
+    Refused,
+    /// There has been no traffic for a while.
+    Unwanted,
+}
+
+pub struct Dial {
+    peer: NodeId,
+    /// At most two, each with its deadline: the oldest and the newest.
+    connecting: Vec<(Connection, Instant)>,
+    /// One that has connected and said hello. There are then no others.
+    hailing: Option<Connection>,
+    tries: usize,
+    /// When to connect again.
+    pub due: Instant,
+    pub held: Vec<u8>,
+    held_until: Instant,
+    wanted_until: Instant,
+}
+
+impl Dial {
+    pub fn new(peer: NodeId, now: Instant) -> Self {
+        Self {
+            peer,
+            connecting: Vec::new(),
+            hailing: None,
+            tries: 0,
+            due: now,
+            held: Vec::new(),
+            held_until: now,
+            wanted_until: now + HOLD,
+        }
+    }
+
+    /// Where to put a message until there is a link.
+    pub fn hold(&mut self, now: Instant) -> &mut Vec<u8> {
+        self.wanted_until = now + HOLD;
+        if self.held.is_empty() {
+            self.held_until = now + HOLD;
+        }
+        &mut self.held
+    }
+
+    /// Whether the peer may already have taken this dial for the link.
+    pub fn has_said_hello(&self) -> bool {
+        self.hailing.is_some()
+    }
+
+    pub fn note(&mut self, event: &Event) {
+        if let Some(connection) = &mut self.hailing {
+            connection.note(event);
+        }
+    }
+
+    /// The peer's name has been looked up, which may be all that this was waiting for.
+    pub fn resolved(&mut self, now: Instant) {
+        if self.tries == 0 {
+            self.due = now;
+        }
+    }
+
+    pub fn advance(&mut self, dialler: &mut Dialler, now: Instant) -> Progress {
+        if self.held_until <= now {
+            self.held = Vec::new();
+        }
+        self.step(dialler, now).unwrap_or_else(|why| {
+            tracing::debug!(peer = %self.peer, %why, "could not link");
+            self.rest(now);
+            if matches!(why, Broken::Failed(_)) || self.held.is_empty() {
+                return Progress::Pending;
+            }
+            self.held = Vec::new();
+            Progress::Refused
+        })
+    }
+
+    fn step(&mut self, dialler: &mut Dialler, now: Instant) -> Result<Progress, Broken> {
+        if let Some(connection) = self.take_connected()? {
+            self.hail(connection, dialler)?;
+            self.due = now + PATIENCE;
+        }
+        if let Some(connection) = &mut self.hailing {
+            match connection.receive_opening()? {
+                None => {}
+                Some(Greeting::Peer(link)) => {
+                    return Ok(Progress::Linked(self.hailing.take().expect("it greeted"), link));
+                }
+                // The peer's own dial is on its way.
+                Some(Greeting::Refused(Rejection::Duplicate)) => self.rest(now),
+                Some(greeting) => {
+                    tracing::debug!(peer = %self.peer, ?greeting, "not the peer that was dialled");
+                    return Err(Broken::Closed);
+                }
+            }
+        }
+        if self.due <= now {
+            if self.wanted_until <= now {
+                return Ok(Progress::Unwanted);
+            }
+            self.connect(dialler, now)?;
+        }
+        Ok(Progress::Pending)
+    }
+
+    fn connect(&mut self, dialler: &mut Dialler, now: Instant) -> io::Result<()> {
+        self.hailing = None;
+        self.due = now + CONNECT_EVERY;
+        self.connecting.retain(|(_, deadline)| now < *deadline);
+        self.connecting.truncate(1);
+        if let Some(address) = dialler.addresses.pick(self.peer, self.tries, now) {
+            self.tries += 1;
+            self.connecting.push((dialler.connect(self.peer, address)?, now + PATIENCE));
+        }
+        Ok(())
+    }
+
+    fn take_connected(&mut self) -> Result<Option<Connection>, Broken> {
+        for (index, (connection, _)) in self.connecting.iter().enumerate() {
+            let socket = connection.socket();
+            if let Some(error) = socket.take_error()? {
+                return Err(error.into());
+            }
+            let Ok(remote) = socket.peer_addr() else { continue };
+            // A connect to a closed port on this machine can draw that very port, and meet itself.
+            if remote == socket.local_addr()? {
+                return Err(Broken::Closed);
+            }
+            return Ok(self.connecting.drain(..).nth(index).map(|(connection, _)| connection));
+        }
+        Ok(None)
+    }
+
+    fn hail(&mut self, mut connection: Connection, dialler: &mut Dialler) -> Result<(), Broken> {
+        connection.socket().set_tcp_user_timeout(Some(STALL))?;
+        let (cluster, link) = (dialler.addresses.map.cluster, dialler.next_link());
+        connection.queue_opening(&Hello::Peer { cluster, from: dialler.me, to: self.peer, link });
+        connection.flush()?;
+        self.hailing = Some(connection);
+        Ok(())
+    }
+
+    fn rest(&mut self, now: Instant) {
+        self.connecting.clear();
+        self.hailing = None;
+        self.due = now + RETRY_AFTER;
+    }
+}

@@ -1,0 +1,187 @@
+//! Accepts connections and reads their hellos.
+//!
+//! Until it has said hello a caller is a stranger, and can cost the node one small buffer and one
+//! descriptor for a few seconds. No number of callers can take the descriptors that the disk needs.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
+use std::os::unix::net::UnixStream;
+use std::time::{Duration, Instant};
+
+use mio::Interest;
+use mio::event::Event;
+use rustix::net::sockopt::socket_peercred;
+use socket2::Socket;
+use tessel_wire::handshake::{Greeting, Hello, Rejection};
+
+use crate::connection::{Broken, Connection};
+use crate::reactor::{Owner, Registry};
+use crate::{Listener, system};
+
+/// How long a stranger has to say hello, or to take its answer.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// How long to leave callers in the backlog when the system is out of descriptors or memory.
+const PAUSE: Duration = Duration::from_millis(50);
+const ACCEPTS_PER_TURN: usize = 32;
+/// Descriptors kept back for the disk, and for dialling peers.
+const RESERVED_FILES: u64 = 64;
+
+/// Someone who has said hello.
+pub struct Caller {
+    pub connection: Connection,
+    pub over_tcp: bool,
+}
+
+struct Stranger {
+    caller: Caller,
+    deadline: Instant,
+    /// It has been answered, and stays only until the answer is sent.
+    leaving: bool,
+}
+
+pub struct Door {
+    listener: Option<Listener>,
+    registry: Registry,
+    file_limit: u64,
+    /// When to accept next, if anyone may be in a backlog.
+    accept_at: Option<Instant>,
+    /// In order of arrival, and so of deadline.
+    strangers: BTreeMap<u64, Stranger>,
+    arrivals: u64,
+}
+
+impl Door {
+    pub fn new(listener: Option<Listener>, registry: Registry) -> io::Result<Self> {
+        for socket in listener.iter().flat_map(|listener| [&listener.tcp, &listener.unix]) {
+            registry.add(socket, Owner::Listener, Interest::READABLE)?;
+        }
+        let file_limit = system::file_limit();
+        let strangers = BTreeMap::new();
+        Ok(Self { listener, registry, file_limit, accept_at: None, strangers, arrivals: 0 })
+    }
+
+    pub fn unix_name(&self) -> Option<String> {
+        self.listener.as_ref().map(|listener| listener.unix_name.clone())
+    }
+
+    /// Takes an event for a listener or a stranger, which may complete a hello.
+    pub fn note(&mut self, owner: Owner, event: &Event) -> Option<(Hello, Caller)> {
+        let Owner::Stranger(number) = owner else {
+            self.accept_at.get_or_insert_with(Instant::now);
+            return None;
+        };
+        let mut stranger = self.strangers.remove(&number)?;
+        let connection = &mut stranger.caller.connection;
+        connection.note(event);
+        let stays = if stranger.leaving {
+            connection.flush().is_ok() && connection.unsent() > 0
+        } else {
+            match connection.receive_opening() {
+                Ok(Some(hello)) => return Some((hello, stranger.caller)),
+                Ok(None) => true,
+                Err(Broken::Garbled(error)) => {
+                    self.refuse(stranger.caller, Rejection::Invalid(error.to_string()));
+                    return None;
+                }
+                Err(_) => false,
+            }
+        };
+        if stays {
+            self.strangers.insert(number, stranger);
+        }
+        None
+    }
+
+    /// Accepts a few callers, and turns away those that have been silent for too long.
+    pub fn poll(&mut self, now: Instant) {
+        if self.accept_at.is_some_and(|at| at <= now) {
+            self.accept_at = match (self.accept(true), self.accept(false)) {
+                (Ok(false), Ok(false)) => None,
+                (Ok(_), Ok(_)) => Some(now),
+                (Err(error), _) | (_, Err(error)) => {
+                    tracing::warn!(%error, "cannot accept connections for now");
+                    Some(now + PAUSE)
+                }
+            };
+        }
+        while let Some(oldest) = self.strangers.first_entry()
+            && oldest.get().deadline <= now
+        {
+            let stranger = oldest.remove();
+            if !stranger.leaving {
+                self.refuse(stranger.caller, Rejection::Silent);
+            }
+        }
+    }
+
+    pub fn next_timer(&self) -> Option<Instant> {
+        let deadline = self.strangers.values().next().map(|stranger| stranger.deadline);
+        deadline.into_iter().chain(self.accept_at).min()
+    }
+
+    /// Whether there may be more in that backlog.
+    fn accept(&mut self, over_tcp: bool) -> io::Result<bool> {
+        for _ in 0..ACCEPTS_PER_TURN {
+            let Some(listener) = &self.listener else { return Ok(false) };
+            match if over_tcp { &listener.tcp } else { &listener.unix }.accept() {
+                Ok((socket, _)) => self.admit(socket, over_tcp)?,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
+                Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(true)
+    }
+
+    /// Lets in a worker from this process.
+    pub fn attach(&mut self, stream: UnixStream) {
+        if let Err(error) = self.admit(stream.into(), false) {
+            tracing::warn!(%error, "cannot attach a worker");
+        }
+    }
+
+    fn admit(&mut self, socket: Socket, over_tcp: bool) -> io::Result<()> {
+        socket.set_nonblocking(true)?;
+        // The kernel hands out the lowest free descriptor, so a high one means that few are left.
+        let rejection = if socket.as_raw_fd() as u64 + RESERVED_FILES >= self.file_limit {
+            Some(Rejection::Full)
+        } else if !over_tcp && socket_peercred(&socket)?.uid != rustix::process::geteuid() {
+            Some(Rejection::OtherUser)
+        } else {
+            None
+        };
+        self.arrivals += 1;
+        let owner = Owner::Stranger(self.arrivals);
+        let connection = Connection::new(socket, &self.registry, owner, Interest::READABLE)?;
+        let caller = Caller { connection, over_tcp };
+        match rejection {
+            Some(rejection) => self.refuse(caller, rejection),
+            None => self.keep(caller, false),
+        }
+        Ok(())
+    }
+
+    /// Files the latest arrival.
+    fn keep(&mut self, caller: Caller, leaving: bool) {
+        let deadline = Instant::now() + PATIENCE;
+        self.strangers.insert(self.arrivals, Stranger { caller, deadline, leaving });
+    }
+
+    pub fn refuse(&mut self, caller: Caller, rejection: Rejection) {
+        tracing::debug!(%rejection, "turned a connection away");
+        self.dismiss(caller, &Greeting::Refused(rejection));
+    }
+
+    /// Sends a greeting, and closes the connection once it has gone.
+    pub fn dismiss(&mut self, mut caller: Caller, greeting: &Greeting) {
+        let connection = &mut caller.connection;
+        connection.queue_opening(greeting);
+        if connection.flush().is_ok() && connection.unsent() > 0 {
+            self.arrivals += 1;
+            if connection.hand_to(Owner::Stranger(self.arrivals)).is_ok() {
+                self.keep(caller, true);
+            }
+        }
+    }
+}

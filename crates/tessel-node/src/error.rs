@@ -1,0 +1,52 @@
+//! Why a node did not start, or stopped.
+
+use std::io;
+use std::sync::Arc;
+
+use tessel_store::StoreError;
+use tessel_wire::ClusterId;
+
+/// Why a node did not start, or stopped.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum NodeError {
+    /// The address is malformed, taken, or not this machine's.
+    #[error("cannot listen on {0}: {1}")]
+    Listen(String, Arc<io::Error>),
+    /// The data folder could not be read or written.
+    #[error(transparent)]
+    Store(Arc<StoreError>),
+    /// Most of the seeds that it asked are in another cluster, and none is in its own.
+    #[error(
+        "this folder belongs to cluster {ours}, but the node at {seed} is in cluster {theirs}; \
+         start this node on its own folder, or on an empty one"
+    )]
+    OtherCluster {
+        /// The folder's cluster.
+        ours: ClusterId,
+        /// One seed that disagrees.
+        seed: String,
+        /// That seed's cluster.
+        theirs: ClusterId,
+    },
+    /// The operating system refused something that a node cannot do without.
+    #[error("the node's event loop failed: {0}")]
+    System(Arc<io::Error>),
+    /// One of Tessel's own invariants was broken.
+    #[error("the node stopped on a bug in Tessel: {0}")]
+    Panicked(String),
+    /// It was told to stop before it could serve.
+    #[error("the node was stopped")]
+    Stopped,
+}
+
+impl From<StoreError> for NodeError {
+    fn from(error: StoreError) -> Self {
+        Self::Store(Arc::new(error))
+    }
+}
+
+impl From<io::Error> for NodeError {
+    fn from(error: io::Error) -> Self {
+        Self::System(Arc::new(error))
+    }
+}

@@ -1,0 +1,144 @@
+//! Founding a cluster out of nodes that are waiting in their lobbies.
+//!
+//! The founder first holds every node, so that two founders cannot split them, and only then sends
+//! the charters. If it is interrupted between charters, some nodes have a map that carries the other
+//! nodes' tokens. A second founder, or those nodes' own seeds, can then finish the same cluster. A
+//! member that has lost its disk has a new token, so it is never founded again.
+
+use std::collections::BTreeSet;
+use std::io::ErrorKind;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use tessel_core::placement;
+use tessel_wire::handshake::{Charter, Greeting, Hello};
+use tessel_wire::{ClusterId, ClusterMap, Member};
+
+use crate::call::{Call, in_parallel};
+use crate::{CallError, system};
+
+const RETRY_AFTER: Duration = Duration::from_millis(20);
+const HELLO_TIMEOUT: Duration = Duration::from_secs(2);
+/// Enrolling takes several flushes.
+const CHARTER_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Why a cluster was not founded.
+#[derive(Debug, thiserror::Error)]
+pub enum FoundError {
+    /// No address was given.
+    #[error("a cluster needs at least one node")]
+    NoNodes,
+    /// An address was given twice, or two nodes advertise the same one.
+    #[error("two of the nodes have the address {0}; give each one that the others can reach")]
+    SameAddress(String),
+    /// Nothing was changed.
+    #[error(
+        "the node at {address} is already in cluster {cluster}; a cluster is founded only once"
+    )]
+    AlreadyFounded {
+        /// One node that is a member.
+        address: String,
+        /// Its cluster.
+        cluster: ClusterId,
+    },
+    /// The node at this address could not be held. Nothing was changed.
+    #[error("nothing was founded, because of the node at {0}: {1}")]
+    Unavailable(String, CallError),
+    /// The node at this address may have missed its charter.
+    #[error("the node at {0} may not have enrolled ({1}); found the cluster again to finish")]
+    Interrupted(String, CallError),
+}
+
+enum Standing {
+    Candidate(Call, Member),
+    Member(Arc<ClusterMap>),
+}
+
+/// Makes the nodes at these addresses a cluster, numbered from 1 in the order given, or finishes
+/// doing so. It waits up to `patience` for nodes that are still starting.
+pub fn found_cluster(
+    addresses: &[String],
+    patience: Duration,
+) -> Result<Arc<ClusterMap>, FoundError> {
+    check_distinct(addresses)?;
+    system::raise_file_limit();
+    let deadline = Instant::now() + patience;
+    let (mut candidates, mut founded, mut failure) = (Vec::new(), Vec::new(), None);
+    for (address, standing) in in_parallel(addresses, |address| (address, hold(address, deadline)))
+    {
+        match standing {
+            Ok(Standing::Candidate(call, member)) => candidates.push((address, call, member)),
+            Ok(Standing::Member(map)) => founded.push((address, map)),
+            Err(error) => {
+                _ = failure.get_or_insert(FoundError::Unavailable(address.clone(), error))
+            }
+        }
+    }
+    let members: Vec<_> = candidates.iter().map(|(.., member)| member.clone()).collect();
+    let unfinished = unfinished(&founded, &members)?;
+    failure.map_or(Ok(()), Err)?;
+    let map = unfinished.map_or_else(|| draw_up(members), Ok)?;
+
+    let verdicts = in_parallel(candidates, |(address, call, member)| {
+        let (&node, _) = (map.members.iter())
+            .find(|(_, listed)| **listed == member)
+            .expect("every candidate is in the map");
+        call.grant(&Charter { node, map: map.clone() }, CHARTER_TIMEOUT)
+            .map_err(|error| FoundError::Interrupted(address.clone(), error))
+    });
+    verdicts.into_iter().collect::<Result<(), _>>().map(|()| map)
+}
+
+fn hold(address: &str, deadline: Instant) -> Result<Standing, CallError> {
+    loop {
+        match Call::open(address, Hello::Founder, HELLO_TIMEOUT) {
+            Ok((call, Greeting::Candidate(member))) => {
+                return Ok(Standing::Candidate(call, member));
+            }
+            Ok((_, Greeting::Map(map))) => return Ok(Standing::Member(map)),
+            Ok(_) => return Err(CallError::Unexpected),
+            Err(error) if may_pass(&error) && Instant::now() < deadline => {
+                thread::sleep(RETRY_AFTER)
+            }
+            Err(error) => return Err(error),
+        }
+    }
+}
+
+fn may_pass(error: &CallError) -> bool {
+    match error {
+        CallError::Unreachable(error) => error.kind() != ErrorKind::InvalidInput,
+        other => matches!(other, CallError::Timeout),
+    }
+}
+
+/// The map that an interrupted founder meant these candidates to have, if any node is a member.
+fn unfinished(
+    founded: &[(&String, Arc<ClusterMap>)],
+    candidates: &[Member],
+) -> Result<Option<Arc<ClusterMap>>, FoundError> {
+    let Some((address, map)) = founded.first() else { return Ok(None) };
+    let awaited = |candidate| map.members.values().any(|member| member == candidate);
+    let agreed = founded.iter().all(|(_, other)| other.cluster == map.cluster);
+    if agreed && !candidates.is_empty() && candidates.iter().all(awaited) {
+        return Ok(Some(map.clone()));
+    }
+    Err(FoundError::AlreadyFounded { address: (*address).clone(), cluster: map.cluster })
+}
+
+fn draw_up(members: Vec<Member>) -> Result<Arc<ClusterMap>, FoundError> {
+    if members.is_empty() {
+        return Err(FoundError::NoNodes);
+    }
+    check_distinct(members.iter().map(|member| &member.address))?;
+    Ok(Arc::new(placement::found(ClusterId(system::random()), members)))
+}
+
+fn check_distinct<'a>(addresses: impl IntoIterator<Item = &'a String>) -> Result<(), FoundError> {
+    let mut seen = BTreeSet::new();
+    match addresses.into_iter().find(|&address| !seen.insert(address)) {
+        Some(address) => Err(FoundError::SameAddress(address.clone())),
+        None => Ok(()),
+    }
+}

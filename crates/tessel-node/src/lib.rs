@@ -1,0 +1,37 @@
+//! Drives [`tessel_core::node::Node`] with real sockets, time and a disk.
+//!
+//! One thread owns the core and every socket, and never blocks but in `epoll`. Whatever could block
+//! (the disk, looking up a name, asking seeds for the map) runs elsewhere and posts to its mailbox.
+//!
+//! ```text
+//!  listeners ──► door ──┬──► workers ──┐
+//!             (hellos)  ├──► links ────┼──► driver ◄──► core
+//!                       │     └ dial   │      ▲
+//!                       └──► lobby ────┘      └── mailbox ◄── store, seeds, `Node`
+//!                     (until it is a member)
+//! ```
+
+mod addresses;
+mod call;
+mod connection;
+mod dial;
+mod door;
+mod driver;
+mod error;
+mod founding;
+mod links;
+mod listener;
+mod lobby;
+mod mailbox;
+mod node;
+mod reactor;
+mod seeds;
+mod system;
+mod workers;
+
+pub use call::{CallError, fetch_map};
+pub use error::NodeError;
+pub use founding::{FoundError, found_cluster};
+pub use listener::Listener;
+pub use node::{Config, Node};
+pub use system::{machine_identity, raise_file_limit};

@@ -1,0 +1,242 @@
+//! The links to other nodes: one connection a pair, made when there is first something to send.
+//!
+//! - A message is encoded once, into one buffer, and a connection's buffer dies with it. So a
+//!   message may be lost but is never sent twice.
+//! - A peer has a link, or a dial, or neither. With neither, or with an idle link, it costs nothing.
+//! - When dials cross, the lower node's wins if it has said hello, and otherwise the higher's.
+//!   Neither side has sent a message by then.
+//! - A peer dials only when it has no link, so its hello replaces the link that we have, unless the
+//!   hello is the older of the two.
+
+use std::collections::BTreeSet;
+use std::mem;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Instant;
+
+use mio::event::Event;
+use rustc_hash::FxHashMap;
+use tessel_core::node::Input;
+use tessel_wire::handshake::{Greeting, LinkId, Rejection};
+use tessel_wire::peer::PeerMessage;
+use tessel_wire::{ClusterId, ClusterMap, NodeId, frame, limits};
+
+use crate::addresses::Addresses;
+use crate::connection::{Broken, Connection};
+use crate::dial::{Dial, Dialler, Progress, STALL};
+use crate::mailbox::Mailbox;
+use crate::reactor::{Owner, Registry};
+use crate::system;
+
+const READ_BYTES: usize = 256 << 10;
+/// With this much unsent, further messages for a peer are dropped.
+const BACKLOG_BYTES: usize = 2 * limits::FRAME_BYTES;
+
+struct Link {
+    connection: Connection,
+    /// The peer's name for it.
+    theirs: LinkId,
+    /// Whether the peer is known to use it. If not, it may be a dial that the peer had given up.
+    confirmed: bool,
+}
+
+pub struct Links {
+    dialler: Dialler,
+    links: FxHashMap<NodeId, Link>,
+    dials: FxHashMap<NodeId, Dial>,
+    /// No dial is due before this.
+    dials_due: Option<Instant>,
+    /// Peers whose sockets have news.
+    ready: BTreeSet<NodeId>,
+    unflushed: Vec<NodeId>,
+    buffer: Box<[u8]>,
+}
+
+impl Links {
+    pub fn new(
+        me: NodeId,
+        map: Arc<ClusterMap>,
+        registry: Registry,
+        mailbox: Arc<Mailbox>,
+    ) -> Self {
+        let last_link = LinkId { run: system::random(), serial: 0 };
+        Self {
+            dialler: Dialler { me, addresses: Addresses::new(map, mailbox), registry, last_link },
+            links: FxHashMap::default(),
+            dials: FxHashMap::default(),
+            dials_due: None,
+            ready: BTreeSet::new(),
+            unflushed: Vec::new(),
+            buffer: vec![0; READ_BYTES].into(),
+        }
+    }
+
+    pub fn set_map(&mut self, map: Arc<ClusterMap>) {
+        self.dialler.addresses.map = map;
+    }
+
+    pub fn resolved(&mut self, peer: NodeId, found: Vec<SocketAddr>, now: Instant) {
+        self.dialler.addresses.resolved(peer, found, now);
+        if let Some(dial) = self.dials.get_mut(&peer) {
+            dial.resolved(now);
+            self.ready.insert(peer);
+        }
+    }
+
+    /// Judges a peer's hello. The peer need not be in the map: it may have joined a moment ago.
+    pub fn check(
+        &self,
+        cluster: ClusterId,
+        from: NodeId,
+        to: NodeId,
+        offered: LinkId,
+    ) -> Result<(), Rejection> {
+        let (me, ours) = (self.dialler.me, self.dialler.addresses.map.cluster);
+        let newer =
+            |link: &Link| link.theirs.run == offered.run && link.theirs.serial > offered.serial;
+        let outranked = me < from && self.dials.get(&from).is_some_and(Dial::has_said_hello);
+        if cluster != ours {
+            Err(Rejection::OtherCluster(ours))
+        } else if to != me || from == me {
+            Err(Rejection::OtherNode(me))
+        } else if outranked || self.links.get(&from).is_some_and(newer) {
+            Err(Rejection::Duplicate)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Makes a link of a connection whose hello has passed [`Links::check`].
+    pub fn admit(
+        &mut self,
+        peer: NodeId,
+        theirs: LinkId,
+        mut connection: Connection,
+        inputs: &mut Vec<Input>,
+    ) {
+        let watched = connection.socket().set_tcp_user_timeout(Some(STALL));
+        // Dials that timed out while this node was paused are still in its backlog.
+        if !connection.has_hung_up()
+            && watched.and_then(|()| connection.hand_to(Owner::Peer(peer))).is_ok()
+        {
+            connection.queue_opening(&Greeting::Peer(self.dialler.next_link()));
+            self.establish(peer, Link { connection, theirs, confirmed: false }, inputs);
+        }
+    }
+
+    fn establish(&mut self, peer: NodeId, mut link: Link, inputs: &mut Vec<Input>) {
+        tracing::debug!(%peer, "linked");
+        if let Some(mut dial) = self.dials.remove(&peer) {
+            link.connection.outbox().append(&mut dial.held);
+        }
+        self.links.insert(peer, link);
+        self.ready.insert(peer);
+        self.unflushed.push(peer);
+        inputs.push(Input::PeerLinked(peer));
+    }
+
+    pub fn note(&mut self, peer: NodeId, event: &Event) {
+        if let Some(link) = self.links.get_mut(&peer) {
+            link.connection.note(event);
+            if link.connection.can_flush() {
+                self.unflushed.push(peer);
+            }
+        } else if let Some(dial) = self.dials.get_mut(&peer) {
+            dial.note(event);
+        }
+        self.ready.insert(peer);
+    }
+
+    /// Reads once from each link that has input, and moves the dials along.
+    pub fn poll(&mut self, now: Instant, inputs: &mut Vec<Input>) {
+        if self.dials_due.is_some_and(|due| due <= now) {
+            self.dials_due = self.dials.values().map(|dial| dial.due).filter(|&at| now < at).min();
+            let due = self.dials.iter().filter(|(_, dial)| dial.due <= now);
+            self.ready.extend(due.map(|(&peer, _)| peer));
+        }
+        for peer in mem::take(&mut self.ready) {
+            self.receive(peer, now, inputs);
+            self.advance(peer, now, inputs);
+        }
+    }
+
+    pub fn next_timer(&self, now: Instant) -> Option<Instant> {
+        if self.ready.is_empty() { self.dials_due } else { Some(now) }
+    }
+
+    fn receive(&mut self, peer: NodeId, now: Instant, inputs: &mut Vec<Input>) {
+        let Some(link) = self.links.get_mut(&peer) else { return };
+        if !link.connection.can_receive() {
+            return;
+        }
+        let deliver = |message| {
+            link.confirmed = true;
+            inputs.push(Input::Peer(peer, message));
+        };
+        match link.connection.receive(&mut self.buffer, limits::FRAME_BYTES, deliver) {
+            Ok(()) => self.ready.extend(link.connection.can_receive().then_some(peer)),
+            Err(why) => self.unlink(peer, &why, now, inputs),
+        }
+    }
+
+    fn advance(&mut self, peer: NodeId, now: Instant, inputs: &mut Vec<Input>) {
+        let Some(dial) = self.dials.get_mut(&peer) else { return };
+        let progress = dial.advance(&mut self.dialler, now);
+        self.dials_due = Some(self.dials_due.map_or(dial.due, |due| due.min(dial.due)));
+        match progress {
+            Progress::Pending => {}
+            Progress::Refused => inputs.push(Input::PeerLost(peer)),
+            Progress::Unwanted => drop(self.dials.remove(&peer)),
+            Progress::Linked(connection, theirs) => {
+                self.establish(peer, Link { connection, theirs, confirmed: true }, inputs);
+            }
+        }
+    }
+
+    fn unlink(&mut self, peer: NodeId, why: &Broken, now: Instant, inputs: &mut Vec<Input>) {
+        let link = self.links.remove(&peer).expect("only a link can break");
+        tracing::info!(%peer, %why, "lost a link");
+        match why {
+            Broken::Closed if link.confirmed => inputs.push(Input::PeerLost(peer)),
+            Broken::Closed | Broken::Garbled(_) => {}
+            // It stalled with messages on their way, and the core will want to repeat them.
+            Broken::Failed(_) => _ = self.dial(peer, now),
+        }
+    }
+
+    fn dial(&mut self, peer: NodeId, now: Instant) -> &mut Dial {
+        self.dials.entry(peer).or_insert_with(|| {
+            self.ready.insert(peer);
+            Dial::new(peer, now)
+        })
+    }
+
+    /// Queues a message for the next flush, or drops it.
+    pub fn send(&mut self, peer: NodeId, message: &PeerMessage, now: Instant) {
+        let (backlog, out) = match self.links.get_mut(&peer) {
+            Some(Link { connection, .. }) => {
+                if connection.unsent() == 0 {
+                    self.unflushed.push(peer);
+                }
+                (connection.unsent(), connection.outbox())
+            }
+            None => {
+                let held = self.dial(peer, now).hold(now);
+                (held.len(), held)
+            }
+        };
+        if backlog < BACKLOG_BYTES {
+            frame::put(message, out);
+        }
+    }
+
+    pub fn flush(&mut self, now: Instant, inputs: &mut Vec<Input>) {
+        while let Some(peer) = self.unflushed.pop() {
+            if let Some(link) = self.links.get_mut(&peer)
+                && let Err(why) = link.connection.flush()
+            {
+                self.unlink(peer, &why, now, inputs);
+            }
+        }
+    }
+}

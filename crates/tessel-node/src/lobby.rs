@@ -1,0 +1,130 @@
+//! A node that is in no cluster yet. It never founds one: it waits to be told, in one of two ways.
+//!
+//! - A founder sends it a charter.
+//! - A seed's map has a member at its address. The node is that member, back with an empty disk.
+//!
+//! Either way its copies start founded only if the map carries this folder's token, which shows that
+//! the folder has never held anything else. Otherwise they start blank, and are refilled.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use tessel_store::{Folder, Identity};
+use tessel_wire::handshake::{Charter, Greeting, Hello, Rejection};
+use tessel_wire::{ClusterMap, Member, NodeId, frame, limits};
+
+use crate::NodeError;
+use crate::connection::{Broken, Connection};
+use crate::door::{Caller, Door};
+use crate::mailbox::Mail;
+use crate::reactor::{Owner, Reactor};
+
+const READ_BYTES: usize = 64 << 10;
+
+pub struct Lobby<'a> {
+    folder: &'a mut Folder,
+    door: &'a mut Door,
+    candidate: Member,
+    /// While one is connected, no other is heard, and nor are the seeds.
+    founder: Option<Connection>,
+}
+
+impl<'a> Lobby<'a> {
+    pub fn new(folder: &'a mut Folder, door: &'a mut Door, candidate: Member) -> Self {
+        Self { folder, door, candidate, founder: None }
+    }
+
+    /// Returns once the folder is a member's.
+    pub fn run(mut self, reactor: &mut Reactor) -> Result<(), NodeError> {
+        tracing::info!(address = self.candidate.address, "waiting to be made part of a cluster");
+        while self.folder.membership().is_none() {
+            let mut callers = Vec::new();
+            for (owner, event) in reactor.wait(self.door.next_timer())? {
+                match (owner, &mut self.founder) {
+                    (Owner::Founder, Some(founder)) => founder.note(event),
+                    (Owner::Listener | Owner::Stranger(_), _) => {
+                        callers.extend(self.door.note(owner, event));
+                    }
+                    _ => {}
+                }
+            }
+            self.hear_founder()?;
+            callers.into_iter().for_each(|(hello, caller)| self.greet(hello, caller));
+            for mail in reactor.mailbox.collect() {
+                match mail {
+                    Mail::Seeded(map) => self.recognise(&map)?,
+                    Mail::Attach(stream) => self.door.attach(stream),
+                    Mail::Stop(why) => return Err(why),
+                    Mail::Input(_) | Mail::Resolved(..) => {}
+                }
+            }
+            self.door.poll(Instant::now());
+        }
+        Ok(())
+    }
+
+    fn greet(&mut self, hello: Hello, mut caller: Caller) {
+        if hello != Hello::Founder {
+            return self.door.refuse(caller, Rejection::NoCluster);
+        }
+        if self.is_spoken_for() {
+            return self.door.refuse(caller, Rejection::OtherFounder);
+        }
+        let founder = &mut caller.connection;
+        founder.queue_opening(&Greeting::Candidate(self.candidate.clone()));
+        let watched = founder.keep_alive().and_then(|()| founder.hand_to(Owner::Founder));
+        if !founder.has_hung_up() && watched.is_ok() && founder.flush().is_ok() {
+            self.founder = Some(caller.connection);
+        }
+    }
+
+    fn is_spoken_for(&self) -> bool {
+        self.founder.is_some() || self.folder.membership().is_some()
+    }
+
+    fn hear_founder(&mut self) -> Result<(), NodeError> {
+        let Some(mut founder) = self.founder.take() else { return Ok(()) };
+        let verdict = match receive_charter(&mut founder) {
+            Ok(None) => {
+                self.founder = Some(founder);
+                return Ok(());
+            }
+            Ok(Some(Charter { node, map })) if map.members.get(&node) == Some(&self.candidate) => {
+                Ok(self.enrol(node, &map)?)
+            }
+            Ok(Some(_)) => Err(Rejection::Invalid("the charter is not this node's".into())),
+            Err(why) => Err(Rejection::Invalid(why.to_string())),
+        };
+        frame::put(&verdict, founder.outbox());
+        _ = founder.flush();
+        Ok(())
+    }
+
+    fn recognise(&mut self, map: &Arc<ClusterMap>) -> Result<(), NodeError> {
+        let address = &self.candidate.address;
+        match map.members.iter().find(|(_, member)| member.address == *address) {
+            Some((&node, _)) if !self.is_spoken_for() => self.enrol(node, map)?,
+            Some(_) => {}
+            None => tracing::warn!(cluster = %map.cluster, "the seeds have no member at {address}"),
+        }
+        Ok(())
+    }
+
+    fn enrol(&mut self, node: NodeId, map: &Arc<ClusterMap>) -> Result<(), NodeError> {
+        let token = map.members[&node].token;
+        let is_new = token == self.candidate.token;
+        let founded: Vec<_> = map.copies_on(node).filter(|_| is_new).collect();
+        self.folder.enrol(Identity { node, token }, map, &founded)?;
+        let how = if is_new { "as a new member" } else { "with an empty disk" };
+        tracing::info!(%node, cluster = %map.cluster, "enrolled {how}");
+        Ok(())
+    }
+}
+
+fn receive_charter(founder: &mut Connection) -> Result<Option<Charter>, Broken> {
+    let mut charter = None;
+    while charter.is_none() && founder.can_receive() {
+        founder.receive(&mut [0; READ_BYTES], limits::FRAME_BYTES, |new| charter = Some(new))?;
+    }
+    Ok(charter)
+}

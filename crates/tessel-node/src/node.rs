@@ -1,0 +1,142 @@
+//! A running node, as its owner sees it.
+
+use std::any::Any;
+use std::convert::Infallible;
+use std::os::unix::net::UnixStream;
+use std::panic::{self, AssertUnwindSafe};
+use std::sync::{Arc, OnceLock};
+use std::{io, thread};
+
+use tessel_core::node::Input;
+use tessel_store::Folder;
+use tessel_wire::{ClusterId, ClusterMap, Member, NodeId};
+
+use crate::door::Door;
+use crate::driver::Driver;
+use crate::lobby::Lobby;
+use crate::mailbox::{Mail, Mailbox};
+use crate::reactor::Reactor;
+use crate::{Listener, NodeError, seeds, system};
+
+/// How to run a node. The default suits a lone program.
+#[derive(Debug, Default)]
+pub struct Config {
+    /// Without one, only workers in this process can reach the node.
+    pub listener: Option<Listener>,
+    /// The same for nodes that fail together. By default, [`machine_identity`](crate::machine_identity).
+    pub machine: Option<String>,
+    /// Other nodes of its cluster, which is how it finds its place again if its disk is emptied.
+    pub seeds: Vec<String>,
+}
+
+/// A node, running on a thread of its own. Dropping this stops it, and waits.
+pub struct Node {
+    mailbox: Arc<Mailbox>,
+    life: Arc<Life>,
+}
+
+#[derive(Default)]
+struct Life {
+    serving: OnceLock<Result<(ClusterId, NodeId), NodeError>>,
+    ended: OnceLock<NodeError>,
+}
+
+impl Node {
+    /// Starts a node. If the folder is a member's, this returns once it has been read back.
+    /// Otherwise it returns at once, and the node waits for a founder or for its seeds.
+    pub fn start(folder: Folder, config: Config) -> Result<Self, NodeError> {
+        system::raise_file_limit();
+        let is_member = folder.membership().is_some();
+        let reactor = Reactor::new()?;
+        let (mailbox, life) = (reactor.mailbox.clone(), Arc::<Life>::default());
+        thread::Builder::new().name("tessel-node".into()).spawn({
+            let (mailbox, life) = (mailbox.clone(), life.clone());
+            move || {
+                let run = AssertUnwindSafe(|| run(folder, config, reactor, &life));
+                let Err(why) = panic::catch_unwind(run).unwrap_or_else(|panic| Err(bug(&*panic)));
+                if !matches!(why, NodeError::Stopped) {
+                    tracing::error!("the node has stopped: {why}");
+                }
+                mailbox.close();
+                life.serving.get_or_init(|| Err(why.clone()));
+                life.ended.get_or_init(|| why);
+            }
+        })?;
+        let node = Self { mailbox, life };
+        if is_member {
+            node.wait_serving()?;
+        }
+        Ok(node)
+    }
+
+    /// Waits until the node is a member, and takes workers.
+    pub fn wait_serving(&self) -> Result<(ClusterId, NodeId), NodeError> {
+        self.life.serving.wait().clone()
+    }
+
+    /// A connection for a worker in this process, which begins with a hello like any other. If the
+    /// node has stopped, the connection is already closed.
+    pub fn attach(&self) -> io::Result<UnixStream> {
+        let (ours, theirs) = UnixStream::pair()?;
+        self.mailbox.post(Mail::Attach(ours));
+        Ok(theirs)
+    }
+
+    /// Tells the node of a map that this process has just committed to the directory.
+    pub fn offer_map(&self, map: Arc<ClusterMap>) {
+        self.mailbox.post(Mail::Input(Input::Map(map)));
+    }
+
+    /// Tells the node to stop, and does not wait.
+    pub fn stop(&self) {
+        self.mailbox.post(Mail::Stop(NodeError::Stopped));
+    }
+
+    /// Waits until the node has ended, and let go of its port and its folder. It is an error if
+    /// anything but [`Node::stop`] ended it.
+    pub fn wait(&self) -> Result<(), NodeError> {
+        match self.life.ended.wait() {
+            NodeError::Stopped => Ok(()),
+            error => Err(error.clone()),
+        }
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.stop();
+        self.life.ended.wait();
+    }
+}
+
+fn run(
+    mut folder: Folder,
+    config: Config,
+    mut reactor: Reactor,
+    life: &Life,
+) -> Result<Infallible, NodeError> {
+    let Config { listener, machine, mut seeds } = config;
+    let address = listener.as_ref().map_or("", Listener::address).to_owned();
+    let bound = listener.as_ref().map(|listener| listener.local_addr().to_string());
+    seeds.retain(|seed| *seed != address && Some(seed) != bound.as_ref());
+    let mailbox = reactor.mailbox.clone();
+    let mut door = Door::new(listener, reactor.registry()?)?;
+    if folder.membership().is_none() {
+        let _asking = seeds::find_map(&seeds, mailbox.clone())?;
+        let machine = machine.unwrap_or_else(system::machine_identity);
+        let candidate = Member { address, machine, permanent: true, token: folder.token()? };
+        Lobby::new(&mut folder, &mut door, candidate).run(&mut reactor)?;
+    }
+    let (identity, map) = folder.membership().expect("only members leave the lobby");
+    let (cluster, node) = (map.cluster, identity.node);
+    let _asking = seeds::check_cluster(&seeds, cluster, mailbox)?;
+    let driver = Driver::start(folder, node, map, reactor, door)?;
+    tracing::info!(%node, %cluster, "serving");
+    life.serving.get_or_init(|| Ok((cluster, node)));
+    driver.run()
+}
+
+fn bug(panic: &(dyn Any + Send)) -> NodeError {
+    let text = panic.downcast_ref::<String>().map(String::as_str);
+    NodeError::Panicked(text.or(panic.downcast_ref().copied()).unwrap_or("a panic").to_owned())
+}

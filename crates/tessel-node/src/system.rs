@@ -1,0 +1,49 @@
+//! What a node asks of its machine.
+
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::{fs, io};
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+/// A name for this machine that survives a reboot.
+///
+/// Cloned machines often share a machine id, and unconfigured ones a host name, so it has both. The
+/// id is meant to stay private, so it has only a little of that.
+pub fn machine_identity() -> String {
+    let id = fs::read_to_string("/etc/machine-id").unwrap_or_default();
+    match id.get(..8) {
+        Some(id) => format!("{}-{id}", host_name()),
+        None => host_name(),
+    }
+}
+
+/// Lets this process open as many files as the system allows it.
+pub fn raise_file_limit() {
+    let limit = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
+        tracing::warn!(%error, "could not raise the limit on open files");
+    }
+}
+
+pub(crate) fn file_limit() -> u64 {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
+pub(crate) fn host_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into_owned()
+}
+
+pub(crate) fn random() -> u64 {
+    getrandom::u64().expect("the system has a source of randomness")
+}
+
+/// At least one address. It may block. IPv4 comes first, so that whoever listens on a name and
+/// whoever dials it agree.
+pub(crate) fn resolve(address: &str) -> io::Result<Vec<SocketAddr>> {
+    let mut found: Vec<_> = address.to_socket_addrs()?.collect();
+    found.sort_by_key(SocketAddr::is_ipv6);
+    if found.is_empty() {
+        return Err(io::Error::new(io::ErrorKind::NotFound, "the name has no address"));
+    }
+    Ok(found)
+}
