@@ -12,6 +12,7 @@ pub mod disk;
 pub mod host;
 pub mod node;
 pub mod placement;
+pub mod replica;
 pub mod rules;
 pub mod state;
 mod time;

@@ -70,6 +70,18 @@ rules! {
 
     /// A restarted copy takes no part until all the others have answered it.
     AskBeforeVoting,
+    /// It then takes on the highest term it learnt, and never votes in it.
+    NoVoteInLearntTerm,
+    /// It backs no one, itself included, whose log is behind the furthest end it learnt.
+    BackNoOneBehind,
+    /// It keeps asking until it has caught up, since that end may never have been flushed.
+    AskUntilCaughtUp,
+    /// A leader forgets what a restarted copy had acknowledged.
+    LeaderForgetsAcks,
+    /// A message from or to a copy's earlier life is dropped.
+    OldLivesAreIgnored,
+    /// A copy acknowledges an entry, or casts a vote, only once it is flushed.
+    AckWaitsForDisk,
 }
 
 impl Rule {

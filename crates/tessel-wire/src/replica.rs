@@ -1,6 +1,102 @@
 //! Between the copies of one host.
+//!
+//! Raft's messages travel as these types, so its protobuf parser never sees the network.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::Term;
+use crate::log::{Entry, Point};
+
+/// One run of a copy, from a start to a crash. Drawn at random, since the disk may be an old one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Life(#[serde(with = "postcard::fixint::le")] pub u64);
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Message {}
+pub enum Message {
+    /// Asks for the other's term and the end of its log. Always answered.
+    Ask { life: Life, question: u64 },
+    /// `end` counts unflushed entries too.
+    Answer { life: Life, question: u64, term: Term, end: Point },
+    /// Means something only between the two lives that `link` was made from.
+    Linked {
+        #[serde(with = "postcard::fixint::le")]
+        link: u64,
+        term: Term,
+        body: Body,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Body {
+    Append {
+        after: Point,
+        entries: Vec<Entry>,
+        commit: u64,
+    },
+    /// The sender's log is the leader's up to here, and flushed.
+    Appended {
+        index: u64,
+    },
+    /// The sender does not have the entry at `index`. The logs may agree at `hint`.
+    Mismatch {
+        index: u64,
+        hint: Point,
+    },
+    Heartbeat {
+        commit: u64,
+    },
+    /// Answers a heartbeat.
+    Alive,
+    /// Asks for a vote, for a copy whose log ends at `end`.
+    Canvass {
+        race: Race,
+        end: Point,
+    },
+    /// `binding` is false in answer to a [`Race::Poll`].
+    Vote {
+        binding: bool,
+        granted: bool,
+    },
+    /// A stand-in tells the home to call an election now.
+    TakeOver,
+    /// The leader hears no one, and has stepped down.
+    Resign,
+    /// Asks whether the leader's term is still the newest.
+    Check {
+        round: u64,
+    },
+    /// It is.
+    Checked {
+        round: u64,
+    },
+    Chunk(Chunk),
+    /// The sender has this many chunks in a row. The last counts once the snapshot is installed.
+    Received {
+        stream: u64,
+        chunks: u64,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Race {
+    /// Raft's pre-vote, which changes no one's term.
+    Poll,
+    Election,
+    /// An election that the leader itself asked for.
+    HandBack,
+}
+
+/// Part of a snapshot, for a copy that the leader's log no longer reaches.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Chunk {
+    /// Rises with each snapshot that the leader sends in its term.
+    pub stream: u64,
+    /// The last entry that the snapshot includes.
+    pub point: Point,
+    /// From 0.
+    pub number: u64,
+    pub last: bool,
+    /// An encoded `Vec<Edit>`.
+    pub data: Bytes,
+}

@@ -53,6 +53,8 @@ pub enum Role {
     #[default]
     Mirror,
     Leader,
+    /// It has no data, and nor has any copy that it asked. Only a restored disk ends this.
+    Blank,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

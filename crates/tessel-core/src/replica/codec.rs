@@ -1,0 +1,128 @@
+//! Between our wire types and Raft's own.
+//!
+//! Raft panics on input that no honest peer sends, so all of it is checked here first. The wire has
+//! no form for a proposal, so a mirror cannot forward one.
+
+use raft::eraftpb::{self, MessageType};
+use tessel_wire::log::{Entry, Point};
+use tessel_wire::replica::{Body, Race};
+use tessel_wire::{NodeId, Term};
+
+pub fn id(node: NodeId) -> u64 {
+    node.0.into()
+}
+
+pub fn node(id: u64) -> Option<NodeId> {
+    (id != raft::INVALID_ID).then_some(NodeId(id as u32))
+}
+
+/// No honest term or index gets this far, so refusing larger ones rules out overflow.
+pub fn is_sane(number: u64) -> bool {
+    number < 1 << 62
+}
+
+pub fn is_well_formed(term: Term, body: &Body) -> bool {
+    // Raft takes term 0 to mean "no such entry" in a log, and "from myself" in a message.
+    let is_real = |point: Point| {
+        (Term(1)..=term).contains(&point.term) && point.index > 0 && is_sane(point.index)
+    };
+    let fits = match body {
+        Body::Append { after, entries, .. } => {
+            let follow = |last: Point, &Entry { point, .. }: &Entry| {
+                (point.index == last.index + 1 && point.term >= last.term).then_some(point)
+            };
+            is_real(*after) && entries.iter().try_fold(*after, follow).is_some_and(is_real)
+        }
+        Body::Mismatch { index, hint } => is_sane(*index) && is_sane(hint.index),
+        Body::Canvass { end, .. } => is_real(*end),
+        Body::Chunk(chunk) => is_real(chunk.point),
+        _ => true,
+    };
+    term > Term(0) && is_sane(term.0) && fits
+}
+
+pub fn entry_to_raft(Entry { point, data }: Entry) -> eraftpb::Entry {
+    eraftpb::Entry { term: point.term.0, index: point.index, data, ..Default::default() }
+}
+
+pub fn entry_from_raft(entry: &eraftpb::Entry) -> Entry {
+    Entry { point: Point { term: Term(entry.term), index: entry.index }, data: entry.data.clone() }
+}
+
+/// Nothing, if `body` is not one of Raft's.
+pub fn to_raft(from: NodeId, to: NodeId, term: Term, body: Body) -> Option<eraftpb::Message> {
+    let mut out =
+        eraftpb::Message { from: id(from), to: id(to), term: term.0, ..Default::default() };
+    out.msg_type = match body {
+        Body::Append { after, entries, commit } => {
+            (out.log_term, out.index, out.commit) = (after.term.0, after.index, commit);
+            out.entries = entries.into_iter().map(entry_to_raft).collect();
+            MessageType::MsgAppend
+        }
+        Body::Appended { index } => {
+            out.index = index;
+            MessageType::MsgAppendResponse
+        }
+        Body::Mismatch { index, hint } => {
+            (out.reject, out.index) = (true, index);
+            (out.log_term, out.reject_hint) = (hint.term.0, hint.index);
+            MessageType::MsgAppendResponse
+        }
+        Body::Heartbeat { commit } => {
+            out.commit = commit;
+            MessageType::MsgHeartbeat
+        }
+        Body::Alive => MessageType::MsgHeartbeatResponse,
+        Body::Canvass { race, end } => {
+            (out.log_term, out.index) = (end.term.0, end.index);
+            if race == Race::HandBack {
+                out.context = raft::CAMPAIGN_TRANSFER.into();
+            }
+            if race == Race::Poll {
+                MessageType::MsgRequestPreVote
+            } else {
+                MessageType::MsgRequestVote
+            }
+        }
+        Body::Vote { binding, granted } => {
+            out.reject = !granted;
+            if binding {
+                MessageType::MsgRequestVoteResponse
+            } else {
+                MessageType::MsgRequestPreVoteResponse
+            }
+        }
+        Body::TakeOver => MessageType::MsgTimeoutNow,
+        Body::Resign
+        | Body::Check { .. }
+        | Body::Checked { .. }
+        | Body::Chunk(_)
+        | Body::Received { .. } => return None,
+    };
+    Some(out)
+}
+
+pub fn from_raft(message: &eraftpb::Message) -> Body {
+    let &eraftpb::Message { index, commit, reject, .. } = message;
+    let point = Point { term: Term(message.log_term), index };
+    match message.msg_type {
+        MessageType::MsgAppend => {
+            let entries = message.entries.iter().map(entry_from_raft).collect();
+            Body::Append { after: point, entries, commit }
+        }
+        MessageType::MsgAppendResponse if reject => {
+            Body::Mismatch { index, hint: Point { index: message.reject_hint, ..point } }
+        }
+        MessageType::MsgAppendResponse => Body::Appended { index },
+        MessageType::MsgHeartbeat => Body::Heartbeat { commit },
+        MessageType::MsgHeartbeatResponse => Body::Alive,
+        MessageType::MsgRequestPreVote => Body::Canvass { race: Race::Poll, end: point },
+        MessageType::MsgRequestVote => {
+            let race = if message.context.is_empty() { Race::Election } else { Race::HandBack };
+            Body::Canvass { race, end: point }
+        }
+        MessageType::MsgRequestPreVoteResponse => Body::Vote { binding: false, granted: !reject },
+        MessageType::MsgRequestVoteResponse => Body::Vote { binding: true, granted: !reject },
+        other => unreachable!("Raft is given no cause to send {other:?}"),
+    }
+}

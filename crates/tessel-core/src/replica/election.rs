@@ -1,0 +1,132 @@
+//! When a copy stands for election. Who may win is Raft's business; nothing here bears on safety
+//! except that a restarted copy backs no one below its floor.
+//!
+//! Raft's own timers draw on a thread's randomness, and settle a split vote by waiting out another
+//! timeout. So they are never run. Both mirrors lose patience after the same silence and poll the
+//! others (Raft's pre-vote). A copy that would make the better leader answers a poll by standing
+//! itself, and "better" is a strict order, so the two do not split the vote.
+
+use std::cmp::Reverse;
+
+use raft::eraftpb::{self, MessageType};
+use raft::{Raft, StateRole};
+use tessel_wire::log::Point;
+use tessel_wire::replica::{Body, Race};
+use tessel_wire::{NodeId, Term};
+
+use super::log::Log;
+use super::office::APPENDS_IN_FLIGHT;
+use super::{Replica, Sizes, codec};
+
+/// A mirror stands after this much silence from its leader: 250 to 300 ms.
+pub const PATIENCE_TICKS: usize = 6;
+/// Until this much, it backs no one else. One less, since copies tick out of step.
+const LOYALTY_TICKS: usize = PATIENCE_TICKS - 1;
+/// How long a candidate waits for votes at first. Slow disks and links need the doublings.
+const RACE_TICKS: usize = 3;
+const RACE_DOUBLINGS: u32 = 4;
+
+/// This copy's member of the Raft group.
+pub fn member(me: NodeId, log: Log, sizes: Sizes) -> Raft<Log> {
+    let config = raft::Config {
+        id: codec::id(me),
+        heartbeat_tick: 1,
+        election_tick: LOYALTY_TICKS,
+        max_election_tick: LOYALTY_TICKS + 1,
+        pre_vote: true,
+        check_quorum: true,
+        // Mirrors learn what is committed from the next append or heartbeat.
+        skip_bcast_commit: true,
+        // With this on, copies have been seen to commit different entries.
+        batch_append: false,
+        max_size_per_msg: sizes.message_bytes as u64,
+        max_inflight_msgs: APPENDS_IN_FLIGHT,
+        ..raft::Config::default()
+    };
+    let logger = slog::Logger::root(slog::Discard, slog::o!());
+    Raft::new(&config, log, &logger).expect("the configuration is valid")
+}
+
+impl Replica {
+    pub(super) fn tick_election(&mut self) {
+        if self.leader().is_some() {
+            self.lost_races = 0;
+        }
+        // A candidate's requests leave only once its own vote is flushed.
+        if self.raft.state != StateRole::Candidate || self.is_flushed() {
+            self.raft.election_elapsed += 1;
+        }
+        let race_ticks = (RACE_TICKS + self.rank(self.me)) << self.lost_races;
+        match self.raft.state {
+            StateRole::PreCandidate => self.stand(),
+            StateRole::Candidate if self.raft.election_elapsed >= race_ticks => {
+                self.lost_races = (self.lost_races + 1).min(RACE_DOUBLINGS);
+                self.stand();
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn stand_if_due(&mut self) {
+        if self.raft.state == StateRole::Follower && self.raft.election_elapsed >= PATIENCE_TICKS {
+            self.stand();
+        }
+    }
+
+    /// If `node` leads, stops waiting for it. A false alarm costs one poll, which the others ignore.
+    pub(super) fn doubt(&mut self, node: NodeId) {
+        if self.office.is_none() && self.leader() == Some(node) {
+            self.lose_patience();
+        }
+    }
+
+    pub(super) fn lose_patience(&mut self) {
+        self.raft.election_elapsed = PATIENCE_TICKS;
+    }
+
+    pub(super) fn handle_canvass(&mut self, from: NodeId, term: Term, race: Race, end: Point) {
+        if !self.rejoin.may_back(end) {
+            return;
+        }
+        let better = (self.end(), Reverse(self.rank(self.me))) > (end, Reverse(self.rank(from)));
+        if race == Race::Poll && better && self.is_unattached() && self.may_stand() {
+            return self.stand();
+        }
+        self.step(from, term, Body::Canvass { race, end });
+        // It has just refused, so the group is likely to need another candidate.
+        if self.end() > end && self.is_unattached() {
+            self.lose_patience();
+        }
+    }
+
+    /// Raft requires a new leader's log to be flushed.
+    pub(super) fn may_stand(&self) -> bool {
+        self.rejoin.may_back(self.end())
+            && !self.raft.store().is_blank()
+            && !self.is_installing()
+            && self.is_flushed()
+    }
+
+    fn stand(&mut self) {
+        if self.may_stand() {
+            let hup = eraftpb::Message { msg_type: MessageType::MsgHup, ..Default::default() };
+            self.raft.step(hup).expect("Raft refuses only proposals");
+        }
+    }
+
+    /// Whether this copy has no leader, or candidate for one, that it has lately had faith in.
+    fn is_unattached(&self) -> bool {
+        let backs_another = codec::node(self.raft.vote).is_some_and(|node| node != self.me);
+        let attached = self.leader().is_some() || backs_another;
+        match self.raft.state {
+            StateRole::Follower => !attached || self.raft.election_elapsed >= LOYALTY_TICKS,
+            StateRole::PreCandidate => true,
+            StateRole::Candidate | StateRole::Leader => false,
+        }
+    }
+
+    /// Zero for the home.
+    fn rank(&self, node: NodeId) -> usize {
+        self.copies.iter().take_while(|&&copy| copy != node).count()
+    }
+}

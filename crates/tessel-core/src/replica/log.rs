@@ -1,0 +1,167 @@
+//! The tail of the log, in memory, where Raft reads it. The disk is read only at a start.
+//!
+//! The entries are consecutive, from the one after `base`. Only applied entries are trimmed.
+
+use std::collections::VecDeque;
+
+use raft::eraftpb::{self, ConfState, HardState};
+use raft::{GetEntriesContext, RaftState, Storage, StorageError};
+use tessel_wire::NodeId;
+use tessel_wire::log::{Ballot, Entry, Point};
+
+use super::codec;
+
+/// See the [module](self).
+pub struct Log {
+    voters: ConfState,
+    ballot_at_start: Ballot,
+    base: Point,
+    entries: VecDeque<Entry>,
+    bytes: usize,
+    /// The index of the newest entry that was over [`LARGE_BYTES`].
+    last_large: u64,
+}
+
+const LARGE_BYTES: usize = 512 << 10;
+
+/// About how much memory an entry takes.
+fn weight(entry: &Entry) -> usize {
+    entry.data.len() + size_of::<Entry>()
+}
+
+impl Log {
+    pub fn new(copies: &[NodeId], ballot: Ballot, base: Point, entries: Vec<Entry>) -> Self {
+        let mut log = Self {
+            voters: ConfState::from((copies.iter().map(|&copy| codec::id(copy)), [])),
+            ballot_at_start: ballot,
+            base,
+            entries: VecDeque::new(),
+            bytes: 0,
+            last_large: 0,
+        };
+        // Entries mean nothing without a snapshot, or after one of a later term than theirs.
+        if !log.is_blank() && entries.first().is_some_and(|first| first.point.term >= base.term) {
+            log.append(&entries);
+        }
+        log
+    }
+
+    /// Whether this copy has never been founded or refilled.
+    pub fn is_blank(&self) -> bool {
+        self.base.index == 0
+    }
+
+    /// The newest entry that is no longer kept.
+    pub fn base(&self) -> Point {
+        self.base
+    }
+
+    pub fn end(&self) -> Point {
+        self.entries.back().map_or(self.base, |entry| entry.point)
+    }
+
+    pub fn entry(&self, index: u64) -> &Entry {
+        &self.entries[(index - self.base.index - 1) as usize]
+    }
+
+    /// The point of the base or of a kept entry.
+    pub fn point(&self, index: u64) -> Point {
+        if index == self.base.index { self.base } else { self.entry(index).point }
+    }
+
+    pub fn has_large_entry_after(&self, index: u64) -> bool {
+        self.last_large > index
+    }
+
+    /// Adds consecutive entries, which replace any at or after the first one's index.
+    pub fn append(&mut self, entries: &[Entry]) {
+        for entry in entries {
+            let place = (entry.point.index - self.base.index - 1) as usize;
+            self.bytes -= self.entries.drain(place..).map(|old| weight(&old)).sum::<usize>();
+            self.bytes += weight(entry);
+            if entry.data.len() > LARGE_BYTES {
+                self.last_large = entry.point.index;
+            }
+            self.entries.push_back(entry.clone());
+        }
+    }
+
+    /// Drops the oldest entries, none later than `through`, until at most `bytes` are kept.
+    pub fn trim(&mut self, through: u64, bytes: usize) {
+        while self.bytes > bytes
+            && let Some(oldest) = self.entries.pop_front_if(|entry| entry.point.index <= through)
+        {
+            self.bytes -= weight(&oldest);
+            self.base = oldest.point;
+        }
+    }
+
+    /// Drops every entry, to go on from a snapshot at `base`.
+    pub fn restart(&mut self, base: Point) {
+        self.entries.clear();
+        (self.base, self.bytes) = (base, 0);
+    }
+
+    /// What Raft needs to know of a snapshot at `point`.
+    pub fn describe(&self, point: Point) -> eraftpb::Snapshot {
+        let mut snapshot = eraftpb::Snapshot::default();
+        let metadata = snapshot.mut_metadata();
+        (metadata.term, metadata.index) = (point.term.0, point.index);
+        metadata.set_conf_state(self.voters.clone());
+        snapshot
+    }
+}
+
+impl Storage for Log {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        let hard_state = HardState {
+            term: self.ballot_at_start.term.max(self.end().term).0,
+            vote: self.ballot_at_start.vote.map_or(raft::INVALID_ID, codec::id),
+            commit: self.base.index,
+            ..HardState::default()
+        };
+        Ok(RaftState::new(hard_state, self.voters.clone()))
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_size: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<eraftpb::Entry>> {
+        if low <= self.base.index {
+            return Err(StorageError::Compacted.into());
+        }
+        let (limit, mut bytes) = (max_size.into().unwrap_or(u64::MAX), 0);
+        let fits = |entry: &&Entry| {
+            bytes += weight(entry) as u64;
+            bytes <= limit || entry.point.index == low
+        };
+        let entries = (low..high).map(|index| self.entry(index));
+        Ok(entries.take_while(fits).cloned().map(codec::entry_to_raft).collect())
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        if index < self.base.index {
+            Err(StorageError::Compacted.into())
+        } else if index > self.end().index {
+            Err(StorageError::Unavailable.into())
+        } else {
+            Ok(self.point(index).term.0)
+        }
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.base.index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.end().index)
+    }
+
+    /// Raft would send a snapshot as one message, so `refill` sends them instead.
+    fn snapshot(&self, _request_index: u64, _to: u64) -> raft::Result<eraftpb::Snapshot> {
+        Err(StorageError::SnapshotTemporarilyUnavailable.into())
+    }
+}

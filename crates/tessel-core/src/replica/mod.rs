@@ -1,0 +1,375 @@
+//! One copy of one host: a member of its Raft group, and the state that the group's log builds.
+//!
+//! The `raft` crate decides who leads and what is committed. Around it:
+//!
+//! - `peers` pins each message to one life of its sender and one of its receiver;
+//! - `rejoin` keeps a restarted copy, whose disk may be old, from doing harm;
+//! - `election` says when to stand, and `hand_back` when to give the lead to the home;
+//! - `office` proposes a leader's edits, and checks that it still leads;
+//! - `writer` logs and saves, and holds back whatever speaks for the disk until it is flushed;
+//! - `refill` streams a snapshot to a copy that the `log` in memory no longer reaches.
+//!
+//! Between calls, the overlay's durable part is the log up to the applied entry, and that entry is
+//! both committed and flushed here. Only a leader that has applied its own first entry has more.
+
+mod codec;
+mod election;
+mod hand_back;
+mod log;
+mod office;
+mod peers;
+mod refill;
+mod rejoin;
+mod writer;
+
+use std::time::Duration;
+
+use raft::{Raft, StateRole};
+use tessel_wire::log::{Edit, Point};
+use tessel_wire::peer::PeerMessage;
+use tessel_wire::replica::{Body, Life, Message};
+use tessel_wire::status::{ReplicaStatus, Role};
+use tessel_wire::{HostId, NodeId, Term, frame};
+
+use self::log::Log;
+use self::office::Office;
+use self::peers::Peers;
+use self::refill::Incoming;
+use self::rejoin::Rejoin;
+use self::writer::Writer;
+use crate::Time;
+use crate::disk::{DiskEvent, StoredCopy};
+use crate::node::Effect;
+use crate::state::Overlay;
+
+/// The time between heartbeats. Every timeout counts ticks, and ticks that were missed count as
+/// one, so a copy never takes its own pause for another's silence.
+const TICK: Duration = Duration::from_millis(50);
+
+/// Who leads, as far as this copy knows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lead {
+    /// This copy does, and has applied everything that earlier leaders committed.
+    Serving(Term),
+    /// It still does, but is handing back: it takes no new edits, and may yet serve again.
+    Draining(Term),
+    /// Another copy does, or none is ready to.
+    Elsewhere(Option<NodeId>),
+}
+
+/// How much a copy keeps and sends at a time.
+#[derive(Clone, Copy, Debug)]
+struct Sizes {
+    /// Applied entries kept in memory, in case a copy turns out to lag.
+    tail_bytes: usize,
+    /// The most kept for a copy that is known to need them, and is catching up.
+    backlog_bytes: usize,
+    /// One append, or one chunk of a snapshot, unless a single entry or edit is larger.
+    message_bytes: usize,
+}
+
+const SIZES: Sizes =
+    Sizes { tail_bytes: 8 << 20, backlog_bytes: 256 << 20, message_bytes: 256 << 10 };
+
+/// See the [module](self).
+pub struct Replica {
+    host: HostId,
+    me: NodeId,
+    /// The home comes first.
+    copies: Vec<NodeId>,
+    sizes: Sizes,
+    raft: Raft<Log>,
+    overlay: Overlay,
+    peers: Peers,
+    rejoin: Rejoin,
+    writer: Writer,
+    /// Exactly while Raft says that this copy leads.
+    office: Option<Office>,
+    incoming: Option<Incoming>,
+    /// Elections in a row that this copy called and that came to nothing.
+    lost_races: u32,
+    /// The highest round given to [`Self::check_lead`].
+    wanted_round: u64,
+    next_tick: Time,
+    outbox: Vec<Effect>,
+}
+
+impl Replica {
+    /// Starts from what was on disk. `copies` are one or three, the home first. `seed` must be
+    /// drawn afresh at every start.
+    pub fn start(
+        host: HostId,
+        me: NodeId,
+        copies: Vec<NodeId>,
+        stored: StoredCopy,
+        seed: u64,
+        now: Time,
+    ) -> Self {
+        Self::start_with(SIZES, host, me, copies, stored, seed, now)
+    }
+
+    fn start_with(
+        sizes: Sizes,
+        host: HostId,
+        me: NodeId,
+        copies: Vec<NodeId>,
+        stored: StoredCopy,
+        seed: u64,
+        now: Time,
+    ) -> Self {
+        assert!(matches!(copies.len(), 1 | 3) && copies.contains(&me), "{me} among {copies:?}");
+        let others = || copies.iter().copied().filter(|&copy| copy != me);
+        let (base, state) =
+            stored.snapshot.map(|saved| (saved.point, saved.state)).unwrap_or_default();
+        let log = Log::new(&copies, stored.ballot, base, stored.entries);
+        let mut replica = Self {
+            host,
+            me,
+            sizes,
+            overlay: Overlay::new(state),
+            peers: Peers::new(seed, me, others()),
+            rejoin: Rejoin::new(others()),
+            writer: Writer::new(stored.ballot, &log),
+            raft: election::member(me, log, sizes),
+            office: None,
+            incoming: None,
+            lost_races: 0,
+            wanted_round: 0,
+            next_tick: now,
+            outbox: Vec::new(),
+            copies,
+        };
+        replica.try_to_join();
+        replica
+    }
+
+    /// Takes in another copy's message. One that makes no sense is dropped.
+    pub fn handle_message(&mut self, from: NodeId, message: Message, _now: Time) {
+        if !self.peers.contains(from) {
+            return;
+        }
+        match message {
+            Message::Ask { life, question } => self.handle_ask(from, life, question),
+            Message::Answer { life, question, term, end } => {
+                self.meet(from, life);
+                if codec::is_sane(term.0) && self.peers.confirm(from, question) {
+                    self.handle_answer(from, term, end);
+                }
+            }
+            Message::Linked { link, term, body } => {
+                let heard = self.rejoin.has_joined() && self.peers.accepts(from, link);
+                if heard && codec::is_well_formed(term, &body) {
+                    self.handle_linked(from, term, body);
+                }
+            }
+        }
+        self.keep_up();
+    }
+
+    /// Takes in news of this host from the disk.
+    pub fn handle_disk(&mut self, event: DiskEvent, _now: Time) {
+        match event {
+            DiskEvent::Flushed(_, number) => self.handle_flushed(number),
+            DiskEvent::Saved(_, point) => self.handle_saved(point),
+            DiskEvent::WantSnapshot(_) => self.save_own_snapshot(),
+        }
+        self.keep_up();
+    }
+
+    /// Takes the hint that `node` has died. If it led, an election need not wait for its silence.
+    pub fn handle_peer_lost(&mut self, node: NodeId, _now: Time) {
+        self.doubt(node);
+    }
+
+    /// Stops waiting for `gone` to answer, or for anyone to catch up with it, until the next start.
+    ///
+    /// Whatever only `gone` still held is lost, and it must not return with its old disk.
+    pub fn override_wait(&mut self, gone: NodeId, _now: Time) {
+        self.rejoin.waive(gone);
+        self.try_to_join();
+        self.keep_up();
+    }
+
+    /// Runs the timers, proposes the overlay's batch, and appends all there is to do to `effects`.
+    pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) {
+        if now >= self.next_tick {
+            self.tick(now);
+        }
+        self.stand_if_due();
+        self.keep_up();
+        self.propose();
+        self.ask_for_check();
+        self.hand_over_if_drained();
+        self.write();
+        self.dispatch();
+        effects.append(&mut self.outbox);
+    }
+
+    /// When to poll again, if nothing else happens first.
+    pub fn next_timer(&self) -> Time {
+        self.next_tick
+    }
+
+    /// Who leads.
+    pub fn lead(&self) -> Lead {
+        match &self.office {
+            Some(office) if office.hand_back.is_draining() => Lead::Draining(office.term),
+            Some(office) if office.serving => Lead::Serving(office.term),
+            Some(_) => Lead::Elsewhere(None),
+            None => Lead::Elsewhere(self.leader()),
+        }
+    }
+
+    /// The newest term that this copy has seen.
+    pub fn term(&self) -> Term {
+        Term(self.raft.term)
+    }
+
+    /// The host's state.
+    pub fn overlay(&self) -> &Overlay {
+        &self.overlay
+    }
+
+    /// The host's state, to be edited only while [`Lead::Serving`].
+    pub fn overlay_mut(&mut self) -> &mut Overlay {
+        &mut self.overlay
+    }
+
+    /// Asks for proof that this copy still leads. Rounds only rise, across terms too.
+    pub fn check_lead(&mut self, round: u64) {
+        self.wanted_round = self.wanted_round.max(round);
+    }
+
+    /// The highest round for which this copy was proven, in its current term, to lead at some
+    /// moment after [`Self::check_lead`] was called. Zero if there is none.
+    pub fn checked(&self) -> u64 {
+        self.office.as_ref().map_or(0, |office| office.checked_round)
+    }
+
+    /// A report for an operator.
+    pub fn status(&self) -> ReplicaStatus {
+        let role = if self.office.is_some() { Role::Leader } else { self.role_out_of_office() };
+        ReplicaStatus {
+            role,
+            term: self.term(),
+            leader: self.leader(),
+            last_index: self.end().index,
+            applied_index: self.raft.raft_log.applied,
+        }
+    }
+
+    fn tick(&mut self, now: Time) {
+        // On a common grid, so that a node's copies wake once and share their packets.
+        let period = TICK.as_micros() as u64;
+        let alone = self.copies.len() == 1;
+        self.next_tick = if alone { Time::NEVER } else { Time(now.0 - now.0 % period) + TICK };
+        self.ask_around();
+        if self.office.is_some() {
+            self.tick_in_office();
+        } else {
+            self.tick_election();
+        }
+    }
+
+    fn handle_ask(&mut self, from: NodeId, life: Life, question: u64) {
+        self.meet(from, life);
+        let (life, term, end) = (self.peers.life(), self.term(), self.end());
+        self.send(from, Message::Answer { life, question, term, end });
+    }
+
+    fn handle_linked(&mut self, from: NodeId, term: Term, body: Body) {
+        let current = term == self.term();
+        match body {
+            Body::Canvass { race, end } => self.handle_canvass(from, term, race, end),
+            Body::Resign if current => self.doubt(from),
+            Body::Check { round } if current => self.tell(from, Body::Checked { round }),
+            Body::Checked { round } if current => self.handle_checked(round),
+            Body::Chunk(chunk) if current => self.handle_chunk(from, chunk),
+            Body::Received { stream, chunks } if current => {
+                self.handle_received(from, stream, chunks)
+            }
+            Body::TakeOver if !self.may_stand() => {}
+            Body::Append { .. } if self.writer.is_swamped() => {}
+            // Raft trusts that these name an entry that it has.
+            Body::Heartbeat { commit: index } | Body::Appended { index }
+                if term >= self.term() && index > self.end().index => {}
+            Body::Appended { .. } | Body::Mismatch { .. } | Body::Alive if current => {
+                self.step(from, term, body);
+                self.heard_from_mirror(from);
+            }
+            _ => self.step(from, term, body),
+        }
+    }
+
+    fn step(&mut self, from: NodeId, term: Term, body: Body) {
+        if let Some(message) = codec::to_raft(from, self.me, term, body) {
+            self.raft.step(message).expect("Raft refuses only proposals");
+        }
+    }
+
+    /// Brings the office and the overlay into line with whatever Raft has just decided.
+    fn keep_up(&mut self) {
+        let leads = (self.raft.state == StateRole::Leader).then(|| self.term());
+        if leads != self.office.as_ref().map(|office| office.term) {
+            tracing::info!(host = %self.host, term = self.raft.term, leads = leads.is_some(), "the lead moved");
+            self.overlay.roll_back();
+            self.office = leads.map(|term| Office::new(term, self.peers.nodes()));
+        }
+        self.rejoin.observe(self.end());
+        let log = &self.raft.raft_log;
+        let (applied, durable) = (log.applied, log.committed.min(log.persisted));
+        if applied < durable {
+            (applied + 1..=durable).for_each(|index| self.apply(index));
+            self.raft.commit_apply(durable);
+            self.trim_log();
+        }
+    }
+
+    fn apply(&mut self, index: u64) {
+        let entry = self.raft.store().entry(index);
+        match &mut self.office {
+            Some(office) if entry.point.term == office.term => {
+                office.settle(index, &mut self.overlay)
+            }
+            _ if entry.data.is_empty() => {}
+            _ => match frame::decode::<Vec<Edit>>(&entry.data) {
+                Ok(edits) => edits.into_iter().for_each(|edit| self.overlay.follow(edit)),
+                Err(error) => tracing::error!(host = %self.host, index, %error, "skipped an entry"),
+            },
+        }
+    }
+
+    fn trim_log(&mut self) {
+        let (applied, needed) = (self.raft.raft_log.applied, self.oldest_needed());
+        let log = self.raft.mut_store();
+        log.trim(applied.min(needed), self.sizes.tail_bytes);
+        log.trim(applied, self.sizes.backlog_bytes);
+    }
+
+    /// The last entry of the log, flushed or not.
+    fn end(&self) -> Point {
+        let log = &self.raft.raft_log;
+        Point { term: Term(log.last_term()), index: log.last_index() }
+    }
+
+    fn leader(&self) -> Option<NodeId> {
+        codec::node(self.raft.leader_id)
+    }
+
+    /// Sends `body` in the current term, if the link to `to` is up.
+    fn tell(&mut self, to: NodeId, body: Body) {
+        if let Some(message) = self.peers.seal(to, self.term(), body) {
+            self.send(to, message);
+        }
+    }
+
+    fn tell_all(&mut self, body: &Body) {
+        for to in self.peers.nodes() {
+            self.tell(to, body.clone());
+        }
+    }
+
+    fn send(&mut self, to: NodeId, message: Message) {
+        self.outbox.push(Effect::Peer(to, PeerMessage::Replica(self.host, message)));
+    }
+}

@@ -1,0 +1,231 @@
+//! Streams a snapshot to a copy that is blank, or further behind than the leader's log reaches.
+//!
+//! The leader reads from a clone of its state and encodes a chunk only when the window has room, so
+//! commits go on meanwhile. The receiver builds a state beside its own, saves it, and only then
+//! takes it on and restarts its log. It counts the last chunk as received after that, so the
+//! leader's usual resending covers the whole exchange.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::iter::Peekable;
+
+use raft::ProgressState;
+use tessel_wire::log::{Edit, Point};
+use tessel_wire::replica::{Body, Chunk};
+use tessel_wire::{NodeId, Term, frame};
+
+use super::{Replica, codec};
+use crate::disk::Snapshot;
+use crate::state::{Overlay, State};
+
+/// Chunks sent and not yet received.
+const WINDOW: usize = 8;
+/// A stalled window is sent again after this long, then at doubling gaps up to the longest.
+const RESEND_TICKS: u32 = 4;
+const LONGEST_RESEND_TICKS: u32 = 32;
+
+/// The leader's end.
+pub struct Outgoing {
+    stream: u64,
+    point: Point,
+    edits: Peekable<Box<dyn Iterator<Item = Edit> + Send>>,
+    /// How many chunks have been cut.
+    cut: u64,
+    window: VecDeque<Chunk>,
+    stalled_ticks: u32,
+}
+
+impl Outgoing {
+    fn new(stream: u64, Snapshot { point, state }: Snapshot) -> Self {
+        let edits: Box<dyn Iterator<Item = Edit> + Send> = Box::new(state.into_edits());
+        Self {
+            stream,
+            point,
+            edits: edits.peekable(),
+            cut: 0,
+            window: VecDeque::new(),
+            stalled_ticks: 0,
+        }
+    }
+
+    /// The next chunk, if there is one and the window has room.
+    fn cut(&mut self, bytes: usize) -> Option<Chunk> {
+        if self.window.len() >= WINDOW || self.edits.peek().is_none() {
+            return None;
+        }
+        let (mut count, mut encoded) = (0_usize, Vec::new());
+        while let Some(edit) = self.edits.next_if(|_| encoded.len() < bytes) {
+            frame::encode_into(&edit, &mut encoded);
+            count += 1;
+        }
+        let data = [frame::encode(&count), encoded].concat().into();
+        let last = self.edits.peek().is_none();
+        let chunk = Chunk { stream: self.stream, point: self.point, number: self.cut, last, data };
+        self.cut += 1;
+        self.window.push_back(chunk.clone());
+        Some(chunk)
+    }
+
+    /// The chunks to send again at this tick.
+    fn tick(&mut self) -> Vec<Chunk> {
+        self.stalled_ticks += 1;
+        let gap = self.stalled_ticks.next_power_of_two().clamp(RESEND_TICKS, LONGEST_RESEND_TICKS);
+        let due = self.stalled_ticks.is_multiple_of(gap);
+        if due { self.window.iter().cloned().collect() } else { Vec::new() }
+    }
+}
+
+/// The receiver's end.
+pub struct Incoming {
+    leader: NodeId,
+    /// The leader's term, and its number for the stream.
+    id: (Term, u64),
+    point: Point,
+    /// How many chunks are in `state`.
+    chunks: u64,
+    /// Those that came out of turn.
+    early: BTreeMap<u64, Chunk>,
+    state: State,
+    phase: Phase,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Building,
+    Saving,
+    Done,
+}
+
+impl Incoming {
+    /// Returns whether `chunk` completed the state.
+    fn add(&mut self, chunk: Chunk) -> bool {
+        let window = self.chunks..self.chunks + WINDOW as u64;
+        if self.phase == Phase::Building && window.contains(&chunk.number) {
+            self.early.insert(chunk.number, chunk);
+        }
+        while let Some(chunk) = self.early.remove(&self.chunks) {
+            let Ok(edits) = frame::decode::<Vec<Edit>>(&chunk.data) else { break };
+            edits.into_iter().for_each(|edit| self.state.apply(edit));
+            self.chunks += 1;
+            if chunk.last {
+                self.early.clear();
+                return true;
+            }
+        }
+        false
+    }
+}
+
+impl Replica {
+    pub(super) fn refill_if_needed(&mut self, node: NodeId) {
+        let progress = self.progress(node);
+        if progress.state == ProgressState::Snapshot {
+            return;
+        }
+        let out_of_reach = progress.next_idx <= self.raft.store().base().index;
+        let snapshot = out_of_reach.then(|| self.applied_snapshot());
+        if let Some(Snapshot { point, .. }) = &snapshot {
+            tracing::info!(host = %self.host, %node, index = point.index, "sending a snapshot");
+            self.progress_mut(node).become_snapshot(point.index);
+        }
+        let Some(office) = &mut self.office else { return };
+        let Some(mirror) = office.mirrors.get_mut(&node) else { return };
+        mirror.refill = snapshot.map(|snapshot| {
+            office.streams += 1;
+            Outgoing::new(office.streams, snapshot)
+        });
+        self.fill_window(node);
+    }
+
+    pub(super) fn tick_refill(&mut self, node: NodeId) {
+        for chunk in self.outgoing(node).map(Outgoing::tick).unwrap_or_default() {
+            self.tell(node, Body::Chunk(chunk));
+        }
+    }
+
+    pub(super) fn handle_received(&mut self, from: NodeId, stream: u64, chunks: u64) {
+        self.heard_from_mirror(from);
+        let Some(refill) = self.outgoing(from).filter(|refill| refill.stream == stream) else {
+            return;
+        };
+        let mut installed = false;
+        while let Some(chunk) = refill.window.pop_front_if(|chunk| chunk.number < chunks) {
+            (refill.stalled_ticks, installed) = (0, chunk.last);
+        }
+        if installed {
+            self.progress_mut(from).become_probe();
+            self.raft.send_append(codec::id(from));
+            self.refill_if_needed(from);
+        } else {
+            self.fill_window(from);
+        }
+    }
+
+    fn fill_window(&mut self, node: NodeId) {
+        let bytes = self.sizes.message_bytes;
+        while let Some(chunk) = self.outgoing(node).and_then(|refill| refill.cut(bytes)) {
+            self.tell(node, Body::Chunk(chunk));
+        }
+    }
+
+    fn outgoing(&mut self, node: NodeId) -> Option<&mut Outgoing> {
+        self.mirror(node)?.refill.as_mut()
+    }
+
+    pub(super) fn handle_chunk(&mut self, from: NodeId, chunk: Chunk) {
+        if self.leader() != Some(from) || self.is_installing() {
+            return;
+        }
+        // On a slow link the heartbeats are queued behind the chunks.
+        self.raft.election_elapsed = 0;
+        let (id, point) = ((self.term(), chunk.stream), chunk.point);
+        self.incoming.take_if(|incoming| incoming.id < id);
+        let incoming = self.incoming.get_or_insert_with(|| Incoming {
+            leader: from,
+            id,
+            point,
+            chunks: 0,
+            early: BTreeMap::new(),
+            state: State::default(),
+            phase: Phase::Building,
+        });
+        if (incoming.id, incoming.point) != (id, point) {
+            return;
+        }
+        if incoming.add(chunk) {
+            if point.index > self.raft.raft_log.committed {
+                incoming.phase = Phase::Saving;
+                let state = incoming.state.clone();
+                return self.save(Snapshot { point, state });
+            }
+            (incoming.phase, incoming.state) = (Phase::Done, State::default());
+        }
+        let chunks = incoming.chunks;
+        self.tell(from, Body::Received { stream: id.1, chunks });
+    }
+
+    /// While this is so the copy does not stand, because Raft lets only a follower take a snapshot.
+    pub(super) fn is_installing(&self) -> bool {
+        self.incoming.as_ref().is_some_and(|incoming| incoming.phase == Phase::Saving)
+    }
+
+    /// The snapshot at `point` has been saved.
+    pub(super) fn install_if_awaited(&mut self, point: Point) {
+        let awaited = |it: &&mut Incoming| it.phase == Phase::Saving && it.point == point;
+        let Some(incoming) = self.incoming.as_mut().filter(awaited) else { return };
+        incoming.phase = Phase::Done;
+        let state = std::mem::take(&mut incoming.state);
+        let (leader, (term, stream), chunks) = (incoming.leader, incoming.id, incoming.chunks);
+        // Raft declines if the log has reached `point` by other means.
+        if self.raft.restore(self.raft.store().describe(point)) {
+            self.raft.mut_store().restart(point);
+            self.raft.raft_log.stable_snap(point.index);
+            self.raft.on_persist_snap(point.index);
+            self.raft.commit_apply(point.index);
+            self.writer.restart(point);
+            self.overlay = Overlay::new(state);
+        }
+        if term == self.term() {
+            self.tell(leader, Body::Received { stream, chunks });
+        }
+    }
+}

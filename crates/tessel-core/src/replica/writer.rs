@@ -1,0 +1,155 @@
+//! A copy's side of its disk.
+//!
+//! A vote, a request for one, and the answer to an append all speak for the disk, so each waits
+//! until everything written before it is flushed. Nothing else waits: a leader's entries go to its
+//! mirrors while its own flush runs, and Raft counts the leader only once that is done.
+//!
+//! Snapshots are of committed states, and each is later than the one before.
+
+use std::collections::VecDeque;
+
+use tessel_wire::log::{Ballot, Point, Record};
+use tessel_wire::replica::{Body, Message, Race};
+use tessel_wire::{NodeId, Term};
+
+use super::log::Log;
+use super::{Replica, codec};
+use crate::disk::{DiskJob, Snapshot};
+use crate::node::Effect;
+use crate::rules::Rule;
+
+/// With this many answers waiting for its disk, a mirror drops appends.
+const HELD_LIMIT: usize = 64;
+
+/// See the [module](self).
+pub struct Writer {
+    /// For the next append.
+    records: Vec<Record>,
+    /// The last one written.
+    ballot: Ballot,
+    /// The number of the last append.
+    issued: u64,
+    /// The unflushed appends, and where each left the end of the log.
+    unflushed: VecDeque<(u64, Point)>,
+    /// Each leaves when the append with its number is flushed.
+    held: VecDeque<(u64, NodeId, Message)>,
+    /// The newest snapshot given to the disk, and the newest that it has saved.
+    saving: Point,
+    saved: Point,
+}
+
+impl Writer {
+    pub fn new(ballot: Ballot, log: &Log) -> Self {
+        // A crash just after a leader's snapshot was saved leaves records that disagree with it.
+        // Unless they are cut off, the next start would discard whatever is logged after them.
+        let bare = !log.is_blank() && log.end() == log.base();
+        Self {
+            records: bare.then_some(Record::Restart(log.base())).into_iter().collect(),
+            ballot,
+            issued: 0,
+            unflushed: VecDeque::new(),
+            held: VecDeque::new(),
+            saving: log.base(),
+            saved: log.base(),
+        }
+    }
+
+    pub fn is_swamped(&self) -> bool {
+        self.held.len() >= HELD_LIMIT
+    }
+
+    /// The log goes on from the snapshot at `point`, which is saved.
+    pub fn restart(&mut self, point: Point) {
+        self.records.push(Record::Restart(point));
+    }
+}
+
+fn speaks_for_disk(body: &Body) -> bool {
+    match body {
+        Body::Appended { .. } | Body::Mismatch { .. } => true,
+        Body::Canvass { race, .. } => *race != Race::Poll,
+        Body::Vote { binding, .. } => *binding,
+        _ => false,
+    }
+}
+
+impl Replica {
+    /// Hands the disk whatever Raft has changed, as one append.
+    pub(super) fn write(&mut self) {
+        let ballot = self.ballot();
+        if std::mem::replace(&mut self.writer.ballot, ballot) != ballot {
+            self.writer.records.push(Record::Ballot(ballot));
+        }
+        let log = &mut self.raft.raft_log;
+        let entries: Vec<_> = log.unstable_entries().iter().map(codec::entry_from_raft).collect();
+        if let Some(last) = entries.last() {
+            log.stable_entries(last.point.index, last.point.term.0);
+            log.store.append(&entries);
+            self.writer.records.push(Record::Entries(entries));
+        }
+        if !self.writer.records.is_empty() {
+            self.writer.issued += 1;
+            let (number, records) = (self.writer.issued, std::mem::take(&mut self.writer.records));
+            self.writer.unflushed.push_back((number, log.store.end()));
+            self.outbox.push(Effect::Disk(DiskJob::Append { host: self.host, number, records }));
+        }
+    }
+
+    /// Sends or holds Raft's messages. What they speak of must have been written first.
+    pub(super) fn dispatch(&mut self) {
+        for raw in std::mem::take(&mut self.raft.msgs) {
+            let (to, body) = (NodeId(raw.to as u32), codec::from_raft(&raw));
+            let waits = speaks_for_disk(&body) && Rule::AckWaitsForDisk.kept();
+            let Some(message) = self.peers.seal(to, Term(raw.term), body) else { continue };
+            if waits && !self.writer.unflushed.is_empty() {
+                self.writer.held.push_back((self.writer.issued, to, message));
+            } else {
+                self.send(to, message);
+            }
+        }
+    }
+
+    pub(super) fn handle_flushed(&mut self, number: u64) {
+        while let Some((_, end)) = self.writer.unflushed.pop_front_if(|job| job.0 <= number) {
+            self.raft.on_persist_entries(end.index, end.term.0);
+        }
+        while let Some((_, to, message)) = self.writer.held.pop_front_if(|held| held.0 <= number) {
+            self.send(to, message);
+        }
+    }
+
+    /// Whether the disk has all that Raft has.
+    pub(super) fn is_flushed(&self) -> bool {
+        self.writer.unflushed.is_empty()
+            && self.writer.records.is_empty()
+            && self.writer.ballot == self.ballot()
+            && self.raft.raft_log.unstable_entries().is_empty()
+    }
+
+    pub(super) fn save_own_snapshot(&mut self) {
+        let idle = self.writer.saving == self.writer.saved;
+        if idle && self.raft.raft_log.applied > self.writer.saved.index {
+            self.save(self.applied_snapshot());
+        }
+    }
+
+    pub(super) fn save(&mut self, snapshot: Snapshot) {
+        assert!(snapshot.point.index > self.writer.saving.index, "snapshots only move forward");
+        self.writer.saving = snapshot.point;
+        self.outbox.push(Effect::Disk(DiskJob::Snapshot(self.host, snapshot)));
+    }
+
+    pub(super) fn handle_saved(&mut self, point: Point) {
+        self.writer.saved = point;
+        self.install_if_awaited(point);
+    }
+
+    pub(super) fn applied_snapshot(&self) -> Snapshot {
+        let point = self.raft.store().point(self.raft.raft_log.applied);
+        Snapshot { point, state: self.overlay.durable_state() }
+    }
+
+    fn ballot(&self) -> Ballot {
+        Ballot { term: self.term(), vote: codec::node(self.raft.vote) }
+    }
+}
