@@ -16,5 +16,6 @@ pub mod replica;
 pub mod rules;
 pub mod state;
 mod time;
+pub mod worker;
 
 pub use time::{Clock, Time};

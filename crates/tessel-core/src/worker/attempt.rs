@@ -1,0 +1,217 @@
+//! What each operation means, given what the attempt has seen and changed so far.
+//!
+//! An operation either completes, or changes nothing and says what it must learn first. It is then
+//! simply run again, so operations that are joined cannot disturb each other halfway.
+
+use tessel_wire::{Bounds, Content, Key, Shape, Value, VarId, Want, limits};
+
+use super::changes::{Change, Changes};
+use super::error::check_size;
+use super::view::View;
+use super::{Error, Items, Stop};
+
+/// Why an operation did not complete.
+pub enum Halt {
+    /// Ask these, and run it again.
+    Ask(Vec<(Key, Want)>),
+    Stop(Stop),
+}
+
+impl From<Error> for Halt {
+    fn from(error: Error) -> Self {
+        Self::Stop(error.into())
+    }
+}
+
+fn ask<T>(key: Key, want: Want) -> Result<T, Halt> {
+    Err(Halt::Ask(vec![(key, want)]))
+}
+
+const RETRY: Halt = Halt::Stop(Stop::Retry);
+
+#[derive(Default)]
+pub struct Attempt {
+    pub view: View,
+    pub changes: Changes,
+}
+
+/// Plain variables.
+impl Attempt {
+    pub fn create(&mut self, var: VarId, shape: Shape) -> Result<(), Error> {
+        if let Shape::Array { len, .. } = shape {
+            check_size(len as usize, limits::ARRAY_LEN as usize)?;
+        }
+        match &shape {
+            Shape::One(content) | Shape::Array { fill: content, .. } => match content {
+                Content::Value(value) => check_value(value)?,
+                Content::Count(count) => check_amount(*count)?,
+            },
+            Shape::Queue { capacity: Some(capacity) } => check_amount(*capacity)?,
+            Shape::Queue { capacity: None } | Shape::Bag => {}
+        }
+        self.changes.create(var, shape);
+        Ok(())
+    }
+
+    pub fn read(&self, key: Key) -> Result<Value, Halt> {
+        match self.changes.cell(key) {
+            Some(Change::Set(value)) => Ok(value.clone()),
+            Some(Change::Add(_)) => Err(Error::WrongKind(key).into()),
+            None => match self.stored(key)? {
+                Some(Content::Value(value)) => Ok(value.clone()),
+                Some(Content::Count(_)) => Err(Error::WrongKind(key).into()),
+                None => ask(key, Want::Exact),
+            },
+        }
+    }
+
+    pub fn write(&mut self, key: Key, value: Value) -> Result<(), Error> {
+        check_value(&value)?;
+        if matches!(self.stored(key)?, Some(Content::Count(_)))
+            || matches!(self.changes.cell(key), Some(Change::Add(_)))
+        {
+            return Err(Error::WrongKind(key));
+        }
+        self.changes.change(key, Change::Set(value));
+        Ok(())
+    }
+
+    /// What the key held before this attempt's changes, if that is known exactly.
+    fn stored(&self, key: Key) -> Result<Option<&Content>, Error> {
+        let content = match self.changes.created(key.var) {
+            Some(Shape::One(content)) => (key.index == 0).then_some(content),
+            Some(Shape::Array { len, fill }) => (key.index < *len).then_some(fill),
+            Some(Shape::Bag | Shape::Queue { .. }) => {
+                (key.index == 0).then_some(const { &Content::Count(0) })
+            }
+            None => match self.view.known(key).and_then(|known| known.exact.as_ref()) {
+                Some(content) => content.as_ref(),
+                None => return Ok(None),
+            },
+        };
+        content.map(Some).ok_or(Error::NotFound(key))
+    }
+}
+
+/// Counters.
+impl Attempt {
+    pub fn add(&mut self, key: Key, amount: i64) -> Result<(), Error> {
+        check_amount(amount)?;
+        let added = self.added(key)?.checked_add(amount).ok_or(Error::Overflow(key))?;
+        let stored = self.stored_count(key)?.unwrap_or(0);
+        stored.checked_add(added).ok_or(Error::Overflow(key))?;
+        self.changes.change(key, Change::Add(added));
+        Ok(())
+    }
+
+    pub fn take(&mut self, key: Key, amount: i64) -> Result<(), Halt> {
+        check_amount(amount)?;
+        let needed = amount.checked_sub(self.added(key)?).ok_or(Error::Overflow(key))?;
+        self.require(key, Bounds { min: needed, ..Bounds::ANY }, i64::MAX)?;
+        self.changes.change(key, Change::Add(-needed));
+        Ok(())
+    }
+
+    pub fn count(&self, key: Key) -> Result<i64, Halt> {
+        let added = self.added(key)?;
+        let Some(stored) = self.stored_count(key)? else { return ask(key, Want::Exact) };
+        Ok(stored.checked_add(added).ok_or(Error::Overflow(key))?)
+    }
+
+    fn added(&self, key: Key) -> Result<i64, Error> {
+        match self.changes.cell(key) {
+            None => Ok(0),
+            Some(Change::Add(amount)) => Ok(*amount),
+            Some(Change::Set(_)) => Err(Error::WrongKind(key)),
+        }
+    }
+
+    fn stored_count(&self, key: Key) -> Result<Option<i64>, Error> {
+        match self.stored(key)? {
+            None => Ok(None),
+            Some(Content::Count(count)) => Ok(Some(*count)),
+            Some(Content::Value(_)) => Err(Error::WrongKind(key)),
+        }
+    }
+
+    /// Retries unless the stored count, which cannot exceed `capacity`, is within `bounds`.
+    fn require(&self, key: Key, bounds: Bounds, capacity: i64) -> Result<(), Halt> {
+        if let Some(count) = self.stored_count(key)? {
+            return if bounds.covers(Bounds::exactly(count)) { Ok(()) } else { Err(RETRY) };
+        }
+        let seen = self.view.known(key).map_or(Bounds::ANY, |known| known.bounds);
+        let known = seen.and(Bounds { min: 0, max: capacity });
+        if bounds.covers(known) { Ok(()) } else { ask(key, Want::Within(bounds)) }
+    }
+}
+
+/// Bags and queues.
+impl Attempt {
+    pub fn put(&mut self, items: Items, value: Value) -> Result<(), Error> {
+        check_value(&value)?;
+        self.stored_count(items.var().head())?;
+        self.changes.put(items, value);
+        Ok(())
+    }
+
+    pub fn put_bounded(&mut self, queue: VarId, capacity: i64, value: Value) -> Result<(), Halt> {
+        check_amount(capacity)?;
+        let items = Items::Queue(queue);
+        let max = capacity.saturating_sub(self.changes.traffic(items).growth() + 1);
+        self.require(queue.head(), Bounds { max, ..Bounds::ANY }, capacity)?;
+        Ok(self.put(items, value)?)
+    }
+
+    pub fn len(&self, items: Items) -> Result<i64, Halt> {
+        let head = items.var().head();
+        let Some(stored) = self.stored_count(head)? else { return ask(head, Want::Exact) };
+        Ok(stored + self.changes.traffic(items).growth())
+    }
+
+    pub fn peek(&self, items: Items) -> Result<Value, Halt> {
+        let head = items.var().head();
+        let (seen, traffic) = (self.stored_items(items), self.changes.traffic(items));
+        if let Some((_, value)) = seen.get(traffic.stored_taken) {
+            return Ok(value.clone());
+        }
+        if self.stored_count(head)?.is_none_or(|len| len > seen.len() as i64) {
+            return ask(head, Want::Item { taken: seen.iter().map(|item| item.0).collect() });
+        }
+        traffic.kept().first().cloned().ok_or(RETRY)
+    }
+
+    pub fn pop(&mut self, items: Items) -> Result<Value, Halt> {
+        let value = self.peek(items)?;
+        if self.changes.traffic(items).stored_taken < self.stored_items(items).len() {
+            self.changes.take_stored(items);
+        } else {
+            self.changes.take_own(items);
+        }
+        Ok(value)
+    }
+
+    pub fn stored_items(&self, items: Items) -> &[(u64, Value)] {
+        self.view.known(items.var().head()).map_or(&[], |known| &known.items)
+    }
+}
+
+/// Runs `operation` on each key, gathering what they all need into one round.
+pub fn each<T>(keys: &[Key], operation: impl Fn(Key) -> Result<T, Halt>) -> Result<Vec<T>, Halt> {
+    let (mut results, mut asks) = (Vec::new(), Vec::new());
+    for &key in keys {
+        match operation(key) {
+            Ok(result) => results.push(result),
+            Err(Halt::Ask(more)) => asks.extend(more),
+            Err(stop) => return Err(stop),
+        }
+    }
+    if asks.is_empty() { Ok(results) } else { Err(Halt::Ask(asks)) }
+}
+
+fn check_value(value: &Value) -> Result<(), Error> {
+    check_size(value.weight(), limits::VALUE_BYTES)
+}
+
+fn check_amount(amount: i64) -> Result<(), Error> {
+    if amount < 0 { Err(Error::Negative(amount)) } else { Ok(()) }
+}

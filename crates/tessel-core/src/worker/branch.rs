@@ -1,0 +1,141 @@
+//! `or_else` and `catch`: an abandoned branch leaves no writes, but what it read still counts.
+
+use std::future::poll_fn;
+use std::pin::pin;
+
+use tessel_wire::worker::Request;
+
+use super::changes::Savepoint;
+use super::tx::State;
+use super::{Error, Items, Stop, Tx};
+
+/// The start of a part of a body that may be abandoned. Dropping it keeps what that part wrote.
+pub struct Branch {
+    /// None if the branch's writes cannot be told from others'.
+    start: Option<Savepoint>,
+    /// Whether something outside the branch has retried, which is not the branch's to clear.
+    outer_retry: bool,
+}
+
+/// How the attempt stood when a branch last had to wait.
+struct Pause {
+    savepoint: Savepoint,
+    edits: u64,
+    retried: bool,
+}
+
+impl Pause {
+    fn of(state: &State) -> Self {
+        let changes = &state.attempt.changes;
+        Self { savepoint: changes.savepoint(), edits: changes.edits(), retried: retried(state) }
+    }
+}
+
+impl Branch {
+    /// Accounts for what futures joined with this branch did while it waited.
+    fn resume(&mut self, then: &Pause, now: &Pause) {
+        self.outer_retry |= now.retried && !then.retried;
+        if now.edits != then.edits {
+            let wrote_nothing = self.start == Some(then.savepoint);
+            self.start = wrote_nothing.then_some(now.savepoint);
+        }
+    }
+}
+
+impl Tx {
+    /// Runs `first`, or if that retries, `second` in its place.
+    pub async fn or_else<T, E>(
+        &self,
+        first: impl Future<Output = Result<T, E>>,
+        second: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, E> {
+        let (branch, result) = self.in_branch(first).await;
+        if !self.abandon_if_retried(branch) {
+            return result;
+        }
+        drop(result);
+        second.await
+    }
+
+    /// Runs `body`, or if that fails, `handler` in its place. A retry or a conflict passes through.
+    pub async fn catch<T, E>(
+        &self,
+        body: impl Future<Output = Result<T, E>>,
+        handler: impl AsyncFnOnce(E) -> Result<T, E>,
+    ) -> Result<T, E> {
+        match self.in_branch(body).await {
+            (_, Ok(result)) => Ok(result),
+            (branch, Err(error)) => match self.abandon_failed(branch) {
+                true => handler(error).await,
+                false => Err(error),
+            },
+        }
+    }
+
+    /// Starts a branch by hand. Nothing else may use the attempt until it is over.
+    pub fn branch(&self) -> Branch {
+        let now = self.pause();
+        let outer_retry = now.as_ref().is_some_and(|now| now.retried);
+        Branch { start: now.map(|now| now.savepoint), outer_retry }
+    }
+
+    /// The step in the middle of `or_else`. Returns whether the second branch is to run.
+    pub fn abandon_if_retried(&self, branch: Branch) -> bool {
+        let abandoned = self.with(|state| {
+            let own_retry = retried(state) && !branch.outer_retry;
+            if own_retry {
+                state.noted = None;
+            }
+            Ok(own_retry && self.abandon(branch, state))
+        });
+        abandoned == Ok(true)
+    }
+
+    /// The step in the middle of `catch`. Returns whether the handler is to run.
+    pub fn abandon_failed(&self, branch: Branch) -> bool {
+        self.with(|state| Ok(!retried(state) && self.abandon(branch, state))) == Ok(true)
+    }
+
+    fn abandon(&self, branch: Branch, state: &mut State) -> bool {
+        let Some(start) = branch.start else {
+            state.note(Error::Tangled.into());
+            return false;
+        };
+        let untaken = state.attempt.changes.roll_back(start);
+        // The attempt still relies on those items being there. After a conflict it therefore keeps
+        // their loans, or other takers could starve it.
+        if state.turns.attempt == 1 {
+            for (bag, place) in untaken {
+                let (index, _) = state.attempt.stored_items(Items::Bag(bag))[place];
+                self.worker().notify(Request::Return(state.turns.ticket, bag.at(index)));
+            }
+        }
+        true
+    }
+
+    async fn in_branch<T>(&self, body: impl Future<Output = T>) -> (Branch, T) {
+        let (mut branch, mut body, mut paused) = (self.branch(), pin!(body), None);
+        let result = poll_fn(|cx| {
+            if let Some(then) = &paused
+                && let Some(now) = self.pause()
+            {
+                branch.resume(then, &now);
+            }
+            let poll = body.as_mut().poll(cx);
+            if poll.is_pending() {
+                paused = self.pause();
+            }
+            poll
+        })
+        .await;
+        (branch, result)
+    }
+
+    fn pause(&self) -> Option<Pause> {
+        self.with(|state| Ok(Pause::of(state))).ok()
+    }
+}
+
+fn retried(state: &State) -> bool {
+    state.noted == Some(Stop::Retry)
+}

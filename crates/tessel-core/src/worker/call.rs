@@ -1,0 +1,292 @@
+//! The retry loop: one attempt after another, until one commits or is confirmed.
+//!
+//! - No result reaches the caller unless the state it came from is confirmed or committed.
+//! - However a call ends, it leaves no request, turn or loan behind.
+
+use std::cell::Cell;
+use std::future::poll_fn;
+use std::mem;
+use std::pin::{Pin, pin};
+use std::task::Poll;
+
+use tessel_wire::worker::{Reason, Request, Response};
+use tessel_wire::{Query, Refusal, Stamp};
+
+use super::attempt::Attempt;
+use super::fetch::Forecast;
+use super::pending::Pending;
+use super::session::Session;
+use super::turns::Turns;
+use super::tx::State;
+use super::view::View;
+use super::{Error, Failure, InDoubt, Stop, Tx, Worker};
+use crate::rules::Rule;
+
+/// How a call to [`Worker::atomically`] went.
+#[derive(Debug)]
+pub struct Outcome<T, E> {
+    /// What its last attempt came to.
+    pub result: Result<T, Failure<E>>,
+    /// How many times the body was started.
+    pub attempts: u32,
+    /// The commit's stamp, if it wrote anything.
+    pub stamp: Option<Stamp>,
+}
+
+/// What follows an attempt.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Finish {
+    /// The body's result stands, whether a value or an error.
+    Done,
+    /// Begin another attempt.
+    Rerun,
+    /// The worker was closed while the commit's outcome was unknown.
+    InDoubt(InDoubt),
+}
+
+/// One transaction, stepped by hand: [`begin`](Self::begin), run the body,
+/// [`finish`](Self::finish), and again until it is done.
+pub struct Call {
+    worker: Worker,
+    reason: Reason,
+    attempts: u32,
+    stamp: Option<Stamp>,
+    /// The attempt that has begun. It has the turns meanwhile.
+    tx: Option<Tx>,
+    turns: Option<Turns>,
+    forecast: Forecast,
+    /// Kept here, so that it outlives a `finish` that is dropped.
+    commit: Option<Pending>,
+}
+
+impl Worker {
+    /// Runs `body` as a transaction, as many times as it takes or until `cancel` is ready.
+    pub async fn atomically<T, E>(
+        &self,
+        body: impl AsyncFnOnce(&Tx) -> Result<T, E> + Clone,
+        cancel: impl Future<Output = ()>,
+    ) -> Outcome<T, E> {
+        let mut call = self.call();
+        let result = call.run(body, pin!(cancel)).await;
+        let (attempts, stamp) = (call.attempts, call.stamp);
+        let result = match result {
+            Err(Failure::Error(Error::Timeout)) => {
+                Err(call.give_up().map_or(Error::Timeout.into(), Failure::InDoubt))
+            }
+            result => result,
+        };
+        Outcome { result, attempts, stamp }
+    }
+
+    /// A transaction to step by hand.
+    pub fn call(&self) -> Call {
+        Call {
+            worker: self.clone(),
+            reason: Reason::First,
+            attempts: 0,
+            stamp: None,
+            tx: None,
+            turns: None,
+            forecast: Forecast::default(),
+            commit: None,
+        }
+    }
+}
+
+impl Call {
+    /// How many attempts have begun.
+    pub fn attempts(&self) -> u32 {
+        self.attempts
+    }
+
+    /// Begins an attempt.
+    pub async fn begin(&mut self) -> Result<Tx, Error> {
+        assert!(self.tx.is_none() && self.commit.is_none(), "the last attempt has not finished");
+        if IN_BODY.get() {
+            return Err(Error::Nested);
+        }
+        let home = self.worker.ready().await?.home;
+        let fresh = || Turns::new(self.worker.drive(Session::draw_ticket));
+        let turns = self.turns.take().unwrap_or_else(fresh);
+        let tx = self.tx.insert(Tx::new(self.worker.clone(), self.reason, home, turns));
+        if self.attempts > 0 {
+            // The body may no longer need what failed. If it does, it will ask for itself.
+            let _ = tx.prefetch(mem::take(&mut self.forecast)).await;
+            tx.resume(0);
+        }
+        self.attempts += 1;
+        Ok(tx.clone())
+    }
+
+    /// Ends the attempt whose body has returned: commits it, confirms it, or parks until it is
+    /// worth running again. After an error the call is over.
+    pub async fn finish(&mut self, succeeded: bool) -> Result<Finish, Error> {
+        let tx = self.tx.as_ref().expect("an attempt has begun");
+        if succeeded
+            && tx.stopped().is_none()
+            && let Err(Stop::Error(error)) = tx.take_turns().await
+        {
+            return Err(error);
+        }
+        let State { attempt, turns, noted, asked, .. } = self.tx.take().expect("as above").end();
+        self.turns = Some(turns);
+        self.forecast.asks = asked;
+        let finish = match &noted {
+            Some(Stop::Error(error)) => return Err(error.clone()),
+            Some(Stop::Retry) => return self.park(&attempt).await,
+            Some(Stop::Conflict) => Finish::Rerun,
+            None if succeeded => self.commit(&attempt).await?,
+            None if Rule::ErrorIsConfirmed.kept() => self.confirm(&attempt).await?,
+            None => Finish::Done,
+        };
+        if finish == Finish::Rerun {
+            let changes: Vec<_> = attempt.changes.accesses().collect();
+            self.turns().advance(&changes, noted.is_none());
+            (self.reason, self.forecast.changes) = (Reason::Conflict, changes);
+        }
+        Ok(finish)
+    }
+
+    /// Ends the call at its deadline. Unless this returns a doubt, nothing is ever applied.
+    pub fn give_up(mut self) -> Option<InDoubt> {
+        self.commit.take()?.give_up()
+    }
+
+    async fn run<T, E>(
+        &mut self,
+        body: impl AsyncFnOnce(&Tx) -> Result<T, E> + Clone,
+        mut cancel: Pin<&mut impl Future<Output = ()>>,
+    ) -> Result<T, Failure<E>> {
+        loop {
+            let tx = until(cancel.as_mut(), self.begin()).await??;
+            let result = {
+                let body = body.clone();
+                let mut body = pin!(async { body(&tx).await });
+                until(cancel.as_mut(), poll_fn(|cx| as_body(|| body.as_mut().poll(cx)))).await?
+            };
+            // A body that overran its deadline can still be stopped without any doubt.
+            if poll_fn(|cx| Poll::Ready(cancel.as_mut().poll(cx).is_ready())).await {
+                return Err(Error::Timeout.into());
+            }
+            match until(cancel.as_mut(), self.finish(result.is_ok())).await?? {
+                Finish::Done => return result.map_err(Failure::Body),
+                Finish::InDoubt(doubt) => return Err(Failure::InDoubt(doubt)),
+                Finish::Rerun => {}
+            }
+        }
+    }
+
+    fn turns(&mut self) -> &mut Turns {
+        self.turns.as_mut().expect("the attempt has handed back its turns")
+    }
+
+    async fn commit(&mut self, attempt: &Attempt) -> Result<Finish, Error> {
+        let mut shares = attempt.changes.shares(&attempt.view);
+        if shares.is_empty() {
+            return self.confirm(attempt).await;
+        }
+        for (host, facts) in attempt.view.facts() {
+            shares.entry(host).or_default().facts = facts;
+        }
+        let id = self.worker.drive(|session, now| session.draw_id(attempt.view.start(), now));
+        let (ticket, shares) = (self.turns().ticket, shares.into_iter().collect());
+        let pending = self.worker.submit(Request::Commit { id, ticket, shares })?;
+        let response = self.commit.insert(pending).await;
+        if let Some(doubt) = self.commit.take().and_then(Pending::give_up) {
+            return Ok(Finish::InDoubt(doubt));
+        }
+        match response? {
+            Response::Committed(stamp) => {
+                (self.stamp, self.turns) = (Some(stamp), None);
+                Ok(Finish::Done)
+            }
+            Response::Refused(refusal) => self.refused(attempt, refusal).await,
+            _ => unreachable!("the session passes on only a response that suits"),
+        }
+    }
+
+    async fn refused(&mut self, attempt: &Attempt, refusal: Refusal) -> Result<Finish, Error> {
+        let error = match refusal {
+            Refusal::Conflict => return Ok(Finish::Rerun),
+            Refusal::Malformed => return Err(Error::Invalid("a host refused the commit".into())),
+            Refusal::Missing(key) => Error::NotFound(key),
+            Refusal::WrongKind(key) => Error::WrongKind(key),
+            Refusal::Overflow(key) => Error::Overflow(key),
+        };
+        // The body may have made the bad write only because what it read was stale.
+        match self.confirm_facts(&attempt.view, true).await? {
+            Finish::Done => Err(error),
+            rerun => Ok(rerun),
+        }
+    }
+
+    async fn confirm(&mut self, attempt: &Attempt) -> Result<Finish, Error> {
+        // One answer came from one state, so only that state's durability is open to question.
+        self.confirm_facts(&attempt.view, !attempt.view.is_one_answer()).await
+    }
+
+    async fn confirm_facts(&mut self, view: &View, must_stand: bool) -> Result<Finish, Error> {
+        let confirm = |(host, facts)| {
+            let facts = if must_stand { facts } else { Vec::new() };
+            (host, Query::Confirm { facts, at: view.start() })
+        };
+        let queries = view.facts().map(confirm).collect();
+        let &mut Turns { ticket, attempt, .. } = self.turns();
+        let answers = self.worker.query(ticket, attempt, queries).await?;
+        Ok(if view.is_confirmed_by(&answers) { Finish::Done } else { Finish::Rerun })
+    }
+
+    async fn park(&mut self, attempt: &Attempt) -> Result<Finish, Error> {
+        let reads = attempt.view.parked();
+        if reads.is_empty() {
+            return Err(Error::EmptyRetry);
+        }
+        let ticket = self.turns().ticket;
+        let Response::Rerun(reason) = self.worker.request(Request::Park { ticket, reads }).await?
+        else {
+            unreachable!("the session passes on only a response that suits");
+        };
+        (self.reason, self.turns) = (reason, None);
+        Ok(Finish::Rerun)
+    }
+}
+
+impl Drop for Call {
+    fn drop(&mut self) {
+        self.commit = None;
+        let turns = self.tx.take().map(|tx| tx.end().turns).or(self.turns.take());
+        if let Some(turns) = turns.filter(|turns| turns.may_hold) {
+            self.worker.notify(Request::Leave(turns.ticket));
+        }
+    }
+}
+
+/// Runs `work`, unless `cancel` is ready while it waits.
+async fn until<T>(
+    mut cancel: Pin<&mut impl Future<Output = ()>>,
+    work: impl Future<Output = T>,
+) -> Result<T, Error> {
+    let mut work = pin!(work);
+    poll_fn(|cx| match work.as_mut().poll(cx) {
+        Poll::Ready(result) => Poll::Ready(Ok(result)),
+        Poll::Pending => cancel.as_mut().poll(cx).map(|()| Err(Error::Timeout)),
+    })
+    .await
+}
+
+thread_local! {
+    static IN_BODY: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Runs part of a body. A transaction begun meanwhile on this thread fails with [`Error::Nested`],
+/// since it would commit again each time the outer body reran.
+pub fn as_body<T>(run: impl FnOnce() -> T) -> T {
+    struct Restore(bool);
+    impl Drop for Restore {
+        fn drop(&mut self) {
+            IN_BODY.set(self.0);
+        }
+    }
+    let _restore = Restore(IN_BODY.replace(true));
+    run()
+}

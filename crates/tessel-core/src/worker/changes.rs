@@ -1,0 +1,197 @@
+//! What an attempt would write. Every edit can be undone, latest first, when a branch is abandoned.
+
+use std::collections::BTreeMap;
+
+use tessel_wire::{Access, Content, HostId, Key, Shape, Share, Value, VarId, Write};
+
+use super::Items;
+use super::view::View;
+
+#[derive(Clone)]
+pub enum Change {
+    Set(Value),
+    Add(i64),
+}
+
+/// The attempt's use of one bag or queue. Items are taken in order, the stored ones first, so
+/// counting them says which.
+#[derive(Default)]
+pub struct Traffic {
+    pub puts: Vec<Value>,
+    /// Of the stored items in the view.
+    pub stored_taken: usize,
+    /// Of `puts`. Such a put and its take cancel out.
+    pub own_taken: usize,
+}
+
+impl Traffic {
+    pub fn growth(&self) -> i64 {
+        self.kept().len() as i64 - self.stored_taken as i64
+    }
+
+    pub fn kept(&self) -> &[Value] {
+        &self.puts[self.own_taken..]
+    }
+}
+
+enum Undo {
+    Create(VarId),
+    Change(Key, Option<Change>),
+    Put(Items),
+    TakeStored(Items),
+    TakeOwn(Items),
+}
+
+/// A point to go back to.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Savepoint(usize);
+
+#[derive(Default)]
+pub struct Changes {
+    created: BTreeMap<VarId, Shape>,
+    cells: BTreeMap<Key, Change>,
+    traffic: BTreeMap<Items, Traffic>,
+    undo: Vec<Undo>,
+    /// How many edits were ever made or undone.
+    edits: u64,
+}
+
+impl Changes {
+    pub fn created(&self, var: VarId) -> Option<&Shape> {
+        self.created.get(&var)
+    }
+
+    pub fn cell(&self, key: Key) -> Option<&Change> {
+        self.cells.get(&key)
+    }
+
+    pub fn traffic(&self, items: Items) -> &Traffic {
+        static NONE: Traffic = Traffic { puts: Vec::new(), stored_taken: 0, own_taken: 0 };
+        self.traffic.get(&items).unwrap_or(&NONE)
+    }
+
+    pub fn create(&mut self, var: VarId, shape: Shape) {
+        self.created.insert(var, shape);
+        self.log(Undo::Create(var));
+    }
+
+    pub fn change(&mut self, key: Key, change: Change) {
+        let before = self.cells.insert(key, change);
+        self.log(Undo::Change(key, before));
+    }
+
+    pub fn put(&mut self, items: Items, value: Value) {
+        self.traffic_mut(items).puts.push(value);
+        self.log(Undo::Put(items));
+    }
+
+    pub fn take_stored(&mut self, items: Items) {
+        self.traffic_mut(items).stored_taken += 1;
+        self.log(Undo::TakeStored(items));
+    }
+
+    pub fn take_own(&mut self, items: Items) {
+        self.traffic_mut(items).own_taken += 1;
+        self.log(Undo::TakeOwn(items));
+    }
+
+    fn traffic_mut(&mut self, items: Items) -> &mut Traffic {
+        self.traffic.entry(items).or_default()
+    }
+
+    fn log(&mut self, undo: Undo) {
+        self.undo.push(undo);
+        self.edits += 1;
+    }
+
+    pub fn edits(&self) -> u64 {
+        self.edits
+    }
+
+    pub fn savepoint(&self) -> Savepoint {
+        Savepoint(self.undo.len())
+    }
+
+    /// Undoes every edit since `to`. Returns the stored items of bags that are no longer taken,
+    /// each by its place in the view.
+    pub fn roll_back(&mut self, to: Savepoint) -> Vec<(VarId, usize)> {
+        let mut untaken = Vec::new();
+        while self.undo.len() > to.0 {
+            self.edits += 1;
+            match self.undo.pop().expect("the log is longer than the savepoint") {
+                Undo::Create(var) => drop(self.created.remove(&var)),
+                Undo::Change(key, Some(before)) => drop(self.cells.insert(key, before)),
+                Undo::Change(key, None) => drop(self.cells.remove(&key)),
+                Undo::Put(items) => drop(self.traffic_mut(items).puts.pop()),
+                Undo::TakeOwn(items) => self.traffic_mut(items).own_taken -= 1,
+                Undo::TakeStored(items) => {
+                    let traffic = self.traffic_mut(items);
+                    traffic.stored_taken -= 1;
+                    if let Items::Bag(bag) = items {
+                        untaken.push((bag, traffic.stored_taken));
+                    }
+                }
+            }
+        }
+        untaken
+    }
+
+    /// The keys of existing variables that are changed, each with the turn that this calls for.
+    /// A take calls for none, since its loan is one.
+    pub fn accesses(&self) -> impl Iterator<Item = (Key, Access)> {
+        let cells = self.cells.iter().map(|(&key, change)| match change {
+            Change::Set(_) => (key, Access::WRITE),
+            Change::Add(_) => (key, Access::CHANGE),
+        });
+        let filled = self.traffic.iter().filter(|(_, traffic)| !traffic.kept().is_empty());
+        let heads = filled.map(|(items, _)| match items {
+            Items::Bag(bag) => (bag.head(), Access::CHANGE),
+            Items::Queue(queue) => (queue.head(), Access::PUSH),
+        });
+        cells.chain(heads).filter(|(key, _)| !self.created.contains_key(&key.var))
+    }
+
+    /// Each host's creates and writes. None at all if the attempt is read-only.
+    pub fn shares(&self, view: &View) -> BTreeMap<HostId, Share> {
+        let mut shares = BTreeMap::<HostId, Share>::new();
+        for (&var, shape) in &self.created {
+            let shape = match (shape, self.cell(var.head())) {
+                (Shape::One(first), Some(change)) => Shape::One(change.applied_to(first)),
+                _ => shape.clone(),
+            };
+            shares.entry(var.host).or_default().creates.push((var, shape));
+        }
+        let mut write = |host, write| shares.entry(host).or_default().writes.push(write);
+        for (&key, change) in &self.cells {
+            match change {
+                _ if matches!(self.created(key.var), Some(Shape::One(_))) => {}
+                Change::Set(value) => write(key.host(), Write::Set(key, value.clone())),
+                Change::Add(amount) => write(key.host(), Write::Add(key, *amount)),
+            }
+        }
+        for (items, traffic) in &self.traffic {
+            let var = items.var();
+            let stored = view.known(var.head()).map_or(&[][..], |known| &known.items);
+            // Takes go first, to make room in a bounded queue.
+            for &(index, _) in &stored[..traffic.stored_taken] {
+                write(var.host, Write::Take(var.at(index)));
+            }
+            for value in traffic.kept() {
+                write(var.host, Write::Put(var, value.clone()));
+            }
+        }
+        shares
+    }
+}
+
+impl Change {
+    fn applied_to(&self, content: &Content) -> Content {
+        match (self, content) {
+            (Self::Set(value), _) => Content::Value(value.clone()),
+            (Self::Add(amount), Content::Count(count)) => Content::Count(count + amount),
+            (Self::Add(_), Content::Value(_)) => {
+                unreachable!("an add to a new variable is checked")
+            }
+        }
+    }
+}

@@ -1,0 +1,48 @@
+//! The name of a commit whose outcome its caller did not wait for.
+
+use std::fmt;
+use std::str::FromStr;
+
+use tessel_wire::{ClusterId, HostId, SessionId, Stamp, TxId};
+
+use super::Error;
+
+/// All that [`Worker::resolve`](super::Worker::resolve) needs, in any process and at any time.
+///
+/// As text it is `cluster-session-born-host.host`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct InDoubt {
+    /// Any other cluster would say, wrongly, that it never committed.
+    pub cluster: ClusterId,
+    /// The commit.
+    pub id: TxId,
+    /// Its participants.
+    pub hosts: Vec<HostId>,
+}
+
+impl std::error::Error for InDoubt {}
+
+impl fmt::Display for InDoubt {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let hosts: Vec<_> = self.hosts.iter().map(HostId::to_string).collect();
+        write!(f, "{}-{}-{}-{}", self.cluster, self.id.session, self.id.born, hosts.join("."))
+    }
+}
+
+impl FromStr for InDoubt {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        parse(text).ok_or_else(|| Error::Invalid(format!("{text:?} is not the id of a commit")))
+    }
+}
+
+fn parse(text: &str) -> Option<InDoubt> {
+    let [cluster, session, born, hosts] = text.split('-').collect::<Vec<_>>().try_into().ok()?;
+    let hex = |digits| u64::from_str_radix(digits, 16).ok();
+    Some(InDoubt {
+        cluster: ClusterId(hex(cluster)?),
+        id: TxId { born: Stamp(born.parse().ok()?), session: SessionId(hex(session)?) },
+        hosts: hosts.split('.').map(|host| host.parse().ok().map(HostId)).collect::<Option<_>>()?,
+    })
+}

@@ -1,0 +1,183 @@
+//! Getting answers from hosts into an attempt's view.
+//!
+//! Joined operations fetch at the same time. Each keeps its answers to itself until, under one
+//! hold of the lock, it finds that every span overlaps and admits them.
+
+use std::collections::BTreeMap;
+
+use tessel_wire::{Access, Answer, Ask, Found, HostId, Key, Query, Want};
+
+use super::pending::Running;
+use super::tx::State;
+use super::view::Sighting;
+use super::{Error, Stop, Tx};
+
+/// Keeps a round of asks well within the size of a request.
+const ASKS_PER_ROUND: usize = 100_000;
+
+/// What the last attempt suggests that the next will need.
+#[derive(Default)]
+pub struct Forecast {
+    pub asks: BTreeMap<Key, Want>,
+    pub changes: Vec<(Key, Access)>,
+}
+
+/// What came of a round of asks. Some may have gone unanswered.
+struct Fetched {
+    sightings: Vec<Sighting>,
+    conflict: bool,
+}
+
+impl Tx {
+    /// Brings the answers to at least some of these questions into the view.
+    pub(super) async fn learn(&self, mut wants: Vec<(Key, Want)>) -> Result<(), Stop> {
+        wants.truncate(ASKS_PER_ROUND);
+        let (mut new, mut asks) = (Vec::new(), Vec::new());
+        self.with(|state| {
+            for (key, want) in wants {
+                match state.recall(key, &want) {
+                    Some(sighting) => new.push(sighting),
+                    None => asks.push(state.turns.ask(key, want)),
+                }
+            }
+            Ok(())
+        })?;
+        let mut fetched = self.fetch(asks).await?;
+        if fetched.conflict {
+            return self.with(|_| Err(Stop::Conflict));
+        }
+        new.append(&mut fetched.sightings);
+        self.admit(new).await
+    }
+
+    /// Asks in one round for what the last attempt needed, and for the turns to commit it with.
+    pub(super) async fn prefetch(&self, forecast: Forecast) -> Result<(), Stop> {
+        let asks = self.with(|State { turns, .. }| {
+            let wants = forecast.asks.into_iter();
+            let mut asks: Vec<_> = wants.map(|(key, want)| turns.ask(key, want)).collect();
+            turns.cover(&forecast.changes, &mut asks);
+            asks.truncate(ASKS_PER_ROUND);
+            Ok(asks)
+        })?;
+        let Fetched { sightings, .. } = self.fetch(asks).await?;
+        self.with(|state| {
+            state.prefetched.extend(sightings.into_iter().map(|new| (new.key, new)));
+            Ok(())
+        })
+    }
+
+    /// Gets a turn on each key that the attempt changes and has none for.
+    pub(super) async fn take_turns(&self) -> Result<(), Stop> {
+        let asks = self.with(|State { attempt, turns, .. }| {
+            let mut asks = Vec::new();
+            if turns.attempt > 1 {
+                turns.cover(&attempt.changes.accesses().collect::<Vec<_>>(), &mut asks);
+            }
+            asks.truncate(ASKS_PER_ROUND);
+            Ok(asks)
+        })?;
+        self.fetch(asks).await.map(drop)
+    }
+
+    async fn fetch(&self, asks: Vec<Ask>) -> Result<Fetched, Stop> {
+        let mut fetched = Fetched { sightings: Vec::new(), conflict: false };
+        if asks.is_empty() {
+            return Ok(fetched);
+        }
+        let mut by_host = BTreeMap::<HostId, Vec<Ask>>::new();
+        for ask in asks {
+            by_host.entry(ask.key.host()).or_default().push(ask);
+        }
+        let at = self.with(|state| Ok(state.attempt.view.start()))?;
+        let read = |(&host, asks): (_, &Vec<_>)| (host, Query::Read { asks: asks.clone(), at });
+        let answers = self.round(by_host.iter().map(read).collect()).await?;
+        self.with(|state| {
+            state.rounds_done += 1;
+            for (asks, answer) in by_host.into_values().zip(answers) {
+                state.receive(asks, answer, &mut fetched)?;
+            }
+            Ok(fetched)
+        })
+    }
+
+    async fn admit(&self, mut new: Vec<Sighting>) -> Result<(), Stop> {
+        let misused = new.iter().find(|new| new.seen.found == Found::WrongKind).map(|new| new.key);
+        while let Some((extension, queries)) = self.with(|state| {
+            let view = &mut state.attempt.view;
+            let extension = view.extension_for(&new);
+            if extension.is_none() {
+                new.drain(..).try_for_each(|new| view.admit(new))?;
+            }
+            Ok(extension)
+        })? {
+            let answers = self.round(queries).await?;
+            self.with(|state| state.attempt.view.extend(extension, answers, &mut new))?;
+        }
+        misused.map_or(Ok(()), |key| Err(Error::WrongKind(key).into()))
+    }
+
+    async fn round(&self, queries: Vec<(HostId, Query)>) -> Result<Vec<Answer>, Stop> {
+        let (ticket, attempt) = self.with(|state| {
+            state.rounds_open += 1;
+            state.running = None;
+            Ok((state.turns.ticket, state.turns.attempt))
+        })?;
+        let _waiting = Waiting(self);
+        Ok(self.worker().query(ticket, attempt, queries).await?)
+    }
+
+    /// Tells the session if, with these rounds over, the body runs with turns or loans to keep.
+    pub(super) fn resume(&self, rounds_over: u32) {
+        // An attempt that has ended, or is about to, has nothing left to keep.
+        let _ = self.with(|state| {
+            state.rounds_open -= rounds_over;
+            if state.rounds_open == 0 && state.turns.may_hold && state.running.is_none() {
+                state.running = Some(Running::new(self.worker()));
+            }
+            Ok(())
+        });
+    }
+}
+
+/// A round that the body is waiting for.
+struct Waiting<'a>(&'a Tx);
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.0.resume(1);
+    }
+}
+
+impl State {
+    /// Notes that the body wants this, and hands over the answer if it was fetched ahead.
+    fn recall(&mut self, key: Key, want: &Want) -> Option<Sighting> {
+        if matches!(want, Want::Item { .. }) {
+            return None;
+        }
+        self.asked.entry(key).or_insert_with(|| want.clone());
+        self.prefetched.remove(&key).filter(|sighting| sighting.want == *want)
+    }
+
+    fn receive(&mut self, asks: Vec<Ask>, answer: Answer, out: &mut Fetched) -> Result<(), Error> {
+        let inapt = || Error::Invalid("a host's answer does not fit the question".into());
+        let (seen, until, term) = match answer {
+            Answer::Read { seen, clock, term } if !seen.is_empty() => (seen, clock, term),
+            Answer::Conflict => {
+                out.conflict = true;
+                return Ok(());
+            }
+            _ => return Err(inapt()),
+        };
+        for (ask, seen) in asks.into_iter().zip(seen) {
+            self.turns.granted(&ask);
+            let Ask { key, want, .. } = ask;
+            let sighting = Sighting { key, want, seen, until, term, round: self.rounds_done };
+            match sighting.want {
+                Want::Turn(_) => {}
+                _ if sighting.is_apt() => out.sightings.push(sighting),
+                _ => return Err(inapt()),
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,94 @@
+//! Telling a stalled node from a slow answer.
+//!
+//! Silence earns a ping, and an unanswered ping a hang-up. The wait for the answer is counted in
+//! ticks, so however long the worker is itself paused, the node is blamed for one tick of it.
+
+use std::time::Duration;
+
+use crate::Time;
+
+const TICK: Duration = Duration::from_millis(100);
+/// How long a remote node may be silent when only parks are waiting on it.
+const PARKED_SILENCE: Duration = Duration::from_secs(3);
+/// The ticks that a ping is given. They double with each hang-up, in case every node is just busy.
+const LEAST_PATIENCE: u32 = 5;
+const MOST_PATIENCE: u32 = 80;
+/// After this long without a hang-up, the earlier ones are forgotten.
+const CALM: Duration = Duration::from_secs(30);
+
+/// What the worker is waiting for from its node.
+#[derive(Clone, Copy)]
+pub enum Expecting {
+    Nothing,
+    /// The end of a park, over a connection that could die without a word.
+    Wakeup,
+    Response,
+}
+
+#[derive(PartialEq)]
+pub enum Verdict {
+    Wait,
+    Ping,
+    HangUp,
+}
+
+#[derive(Default)]
+pub struct Health {
+    /// The start of the silence, or the last tick of it.
+    since: Time,
+    /// The ticks left, while the node owes an answer to a ping.
+    ticks_left: Option<u32>,
+    patience: u32,
+    hung_up: Time,
+}
+
+impl Health {
+    /// The node has been heard from.
+    pub fn heard(&mut self, now: Time) {
+        (self.since, self.ticks_left) = (now, None);
+    }
+
+    /// A request has left, and no other is waiting: the silence so far was no fault of the node's.
+    pub fn asked(&mut self, now: Time) {
+        if self.ticks_left.is_none() {
+            self.since = now;
+        }
+    }
+
+    /// The node owes a prompt word: a pong, or the welcome on a new connection.
+    pub fn probe(&mut self, now: Time) {
+        if self.patience == 0 || now - self.hung_up > CALM {
+            self.patience = LEAST_PATIENCE;
+        }
+        (self.since, self.ticks_left) = (now, Some(self.patience));
+    }
+
+    pub fn next_check(&self, expecting: Expecting) -> Time {
+        match (self.ticks_left, expecting) {
+            (Some(_), _) | (None, Expecting::Response) => self.since + TICK,
+            (None, Expecting::Wakeup) => self.since + PARKED_SILENCE,
+            (None, Expecting::Nothing) => Time::NEVER,
+        }
+    }
+
+    pub fn check(&mut self, expecting: Expecting, now: Time) -> Verdict {
+        if now < self.next_check(expecting) {
+            return Verdict::Wait;
+        }
+        match self.ticks_left {
+            None => {
+                self.probe(now);
+                Verdict::Ping
+            }
+            Some(..=1) => {
+                self.patience = MOST_PATIENCE.min(self.patience * 2);
+                (self.since, self.hung_up) = (now, now);
+                Verdict::HangUp
+            }
+            Some(ticks) => {
+                (self.since, self.ticks_left) = (now, Some(ticks - 1));
+                Verdict::Wait
+            }
+        }
+    }
+}

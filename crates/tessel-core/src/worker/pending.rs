@@ -1,0 +1,94 @@
+//! A call's hold on the session: a request it awaits, or a body it runs. Dropping either is enough
+//! to clean up, so it makes no difference how a call ends.
+
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+use tessel_wire::worker::{Request, Response};
+use tessel_wire::{Answer, HostId, Query, RequestId, Ticket, frame, limits};
+
+use super::error::check_size;
+use super::{Error, InDoubt, Worker};
+
+/// The most that a request's id adds to its encoding.
+const ID_BYTES: usize = 10;
+
+/// A request, and the future of its response.
+pub struct Pending {
+    worker: Worker,
+    /// None once the session has forgotten the request.
+    id: Option<RequestId>,
+}
+
+impl Worker {
+    pub(super) fn submit(&self, request: Request) -> Result<Pending, Error> {
+        check_size(frame::encoded_len(&request) + ID_BYTES, limits::TRANSACTION_BYTES)?;
+        let id = self.update(|session, _| session.submit(request))?;
+        Ok(Pending { worker: self.clone(), id: Some(id) })
+    }
+
+    /// One round: an answer for each query, in order.
+    pub(super) async fn query(
+        &self,
+        ticket: Ticket,
+        attempt: u32,
+        queries: Vec<(HostId, Query)>,
+    ) -> Result<Vec<Answer>, Error> {
+        if queries.is_empty() {
+            return Ok(Vec::new());
+        }
+        match self.request(Request::Query { ticket, attempt, queries }).await? {
+            Response::Answers(answers) => Ok(answers),
+            _ => unreachable!("the session passes on only a response that suits"),
+        }
+    }
+}
+
+impl Pending {
+    /// Stops waiting for a commit. Unless this returns a doubt, it is never applied.
+    pub fn give_up(mut self) -> Option<InDoubt> {
+        let id = self.id.take()?;
+        self.worker.update(|session, _| session.give_up(id))
+    }
+}
+
+impl Future for Pending {
+    type Output = Result<Response, Error>;
+
+    fn poll(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<Self::Output> {
+        let id = self.id.expect("a response is yielded once");
+        let poll = self.worker.update(|session, now| session.collect(id, cx.waker(), now));
+        if !matches!(poll, Poll::Pending | Poll::Ready(Err(Error::Closed))) {
+            self.id = None;
+        }
+        poll
+    }
+}
+
+impl Drop for Pending {
+    fn drop(&mut self) {
+        if let Some(id) = self.id {
+            self.worker.update(|session, now| session.abandon(id, now));
+        }
+    }
+}
+
+/// A body that holds turns or loans and is waiting for no response. While there is one, the gateway
+/// is told that this worker is not paused.
+pub struct Running(Worker);
+
+impl Running {
+    pub fn new(worker: &Worker) -> Self {
+        let asleep = worker.session().body_started();
+        if asleep {
+            worker.0.driver.wake_keeper();
+        }
+        Self(worker.clone())
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.0.session().body_stopped();
+    }
+}

@@ -1,0 +1,53 @@
+//! Telling hosts that they may forget a commit.
+//!
+//! A release costs no packet of its own if anything else is sent within a second. It is not
+//! acknowledged, so the recent ones are repeated on the next connection. Losing one costs a host a
+//! little memory and nothing more.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tessel_wire::worker::{Receipt, Request};
+
+use crate::Time;
+
+/// How long a release waits for a message to ride with.
+const WAIT: Duration = Duration::from_secs(1);
+/// If the node is still heard from this long after a commit, it has passed the release on.
+const KEPT: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub struct Releases {
+    /// Oldest first, each with when its commit was known.
+    recent: VecDeque<(Time, Receipt)>,
+    /// How many of them have been sent on this connection.
+    sent: usize,
+}
+
+impl Releases {
+    pub fn push(&mut self, receipt: Receipt, now: Time) {
+        self.recent.push_back((now, receipt));
+    }
+
+    /// When the oldest unsent release has waited long enough.
+    pub fn due(&self) -> Time {
+        self.recent.get(self.sent).map_or(Time::NEVER, |&(known, _)| known + WAIT)
+    }
+
+    pub fn take_unsent(&mut self) -> impl Iterator<Item = Request> {
+        let first = std::mem::replace(&mut self.sent, self.recent.len());
+        self.recent.range(first..).map(|(_, receipt)| Request::Release(receipt.clone()))
+    }
+
+    /// The node has been heard from.
+    pub fn heard(&mut self, now: Time) {
+        while self.sent > 0 && self.recent[0].0 + KEPT < now {
+            self.recent.pop_front();
+            self.sent -= 1;
+        }
+    }
+
+    pub fn disconnected(&mut self) {
+        self.sent = 0;
+    }
+}

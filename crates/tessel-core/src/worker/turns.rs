@@ -1,0 +1,94 @@
+//! Which turns a transaction asks for. Only progress rests on this, never safety.
+//!
+//! A first attempt takes none. After a conflict it takes the weakest that should see it through,
+//! and if it still keeps losing it takes every key for itself.
+
+use std::collections::BTreeMap;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use tessel_wire::{Access, Ask, Key, Ticket, Turn, Want};
+
+/// From this attempt on, no turn is shared.
+const SOLE_FROM: u32 = 4;
+
+/// One ticket's standing, passed from each of its attempts to the next.
+pub struct Turns {
+    pub ticket: Ticket,
+    /// Counts from 1.
+    pub attempt: u32,
+    /// Whether some host may have a turn or a loan for this ticket.
+    pub may_hold: bool,
+    /// What earlier attempts changed.
+    changed: FxHashSet<Key>,
+    /// Whether one of them ran to its end, so that `changed` is a fair guess.
+    saw_the_end: bool,
+    /// What this attempt has been granted. Older grants may have been lost since.
+    held: FxHashMap<Key, Access>,
+}
+
+impl Turns {
+    pub fn new(ticket: Ticket) -> Self {
+        let (changed, held) = Default::default();
+        Self { ticket, attempt: 1, may_hold: false, changed, saw_the_end: false, held }
+    }
+
+    /// Moves on to the next attempt, after a conflict.
+    pub fn advance(&mut self, changes: &[(Key, Access)], saw_the_end: bool) {
+        self.attempt += 1;
+        self.changed.extend(changes.iter().map(|&(key, _)| key));
+        self.saw_the_end |= saw_the_end;
+        self.held.clear();
+    }
+
+    /// Makes an ask that is about to be sent.
+    pub fn ask(&mut self, key: Key, want: Want) -> Ask {
+        let turn = self.turn(key, &want);
+        self.may_hold |= turn != Turn::None || matches!(want, Want::Item { .. });
+        Ask { key, want, turn }
+    }
+
+    fn turn(&self, key: Key, want: &Want) -> Turn {
+        match (self.attempt, want) {
+            (1, _) => Turn::None,
+            (SOLE_FROM.., _) => Turn::Sole,
+            // Two who share a key and then both write it would only collide again.
+            (_, Want::Exact) if !self.saw_the_end || self.changed.contains(&key) => Turn::Sole,
+            (_, Want::Turn(Access::WRITE)) => Turn::Sole,
+            _ => Turn::Shared,
+        }
+    }
+
+    /// Notes that `ask` was answered.
+    pub fn granted(&mut self, ask: &Ask) {
+        if ask.turn != Turn::None {
+            *self.held.entry(ask.key).or_default() |= access_of(ask);
+        }
+    }
+
+    /// Adds to `asks` a turn for each change that neither they nor an earlier grant would cover.
+    pub fn cover(&mut self, changes: &[(Key, Access)], asks: &mut Vec<Ask>) {
+        if self.attempt == 1 {
+            return;
+        }
+        let asked: BTreeMap<_, _> = asks.iter().map(|ask| (ask.key, access_of(ask))).collect();
+        for &(key, access) in changes {
+            let needed = if self.attempt >= SOLE_FROM { Access::WRITE } else { access };
+            let had = [self.held.get(&key), asked.get(&key)].into_iter().flatten();
+            let had: Access = had.copied().collect();
+            if !had.contains(needed) && !had.contains(Access::WRITE) {
+                asks.push(self.ask(key, Want::Turn(needed)));
+            }
+        }
+    }
+}
+
+/// The turn on its own key that an ask wins.
+fn access_of(ask: &Ask) -> Access {
+    match (&ask.want, ask.turn) {
+        (&Want::Turn(access), _) => access,
+        (Want::Item { .. }, _) | (_, Turn::None) => Access::empty(),
+        (_, Turn::Sole) => Access::WRITE,
+        (Want::Exact, Turn::Shared) => Access::READ,
+        (Want::Within(_), Turn::Shared) => Access::CHANGE,
+    }
+}

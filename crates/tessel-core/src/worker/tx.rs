@@ -1,0 +1,214 @@
+//! A body's handle on its attempt.
+//!
+//! A retry or a conflict is noted here as well as returned, and it is the note that decides how
+//! the attempt ends. So a body that swallows one still cannot commit.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+use futures_util::lock::Mutex as AsyncMutex;
+use rustc_hash::FxHashMap;
+use tessel_wire::worker::Reason;
+use tessel_wire::{HostId, Key, Shape, Value, VarId, Want};
+
+use super::attempt::{Attempt, Halt, each};
+use super::pending::Running;
+use super::turns::Turns;
+use super::view::Sighting;
+use super::{Error, Items, Stop, Worker, lock};
+
+/// One attempt at a transaction. Its operations may be joined, and then share their rounds.
+#[derive(Clone)]
+pub struct Tx(Arc<Shared>);
+
+struct Shared {
+    worker: Worker,
+    reason: Reason,
+    home: HostId,
+    /// None once the attempt has ended.
+    state: Mutex<Option<State>>,
+}
+
+pub(super) struct State {
+    pub attempt: Attempt,
+    pub turns: Turns,
+    pub noted: Option<Stop>,
+    /// The first thing that the body asked of each key, items aside: what a rerun fetches ahead.
+    pub asked: BTreeMap<Key, Want>,
+    /// Fetched ahead. None of it counts unless the body asks for it.
+    pub prefetched: FxHashMap<Key, Sighting>,
+    pub rounds_done: u32,
+    pub rounds_open: u32,
+    pub running: Option<Running>,
+    /// Each ask for an item lists those before it, so a bag has one such ask out at a time.
+    takers: BTreeMap<Items, Arc<AsyncMutex<()>>>,
+}
+
+impl State {
+    /// A retry gives way to anything else, since `or_else` may clear it.
+    pub fn note(&mut self, stop: Stop) {
+        if matches!(self.noted, None | Some(Stop::Retry)) {
+            self.noted = Some(stop);
+        }
+    }
+}
+
+impl Tx {
+    /// Why this attempt runs.
+    pub fn reason(&self) -> Reason {
+        self.0.reason
+    }
+
+    /// The host of the worker's node.
+    pub fn home(&self) -> HostId {
+        self.0.home
+    }
+
+    /// Has the attempt park until something it read changes. Return this as the body's error.
+    #[must_use = "the body should stop here, by returning this"]
+    pub fn retry(&self) -> Stop {
+        self.with(|_| Err::<(), _>(Stop::Retry)).expect_err("it was given an error")
+    }
+
+    /// What has been noted, and will end the attempt whatever the body returns.
+    pub fn stopped(&self) -> Option<Stop> {
+        self.with(|state| Ok(state.noted.clone())).unwrap_or_else(Some)
+    }
+
+    /// Makes a variable, which exists once the transaction commits.
+    pub fn create(&self, host: HostId, shape: Shape) -> Result<VarId, Stop> {
+        let var = self.worker().session().draw_var(host);
+        self.with(|state| Ok(state.attempt.create(var, shape)?))?;
+        Ok(var)
+    }
+
+    /// A plain variable's value.
+    pub async fn read(&self, key: Key) -> Result<Value, Stop> {
+        self.run(|attempt| attempt.read(key)).await
+    }
+
+    /// Several values, in one round.
+    pub async fn read_many(&self, keys: &[Key]) -> Result<Vec<Value>, Stop> {
+        self.run(|attempt| each(keys, |key| attempt.read(key))).await
+    }
+
+    /// Sets a plain variable.
+    pub fn write(&self, key: Key, value: Value) -> Result<(), Stop> {
+        self.with(|state| Ok(state.attempt.write(key, value)?))
+    }
+
+    /// Adds to a counter, without reading it.
+    pub fn add(&self, key: Key, amount: i64) -> Result<(), Stop> {
+        self.with(|state| Ok(state.attempt.add(key, amount)?))
+    }
+
+    /// Takes from a counter, relying only on there being enough. Retries if there is not.
+    pub async fn take(&self, key: Key, amount: i64) -> Result<(), Stop> {
+        self.run(|attempt| attempt.take(key, amount)).await
+    }
+
+    /// A counter's exact count.
+    pub async fn count(&self, key: Key) -> Result<i64, Stop> {
+        self.run(|attempt| attempt.count(key)).await
+    }
+
+    /// Several counts, in one round.
+    pub async fn count_many(&self, keys: &[Key]) -> Result<Vec<i64>, Stop> {
+        self.run(|attempt| each(keys, |key| attempt.count(key))).await
+    }
+
+    /// Adds an item to a bag or an unbounded queue, without reading it.
+    pub fn put(&self, items: Items, value: Value) -> Result<(), Stop> {
+        self.with(|state| Ok(state.attempt.put(items, value)?))
+    }
+
+    /// Adds an item to a queue made with this capacity. Retries while it is full.
+    pub async fn put_bounded(&self, queue: VarId, capacity: i64, value: Value) -> Result<(), Stop> {
+        self.run(|attempt| attempt.put_bounded(queue, capacity, value.clone())).await
+    }
+
+    /// Takes the next item. Retries while there is none.
+    pub async fn pop(&self, items: Items) -> Result<Value, Stop> {
+        self.run_as_taker(items, |attempt| attempt.pop(items)).await
+    }
+
+    /// The item that [`Self::pop`] would take. Retries while there is none.
+    pub async fn peek(&self, items: Items) -> Result<Value, Stop> {
+        self.run_as_taker(items, |attempt| attempt.peek(items)).await
+    }
+
+    /// The exact number of items.
+    pub async fn len(&self, items: Items) -> Result<i64, Stop> {
+        self.run(|attempt| attempt.len(items)).await
+    }
+}
+
+impl Tx {
+    pub(super) fn new(worker: Worker, reason: Reason, home: HostId, turns: Turns) -> Self {
+        let state = State {
+            attempt: Attempt::default(),
+            turns,
+            noted: None,
+            asked: BTreeMap::new(),
+            prefetched: FxHashMap::default(),
+            rounds_done: 0,
+            rounds_open: 0,
+            running: None,
+            takers: BTreeMap::new(),
+        };
+        Self(Arc::new(Shared { worker, reason, home, state: Mutex::new(Some(state)) }))
+    }
+
+    pub(super) fn worker(&self) -> &Worker {
+        &self.0.worker
+    }
+
+    /// Takes the attempt away from the body, and from any clone of this handle that it leaked.
+    pub(super) fn end(self) -> State {
+        let mut state = lock(&self.0.state).take().expect("only its call ends an attempt, once");
+        state.running = None;
+        state
+    }
+
+    /// Acts on an attempt that can still go on, and notes a retry or a conflict.
+    pub(super) fn with<T>(
+        &self,
+        act: impl FnOnce(&mut State) -> Result<T, Stop>,
+    ) -> Result<T, Stop> {
+        let mut state = lock(&self.0.state);
+        let state = state.as_mut().ok_or(Error::Ended)?;
+        if let Some(doom @ (Stop::Conflict | Stop::Error(_))) = &state.noted {
+            return Err(doom.clone());
+        }
+        let result = act(state);
+        if let Err(stop @ (Stop::Retry | Stop::Conflict)) = &result {
+            state.note(stop.clone());
+        }
+        result
+    }
+
+    /// Runs an operation, learning what it needs until it completes.
+    async fn run<T>(&self, operation: impl Fn(&mut Attempt) -> Result<T, Halt>) -> Result<T, Stop> {
+        loop {
+            let step = self.with(|state| match operation(&mut state.attempt) {
+                Ok(result) => Ok(Ok(result)),
+                Err(Halt::Ask(asks)) => Ok(Err(asks)),
+                Err(Halt::Stop(stop)) => Err(stop),
+            })?;
+            match step {
+                Ok(result) => return Ok(result),
+                Err(asks) => self.learn(asks).await?,
+            }
+        }
+    }
+
+    async fn run_as_taker(
+        &self,
+        items: Items,
+        operation: impl Fn(&mut Attempt) -> Result<Value, Halt>,
+    ) -> Result<Value, Stop> {
+        let takers = self.with(|state| Ok(state.takers.entry(items).or_default().clone()))?;
+        let _alone = takers.lock().await;
+        self.run(operation).await
+    }
+}

@@ -1,0 +1,229 @@
+//! What an attempt has seen.
+//!
+//! - An answer enters the view only when its span and those of all the facts already there share a
+//!   stamp. So whatever the body has been shown was all true at once.
+//! - Everything from one host is from one term.
+//! - Nothing leaves the view: what an abandoned branch saw still decided what the body did.
+
+use std::collections::BTreeMap;
+
+use rustc_hash::FxHashMap;
+use tessel_wire::worker::Parked;
+use tessel_wire::{
+    Answer, Bounds, Content, Fact, Found, HostId, Key, Query, Seen, Stamp, Term, Value, Want,
+};
+
+use super::Stop;
+use crate::rules::Rule;
+
+/// One answer from a host, not yet shown to the body.
+pub struct Sighting {
+    pub key: Key,
+    pub want: Want,
+    pub seen: Seen,
+    /// The end of its span.
+    pub until: Stamp,
+    pub term: Term,
+    /// Which of the attempt's rounds brought it.
+    pub round: u32,
+}
+
+impl Sighting {
+    /// Whether the answer is one that the question can have.
+    pub fn is_apt(&self) -> bool {
+        matches!(
+            (&self.want, &self.seen.found),
+            (_, Found::Count(_) | Found::Missing)
+                | (Want::Exact, Found::Value(_))
+                | (Want::Within(_), Found::Within)
+                | (Want::Item { .. }, Found::Item { .. })
+                | (_, Found::WrongKind)
+        )
+    }
+
+    fn fact(&self) -> Option<Fact> {
+        match (&self.seen.found, &self.want) {
+            (Found::Value(_) | Found::Count(_), _) => {
+                Some(Fact::Version(self.key, self.seen.version))
+            }
+            (Found::Missing, _) => Some(Fact::Version(self.key, Stamp::NEVER)),
+            (Found::Within, &Want::Within(bounds)) => Some(Fact::Within(self.key, bounds)),
+            (&Found::Item { index, .. }, _) => {
+                Some(Fact::Version(self.key.var.at(index), Stamp(index)))
+            }
+            // A variable's kind never changes.
+            _ => None,
+        }
+    }
+}
+
+/// What is known of one key that the body asked about.
+pub struct Known {
+    /// What to park on: the version of the exact answer, or else of the first.
+    version: Stamp,
+    /// Its content once that is known exactly, which is none if it does not exist.
+    pub exact: Option<Option<Content>>,
+    pub bounds: Bounds,
+    /// If it is a head, the stored items seen so far, by index and in the order they came.
+    pub items: Vec<(u64, Value)>,
+}
+
+struct HostView {
+    term: Term,
+    /// Each with the end of its span. Only ever appended to.
+    facts: Vec<(Fact, Stamp)>,
+    /// The lowest of those ends.
+    until: Stamp,
+}
+
+/// A request that some hosts stretch their spans to `at`.
+pub struct Extension {
+    at: Stamp,
+    /// Each host, and how many facts it had.
+    hosts: Vec<(HostId, usize)>,
+}
+
+#[derive(Default)]
+pub struct View {
+    keys: FxHashMap<Key, Known>,
+    hosts: BTreeMap<HostId, HostView>,
+    /// No span starts after this.
+    start: Stamp,
+    first_round: Option<u32>,
+    many_rounds: bool,
+}
+
+impl View {
+    pub fn start(&self) -> Stamp {
+        self.start
+    }
+
+    pub fn known(&self, key: Key) -> Option<&Known> {
+        self.keys.get(&key)
+    }
+
+    /// What must be extended before `new` may be admitted, if anything.
+    pub fn extension_for(&mut self, new: &[Sighting]) -> Option<(Extension, Vec<(HostId, Query)>)> {
+        // A count may leave its bounds and come back, so an extended span starts anew at `at`.
+        // Raising `start` now keeps that true even if `new` is never admitted.
+        self.start = new.iter().map(|new| new.seen.since).fold(self.start, Stamp::max);
+        let at = self.start;
+        let old = (self.hosts.values().filter(|host| host.until < at))
+            .flat_map(|host| host.facts.iter().copied());
+        let new = new.iter().filter_map(|new| Some((new.fact()?, new.until)));
+        let mut short = BTreeMap::<HostId, Vec<Fact>>::new();
+        for (fact, _) in old.chain(new).filter(|&(_, until)| until < at) {
+            short.entry(fact.key().host()).or_default().push(fact);
+        }
+        if short.is_empty() || !Rule::SpansOverlap.kept() {
+            return None;
+        }
+        let count = |host| self.hosts.get(host).map_or(0, |host| host.facts.len());
+        let hosts = short.keys().map(|host| (*host, count(host))).collect();
+        let queries = short.into_iter().map(|(host, facts)| (host, Query::Extend { facts, at }));
+        Some((Extension { at, hosts }, queries.collect()))
+    }
+
+    /// Stretches the spans that were asked about, and no others: more may have come meanwhile.
+    pub fn extend(
+        &mut self,
+        Extension { at, hosts }: Extension,
+        answers: Vec<Answer>,
+        new: &mut [Sighting],
+    ) -> Result<(), Stop> {
+        for ((id, count), answer) in hosts.into_iter().zip(answers) {
+            let Answer::Holds { clock, term } = answer else { return Err(Stop::Conflict) };
+            let stretch = |until: &mut Stamp| {
+                if *until < at {
+                    *until = clock.max(at);
+                }
+            };
+            for new in new.iter_mut().filter(|new| new.key.host() == id) {
+                same_term(new.term, term)?;
+                stretch(&mut new.until);
+            }
+            if let Some(host) = self.hosts.get_mut(&id) {
+                same_term(host.term, term)?;
+                host.facts[..count].iter_mut().for_each(|(_, until)| stretch(until));
+                host.until = host.facts.iter().map(|fact| fact.1).fold(Stamp::LIMIT, Stamp::min);
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes in an answer that needs no extension.
+    pub fn admit(&mut self, new: Sighting) -> Result<(), Stop> {
+        let empty = || HostView { term: new.term, facts: Vec::new(), until: Stamp::LIMIT };
+        let host = self.hosts.entry(new.key.host()).or_insert_with(empty);
+        same_term(host.term, new.term)?;
+        self.many_rounds |= *self.first_round.get_or_insert(new.round) != new.round;
+        let (fact, version) = (new.fact(), new.seen.version);
+        let blank = || Known { version, exact: None, bounds: Bounds::ANY, items: Vec::new() };
+        let is_news = self.keys.entry(new.key).or_insert_with(blank).learn(new.want, new.seen)?;
+        if let Some(fact) = fact.filter(|_| is_news) {
+            host.facts.push((fact, new.until));
+            host.until = host.until.min(new.until);
+        }
+        Ok(())
+    }
+
+    pub fn facts(&self) -> impl Iterator<Item = (HostId, Vec<Fact>)> {
+        self.hosts.iter().map(|(&id, host)| (id, host.facts.iter().map(|fact| fact.0).collect()))
+    }
+
+    /// Whether a host gave it all in one answer, and so from one state.
+    pub fn is_one_answer(&self) -> bool {
+        self.hosts.len() == 1 && !self.many_rounds
+    }
+
+    /// Whether these answers, one from each host read, all confirm it.
+    pub fn is_confirmed_by(&self, answers: &[Answer]) -> bool {
+        self.hosts.values().zip(answers).all(|(host, answer)| {
+            matches!(*answer, Answer::Holds { term, .. } if same_term(host.term, term).is_ok())
+        })
+    }
+
+    pub fn parked(&self) -> Vec<Parked> {
+        let parked = |(&key, known): (&Key, &Known)| Parked {
+            key,
+            version: known.version,
+            term: self.hosts[&key.host()].term,
+        };
+        self.keys.iter().map(parked).collect()
+    }
+}
+
+impl Known {
+    /// Returns whether it is news. Joined reads may bring the same answer twice.
+    fn learn(&mut self, want: Want, seen: Seen) -> Result<bool, Stop> {
+        let content = match (seen.found, want) {
+            (Found::Value(value), _) => Some(Content::Value(value)),
+            // The host says that there is no other item, which must agree with those we have.
+            (Found::Count(len), Want::Item { .. }) if len != self.items.len() as i64 => {
+                return Err(Stop::Conflict);
+            }
+            (Found::Count(count), _) => Some(Content::Count(count)),
+            (Found::Missing, _) => None,
+            (Found::Within, Want::Within(bounds)) => {
+                let before = self.bounds;
+                self.bounds = before.and(bounds);
+                return Ok(self.bounds != before);
+            }
+            (Found::Item { index, value }, _) => {
+                self.items.push((index, value));
+                return Ok(true);
+            }
+            _ => return Ok(false),
+        };
+        if self.exact.is_some() {
+            return if seen.version == self.version { Ok(false) } else { Err(Stop::Conflict) };
+        }
+        (self.version, self.exact) = (seen.version, Some(content));
+        Ok(true)
+    }
+}
+
+/// A leader shows edits before they are durable, and the next may not have them.
+fn same_term(earlier: Term, later: Term) -> Result<(), Stop> {
+    if earlier != later && Rule::OneTermPerHost.kept() { Err(Stop::Conflict) } else { Ok(()) }
+}
