@@ -1,0 +1,163 @@
+//! A local cluster: starting it, waiting for it, and stopping it.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use rustix::process::Signal;
+use tessel_node::FoundError;
+use tessel_wire::HostId;
+
+use crate::folder::{Folder, Layout};
+use crate::{Claim, Error, Node, Survey, newest_map};
+
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
+const POLL_INTERVAL: Duration = Duration::from_millis(25);
+
+/// Node processes on this machine. Dropping it kills them, and leaves their folder.
+#[derive(Debug)]
+pub struct Cluster {
+    // The nodes come first, so that they are gone before their folder and ports are let go.
+    pub(crate) nodes: Vec<Node>,
+    pub(crate) layout: Layout,
+    pub(crate) timeout: Duration,
+    pub(crate) folder: Folder,
+    pub(crate) _claims: Vec<Claim>,
+}
+
+impl Cluster {
+    /// Starts every node that is down, founds the cluster if it is new, and waits until it has
+    /// settled. From then on it can lose a node.
+    pub fn start(&mut self) -> Result<(), Error> {
+        for node in &mut self.nodes {
+            if node.exit_status().is_some() || node.pid().is_none() {
+                node.restart()?;
+            }
+        }
+        if !self.layout.founded {
+            self.found()?;
+        }
+        self.wait_until_settled(self.timeout).map(drop)
+    }
+
+    /// The nodes, in order: the first is node 1.
+    pub fn nodes(&self) -> &[Node] {
+        &self.nodes
+    }
+
+    /// One of [`Cluster::nodes`].
+    pub fn node(&self, index: usize) -> &Node {
+        &self.nodes[index]
+    }
+
+    /// One of [`Cluster::nodes`], to kill or restart.
+    pub fn node_mut(&mut self, index: usize) -> &mut Node {
+        &mut self.nodes[index]
+    }
+
+    /// Where the nodes listen.
+    pub fn addresses(&self) -> Vec<String> {
+        self.nodes.iter().map(|node| node.address().to_owned()).collect()
+    }
+
+    /// Asks every node for its status, bypassing any address that it advertises.
+    pub fn survey(&self) -> Result<Survey, Error> {
+        let shortcuts = self.nodes.iter().map(|node| (node.id(), node.address())).collect();
+        // A map grows with the cluster, so fetching everyone's would cost its square.
+        let map = (self.addresses().chunks(3).map(|few| newest_map(few, SURVEY_TIMEOUT)))
+            .find(Result::is_ok)
+            .unwrap_or_else(|| newest_map(&self.addresses()[..1], SURVEY_TIMEOUT))?;
+        Ok(Survey::of(map, &shortcuts, SURVEY_TIMEOUT))
+    }
+
+    /// Waits until every host has a leader.
+    pub fn wait_until_served(&mut self, timeout: Duration) -> Result<Survey, Error> {
+        self.wait(timeout, |cluster| {
+            let survey = cluster.survey().map_err(|error| error.to_string())?;
+            match cluster.hosts().find(|&host| survey.leader(host).is_none()) {
+                Some(host) => Err(format!("host {host} has no leader")),
+                None => Ok(survey),
+            }
+        })
+    }
+
+    /// Waits until every running node answers, and the cluster [has settled](Survey::is_settled).
+    pub fn wait_until_settled(&mut self, timeout: Duration) -> Result<Survey, Error> {
+        self.wait(timeout, |cluster| {
+            let survey = cluster.survey().map_err(|error| error.to_string())?;
+            for node in cluster.nodes.iter().filter(|node| node.pid().is_some()) {
+                if let Some(Err(why)) = survey.nodes.get(&node.id()) {
+                    return Err(format!("node {} does not report ({why})", node.id()));
+                }
+            }
+            match cluster.hosts().find(|&host| !survey.has_settled(host)) {
+                Some(host) => {
+                    let copies =
+                        survey.copies(host).map(|(node, copy)| (node.0, &copy.replica.role));
+                    Err(format!("host {host}'s copies are {:?}", copies.collect::<Vec<_>>()))
+                }
+                None => Ok(survey),
+            }
+        })
+    }
+
+    /// Sends every node SIGKILL at once, and waits until they are gone.
+    pub fn kill_all(&mut self) {
+        self.nodes.iter().for_each(|node| node.signal(Signal::KILL));
+        self.nodes.iter_mut().for_each(Node::kill);
+    }
+
+    /// The sum of [`Node::cpu_time`].
+    pub fn cpu_time(&self) -> Duration {
+        self.nodes.iter().map(Node::cpu_time).sum()
+    }
+
+    /// The sum of [`Node::rss_bytes`].
+    pub fn rss_bytes(&self) -> u64 {
+        self.nodes.iter().map(Node::rss_bytes).sum()
+    }
+
+    /// The directory and our nodes' hosts. A program that joined later is not ours to wait for.
+    fn hosts(&self) -> impl Iterator<Item = HostId> {
+        (0..=self.nodes.len() as u32).map(HostId)
+    }
+
+    fn found(&mut self) -> Result<(), Error> {
+        // One short try at a time, so that a node that cannot start is noticed at once.
+        self.wait(self.timeout, |cluster| {
+            match tessel_node::found_cluster(&cluster.addresses(), Duration::from_secs(1)) {
+                // An earlier run got this far, and was killed before it could make a note.
+                Ok(_) | Err(FoundError::AlreadyFounded { .. }) => Ok(()),
+                Err(error) => Err(error.to_string()),
+            }
+        })?;
+        self.layout.founded = true;
+        self.folder.save(&self.layout)
+    }
+
+    /// Repeats `step` until it succeeds, a node stops by itself, or the time is up.
+    fn wait<T>(
+        &mut self,
+        timeout: Duration,
+        step: impl Fn(&Self) -> Result<T, String>,
+    ) -> Result<T, Error> {
+        let started = Instant::now();
+        loop {
+            self.nodes.iter_mut().try_for_each(Node::check_alive)?;
+            let tried = Instant::now();
+            match step(self) {
+                Ok(done) => return Ok(done),
+                Err(why) if started.elapsed() > timeout => {
+                    return Err(Error::NotReady { waited: timeout, why });
+                }
+                // Surveying a large cluster without pause would slow what we are waiting for.
+                Err(_) => thread::sleep(tried.elapsed().clamp(POLL_INTERVAL, 20 * POLL_INTERVAL)),
+            }
+        }
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.kill_all();
+    }
+}

@@ -1,0 +1,135 @@
+//! What cluster to start, and its first steps: a locked folder and claimed ports.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use tessel_wire::NodeId;
+
+use crate::folder::{Folder, Layout};
+use crate::node::Launcher;
+use crate::{Claim, Cluster, Error, Node};
+
+/// Enough for a node to find the cluster while a few others are down too.
+const SEEDS: usize = 8;
+
+/// A local cluster, before it is started.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// The `tessel` program.
+    pub binary: PathBuf,
+    /// Where the cluster keeps everything. If it holds a cluster already, that one is started.
+    pub dir: PathBuf,
+    /// How many nodes.
+    pub nodes: usize,
+    /// The first of consecutive ports to listen on, or nothing to choose free ones.
+    pub first_port: Option<u16>,
+    /// Empty, or the address at which the others reach each node, such as a proxy's.
+    pub advertise: Vec<String>,
+    /// More flags for every `tessel node`.
+    pub args: Vec<String>,
+    /// More of every node's environment.
+    pub env: Vec<(String, String)>,
+    /// Empty, or the processors that the nodes share.
+    pub cpus: Vec<usize>,
+    /// How long starting may take.
+    pub timeout: Duration,
+}
+
+impl Plan {
+    /// `nodes` nodes on free ports.
+    pub fn new(binary: impl Into<PathBuf>, dir: impl Into<PathBuf>, nodes: usize) -> Self {
+        Self {
+            binary: binary.into(),
+            dir: dir.into(),
+            nodes,
+            first_port: None,
+            advertise: Vec::new(),
+            args: Vec::new(),
+            env: Vec::new(),
+            cpus: Vec::new(),
+            timeout: Duration::from_secs(120),
+        }
+    }
+
+    /// Starts the cluster, and waits until it is ready.
+    pub fn start(self) -> Result<Cluster, Error> {
+        let mut cluster = self.lay_out()?;
+        cluster.start()?;
+        Ok(cluster)
+    }
+
+    /// Takes the folder and the ports, but starts nothing.
+    pub fn lay_out(self) -> Result<Cluster, Error> {
+        self.check()?;
+        let folder = Folder::open(&self.dir)?;
+        let (layout, claims) = match folder.load()? {
+            Some(layout) => self.reclaim(layout, &folder)?,
+            None => self.claim()?,
+        };
+        folder.save(&layout)?;
+
+        let listen: Vec<_> = claims.iter().map(Claim::address).collect();
+        let public = if layout.advertise.is_empty() { &listen } else { &layout.advertise };
+        let timeout = self.timeout;
+        let launcher = Launcher::new(self)?;
+        let nodes = listen.iter().enumerate().map(|(index, address)| {
+            let flags = flags(index, &layout.advertise, public);
+            Node::new(NodeId(index as u32 + 1), address.clone(), flags, &folder, launcher.clone())
+        });
+        Ok(Cluster { nodes: nodes.collect(), layout, timeout, folder, _claims: claims })
+    }
+
+    fn check(&self) -> Result<(), Error> {
+        let fits = |first: u16| first > 0 && self.nodes <= usize::from(u16::MAX - first) + 1;
+        let complaint = if self.nodes == 0 {
+            "a cluster needs at least one node"
+        } else if !self.first_port.is_none_or(fits) {
+            "the nodes' ports must all be between 1 and 65535"
+        } else if ![0, self.nodes].contains(&self.advertise.len()) {
+            "either every node or none must be given an address to advertise"
+        } else {
+            return Ok(());
+        };
+        Err(Error::Plan(complaint))
+    }
+
+    fn claim(&self) -> Result<(Layout, Vec<Claim>), Error> {
+        let claims = match self.first_port {
+            Some(first) => claim_all((first..=u16::MAX).take(self.nodes))?,
+            None => Claim::any(self.nodes)?,
+        };
+        let ports = claims.iter().map(Claim::port).collect();
+        Ok((Layout { ports, advertise: self.advertise.clone(), founded: false }, claims))
+    }
+
+    fn reclaim(&self, layout: Layout, folder: &Folder) -> Result<(Layout, Vec<Claim>), Error> {
+        let dir = folder.path().to_owned();
+        if layout.ports.len() != self.nodes {
+            return Err(Error::WrongSize { dir, found: layout.ports.len(), asked: self.nodes });
+        }
+        let other_ports = self.first_port.is_some_and(|first| first != layout.ports[0]);
+        if other_ports || !(self.advertise.is_empty() || self.advertise == layout.advertise) {
+            return Err(Error::WrongAddresses(dir));
+        }
+        let claims = claim_all(layout.ports.iter().copied())?;
+        Ok((layout, claims))
+    }
+}
+
+fn claim_all(ports: impl Iterator<Item = u16>) -> Result<Vec<Claim>, Error> {
+    ports.map(Claim::exactly).collect()
+}
+
+/// The flags by which a node that has lost its folder learns who it is.
+fn flags(index: usize, advertise: &[String], public: &[String]) -> Vec<String> {
+    let others = public[index + 1..].iter().chain(&public[..index]);
+    let seeds: Vec<_> = others.take(SEEDS).map(String::as_str).collect();
+    let mut flags = Vec::new();
+    if let Some(address) = advertise.get(index) {
+        flags.extend(["--advertise".to_owned(), address.clone()]);
+    }
+    if !seeds.is_empty() {
+        flags.extend(["--peers".to_owned(), seeds.join(",")]);
+    }
+    flags
+}

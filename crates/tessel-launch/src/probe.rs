@@ -1,0 +1,115 @@
+//! One blocking question to one particular node.
+//!
+//! The library would move on to another node if this one were silent, and here the silence is the
+//! answer.
+
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::{TcpStream, ToSocketAddrs};
+use std::time::Duration;
+
+use tessel_wire::frame::{self, FrameError};
+use tessel_wire::handshake::{self, Greeting, Hello};
+use tessel_wire::limits::FRAME_BYTES;
+use tessel_wire::status::NodeStatus;
+use tessel_wire::worker::{FromWorker, Request, Response, ToWorker};
+use tessel_wire::{ClusterId, HostId, NodeId, RequestId};
+
+/// A member of a cluster, and where to find it. Each call fails with a phrase that says why.
+#[derive(Clone, Copy, Debug)]
+pub struct Probe<'a> {
+    /// `host:port`.
+    pub address: &'a str,
+    /// The cluster that the node there must be in.
+    pub cluster: ClusterId,
+    /// The node that must be there.
+    pub node: NodeId,
+    /// For each step.
+    pub timeout: Duration,
+}
+
+impl Probe<'_> {
+    /// The node's report, which leaves out the connection that asked for it.
+    pub fn status(self) -> Result<NodeStatus, String> {
+        let mut status = self.ask(Request::Status).map_err(in_plain_words)?;
+        status.gateway.workers = status.gateway.workers.saturating_sub(1);
+        Ok(status)
+    }
+
+    /// Orders the node's copy of `host` to stop waiting for `gone`.
+    pub fn stop_waiting(self, host: HostId, gone: NodeId) -> Result<(), String> {
+        self.ask(Request::Override { host, gone }).map(drop).map_err(in_plain_words)
+    }
+
+    fn ask(self, request: Request) -> io::Result<NodeStatus> {
+        let mut link = Link { stream: self.connect()?, input: Vec::new() };
+        link.send(|out| handshake::put(&Hello::Worker, out))?;
+        if let Greeting::Refused(why) = link.receive(|input| handshake::take(input, FRAME_BYTES))? {
+            return Err(io::Error::other(why));
+        }
+        match link.response()? {
+            Response::Welcome(from) if (from.cluster, from.node) == (self.cluster, self.node) => {}
+            _ => return Err(io::Error::other("another node has taken its address")),
+        }
+        link.send(|out| frame::put(&FromWorker { id: RequestId(1), request }, out))?;
+        match link.response()? {
+            Response::Status(status) => Ok(*status),
+            Response::Invalid(why) => Err(io::Error::other(why)),
+            other => Err(io::Error::other(format!("it answered {other:?}"))),
+        }
+    }
+
+    fn connect(self) -> io::Result<TcpStream> {
+        let mut failure = io::Error::other("its name has no address");
+        for address in self.address.to_socket_addrs()? {
+            match TcpStream::connect_timeout(&address, self.timeout) {
+                Ok(stream) => return stream.set_read_timeout(Some(self.timeout)).map(|()| stream),
+                Err(error) => failure = error,
+            }
+        }
+        Err(failure)
+    }
+}
+
+struct Link {
+    stream: TcpStream,
+    input: Vec<u8>,
+}
+
+impl Link {
+    fn send(&mut self, put: impl FnOnce(&mut Vec<u8>)) -> io::Result<()> {
+        let mut out = Vec::new();
+        put(&mut out);
+        self.stream.write_all(&out)
+    }
+
+    fn response(&mut self) -> io::Result<Response> {
+        Ok(self.receive(|input| frame::take::<ToWorker>(input, FRAME_BYTES))?.response)
+    }
+
+    fn receive<T>(
+        &mut self,
+        take: impl Fn(&mut &[u8]) -> Result<Option<T>, FrameError>,
+    ) -> io::Result<T> {
+        loop {
+            let mut rest = &self.input[..];
+            if let Some(message) = take(&mut rest).map_err(io::Error::other)? {
+                self.input = rest.to_vec();
+                return Ok(message);
+            }
+            let mut chunk = [0; 4096];
+            match self.stream.read(&mut chunk)? {
+                0 => return Err(ErrorKind::UnexpectedEof.into()),
+                read => self.input.extend_from_slice(&chunk[..read]),
+            }
+        }
+    }
+}
+
+fn in_plain_words(error: io::Error) -> String {
+    match error.kind() {
+        ErrorKind::ConnectionRefused => "nothing listens there".to_owned(),
+        ErrorKind::TimedOut | ErrorKind::WouldBlock => "it did not answer in time".to_owned(),
+        ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset => "it hung up".to_owned(),
+        _ => error.to_string(),
+    }
+}

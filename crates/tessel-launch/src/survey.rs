@@ -1,0 +1,129 @@
+//! What every node of a running cluster says about itself.
+//!
+//! The answers are not from one instant, so a survey informs an operator or a test, and no safety
+//! rule may rest on one.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use tessel_wire::status::{CopyStatus, NodeStatus, Role};
+use tessel_wire::{ClusterMap, HostId, NodeId};
+
+use crate::{Error, Probe};
+
+/// The state of a cluster, as seen from outside.
+#[derive(Clone, Debug)]
+pub struct Survey {
+    /// Who should be there.
+    pub map: Arc<ClusterMap>,
+    /// Each member's report, or why it gave none.
+    pub nodes: BTreeMap<NodeId, Result<NodeStatus, String>>,
+}
+
+impl Survey {
+    /// Learns the members from any of `addresses`, and asks them all at once. Each has `timeout`.
+    pub fn take(addresses: &[String], timeout: Duration) -> Result<Self, Error> {
+        Ok(Self::of(newest_map(addresses, timeout)?, &BTreeMap::new(), timeout))
+    }
+
+    /// Asks the members of `map`, those in `shortcuts` at the address given there.
+    pub(crate) fn of(
+        map: Arc<ClusterMap>,
+        shortcuts: &BTreeMap<NodeId, &str>,
+        timeout: Duration,
+    ) -> Self {
+        let reports = in_parallel(&map.members, |(&node, member)| {
+            let address = shortcuts.get(&node).copied().unwrap_or(&member.address);
+            (node, Probe { address, cluster: map.cluster, node, timeout }.status())
+        });
+        Self { nodes: reports.into_iter().collect(), map }
+    }
+
+    /// What `node` said of its copy of `host`.
+    pub fn copy(&self, host: HostId, node: NodeId) -> Option<&CopyStatus> {
+        self.report(node)?.copies.iter().find(|copy| copy.host == host)
+    }
+
+    /// What `node` said, if it answered.
+    pub fn report(&self, node: NodeId) -> Option<&NodeStatus> {
+        self.nodes.get(&node)?.as_ref().ok()
+    }
+
+    /// The copies of `host` that answered.
+    pub fn copies(&self, host: HostId) -> impl Iterator<Item = (NodeId, &CopyStatus)> {
+        let nodes = self.map.hosts.get(&host).into_iter().flatten();
+        nodes.filter_map(move |&node| Some((node, self.copy(host, node)?)))
+    }
+
+    /// The node that serves `host`: one that leads it, with a majority behind it.
+    pub fn leader(&self, host: HostId) -> Option<NodeId> {
+        let (node, leader) = (self.copies(host).filter(|(_, copy)| copy.leader.is_some()))
+            .max_by_key(|(_, copy)| copy.replica.term)?;
+        let backers = self.copies(host).filter(|(_, copy)| {
+            copy.replica.term == leader.replica.term && takes_part(&copy.replica.role)
+        });
+        (backers.count() > self.map.hosts[&host].len() / 2).then_some(node)
+    }
+
+    /// Whether every host has a leader.
+    pub fn is_served(&self) -> bool {
+        self.map.hosts.keys().all(|&host| self.leader(host).is_some())
+    }
+
+    /// Whether the nodes that answered are done coming back: every host is served, all their
+    /// copies take part, and each home among them leads.
+    pub fn is_settled(&self) -> bool {
+        self.map.hosts.keys().all(|&host| self.has_settled(host))
+    }
+
+    pub(crate) fn has_settled(&self, host: HostId) -> bool {
+        let copies = &self.map.hosts[&host];
+        let is_back = |&node: &NodeId| {
+            self.report(node).is_none()
+                || self.copy(host, node).is_some_and(|copy| takes_part(&copy.replica.role))
+        };
+        let is_right = |leader| leader == copies[0] || self.report(copies[0]).is_none();
+        copies.iter().all(is_back) && self.leader(host).is_some_and(is_right)
+    }
+
+    /// The variables of `host`, according to its most advanced copy. An array counts as one.
+    pub fn variables(&self, host: HostId) -> u64 {
+        let newest = self.copies(host).max_by_key(|(_, copy)| copy.replica.applied_index);
+        newest.map_or(0, |(_, copy)| copy.variables)
+    }
+
+    /// The variables of all hosts.
+    pub fn live_variables(&self) -> u64 {
+        self.map.hosts.keys().map(|&host| self.variables(host)).sum()
+    }
+}
+
+fn takes_part(role: &Role) -> bool {
+    matches!(role, Role::Leader | Role::Mirror)
+}
+
+/// The newest map that any of `addresses` has, of the cluster that the first to answer is in.
+/// The others are asked too, since a node that is cut off may have an old one.
+pub fn newest_map(addresses: &[String], timeout: Duration) -> Result<Arc<ClusterMap>, Error> {
+    let answers = in_parallel(addresses, |address| tessel_node::fetch_map(address, timeout));
+    let maps = || answers.iter().flatten();
+    let ours = maps().filter(|map| maps().next().is_some_and(|first| first.cluster == map.cluster));
+    ours.max_by_key(|map| map.epoch).cloned().ok_or_else(|| {
+        let why = answers.iter().find_map(|answer| answer.as_ref().err());
+        let why = why.map_or("no address was given".to_owned(), ToString::to_string);
+        Error::NoNode { addresses: addresses.join(", "), why }
+    })
+}
+
+/// A thread for each, so that however many nodes are paused they cost one timeout.
+fn in_parallel<T: Send, R: Send>(
+    items: impl IntoIterator<Item = T>,
+    work: impl Fn(T) -> R + Sync,
+) -> Vec<R> {
+    thread::scope(|scope| {
+        let threads: Vec<_> = items.into_iter().map(|item| scope.spawn(|| work(item))).collect();
+        threads.into_iter().map(|thread| thread.join().expect("a probe does not panic")).collect()
+    })
+}
