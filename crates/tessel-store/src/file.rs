@@ -53,7 +53,7 @@ impl Shelf {
         let file = private().truncate(true).open(&draft).doing("create", &draft)?;
         let mut writer = Writer::start(&file, &draft, self.owner)?;
         fill(&mut writer)?;
-        file.sync_all().doing("flush", &draft)?;
+        flush(&file, &draft, File::sync_all)?;
         rename(&draft, &path)?;
         sync_folder(&self.path)?;
         Ok(writer.written as u64)
@@ -104,7 +104,7 @@ impl<'a> Writer<'a> {
         let step = self.written / STEP_BYTES;
         self.written += bytes.len();
         if self.written / STEP_BYTES > step {
-            self.file.sync_data().doing("flush", self.path)?;
+            flush(self.file, self.path, File::sync_data)?;
         }
         Ok(())
     }
@@ -223,8 +223,17 @@ pub fn remove_folder(path: &Path) -> Result<()> {
 
 /// Makes a folder's list of names durable.
 pub fn sync_folder(path: &Path) -> Result<()> {
-    File::open(path).and_then(|folder| folder.sync_all()).doing("flush", path)
+    flush(&File::open(path).doing("open", path)?, path, File::sync_all)
 }
+
+/// Every flush goes through here, so that the unit tests can fail each one, or cut the power there.
+#[cfg(not(test))]
+pub fn flush(file: &File, path: &Path, how: fn(&File) -> std::io::Result<()>) -> Result<()> {
+    how(file).doing("flush", path)
+}
+
+#[cfg(test)]
+pub use crate::tests::disk::flush;
 
 /// The names in a folder, in order. A missing folder has none.
 pub fn names(path: &Path) -> Result<Vec<String>> {

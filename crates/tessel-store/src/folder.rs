@@ -198,16 +198,18 @@ fn write_membership(shelf: &Shelf, identity: Identity, map: &ClusterMap) -> Resu
 }
 
 /// Whether the shelf holds anything. It is an error if that is another's, or if a host is about to
-/// be founded and no one can tell whose it is.
+/// be founded over what may be the remains of an earlier one.
 fn is_occupied(shelf: &Shelf, founding: bool) -> Result<bool> {
     let names = file::names(&shelf.path)?;
-    let mut recognised = false;
-    for name in &names {
-        recognised |= shelf.path.join(name).is_file() && survivable(shelf.open(name))?.is_ok();
+    if founding
+        && !names.is_empty()
+        && let Err(StoreError::Damaged { path, problem }) = read_membership(&shelf.path)
+    {
+        let problem = format!("{problem}; to start anew instead of restoring it, empty the folder");
+        return Err(StoreError::Damaged { path, problem });
     }
-    if founding && !recognised && !names.is_empty() {
-        let problem = "nothing in it can be read; restore it from a backup, or empty it";
-        return Err(StoreError::damaged(&shelf.path, problem));
+    for name in names.iter().filter(|name| shelf.path.join(name).is_file()) {
+        _ = survivable(shelf.open(name))?;
     }
     Ok(!names.is_empty())
 }

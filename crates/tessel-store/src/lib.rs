@@ -23,6 +23,8 @@ mod log;
 mod recovery;
 mod snapshot;
 mod store;
+#[cfg(test)]
+mod tests;
 
 pub use error::StoreError;
 pub use folder::{Folder, Identity};

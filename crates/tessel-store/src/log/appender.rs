@@ -9,7 +9,7 @@ use super::ledger::SharedLedger;
 use super::manifest::{FIRST_OFFSET, Segment};
 use super::replay::Replay;
 use crate::error::{Doing, Result};
-use crate::file::Shelf;
+use crate::file::{self, Shelf};
 
 /// The most memory that is kept from one batch to the next.
 const BUFFER_BYTES: usize = 1 << 20;
@@ -101,6 +101,6 @@ impl Tail {
     }
 
     fn flush(&self) -> Result<()> {
-        self.file.sync_data().doing("flush", &self.path)
+        file::flush(&self.file, &self.path, File::sync_data)
     }
 }

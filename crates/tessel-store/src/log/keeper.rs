@@ -51,7 +51,7 @@ impl Keeper {
         Self { shelf, ledger, limit, asked: BTreeMap::new() }
     }
 
-    pub fn tidy(&self) -> Result<()> {
+    pub fn tidy(&mut self) -> Result<()> {
         self.retire()?;
         self.extend()
     }
@@ -66,7 +66,7 @@ impl Keeper {
         ledger.closed_bytes() > self.limit.bytes(&ledger)
     }
 
-    /// The hosts to ask for a snapshot now. None is asked twice within `gap`.
+    /// The hosts to ask for a snapshot now. None is asked twice within `gap` about one segment.
     pub fn wishes(&mut self, gap: Duration) -> Vec<HostId> {
         if !self.is_over_limit() {
             return Vec::new();
@@ -78,7 +78,7 @@ impl Keeper {
         hosts
     }
 
-    fn retire(&self) -> Result<()> {
+    fn retire(&mut self) -> Result<()> {
         let (retired, slots) = {
             let mut ledger = self.ledger.lock();
             let filled = self.limit.bytes(&ledger) / self.limit.full_segment(&ledger);
@@ -87,6 +87,7 @@ impl Keeper {
         if retired.is_empty() {
             return Ok(());
         }
+        self.asked.clear();
         self.save_manifest()?;
         for surplus in retired.iter().filter(|segment| segment.slot >= slots) {
             let path = self.shelf.path.join(surplus.name());

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use tessel_wire::log::Ballot;
@@ -66,9 +67,9 @@ impl Segment {
         let segment = Self { slot, size, salt: file::draw_for(&shelf.path)? };
         let path = shelf.path.join(segment.name());
         let file = file::private().open(&path).doing("create", &path)?;
-        resize(&file, size).doing("fill", &path)?;
+        resize(&file, &path, size)?;
         Writer::start(&file, &path, shelf.owner)?.put(&frame::encode(&segment))?;
-        file.sync_all().doing("flush", &path)?;
+        file::flush(&file, &path, File::sync_all)?;
         file::sync_folder(&shelf.path)?;
         Ok(segment)
     }
@@ -92,17 +93,17 @@ impl Segment {
 }
 
 /// Writes real zeros, because the first write to a hole or a merely reserved block changes metadata.
-fn resize(file: &File, size: u64) -> std::io::Result<()> {
-    let mut filled = file.metadata()?.len();
+fn resize(file: &File, path: &Path, size: u64) -> Result<()> {
+    let mut filled = file.metadata().doing("examine", path)?.len();
     while filled < size {
         let zeros = vec![0; STEP_BYTES.min((size - filled) as usize)];
-        file.write_all_at(&zeros, filled)?;
+        file.write_all_at(&zeros, filled).doing("fill", path)?;
         filled += zeros.len() as u64;
         if filled < size {
-            file.sync_data()?;
+            file::flush(file, path, File::sync_data)?;
         }
     }
-    file.set_len(size)
+    file.set_len(size).doing("resize", path)
 }
 
 /// Makes an empty log.

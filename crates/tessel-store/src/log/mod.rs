@@ -21,3 +21,6 @@ pub use keeper::{Keeper, Limit};
 pub use ledger::SharedLedger;
 pub use manifest::{create, owns};
 pub use replay::{History, Replay, read};
+
+#[cfg(test)]
+mod tests;

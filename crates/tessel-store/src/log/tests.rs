@@ -1,0 +1,149 @@
+//! The ledger's rules, and hostile bytes behind checksums that are right.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+use tempfile::TempDir;
+use tessel_core::disk::{Snapshot, StoredCopy};
+use tessel_wire::log::{Entry, Point, Record};
+use tessel_wire::{ClusterMap, HostId, Term, frame};
+
+use super::batch::{self, Header};
+use super::ledger::Ledger;
+use super::manifest::{FIRST_OFFSET, Manifest, Segment};
+use crate::file::{self, Owner, Shelf};
+use crate::snapshot::{self, Saved};
+
+const HOST: HostId = HostId(1);
+
+fn point(term: u64, index: u64) -> Point {
+    Point { term: Term(term), index }
+}
+
+fn entries(term: u64, indexes: std::ops::RangeInclusive<u64>) -> Record {
+    let entry = |index| Entry { point: point(term, index), data: vec![1; 9].into() };
+    Record::Entries(indexes.map(entry).collect())
+}
+
+/// How many segments can go, with one record in each and a snapshot at `saved`.
+fn retired(records: &[Record], saved: Point) -> usize {
+    let segment = |slot| Segment { slot, salt: 0, size: 0 };
+    let segments = (0..records.len() as u64).map(segment).collect();
+    let mut ledger = Ledger::new(&Manifest { segments, ..Manifest::default() });
+    for record in records {
+        ledger.note_batch(&vec![(HOST, vec![record.clone()])], FIRST_OFFSET);
+        ledger.roll();
+    }
+    ledger.note_saved(HOST, Saved { point: saved, bytes: 0 });
+    ledger.retire().len()
+}
+
+#[test]
+fn a_segment_goes_once_a_snapshot_covers_it() {
+    let log = [entries(1, 2..=5), entries(1, 6..=9), entries(1, 10..=11)];
+    let counts = [4, 5, 8, 9, 11].map(|index| retired(&log, point(1, index)));
+    assert_eq!(counts, [0, 1, 1, 2, 2]);
+}
+
+#[test]
+fn entries_that_were_replaced_or_dropped_hold_no_segment() {
+    let replaced = [entries(1, 2..=5), entries(1, 6..=9), entries(2, 4..=4)];
+    assert_eq!([2, 4].map(|index| retired(&replaced, point(2, index))), [0, 2]);
+    assert_eq!(retired(&[entries(1, 2..=9), Record::Restart(point(2, 4))], point(2, 4)), 1);
+}
+
+#[test]
+fn the_entry_that_disagrees_with_a_leaders_snapshot_is_kept() {
+    assert_eq!(retired(&[entries(1, 2..=5), entries(1, 6..=9)], point(2, 5)), 0);
+}
+
+fn new_log() -> (TempDir, Shelf) {
+    let root = TempDir::new().unwrap();
+    let shelf = Shelf { path: root.path().into(), owner: Owner::default() };
+    super::create(&shelf).unwrap();
+    (root, shelf)
+}
+
+/// Noise, or `good` with a few bytes changed, some of them into huge numbers.
+fn hostile(good: Vec<u8>) -> impl Strategy<Value = Vec<u8>> {
+    let huge = [0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x01];
+    let patch =
+        prop_oneof![vec(any::<u8>(), 0..3), (0..10_usize).prop_map(move |n| huge[n..].into())];
+    let mutated = vec((any::<prop::sample::Index>(), patch), 1..4).prop_map(move |patches| {
+        let mut bytes = good.clone();
+        for (at, patch) in patches {
+            let at = at.index(bytes.len());
+            bytes.splice(at..=at, patch);
+        }
+        bytes
+    });
+    prop_oneof![1 => vec(any::<u8>(), 0..200), 4 => mutated]
+}
+
+fn good_batch() -> Vec<u8> {
+    frame::encode(&[(HOST, vec![entries(1, 2..=3), Record::Restart(point(1, 1))])][..])
+}
+
+fn good_manifest() -> Vec<u8> {
+    let segments = vec![Segment { slot: 0, salt: 1, size: 2 }];
+    frame::encode(&Manifest { segments, floors: [(HOST, 1)].into(), ..Manifest::default() })
+}
+
+fn good_edits() -> Vec<u8> {
+    Snapshot::founding(HOST).state.into_edits().flat_map(|edit| frame::encode(&edit)).collect()
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(1000))]
+
+    #[test]
+    fn no_batch_causes_a_panic(body in hostile(good_batch())) {
+        let (_root, shelf) = new_log();
+        let segment = Manifest::load(&shelf).unwrap().segments[0];
+        let bytes = [&Header::of(0, &body).to_bytes(segment.salt)[..], &body].concat();
+        let file = file::private().open(shelf.path.join(segment.name())).unwrap();
+        file.write_all_at(&bytes, FIRST_OFFSET).unwrap();
+        for history in super::read(&shelf).into_iter().flat_map(|log| log.histories.into_values()) {
+            _ = StoredCopy::replay(Some(Snapshot::founding(HOST)), history.records);
+        }
+    }
+
+    #[test]
+    fn no_batch_header_causes_a_panic(length in any::<u64>(), rest in vec(any::<u8>(), 0..99)) {
+        let mut header = Header::seal(0).to_bytes(5);
+        header[16..24].copy_from_slice(&length.to_le_bytes());
+        let crc = crc32fast::hash(&header[..28]);
+        header[28..].copy_from_slice(&crc.to_le_bytes());
+        let bytes = [&header[..], &rest].concat();
+        prop_assert_eq!(batch::highest_number(&bytes, 5), Some(0));
+        prop_assert_eq!(batch::take(&bytes, 5, 0), None);
+    }
+
+    #[test]
+    fn no_manifest_or_map_causes_a_panic(body in hostile(good_manifest())) {
+        let (_root, shelf) = new_log();
+        shelf.replace("manifest", |writer| writer.put(&body)).unwrap();
+        prop_assert!(super::read(&shelf).is_err());
+        _ = shelf.load::<ClusterMap>("manifest");
+    }
+
+    #[test]
+    fn no_snapshot_causes_a_panic(edits in hostile(good_edits())) {
+        let (_root, shelf) = new_log();
+        let chunks = [frame::encode(&(HOST, point(1, 1))), edits, Vec::new()];
+        let name = snapshot::name(HOST);
+        shelf.replace(&name, |writer| chunks.iter().try_for_each(|it| writer.put(it))).unwrap();
+        _ = snapshot::load(&shelf, HOST);
+    }
+
+    #[test]
+    fn noise_after_a_header_is_damage(noise in vec(any::<u8>(), 0..99), keep in 0..=28_usize) {
+        let (_root, shelf) = new_log();
+        let path = shelf.path.join("manifest");
+        fs::write(&path, [&fs::read(&path).unwrap()[..keep], &noise].concat()).unwrap();
+        let damaged = matches!(super::read(&shelf), Err(crate::StoreError::Damaged { .. }));
+        prop_assert!(damaged);
+    }
+}

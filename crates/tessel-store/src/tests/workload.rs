@@ -1,0 +1,164 @@
+//! Random jobs such as copies submit, and the record of what must be read back.
+
+use std::collections::BTreeMap;
+
+use rand::Rng;
+use rand::rngs::SmallRng;
+use tessel_core::disk::{DiskEvent, DiskJob, Snapshot, Stored, StoredCopy};
+use tessel_wire::log::{Ballot, Edit, Entry, Point, Record};
+use tessel_wire::{HostId, NodeId, Stamp, Term};
+
+pub const HOSTS: [HostId; 2] = [HostId(0), HostId(1)];
+
+#[derive(Clone)]
+pub struct Workload(BTreeMap<HostId, Story>);
+
+/// What one copy has asked for, and been told.
+#[derive(Clone)]
+struct Story {
+    /// How its log stood after each append, by the append's number.
+    logs: Vec<Log>,
+    flushed: usize,
+    saved: Point,
+    /// Entries up to here are in a snapshot that was asked for, and are never replaced.
+    settled: Point,
+    /// A leader's snapshot is being saved, and nothing is logged until its restart.
+    installing: bool,
+    term: Term,
+}
+
+#[derive(Clone)]
+struct Log {
+    ballot: Ballot,
+    /// The snapshot that it started from, then its entries.
+    points: Vec<Point>,
+}
+
+impl Workload {
+    /// Carries on from what was read back, which from now on must never be lost.
+    pub fn new(stored: &Stored) -> Self {
+        Self(stored.iter().map(|(&host, copy)| (host, Story::new(copy))).collect())
+    }
+
+    pub fn draw(&mut self, rng: &mut SmallRng) -> Option<DiskJob> {
+        let host = HOSTS[rng.random_range(0..HOSTS.len())];
+        self.0.get_mut(&host).unwrap().draw(host, rng)
+    }
+
+    pub fn hear(&mut self, event: DiskEvent) {
+        match event {
+            DiskEvent::Flushed(host, number) => self.story(host).flushed = number as usize,
+            DiskEvent::Saved(host, point) => self.story(host).saved = point,
+            DiskEvent::WantSnapshot(_) => {}
+        }
+    }
+
+    /// Whether an append is unreported, or no copy can go on until its snapshot is.
+    pub fn is_waiting(&self) -> bool {
+        self.0.values().any(|story| story.flushed + 1 < story.logs.len())
+            || self.0.values().all(|story| story.installing && story.saved != story.settled)
+    }
+
+    /// Each copy must be exactly as it stood at some moment no earlier than the last report.
+    pub fn check(&self, stored: &Stored) -> Result<(), String> {
+        self.0.iter().try_for_each(|(host, story)| {
+            let copy = &stored[host];
+            let Snapshot { point, state } = copy.snapshot.as_ref().ok_or("a copy is blank")?;
+            let fits = |log: &Log| log.ballot == copy.ballot && log.after(*point) == copy.entries;
+            let good = *point >= story.saved
+                && *state == snapshot(*host, *point).state
+                && story.logs[story.flushed..].iter().any(fits);
+            let last = copy.entries.last().map(|entry| entry.point);
+            good.then_some(()).ok_or(format!("host {host} came back as {point:?} to {last:?}"))
+        })
+    }
+
+    fn story(&mut self, host: HostId) -> &mut Story {
+        self.0.get_mut(&host).unwrap()
+    }
+}
+
+impl Story {
+    fn new(copy: &StoredCopy) -> Self {
+        let saved = copy.snapshot.as_ref().unwrap().point;
+        let entries = copy.entries.iter().map(|entry| entry.point);
+        let points: Vec<_> = [saved].into_iter().chain(entries).collect();
+        let term = points[points.len() - 1].term.max(copy.ballot.term);
+        let logs = vec![Log { ballot: copy.ballot, points }];
+        Self { logs, flushed: 0, saved, settled: saved, installing: false, term }
+    }
+
+    fn draw(&mut self, host: HostId, rng: &mut SmallRng) -> Option<DiskJob> {
+        let mut log = self.logs.last().unwrap().clone();
+        let last = log.last();
+        let unsettled = rng.random_range(self.settled.index..=last.index.max(self.settled.index));
+        let record = match rng.random_range(0..20) {
+            _ if self.installing && self.saved != self.settled => return None,
+            _ if self.installing => {
+                (self.installing, log.points) = (false, vec![self.settled]);
+                Record::Restart(self.settled)
+            }
+            0 | 1 => {
+                log.ballot = Ballot { term: self.next_term(), vote: Some(NodeId(rng.random())) };
+                Record::Ballot(log.ballot)
+            }
+            2..=4 => {
+                // Only a flushed log is sure to agree with its own snapshot.
+                let flushed = &self.logs[self.flushed..];
+                let point = *log.points.iter().find(|point| point.index == unsettled)?;
+                flushed.iter().all(|log| log.points.contains(&point)).then_some(())?;
+                return Some(self.settle(host, point));
+            }
+            5 if self.flushed + 1 == self.logs.len() => {
+                self.installing = true;
+                let point = Point { term: self.next_term(), index: unsettled + 1 };
+                return Some(self.settle(host, point));
+            }
+            6 | 7 => log.extend(self.next_term(), unsettled + 1, 1),
+            _ => log.extend(self.term, last.index + 1, rng.random_range(1..4)),
+        };
+        self.logs.push(log);
+        Some(DiskJob::Append { host, number: self.logs.len() as u64 - 1, records: vec![record] })
+    }
+
+    fn settle(&mut self, host: HostId, point: Point) -> DiskJob {
+        self.settled = point;
+        DiskJob::Snapshot(host, snapshot(host, point))
+    }
+
+    fn next_term(&mut self) -> Term {
+        self.term.0 += 1;
+        self.term
+    }
+}
+
+impl Log {
+    fn last(&self) -> Point {
+        self.points[self.points.len() - 1]
+    }
+
+    fn extend(&mut self, term: Term, first: u64, count: u64) -> Record {
+        let new = (first..first + count).map(|index| Point { term, index });
+        self.points.retain(|point| point.index < first);
+        self.points.extend(new.clone());
+        Record::Entries(new.map(entry).collect())
+    }
+
+    /// The entries that follow a snapshot: none, unless the log agrees with it.
+    fn after(&self, base: Point) -> Vec<Entry> {
+        self.points.iter().skip_while(|&&point| point != base).skip(1).copied().map(entry).collect()
+    }
+}
+
+/// Mostly a few sectors, and now and then more than a segment.
+fn entry(point: Point) -> Entry {
+    let mixed = (point.index * 7919 + point.term.0 * 104_729) as usize;
+    let size = if mixed.is_multiple_of(41) { 40_000 } else { mixed % 6000 };
+    Entry { point, data: vec![mixed as u8 | 1; size].into() }
+}
+
+fn snapshot(host: HostId, point: Point) -> Snapshot {
+    let mut state = Snapshot::founding(host).state;
+    state.apply(Edit::Ceiling(Stamp(point.index * point.term.0)));
+    Snapshot { point, state }
+}

@@ -1,0 +1,153 @@
+//! Flushed data that is flipped, cut short or missing is never read back as a shorter log.
+
+use std::thread::sleep;
+
+use super::*;
+
+type Files = BTreeMap<String, Vec<u8>>;
+
+/// A log of three segments or more, as `kill -9` would leave it and as a clean stop does.
+fn history(map: &ClusterMap) -> [Files; 2] {
+    let root = enrolled(map);
+    let mut running = Running::start(&root);
+    running.log(QUIET, Record::Ballot(BALLOT));
+    running.append(QUIET, 2, 10);
+    running.save(BUSY, snapshot_at(BUSY, 1));
+    for index in 2.. {
+        running.append(BUSY, index, 3000);
+        if stored_file(&root, "segment-3").exists() {
+            break;
+        }
+    }
+    // Reading files one by one is a fair picture of a kill only if none of them changed meanwhile.
+    let killed = loop {
+        let files = contents(&root);
+        sleep(Duration::from_millis(20));
+        if files == contents(&root) {
+            break files;
+        }
+    };
+    drop(running);
+    [killed, contents(&root)]
+}
+
+fn restore(files: &Files) -> TempDir {
+    let root = TempDir::new().unwrap();
+    fs::write(root.path().join("lock"), "").unwrap();
+    fs::create_dir(stored_file(&root, "")).unwrap();
+    files.iter().for_each(|(name, bytes)| fs::write(stored_file(&root, name), bytes).unwrap());
+    root
+}
+
+fn summary(stored: Stored) -> Vec<(Option<Point>, Ballot, Vec<Entry>)> {
+    let copies = stored.into_values();
+    copies.map(|copy| (copy.snapshot.map(|it| it.point), copy.ballot, copy.entries)).collect()
+}
+
+/// Whether the harm was noticed. If so nothing may have changed, and if not nothing may be lost.
+fn is_noticed(files: &Files, harm: impl FnOnce(&mut Files)) -> bool {
+    let mut harmed = files.clone();
+    harm(&mut harmed);
+    let root = restore(&harmed);
+    match read_back(&root) {
+        Ok(stored) => {
+            assert!(summary(stored) == summary(read_back(&restore(files)).unwrap()));
+            false
+        }
+        Err(StoreError::OnlyCopy { .. } | StoreError::NotEnrolled { .. }) => {
+            assert!(contents(&root) == harmed);
+            true
+        }
+        Err(error) => panic!("{error}"),
+    }
+}
+
+#[test]
+fn a_flip_of_any_byte_in_a_small_store_is_noticed_or_harmless() {
+    let root = enrolled(&map(1));
+    let mut running = Running::start(&root);
+    (2..=4).for_each(|index| running.append(BUSY, index, 20));
+    let killed = contents(&root);
+    for (name, bytes) in &killed {
+        let written = bytes.iter().rposition(|&byte| byte != 0).unwrap();
+        for at in (0..=written).filter(|at| !(64..4096).contains(at) || bytes.len() < 4096) {
+            let flip = |files: &mut Files| files.get_mut(name).unwrap()[at] ^= 1 << (at % 8);
+            let noticed = is_noticed(&killed, flip);
+            assert!(noticed || name == "segment-0", "{name} at {at}");
+        }
+    }
+}
+
+#[test]
+fn a_flip_in_any_batch_of_any_segment_is_noticed() {
+    for files in history(&map(1)) {
+        for name in ["segment-0", "segment-1", "segment-2"] {
+            let bytes = &files[name];
+            let in_entry = |&at: &usize| bytes[at] > 0 && bytes[at..].starts_with(&[bytes[at]; 16]);
+            for at in (4096..bytes.len()).step_by(1500).filter(in_entry) {
+                let flip = |files: &mut Files| files.get_mut(name).unwrap()[at] ^= 4;
+                assert!(is_noticed(&files, flip), "{name} at {at}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_file_that_is_missing_zeroed_or_cut_short_is_noticed() {
+    for files in history(&map(1)) {
+        // The newest segment may not be listed yet, nor a draft renamed.
+        for name in files.keys().filter(|name| *name != "segment-3" && !name.ends_with(".new")) {
+            assert!(is_noticed(&files, |files| _ = files.remove(name)), "{name}");
+            assert!(is_noticed(&files, |files| files.get_mut(name).unwrap().fill(0)), "{name}");
+            for kept in [0, files[name].len() / 2] {
+                is_noticed(&files, |files| files.get_mut(name).unwrap().truncate(kept));
+            }
+        }
+    }
+}
+
+#[test]
+fn after_a_clean_stop_the_loss_of_the_last_batch_and_its_seal_is_noticed() {
+    let root = enrolled(&map(1));
+    Running::start(&root).append(BUSY, 2, 10);
+    let wipe = |files: &mut Files| files.get_mut("segment-0").unwrap()[4096..].fill(0);
+    assert!(is_noticed(&contents(&root), wipe));
+}
+
+#[test]
+fn an_older_snapshot_in_place_of_the_latest_is_noticed() {
+    let root = enrolled(&map(1));
+    let old = contents(&root).remove("snapshot-1").unwrap();
+    Running::start(&root).save(BUSY, snapshot_at(BUSY, 9));
+    assert!(is_noticed(&contents(&root), |files| _ = files.insert("snapshot-1".into(), old)));
+}
+
+#[test]
+fn a_damaged_snapshot_blanks_its_own_copy_which_can_then_be_refilled() {
+    let [mut files, _] = history(&map(3));
+    files.get_mut("snapshot-0").unwrap()[40] ^= 1;
+    let root = restore(&files);
+    for _ in 0..2 {
+        let stored = read_back(&root).unwrap();
+        assert!(stored[&QUIET].snapshot.is_none() && stored[&QUIET].entries.is_empty());
+        assert_eq!(stored[&QUIET].ballot, BALLOT);
+        assert_eq!(stored[&BUSY].entries[0], entry(2, 3000));
+        assert!(stored_file(&root, "damaged/snapshot-0").exists());
+    }
+    Running::start(&root).save(QUIET, snapshot_at(QUIET, 1));
+    let refilled = read_back(&root).unwrap().remove(&QUIET).unwrap();
+    assert!(refilled.snapshot.is_some() && refilled.entries.is_empty());
+}
+
+#[test]
+fn a_damaged_log_blanks_every_copy_unless_one_is_an_only_copy() {
+    let [mut files, _] = history(&map(3));
+    files.remove("segment-1");
+    let stored = read_back(&restore(&files)).unwrap();
+    assert_eq!(summary(stored), vec![(None, Ballot::default(), Vec::new()); 4]);
+
+    let mut mixed = map(3);
+    mixed.hosts.insert(BUSY, vec![IDENTITY.node]);
+    let [files, _] = history(&mixed);
+    assert!(is_noticed(&files, |files| _ = files.remove("segment-1")));
+}

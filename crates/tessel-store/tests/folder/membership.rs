@@ -1,0 +1,103 @@
+//! Opening, locking and enrolling.
+
+use std::os::unix::fs::PermissionsExt;
+use std::sync::Arc;
+
+use super::*;
+
+#[test]
+fn a_new_folder_is_private_and_no_member() {
+    let root = TempDir::new().unwrap();
+    let path = root.path().join("a/b");
+    let token = Folder::open(&path).unwrap().token().unwrap();
+    assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o700);
+    let mut folder = Folder::open(&path).unwrap();
+    assert_eq!(folder.token().unwrap(), token);
+    assert_ne!(Folder::open(&root.path().join("c")).unwrap().token().unwrap(), token);
+    assert_eq!(folder.membership(), None);
+    assert!(matches!(folder.start(|_| {}), Err(StoreError::NotEnrolled { .. })));
+}
+
+#[test]
+fn a_folder_is_locked_until_its_store_is_dropped() {
+    let root = enrolled(&map(1));
+    let running = Running::start(&root);
+    let error = Folder::open(root.path()).unwrap_err();
+    assert!(error.to_string().contains(&format!("in use by pid {}", std::process::id())));
+    drop(running);
+    Folder::open(root.path()).unwrap();
+}
+
+#[test]
+fn someone_elses_folder_is_left_alone() {
+    let root = TempDir::new().unwrap();
+    fs::write(root.path().join("thesis.tex"), "").unwrap();
+    assert!(matches!(Folder::open(root.path()), Err(StoreError::NotTessel { .. })));
+    assert_eq!(fs::read_dir(root.path()).unwrap().count(), 1);
+}
+
+#[test]
+fn another_format_version_is_refused() {
+    let root = enrolled(&map(3));
+    let mut bytes = contents(&root).remove("identity").unwrap();
+    bytes[8] = 99;
+    let crc = crc32fast::hash(&bytes[..24]);
+    bytes[24..28].copy_from_slice(&crc.to_le_bytes());
+    fs::write(stored_file(&root, "identity"), bytes).unwrap();
+    assert!(matches!(Folder::open(root.path()), Err(StoreError::Version { found: 99, .. })));
+}
+
+#[test]
+fn another_clusters_files_are_refused() {
+    let other = ClusterMap { cluster: ClusterId(10), ..map(3) };
+    for (name, bytes) in contents(&enrolled(&other)) {
+        let root = enrolled(&map(3));
+        fs::write(stored_file(&root, &name), bytes).unwrap();
+        assert!(matches!(read_back(&root), Err(StoreError::Foreign { .. })), "{name}");
+    }
+}
+
+#[test]
+fn only_the_hosts_founded_have_a_snapshot() {
+    let stored = read_back(&enrolled(&map(3))).unwrap();
+    let founded: Vec<_> = stored.values().map(|copy| copy.snapshot.is_some()).collect();
+    assert_eq!(founded, [true, true, false, false]);
+    assert_eq!(stored[&BUSY].snapshot.as_ref().unwrap().state, Snapshot::founding(BUSY).state);
+}
+
+#[test]
+fn the_latest_map_is_kept() {
+    let root = enrolled(&map(3));
+    let later = |epoch| Arc::new(ClusterMap { epoch, ..map(3) });
+    Running::start(&root).store.submit((2..=9).map(later).map(DiskJob::Map));
+    assert_eq!(Folder::open(root.path()).unwrap().membership(), Some((IDENTITY, later(9))));
+}
+
+#[test]
+fn a_folder_that_lost_its_identity_keeps_its_copies_for_the_same_member_only() {
+    for lost in ["identity", "map"] {
+        let root = enrolled(&map(3));
+        Running::start(&root).append(BUSY, 2, 10);
+        fs::write(stored_file(&root, lost), "garbage").unwrap();
+        let before = contents(&root);
+
+        let mut folder = Folder::open(root.path()).unwrap();
+        assert_eq!(folder.membership(), None);
+        let other = ClusterMap { cluster: ClusterId(10), ..map(3) };
+        let stranger = Identity { node: NodeId(2), ..IDENTITY };
+        assert!(matches!(folder.enrol(IDENTITY, &other, &[]), Err(StoreError::Foreign { .. })));
+        assert!(matches!(folder.enrol(stranger, &map(3), &[]), Err(StoreError::Foreign { .. })));
+        assert!(matches!(folder.enrol(IDENTITY, &other, &[BUSY]), Err(StoreError::Damaged { .. })));
+        assert!(contents(&root) == before);
+
+        folder.enrol(IDENTITY, &map(3), &[]).unwrap();
+        assert_eq!(folder.start(|_| {}).unwrap().1[&BUSY].entries, [entry(2, 10)]);
+    }
+}
+
+#[test]
+fn an_emptied_folder_cannot_pass_for_an_only_copy() {
+    let root = TempDir::new().unwrap();
+    Folder::open(root.path()).unwrap().enrol(IDENTITY, &map(1), &[]).unwrap();
+    assert!(matches!(read_back(&root), Err(StoreError::OnlyCopy { .. })));
+}

@@ -1,0 +1,118 @@
+//! Appending, saving snapshots, and keeping the log small.
+
+use tessel_wire::log::Edit;
+use tessel_wire::{Cell, Content, Shape, Stamp, Value, VarId};
+
+use super::*;
+
+#[test]
+fn appends_submitted_together_share_a_flush() {
+    let root = enrolled(&map(1));
+    let running = Running::start(&root);
+    let append = |number| {
+        let records = vec![Record::Entries(vec![entry(number, 10)])];
+        DiskJob::Append { host: BUSY, number, records }
+    };
+    running.store.submit((2..=99).map(append));
+    assert_eq!(running.next().unwrap(), DiskEvent::Flushed(BUSY, 99));
+    running.store.submit((100..=199).map(append));
+    drop(running);
+    assert_eq!(read_back(&root).unwrap()[&BUSY].entries.len(), 198);
+}
+
+#[test]
+fn a_record_may_be_larger_than_any_segment() {
+    let root = enrolled(&map(1));
+    let sizes = [(2, 10), (3, 9 << 20), (4, 10), (5, 9 << 20)];
+    let mut running = Running::start(&root);
+    sizes.iter().for_each(|&(index, bytes)| running.append(BUSY, index, bytes));
+    drop(running);
+    let expected = sizes.map(|(index, bytes)| entry(index, bytes));
+    assert!(read_back(&root).unwrap()[&BUSY].entries == expected);
+}
+
+#[test]
+fn a_snapshot_of_many_chunks_comes_back_the_same() {
+    let root = enrolled(&map(1));
+    let (mut snapshot, var) = (snapshot_at(BUSY, 8), VarId { host: BUSY, maker: 1, serial: 1 });
+    let shape = Shape::Array { len: 200_000, fill: Content::Count(0) };
+    snapshot.state.apply(Edit::Create(var, shape, Stamp(1)));
+    for index in 0..200_000_u64 {
+        let content = Content::Value(Value::from(&index.to_le_bytes()[..]));
+        snapshot.state.apply(Edit::Cell(var.at(index), Cell { version: Stamp(index), content }));
+    }
+    Running::start(&root).save(BUSY, snapshot.clone());
+    let found = read_back(&root).unwrap().remove(&BUSY).unwrap().snapshot.unwrap();
+    assert!((found.point, found.state) == (snapshot.point, snapshot.state));
+}
+
+#[test]
+fn snapshots_that_are_asked_for_let_segments_be_reused() {
+    let root = enrolled(&map(1));
+    let mut running = Running::start(&root);
+    running.log(QUIET, Record::Ballot(BALLOT));
+    running.append(QUIET, 2, 10);
+    let (mut index, mut answered) = (1, Vec::new());
+    while answered.len() < 10 {
+        index += 1;
+        assert!(index < 20_000, "no snapshot is asked for");
+        running.append(BUSY, index, 4000);
+        for host in std::mem::take(&mut running.wanted) {
+            running.save(host, snapshot_at(host, if host == BUSY { index } else { 2 }));
+            answered.push(host);
+        }
+    }
+    assert!(answered.contains(&QUIET));
+    running.save(BUSY, snapshot_at(BUSY, index));
+    drop(running);
+
+    let segments = contents(&root).into_keys().filter(|name| name.starts_with("segment"));
+    assert!(segments.count() <= 14);
+    let stored = read_back(&root).unwrap();
+    assert_eq!(stored[&QUIET].ballot, BALLOT, "a ballot outlives its segment");
+    assert_eq!(stored[&BUSY].snapshot.as_ref().unwrap().point.index, index);
+}
+
+#[test]
+fn a_wish_for_a_snapshot_is_repeated_until_it_is_met() {
+    let root = enrolled(&map(1));
+    let mut running = Running::start(&root);
+    running.append(BUSY, 2, 2 * LOG_LIMIT as usize);
+    while running.wanted.is_empty() {
+        running.log(QUIET, Record::Ballot(BALLOT));
+    }
+    for _ in 0..3 {
+        assert_eq!(running.next().unwrap(), DiskEvent::WantSnapshot(BUSY));
+    }
+}
+
+#[test]
+fn entries_after_a_leaders_snapshot_survive_a_crash_before_its_restart() {
+    let root = enrolled(&map(1));
+    let mut running = Running::start(&root);
+    (2..=9).for_each(|index| running.append(BUSY, index, 10));
+    let point = |index| Point { term: Term(2), index };
+    running.save(BUSY, Snapshot { point: point(5), ..Snapshot::founding(BUSY) });
+    drop(running);
+
+    let next = vec![Entry { point: point(6), ..entry(6, 10) }];
+    Running::start(&root).log(BUSY, Record::Entries(next.clone()));
+    assert_eq!(read_back(&root).unwrap()[&BUSY].entries, next);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_full_disk_stops_the_store() {
+    let root = enrolled(&map(1));
+    let mut running = Running::start(&root);
+    running.append(BUSY, 2, 10);
+    std::os::unix::fs::symlink("/dev/full", stored_file(&root, "snapshot-1.new")).unwrap();
+    running.store.submit([DiskJob::Snapshot(BUSY, snapshot_at(BUSY, 2))]);
+    let error = running.next().unwrap_err();
+    assert!(error.to_string().contains("No space left"), "{error}");
+
+    running.store.submit([DiskJob::Append { host: BUSY, number: 9, records: Vec::new() }]);
+    drop(running.store);
+    assert_eq!(running.events.iter().count(), 0);
+    assert_eq!(read_back(&root).unwrap()[&BUSY].entries, [entry(2, 10)]);
+}
