@@ -1,0 +1,235 @@
+//! The same library for programs with no async runtime.
+//!
+//! Bodies are plain closures, and inside them [`.wait()`](Wait::wait) stands for `.await`. So the
+//! handles are the same, and so is any async function that takes a `tx`.
+//!
+//! ```
+//! use tessel::blocking::{Tessel, Wait};
+//!
+//! # let folder = tempfile::tempdir()?;
+//! let tessel = Tessel::open(folder.path())?;
+//! let (rush, routine) = (tessel.bag::<u32>()?, tessel.bag::<u32>()?);
+//! let job = std::thread::scope(|threads| {
+//!     threads.spawn(|| tessel.atomically(|tx| routine.put(tx, 7)));
+//!     tessel.atomically(|tx| tx.or_else(|tx| rush.take(tx).wait(), |tx| routine.take(tx).wait()))
+//! })?;
+//! assert_eq!(job, 7);
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+//!
+//! A thread that waits does the connection's I/O itself. None of this may be called, or dropped,
+//! inside an async runtime.
+
+use std::cell::RefCell;
+use std::error::Error as StdError;
+use std::ops::Deref;
+use std::path::PathBuf;
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, Wake, Waker};
+use std::time::Duration;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tessel_wire::status::NodeStatus;
+use tessel_wire::{ClusterId, ClusterMap, HostId, NodeId};
+use tokio::runtime::{self, Runtime};
+use tokio::sync::Notify;
+
+use crate::link::Link;
+use crate::{
+    Addresses, AnyHandle, Attempt, DoubtId, Error, Failure, Handle, Id, NodeOptions, Outcome,
+    Result, TArray, TBag, TCounter, TQueue, TVar,
+};
+
+thread_local! {
+    /// The engine of the call that this thread is in.
+    static ENGINE: RefCell<Option<Arc<Engine>>> = const { RefCell::new(None) };
+}
+
+/// The blocking form of [`crate::Tessel`]. Clones share it, and many threads may use it at once.
+#[derive(Clone, Debug)]
+pub struct Tessel {
+    inner: crate::Tessel,
+    engine: Arc<Engine>,
+}
+
+/// Repeats methods of [`crate::Tessel`], waiting for each if it is `async`.
+macro_rules! forward {
+    ($how:ident: $(
+        fn $name:ident $(<$T:ident $(: $bound:ident $(+ $more:ident)?)?>)? ($($arg:ident: $type:ty),*)
+            -> $result:ty;
+    )*) => {$(
+        #[doc = concat!("See [`crate::Tessel::", stringify!($name), "`].")]
+        pub fn $name $(<$T $(: $bound $(+ $more)?)?>)? (&self, $($arg: $type),*) -> $result {
+            forward!(@$how self, self.inner.$name($($arg),*))
+        }
+    )*};
+    (@waiting $tessel:ident, $call:expr) => { $tessel.engine.run($call) };
+    (@plain $tessel:ident, $call:expr) => { $call };
+}
+
+impl Tessel {
+    /// See [`crate::Tessel::connect`].
+    pub fn connect(addresses: impl Addresses) -> Result<Self> {
+        Self::start(crate::Tessel::connect(addresses))
+    }
+
+    /// See [`crate::Tessel::connect_from_env`].
+    pub fn connect_from_env() -> Result<Self> {
+        Self::start(crate::Tessel::connect_from_env())
+    }
+
+    /// See [`crate::Tessel::open`].
+    pub fn open(folder: impl Into<PathBuf>) -> Result<Self> {
+        Self::open_with(NodeOptions::new(folder))
+    }
+
+    /// See [`NodeOptions::open`].
+    pub fn open_with(options: NodeOptions) -> Result<Self> {
+        Self::start(options.open())
+    }
+
+    fn start(connecting: impl Future<Output = Result<crate::Tessel>>) -> Result<Self> {
+        let runtime = (runtime::Builder::new_current_thread().enable_all().build())
+            .map_err(|error| Error::Invalid(format!("could not set up for I/O: {error}")))?;
+        let inner = runtime.block_on(connecting)?;
+        Ok(Self { engine: Arc::new(Engine { runtime, link: inner.link().clone() }), inner })
+    }
+
+    /// See [`crate::Tessel::close`].
+    pub fn close(self) {
+        self.engine.run(self.inner.close());
+    }
+
+    /// See [`crate::Tessel::atomically`]. **The body may run many times.**
+    pub fn atomically<T>(&self, body: impl FnOnce(&Tx) -> Attempt<T> + Clone) -> Result<T> {
+        self.engine.run(self.inner.atomically(async move |tx| body(&Tx(tx))))
+    }
+
+    /// See [`crate::Tessel::atomically_within`]. A body that is running is not interrupted.
+    pub fn atomically_within<T>(
+        &self,
+        limit: Duration,
+        body: impl FnOnce(&Tx) -> Attempt<T> + Clone,
+    ) -> Result<T, Failure> {
+        self.engine.run(self.inner.atomically_within(limit, async move |tx| body(&Tx(tx))))
+    }
+
+    /// See [`crate::Tessel::on`].
+    pub fn on(&self, host: HostId) -> Self {
+        Self { inner: self.inner.on(host), engine: self.engine.clone() }
+    }
+
+    forward! { waiting:
+        fn resolve(id: &DoubtId) -> Result<Outcome>;
+        fn var<T: Serialize>(value: T) -> Result<TVar<T>>;
+        fn counter(count: i64) -> Result<TCounter>;
+        fn bag<T>() -> Result<TBag<T>>;
+        fn queue<T>() -> Result<TQueue<T>>;
+        fn bounded_queue<T>(capacity: u64) -> Result<TQueue<T>>;
+        fn array<T: Serialize + DeserializeOwned>(len: u64, fill: T) -> Result<TArray<TVar<T>>>;
+        fn counters(len: u64, fill: i64) -> Result<TArray<TCounter>>;
+        fn register(name: &str, handle: &impl Handle) -> Result<()>;
+        fn replace(name: &str, handle: &impl Handle) -> Result<Option<AnyHandle>>;
+        fn unregister(name: &str) -> Result<AnyHandle>;
+        fn lookup<H: Handle>(name: &str) -> Result<H>;
+        fn wait_for<H: Handle>(name: &str) -> Result<H>;
+        fn names(prefix: &str) -> Result<Vec<(String, AnyHandle)>>;
+        fn hosts() -> Result<Vec<HostId>>;
+        fn map() -> Result<Arc<ClusterMap>>;
+        fn status() -> Result<NodeStatus>;
+        fn stop_waiting_for(host: HostId, gone: NodeId) -> Result<NodeStatus>;
+    }
+
+    forward! { plain:
+        fn cluster() -> ClusterId;
+        fn home() -> HostId;
+        fn node() -> NodeId;
+        fn address() -> Option<String>;
+        fn handle(id: Id) -> Result<AnyHandle>;
+    }
+}
+
+/// A [`crate::Tx`] whose branches are plain closures. It can be passed wherever that can.
+#[derive(Debug)]
+pub struct Tx<'a>(&'a crate::Tx);
+
+impl Tx<'_> {
+    /// See [`crate::Tx::or_else`].
+    pub fn or_else<T>(
+        &self,
+        first: impl FnOnce(&Tx) -> Attempt<T>,
+        second: impl FnOnce(&Tx) -> Attempt<T>,
+    ) -> Attempt<T> {
+        self.0.or_else(async |_| first(self), async |_| second(self)).wait()
+    }
+
+    /// See [`crate::Tx::catch`].
+    pub fn catch<T, E: StdError + 'static>(
+        &self,
+        body: impl FnOnce(&Tx) -> Attempt<T>,
+    ) -> Attempt<Result<T, E>> {
+        self.0.catch(async |_| body(self)).wait()
+    }
+}
+
+impl Deref for Tx<'_> {
+    type Target = crate::Tx;
+
+    fn deref(&self) -> &crate::Tx {
+        self.0
+    }
+}
+
+/// `.await`, for the body of a blocking transaction.
+pub trait Wait: Future + Sized {
+    /// Blocks until this is done.
+    ///
+    /// # Panics
+    ///
+    /// If this thread is not running the body of a blocking transaction.
+    fn wait(self) -> Self::Output {
+        ENGINE.with_borrow(Clone::clone).expect("`wait` is for use inside a body").run(self)
+    }
+}
+
+impl<F: Future> Wait for F {}
+
+/// Runs futures on the calling thread, and the link's task in between.
+struct Engine {
+    runtime: Runtime,
+    link: Arc<Link>,
+}
+
+impl Engine {
+    /// The future is polled outside the runtime, so that it can itself call this.
+    fn run<T>(self: &Arc<Self>, future: impl Future<Output = T>) -> T {
+        let _outer = scopeguard::guard(ENGINE.replace(Some(self.clone())), |it| ENGINE.set(it));
+        scopeguard::defer!(self.link.leave_unattended());
+        let _timers = self.runtime.enter();
+        let bell = Arc::new(Bell(Notify::new()));
+        let waker = Waker::from(bell.clone());
+        let mut future = pin!(future);
+        loop {
+            match self.link.then_flush(|| future.as_mut().poll(&mut Context::from_waker(&waker))) {
+                Poll::Ready(result) => return result,
+                Poll::Pending => self.runtime.block_on(bell.0.notified()),
+            }
+        }
+    }
+}
+
+impl std::fmt::Debug for Engine {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.debug_struct("Engine").finish_non_exhaustive()
+    }
+}
+
+struct Bell(Notify);
+
+impl Wake for Bell {
+    fn wake(self: Arc<Self>) {
+        self.0.notify_one();
+    }
+}

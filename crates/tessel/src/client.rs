@@ -1,0 +1,281 @@
+//! A program's way into a cluster, and the transactions that it runs there.
+
+use std::fmt;
+use std::future::pending;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
+
+use tessel_core::worker::{self, Worker};
+use tessel_node::Node;
+use tessel_wire::status::NodeStatus;
+use tessel_wire::worker::{Request, Response, Welcome};
+use tessel_wire::{ClusterId, ClusterMap, HostId, NodeId};
+use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::time::{sleep, timeout};
+
+use crate::link::{self, Link, Routes};
+use crate::{
+    Addresses, AnyHandle, Attempt, DoubtId, Error, Failure, Id, NodeOptions, Outcome, Result, Tx,
+};
+
+/// How long [`Tessel::close`] waits for the node to read its last words.
+const FAREWELL: Duration = Duration::from_secs(1);
+
+/// A connection to a cluster. Clones share it, and any number of tasks may use it at once.
+///
+/// If its node goes away it reconnects, to another if need be, and its transactions carry on. Its
+/// I/O runs on the Tokio runtime that made it, which must have I/O and time enabled and outlive it.
+#[derive(Clone)]
+pub struct Tessel {
+    session: Arc<Session>,
+    home: HostId,
+}
+
+/// What clones share. Dropping it ends the session, and then stops the node.
+struct Session {
+    link: Arc<Link>,
+    welcome: Arc<Welcome>,
+    task: JoinHandle<()>,
+    node: Option<Arc<Node>>,
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.link.close();
+        self.task.abort();
+    }
+}
+
+/// Connecting.
+impl Tessel {
+    /// Connects as a worker, to the first of `addresses` that answers. A node on this machine is
+    /// reached through its Unix socket.
+    ///
+    /// Fails with [`Error::Connect`] if none does. Nodes that are still starting get two seconds.
+    pub fn connect(addresses: impl Addresses) -> impl Future<Output = Result<Self>> + Send {
+        Self::start(Routes::through(addresses.to_list()), None)
+    }
+
+    /// [Connects](Self::connect) to the addresses in the environment variable `TESSEL_ADDRESS`.
+    pub async fn connect_from_env() -> Result<Self> {
+        Self::connect(std::env::var("TESSEL_ADDRESS").unwrap_or_default()).await
+    }
+
+    /// Makes this program a node, which keeps its variables in `folder`.
+    ///
+    /// A new folder becomes a cluster of one, and an old one is found as it was left. To listen
+    /// for other programs, or to join a cluster, see [`NodeOptions`].
+    pub fn open(folder: impl Into<PathBuf>) -> impl Future<Output = Result<Self>> + Send {
+        NodeOptions::new(folder).open()
+    }
+
+    /// Gives up this clone. If it is the last, ends the connection, and stops this program's node
+    /// if it has one.
+    ///
+    /// Dropping does the same, but does not wait to be heard, so hosts may go on remembering the
+    /// outcomes of the last few commits.
+    pub async fn close(self) {
+        let Some(mut session) = Arc::into_inner(self.session) else { return };
+        session.link.close();
+        _ = timeout(FAREWELL, &mut session.task).await;
+        if let Some(node) = session.node.take() {
+            node.stop();
+            if let Ok(Err(error)) = spawn_blocking(move || node.wait()).await {
+                tracing::error!("this program's node had failed: {error}");
+            }
+        }
+    }
+
+    pub(crate) async fn start(routes: Routes, node: Option<Arc<Node>>) -> Result<Self> {
+        let link = Link::new();
+        let task = link::task::start(link.clone(), routes).await?;
+        let task = scopeguard::guard(task, |task| task.abort());
+        let welcome = link.worker.ready().await.map_err(Error::from_core)?;
+        let task = scopeguard::ScopeGuard::into_inner(task);
+        Ok(Self { home: welcome.home, session: Arc::new(Session { link, welcome, task, node }) })
+    }
+
+    pub(crate) fn link(&self) -> &Arc<Link> {
+        &self.session.link
+    }
+
+    fn worker(&self) -> &Worker {
+        &self.link().worker
+    }
+}
+
+/// Transactions.
+impl Tessel {
+    /// Runs `body` as one transaction, and returns its result once that is on disk.
+    ///
+    /// **The body may run many times**, so it should do nothing but use `tx`. It reruns after a
+    /// conflict, and after it has [retried](Tx::retry) and something it read has changed. If it
+    /// fails or panics, nothing is applied.
+    ///
+    /// While the outcome of the commit is unknown this call waits, however long that takes, so
+    /// every error means that nothing was applied. If the future is dropped, the transaction is
+    /// applied whole or not at all, and no one can ask which: to give up and still find out, use
+    /// [`atomically_within`](Self::atomically_within) or [`atomically_until`](Self::atomically_until).
+    pub async fn atomically<T>(
+        &self,
+        body: impl AsyncFnOnce(&Tx) -> Attempt<T> + Clone,
+    ) -> Result<T> {
+        match self.transact(body, pending(), || Error::Cancelled).await {
+            Ok(result) => return Ok(result),
+            Err(Failure::NotApplied(error)) => return Err(error),
+            Err(Failure::InDoubt(_)) => {}
+        }
+        // The connection's runtime was shut down under this call, which can never find out.
+        pending().await
+    }
+
+    /// As [`atomically`](Self::atomically), but gives up after `limit`: with [`Error::Timeout`] if
+    /// nothing was applied, or with [`Failure::InDoubt`] if a commit was on its way.
+    ///
+    /// ```
+    /// use std::time::Duration;
+    /// use tessel::{Error, Failure, Outcome};
+    ///
+    /// # #[tokio::main(flavor = "current_thread")]
+    /// # async fn main() -> Result<(), Box<dyn std::error::Error>> {
+    /// # let folder = tempfile::tempdir()?;
+    /// # let tessel = tessel::Tessel::open(folder.path()).await?;
+    /// let seats = tessel.counter(0).await?;
+    /// let limit = Duration::from_millis(50);
+    /// let booked = match tessel.atomically_within(limit, async |tx| seats.take(tx, 1).await).await {
+    ///     Ok(()) => true,
+    ///     Err(Failure::NotApplied(Error::Timeout)) => false,
+    ///     Err(Failure::NotApplied(error)) => return Err(error.into()),
+    ///     Err(Failure::InDoubt(id)) => tessel.resolve(&id).await? == Outcome::Committed,
+    /// };
+    /// assert!(!booked);
+    /// # Ok(()) }
+    /// ```
+    pub async fn atomically_within<T>(
+        &self,
+        limit: Duration,
+        body: impl AsyncFnOnce(&Tx) -> Attempt<T> + Clone,
+    ) -> Result<T, Failure> {
+        self.transact(body, sleep(limit), || Error::Timeout).await
+    }
+
+    /// As [`atomically_within`](Self::atomically_within), but gives up when `stop` completes, with
+    /// [`Error::Cancelled`] if nothing was applied.
+    pub async fn atomically_until<T>(
+        &self,
+        stop: impl Future<Output = ()>,
+        body: impl AsyncFnOnce(&Tx) -> Attempt<T> + Clone,
+    ) -> Result<T, Failure> {
+        self.transact(body, stop, || Error::Cancelled).await
+    }
+
+    /// Learns what became of a commit that was left in doubt, waiting for its hosts if need be.
+    ///
+    /// It may be called any number of times, by any process, and is safe to drop.
+    pub async fn resolve(&self, id: &DoubtId) -> Result<Outcome> {
+        let stamp = self.worker().resolve(&id.0).await.map_err(Error::from_core)?;
+        Ok(if stamp.is_some() { Outcome::Committed } else { Outcome::NotApplied })
+    }
+
+    async fn transact<T>(
+        &self,
+        body: impl AsyncFnOnce(&Tx) -> Attempt<T> + Clone,
+        stop: impl Future<Output = ()>,
+        stopped: fn() -> Error,
+    ) -> Result<T, Failure> {
+        let attempts = &AtomicU32::new(1);
+        let typed_body = async move |core: &worker::Tx| {
+            let (welcome, attempt) =
+                (self.session.welcome.clone(), attempts.fetch_add(1, Ordering::Relaxed));
+            body(&Tx { core: core.clone(), welcome, home: self.home, attempt }).await
+        };
+        self.worker().atomically(typed_body, stop).await.result.map_err(|failure| match failure {
+            worker::Failure::Body(abort) => abort.into_error().into(),
+            worker::Failure::Error(worker::Error::Timeout) => stopped().into(),
+            worker::Failure::Error(error) => Error::from_core(error).into(),
+            worker::Failure::InDoubt(doubt) => Failure::InDoubt(DoubtId(doubt)),
+        })
+    }
+}
+
+/// The cluster.
+impl Tessel {
+    /// The cluster's identity, drawn when it was founded.
+    pub fn cluster(&self) -> ClusterId {
+        self.session.welcome.cluster
+    }
+
+    /// The host on which this creates variables: that of the node it first connected to.
+    pub fn home(&self) -> HostId {
+        self.home
+    }
+
+    /// The same connection, but creating its variables on `host`: `tessel.on(host).var(0)`.
+    pub fn on(&self, host: HostId) -> Self {
+        Self { session: self.session.clone(), home: host }
+    }
+
+    /// The node that it is connected to, or last was.
+    pub fn node(&self) -> NodeId {
+        self.worker().welcome().map_or(self.session.welcome.node, |welcome| welcome.node)
+    }
+
+    /// That node's address, unless it does not listen or the connection is down.
+    pub fn address(&self) -> Option<String> {
+        self.link().address()
+    }
+
+    /// The handle for a printed id. Whether there is such a variable is found out by using it.
+    pub fn handle(&self, id: Id) -> Result<AnyHandle> {
+        Ok(AnyHandle::new(self.cluster(), id))
+    }
+
+    /// The hosts that variables can be created on.
+    pub async fn hosts(&self) -> Result<Vec<HostId>> {
+        let map = self.map().await?;
+        Ok(map.hosts.keys().copied().filter(|&host| host != HostId::DIRECTORY).collect())
+    }
+
+    /// The members, and where each host's copies are, as far as this connection's node knows.
+    pub async fn map(&self) -> Result<Arc<ClusterMap>> {
+        match self.ask(Request::Map).await? {
+            Response::Map(map) => Ok(map),
+            other => Err(unexpected(&other)),
+        }
+    }
+
+    /// What this connection's node reports about itself.
+    pub async fn status(&self) -> Result<NodeStatus> {
+        self.ask_status(Request::Status).await
+    }
+
+    /// An operator's order that this node's restarted copy of `host` stop waiting to hear from
+    /// `gone`. **Commits are lost** if only `gone` still had them, so it must be gone for good.
+    pub async fn stop_waiting_for(&self, host: HostId, gone: NodeId) -> Result<NodeStatus> {
+        self.ask_status(Request::Override { host, gone }).await
+    }
+
+    async fn ask_status(&self, request: Request) -> Result<NodeStatus> {
+        match self.ask(request).await? {
+            Response::Status(status) => Ok(*status),
+            other => Err(unexpected(&other)),
+        }
+    }
+
+    async fn ask(&self, request: Request) -> Result<Response> {
+        self.worker().request(request).await.map_err(Error::from_core)
+    }
+}
+
+fn unexpected(response: &Response) -> Error {
+    Error::Invalid(format!("the node answered {response:?}"))
+}
+
+impl fmt::Debug for Tessel {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        (f.debug_struct("Tessel").field("cluster", &self.cluster()).field("home", &self.home))
+            .finish_non_exhaustive()
+    }
+}

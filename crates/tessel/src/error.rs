@@ -1,0 +1,198 @@
+//! How calls fail. An [`Error`] always means that nothing was applied and nothing will be.
+
+use std::error::Error as StdError;
+use std::fmt;
+use std::str::FromStr;
+
+use tessel_core::worker::{self, Stop};
+use tessel_wire::{ClusterId, HostId, Key};
+
+use crate::{Id, Kind};
+
+/// The result of a call outside a transaction.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// The result of a step inside a transaction. Pass its failure on with `?`.
+pub type Attempt<T> = Result<T, Abort>;
+
+type Cause = Box<dyn StdError + Send + Sync>;
+
+/// Why a call applied nothing. It is always safe to make the call again.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+#[allow(missing_docs, reason = "each message says what its fields are")]
+pub enum Error {
+    /// The body failed with an error of its own. See [`Error::downcast_ref`].
+    #[error(transparent)]
+    Aborted(Cause),
+
+    #[error("host {0} cannot be reached; `tessel status` shows what it is waiting for")]
+    Unreachable(HostId),
+    #[error("no node of the cluster can be reached")]
+    Disconnected,
+    #[error("could not connect to {address}: {reason}")]
+    Connect { address: String, reason: String },
+    #[error("no address was given; pass one such as 127.0.0.1:7400, or set TESSEL_ADDRESS")]
+    NoAddress,
+    #[error("could not open {folder}: {reason}")]
+    Open { folder: String, reason: String },
+    #[error("the async runtime that made this connection has shut down")]
+    Closed,
+    #[error("the time ran out, and nothing was applied")]
+    Timeout,
+    #[error("the call was cancelled, and nothing was applied")]
+    Cancelled,
+
+    #[error("nothing is registered as {0:?}")]
+    NotFound(String),
+    #[error("the name {0:?} is taken; unregister it first, or use `replace`")]
+    NameTaken(String),
+    #[error("there is no variable {} with an element {}", .0.var, .0.index)]
+    Missing(Key),
+    #[error("cluster {expected} cannot use what belongs to cluster {found}")]
+    WrongCluster { expected: ClusterId, found: ClusterId },
+    #[error("{id} is not a handle of the kind `{expected}`")]
+    WrongKind { id: Id, expected: Kind },
+    #[error("variable {} is of another kind than its handle says", .0.var)]
+    Mislabelled(Key),
+    #[error("{id} does not hold a value of the type `{expected}`: {reason}")]
+    WrongType { id: Id, expected: &'static str, reason: String },
+    #[error("the value cannot be stored: {0}")]
+    Unencodable(String),
+    #[error("a size of {size} is over the limit of {limit}; split it among several variables")]
+    TooLarge { size: usize, limit: usize },
+    #[error("there is no element {index} in an array of {len}")]
+    OutOfRange { index: u64, len: u64 },
+    #[error("the count of {} would go above {}", .0.var, i64::MAX)]
+    Overflow(Key),
+    #[error("the amount {0} is negative; `add` raises a counter and `take` lowers it")]
+    Negative(i64),
+
+    #[error("the transaction retried without reading anything, so nothing could ever wake it")]
+    EmptyRetry,
+    #[error("`atomically` was called inside a transaction; pass `tx` along instead")]
+    Nested,
+    #[error("{0}")]
+    Invalid(String),
+}
+
+impl Error {
+    /// The body's own error, if that is what this is and it has the type `E`.
+    pub fn downcast_ref<E: StdError + 'static>(&self) -> Option<&E> {
+        match self {
+            Self::Aborted(cause) => cause.downcast_ref(),
+            _ => None,
+        }
+    }
+
+    /// As [`downcast_ref`](Self::downcast_ref), but by value. Any other error is handed back.
+    pub fn downcast<E: StdError + 'static>(self) -> Result<E> {
+        match self {
+            Self::Aborted(cause) => cause.downcast().map(|own| *own).map_err(Self::Aborted),
+            other => Err(other),
+        }
+    }
+
+    pub(crate) fn from_core(error: worker::Error) -> Self {
+        use worker::Error as Core;
+        match error {
+            Core::Unreachable(Some(host)) => Self::Unreachable(host),
+            Core::Unreachable(None) => Self::Disconnected,
+            Core::Timeout => Self::Timeout,
+            Core::NotFound(key) => Self::Missing(key),
+            Core::WrongKind(key) => Self::Mislabelled(key),
+            Core::Overflow(key) => Self::Overflow(key),
+            Core::TooLarge { size, limit } => Self::TooLarge { size, limit },
+            Core::Negative(amount) => Self::Negative(amount),
+            Core::EmptyRetry => Self::EmptyRetry,
+            Core::Nested => Self::Nested,
+            Core::WrongCluster { expected, found } => Self::WrongCluster { expected, found },
+            Core::Closed => Self::Closed,
+            misuse => Self::Invalid(misuse.to_string()),
+        }
+    }
+}
+
+/// Why a body stops short: it retries, it has met a conflict, or it has failed.
+///
+/// `?` makes one from any error. The transaction then applies nothing, and its caller gets that
+/// error back as [`Error::Aborted`], unless [`Tx::catch`](crate::Tx::catch) takes it first.
+#[derive(Debug)]
+pub struct Abort(Cause);
+
+impl Abort {
+    /// Fails with a message, or with an error that `?` cannot convert, such as `anyhow`'s.
+    pub fn new(error: impl Into<Cause>) -> Self {
+        let cause: Cause = match error.into().downcast::<Stop>().map(|stop| *stop) {
+            Ok(Stop::Error(error)) => Box::new(Error::from_core(error)),
+            Ok(stop) => Box::new(stop),
+            Err(cause) => cause,
+        };
+        Self(cause)
+    }
+
+    pub(crate) fn is<E: StdError + 'static>(&self) -> bool {
+        self.0.is::<E>()
+    }
+
+    pub(crate) fn downcast<E: StdError + 'static>(self) -> Attempt<E> {
+        self.0.downcast().map(|error| *error).map_err(Self)
+    }
+
+    pub(crate) fn into_error(self) -> Error {
+        self.downcast().unwrap_or_else(|Self(own)| Error::Aborted(own))
+    }
+}
+
+impl<E: StdError + Send + Sync + 'static> From<E> for Abort {
+    fn from(error: E) -> Self {
+        Self::new(error)
+    }
+}
+
+impl fmt::Display for Abort {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// How a transaction that was given a deadline, or a way to cancel it, can fail.
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    /// Nothing was applied, and nothing will be.
+    #[error(transparent)]
+    NotApplied(#[from] Error),
+    /// The caller stopped waiting while its commit was on the way. Do not simply run it again:
+    /// [`Tessel::resolve`](crate::Tessel::resolve) says whether it was applied.
+    #[error("the transaction may or may not have committed; resolve {0} to find out")]
+    InDoubt(DoubtId),
+}
+
+/// Names a commit whose outcome its caller did not wait for.
+///
+/// It can be printed, kept, parsed again, and resolved by any process in the cluster.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DoubtId(pub(crate) worker::InDoubt);
+
+impl fmt::Display for DoubtId {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl FromStr for DoubtId {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        text.parse().map(Self).map_err(Error::from_core)
+    }
+}
+
+/// What became of a commit that was in doubt. It is final.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// All of it was applied.
+    Committed,
+    /// None of it was applied, and none will be.
+    NotApplied,
+}

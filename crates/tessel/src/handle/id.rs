@@ -1,0 +1,125 @@
+//! What a handle points at, and how that is written as text.
+
+use std::fmt;
+use std::str::FromStr;
+
+use tessel_wire::{HostId, Key, VarId};
+
+use crate::{Error, Result};
+
+/// The sorts of thing that a handle can point at. The numbers are those stored inside values.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[non_exhaustive]
+pub enum Kind {
+    /// A [`TVar`](crate::TVar), alone or in an array.
+    Var = 0,
+    /// A [`TCounter`](crate::TCounter), alone or in an array.
+    Counter = 1,
+    /// A [`TBag`](crate::TBag).
+    Bag = 2,
+    /// A [`TQueue`](crate::TQueue).
+    Queue = 3,
+    /// A [`TArray`](crate::TArray) of variables.
+    VarArray = 4,
+    /// A [`TArray`](crate::TArray) of counters.
+    CounterArray = 5,
+}
+
+impl Kind {
+    pub(super) const ALL: [Self; 6] =
+        [Self::Var, Self::Counter, Self::Bag, Self::Queue, Self::VarArray, Self::CounterArray];
+
+    fn word(self) -> &'static str {
+        match self {
+            Self::Var => "var",
+            Self::Counter => "counter",
+            Self::Bag => "bag",
+            Self::Queue => "queue",
+            Self::VarArray => "var-array",
+            Self::CounterArray => "counter-array",
+        }
+    }
+}
+
+impl fmt::Display for Kind {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.pad(self.word())
+    }
+}
+
+/// Names a variable in logs and commands. [`Tessel::handle`](crate::Tessel::handle) turns it back
+/// into a handle.
+///
+/// It is written `kind:host.maker.serial`, followed, unless that is zero, by a colon and an
+/// element's index, an array's length or a queue's capacity.
+///
+/// ```
+/// let id: tessel::Id = "counter:2.9f3a61c07b5e44d1.7:1500".parse()?;
+/// assert_eq!((id.kind(), id.host()), (tessel::Kind::Counter, tessel::HostId(2)));
+/// assert_eq!(id.to_string(), "counter:2.9f3a61c07b5e44d1.7:1500");
+/// # Ok::<(), tessel::Error>(())
+/// ```
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Id {
+    pub(crate) kind: Kind,
+    pub(crate) var: VarId,
+    /// An element's index, an array's length or a bounded queue's capacity. Otherwise zero.
+    pub(crate) extent: u64,
+}
+
+impl Id {
+    /// What sort of thing it is.
+    pub fn kind(self) -> Kind {
+        self.kind
+    }
+
+    /// The host that owns it.
+    pub fn host(self) -> HostId {
+        self.var.host
+    }
+
+    /// The cell of a variable or counter.
+    pub(crate) fn key(self) -> Key {
+        self.var.at(self.extent)
+    }
+
+    fn parse(text: &str) -> Option<Self> {
+        let (word, rest) = text.split_once(':')?;
+        let (var, extent) = rest.split_once(':').unwrap_or((rest, "0"));
+        let (host, rest) = var.split_once('.')?;
+        let (maker, serial) = rest.split_once('.')?;
+        let var = VarId {
+            host: HostId(host.parse().ok()?),
+            maker: u64::from_str_radix(maker, 16).ok()?,
+            serial: serial.parse().ok()?,
+        };
+        let kind = Kind::ALL.into_iter().find(|kind| kind.word() == word)?;
+        Some(Self { kind, var, extent: extent.parse().ok()? })
+    }
+}
+
+impl fmt::Display for Id {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}:{}", self.kind, self.var)?;
+        if self.extent > 0 {
+            write!(f, ":{}", self.extent)?;
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Debug for Id {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+impl FromStr for Id {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        Self::parse(text).ok_or_else(|| {
+            Error::Invalid(format!("{text:?} is not an id, which looks like var:1.9f3a61c0.7"))
+        })
+    }
+}

@@ -1,0 +1,254 @@
+//! Handles: references to variables, which can be cloned, sent, and stored inside values.
+//!
+//! Every typed handle wraps an [`AnyHandle`] of its own kind, and every `AnyHandle` is made by
+//! [`AnyHandle::new`]. `docs/values.md` specifies how one is stored.
+
+mod id;
+
+use std::fmt;
+use std::hash::Hash;
+
+pub use id::{Id, Kind};
+use serde::de::{DeserializeOwned, Error as _};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde_bytes::ByteArray;
+use tessel_wire::{ClusterId, HostId, VarId};
+
+use crate::{Dynamic, Error, Result};
+
+/// The MessagePack extension type of a handle: `T`.
+pub(crate) const EXTENSION: i8 = 84;
+const PACKED_BYTES: usize = 33;
+
+/// A [`TVar`](crate::TVar), [`TCounter`](crate::TCounter), [`TBag`](crate::TBag),
+/// [`TQueue`](crate::TQueue), [`TArray`](crate::TArray) or [`AnyHandle`].
+pub trait Handle:
+    Clone + Send + Sync + Eq + Hash + fmt::Debug + Serialize + DeserializeOwned + sealed::Wrap
+{
+}
+
+pub(crate) mod sealed {
+    use super::{AnyHandle, Kind};
+
+    pub trait Wrap {
+        /// The one kind that this type stands for, if there is one.
+        const KIND: Option<Kind>;
+
+        /// `any` must be of that kind.
+        fn wrap(any: AnyHandle) -> Self;
+
+        fn any(&self) -> &AnyHandle;
+    }
+}
+
+/// A handle of any kind, for tools that learn the kind only when they run.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct AnyHandle {
+    cluster: ClusterId,
+    id: Id,
+}
+
+impl AnyHandle {
+    pub(crate) fn new(cluster: ClusterId, id: Id) -> Self {
+        Self { cluster, id }
+    }
+
+    /// What sort of thing it points at.
+    pub fn kind(&self) -> Kind {
+        self.id.kind
+    }
+
+    /// Its name in logs and commands.
+    pub fn id(&self) -> Id {
+        self.id
+    }
+
+    /// The host that owns it.
+    pub fn host(&self) -> HostId {
+        self.id.host()
+    }
+
+    /// The typed handle, or [`Error::WrongKind`]. A value's type is checked when it is read.
+    pub fn cast<H: Handle>(&self) -> Result<H> {
+        match H::KIND {
+            Some(expected) if expected != self.kind() => {
+                Err(Error::WrongKind { id: self.id, expected })
+            }
+            _ => Ok(H::wrap(self.clone())),
+        }
+    }
+
+    /// The handle that `value` is, if it is one.
+    pub fn from_dynamic(value: &Dynamic) -> Option<Self> {
+        value.as_ext().filter(|&(tag, _)| tag == EXTENSION).and_then(|(_, data)| Self::unpack(data))
+    }
+
+    /// This handle, as part of a dynamic value.
+    pub fn to_dynamic(&self) -> Dynamic {
+        Dynamic::Ext(EXTENSION, self.pack().to_vec())
+    }
+
+    /// Its id, if it may be used in `cluster`.
+    pub(crate) fn id_in(&self, cluster: ClusterId) -> Result<Id> {
+        if self.cluster != cluster {
+            return Err(Error::WrongCluster { expected: cluster, found: self.cluster });
+        }
+        Ok(self.id)
+    }
+
+    /// A handle on one element of this array.
+    pub(crate) fn element(&self, kind: Kind, index: u64) -> Self {
+        Self::new(self.cluster, Id { kind, var: self.id.var, extent: index })
+    }
+
+    fn pack(&self) -> [u8; PACKED_BYTES] {
+        let Id { kind, var, extent } = self.id;
+        let mut packed = [0; PACKED_BYTES];
+        packed[0] = kind as u8;
+        packed[1..9].copy_from_slice(&self.cluster.0.to_be_bytes());
+        packed[9..13].copy_from_slice(&var.host.0.to_be_bytes());
+        packed[13..21].copy_from_slice(&var.maker.to_be_bytes());
+        packed[21..25].copy_from_slice(&var.serial.to_be_bytes());
+        packed[25..].copy_from_slice(&extent.to_be_bytes());
+        packed
+    }
+
+    pub(crate) fn unpack(packed: &[u8]) -> Option<Self> {
+        let (&kind, rest) = packed.split_first()?;
+        let (&cluster, rest) = rest.split_first_chunk()?;
+        let (&host, rest) = rest.split_first_chunk()?;
+        let (&maker, rest) = rest.split_first_chunk()?;
+        let (&serial, extent) = rest.split_first_chunk()?;
+        let var = VarId {
+            host: HostId(u32::from_be_bytes(host)),
+            maker: u64::from_be_bytes(maker),
+            serial: u32::from_be_bytes(serial),
+        };
+        let kind = Kind::ALL.into_iter().find(|&known| known as u8 == kind)?;
+        let id = Id { kind, var, extent: u64::from_be_bytes(extent.try_into().ok()?) };
+        Some(Self::new(ClusterId(u64::from_be_bytes(cluster)), id))
+    }
+}
+
+impl Handle for AnyHandle {}
+
+impl sealed::Wrap for AnyHandle {
+    const KIND: Option<Kind> = None;
+
+    fn wrap(any: AnyHandle) -> Self {
+        any
+    }
+
+    fn any(&self) -> &AnyHandle {
+        self
+    }
+}
+
+impl fmt::Debug for AnyHandle {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.id.fmt(f)
+    }
+}
+
+/// `rmp-serde` writes a struct of this name and shape as an extension type.
+#[derive(Serialize, Deserialize)]
+#[serde(rename = "_ExtStruct", expecting = "a handle")]
+struct Extension((i8, ByteArray<PACKED_BYTES>));
+
+impl Serialize for AnyHandle {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Extension((EXTENSION, ByteArray::new(self.pack()))).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for AnyHandle {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let Extension((tag, packed)) = Extension::deserialize(deserializer)?;
+        (Self::unpack(&*packed).filter(|_| tag == EXTENSION))
+            .ok_or_else(|| D::Error::custom("expected a handle"))
+    }
+}
+
+/// Gives a struct of `any: AnyHandle` and `holds: PhantomData` all that handles have in common.
+/// Deriving would put needless bounds on the type of what it holds.
+macro_rules! typed_handle {
+    ([$($generics:tt)*] $type:ty, $kind:expr) => {
+        const _: () = {
+            use std::{fmt, hash};
+
+            use $crate::handle::sealed::Wrap;
+            use $crate::{AnyHandle, Handle, HostId, Id, Kind};
+
+            impl<$($generics)*> $type {
+                /// Its name in logs and commands.
+                pub fn id(&self) -> Id {
+                    self.any.id()
+                }
+
+                /// The host that owns it.
+                pub fn host(&self) -> HostId {
+                    self.any.host()
+                }
+
+                /// The same handle without its type.
+                pub fn erase(&self) -> AnyHandle {
+                    self.any.clone()
+                }
+            }
+
+            impl<$($generics)*> Handle for $type {}
+
+            impl<$($generics)*> Wrap for $type {
+                const KIND: Option<Kind> = Some($kind);
+
+                fn wrap(any: AnyHandle) -> Self {
+                    Self { any, holds: std::marker::PhantomData }
+                }
+
+                fn any(&self) -> &AnyHandle {
+                    &self.any
+                }
+            }
+
+            impl<$($generics)*> Clone for $type {
+                fn clone(&self) -> Self {
+                    Self::wrap(self.erase())
+                }
+            }
+
+            impl<$($generics)*> PartialEq for $type {
+                fn eq(&self, other: &Self) -> bool {
+                    self.any == other.any
+                }
+            }
+
+            impl<$($generics)*> Eq for $type {}
+
+            impl<$($generics)*> hash::Hash for $type {
+                fn hash<H: hash::Hasher>(&self, state: &mut H) {
+                    self.any.hash(state);
+                }
+            }
+
+            impl<$($generics)*> fmt::Debug for $type {
+                fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+                    self.any.fmt(f)
+                }
+            }
+
+            impl<$($generics)*> serde::Serialize for $type {
+                fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+                    self.any.serialize(to)
+                }
+            }
+
+            impl<'de, $($generics)*> serde::Deserialize<'de> for $type {
+                fn deserialize<D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+                    AnyHandle::deserialize(from)?.cast().map_err(serde::de::Error::custom)
+                }
+            }
+        };
+    };
+}
+
+pub(crate) use typed_handle;

@@ -1,0 +1,100 @@
+//! Distributed, durable software transactional memory.
+//!
+//! Programs on many machines share variables, and change them in transactions that are atomic,
+//! strictly serializable, and on disk when they return. There are no locks to take. A transaction
+//! that cannot go on *retries*, which parks it until something that it read has changed.
+//!
+//! ```
+//! use serde::{Deserialize, Serialize};
+//! use tessel::{Attempt, TBag, TVar, Tessel, Tx};
+//!
+//! /// A value is any `serde` type, and may hold handles on variables of any host.
+//! #[derive(Serialize, Deserialize)]
+//! struct Job {
+//!     from: TVar<u32>,
+//!     to: TVar<u32>,
+//!     count: u32,
+//! }
+//!
+//! /// Any function that takes `tx` composes with any other.
+//! async fn pick(tx: &Tx, job: &Job) -> Attempt<()> {
+//!     let stock = job.from.read(tx).await?;
+//!     tx.check(stock >= job.count)?; // Retries if not.
+//!     job.from.write(tx, stock - job.count)?;
+//!     job.to.modify(tx, |n| n + job.count).await
+//! }
+//!
+//! # #[tokio::main]
+//! # async fn main() -> Result<(), Box<dyn std::error::Error>> {
+//! # let folder = tempfile::tempdir()?;
+//! let tessel = Tessel::open(folder.path()).await?; // Or Tessel::connect("127.0.0.1:7400").
+//! let (jobs, short): (TBag<Job>, TBag<Job>) = (tessel.bag().await?, tessel.bag().await?);
+//! tessel.register("dock-7/jobs", &jobs).await?;
+//!
+//! let worker = tessel.clone();
+//! let picker = tokio::spawn(async move {
+//!     let jobs: TBag<Job> = worker.lookup("dock-7/jobs").await?;
+//!     worker
+//!         .atomically(async |tx| {
+//!             let job = jobs.take(tx).await?; // Parks until there is one.
+//!             // A job that is short of stock is set aside.
+//!             tx.or_else(async |tx| pick(tx, &job).await, async |tx| short.put(tx, &job)).await
+//!         })
+//!         .await
+//! });
+//!
+//! let job = Job { from: tessel.var(10).await?, to: tessel.var(0).await?, count: 3 };
+//! tessel.atomically(async |tx| jobs.put(tx, &job)).await?;
+//! picker.await??;
+//! assert_eq!(tessel.atomically(async |tx| tx.read_many([&job.from, &job.to]).await).await?, [7, 3]);
+//! # Ok(()) }
+//! ```
+//!
+//! **A body may run many times**, and only its use of `tx` is undone. Keep printing, sending and
+//! other effects outside it.
+//!
+//! # Ways in
+//!
+//! [`Tessel::connect`] makes the program a light *worker*, whose variables live in a node.
+//! [`Tessel::open`] and [`NodeOptions`] make it a *node* itself. [`blocking`] is the same for
+//! programs with no async runtime.
+//!
+//! # Kinds of variable
+//!
+//! | kind | operations | concurrent users conflict when |
+//! | --- | --- | --- |
+//! | [`TVar`] | read, write, modify | one writes what another read |
+//! | [`TCounter`] | add, take, get | a bound is at stake, or one reads the exact count |
+//! | [`TBag`] | put, take, len | almost never |
+//! | [`TQueue`] | push, pop, peek, len | both pop |
+//! | [`TArray`] | millions of variables or counters | as for the element |
+//!
+//! # When things fail
+//!
+//! A fault may cost time, but never a right answer. An [`Error`] always means that nothing was
+//! applied. While a commit's outcome is unknown the call waits, unless its caller set a deadline:
+//! see [`Tessel::atomically_within`].
+
+pub mod blocking;
+mod client;
+mod error;
+mod handle;
+mod kinds;
+mod link;
+mod names;
+mod open;
+mod tx;
+mod value;
+
+pub use client::Tessel;
+pub use error::{Abort, Attempt, DoubtId, Error, Failure, Outcome, Result};
+pub use handle::{AnyHandle, Handle, Id, Kind};
+pub use kinds::{Element, TArray, TBag, TCounter, TQueue, TVar};
+pub use link::Addresses;
+pub use open::NodeOptions;
+/// Any value at all: a `TVar<Dynamic>` can read whatever a variable holds. For the handles inside
+/// one, see [`AnyHandle::from_dynamic`].
+pub use rmpv::Value as Dynamic;
+pub use tessel_wire::worker::Reason;
+pub use tessel_wire::{ClusterId, ClusterMap, HostId, NodeId, status};
+pub use tx::Tx;

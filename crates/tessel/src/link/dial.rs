@@ -1,0 +1,173 @@
+//! Choosing a node to connect to.
+//!
+//! A dead node refuses at once, but a paused one accepts and says nothing, and a swamped one is
+//! merely slow. So no dial is cut short. The next address joins in when one fails or has had its
+//! head start, and the first node to answer wins.
+
+use std::io;
+use std::sync::Weak;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tessel_node::Node;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::random;
+use super::socket::Connection;
+use crate::{Error, Result};
+
+/// The head start at first, when locality matters more than haste.
+const FIRST_HEAD_START: Duration = Duration::from_secs(1);
+/// The head start after a connection is lost. A parked transaction has a second to be woken in.
+const HEAD_START: Duration = Duration::from_millis(100);
+/// A first connection gives up once every address has failed and this much time has passed.
+const FIRST_PATIENCE: Duration = Duration::from_secs(2);
+const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// One `host:port` or several: a string, with commas between them, or a list of strings.
+pub trait Addresses {
+    /// Each address, in order of preference.
+    fn to_list(&self) -> Vec<String>;
+}
+
+impl Addresses for str {
+    fn to_list(&self) -> Vec<String> {
+        self.split(',').map(str::trim).filter(|each| !each.is_empty()).map(Into::into).collect()
+    }
+}
+
+impl Addresses for String {
+    fn to_list(&self) -> Vec<String> {
+        self.as_str().to_list()
+    }
+}
+
+impl Addresses for std::net::SocketAddr {
+    fn to_list(&self) -> Vec<String> {
+        vec![self.to_string()]
+    }
+}
+
+impl<A: Addresses> Addresses for [A] {
+    fn to_list(&self) -> Vec<String> {
+        self.iter().flat_map(A::to_list).collect()
+    }
+}
+
+impl<A: Addresses, const N: usize> Addresses for [A; N] {
+    fn to_list(&self) -> Vec<String> {
+        self.as_slice().to_list()
+    }
+}
+
+impl<A: Addresses> Addresses for Vec<A> {
+    fn to_list(&self) -> Vec<String> {
+        self.as_slice().to_list()
+    }
+}
+
+impl<A: Addresses + ?Sized> Addresses for &A {
+    fn to_list(&self) -> Vec<String> {
+        (**self).to_list()
+    }
+}
+
+/// The ways into a cluster, best first.
+#[derive(Default)]
+pub(crate) struct Routes {
+    /// The node inside this process, which is used for as long as it runs.
+    own: Weak<Node>,
+    own_address: Option<String>,
+    given: Vec<String>,
+}
+
+/// A connection, and the address that led to it.
+pub(super) type Dialled = (Connection, Option<String>);
+
+impl Routes {
+    pub(crate) fn through(given: Vec<String>) -> Self {
+        Self { given, ..Self::default() }
+    }
+
+    pub(crate) fn inside(own: Weak<Node>, own_address: Option<String>) -> Self {
+        Self { own, own_address, given: Vec::new() }
+    }
+
+    pub(super) async fn dial(&self) -> Result<Dialled> {
+        match self.attach().await {
+            Some(dialled) => Ok(dialled),
+            None => {
+                race(&self.given, FIRST_HEAD_START, Some(Instant::now() + FIRST_PATIENCE)).await
+            }
+        }
+    }
+
+    /// Tries until it succeeds. The node that was `lost` goes last, since it may be paused.
+    pub(super) async fn redial(&self, fallbacks: &[String], lost: Option<&String>) -> Dialled {
+        let mut addresses = self.given.clone();
+        addresses.extend(fallbacks.iter().chain(lost).cloned());
+        addresses.sort_by_key(|address| Some(address) == lost);
+        let mut seen = std::collections::HashSet::new();
+        addresses.retain(|address| !address.is_empty() && seen.insert(address.clone()));
+        loop {
+            if let Some(dialled) = self.attach().await {
+                return dialled;
+            }
+            match race(&addresses, HEAD_START, None).await {
+                Ok(dialled) => return dialled,
+                Err(_) => sleep(backoff(u32::MAX)).await,
+            }
+        }
+    }
+
+    async fn attach(&self) -> Option<Dialled> {
+        let socket = self.own.upgrade()?.attach().ok()?;
+        Some((Connection::over(socket.into()).await.ok()?, self.own_address.clone()))
+    }
+}
+
+async fn race(
+    addresses: &[String],
+    head_start: Duration,
+    give_up: Option<Instant>,
+) -> Result<Dialled> {
+    let mut untried = 0..addresses.len();
+    let mut errors: Vec<Option<io::Error>> = untried.clone().map(|_| None).collect();
+    let dial = |which: usize, failures: u32| async move {
+        (which, failures, dial_after(failures, &addresses[which]).await)
+    };
+    let mut dials = FuturesUnordered::new();
+    loop {
+        dials.extend(untried.next().map(|which| dial(which, 0)));
+        let Ok(ended) = timeout(head_start, dials.next()).await else { continue };
+        let (which, failures, result) = ended.ok_or(Error::NoAddress)?;
+        match result {
+            Ok(connection) => return Ok((connection, Some(addresses[which].clone()))),
+            Err(error) => errors[which] = Some(error),
+        }
+        if give_up.is_some_and(|at| at <= Instant::now()) && errors.iter().all(Option::is_some) {
+            let reasons: Vec<_> = errors.iter().flatten().map(io::Error::to_string).collect();
+            return Err(Error::Connect {
+                address: addresses.join(", "),
+                reason: reasons.join("; "),
+            });
+        }
+        dials.push(dial(which, failures + 1));
+    }
+}
+
+async fn dial_after(failures: u32, address: &str) -> io::Result<Connection> {
+    if failures > 0 {
+        sleep(backoff(failures)).await;
+    }
+    let late = |_| io::Error::new(io::ErrorKind::TimedOut, "the node did not answer");
+    timeout(DIAL_TIMEOUT, Connection::to(address)).await.map_err(late)?
+}
+
+/// Doubles with each failure, up to a fifth of a second, and is spread so that workers that lost
+/// the same node do not return in step.
+pub(super) fn backoff(failures: u32) -> Duration {
+    let most_us = 6_250 << failures.min(5);
+    Duration::from_micros(most_us / 2 + random() % (most_us / 2))
+}

@@ -1,0 +1,92 @@
+//! The library's one thread, which speaks for workers whose own threads are busy.
+//!
+//! A body that computes for a second blocks its runtime, and a blocking program does not run its
+//! runtime between calls. The first should keep its turns, and the second release its commits.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::{LazyLock, Weak};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use tessel_core::Time;
+
+use super::Link;
+
+const STACK_BYTES: usize = 256 << 10;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Errand {
+    /// Keep the turns of the bodies that are running.
+    KeepAlive,
+    /// Run the worker's timers until it has none.
+    RunTimers,
+}
+
+type Job = (Errand, Weak<Link>);
+
+/// The first call starts the thread.
+pub(super) fn ask(errand: Errand, link: Weak<Link>) {
+    static KEEPER: LazyLock<Sender<Job>> = LazyLock::new(|| {
+        let (sender, jobs) = mpsc::channel();
+        let builder = thread::Builder::new().name("tessel-keeper".into()).stack_size(STACK_BYTES);
+        if let Err(error) = builder.spawn(move || run(&jobs)) {
+            tracing::warn!(
+                "could not start a thread, so slow bodies may lose their turns: {error}"
+            );
+        }
+        sender
+    });
+    _ = KEEPER.send((errand, link));
+}
+
+fn run(jobs: &Receiver<Job>) {
+    let mut agenda = Agenda::default();
+    loop {
+        if let Ok(job) = jobs.recv_timeout(agenda.idle_time()) {
+            agenda.visit(job);
+        }
+        agenda.visit_due();
+    }
+}
+
+/// The jobs to come back to, by when, and then by a serial number to tell them apart.
+#[derive(Default)]
+struct Agenda {
+    jobs: BTreeMap<(Instant, u64), Job>,
+    serial: u64,
+}
+
+impl Agenda {
+    fn idle_time(&self) -> Duration {
+        self.jobs.keys().next().map_or(Duration::MAX, |&(due, _)| due - Instant::now())
+    }
+
+    fn visit_due(&mut self) {
+        let now = Instant::now();
+        while let Some(first) = self.jobs.first_entry().filter(|first| first.key().0 <= now) {
+            let job = first.remove();
+            self.visit(job);
+        }
+    }
+
+    fn visit(&mut self, job: Job) {
+        let Some(link) = job.1.upgrade() else { return };
+        let again = match job.0 {
+            Errand::KeepAlive => link.then_flush(|| link.worker.keep_alive()),
+            Errand::RunTimers => run_timers(&link),
+        };
+        if let Some(due) = again.and_then(|time| link.instant(time)) {
+            self.serial += 1;
+            self.jobs.insert((due, self.serial), job);
+        }
+    }
+}
+
+fn run_timers(link: &Link) -> Option<Time> {
+    // Cleared first, so that a call that ends during the flush asks again.
+    link.minded.store(false, Ordering::SeqCst);
+    let timer = link.flush();
+    (timer != Time::NEVER && !link.minded.swap(true, Ordering::SeqCst)).then_some(timer)
+}

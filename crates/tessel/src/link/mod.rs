@@ -1,0 +1,214 @@
+//! The sockets, timers and threads that drive the core's [`Worker`].
+//!
+//! - [`task`] runs on the caller's runtime. It reads, reconnects, and keeps time.
+//! - Any thread may write, through [`Link::flush`]. So a round trip needs no handoff between
+//!   threads, and [`keeper`] can speak for a worker whose runtime is busy.
+//!
+//! The worker is polled, and told of a connection's start and end, only under the outbox's lock.
+//! What it sends on one connection therefore goes out in order, and never on another.
+
+mod dial;
+mod keeper;
+mod socket;
+pub(crate) mod task;
+
+use std::cell::Cell;
+use std::io::{ErrorKind, Write};
+use std::mem::MaybeUninit;
+use std::net::Shutdown;
+use std::ptr;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+pub use dial::Addresses;
+pub(crate) use dial::Routes;
+use keeper::Errand;
+use parking_lot::Mutex;
+use socket2::Socket;
+use tessel_core::Time;
+use tessel_core::worker::{Driver, Worker};
+use tessel_wire::frame;
+use tessel_wire::worker::FromWorker;
+use tokio::sync::Notify;
+
+/// A buffer that one large message has stretched beyond this is freed once it is empty.
+const KEPT_BYTES: usize = 64 << 10;
+
+thread_local! {
+    /// The link that this thread is about to flush, and whose task it need not wake.
+    static FLUSHING: Cell<*const Link> = const { Cell::new(ptr::null()) };
+}
+
+/// A worker, and its connection of the moment.
+pub(crate) struct Link {
+    pub(crate) worker: Worker,
+    started: Instant,
+    outbox: Mutex<Outbox>,
+    /// There is something to send, or the timer has moved up.
+    stirred: Notify,
+    /// The socket would not take all there was to send.
+    clogged: Notify,
+    /// Whether the keeper has been asked to run the timers.
+    minded: AtomicBool,
+}
+
+#[derive(Default)]
+struct Outbox {
+    socket: Option<Arc<Socket>>,
+    /// The TCP address of the node at the other end, if it has one.
+    address: Option<String>,
+    requests: Vec<FromWorker>,
+    bytes: Vec<u8>,
+    written: usize,
+    /// When the task will next flush unprompted.
+    alarm: Time,
+    closing: bool,
+}
+
+impl Link {
+    pub(crate) fn new() -> Arc<Self> {
+        let started = Instant::now();
+        Arc::new_cyclic(|link| Self {
+            worker: Worker::new(random(), Arc::new(Hooks { link: link.clone(), started })),
+            started,
+            outbox: Mutex::default(),
+            stirred: Notify::new(),
+            clogged: Notify::new(),
+            minded: AtomicBool::new(false),
+        })
+    }
+
+    pub(crate) fn address(&self) -> Option<String> {
+        self.outbox.lock().address.clone()
+    }
+
+    /// Runs `work`, and then sends from this thread whatever that gave the worker to say.
+    pub(crate) fn then_flush<T>(&self, work: impl FnOnce() -> T) -> T {
+        let outer = FLUSHING.replace(self);
+        scopeguard::defer! {
+            FLUSHING.set(outer);
+            self.flush();
+        }
+        work()
+    }
+
+    /// The task will not run for a while, so the keeper must send whatever falls due.
+    pub(crate) fn leave_unattended(self: &Arc<Self>) {
+        if !self.minded.swap(true, Ordering::SeqCst) {
+            keeper::ask(Errand::RunTimers, Arc::downgrade(self));
+        }
+    }
+
+    /// Ends the session. The task sends its last words, and ends when the node has read them.
+    pub(crate) fn close(&self) {
+        self.then_flush(|| {
+            self.worker.close();
+            self.outbox.lock().closing = true;
+        });
+    }
+
+    /// Runs the worker's timers, and writes all that it has to send. Returns when to do so again.
+    fn flush(&self) -> Time {
+        let outbox = &mut *self.outbox.lock();
+        let next = self.worker.poll(&mut outbox.requests);
+        for request in outbox.requests.drain(..) {
+            frame::put(&request, &mut outbox.bytes);
+        }
+        // While a body blocks the runtime, the node's answers lie unread. That is no stall.
+        if next.hang_up && !outbox.has_unread() {
+            outbox.shut_down(Shutdown::Both);
+        } else if !outbox.write() {
+            self.clogged.notify_one();
+        } else if outbox.closing {
+            outbox.shut_down(Shutdown::Write);
+        }
+        if next.timer < outbox.alarm {
+            outbox.alarm = next.timer;
+            self.stirred.notify_one();
+        }
+        next.timer
+    }
+
+    fn connected(&self, socket: Arc<Socket>, address: Option<String>, local: bool) {
+        let mut outbox = self.outbox.lock();
+        (outbox.socket, outbox.address) = (Some(socket), address);
+        self.worker.connected(local);
+    }
+
+    fn disconnected(&self) {
+        let mut outbox = self.outbox.lock();
+        (outbox.socket, outbox.address) = (None, None);
+        outbox.clear();
+        self.worker.disconnected();
+    }
+
+    fn instant(&self, time: Time) -> Option<Instant> {
+        (time != Time::NEVER).then(|| self.started + Duration::from_micros(time.0))
+    }
+}
+
+impl Outbox {
+    /// Returns false if the socket is full. If it has failed, the task will meet its end.
+    fn write(&mut self) -> bool {
+        while let Some(mut socket) = self.socket.as_deref()
+            && self.written < self.bytes.len()
+        {
+            match socket.write(&self.bytes[self.written..]) {
+                Ok(count) => self.written += count,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return false,
+                Err(_) => {
+                    self.shut_down(Shutdown::Both);
+                    break;
+                }
+            }
+        }
+        self.clear();
+        true
+    }
+
+    fn has_unread(&self) -> bool {
+        self.socket.as_ref().is_some_and(|socket| socket.peek(&mut [MaybeUninit::uninit()]).is_ok())
+    }
+
+    fn clear(&mut self) {
+        self.bytes.clear();
+        self.bytes.shrink_to(KEPT_BYTES);
+        self.written = 0;
+    }
+
+    fn shut_down(&self, how: Shutdown) {
+        if let Some(socket) = &self.socket {
+            _ = socket.shutdown(how);
+        }
+    }
+}
+
+/// How the worker reaches out to its link.
+struct Hooks {
+    link: Weak<Link>,
+    started: Instant,
+}
+
+impl Driver for Hooks {
+    fn now(&self) -> Time {
+        Time(self.started.elapsed().as_micros() as u64)
+    }
+
+    fn wake(&self) {
+        if FLUSHING.get() != self.link.as_ptr()
+            && let Some(link) = self.link.upgrade()
+        {
+            link.stirred.notify_one();
+        }
+    }
+
+    fn wake_keeper(&self) {
+        keeper::ask(Errand::KeepAlive, self.link.clone());
+    }
+}
+
+/// A number that no other process or start will draw.
+pub(crate) fn random() -> u64 {
+    getrandom::u64().expect("the operating system provides random numbers")
+}

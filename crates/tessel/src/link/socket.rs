@@ -1,0 +1,145 @@
+//! One connection to a node: making it, greeting the node, and reading its frames.
+
+use std::io::{self, ErrorKind, Read, Write};
+use std::sync::Arc;
+
+use serde::de::DeserializeOwned;
+use socket2::{Domain, SockAddr, Socket, Type};
+use tessel_wire::frame::{self, FrameError};
+use tessel_wire::handshake::{self, Greeting, Hello};
+use tessel_wire::limits::FRAME_BYTES;
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+use tokio::net::TcpStream;
+
+use super::KEPT_BYTES;
+
+const FIRST_BYTES: usize = 4 << 10;
+
+/// A socket whose node has accepted this worker.
+pub(super) struct Connection {
+    /// Watched for input alone. A Unix socket reports room to write whenever its peer reads, which
+    /// would be a second wakeup in every round trip.
+    socket: AsyncFd<Arc<Socket>>,
+    /// Bytes `taken..filled` have been read and not yet decoded.
+    buffer: Vec<u8>,
+    taken: usize,
+    filled: usize,
+}
+
+impl Connection {
+    /// Connects by TCP, and moves to the node's Unix socket if that is on this machine.
+    pub(super) async fn to(address: &str) -> io::Result<Self> {
+        let stream = TcpStream::connect(address).await?;
+        stream.set_nodelay(true)?;
+        let (tcp, unix_name) = Self::greet(stream.into_std()?.into()).await?;
+        match unix_name {
+            Some(name) => Ok(Self::to_unix(&name).await.unwrap_or(tcp)),
+            None => Ok(tcp),
+        }
+    }
+
+    /// Takes over a socket that already leads to a node.
+    pub(super) async fn over(socket: Socket) -> io::Result<Self> {
+        socket.set_nonblocking(true)?;
+        Ok(Self::greet(socket).await?.0)
+    }
+
+    async fn to_unix(name: &str) -> io::Result<Self> {
+        let address = SockAddr::unix(format!("\0{name}"))?;
+        let socket = Socket::new(Domain::UNIX, Type::STREAM, None)?;
+        socket.set_nonblocking(true)?;
+        // When thousands start together the node's backlog fills, and there is nothing to wait on.
+        while let Err(error) = socket.connect(&address) {
+            if error.kind() != ErrorKind::WouldBlock {
+                return Err(error);
+            }
+            tokio::time::sleep(super::dial::backoff(2)).await;
+        }
+        Self::over(socket).await
+    }
+
+    /// Also returns the name of the node's Unix socket.
+    async fn greet(socket: Socket) -> io::Result<(Self, Option<String>)> {
+        let mut hello = Vec::new();
+        handshake::put(&Hello::Worker, &mut hello);
+        (&socket).write_all(&hello)?;
+        let socket = watch(socket, Interest::READABLE)?;
+        let mut connection = Self { socket, buffer: Vec::new(), taken: 0, filled: 0 };
+        loop {
+            connection.read().await?;
+            match connection.decode(handshake::take)? {
+                None => {}
+                Some(Greeting::Worker { socket }) => return Ok((connection, socket)),
+                Some(Greeting::Refused(why)) => return Err(io::Error::other(why)),
+                Some(_) => return Err(io::Error::other("the node did not greet a worker")),
+            }
+        }
+    }
+
+    pub(super) fn socket(&self) -> &Arc<Socket> {
+        self.socket.get_ref()
+    }
+
+    pub(super) fn is_local(&self) -> bool {
+        self.socket().local_addr().is_ok_and(|address| address.is_unix())
+    }
+
+    /// The next message, if all of it has been read.
+    pub(super) fn take<T: DeserializeOwned>(&mut self) -> io::Result<Option<T>> {
+        self.decode(frame::take)
+    }
+
+    /// Waits for more bytes. It is safe to drop.
+    pub(super) async fn read(&mut self) -> io::Result<()> {
+        self.make_room();
+        let room = &mut self.buffer[self.filled..];
+        loop {
+            let mut ready = self.socket.readable().await?;
+            let Ok(count) = ready.try_io(|socket| (&**socket.get_ref()).read(room)) else {
+                continue;
+            };
+            let count = count?;
+            if count == 0 {
+                return Err(io::Error::new(ErrorKind::UnexpectedEof, "the node hung up"));
+            }
+            // A short read has emptied the socket, so asking again would waste a system call.
+            if count < room.len() {
+                ready.clear_ready();
+            }
+            self.filled += count;
+            return Ok(());
+        }
+    }
+
+    fn decode<T>(
+        &mut self,
+        take: impl FnOnce(&mut &[u8], usize) -> Result<Option<T>, FrameError>,
+    ) -> io::Result<Option<T>> {
+        let mut input = &self.buffer[self.taken..self.filled];
+        let message = take(&mut input, FRAME_BYTES).map_err(io::Error::other)?;
+        self.taken = self.filled - input.len();
+        Ok(message)
+    }
+
+    fn make_room(&mut self) {
+        if self.taken > 0 {
+            self.buffer.copy_within(self.taken..self.filled, 0);
+            (self.taken, self.filled) = (0, self.filled - self.taken);
+        }
+        if self.filled == 0 && self.buffer.len() > KEPT_BYTES {
+            self.buffer = Vec::new();
+        }
+        if self.filled == self.buffer.len() {
+            self.buffer.resize(FIRST_BYTES.max(2 * self.filled), 0);
+        }
+    }
+}
+
+/// Registers a socket with the runtime for one direction only, which Tokio's own types cannot do.
+#[allow(unsafe_code)]
+pub(super) fn watch(socket: Socket, interest: Interest) -> io::Result<AsyncFd<Arc<Socket>>> {
+    // SAFETY: a `Socket` owns its descriptor, and the `Arc` keeps it open and unchanged for as long
+    // as the `AsyncFd` lives.
+    Ok(unsafe { AsyncFd::register_with_interest(Arc::new(socket), interest) }?)
+}

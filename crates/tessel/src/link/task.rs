@@ -1,0 +1,116 @@
+//! The task that serves a link: it reads, reconnects, keeps time, and clears a clogged socket.
+
+use std::convert::Infallible;
+use std::io;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use socket2::Socket;
+use tessel_core::Time;
+use tokio::io::Interest;
+use tokio::select;
+use tokio::task::JoinHandle;
+use tokio::time::sleep;
+
+use super::dial::{Dialled, backoff};
+use super::socket::{Connection, watch};
+use super::{Link, Routes};
+use crate::Result;
+
+/// A connection that ends sooner than this counts as a failure, so that a node that accepts and
+/// then hangs up is not dialled in a tight loop.
+const SETTLED: Duration = Duration::from_millis(200);
+
+/// Makes the first connection, and starts the task. It ends once the link is closed.
+pub(crate) async fn start(link: Arc<Link>, routes: Routes) -> Result<JoinHandle<()>> {
+    let first = routes.dial().await?;
+    // If the runtime is shut down, calls must fail rather than wait for ever.
+    let link = scopeguard::guard(link, |link| link.close());
+    Ok(tokio::spawn(async move {
+        select! {
+            biased;
+            () = stay_connected(&link, &routes, first) => {}
+            never = flush_when_due(&link) => match never {},
+        }
+    }))
+}
+
+/// Flushes after the tasks that were ready to run have had their say, so that they share a write.
+async fn flush_when_due(link: &Link) -> Infallible {
+    let mut timer = pin!(sleep(Duration::ZERO));
+    let mut armed = Time::default();
+    loop {
+        select! {
+            biased;
+            () = &mut timer, if armed != Time::NEVER => {
+                armed = Time::NEVER;
+                link.outbox.lock().alarm = armed;
+            }
+            () = link.stirred.notified() => {}
+        }
+        // The alarm only ever moves up, so a busy worker does not touch the timer at all.
+        link.flush();
+        let alarm = link.outbox.lock().alarm;
+        if let Some(at) = link.instant(alarm).filter(|_| alarm != armed) {
+            armed = alarm;
+            timer.as_mut().reset(at.into());
+        }
+    }
+}
+
+async fn stay_connected(link: &Link, routes: &Routes, first: Dialled) {
+    let (mut connection, mut address) = first;
+    let mut failures = 0;
+    loop {
+        let began = Instant::now();
+        let error = converse(link, connection, address.clone()).await;
+        link.then_flush(|| link.disconnected());
+        if link.outbox.lock().closing {
+            return;
+        }
+        tracing::debug!(address, "lost the connection to a node: {error}");
+        failures = if began.elapsed() < SETTLED { failures + 1 } else { 0 };
+        if failures > 1 {
+            sleep(backoff(failures)).await;
+        }
+        let welcome = link.worker.welcome();
+        let fallbacks = welcome.as_ref().map_or(&[][..], |welcome| &welcome.fallbacks);
+        // Boxed, so that a task that never needs to dial stays small.
+        (connection, address) = Box::pin(routes.redial(fallbacks, address.as_ref())).await;
+    }
+}
+
+/// Returns why the connection ended.
+async fn converse(link: &Link, mut connection: Connection, address: Option<String>) -> io::Error {
+    let socket = connection.socket().clone();
+    link.connected(socket.clone(), address, connection.is_local());
+    let Err(error) = select! {
+        biased;
+        ended = listen(link, &mut connection) => ended,
+        ended = unclog(link, &socket) => ended,
+    };
+    error
+}
+
+async fn listen(link: &Link, connection: &mut Connection) -> io::Result<Infallible> {
+    loop {
+        link.then_flush(|| {
+            while let Some(message) = connection.take()? {
+                link.worker.handle(message).map_err(io::Error::other)?;
+            }
+            io::Result::Ok(())
+        })?;
+        connection.read().await?;
+        tokio::task::consume_budget().await;
+    }
+}
+
+async fn unclog(link: &Link, socket: &Socket) -> io::Result<Infallible> {
+    loop {
+        link.clogged.notified().await;
+        let watched = watch(socket.try_clone()?, Interest::WRITABLE)?;
+        _ = watched.writable().await?;
+        link.flush();
+    }
+}

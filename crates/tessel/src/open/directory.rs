@@ -1,0 +1,99 @@
+//! Changing the cluster's map, by ordinary transactions on the directory.
+//!
+//! A host must never be founded again once it has run, or it would forget its commits. But a folder
+//! with a token and no data may have crashed while joining, or may have lost its data since. So
+//! joining takes three steps, each safe to repeat, and the map tells the two apart:
+//!
+//! 1. [`apply`] adds the member as an *applicant*, under the complement of its token.
+//! 2. The folder is enrolled, with its home host founded if the member is still an applicant.
+//! 3. [`record`] puts the true token in the map. Only then does the node start.
+
+use tessel_core::placement;
+use tessel_store::Identity;
+use tessel_wire::{ClusterMap, HostId, Key, Member, NodeId, Value, VarId, frame};
+
+use crate::{Abort, Attempt, Result, Tessel};
+
+const MAP: Key = VarId::root(HostId::DIRECTORY).head();
+
+pub(super) fn is_applicant(map: &ClusterMap, me: Identity) -> bool {
+    map.members.get(&me.node).is_some_and(|member| member.token == !me.token)
+}
+
+/// Finds a place in the map for a folder with no data, and the host that it may found, if any.
+pub(super) async fn apply(
+    tessel: &Tessel,
+    me: &Member,
+    fixed_address: bool,
+) -> Result<(Identity, ClusterMap, Option<HostId>)> {
+    let ((identity, unborn), map) = change(tessel, |map| place(map, me, fixed_address)).await?;
+    Ok((identity, map, unborn))
+}
+
+fn place(
+    map: &mut ClusterMap,
+    me: &Member,
+    fixed_address: bool,
+) -> Attempt<(Identity, Option<HostId>)> {
+    let find = |test: &dyn Fn(&Member) -> bool| {
+        let mut members = map.members.iter();
+        members.rfind(|(_, it)| test(it)).map(|(&node, it)| Identity { node, token: it.token })
+    };
+    let applicant = find(&|member| member.token == !me.token);
+    let veteran = find(&|member| member.token == me.token)
+        .or_else(|| find(&|member| fixed_address && member.address == me.address));
+    let node = match (applicant, veteran) {
+        (Some(applicant), _) => applicant.node,
+        (None, Some(veteran)) => {
+            return check_refillable(map, veteran.node).map(|()| (veteran, None));
+        }
+        (None, None) => placement::join(map, Member { token: !me.token, ..me.clone() }),
+    };
+    Ok((Identity { node, token: me.token }, Some(placement::home_host(node))))
+}
+
+fn check_refillable(map: &ClusterMap, node: NodeId) -> Attempt<()> {
+    match map.hosts.iter().find(|(_, copies)| **copies == [node]) {
+        None => Ok(()),
+        Some((host, _)) => Err(Abort::new(format!(
+            "it should hold node {node}'s data, and host {host} has no other copy; restore it from \
+             a backup, or join as a new node with an empty folder and another address"
+        ))),
+    }
+}
+
+/// Makes the map say `member` of `node`, and returns it.
+pub(super) async fn record(tessel: &Tessel, node: NodeId, member: &Member) -> Result<ClusterMap> {
+    let update = |map: &mut ClusterMap| {
+        let entry = (map.members.get_mut(&node))
+            .filter(|entry| entry.token == member.token || entry.token == !member.token)
+            .ok_or_else(|| Abort::new(format!("it is not this cluster's node {node}")))?;
+        if entry != member {
+            *entry = member.clone();
+            map.epoch += 1;
+        }
+        Ok(())
+    };
+    Ok(change(tessel, update).await?.1)
+}
+
+async fn change<T>(
+    tessel: &Tessel,
+    edit: impl Fn(&mut ClusterMap) -> Attempt<T>,
+) -> Result<(T, ClusterMap)> {
+    // If the directory turns out to be empty, no node had any map but the first when we asked.
+    let first = tessel.map().await?;
+    let body = async |tx: &crate::Tx| {
+        let mut map = match tx.core.read(MAP).await?.bytes() {
+            [] => ClusterMap::clone(&first),
+            stored => frame::decode(stored)?,
+        };
+        let epoch = map.epoch;
+        let result = edit(&mut map)?;
+        if map.epoch != epoch {
+            tx.core.write(MAP, Value::from(&frame::encode(&map)[..]))?;
+        }
+        Ok((result, map))
+    };
+    tessel.atomically(body).await
+}

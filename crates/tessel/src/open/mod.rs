@@ -1,0 +1,228 @@
+//! Making a program a node.
+
+mod directory;
+
+use std::error::Error as StdError;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tessel_core::placement;
+use tessel_node::{Config, Listener, Node};
+use tessel_store::{Folder, Identity};
+use tessel_wire::{ClusterId, ClusterMap, HostId, Member, NodeId};
+
+use crate::link::{Routes, random};
+use crate::{Addresses, Error, Result, Tessel};
+
+/// Whatever goes wrong while opening becomes the reason of an [`Error::Open`].
+type Step<T> = Result<T, Box<dyn StdError + Send + Sync>>;
+
+/// How long a restart waits to hear which cluster its seeds are in. It does not need them.
+const SEED_CHECK: Duration = Duration::from_secs(1);
+
+/// How to make this program a node, with its variables in its own process.
+///
+/// ```
+/// use tessel::{NodeOptions, TVar};
+///
+/// # #[tokio::main(flavor = "current_thread")]
+/// # async fn main() -> Result<(), Box<dyn std::error::Error>> {
+/// # let (north_folder, south_folder) = (tempfile::tempdir()?, tempfile::tempdir()?);
+/// let north = NodeOptions::new(north_folder.path()).listen("127.0.0.1:0").open().await?;
+/// let seed = north.address().expect("it listens");
+/// let south = NodeOptions::new(south_folder.path()).join(seed).open().await?;
+///
+/// south.register("south/stock", &south.var(12).await?).await?;
+/// let stock: TVar<u32> = north.lookup("south/stock").await?;
+/// assert_eq!(stock.host(), south.home());
+/// assert_eq!(north.atomically(async |tx| stock.read(tx).await).await?, 12);
+/// # Ok(()) }
+/// ```
+#[derive(Clone, Debug)]
+#[must_use]
+pub struct NodeOptions {
+    folder: PathBuf,
+    listen: Option<String>,
+    advertise: Option<String>,
+    seeds: Vec<String>,
+    permanent: Option<bool>,
+    machine: Option<String>,
+}
+
+impl NodeOptions {
+    /// The node keeps its data in `folder`, which is created if need be. What is not set here stays
+    /// as it was when the folder was last opened.
+    pub fn new(folder: impl Into<PathBuf>) -> Self {
+        let (listen, advertise, permanent, machine) = Default::default();
+        Self { folder: folder.into(), listen, advertise, seeds: Vec::new(), permanent, machine }
+    }
+
+    /// Accepts workers and other nodes at this `host:port`. Port 0 takes the last run's if it is
+    /// free, and otherwise any. By default a node that joins listens on loopback, and a lone one
+    /// not at all.
+    ///
+    /// A fixed address stands for its node: an emptied folder that joins with it is taken to be the
+    /// same member, and is refilled from the mirrors.
+    pub fn listen(self, address: impl Into<String>) -> Self {
+        Self { listen: Some(address.into()), ..self }
+    }
+
+    /// The address that others should dial, if it is not the one listened on.
+    pub fn advertise(self, address: impl Into<String>) -> Self {
+        Self { advertise: Some(address.into()), ..self }
+    }
+
+    /// Joins the cluster of these nodes instead of founding one. The new host gets two mirrors if
+    /// the cluster has two permanent nodes. A folder that has joined no longer needs its seeds.
+    pub fn join(self, seeds: impl Addresses) -> Self {
+        Self { seeds: seeds.to_list(), ..self }
+    }
+
+    /// Whether this node means to stay, and so may be given mirrors of other hosts. By default
+    /// only the founder does.
+    pub fn permanent(self, permanent: bool) -> Self {
+        Self { permanent: Some(permanent), ..self }
+    }
+
+    /// A name shared by nodes that fail together, so that a host's copies can be kept apart. By
+    /// default it is the machine's own identity.
+    pub fn machine(self, machine: impl Into<String>) -> Self {
+        Self { machine: Some(machine.into()), ..self }
+    }
+
+    /// Starts the node, and connects to it. Any failure is an [`Error::Open`].
+    pub async fn open(self) -> Result<Tessel> {
+        let folder = self.folder.display().to_string();
+        Box::pin(self.start()).await.map_err(|why| Error::Open { folder, reason: why.to_string() })
+    }
+
+    async fn start(self) -> Step<Tessel> {
+        let mut start = unblock(move || Start::prepare(self)).await?;
+        if start.must_join() {
+            start = start.join().await?;
+        }
+        start.serve().await
+    }
+
+    fn bind(&self, before: Option<&Member>) -> Step<Option<Listener>> {
+        let last = before.map(|member| &member.address).filter(|address| !address.is_empty());
+        let listen = match (&self.listen, last) {
+            (Some(address), _) | (None, Some(address)) => address,
+            (None, None) if self.seeds.is_empty() => return Ok(None),
+            (None, None) => "127.0.0.1:0",
+        };
+        let same_port = listen.strip_suffix(":0").zip(last.and_then(|last| last.rsplit_once(':')));
+        let again =
+            same_port.and_then(|(host, (_, port))| Listener::bind(&format!("{host}:{port}")).ok());
+        let listener = again.map_or_else(|| Listener::bind(listen), Ok)?;
+        Ok(Some(match self.advertise.clone() {
+            Some(address) => listener.advertise(address),
+            None => listener,
+        }))
+    }
+
+    fn has_fixed_address(&self) -> bool {
+        self.advertise.as_ref().or(self.listen.as_ref()).is_some_and(|it| !it.ends_with(":0"))
+    }
+
+    fn check_seeds(&self, cluster: ClusterId) -> Step<()> {
+        let ask = |seed| Some((seed, tessel_node::fetch_map(seed, SEED_CHECK).ok()?.cluster));
+        match self.seeds.iter().map(String::as_str).find_map(ask) {
+            Some((seed, other)) if other != cluster => Err(format!(
+                "it belongs to cluster {cluster}, but {seed} is in cluster {other}; \
+                 join with an empty folder"
+            ))?,
+            _ => Ok(()),
+        }
+    }
+}
+
+/// A node on its way up: its folder is locked, and its port is bound.
+struct Start {
+    options: NodeOptions,
+    folder: Folder,
+    listener: Option<Listener>,
+    /// What the map should say of it.
+    member: Member,
+}
+
+impl Start {
+    /// Founds a cluster if the folder is new and there is none to join.
+    fn prepare(options: NodeOptions) -> Step<Self> {
+        let mut folder = Folder::open(&options.folder)?;
+        let membership = folder.membership();
+        if let Some((_, map)) = &membership {
+            options.check_seeds(map.cluster)?;
+        }
+        let before = membership.as_ref().and_then(|(me, map)| map.members.get(&me.node));
+        let listener = options.bind(before)?;
+        let machine = options.machine.as_ref().or(before.map(|before| &before.machine));
+        let permanent = options.permanent.or(before.map(|before| before.permanent));
+        let member = Member {
+            address: listener.as_ref().map_or("", Listener::address).into(),
+            machine: machine.cloned().unwrap_or_else(tessel_node::machine_identity),
+            permanent: permanent.unwrap_or(options.seeds.is_empty()),
+            token: folder.token()?,
+        };
+        if membership.is_none() && options.seeds.is_empty() {
+            let map = placement::found(ClusterId(random()), vec![member.clone()]);
+            let hosts: Vec<_> = map.hosts.keys().copied().collect();
+            folder.enrol(Identity { node: NodeId(1), token: member.token }, &map, &hosts)?;
+        }
+        Ok(Self { options, folder, listener, member })
+    }
+
+    /// Whether joining has yet to begin, or was cut short.
+    fn must_join(&self) -> bool {
+        self.folder.membership().is_none_or(|(me, map)| directory::is_applicant(&map, me))
+    }
+
+    /// Takes the steps that [`directory`] describes, through a seed.
+    async fn join(mut self) -> Step<Self> {
+        let seed = Tessel::connect(&self.options.seeds).await?;
+        if self.folder.membership().is_none() {
+            let place = directory::apply(&seed, &self.member, self.options.has_fixed_address());
+            let (identity, map, unborn) = place.await?;
+            self.member.token = identity.token;
+            self = self.enrol(identity, map, unborn).await?;
+        }
+        let identity = self.identity();
+        let map = directory::record(&seed, identity.node, &self.member).await?;
+        seed.close().await;
+        self.enrol(identity, map, None).await
+    }
+
+    async fn enrol(mut self, me: Identity, map: ClusterMap, found: Option<HostId>) -> Step<Self> {
+        unblock(move || {
+            self.folder.enrol(me, &map, found.as_slice())?;
+            Ok(self)
+        })
+        .await
+    }
+
+    fn identity(&self) -> Identity {
+        self.folder.membership().expect("the folder has been enrolled").0
+    }
+
+    async fn serve(self) -> Step<Tessel> {
+        let me = self.identity().node;
+        let Self { options, folder, listener, member } = self;
+        let address = listener.as_ref().map(|listener| listener.address().into());
+        let config =
+            Config { listener, machine: Some(member.machine.clone()), seeds: options.seeds };
+        let node = Arc::new(unblock(move || Ok(Node::start(folder, config)?)).await?);
+        let routes = Routes::inside(Arc::downgrade(&node), address);
+        let tessel = Tessel::start(routes, Some(node.clone())).await?;
+        // This comes after the start, since the directory may have its only copy here.
+        if tessel.map().await?.members.get(&me) != Some(&member) {
+            node.offer_map(directory::record(&tessel, me, &member).await?.into());
+        }
+        Ok(tessel)
+    }
+}
+
+/// Keeps the disk's delays off the runtime's threads.
+async fn unblock<T: Send + 'static>(work: impl FnOnce() -> Step<T> + Send + 'static) -> Step<T> {
+    tokio::task::spawn_blocking(work).await?
+}

@@ -1,0 +1,145 @@
+//! What a body is given: one attempt at a transaction.
+
+use std::error::Error as StdError;
+use std::fmt;
+use std::sync::Arc;
+
+use serde::Serialize;
+use tessel_core::worker;
+use tessel_wire::worker::{Reason, Welcome};
+use tessel_wire::{HostId, Shape, Value};
+
+use crate::{Abort, AnyHandle, Attempt, Element, Handle, Id, Kind, Result, value};
+
+/// One attempt at a transaction, lent to its body by [`Tessel::atomically`](crate::Tessel::atomically).
+///
+/// Everything read through it comes from one state of the whole cluster, even in an attempt that
+/// will be thrown away. Writes are kept here until the commit. Any function that takes a `&Tx`
+/// composes with any other.
+pub struct Tx {
+    pub(crate) core: worker::Tx,
+    pub(crate) welcome: Arc<Welcome>,
+    pub(crate) home: HostId,
+    pub(crate) attempt: u32,
+}
+
+impl Tx {
+    /// Abandons this attempt, and parks the transaction until a commit changes something it read.
+    ///
+    /// Inside the first branch of [`or_else`](Self::or_else) it abandons only that branch. The retry
+    /// is noted on the `Tx`, so a body that swallows the error still cannot commit.
+    pub fn retry<T>(&self) -> Attempt<T> {
+        Err(self.core.retry().into())
+    }
+
+    /// [Retries](Self::retry) unless `condition` holds.
+    pub fn check(&self, condition: bool) -> Attempt<()> {
+        if condition { Ok(()) } else { self.retry() }
+    }
+
+    /// Runs `first`, and if that retries, undoes its writes and runs `second`.
+    ///
+    /// What `first` read still counts: the commit checks it, and if `second` retries too, a change
+    /// to what either read wakes the transaction. An error in `first` is passed on.
+    pub async fn or_else<T>(
+        &self,
+        first: impl AsyncFnOnce(&Tx) -> Attempt<T>,
+        second: impl AsyncFnOnce(&Tx) -> Attempt<T>,
+    ) -> Attempt<T> {
+        self.core.or_else(async { first(self).await }, async { second(self).await }).await
+    }
+
+    /// Runs `body`, and if that fails with an `E`, undoes its writes and returns the error.
+    ///
+    /// What `body` read still counts. Retries, conflicts and errors of other types are passed on.
+    ///
+    /// ```
+    /// #[derive(Debug, PartialEq, thiserror::Error)]
+    /// #[error("the account would be overdrawn")]
+    /// struct Overdrawn;
+    ///
+    /// async fn pay(tx: &tessel::Tx, account: &tessel::TVar<i64>, sum: i64) -> tessel::Attempt<()> {
+    ///     account.modify(tx, |balance| balance - sum).await?;
+    ///     if account.read(tx).await? < 0 { Err(Overdrawn)? } else { Ok(()) }
+    /// }
+    ///
+    /// # #[tokio::main(flavor = "current_thread")]
+    /// # async fn main() -> Result<(), Box<dyn std::error::Error>> {
+    /// # let folder = tempfile::tempdir()?;
+    /// # let tessel = tessel::Tessel::open(folder.path()).await?;
+    /// let account = tessel.var(10).await?;
+    /// let seen = tessel.atomically(async |tx| {
+    ///     let paid = tx.catch(async |tx| pay(tx, &account, 99).await).await?;
+    ///     Ok((paid, account.read(tx).await?))
+    /// });
+    /// assert_eq!(seen.await?, (Err(Overdrawn), 10));
+    ///
+    /// // Uncaught, it reaches the caller.
+    /// let error = tessel.atomically(async |tx| pay(tx, &account, 99).await).await.unwrap_err();
+    /// assert_eq!(error.downcast_ref(), Some(&Overdrawn));
+    /// # Ok(()) }
+    /// ```
+    pub async fn catch<T, E: StdError + 'static>(
+        &self,
+        body: impl AsyncFnOnce(&Tx) -> Attempt<T>,
+    ) -> Attempt<Result<T, E>> {
+        // The core would catch any error, so those of other types go past it inside an `Ok`.
+        let sorted = async {
+            match body(self).await {
+                Err(abort) if abort.is::<E>() => Err(abort),
+                other => Ok(other.map(Ok)),
+            }
+        };
+        self.core.catch(sorted, async |abort: Abort| Ok(abort.downcast().map(Err))).await?
+    }
+
+    /// Reads many variables, or many counters, in one round, whichever hosts they are on.
+    pub fn read_many<'a, E: Element + 'a>(
+        &self,
+        cells: impl IntoIterator<Item = &'a E>,
+    ) -> impl Future<Output = Attempt<Vec<E::Content>>> + Send {
+        let ids: Result<Vec<_>> = cells.into_iter().map(|cell| self.admit(cell)).collect();
+        async move { E::read_all(self, ids?).await }
+    }
+
+    /// Why this attempt runs.
+    pub fn reason(&self) -> Reason {
+        self.core.reason()
+    }
+
+    /// How many times the body has been run in this call, this time included.
+    pub fn attempt(&self) -> u32 {
+        self.attempt
+    }
+
+    /// The host on which this creates variables.
+    pub fn home(&self) -> HostId {
+        self.home
+    }
+
+    /// The same attempt, but creating its variables on `host`: `tx.on(host).var(0)`.
+    pub fn on(&self, host: HostId) -> Self {
+        Self { core: self.core.clone(), welcome: self.welcome.clone(), home: host, ..*self }
+    }
+
+    /// The handle's id, if it belongs to this cluster.
+    pub(crate) fn admit(&self, handle: &impl Handle) -> Result<Id> {
+        handle.any().id_in(self.welcome.cluster)
+    }
+
+    pub(crate) fn encode(&self, value: &impl Serialize) -> Result<Value> {
+        value::encode(value, self.welcome.cluster)
+    }
+
+    pub(crate) fn create<H: Handle>(&self, kind: Kind, extent: u64, shape: Shape) -> Attempt<H> {
+        let var = self.core.create(self.home, shape)?;
+        Ok(AnyHandle::new(self.welcome.cluster, Id { kind, var, extent }).cast()?)
+    }
+}
+
+impl fmt::Debug for Tx {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        (f.debug_struct("Tx").field("attempt", &self.attempt).field("reason", &self.reason()))
+            .finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,201 @@
+//! Between a program's types and the values that hosts keep: MessagePack, with named fields.
+//!
+//! Hosts never look inside a value, so each one lists the variables that it refers to. The list is
+//! found by walking the encoded bytes, which is right however a handle came to be in them. The same
+//! walk bounds the nesting, so no value can exhaust the stack of whoever decodes it.
+
+use std::any::type_name;
+
+use rmp::Marker;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tessel_wire::limits::VALUE_BYTES;
+use tessel_wire::{ClusterId, Value};
+
+use crate::handle::EXTENSION;
+use crate::{AnyHandle, Error, Id, Result};
+
+/// How many arrays and maps may enclose any part of a value.
+const DEPTH: usize = 128;
+
+#[derive(Debug, PartialEq, thiserror::Error)]
+enum Flaw {
+    #[error("it is nested more than {DEPTH} deep")]
+    TooDeep,
+    #[error("it is not valid MessagePack")]
+    Garbled,
+    #[error("it uses the extension type {EXTENSION} for something other than a handle")]
+    FalseHandle,
+}
+
+pub(crate) fn encode<T: Serialize + ?Sized>(value: &T, cluster: ClusterId) -> Result<Value> {
+    let bytes =
+        rmp_serde::to_vec_named(value).map_err(|error| Error::Unencodable(error.to_string()))?;
+    let handles = handles_in(&bytes).map_err(|flaw| Error::Unencodable(flaw.to_string()))?;
+    let refs = handles.iter().map(|handle| Ok(handle.id_in(cluster)?.var));
+    let mut refs = refs.collect::<Result<Vec<_>>>()?;
+    refs.sort_unstable();
+    refs.dedup();
+    let value = Value::new(&bytes, refs);
+    match value.weight() {
+        size if size > VALUE_BYTES => Err(Error::TooLarge { size, limit: VALUE_BYTES }),
+        _ => Ok(value),
+    }
+}
+
+/// Decodes a value that was found in `id`.
+pub(crate) fn decode<T: DeserializeOwned>(value: &Value, id: Id) -> Result<T> {
+    let wrong_type = |reason: String| Error::WrongType { id, expected: type_name::<T>(), reason };
+    // Each level takes a byte, so a short value cannot be too deep.
+    if value.bytes().len() > DEPTH {
+        handles_in(value.bytes()).map_err(|flaw| wrong_type(flaw.to_string()))?;
+    }
+    rmp_serde::from_slice(value.bytes()).map_err(|error| wrong_type(error.to_string()))
+}
+
+fn handles_in(bytes: &[u8]) -> Result<Vec<AnyHandle>, Flaw> {
+    let mut walk = Walk { rest: bytes, handles: Vec::new() };
+    walk.item(0)?;
+    Ok(walk.handles)
+}
+
+/// A pass over encoded bytes that skips everything but handles.
+struct Walk<'a> {
+    rest: &'a [u8],
+    handles: Vec<AnyHandle>,
+}
+
+/// What follows a marker and its length.
+enum Body {
+    Bytes(usize),
+    Items(usize),
+    Extension(usize),
+}
+
+impl<'a> Walk<'a> {
+    fn item(&mut self, depth: usize) -> Result<(), Flaw> {
+        match self.header()? {
+            Body::Bytes(len) => self.take(len).map(drop),
+            Body::Items(_) if depth == DEPTH => Err(Flaw::TooDeep),
+            Body::Items(count) => (0..count).try_for_each(|_| self.item(depth + 1)),
+            Body::Extension(len) => {
+                let (tag, data) = (self.take(1)?[0], self.take(len)?);
+                if tag.cast_signed() == EXTENSION {
+                    self.handles.push(AnyHandle::unpack(data).ok_or(Flaw::FalseHandle)?);
+                }
+                Ok(())
+            }
+        }
+    }
+
+    fn header(&mut self) -> Result<Body, Flaw> {
+        use Marker::*;
+        Ok(match Marker::from_u8(self.take(1)?[0]) {
+            FixPos(_) | FixNeg(_) | Null | True | False => Body::Bytes(0),
+            U8 | I8 => Body::Bytes(1),
+            U16 | I16 => Body::Bytes(2),
+            U32 | I32 | F32 => Body::Bytes(4),
+            U64 | I64 | F64 => Body::Bytes(8),
+            FixStr(len) => Body::Bytes(len.into()),
+            Str8 | Bin8 => Body::Bytes(self.length(1)?),
+            Str16 | Bin16 => Body::Bytes(self.length(2)?),
+            Str32 | Bin32 => Body::Bytes(self.length(4)?),
+            FixArray(len) => Body::Items(len.into()),
+            Array16 => Body::Items(self.length(2)?),
+            Array32 => Body::Items(self.length(4)?),
+            FixMap(len) => Body::Items(usize::from(len) * 2),
+            Map16 => Body::Items(self.length(2)? * 2),
+            Map32 => Body::Items(self.length(4)?.saturating_mul(2)),
+            FixExt1 => Body::Extension(1),
+            FixExt2 => Body::Extension(2),
+            FixExt4 => Body::Extension(4),
+            FixExt8 => Body::Extension(8),
+            FixExt16 => Body::Extension(16),
+            Ext8 => Body::Extension(self.length(1)?),
+            Ext16 => Body::Extension(self.length(2)?),
+            Ext32 => Body::Extension(self.length(4)?),
+            Reserved => return Err(Flaw::Garbled),
+        })
+    }
+
+    fn length(&mut self, width: usize) -> Result<usize, Flaw> {
+        Ok(self.take(width)?.iter().fold(0, |length, &byte| length << 8 | usize::from(byte)))
+    }
+
+    fn take(&mut self, len: usize) -> Result<&'a [u8], Flaw> {
+        self.rest.split_off(..len).ok_or(Flaw::Garbled)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::Dynamic;
+
+    const CLUSTER: ClusterId = ClusterId(0x0102_0304_0506_0708);
+
+    fn handle() -> AnyHandle {
+        AnyHandle::new(CLUSTER, "queue:2.a1a2a3a4a5a6a7a8.7:300".parse().unwrap())
+    }
+
+    fn dynamic() -> impl Strategy<Value = Dynamic> {
+        let bytes = || prop::collection::vec(any::<u8>(), 0..300);
+        let leaf = prop_oneof![
+            Just(Dynamic::Nil),
+            (any::<i64>(), 0..64).prop_map(|(number, shift)| Dynamic::from(number >> shift)),
+            (0.0..1.0).prop_map(Dynamic::F64),
+            ".{0,80}".prop_map(Dynamic::from),
+            bytes().prop_map(Dynamic::Binary),
+            (0..EXTENSION, bytes()).prop_map(|(tag, data)| Dynamic::Ext(tag, data)),
+        ];
+        leaf.prop_recursive(3, 60, 20, |inner| {
+            prop_oneof![
+                prop::collection::vec(inner.clone(), 0..20).prop_map(Dynamic::Array),
+                prop::collection::vec((inner.clone(), inner), 0..20).prop_map(Dynamic::Map),
+            ]
+        })
+    }
+
+    #[test]
+    fn a_handle_is_stored_as_the_documentation_says() {
+        let expected: [&[u8]; 7] = [
+            &[0xc7, 33, 84],
+            &[3],
+            &[1, 2, 3, 4, 5, 6, 7, 8],
+            &[0, 0, 0, 2],
+            &[0xa1, 0xa2, 0xa3, 0xa4, 0xa5, 0xa6, 0xa7, 0xa8],
+            &[0, 0, 0, 7],
+            &[0, 0, 0, 0, 0, 0, 1, 44],
+        ];
+        assert_eq!(encode(&handle(), CLUSTER).unwrap().bytes(), expected.concat());
+    }
+
+    #[test]
+    fn what_is_too_deep_is_neither_stored_nor_decoded() {
+        let nested = |depth| (0..depth).fold(Dynamic::Nil, |inner, _| Dynamic::Array(vec![inner]));
+        let deepest = encode(&nested(DEPTH), CLUSTER).unwrap();
+        assert_eq!(decode::<Dynamic>(&deepest, handle().id()).unwrap(), nested(DEPTH));
+        assert!(matches!(encode(&nested(DEPTH + 1), CLUSTER), Err(Error::Unencodable(_))));
+
+        let crafted = Value::from(&[0x91; VALUE_BYTES][..]);
+        let error = decode::<Dynamic>(&crafted, handle().id()).unwrap_err();
+        assert!(error.to_string().contains("nested"), "{error}");
+    }
+
+    proptest! {
+        #[test]
+        fn a_handle_is_found_after_any_value(before in dynamic()) {
+            let original = (before, handle(), handle());
+            let value = encode(&original, CLUSTER).unwrap();
+            prop_assert_eq!(value.refs(), [handle().id().var]);
+            prop_assert_eq!(decode(&value, handle().id()).ok(), Some(original));
+        }
+
+        #[test]
+        fn no_bytes_make_decoding_panic(bytes in prop::collection::vec(any::<u8>(), 0..400)) {
+            _ = decode::<Dynamic>(&Value::from(&bytes[..]), handle().id());
+        }
+    }
+}
