@@ -126,6 +126,11 @@ impl Folder {
         let Some((identity, map)) = &self.membership else {
             return Err(StoreError::NotEnrolled { path: self.path });
         };
+        // A token that outlived the copies would let an emptied member pass for a new one.
+        if self.path.join(TOKEN).exists() {
+            fs::remove_file(self.path.join(TOKEN)).doing("remove the token from", &self.path)?;
+            file::sync_folder(&self.path)?;
+        }
         let shelf = self.shelf(*identity, map);
         let (log, stored) = recovery::recover(&shelf, map)?;
         Ok((Store::start(shelf, log, self.limit, self.lock, Box::new(notify))?, stored))

@@ -3,7 +3,7 @@
 //!
 //! ```text
 //! lock                locked by the running node, whose pid it holds
-//! token               drawn before joining
+//! token               drawn before joining, and gone once the node has run
 //! store/              appears whole, when the node becomes a member
 //!     identity, map
 //!     manifest        which segments make up the log, in order
