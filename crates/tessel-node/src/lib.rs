@@ -4,30 +4,26 @@
 //! (the disk, looking up a name, asking seeds for the map) runs elsewhere and posts to its mailbox.
 //!
 //! ```text
-//!  listeners ──► door ──┬──► workers ──┐
-//!             (hellos)  ├──► links ────┼──► driver ◄──► core
-//!                       │     └ dial   │      ▲
-//!                       └──► lobby ────┘      └── mailbox ◄── store, seeds, `Node`
-//!                     (until it is a member)
+//!  listener ──► door ──┬──► lobby, until the node is a member
+//!            (hellos)  └──► network: workers, links ◄──► driver ◄──► core
+//!                              ▲                           │
+//!        seeds, `Node` ──► mailbox ◄─────── store ◄────────┘
 //! ```
 
-mod addresses;
 mod call;
 mod connection;
-mod dial;
 mod door;
 mod driver;
 mod error;
 mod founding;
-mod links;
 mod listener;
 mod lobby;
 mod mailbox;
+mod network;
 mod node;
 mod reactor;
 mod seeds;
 mod system;
-mod workers;
 
 pub use call::{CallError, fetch_map};
 pub use error::NodeError;

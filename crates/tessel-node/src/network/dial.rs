@@ -17,7 +17,7 @@ use socket2::{Domain, Socket, Type};
 use tessel_wire::NodeId;
 use tessel_wire::handshake::{Greeting, Hello, LinkId, Rejection};
 
-use crate::addresses::Addresses;
+use super::addresses::Addresses;
 use crate::connection::{Broken, Connection};
 use crate::reactor::{Owner, Registry};
 

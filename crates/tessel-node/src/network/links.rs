@@ -21,9 +21,9 @@ use tessel_wire::handshake::{Greeting, LinkId, Rejection};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::{ClusterId, ClusterMap, NodeId, frame, limits};
 
-use crate::addresses::Addresses;
+use super::addresses::Addresses;
+use super::dial::{Dial, Dialler, Progress, STALL};
 use crate::connection::{Broken, Connection};
-use crate::dial::{Dial, Dialler, Progress, STALL};
 use crate::mailbox::Mailbox;
 use crate::reactor::{Owner, Registry};
 use crate::system;
@@ -71,6 +71,10 @@ impl Links {
         }
     }
 
+    pub fn map(&self) -> &Arc<ClusterMap> {
+        &self.dialler.addresses.map
+    }
+
     pub fn set_map(&mut self, map: Arc<ClusterMap>) {
         self.dialler.addresses.map = map;
     }
@@ -91,7 +95,7 @@ impl Links {
         to: NodeId,
         offered: LinkId,
     ) -> Result<(), Rejection> {
-        let (me, ours) = (self.dialler.me, self.dialler.addresses.map.cluster);
+        let (me, ours) = (self.dialler.me, self.map().cluster);
         let newer =
             |link: &Link| link.theirs.run == offered.run && link.theirs.serial > offered.serial;
         let outranked = me < from && self.dials.get(&from).is_some_and(Dial::has_said_hello);

@@ -1,0 +1,142 @@
+//! All of a member's connections, as a source of inputs and a sink for messages.
+//!
+//! Peers and the disk come first, coming in and going out, and workers then get a bounded time. A
+//! crowd of workers therefore makes more turns rather than longer ones, and cannot hold up
+//! replication.
+
+mod addresses;
+mod dial;
+mod links;
+#[cfg(test)]
+mod tests;
+mod workers;
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tessel_core::node::{ConnId, Input};
+use tessel_wire::handshake::{Greeting, Hello};
+use tessel_wire::peer::PeerMessage;
+use tessel_wire::worker::ToWorker;
+use tessel_wire::{ClusterMap, NodeId};
+
+use self::links::Links;
+use self::workers::Workers;
+use crate::NodeError;
+use crate::door::{Caller, Door};
+use crate::mailbox::Mail;
+use crate::reactor::{Owner, Reactor};
+
+/// How long a turn may spend on reading from workers, and again on writing to them.
+const WORKERS_SLICE: Duration = Duration::from_millis(1);
+
+pub struct Network {
+    reactor: Reactor,
+    door: Door,
+    links: Links,
+    workers: Workers,
+    inputs: Vec<Input>,
+}
+
+impl Network {
+    pub fn new(me: NodeId, map: Arc<ClusterMap>, reactor: Reactor, door: Door) -> io::Result<Self> {
+        let links = Links::new(me, map, reactor.registry()?, reactor.mailbox.clone());
+        Ok(Self { reactor, door, links, workers: Workers::new(), inputs: Vec::new() })
+    }
+
+    pub fn set_map(&mut self, map: Arc<ClusterMap>) {
+        self.links.set_map(map);
+    }
+
+    /// Sleeps until there is something to do, or until `deadline`.
+    pub fn wait(&mut self, deadline: Option<Instant>) -> io::Result<()> {
+        let deadline = deadline.into_iter().chain(self.next_timer()).min();
+        let mut callers = Vec::new();
+        for (owner, event) in self.reactor.wait(deadline)? {
+            match owner {
+                Owner::Worker(id) => self.workers.note(id, event),
+                Owner::Peer(peer) => self.links.note(peer, event),
+                Owner::Listener | Owner::Stranger(_) => {
+                    callers.extend(self.door.note(owner, event))
+                }
+                Owner::Mailbox | Owner::Founder => {}
+            }
+        }
+        callers.into_iter().for_each(|(hello, caller)| self.greet(hello, caller));
+        Ok(())
+    }
+
+    fn next_timer(&self) -> Option<Instant> {
+        let now = Instant::now();
+        if !self.inputs.is_empty() || self.workers.readers() + self.workers.writers() > 0 {
+            return Some(now);
+        }
+        self.links.next_timer(now).into_iter().chain(self.door.next_timer()).min()
+    }
+
+    fn greet(&mut self, hello: Hello, caller: Caller) {
+        match hello {
+            Hello::Worker => self.workers.admit(caller, self.door.unix_name(), &mut self.inputs),
+            Hello::Peer { cluster, from, to, link } => {
+                match self.links.check(cluster, from, to, link) {
+                    Ok(()) => self.links.admit(from, link, caller.connection, &mut self.inputs),
+                    Err(rejection) => self.door.refuse(caller, rejection),
+                }
+            }
+            Hello::Founder | Hello::Map => {
+                self.door.dismiss(caller, &Greeting::Map(self.links.map().clone()));
+            }
+        }
+    }
+
+    /// Hands over what has arrived, with the time. It is an error if the node must stop.
+    pub fn receive(&mut self, mut handle: impl FnMut(Input, Instant)) -> Result<(), NodeError> {
+        let mut hand_over = |inputs: &mut Vec<Input>| {
+            let now = Instant::now();
+            inputs.drain(..).for_each(|input| handle(input, now));
+            now
+        };
+        let now = Instant::now();
+        for mail in self.reactor.mailbox.collect() {
+            match mail {
+                Mail::Input(input) => self.inputs.push(input),
+                Mail::Attach(stream) => self.door.attach(stream),
+                Mail::Resolved(peer, found) => self.links.resolved(peer, found, now),
+                Mail::Seeded(_) => {}
+                Mail::Stop(why) => return Err(why),
+            }
+        }
+        self.door.poll(now);
+        self.links.poll(now, &mut self.inputs);
+        hand_over(&mut self.inputs);
+        let until = Instant::now() + WORKERS_SLICE;
+        for _ in 0..self.workers.readers() {
+            self.workers.read_next(&mut self.inputs);
+            if hand_over(&mut self.inputs) >= until {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn send_to_peer(&mut self, peer: NodeId, message: &PeerMessage, now: Instant) {
+        self.links.send(peer, message, now);
+    }
+
+    pub fn send_to_worker(&mut self, id: ConnId, message: &ToWorker) {
+        self.workers.send(id, message, &mut self.inputs);
+    }
+
+    /// Writes once to each connection that has something to send.
+    pub fn flush(&mut self, now: Instant) {
+        self.links.flush(now, &mut self.inputs);
+        let until = Instant::now() + WORKERS_SLICE;
+        for _ in 0..self.workers.writers() {
+            self.workers.write_next(&mut self.inputs);
+            if Instant::now() >= until {
+                break;
+            }
+        }
+    }
+}

@@ -1,0 +1,241 @@
+use socket2::SockFilter;
+use tessel_wire::handshake::{LinkId, Rejection};
+use tessel_wire::peer::PeerMessage;
+
+use super::*;
+
+const ONE: NodeId = NodeId(1);
+const TWO: NodeId = NodeId(2);
+
+impl Rig {
+    fn say(&mut self, peer: NodeId, number: u64) {
+        self.network.send_to_peer(peer, &PeerMessage::Epoch(number), Instant::now());
+    }
+
+    fn heard(&self) -> Vec<u64> {
+        let number = |input: &Input| match input {
+            Input::Peer(_, PeerMessage::Epoch(number)) => Some(*number),
+            _ => None,
+        };
+        self.inputs.iter().filter_map(number).collect()
+    }
+
+    fn linked(&self) -> usize {
+        self.count(|input| matches!(input, Input::PeerLinked(_)))
+    }
+
+    fn lost(&self) -> usize {
+        self.count(|input| matches!(input, Input::PeerLost(_)))
+    }
+
+    /// Plays node 2, and takes a dial that is still open. The rig's patience may have run out.
+    fn answer(&mut self, listener: &Listener, serial: u64) -> Remote {
+        let (linked, mut answered) = (self.linked(), Vec::new());
+        until(|| {
+            if let Ok((socket, _)) = listener.tcp.accept() {
+                let mut remote = Remote::new(socket);
+                remote.open(&Greeting::Peer(LinkId { run: 1, serial }));
+                answered.push(remote);
+            }
+            self.turn().linked() > linked
+        });
+        answered.retain_mut(Remote::fill);
+        let mut remote = answered.pop().unwrap();
+        assert!(matches!(remote.opening(self), Hello::Peer { from: ONE, to: TWO, .. }));
+        remote
+    }
+}
+
+fn pair() -> [Rig; 2] {
+    let (first, second) = (listener(), listener());
+    let map = map_of(&[first.address(), second.address()]);
+    [Rig::new(ONE, first, &map), Rig::new(TWO, second, &map)]
+}
+
+fn hello_from_two(run: u64, serial: u64) -> Hello {
+    Hello::Peer { cluster: CLUSTER, from: TWO, to: ONE, link: LinkId { run, serial } }
+}
+
+#[test]
+fn crossing_dials_settle_on_one_link_and_lose_nothing() {
+    // Each schedule is an order for the first few turns of the two nodes.
+    for schedule in 0..1 << 8 {
+        let mut rigs = pair();
+        rigs[0].say(TWO, 1);
+        rigs[1].say(ONE, 2);
+        let mut order = (0..8).map(|bit| schedule >> bit & 1).chain([0, 1].into_iter().cycle());
+        until(|| {
+            rigs[order.next().unwrap()].turn();
+            rigs.iter().all(|rig| !rig.heard().is_empty())
+        });
+        for (rig, expected) in rigs.iter_mut().zip([2, 1]) {
+            rig.turn().turn();
+            let seen = (rig.heard(), rig.linked(), rig.lost());
+            assert_eq!(seen, (vec![expected], 1, 0), "schedule {schedule:08b}");
+        }
+    }
+}
+
+#[test]
+fn a_peer_is_found_by_name_and_need_not_be_in_the_map() {
+    let named = Listener::bind("localhost:0").unwrap();
+    let (before, after) = (map_of(&[named.address()]), map_of(&[named.address(), ""]));
+    let (mut one, mut two) = (Rig::new(ONE, named, &before), Rig::new(TWO, listener(), &after));
+    until(|| {
+        two.say(ONE, 5);
+        two.turn();
+        !one.turn().heard().is_empty()
+    });
+    one.say(TWO, 6);
+    until(|| {
+        one.turn();
+        two.turn().heard() == [6]
+    });
+}
+
+#[test]
+fn a_dead_peer_is_reported_and_its_successor_hears_nothing_old() {
+    let [mut one, mut two] = pair();
+    one.say(TWO, 1);
+    until(|| {
+        one.turn();
+        two.turn().heard() == [1]
+    });
+    let (address, map) = (two.address.clone(), two.network.links.map().clone());
+    one.say(TWO, 2);
+    drop(two);
+    until(|| one.turn().lost() == 1);
+    one.say(TWO, 3);
+    until(|| one.turn().lost() == 2);
+
+    let mut two = Rig::new(TWO, Listener::bind(&address).unwrap(), &map);
+    one.say(TWO, 4);
+    until(|| {
+        one.turn();
+        !two.turn().heard().is_empty()
+    });
+    assert_eq!((two.heard(), one.linked()), (vec![4], 2));
+}
+
+#[test]
+fn a_newer_dial_replaces_the_link_and_a_belated_one_does_not() {
+    let mut one = Rig::first(&[""]);
+    let (mut old, _) = one.greet(hello_from_two(1, 5));
+    old.send(&PeerMessage::Epoch(1));
+    until(|| one.turn().heard() == [1]);
+    assert_eq!(one.greet(hello_from_two(1, 4)).1, Greeting::Refused(Rejection::Duplicate));
+
+    let (mut redialled, _) = one.greet(hello_from_two(1, 6));
+    old.expect_close(&mut one);
+    let (mut restarted, _) = one.greet(hello_from_two(2, 1));
+    redialled.expect_close(&mut one);
+    one.say(TWO, 9);
+    assert_eq!(restarted.message::<PeerMessage>(&mut one), PeerMessage::Epoch(9));
+    assert_eq!((one.linked(), one.lost()), (3, 0));
+}
+
+#[test]
+fn a_dial_for_another_cluster_or_node_is_refused() {
+    let mut one = Rig::first(&[""]);
+    let link = LinkId { run: 1, serial: 1 };
+    for (cluster, from, to, rejection) in [
+        (ClusterId(8), TWO, ONE, Rejection::OtherCluster(CLUSTER)),
+        (CLUSTER, TWO, NodeId(3), Rejection::OtherNode(ONE)),
+        (CLUSTER, ONE, ONE, Rejection::OtherNode(ONE)),
+    ] {
+        let (mut remote, greeting) = one.greet(Hello::Peer { cluster, from, to, link });
+        assert_eq!(greeting, Greeting::Refused(rejection));
+        remote.expect_close(&mut one);
+    }
+    assert!(one.inputs.is_empty());
+}
+
+#[test]
+fn garbage_from_a_peer_ends_the_link() {
+    let mut one = Rig::first(&[""]);
+    let (mut two, _) = one.greet(hello_from_two(1, 1));
+    two.send(&[0xff_u8; 20]);
+    two.expect_close(&mut one);
+    assert_eq!((one.inputs.len(), one.linked()), (1, 1));
+}
+
+#[test]
+fn a_partition_is_outlasted_by_redialling_and_nothing_is_sent_twice() {
+    /// A packet filter that keeps no byte of any packet.
+    const DROP_ALL: [SockFilter; 1] = [SockFilter::new(0x06, 0, 0, 0)];
+    let two = listener();
+    let mut one = Rig::first(&[two.address()]);
+    one.say(TWO, 1);
+    let mut old = one.answer(&two, 1);
+    assert_eq!(old.message::<PeerMessage>(&mut one), PeerMessage::Epoch(1));
+
+    old.socket.attach_filter(&DROP_ALL).unwrap();
+    two.tcp.attach_filter(&DROP_ALL).unwrap();
+    one.say(TWO, 2);
+    let (cut, mut sent) = (Instant::now(), 2);
+    until(|| {
+        sent += 1;
+        one.say(TWO, sent);
+        one.turn();
+        cut.elapsed() > Duration::from_secs(2)
+    });
+
+    // The old connection stays cut, so only a new one can get through.
+    two.tcp.detach_filter().unwrap();
+    one.say(TWO, u64::MAX);
+    let mut new = one.answer(&two, 2);
+    let mut last = 2;
+    while last < u64::MAX {
+        let PeerMessage::Epoch(number) = new.message(&mut one) else { panic!("not what was sent") };
+        assert!(number > last);
+        last = number;
+    }
+    assert_eq!(one.lost(), 0);
+}
+
+#[test]
+fn a_peer_that_is_only_slow_keeps_its_link() {
+    let two = listener();
+    let mut one = Rig::first(&[two.address()]);
+    one.say(TWO, 0);
+    let mut link = one.answer(&two, 1);
+    for number in 1..=100 {
+        one.say(TWO, number);
+        one.turn();
+        std::thread::sleep(Duration::from_millis(15));
+    }
+    for number in 0..=100 {
+        assert_eq!(link.message::<PeerMessage>(&mut one), PeerMessage::Epoch(number));
+    }
+    assert_eq!((one.linked(), one.lost()), (1, 0));
+}
+
+#[test]
+fn what_a_peer_cannot_take_is_dropped_whole() {
+    let [mut one, mut two] = pair();
+    one.say(TWO, 0);
+    until(|| {
+        one.turn();
+        two.turn().heard() == [0]
+    });
+    let large = PeerMessage::Map(map_of(&[&"x".repeat(limits::FRAME_BYTES / 4)]));
+    for _ in 0..20 {
+        one.network.send_to_peer(TWO, &large, Instant::now());
+    }
+    until(|| {
+        one.say(TWO, 1);
+        one.turn();
+        two.turn().heard().contains(&1)
+    });
+    let arrived = two.count(|input| matches!(input, Input::Peer(_, message) if *message == large));
+    assert!(arrived <= 8, "{arrived} were kept");
+    assert!(arrived == 8 || one.linked() > 1, "only {arrived} came over an unbroken link");
+}
+
+#[test]
+fn dialling_ends_when_the_traffic_does() {
+    let gone = listener().address().to_owned();
+    let mut one = Rig::first(&[&gone]);
+    one.say(TWO, 1);
+    until(|| one.turn().network.next_timer().is_none());
+}
