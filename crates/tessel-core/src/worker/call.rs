@@ -15,7 +15,6 @@ use tessel_wire::{Query, Refusal, Stamp};
 use super::attempt::Attempt;
 use super::fetch::Forecast;
 use super::pending::Pending;
-use super::session::Session;
 use super::turns::Turns;
 use super::tx::State;
 use super::view::View;
@@ -106,7 +105,7 @@ impl Call {
             return Err(Error::Nested);
         }
         let home = self.worker.ready().await?.home;
-        let fresh = || Turns::new(self.worker.drive(Session::draw_ticket));
+        let fresh = || Turns::new(self.worker.drive(|session, now| session.names.ticket(now)));
         let turns = self.turns.take().unwrap_or_else(fresh);
         let tx = self.tx.insert(Tx::new(self.worker.clone(), self.reason, home, turns));
         if self.attempts > 0 {
@@ -188,7 +187,7 @@ impl Call {
         for (host, facts) in attempt.view.facts() {
             shares.entry(host).or_default().facts = facts;
         }
-        let id = self.worker.drive(|session, now| session.draw_id(attempt.view.start(), now));
+        let id = self.worker.drive(|session, now| session.names.commit(attempt.view.start(), now));
         let (ticket, shares) = (self.turns().ticket, shares.into_iter().collect());
         let pending = self.worker.submit(Request::Commit { id, ticket, shares })?;
         let response = self.commit.insert(pending).await;

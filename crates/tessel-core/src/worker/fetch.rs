@@ -169,7 +169,7 @@ impl State {
             _ => return Err(inapt()),
         };
         for (ask, seen) in asks.into_iter().zip(seen) {
-            self.turns.granted(&ask);
+            self.turns.granted(&ask, &seen.found);
             let Ask { key, want, .. } = ask;
             let sighting = Sighting { key, want, seen, until, term, round: self.rounds_done };
             match sighting.want {

@@ -17,9 +17,7 @@ mod changes;
 mod doubt;
 mod error;
 mod fetch;
-mod health;
 mod pending;
-mod releases;
 mod session;
 #[cfg(test)]
 mod tests;

@@ -79,7 +79,7 @@ pub struct Running(Worker);
 
 impl Running {
     pub fn new(worker: &Worker) -> Self {
-        let asleep = worker.session().body_started();
+        let asleep = worker.session().keeper.body_started();
         if asleep {
             worker.0.driver.wake_keeper();
         }
@@ -89,6 +89,6 @@ impl Running {
 
 impl Drop for Running {
     fn drop(&mut self) {
-        self.0.session().body_stopped();
+        self.0.session().keeper.body_stopped();
     }
 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use tessel_wire::{Access, Ask, Key, Ticket, Turn, Want};
+use tessel_wire::{Access, Ask, Found, Key, Ticket, Turn, Want};
 
 /// From this attempt on, no turn is shared.
 const SOLE_FROM: u32 = 4;
@@ -59,10 +59,14 @@ impl Turns {
     }
 
     /// Notes that `ask` was answered.
-    pub fn granted(&mut self, ask: &Ask) {
-        if ask.turn != Turn::None {
-            *self.held.entry(ask.key).or_default() |= access_of(ask);
-        }
+    pub fn granted(&mut self, ask: &Ask, found: &Found) {
+        let access = match (ask.turn, found) {
+            (Turn::None, _) => return,
+            // "Short" and "empty" are exact answers, whatever was asked.
+            (Turn::Shared, Found::Count(_)) => Access::READ,
+            _ => access_of(ask),
+        };
+        *self.held.entry(ask.key).or_default() |= access;
     }
 
     /// Adds to `asks` a turn for each change that neither they nor an earlier grant would cover.
@@ -86,8 +90,8 @@ impl Turns {
 fn access_of(ask: &Ask) -> Access {
     match (&ask.want, ask.turn) {
         (&Want::Turn(access), _) => access,
-        (Want::Item { .. }, _) | (_, Turn::None) => Access::empty(),
         (_, Turn::Sole) => Access::WRITE,
+        (Want::Item { .. }, _) | (_, Turn::None) => Access::empty(),
         (Want::Exact, Turn::Shared) => Access::READ,
         (Want::Within(_), Turn::Shared) => Access::CHANGE,
     }

@@ -77,7 +77,7 @@ impl Tx {
 
     /// Makes a variable, which exists once the transaction commits.
     pub fn create(&self, host: HostId, shape: Shape) -> Result<VarId, Stop> {
-        let var = self.worker().session().draw_var(host);
+        let var = self.worker().session().names.variable(host);
         self.with(|state| Ok(state.attempt.create(var, shape)?))?;
         Ok(var)
     }

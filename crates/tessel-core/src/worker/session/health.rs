@@ -3,6 +3,7 @@
 //! Silence earns a ping, and an unanswered ping a hang-up. The wait for the answer is counted in
 //! ticks, so however long the worker is itself paused, the node is blamed for one tick of it.
 
+use std::mem;
 use std::time::Duration;
 
 use crate::Time;
@@ -36,6 +37,8 @@ pub enum Verdict {
 pub struct Health {
     /// The start of the silence, or the last tick of it.
     since: Time,
+    /// Whether a request has left since the node was last heard, even one since cancelled.
+    owed: bool,
     /// The ticks left, while the node owes an answer to a ping.
     ticks_left: Option<u32>,
     patience: u32,
@@ -45,12 +48,12 @@ pub struct Health {
 impl Health {
     /// The node has been heard from.
     pub fn heard(&mut self, now: Time) {
-        (self.since, self.ticks_left) = (now, None);
+        (self.since, self.owed, self.ticks_left) = (now, false, None);
     }
 
-    /// A request has left, and no other is waiting: the silence so far was no fault of the node's.
+    /// A request is out. If the node owed nothing, the silence so far was no fault of its own.
     pub fn asked(&mut self, now: Time) {
-        if self.ticks_left.is_none() {
+        if !mem::replace(&mut self.owed, true) && self.ticks_left.is_none() {
             self.since = now;
         }
     }

@@ -1,0 +1,265 @@
+//! A worker's requests in flight, carried across its connections.
+//!
+//! - Nothing is sent on a connection before its welcome, and every welcome is from one cluster.
+//! - A commit is sent once. From the moment it leaves, what would be repeated is a `Resolve`.
+//! - A commit that has left ends in its outcome or in doubt, never in an error.
+//! - A commit is released only if it succeeded and no doubt about it was handed out.
+
+mod health;
+mod keeper;
+mod names;
+mod open;
+mod releases;
+mod sending;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::mem;
+use std::sync::Arc;
+use std::task::{Poll, Waker};
+
+use tessel_wire::RequestId;
+use tessel_wire::worker::{FromWorker, Receipt, Request, Response, ToWorker, Welcome};
+
+use self::health::Health;
+use self::keeper::Keeper;
+use self::names::Names;
+use self::open::{Open, Stage};
+use self::releases::Releases;
+use super::{Error, InDoubt};
+use crate::Time;
+
+/// The id of messages whose response, if any, no call is waiting for.
+const NO_ID: RequestId = RequestId(0);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Link {
+    Down,
+    /// Connected, but not yet welcomed.
+    Greeting,
+    Up,
+}
+
+pub struct Session {
+    pub names: Names,
+    pub welcome: Option<Arc<Welcome>>,
+    closed: bool,
+
+    link: Link,
+    local: bool,
+    /// When the last welcomed connection ended.
+    lost: Time,
+    health: Health,
+
+    open: BTreeMap<RequestId, Open>,
+    last_id: RequestId,
+    unsent: VecDeque<RequestId>,
+    /// How many requests are [`Stage::Sent`]: parks, and the others.
+    parks: usize,
+    awaited: usize,
+    /// Messages that get no response, and mean nothing on a later connection.
+    notices: Vec<FromWorker>,
+    releases: Releases,
+    last_sent: Time,
+
+    /// The time at which the driver has been told to poll.
+    timer: Time,
+    poll_asked: bool,
+    /// To be woken once the session is unlocked.
+    pub woken: Vec<Waker>,
+
+    pub keeper: Keeper,
+}
+
+/// What calls do.
+impl Session {
+    pub fn new(seed: u64, now: Time) -> Self {
+        Self {
+            names: Names::new(seed),
+            welcome: None,
+            closed: false,
+            link: Link::Down,
+            local: false,
+            lost: now,
+            health: Health::default(),
+            open: BTreeMap::new(),
+            last_id: NO_ID,
+            unsent: VecDeque::new(),
+            parks: 0,
+            awaited: 0,
+            notices: Vec::new(),
+            releases: Releases::default(),
+            last_sent: now,
+            timer: Time::NEVER,
+            poll_asked: false,
+            woken: Vec::new(),
+            keeper: Keeper::default(),
+        }
+    }
+
+    pub fn submit(&mut self, request: Request) -> Result<RequestId, Error> {
+        if self.closed {
+            return Err(Error::Closed);
+        }
+        self.last_id.0 += 1;
+        self.open.insert(self.last_id, Open::new(request));
+        self.unsent.push_back(self.last_id);
+        Ok(self.last_id)
+    }
+
+    pub fn notify(&mut self, request: Request) {
+        if self.link == Link::Up {
+            self.notices.push(FromWorker { id: NO_ID, request });
+        }
+    }
+
+    /// Yields a request's response, once. A commit ended by [`Error::Closed`] stays, to be doubted.
+    pub fn collect(
+        &mut self,
+        id: RequestId,
+        waker: &Waker,
+        now: Time,
+    ) -> Poll<Result<Response, Error>> {
+        let open = self.open.get_mut(&id).expect("a request is open until it is collected");
+        match open.stage {
+            Stage::Ended(_) => Poll::Ready(self.retire(id, now)),
+            _ if self.closed => Poll::Ready(Err(Error::Closed)),
+            _ => {
+                open.waker = Some(waker.clone());
+                Poll::Pending
+            }
+        }
+    }
+
+    /// The call is gone, and left no doubt behind. Its commit is followed so as to release it.
+    pub fn abandon(&mut self, id: RequestId, now: Time) {
+        let Some(open) = self.open.get_mut(&id) else { return };
+        match open.stage {
+            Stage::Ended(_) => drop(self.retire(id, now)),
+            _ if open.left.is_some() => (open.wanted, open.waker) = (false, None),
+            _ => drop(self.cancel(id)),
+        }
+    }
+
+    /// Stops waiting for a commit. Unless this returns a doubt, it is never applied.
+    pub fn give_up(&mut self, id: RequestId) -> Option<InDoubt> {
+        let open = self.cancel(id)?;
+        let (id, hosts) = open.left?;
+        let failed = matches!(open.stage, Stage::Ended(Err(_) | Ok(Response::Refused(_))));
+        let cluster = self.welcome.as_ref().expect("no commit leaves before a welcome").cluster;
+        (!failed).then_some(InDoubt { cluster, id, hosts })
+    }
+
+    pub fn close(&mut self) {
+        self.closed = true;
+        self.unsent.clear();
+        self.woken.extend(self.open.values_mut().filter_map(|open| open.waker.take()));
+    }
+
+    fn cancel(&mut self, id: RequestId) -> Option<Open> {
+        let open = self.open.remove(&id)?;
+        match open.stage {
+            Stage::Unsent => self.unsent.retain(|&unsent| unsent != id),
+            Stage::Sent => {
+                *self.tally(open.is_park()) -= 1;
+                self.notices.push(FromWorker { id, request: Request::Cancel });
+            }
+            Stage::Ended(_) => {}
+        }
+        Some(open)
+    }
+
+    fn retire(&mut self, id: RequestId, now: Time) -> Result<Response, Error> {
+        let Some(Open { stage: Stage::Ended(result), left, .. }) = self.open.remove(&id) else {
+            unreachable!("only a request that has ended is retired");
+        };
+        if let (Some((id, hosts)), &Ok(Response::Committed(stamp))) = (left, &result) {
+            self.releases.push(Receipt { id, hosts, stamp }, now);
+        }
+        result
+    }
+
+    fn tally(&mut self, park: bool) -> &mut usize {
+        if park { &mut self.parks } else { &mut self.awaited }
+    }
+}
+
+/// What the connection does.
+impl Session {
+    pub fn connected(&mut self, local: bool, now: Time) {
+        self.disconnected(now);
+        (self.link, self.local) = (Link::Greeting, local);
+        self.health.probe(now);
+    }
+
+    pub fn disconnected(&mut self, now: Time) {
+        if mem::replace(&mut self.link, Link::Down) != Link::Up {
+            return;
+        }
+        (self.lost, self.parks, self.awaited) = (now, 0, 0);
+        self.notices.clear();
+        self.unsent.clear();
+        self.releases.disconnected();
+        for (&id, open) in &mut self.open {
+            if !matches!(open.stage, Stage::Ended(_)) {
+                open.stage = Stage::Unsent;
+                self.unsent.push_back(id);
+            }
+        }
+    }
+
+    pub fn handle(&mut self, message: ToWorker, now: Time) -> Result<(), Error> {
+        let ToWorker { id, clock, response } = message;
+        match (self.link, response) {
+            (Link::Greeting, Response::Welcome(welcome)) => self.greet(*welcome)?,
+            (Link::Up, response) => self.respond(id, response, now)?,
+            (_, Response::Invalid(why)) => return Err(Error::Invalid(why)),
+            _ => return Err(Error::Invalid("the node spoke before its welcome".into())),
+        }
+        self.names.clock.observe(clock, now);
+        self.health.heard(now);
+        self.releases.heard(now);
+        Ok(())
+    }
+
+    fn greet(&mut self, welcome: Welcome) -> Result<(), Error> {
+        let expected = self.welcome.as_ref().map_or(welcome.cluster, |first| first.cluster);
+        if welcome.cluster != expected {
+            return Err(Error::WrongCluster { expected, found: welcome.cluster });
+        }
+        (self.link, self.welcome) = (Link::Up, Some(Arc::new(welcome)));
+        Ok(())
+    }
+
+    fn respond(&mut self, id: RequestId, response: Response, now: Time) -> Result<(), Error> {
+        // A response may cross with its request's cancellation.
+        let Some(open @ Open { stage: Stage::Sent, .. }) = self.open.get_mut(&id) else {
+            return Ok(());
+        };
+        if !open.suits(&response) {
+            return Err(Error::Invalid(format!("the node's response does not fit: {response:?}")));
+        }
+        let park = open.is_park();
+        *self.tally(park) -= 1;
+        if let Response::Committed(stamp) = response {
+            self.names.clock.observe(stamp, now);
+        }
+        let stage = match response {
+            Response::Again => Stage::Unsent,
+            Response::Unreachable(host) => Stage::Ended(Err(Error::Unreachable(Some(host)))),
+            Response::Invalid(why) => Stage::Ended(Err(Error::Invalid(why))),
+            response => Stage::Ended(Ok(response)),
+        };
+        self.advance(id, stage, now);
+        Ok(())
+    }
+
+    fn advance(&mut self, id: RequestId, stage: Stage, now: Time) {
+        let open = self.open.get_mut(&id).expect("only an open request advances");
+        open.stage = stage;
+        match open.stage {
+            Stage::Unsent => self.unsent.push_back(id),
+            _ if open.wanted => self.woken.extend(open.waker.take()),
+            _ => drop(self.retire(id, now)),
+        }
+    }
+}

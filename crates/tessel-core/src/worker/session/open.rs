@@ -1,0 +1,88 @@
+//! One request, from when a call makes it until the call collects its response.
+
+use std::mem;
+use std::task::Waker;
+
+use tessel_wire::worker::{Request, Response};
+use tessel_wire::{HostId, TxId};
+
+use crate::rules::Rule;
+use crate::worker::Error;
+
+/// A request whose response has not been collected.
+pub struct Open {
+    /// What to send, or to send again.
+    pub request: Request,
+    pub stage: Stage,
+    /// Set once a commit may have reached a node.
+    pub left: Option<(TxId, Vec<HostId>)>,
+    /// Whether that was on an earlier connection.
+    resolving: bool,
+    /// Whether a call still wants the response. Only a commit outlives its call.
+    pub wanted: bool,
+    pub waker: Option<Waker>,
+}
+
+pub enum Stage {
+    Unsent,
+    Sent,
+    Ended(Result<Response, Error>),
+}
+
+impl Open {
+    pub fn new(request: Request) -> Self {
+        Self {
+            request,
+            stage: Stage::Unsent,
+            left: None,
+            resolving: false,
+            wanted: true,
+            waker: None,
+        }
+    }
+
+    pub fn is_park(&self) -> bool {
+        matches!(self.request, Request::Park { .. })
+    }
+
+    /// Whether it is to wait for a connection however long that takes.
+    pub fn outlasts_outage(&self) -> bool {
+        self.left.is_some()
+            || matches!(self.request, Request::Park { .. } | Request::Resolve { .. })
+    }
+
+    /// What goes on the wire this time.
+    pub fn send(&mut self) -> Request {
+        (self.stage, self.resolving) = (Stage::Sent, self.left.is_some());
+        let Request::Commit { id, ref shares, .. } = self.request else {
+            return self.request.clone();
+        };
+        let hosts: Vec<_> = shares.iter().map(|&(host, _)| host).collect();
+        self.left = Some((id, hosts.clone()));
+        if !Rule::PrepareOnce.kept() {
+            return self.request.clone();
+        }
+        mem::replace(&mut self.request, Request::Resolve { id, hosts })
+    }
+
+    /// Whether a correct gateway could give this response.
+    pub fn suits(&self, response: &Response) -> bool {
+        match (&self.request, response) {
+            (Request::Query { queries, .. }, Response::Answers(answers)) => {
+                queries.len() == answers.len()
+            }
+            (Request::Query { .. }, Response::Again)
+            | (Request::Park { .. }, Response::Rerun(_))
+            | (Request::Ping, Response::Pong)
+            | (Request::Map, Response::Map(_))
+            | (Request::Status | Request::Override { .. }, Response::Status(_))
+            | (
+                Request::Commit { .. } | Request::Resolve { .. },
+                Response::Committed(_) | Response::Refused(_),
+            ) => true,
+            // "Nothing was done" says nothing of a commit sent on an earlier connection.
+            (_, Response::Unreachable(_) | Response::Invalid(_)) => !self.resolving,
+            _ => false,
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! What a session sends, and when it needs to be polled.
+//!
+//! A transaction costs the driver a poll for each round and nothing else: requests made between
+//! two polls leave together, and the timer is moved only when it must fire sooner.
+
+use std::mem;
+use std::time::Duration;
+
+use tessel_wire::limits;
+use tessel_wire::worker::{FromWorker, Request};
+
+use super::health::{Expecting, Verdict};
+use super::open::Stage;
+use super::{Link, NO_ID, Session};
+use crate::Time;
+use crate::worker::{Error, Next};
+
+/// How long calls wait for a connection.
+const UNREACHABLE_AFTER: Duration = Duration::from_secs(10);
+/// After that a new call still waits this long, so that a caller who loops does not spin.
+const UNREACHABLE_AGAIN: Duration = Duration::from_millis(500);
+
+impl Session {
+    pub fn poll(&mut self, out: &mut Vec<FromWorker>, now: Time) -> Next {
+        self.poll_asked = false;
+        let mut hang_up = false;
+        if self.timer <= now {
+            self.timer = Time::NEVER;
+            hang_up = self.run_timers(now);
+        }
+        if self.has_output(now) {
+            self.transmit(out, now);
+        }
+        // A timer that is too early is left to fire, which is cheaper than moving it.
+        self.timer = self.timer.min(self.next_timer(now));
+        Next { timer: self.timer, hang_up }
+    }
+
+    /// Whether the driver needs to poll, and has not yet been asked to.
+    pub fn ask_for_poll(&mut self, now: Time) -> bool {
+        let ask = !self.poll_asked && (self.has_output(now) || self.next_timer(now) < self.timer);
+        self.poll_asked |= ask;
+        ask
+    }
+
+    pub fn keep_alive(&mut self, now: Time) -> Option<Time> {
+        let (speak, again) = self.keeper.tick(self.last_sent, now);
+        if speak && self.notices.is_empty() {
+            self.notify(Request::Alive);
+        }
+        again
+    }
+
+    fn has_output(&self, now: Time) -> bool {
+        let due = self.releases.due();
+        let releases = due <= now || (self.closed && due != Time::NEVER);
+        self.link == Link::Up && (self.can_send() || !self.notices.is_empty() || releases)
+    }
+
+    fn can_send(&self) -> bool {
+        !self.closed && !self.unsent.is_empty() && self.awaited < limits::OPEN_REQUESTS
+    }
+
+    fn transmit(&mut self, out: &mut Vec<FromWorker>, now: Time) {
+        self.last_sent = now;
+        out.append(&mut self.notices);
+        while self.can_send() {
+            let id = self.unsent.pop_front().expect("there is one to send");
+            let open = self.open.get_mut(&id).expect("an unsent request is open");
+            let (request, park) = (open.send(), open.is_park());
+            *self.tally(park) += 1;
+            out.push(FromWorker { id, request });
+        }
+        if self.awaited > 0 {
+            self.health.asked(now);
+        }
+        out.extend(self.releases.take_unsent().map(|request| FromWorker { id: NO_ID, request }));
+    }
+
+    fn expecting(&self) -> Expecting {
+        match (self.awaited, self.parks) {
+            (1.., _) => Expecting::Response,
+            (0, 1..) if !self.local => Expecting::Wakeup,
+            _ => Expecting::Nothing,
+        }
+    }
+
+    fn next_timer(&self, now: Time) -> Time {
+        let check = self.health.next_check(self.expecting());
+        let unreachable = match self.unsent.is_empty() {
+            true => Time::NEVER,
+            false => (self.lost + UNREACHABLE_AFTER).max(now + UNREACHABLE_AGAIN),
+        };
+        match self.link {
+            Link::Down => unreachable,
+            Link::Greeting => check,
+            Link::Up => check.min(self.releases.due()),
+        }
+    }
+
+    /// Returns whether to hang up.
+    fn run_timers(&mut self, now: Time) -> bool {
+        if self.link != Link::Up && now - self.lost >= UNREACHABLE_AFTER {
+            self.fail_unsent(now);
+        }
+        if self.link == Link::Down {
+            return false;
+        }
+        let verdict = self.health.check(self.expecting(), now);
+        if verdict == Verdict::Ping {
+            self.notify(Request::Ping);
+        }
+        verdict == Verdict::HangUp
+    }
+
+    fn fail_unsent(&mut self, now: Time) {
+        for id in mem::take(&mut self.unsent) {
+            let waits = self.open[&id].outlasts_outage();
+            let unreachable = Stage::Ended(Err(Error::Unreachable(None)));
+            self.advance(id, if waits { Stage::Unsent } else { unreachable }, now);
+        }
+    }
+}

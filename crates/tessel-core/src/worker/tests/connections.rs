@@ -1,0 +1,216 @@
+//! Lost connections, stalled nodes, deadlines and releases.
+
+use super::*;
+
+const COMMITTED: Response = Response::Committed(Stamp(5000));
+
+async fn write(tx: &Tx) -> Result<(), Stop> {
+    tx.write(X, value("x"))?;
+    tx.write(Y, value("y"))
+}
+
+async fn wait(tx: &Tx) -> Result<(), Stop> {
+    tx.read(X).await?;
+    Err(tx.retry())
+}
+
+/// A call whose commit has left.
+fn committing() -> (Script<()>, TxId) {
+    let mut s = start!(write);
+    let Request::Commit { id, .. } = s.request() else { panic!("expected a commit") };
+    (s, id)
+}
+
+fn resolve(id: TxId) -> Request {
+    Request::Resolve { id, hosts: vec![A, B] }
+}
+
+fn release(id: TxId) -> Request {
+    Request::Release(Receipt { id, hosts: vec![A, B], stamp: Stamp(5000) })
+}
+
+#[test]
+pub fn a_commit_that_left_is_resolved_and_never_sent_again() {
+    let (mut s, id) = committing();
+    s.disconnect();
+    s.wait_ms(60_000);
+    for _ in 0..2 {
+        s.reconnect();
+        assert_eq!(s.request(), resolve(id));
+    }
+    assert!(s.deliver(s.last, Response::Unreachable(A)).is_err(), "it may have committed");
+    s.respond(COMMITTED);
+    assert_eq!(s.outcome().result, Ok(()));
+}
+
+#[test]
+fn queries_and_parks_are_repeated() {
+    let mut s = start!(wait);
+    let query = s.request();
+    s.respond(Response::Again);
+    assert_eq!(s.request(), query);
+    s.reconnect();
+    assert_eq!(s.request(), query);
+    s.answer([text("x", 5, 10)]);
+    let park = s.request();
+    s.disconnect();
+    s.wait_ms(60_000);
+    s.reconnect();
+    assert_eq!(s.request(), park);
+    s.assert_silent();
+}
+
+#[test]
+fn without_a_connection_an_unsent_commit_fails_and_is_never_sent() {
+    let mut s = Script::new();
+    s.disconnect();
+    start!(s, write);
+    s.wait_ms(9_000);
+    assert!(!s.is_done());
+    s.wait_ms(2_000);
+    assert_eq!(s.outcome().result, Err(Error::Unreachable(None).into()));
+
+    start!(s, write);
+    s.cancel();
+    assert_eq!(s.outcome().result, Err(Error::Timeout.into()));
+    s.reconnect();
+    s.assert_silent();
+}
+
+#[test]
+fn another_cluster_is_sent_nothing() {
+    let (mut s, _) = committing();
+    s.disconnect();
+    assert!(matches!(s.connect(ClusterId(2), true), Err(Error::WrongCluster { .. })));
+    s.poll();
+    s.assert_silent();
+}
+
+#[test]
+fn a_release_rides_with_the_next_message_or_goes_alone_and_recent_ones_are_repeated() {
+    let (mut s, first) = committing();
+    s.respond(COMMITTED);
+    s.assert_silent();
+    start!(s, write);
+    let Request::Commit { id: second, .. } = s.request() else { panic!("expected a commit") };
+    assert!(second.born > Stamp(5000));
+    s.respond(COMMITTED);
+    assert_eq!(s.request(), release(first));
+    s.wait_ms(1000);
+    assert_eq!(s.request(), release(second));
+
+    s.reconnect();
+    assert_eq!([s.request(), s.request()], [release(first), release(second)]);
+    s.wait_ms(5000);
+    s.respond(Response::Pong);
+    s.reconnect();
+    s.assert_silent();
+}
+
+#[test]
+fn a_commit_in_doubt_is_never_released_even_once_it_is_resolved() {
+    let (mut s, id) = committing();
+    s.cancel();
+    let Err(Failure::InDoubt(doubt)) = s.outcome().result else { panic!("expected a doubt") };
+    assert_eq!(s.request(), Request::Cancel);
+    s.respond(COMMITTED);
+
+    let (worker, doubt) = (s.worker.clone(), doubt.to_string().parse().unwrap());
+    let mut resolving = Task::new(async move { worker.resolve(&doubt).await });
+    resolving.run();
+    s.settle();
+    assert_eq!(s.request(), resolve(id));
+    s.respond(COMMITTED);
+    resolving.run();
+    assert_eq!(resolving.output, Some(Ok(Some(Stamp(5000)))));
+    s.wait_ms(5000);
+    s.assert_silent();
+}
+
+#[test]
+fn a_dropped_commit_is_followed_and_released_at_close() {
+    let (mut s, id) = committing();
+    s.drop_call();
+    s.reconnect();
+    assert_eq!(s.request(), resolve(id));
+    s.respond(COMMITTED);
+    s.worker.close();
+    s.settle();
+    assert_eq!(s.request(), release(id));
+}
+
+#[test]
+fn closing_leaves_a_sent_commit_in_doubt_and_fails_later_calls() {
+    let (mut s, _) = committing();
+    s.worker.close();
+    s.settle();
+    assert!(matches!(s.outcome().result, Err(Failure::InDoubt(_))));
+    start!(s, write);
+    assert_eq!(s.outcome().result, Err(Error::Closed.into()));
+}
+
+#[test]
+fn a_node_that_answers_pings_is_kept_and_a_silent_one_is_dropped_with_growing_patience() {
+    let (mut s, _) = committing();
+    for _ in 0..20 {
+        s.wait_ms(100);
+        assert_eq!(s.request(), Request::Ping);
+        s.respond(Response::Pong);
+    }
+    for patience_ms in [500, 1000] {
+        s.wait_ms(patience_ms);
+        assert!(!s.next.hang_up);
+        s.wait_ms(100);
+        assert!(s.next.hang_up);
+        s.reconnect();
+    }
+}
+
+#[test]
+fn the_workers_own_pause_is_not_held_against_its_node() {
+    let (mut s, _) = committing();
+    s.wait_ms(100);
+    s.world.now.fetch_add(60_000_000, Relaxed);
+    s.wait_ms(200);
+    assert!(!s.next.hang_up);
+}
+
+#[test]
+fn a_stall_is_noticed_even_if_every_call_gives_up_sooner() {
+    let mut s = Script::new();
+    let noticed = (0..30).any(|_| {
+        start!(s, wait);
+        s.wait_ms(50);
+        let hang_up = s.next.hang_up;
+        s.cancel();
+        hang_up
+    });
+    assert!(noticed);
+}
+
+#[test]
+fn a_parked_worker_is_silent_unless_its_node_is_remote() {
+    let mut s = start!(wait);
+    s.serve(X, Want::Exact, text("x", 5, 10));
+    s.parked();
+    s.wait_ms(1000);
+    assert_eq!(s.next.timer, Time::NEVER);
+    s.assert_silent();
+
+    s.connect(ClusterId(1), false).unwrap();
+    s.parked();
+    s.wait_ms(3000);
+    assert_eq!(s.request(), Request::Ping);
+}
+
+#[test]
+fn requests_over_the_limit_wait_for_a_response() {
+    let mut s = Script::<()>::new();
+    let submit = |_| s.worker.submit(Request::Ping).unwrap();
+    let _open: Vec<_> = (0..limits::OPEN_REQUESTS + 2).map(submit).collect();
+    s.settle();
+    assert_eq!(s.sent.len(), limits::OPEN_REQUESTS);
+    s.request();
+    s.respond(Response::Pong);
+    assert_eq!(s.sent.len(), limits::OPEN_REQUESTS);
+}

@@ -1,0 +1,128 @@
+//! Counters, bags, queues and new variables.
+
+use futures_util::future::try_join;
+
+use super::*;
+
+const BAG: Items = Items::Bag(X.var);
+const QUEUE: Items = Items::Queue(X.var);
+
+fn at_least(min: i64) -> Bounds {
+    Bounds { min, ..Bounds::ANY }
+}
+
+fn next_after(taken: &[u64]) -> Want {
+    Want::Item { taken: taken.to_vec() }
+}
+
+fn item(index: u64, text: &str) -> Answer {
+    found([(Found::Item { index, value: value(text) }, index)], 10)
+}
+
+#[test]
+fn takes_ask_only_for_what_own_adds_and_known_bounds_do_not_cover() {
+    let mut s = start!(async |tx| {
+        tx.add(X, 5)?;
+        tx.take(X, 3).await?;
+        tx.take(X, 6).await?;
+        tx.add(X, 2)?;
+        tx.take(X, 1).await
+    });
+    s.serve(X, Want::Within(at_least(4)), found([(Found::Within, 5)], 10));
+    let (facts, writes) = (vec![Fact::Within(X, at_least(4))], vec![Write::Add(X, -3)]);
+    assert_eq!(s.shares(), [(A, Share { facts, creates: vec![], writes })]);
+}
+
+#[test]
+fn joined_takes_do_not_count_the_same_stock_twice() {
+    let mut s = start!(async |tx| try_join(tx.take(X, 3), tx.take(X, 3)).await);
+    for _ in 0..2 {
+        s.serve(X, Want::Within(at_least(3)), found([(Found::Within, 5)], 10));
+    }
+    s.serve(X, Want::Within(at_least(6)), found([(Found::Count(4), 7)], 10));
+    assert_eq!(s.parked(), [(X, 7)]);
+}
+
+#[test]
+fn a_count_includes_own_changes_and_cannot_overflow() {
+    let mut s = start!(async |tx| {
+        tx.add(X, 2)?;
+        assert_eq!(tx.count(X).await?, 9);
+        assert_eq!(tx.add(X, i64::MAX - 8), Err(Error::Overflow(X).into()));
+        assert_eq!(tx.read(X).await, Err(Error::WrongKind(X).into()));
+        tx.take(X, 9).await
+    });
+    s.serve(X, Want::Exact, found([(Found::Count(7), 5)], 10));
+    assert_eq!(s.shares()[0].1.writes, [Write::Add(X, -7)]);
+}
+
+#[test]
+fn stored_items_come_before_own_puts_which_cancel_out() {
+    let mut s = start!(async |tx| {
+        tx.put(QUEUE, value("own"))?;
+        tx.put(QUEUE, value("kept"))?;
+        assert_eq!(tx.peek(QUEUE).await?, value("stored"));
+        Ok((try_join(tx.pop(QUEUE), tx.pop(QUEUE)).await?, tx.len(QUEUE).await?))
+    });
+    s.serve(X, next_after(&[]), item(4, "stored"));
+    s.serve(X, next_after(&[4]), found([(Found::Count(1), 4)], 10));
+    let facts = vec![version(X.var.at(4), 4), version(X, 4)];
+    let writes = vec![Write::Take(X.var.at(4)), Write::Put(X.var, value("kept"))];
+    assert_eq!(s.shares(), [(A, Share { facts, creates: vec![], writes })]);
+    s.respond(Response::Committed(Stamp(20)));
+    assert_eq!(s.outcome().result, Ok(((value("stored"), value("own")), 1)));
+}
+
+#[test]
+fn joined_takes_from_one_bag_ask_in_turn() {
+    let mut s = start!(async |tx| try_join(tx.pop(BAG), tx.pop(BAG)).await);
+    assert_eq!(s.sent.len(), 1);
+    s.serve(X, next_after(&[]), item(4, "first"));
+    s.serve(X, next_after(&[4]), item(6, "second"));
+    assert_eq!(s.shares()[0].1.writes, [Write::Take(X.var.at(4)), Write::Take(X.var.at(6))]);
+}
+
+#[test]
+fn an_abandoned_take_is_reused_and_only_a_first_attempt_returns_its_loan() {
+    let mut s = start!(async |tx| {
+        tx.or_else(async { tx.pop(BAG).await.and_then(|_| Err(tx.retry())) }, tx.pop(BAG)).await
+    });
+    s.serve(X, next_after(&[]), item(4, "job"));
+    assert!(matches!(s.request(), Request::Return(_, key) if key == X.var.at(4)));
+    assert_eq!(s.shares()[0].1.writes, [Write::Take(X.var.at(4))]);
+    s.respond(Response::Refused(Refusal::Conflict));
+
+    assert_eq!(s.asks(), [ask(X, next_after(&[]), Turn::Shared)]);
+    s.answer([item(6, "next")]);
+    assert_eq!(s.shares()[0].1.writes, [Write::Take(X.var.at(6))]);
+}
+
+#[test]
+fn a_bounded_queue_parks_when_full_but_a_pop_makes_room() {
+    let mut s = start!(async |tx| {
+        tx.pop(QUEUE).await?;
+        tx.put_bounded(X.var, 2, value("fits")).await?;
+        tx.put_bounded(X.var, 2, value("does not")).await
+    });
+    s.serve(X, next_after(&[]), item(4, "stored"));
+    s.serve(X, Want::Within(Bounds { max: 1, ..Bounds::ANY }), found([(Found::Count(2), 6)], 10));
+    assert_eq!(s.parked(), [(X, 6)]);
+}
+
+#[test]
+fn new_variables_are_answered_locally() {
+    let mut s = start!(async |tx| {
+        let lone = tx.create(A, Shape::One(Content::Count(5)))?.head();
+        let array = tx.create(A, Shape::Array { len: 2, fill: Content::Value(value("")) })?;
+        let bag = Items::Bag(tx.create(A, Shape::Bag)?);
+        tx.take(lone, 2).await?;
+        tx.write(array.at(1), tx.read(array.at(0)).await?)?;
+        assert_eq!(tx.read(array.at(2)).await, Err(Error::NotFound(array.at(2)).into()));
+        tx.put(bag, value("job"))?;
+        tx.pop(bag).await
+    });
+    let (_, Share { facts, creates, writes }) = s.shares().remove(0);
+    assert_eq!((facts, creates.len()), (vec![], 3));
+    assert_eq!(creates[0].1, Shape::One(Content::Count(3)));
+    assert_eq!(writes, [Write::Set(creates[1].0.at(1), value(""))]);
+}

@@ -1,0 +1,147 @@
+//! Turns, fetching ahead, and parking.
+
+use super::*;
+
+const CONFLICT: Response = Response::Refused(Refusal::Conflict);
+const TURN: (Found, u64) = (Found::Turn, 0);
+
+#[test]
+fn a_rerun_gets_its_reads_and_turns_in_one_round_and_shares_none_from_the_fourth() {
+    let mut s = start!(async |tx| {
+        tx.read(X).await?;
+        tx.write(X, tx.read(Y).await?)?;
+        tx.add(Z, 1)
+    });
+    s.serve(X, Want::Exact, text("x", 5, 10));
+    s.serve(Y, Want::Exact, text("y", 5, 10));
+    let (shared, sole) = ((Turn::Shared, Access::CHANGE), (Turn::Sole, Access::WRITE));
+    for (turn, access) in [shared, shared, sole] {
+        s.shares();
+        s.respond(CONFLICT);
+        let (x, y) = (ask(X, Want::Exact, Turn::Sole), ask(Y, Want::Exact, turn));
+        assert_eq!(s.asks(), [x, ask(Z, Want::Turn(access), turn), y]);
+        s.answer([found([(Found::Value(value("x")), 5), TURN], 10), text("y", 5, 10)]);
+    }
+    s.shares();
+    s.respond(Response::Committed(Stamp(20)));
+    assert_eq!(s.outcome().attempts, 4);
+    s.assert_silent();
+}
+
+#[test]
+fn a_rerun_that_changes_another_key_gets_its_turn_before_committing() {
+    let mut s = start!(async |tx| match tx.reason() {
+        Reason::First => tx.write(X, value("x")),
+        _ => tx.put(Items::Queue(Y.var), value("y")),
+    });
+    s.shares();
+    s.respond(CONFLICT);
+    assert_eq!(s.asks(), [ask(X, Want::Turn(Access::WRITE), Turn::Sole)]);
+    s.answer([found([TURN], 10)]);
+    assert_eq!(s.asks(), [ask(Y, Want::Turn(Access::PUSH), Turn::Shared)]);
+    s.answer([found([TURN], 10)]);
+    assert_eq!(s.shares().len(), 1);
+}
+
+async fn reads_less_when_woken(tx: &Tx) -> Result<(), Stop> {
+    tx.read_many(if tx.reason() == Reason::Woken { &[X] } else { &[X, Y] }).await?;
+    Err(tx.retry())
+}
+
+fn woken() -> (Script<()>, Ticket) {
+    let mut s = start!(reads_less_when_woken);
+    s.asks();
+    s.answer([text("x", 5, 10), text("y", 5, 10)]);
+    let Request::Park { ticket, .. } = s.request() else { panic!("expected a park") };
+    s.respond(Response::Rerun(Reason::Woken));
+    (s, ticket)
+}
+
+#[test]
+fn a_woken_call_has_a_new_ticket_and_parks_only_on_what_it_asks_for_again() {
+    let (mut s, old) = woken();
+    let Request::Query { ticket, attempt, queries } = s.request() else { panic!("no query") };
+    assert!(ticket > old);
+    assert_eq!((attempt, queries.len()), (1, 2));
+    s.answer([text("x", 11, 12), text("y", 50, 60)]);
+    assert_eq!(s.parked(), [(X, 11)]);
+}
+
+#[test]
+fn a_failed_prefetch_does_not_fail_a_body_that_no_longer_needs_it() {
+    let (mut s, _) = woken();
+    s.asks();
+    s.respond(Response::Unreachable(B));
+    s.serve(X, Want::Exact, text("x", 11, 12));
+    assert_eq!(s.parked(), [(X, 11)]);
+}
+
+#[test]
+fn a_refusal_becomes_an_error_only_once_the_reads_behind_it_are_confirmed() {
+    let mut s = start!(async |tx| tx.write(Y, tx.read(X).await?));
+    s.serve(X, Want::Exact, text("x", 5, 10));
+    s.shares();
+    s.respond(Response::Refused(Refusal::Missing(Y)));
+    assert_eq!(s.queries(), [(A, Query::Confirm { facts: vec![version(X, 5)], at: Stamp(5) })]);
+    s.answer([holds(10)]);
+    assert_eq!(s.outcome().result, Err(Error::NotFound(Y).into()));
+}
+
+fn borrow_an_item<T>(s: &mut Script<T>) {
+    s.asks();
+    s.answer([found([(Found::Item { index: 4, value: value("job") }, 4)], 10)]);
+}
+
+#[test]
+fn a_dropped_call_cancels_its_request_and_leaves_its_loans() {
+    let mut s = start!(async |tx| {
+        tx.pop(Items::Bag(X.var)).await?;
+        tx.read(Y).await
+    });
+    borrow_an_item(&mut s);
+    s.asks();
+    let id = s.last;
+    s.drop_call();
+    assert_eq!((s.request(), s.last), (Request::Cancel, id));
+    assert!(matches!(s.request(), Request::Leave(_)));
+}
+
+#[test]
+fn a_panic_applies_nothing_and_leaves_its_loans() {
+    let mut s = start!(async |tx| -> Result<(), Stop> {
+        panic!("took {:?}", tx.pop(Items::Bag(X.var)).await?);
+    });
+    std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| borrow_an_item(&mut s))).unwrap_err();
+    s.drop_call();
+    assert!(matches!(s.request(), Request::Leave(_)));
+    start!(s, async |_| Ok(()));
+    assert_eq!(s.outcome().result, Ok(()));
+}
+
+#[test]
+fn a_slow_body_keeps_its_loan_alive_and_the_keeper_sleeps_afterwards() {
+    let mut s = start!(async |tx| {
+        tx.pop(Items::Bag(X.var)).await?;
+        tx.read(Y).await?;
+        pending::<Result<(), Stop>>().await
+    });
+    borrow_an_item(&mut s);
+    let tick = |s: &mut Script<()>| {
+        s.wait_ms(20);
+        let again = s.worker.keep_alive();
+        s.settle();
+        again
+    };
+    s.asks();
+    assert!(tick(&mut s).is_some());
+    s.assert_silent();
+
+    s.answer([text("y", 5, 10)]);
+    for _ in 0..3 {
+        assert!(tick(&mut s).is_some());
+        assert_eq!(s.request(), Request::Alive);
+    }
+    s.drop_call();
+    assert_eq!(tick(&mut s), None);
+    assert_eq!(s.world.keeper_wakes.load(Relaxed), 1);
+}
