@@ -9,6 +9,7 @@
 //! `docs/architecture.md` follows a transaction through them.
 
 pub mod disk;
+pub mod gateway;
 pub mod host;
 pub mod node;
 pub mod placement;

@@ -25,7 +25,7 @@ pub enum Request {
     Commit(Arc<Proposal>),
     /// What became of this transaction here? If nothing, nothing ever will. Gets `Vote`.
     Inquire(TxId),
-    /// Gets `Done` once the decision is durable.
+    /// A decision to commit gets `Done` once it is durable. A lost abort is only asked for again.
     Decide(TxId, Decision),
     /// No one will ask about these commits again. Gets `Done`.
     Forget(Vec<TxId>),
@@ -39,7 +39,7 @@ pub enum Request {
     Renew(Vec<Ticket>),
     Leave(Ticket),
     Return(Ticket, Key),
-    /// Who leads? Gets `Done` from a leader that is serving.
+    /// Who leads? Gets `Serving` from the leader.
     Probe,
 }
 
@@ -76,10 +76,11 @@ pub enum Reply {
     Vote(Vote),
     Versions(Vec<Change>),
     Done,
+    Serving,
     /// Unprompted, and repeated until it is heard.
     News(News),
-    /// This copy does not lead, and did nothing with the request. It names the leader if it can.
-    Elsewhere(Option<NodeId>),
+    /// This copy does not lead, and did nothing with the request.
+    NotLeader,
     /// The leader did nothing with the request, and asks for it again in a moment.
     Busy,
     /// The leader was deposed with the request in hand. It may or may not take effect.
@@ -108,9 +109,18 @@ pub struct News {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Change {
     pub key: Key,
+    /// The request that set the watch.
+    pub watch: RequestId,
     pub version: Stamp,
     /// How long ago the key may first have changed, if the host knows.
     pub age_us: Option<u64>,
-    /// For a bag or queue, how many of the node's parked workers could get an item now.
-    pub items: Option<u32>,
+    pub offer: Offer,
+}
+
+/// How many of a node's workers that are parked on a bag or queue could get an item.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Offer {
+    Items(u32),
+    /// There are items, but other nodes go first. Look again in a moment.
+    Later,
 }

@@ -162,6 +162,13 @@ pub enum Query {
     Confirm { facts: Vec<Fact>, at: Stamp },
 }
 
+impl Query {
+    pub fn at(&self) -> Stamp {
+        let (Self::Read { at, .. } | Self::Extend { at, .. } | Self::Confirm { at, .. }) = *self;
+        at
+    }
+}
+
 /// A host's answer to a [`Query`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {

@@ -50,6 +50,9 @@ pub enum Request {
     /// An operator's order that this node's copy of `host` stop waiting to hear from `gone`.
     /// Gets `Status`.
     Override { host: HostId, gone: NodeId },
+    /// The call that parked with one ticket runs again with another. How it ends tells the gateway
+    /// whether to wake more.
+    Resume { parked: Ticket, ticket: Ticket },
 }
 
 /// Something that a parked attempt read.

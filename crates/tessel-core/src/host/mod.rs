@@ -1,1 +1,220 @@
-//! The leader of a host.
+//! The leader of a host: every decision about its variables is made here.
+//!
+//! A [`Leader`] lives for one term. What must outlive it goes through the [`Overlay`] into the log;
+//! the rest (lines, turns, watches) is soft, and gateways set it up again for the next leader.
+//!
+//! Invariants:
+//! - The clock is at least every version, and every stamp shown is under a durable ceiling.
+//! - Each undecided transaction has marked every key that it relies on or changes, and no two
+//!   marks on a key conflict.
+//! - Only the answer to a read may depend on edits that are not yet durable.
+//! - Only tickets wait for tickets, the younger for the older, and a mark waits for no one for
+//!   long. So nothing waits in a circle.
+
+mod claims;
+mod clock;
+mod commit;
+mod escrow;
+mod lend;
+mod lines;
+mod outbox;
+mod outcome;
+mod read;
+mod wait;
+mod watch;
+
+use std::collections::BTreeMap;
+
+use rustc_hash::FxHashMap;
+use tessel_wire::host::{FromHost, Reply, Request, ToHost};
+use tessel_wire::status::LeaderStatus;
+use tessel_wire::{HostId, NodeId, RequestId, Term, TxId, VarId};
+
+use self::clock::HostClock;
+use self::escrow::History;
+use self::lines::Lines;
+use self::outbox::{Outbox, Then};
+use self::outcome::Undecided;
+use self::wait::{Waiting, Work};
+use self::watch::Watches;
+use crate::Time;
+use crate::state::{Overlay, State};
+
+/// Past this much unlogged work, new work is sent back for a moment.
+const BATCH_BYTES: usize = 4 << 20;
+/// The same, for requests that wait in lines or for the disk.
+const BACKLOG: usize = 1 << 17;
+
+/// Where a reply goes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Asker {
+    node: NodeId,
+    id: RequestId,
+}
+
+/// What a leader works on in one call.
+pub struct Step<'a> {
+    /// The host's state.
+    pub overlay: &'a mut Overlay,
+    /// The time.
+    pub now: Time,
+}
+
+impl Step<'_> {
+    fn state(&self) -> &State {
+        self.overlay.state()
+    }
+}
+
+/// What a leader asks of its node.
+#[derive(Clone, Debug)]
+pub enum Output {
+    /// Send this.
+    Send(NodeId, FromHost),
+    /// Send this with the next packet to that node, or soon.
+    SendLater(NodeId, FromHost),
+    /// Have the gateway find out what became of a transaction, and tell its participants.
+    Recover(TxId, Vec<HostId>),
+}
+
+/// See the [module](self).
+#[derive(Clone, Debug)]
+pub struct Leader {
+    host: HostId,
+    term: Term,
+    clock: HostClock,
+    lines: Lines,
+    waiting: Waiting,
+    undecided: BTreeMap<TxId, Undecided>,
+    history: History,
+    /// For each bag with loans, an index below which no item is free.
+    lent_below: FxHashMap<VarId, u64>,
+    watches: Watches,
+    outbox: Outbox,
+    recover_at: Time,
+    sweep_fences_at: Time,
+    messages: u64,
+}
+
+impl Leader {
+    /// Takes over from whatever the log holds. Lead checks are numbered from after `round`.
+    pub fn new(host: HostId, term: Term, round: u64, step: &mut Step) -> Self {
+        let mut leader = Self {
+            host,
+            term,
+            clock: HostClock::new(step),
+            lines: Lines::default(),
+            waiting: Waiting::default(),
+            undecided: BTreeMap::new(),
+            history: History::default(),
+            lent_below: FxHashMap::default(),
+            watches: Watches::new(step),
+            outbox: Outbox::new(round),
+            recover_at: Time::NEVER,
+            sweep_fences_at: step.now,
+            messages: 0,
+        };
+        leader.inherit(step);
+        leader
+    }
+
+    /// The term that it leads in.
+    pub fn term(&self) -> Term {
+        self.term
+    }
+
+    /// Takes in a gateway's request.
+    pub fn handle(&mut self, from: NodeId, message: ToHost, step: &mut Step) {
+        let asker = Asker { node: from, id: message.id };
+        self.messages += 1;
+        self.clock.follow(message.clock, step.now);
+        match message.request {
+            Request::Query(..) | Request::Commit(_) if self.is_overloaded(step) => {
+                self.outbox.now(asker, Reply::Busy);
+            }
+            Request::Query(ticket, query) => self.begin(asker, Work::Query(ticket, query), step),
+            Request::Commit(proposal) => self.begin(asker, Work::Commit(proposal), step),
+            Request::Inquire(id) => self.inquire(asker, id, step),
+            Request::Decide(id, decision) => self.decide(asker, id, decision, step),
+            Request::Forget(ids) => self.forget(asker, ids, step),
+            Request::Watch(keys) => {
+                let versions = self.watches.set(asker, keys, step);
+                self.outbox.when_shown_is_durable(asker, Reply::Versions(versions), step);
+            }
+            Request::Unwatch(watches) => {
+                self.watches.withdraw(from, watches, step.now);
+                self.outbox.now(asker, Reply::Done);
+            }
+            Request::Heard(term, number) if term == self.term => self.watches.heard(from, number),
+            Request::Heard(..) => {}
+            Request::Renew(tickets) => self.lines.renew(&tickets, step.now),
+            Request::Leave(ticket) => self.leave(ticket),
+            Request::Return(ticket, key) => self.lines.end_turn(ticket, key),
+            Request::Probe => self.outbox.now(asker, Reply::Serving),
+        }
+        self.serve_lines(step);
+    }
+
+    /// Runs the timers. `checked` is the latest round of the lead check that has succeeded.
+    pub fn poll(&mut self, checked: u64, step: &mut Step, out: &mut Vec<Output>) {
+        while let Some(id) = self.outbox.take_abort(checked) {
+            self.abort(id, step);
+        }
+        self.expire(step);
+        self.serve_lines(step);
+        self.recover(step.now, out);
+        self.sweep_fences(step);
+        self.watches.drop_idle_readers(step);
+    }
+
+    /// Lets go the replies whose wait is over. It makes no edit, so it may go on during a hand-back.
+    pub fn release(&mut self, checked: u64, step: &Step, out: &mut Vec<Output>) {
+        let durable = step.overlay.durable();
+        self.clock.settle(durable);
+        self.outbox.release(durable, checked);
+        self.watches.tell(durable, step.now, &mut self.outbox);
+        let (host, term, clock) = (self.host, self.term, self.clock.pace(step.now));
+        for Then { asker, reply } in self.outbox.drain() {
+            self.messages += 1;
+            // No one is waiting for a bare acknowledgement.
+            let send = if reply == Reply::Done { Output::SendLater } else { Output::Send };
+            out.push(send(asker.node, FromHost { host, id: asker.id, term, clock, reply }));
+        }
+    }
+
+    /// Starts a round of the lead check, if a reply is waiting for one.
+    pub fn start_check(&mut self) -> Option<u64> {
+        self.outbox.start_check()
+    }
+
+    /// When to call [`Self::poll`] and [`Self::release`] again.
+    pub fn next_timer(&self) -> Time {
+        (self.recover_at.min(self.sweep_fences_at))
+            .min(self.lines.next_timer())
+            .min(self.waiting.next_timer())
+            .min(self.watches.next_timer())
+    }
+
+    /// Answers everything that it still holds, now that it cannot tell what will become of it.
+    pub fn depose(mut self, step: &Step, out: &mut Vec<Output>) {
+        self.outbox.give_up();
+        for asker in self.waiting.askers() {
+            self.outbox.now(asker, Reply::NotLeader);
+        }
+        self.watches = Watches::default();
+        self.release(0, step, out);
+    }
+
+    /// A report for an operator.
+    pub fn status(&self) -> LeaderStatus {
+        LeaderStatus {
+            watches: self.watches.len() as u64,
+            waiting: self.waiting.len() as u64,
+            messages: self.messages,
+        }
+    }
+
+    fn is_overloaded(&self, step: &Step) -> bool {
+        step.overlay.batch_bytes() > BATCH_BYTES || self.waiting.len() + self.outbox.len() > BACKLOG
+    }
+}

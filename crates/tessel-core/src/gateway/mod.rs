@@ -1,0 +1,292 @@
+//! The gateway: a node's agent for its workers.
+//!
+//! It finds each host's leader, sends out a worker's queries and gathers the answers, runs commit
+//! rounds, keeps turns alive, and holds parks. A worker thus talks to one nearby process, and a
+//! host to a few dozen gateways rather than thousands of workers.
+//!
+//! A gateway logs nothing. Whatever it was doing when it died, the hosts and workers can finish
+//! through another.
+
+mod check;
+mod crowd;
+mod links;
+mod parks;
+mod queries;
+mod rounds;
+mod route;
+mod turns;
+
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use tessel_wire::host::{self, FromHost, Reply};
+use tessel_wire::status::GatewayStatus;
+use tessel_wire::worker::{FromWorker, Request, Response, ToWorker, Welcome};
+use tessel_wire::*;
+
+pub use self::links::Outgoing;
+use self::links::{Event, Links, Purpose};
+use self::parks::Parks;
+use self::queries::Queries;
+use self::rounds::Rounds;
+use self::turns::Turns;
+use crate::node::ConnId;
+use crate::{Clock, Time, placement};
+
+/// How many other nodes a worker is told of.
+const FALLBACKS: usize = 4;
+
+/// Where a response goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Caller {
+    conn: ConnId,
+    id: RequestId,
+}
+
+/// A worker's connection.
+#[derive(Clone, Debug, Default)]
+struct Conn {
+    heard: Time,
+    /// Its requests that await a response.
+    open: FxHashMap<RequestId, Open>,
+    parked: usize,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Open {
+    Query(Ticket),
+    Commit(Ticket),
+    Resolve,
+    Park(parks::ParkId),
+}
+
+/// See the [module](self).
+#[derive(Clone, Debug)]
+pub struct Gateway {
+    node: NodeId,
+    clock: Clock,
+    conns: FxHashMap<ConnId, Conn>,
+    links: Links,
+    queries: Queries,
+    turns: Turns,
+    rounds: Rounds,
+    parks: Parks,
+    responses: Vec<(ConnId, ToWorker)>,
+    commits: u64,
+    conflicts: u64,
+}
+
+impl Gateway {
+    /// `seed` keeps the requests of this start apart from those of earlier ones.
+    pub fn new(node: NodeId, map: Arc<ClusterMap>, seed: u64) -> Self {
+        Self {
+            node,
+            clock: Clock::default(),
+            conns: FxHashMap::default(),
+            links: Links::new(map, seed),
+            queries: Queries::default(),
+            turns: Turns::default(),
+            rounds: Rounds::default(),
+            parks: Parks::default(),
+            responses: Vec::new(),
+            commits: 0,
+            conflicts: 0,
+        }
+    }
+
+    /// The newest map that it has been given.
+    pub fn map(&self) -> &Arc<ClusterMap> {
+        &self.links.map
+    }
+
+    /// Goes by a newer map from now on.
+    pub fn set_map(&mut self, map: Arc<ClusterMap>) {
+        self.links.map = map;
+    }
+
+    /// Welcomes a worker.
+    pub fn handle_joined(&mut self, conn: ConnId, now: Time) {
+        self.conns.insert(conn, Conn { heard: now, ..Conn::default() });
+        let map = self.map();
+        let after = map.members.range(NodeId(self.node.0 + 1)..);
+        let others = after.chain(map.members.range(..self.node)).map(|(_, member)| member);
+        let fallbacks = others.filter(|member| member.permanent).take(FALLBACKS);
+        let welcome = Welcome {
+            cluster: map.cluster,
+            node: self.node,
+            home: placement::home_host(self.node),
+            name_hosts: map.name_hosts.clone(),
+            fallbacks: fallbacks.map(|member| member.address.clone()).collect(),
+        };
+        self.respond(conn, RequestId::default(), Response::Welcome(Box::new(welcome)), now);
+    }
+
+    /// Drops all that a worker had going, except commits, which run to their end.
+    pub fn handle_left(&mut self, conn: ConnId, now: Time) {
+        let open = self.conns.get(&conn).map(|conn| conn.open.keys().copied().collect::<Vec<_>>());
+        for id in open.unwrap_or_default() {
+            self.cancel(Caller { conn, id }, now);
+        }
+        for ticket in self.turns.of(conn) {
+            self.end_turns(ticket, &[]);
+        }
+        self.conns.remove(&conn);
+    }
+
+    /// Takes in a worker's request. Those about the node itself are the node's to answer.
+    pub fn handle_worker(&mut self, conn: ConnId, message: FromWorker, now: Time) {
+        let caller = Caller { conn, id: message.id };
+        let Some(state) = self.conns.get_mut(&conn) else { return };
+        state.heard = now;
+        if let Err(complaint) = check::request(state, &message) {
+            return self.respond(conn, message.id, Response::Invalid(complaint.into()), now);
+        }
+        match message.request {
+            Request::Query { ticket, attempt, queries } => {
+                self.open(caller, Open::Query(ticket));
+                self.turns.note_query(conn, ticket, attempt, &queries, now);
+                self.scatter(caller, ticket, queries, now);
+            }
+            Request::Commit { id, ticket, shares } => {
+                self.open(caller, Open::Commit(ticket));
+                self.turns.note_request(ticket);
+                self.commit(caller, id, ticket, shares, now);
+            }
+            Request::Resolve { id, hosts } => {
+                self.open(caller, Open::Resolve);
+                self.resolve(Some(caller), id, hosts, now);
+            }
+            Request::Park { ticket, reads } => self.park(caller, ticket, reads, now),
+            Request::Resume { parked, ticket } => self.parks.resume(parked, ticket),
+            Request::Cancel => self.cancel(caller, now),
+            Request::Leave(ticket) => {
+                self.end_turns(ticket, &[]);
+                self.note_rerun_ended(ticket, parks::Ending::Left, now);
+            }
+            Request::Return(ticket, key) => {
+                self.links.tell(key.host(), host::Request::Return(ticket, key))
+            }
+            Request::Release(receipt) => self.release(receipt, now),
+            Request::Ping => self.respond(conn, message.id, Response::Pong, now),
+            Request::Map => self.respond(conn, message.id, Response::Map(self.map().clone()), now),
+            Request::Alive | Request::Status | Request::Override { .. } => {}
+        }
+    }
+
+    /// Takes in a copy's reply.
+    pub fn handle_host(&mut self, from: NodeId, message: FromHost, now: Time) {
+        self.clock.observe(message.clock, now);
+        self.links.handle(from, message, now);
+        self.handle_events(now);
+    }
+
+    /// Stops waiting for a node that has probably died.
+    pub fn handle_peer_lost(&mut self, node: NodeId, now: Time) {
+        self.links.lose(node, now);
+        self.handle_events(now);
+    }
+
+    /// Finds out what became of a transaction, and tells its participants.
+    pub fn recover(&mut self, id: TxId, hosts: Vec<HostId>, now: Time) {
+        self.resolve(None, id, hosts, now);
+    }
+
+    /// Runs the timers, and sends what it has been gathering since the last poll.
+    pub fn poll(&mut self, now: Time) {
+        self.links.poll(now);
+        self.handle_events(now);
+        self.poll_turns(now);
+        self.poll_rounds(now);
+        self.poll_parks(now);
+        self.poll_queries(now);
+    }
+
+    /// When to poll again.
+    pub fn next_timer(&self) -> Time {
+        (self.links.next_timer().min(self.turns.next_timer()))
+            .min(self.rounds.next_timer())
+            .min(self.parks.next_timer())
+            .min(self.queries.next_timer())
+    }
+
+    /// Moves its messages for other nodes, and for this node's own copies, to `out`.
+    pub fn take_outgoing(&mut self, now: Time, out: &mut Vec<Outgoing>) {
+        self.links.take_outgoing(self.clock.read(now), out);
+    }
+
+    /// Its messages for workers.
+    pub fn take_responses(&mut self) -> impl Iterator<Item = (ConnId, ToWorker)> {
+        self.responses.drain(..)
+    }
+
+    /// Queues a message for a worker.
+    pub fn respond(&mut self, conn: ConnId, id: RequestId, response: Response, now: Time) {
+        self.responses.push((conn, ToWorker { id, clock: self.clock.read(now), response }));
+    }
+
+    /// A report for an operator.
+    pub fn status(&self) -> GatewayStatus {
+        GatewayStatus {
+            workers: self.conns.len() as u64,
+            parked: self.parks.len() as u64,
+            watches: self.parks.watches() as u64,
+            rounds: self.rounds.len() as u64,
+            commits: self.commits,
+            conflicts: self.conflicts,
+        }
+    }
+
+    fn handle_events(&mut self, now: Time) {
+        while let Some(event) = self.links.next_event() {
+            match event {
+                Event::Reply { purpose, host, term, reply } => match (purpose, reply) {
+                    (Purpose::Query(id), Reply::Answer(answer)) => self.gather(id, Ok(answer), now),
+                    (Purpose::Vote(id), Reply::Vote(vote)) => self.count_vote(id, vote, now),
+                    (Purpose::Decide(id), Reply::Done) => self.count_decided(id, now),
+                    (Purpose::Watch, Reply::Versions(changes)) => {
+                        self.note_versions(term, changes, now)
+                    }
+                    (Purpose::Tidy, Reply::Done) => {}
+                    (purpose, reply) => {
+                        tracing::warn!(%host, ?purpose, ?reply, "a reply fits no request")
+                    }
+                },
+                Event::News(term, changes) => self.note_news(term, changes, now),
+                Event::NewTerm(host) => self.parks.watch_again(host),
+                Event::Unreachable(id, host) => self.gather(id, Err(host), now),
+            }
+        }
+    }
+
+    fn open(&mut self, caller: Caller, open: Open) {
+        let conn = self.conns.get_mut(&caller.conn).expect("a request comes from a connection");
+        conn.parked += usize::from(matches!(open, Open::Park(_)));
+        conn.open.insert(caller.id, open);
+    }
+
+    /// Nothing if the request was cancelled, or its worker has gone.
+    fn close(&mut self, caller: Caller, now: Time) -> Option<Open> {
+        let conn = self.conns.get_mut(&caller.conn)?;
+        let open = conn.open.remove(&caller.id)?;
+        match open {
+            Open::Query(ticket) | Open::Commit(ticket) => self.turns.note_response(ticket, now),
+            Open::Park(_) => conn.parked -= 1,
+            Open::Resolve => {}
+        }
+        Some(open)
+    }
+
+    fn answer(&mut self, caller: Caller, response: Response, now: Time) {
+        if self.close(caller, now).is_some() {
+            self.respond(caller.conn, caller.id, response, now);
+        }
+    }
+
+    fn cancel(&mut self, caller: Caller, now: Time) {
+        match self.close(caller, now) {
+            Some(Open::Query(_)) => self.queries.abandon(caller, &mut self.links),
+            Some(Open::Park(park)) => self.unpark(park),
+            Some(Open::Commit(_) | Open::Resolve) | None => {}
+        }
+    }
+}

@@ -1,0 +1,291 @@
+//! Taking a transaction from its shares to an outcome, and then out of the hosts' memory.
+//!
+//! ```text
+//! Held ──► Voting ──► Deciding ──► Decided ──(released by the worker)──► forgotten
+//!            └──► aborted
+//! ```
+//!
+//! A transaction is committed exactly when every participant has durably voted yes, so any gateway
+//! can work out its outcome by inquiring, and all that do so agree. Recovery is the same round,
+//! begun with inquiries instead of prepares.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use tessel_wire::host::{Decision, Proposal, Request, Vote};
+use tessel_wire::worker::{Receipt, Response};
+use tessel_wire::*;
+
+use super::links::{LAST_CHANCE, Purpose};
+use super::parks::Ending;
+use super::{Caller, Gateway};
+use crate::Time;
+use crate::rules::Rule;
+
+const RECHECK_HELD: Duration = Duration::from_millis(10);
+const FORGET_EVERY: Duration = Duration::from_millis(50);
+/// How long a decided round waits for its release. A later one only costs deciding it again.
+const AWAIT_RELEASE: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug)]
+struct Round {
+    hosts: Vec<HostId>,
+    phase: Phase,
+    callers: Vec<Caller>,
+    /// If this gateway was sent the commit itself: its ticket, and the bags and queues it takes from.
+    call: Option<(Ticket, Vec<Key>)>,
+    /// What it has asked of the hosts in this phase.
+    requests: Vec<RequestId>,
+}
+
+#[derive(Clone, Debug)]
+enum Phase {
+    /// A participant seems to be down. Nothing has been sent, so it can still fail.
+    Held {
+        proposals: Vec<Proposal>,
+        since: Time,
+    },
+    Voting {
+        missing: usize,
+        stamp: Stamp,
+    },
+    Deciding {
+        missing: usize,
+        stamp: Stamp,
+        released: bool,
+    },
+    Decided {
+        stamp: Stamp,
+    },
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Rounds {
+    rounds: FxHashMap<TxId, Round>,
+    held: Vec<TxId>,
+    rechecked: Time,
+    decided: VecDeque<(Time, TxId)>,
+    forgettable: BTreeMap<HostId, Vec<TxId>>,
+    forgot: Time,
+}
+
+impl Rounds {
+    pub fn len(&self) -> usize {
+        self.rounds.len()
+    }
+
+    pub fn next_timer(&self) -> Time {
+        let recheck = (!self.held.is_empty()).then(|| self.rechecked + RECHECK_HELD);
+        let tidy = !self.forgettable.is_empty() || !self.decided.is_empty();
+        recheck
+            .into_iter()
+            .chain(tidy.then(|| self.forgot + FORGET_EVERY))
+            .min()
+            .unwrap_or(Time::NEVER)
+    }
+
+    fn forget(&mut self, id: TxId, hosts: &[HostId]) {
+        hosts.iter().for_each(|&host| self.forgettable.entry(host).or_default().push(id));
+    }
+}
+
+impl Gateway {
+    pub(super) fn commit(
+        &mut self,
+        caller: Caller,
+        id: TxId,
+        ticket: Ticket,
+        shares: Vec<(HostId, Share)>,
+        now: Time,
+    ) {
+        let hosts: Vec<_> = shares.iter().map(|(host, _)| *host).collect();
+        if self.rounds.rounds.contains_key(&id) {
+            // It was slow to arrive, and its worker has already asked after it on another connection.
+            return self.resolve(Some(caller), id, hosts, now);
+        }
+        let writes = shares.iter().flat_map(|(_, share)| &share.writes);
+        let took = writes.filter_map(|write| {
+            if let Write::Take(key) = write { Some(key.var.head()) } else { None }
+        });
+        let call = Some((ticket, took.collect()));
+        let proposal = |(_, share)| Proposal { id, ticket, hosts: hosts.clone(), share };
+        let phase =
+            Phase::Held { proposals: shares.into_iter().map(proposal).collect(), since: now };
+        self.rounds
+            .rounds
+            .insert(id, Round { hosts, phase, callers: vec![caller], call, requests: Vec::new() });
+        self.send_unless_held(id, now);
+    }
+
+    pub(super) fn resolve(
+        &mut self,
+        caller: Option<Caller>,
+        id: TxId,
+        hosts: Vec<HostId>,
+        now: Time,
+    ) {
+        let round = self.rounds.rounds.entry(id).or_insert_with(|| {
+            let inquire =
+                |&host| self.links.ask(host, Request::Inquire(id), Purpose::Vote(id), now);
+            let requests = hosts.iter().map(inquire).collect();
+            let phase = Phase::Voting { missing: hosts.len(), stamp: Stamp::NEVER };
+            Round { hosts, phase, callers: Vec::new(), call: None, requests }
+        });
+        match (caller, &round.phase) {
+            (Some(caller), &(Phase::Deciding { stamp, .. } | Phase::Decided { stamp })) => {
+                self.answer(caller, Response::Committed(stamp), now);
+            }
+            _ => round.callers.extend(caller),
+        }
+    }
+
+    pub(super) fn count_vote(&mut self, id: TxId, vote: Vote, now: Time) {
+        let Some(Round { phase: Phase::Voting { missing, stamp }, .. }) =
+            self.rounds.rounds.get_mut(&id)
+        else {
+            return;
+        };
+        match vote {
+            Vote::Yes(proposed) => {
+                (*missing, *stamp) = (*missing - 1, proposed.max(*stamp));
+                if let (0, stamp) = (*missing, *stamp) {
+                    self.succeed(id, stamp, now);
+                }
+            }
+            Vote::Committed(stamp) => self.succeed(id, stamp, now),
+            Vote::No(refusal) => {
+                self.fail(id, Some(Decision::Refused), Response::Refused(refusal), now)
+            }
+            Vote::Absent => {
+                self.fail(id, Some(Decision::Absent), Response::Refused(Refusal::Conflict), now)
+            }
+        }
+    }
+
+    pub(super) fn count_decided(&mut self, id: TxId, now: Time) {
+        let Some(round) = self.rounds.rounds.get_mut(&id) else { return };
+        let Phase::Deciding { missing, stamp, released } = &mut round.phase else { return };
+        *missing -= 1;
+        match (*missing, *stamp, *released) {
+            (0, _, true) => self.forget_round(id),
+            (0, stamp, false) => {
+                round.phase = Phase::Decided { stamp };
+                self.rounds.decided.push_back((now + AWAIT_RELEASE, id));
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn release(&mut self, Receipt { id, hosts, stamp }: Receipt, now: Time) {
+        if hosts.len() == 1 || !Rule::RememberForHosts.kept() {
+            return self.rounds.forget(id, &hosts);
+        }
+        let phase = Phase::Voting { missing: hosts.len(), stamp };
+        let round = Round { hosts, phase, callers: Vec::new(), call: None, requests: Vec::new() };
+        match &mut self.rounds.rounds.entry(id).or_insert(round).phase {
+            Phase::Decided { .. } => self.forget_round(id),
+            Phase::Deciding { released, .. } => *released = true,
+            // This gateway does not know that every participant has decided, so it makes sure.
+            Phase::Held { .. } | Phase::Voting { .. } => self.conclude(id, stamp, true, now),
+        }
+    }
+
+    pub(super) fn poll_rounds(&mut self, now: Time) {
+        if now >= self.rounds.rechecked + RECHECK_HELD {
+            self.rounds.rechecked = now;
+            std::mem::take(&mut self.rounds.held)
+                .into_iter()
+                .for_each(|id| self.send_unless_held(id, now));
+        }
+        if now < self.rounds.forgot + FORGET_EVERY {
+            return;
+        }
+        self.rounds.forgot = now;
+        for (host, ids) in std::mem::take(&mut self.rounds.forgettable) {
+            self.links.ask(host, Request::Forget(ids), Purpose::Tidy, now);
+        }
+        while let Some((_, id)) = self.rounds.decided.pop_front_if(|(at, _)| *at <= now) {
+            if let Some(Round { phase: Phase::Decided { .. }, .. }) = self.rounds.rounds.get(&id) {
+                self.rounds.rounds.remove(&id);
+            }
+        }
+    }
+
+    /// Prepares sent while a participant is down would hold marks on the others until it is back.
+    fn send_unless_held(&mut self, id: TxId, now: Time) {
+        let Some(round) = self.rounds.rounds.get_mut(&id) else { return };
+        let Phase::Held { proposals, since } = &mut round.phase else { return };
+        let down: Vec<_> =
+            round.hosts.iter().filter(|&&host| !self.links.is_sound(host, now)).collect();
+        if down.is_empty() {
+            let send = |(proposal, &host)| {
+                self.links.ask(host, Request::Commit(Arc::new(proposal)), Purpose::Vote(id), now)
+            };
+            round.requests = proposals.drain(..).zip(&round.hosts).map(send).collect();
+            round.phase = Phase::Voting { missing: round.hosts.len(), stamp: Stamp::NEVER };
+            return;
+        }
+        match down.into_iter().find(|&&host| self.links.is_unreachable(host, now)) {
+            Some(&host) if now - *since > LAST_CHANCE => {
+                self.fail(id, None, Response::Unreachable(host), now)
+            }
+            _ => self.rounds.held.push(id),
+        }
+    }
+
+    fn succeed(&mut self, id: TxId, stamp: Stamp, now: Time) {
+        self.conclude(id, stamp, !Rule::RememberForWorker.kept(), now);
+    }
+
+    /// Answers the worker, which need not wait for the hosts to be told.
+    fn conclude(&mut self, id: TxId, stamp: Stamp, released: bool, now: Time) {
+        let mut round = self.rounds.rounds.remove(&id).expect("only a round concludes");
+        self.clock.observe(stamp, now);
+        round.requests.drain(..).for_each(|request| self.links.cancel(request));
+        round
+            .callers
+            .drain(..)
+            .for_each(|caller| self.answer(caller, Response::Committed(stamp), now));
+        if let Some((ticket, took)) = round.call.take() {
+            self.commits += 1;
+            self.end_turns(ticket, &round.hosts);
+            let took = took.into_iter().map(|key| (key, stamp)).collect();
+            self.note_rerun_ended(ticket, Ending::Finished { took }, now);
+        }
+        if round.hosts.len() > 1 {
+            for &host in &round.hosts {
+                self.links.ask(
+                    host,
+                    Request::Decide(id, Decision::Commit(stamp)),
+                    Purpose::Decide(id),
+                    now,
+                );
+            }
+            round.phase = Phase::Deciding { missing: round.hosts.len(), stamp, released };
+            self.rounds.rounds.insert(id, round);
+        } else if released {
+            self.rounds.forget(id, &round.hosts);
+        }
+    }
+
+    /// A host that misses the decision will ask for it, so it is sent only once.
+    fn fail(&mut self, id: TxId, decision: Option<Decision>, response: Response, now: Time) {
+        let round = self.rounds.rounds.remove(&id).expect("only a round fails");
+        self.conflicts += u64::from(round.call.is_some() && decision.is_some());
+        round.requests.into_iter().for_each(|request| self.links.cancel(request));
+        round.callers.into_iter().for_each(|caller| self.answer(caller, response.clone(), now));
+        if let Some(decision) = decision.filter(|_| round.hosts.len() > 1) {
+            round
+                .hosts
+                .into_iter()
+                .for_each(|host| self.links.tell(host, Request::Decide(id, decision)));
+        }
+    }
+
+    fn forget_round(&mut self, id: TxId) {
+        let round = self.rounds.rounds.remove(&id).expect("only a round is forgotten");
+        self.rounds.forget(id, &round.hosts);
+    }
+}

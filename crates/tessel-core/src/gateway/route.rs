@@ -1,0 +1,86 @@
+//! What a gateway believes about who leads one host.
+//!
+//! It believes only a leader's own word. A mirror's would often name a node that has just died,
+//! and a commit sent there could never be sent again.
+
+use std::time::Duration;
+
+use tessel_wire::{NodeId, Term};
+
+use crate::Time;
+
+/// After this much silence, all the copies are asked who leads.
+const PROBE_AFTER: Duration = Duration::from_millis(50);
+const PROBE_EVERY: Duration = Duration::from_millis(20);
+/// After this much, new prepares are held back, so as not to leave marks on healthy hosts.
+const SUSPECT_AFTER: Duration = Duration::from_millis(100);
+/// After this much, probes slow down and even a leader of an earlier term is believed: an operator
+/// may have brought the host back from an old disk.
+const LONG: Duration = Duration::from_secs(1);
+const PROBE_EVERY_WHEN_LONG: Duration = Duration::from_millis(100);
+/// After this much, what can safely fail does.
+const UNREACHABLE_AFTER: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Debug)]
+pub struct Route {
+    pub leader: Option<NodeId>,
+    pub term: Term,
+    /// Since when an answer has been wanted and none has come from a leader.
+    silent_since: Option<Time>,
+    probed: Option<Time>,
+}
+
+impl Route {
+    pub fn new(home: Option<NodeId>) -> Self {
+        Self { leader: home, term: Term(0), silent_since: None, probed: None }
+    }
+
+    /// `node` has answered as the leader in `term`. Says whether it is believed.
+    pub fn hear_leader(&mut self, node: NodeId, term: Term, now: Time) -> bool {
+        let believed = term >= self.term || self.silence(now) > LONG;
+        if believed {
+            *self = Self { leader: Some(node), term, silent_since: None, probed: None };
+        }
+        believed
+    }
+
+    /// `node` has said that it does not lead, as of `term`.
+    pub fn hear_denial(&mut self, node: NodeId, term: Term) {
+        if self.leader == Some(node) || (term > self.term && self.term != Term(0)) {
+            self.leader = None;
+        }
+    }
+
+    pub fn expect_answer(&mut self, now: Time) {
+        self.silent_since.get_or_insert(now);
+    }
+
+    pub fn expect_nothing(&mut self) {
+        self.silent_since = None;
+    }
+
+    /// Whether to ask the copies who leads. If so, they count as asked.
+    pub fn start_probe(&mut self, now: Time) -> bool {
+        let every = if self.silence(now) > LONG { PROBE_EVERY_WHEN_LONG } else { PROBE_EVERY };
+        let in_doubt = self.leader.is_none() || self.silence(now) > PROBE_AFTER;
+        let due = self.silent_since.is_some()
+            && in_doubt
+            && self.probed.is_none_or(|at| now - at >= every);
+        if due {
+            self.probed = Some(now);
+        }
+        due
+    }
+
+    pub fn is_sound(&self, now: Time) -> bool {
+        self.leader.is_some() && self.silence(now) < SUSPECT_AFTER
+    }
+
+    pub fn is_unreachable(&self, now: Time) -> bool {
+        self.silence(now) > UNREACHABLE_AFTER
+    }
+
+    fn silence(&self, now: Time) -> Duration {
+        self.silent_since.map_or(Duration::ZERO, |since| now - since)
+    }
+}

@@ -1,0 +1,194 @@
+//! What a share needs of each key: the common ground of validating, marking and escrow.
+
+use tessel_wire::*;
+
+use crate::state::{State, Variable};
+
+/// One transaction's whole use of one key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Claim {
+    pub key: Key,
+    pub access: Access,
+    /// For a count: where it must be beforehand, and what is added to it.
+    pub bounds: Bounds,
+    pub delta: i64,
+}
+
+impl Claim {
+    fn new(key: Key, access: Access) -> Self {
+        Self { key, access, bounds: Bounds::ANY, delta: 0 }
+    }
+}
+
+/// A state, with the variables that a share creates.
+pub struct View<'a> {
+    state: &'a State,
+    created: Vec<(VarId, Variable)>,
+}
+
+impl<'a> View<'a> {
+    pub fn new(state: &'a State, share: &Share) -> Self {
+        let create =
+            |(var, shape): &(VarId, Shape)| (*var, Variable::new(shape.clone(), Stamp::NEVER));
+        let mut created: Vec<_> = share.creates.iter().map(create).collect();
+        created.sort_by_key(|(var, _)| *var);
+        Self { state, created }
+    }
+
+    fn variable(&self, var: VarId) -> Option<&Variable> {
+        match self.created.binary_search_by_key(&var, |(var, _)| *var) {
+            Ok(at) => Some(&self.created[at].1),
+            Err(_) => self.state.variable(var),
+        }
+    }
+
+    fn content(&self, key: Key) -> Result<&Content, Refusal> {
+        let cell = self.variable(key.var).and_then(|variable| variable.cell(key.index));
+        cell.map(|cell| &cell.content).ok_or(Refusal::Missing(key))
+    }
+
+    pub fn count(&self, key: Key) -> Result<i64, Refusal> {
+        match self.content(key)? {
+            Content::Count(count) => Ok(*count),
+            Content::Value(_) => Err(Refusal::WrongKind(key)),
+        }
+    }
+
+    /// The shape of a bag or queue.
+    fn collection(&self, var: VarId) -> Result<&Shape, Refusal> {
+        let variable = self.variable(var).ok_or(Refusal::Missing(var.head()))?;
+        variable.items().map(|items| &items.shape).ok_or(Refusal::WrongKind(var.head()))
+    }
+
+    /// The most that a count may reach.
+    fn capacity(&self, key: Key) -> i64 {
+        match self.collection(key.var) {
+            Ok(Shape::Queue { capacity: Some(capacity) }) => *capacity,
+            _ => i64::MAX,
+        }
+    }
+
+    /// One claim for each key, in the order of the keys. A count must stay from zero to its capacity.
+    pub fn claims(&self, share: &Share) -> Result<Vec<Claim>, Refusal> {
+        let mut claims = Vec::with_capacity(share.facts.len() + share.writes.len() + 1);
+        claims.extend(share.creates.iter().map(|(var, _)| Claim::new(var.head(), Access::WRITE)));
+        claims.extend(share.facts.iter().map(|&fact| match fact {
+            Fact::Version(key, _) => Claim::new(key, Access::READ),
+            Fact::Within(key, bounds) => Claim { bounds, ..Claim::new(key, Access::CHANGE) },
+        }));
+        for write in &share.writes {
+            self.claim_write(write, &mut claims)?;
+        }
+        claims.sort_by_key(|claim| claim.key);
+        let mut overflowed = None;
+        claims.dedup_by(|next, claim| {
+            let same = next.key == claim.key;
+            if same {
+                claim.access |= next.access;
+                claim.bounds = claim.bounds.and(next.bounds);
+                match claim.delta.checked_add(next.delta) {
+                    Some(delta) => claim.delta = delta,
+                    None => overflowed = Some(Refusal::Overflow(claim.key)),
+                }
+            }
+            same
+        });
+        for claim in claims.iter_mut().filter(|claim| claim.delta != 0) {
+            let max = self.capacity(claim.key).saturating_sub(claim.delta);
+            claim.bounds = claim.bounds.and(Bounds { min: claim.delta.saturating_neg(), max });
+        }
+        overflowed.map_or(Ok(claims), Err)
+    }
+
+    fn claim_write(&self, write: &Write, claims: &mut Vec<Claim>) -> Result<(), Refusal> {
+        let change = |key, access, delta| Claim { delta, ..Claim::new(key, access) };
+        let at_end = |var, end| match self.collection(var)? {
+            Shape::Bag => Ok(Access::CHANGE),
+            _ => Ok(end),
+        };
+        match *write {
+            Write::Set(key, _) => match self.content(key)? {
+                Content::Value(_) => claims.push(Claim::new(key, Access::WRITE)),
+                Content::Count(_) => return Err(Refusal::WrongKind(key)),
+            },
+            Write::Add(key, _) if self.collection(key.var).is_ok() => {
+                return Err(Refusal::WrongKind(key));
+            }
+            Write::Add(key, delta) => {
+                self.count(key)?;
+                claims.push(change(key, Access::CHANGE, delta));
+            }
+            Write::Put(var, _) => claims.push(change(var.head(), at_end(var, Access::PUSH)?, 1)),
+            Write::Take(key) => {
+                claims.push(change(key.var.head(), at_end(key.var, Access::POP)?, -1));
+                claims.push(Claim::new(key, Access::WRITE));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Whether the share keeps the rules that a correct worker keeps, whatever the state.
+pub fn is_well_formed(host: HostId, share: &Share) -> bool {
+    let fits = |value: &Value| value.bytes().len() <= limits::VALUE_BYTES;
+    let holdable = |content: &Content| match content {
+        Content::Value(value) => fits(value),
+        Content::Count(count) => *count >= 0,
+    };
+    let creatable = |(var, shape): &(VarId, Shape)| {
+        var.host == host
+            && match shape {
+                Shape::One(content) => holdable(content),
+                Shape::Array { len, fill } => *len <= limits::ARRAY_LEN && holdable(fill),
+                Shape::Bag => true,
+                Shape::Queue { capacity } => capacity.is_none_or(|capacity| capacity >= 0),
+            }
+    };
+    let writable = |write: &Write| match write {
+        Write::Set(_, value) | Write::Put(_, value) => fits(value),
+        Write::Take(key) => key.index != 0,
+        Write::Add(..) => true,
+    };
+    share.creates.iter().all(creatable)
+        && share.writes.iter().all(writable)
+        && are_distinct(share.creates.iter().map(|(var, _)| var.head()))
+        && are_distinct(taken(share))
+}
+
+/// Whether the versions that the share relies on stand, and the items that it takes are its to take.
+pub fn versions_stand(state: &State, share: &Share) -> bool {
+    let stands = |fact: &Fact| match *fact {
+        Fact::Version(key, version) => state.version(key) == version,
+        Fact::Within(..) => true,
+    };
+    share.facts.iter().all(stands)
+        && share.creates.iter().all(|(var, _)| state.variable(*var).is_none())
+        && taken(share).all(|key| state.version(key) != Stamp::NEVER)
+}
+
+/// Whether the items of queues that are claimed are at their fronts. They were when they were lent,
+/// but a pop that was never durable puts an item back.
+pub fn keeps_order(state: &State, claims: &[Claim]) -> bool {
+    claims.iter().enumerate().filter(|(_, claim)| claim.key.index != 0).all(|(at, claim)| {
+        let Key { var, index } = claim.key;
+        let queue = state.variable(var).and_then(Variable::items).filter(|items| items.is_queue());
+        let ahead = queue.and_then(|queue| queue.items.get_prev(&(index - 1)));
+        ahead.is_none_or(|(&ahead, _)| at > 0 && claims[at - 1].key == var.at(ahead))
+    })
+}
+
+fn taken(share: &Share) -> impl Iterator<Item = Key> + Clone {
+    share
+        .writes
+        .iter()
+        .filter_map(|write| if let Write::Take(key) = write { Some(*key) } else { None })
+}
+
+fn are_distinct(keys: impl Iterator<Item = Key> + Clone) -> bool {
+    if keys.clone().nth(1).is_none() {
+        return true;
+    }
+    let mut keys: Vec<_> = keys.collect();
+    keys.sort();
+    keys.array_windows().all(|[a, b]| a != b)
+}

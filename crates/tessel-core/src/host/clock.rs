@@ -1,0 +1,92 @@
+//! A host's logical clock, and the ceiling that keeps it from running back after a failover.
+//!
+//! A read promises that nothing will commit here at or below the stamp it shows. The next leader
+//! must keep that promise without knowing of the read, so a stamp is shown only once a ceiling
+//! above it is durable, and a new leader starts above the ceiling.
+
+use std::collections::VecDeque;
+
+use tessel_wire::Stamp;
+use tessel_wire::log::Edit;
+
+use super::Step;
+use crate::rules::Rule;
+use crate::state::Position;
+use crate::{Clock, Time};
+
+/// How far ahead the ceiling is put. A busy host logs a new one when half of this is used.
+const HEADROOM: u64 = 1_000_000;
+
+#[derive(Clone, Debug)]
+pub struct HostClock {
+    stamp: Stamp,
+    /// Where the rest of the cluster is. Keeping up with it makes hosts' spans overlap.
+    pace: Clock,
+    first: Stamp,
+    durable_ceiling: Stamp,
+    ceilings: VecDeque<(Position, Stamp)>,
+}
+
+impl HostClock {
+    pub fn new(step: &mut Step) -> Self {
+        let durable_ceiling = step.state().ceiling();
+        let first = if Rule::ClockUnderCeiling.kept() { durable_ceiling.next() } else { Stamp(1) };
+        let (pace, ceilings) = (Clock::default(), VecDeque::new());
+        let mut clock = Self { stamp: first, pace, first, durable_ceiling, ceilings };
+        clock.raise(first, step);
+        clock
+    }
+
+    /// Above every stamp that an earlier leader showed.
+    pub fn first(&self) -> Stamp {
+        self.first
+    }
+
+    pub fn pace(&self, now: Time) -> Stamp {
+        self.pace.read(now)
+    }
+
+    pub fn follow(&mut self, stamp: Stamp, now: Time) {
+        self.pace.observe(stamp, now);
+    }
+
+    /// The end of a read's span. It keeps pace only as far as it can without waiting for the disk.
+    pub fn show(&mut self, step: &mut Step) -> Stamp {
+        let pace = self.pace(step.now);
+        self.stamp = self.stamp.max(pace.min(self.durable_ceiling));
+        self.make_room(pace, step);
+        self.stamp
+    }
+
+    /// Whether the clock may be shown at once.
+    pub fn is_under_ceiling(&self) -> bool {
+        self.stamp <= self.durable_ceiling || !Rule::ClockUnderCeiling.kept()
+    }
+
+    /// A stamp for a commit: above `after`, and above all that this host has shown.
+    pub fn propose(&mut self, after: Stamp, step: &mut Step) -> Stamp {
+        let stamp = self.stamp.max(after).max(self.pace(step.now)).next();
+        self.raise(stamp, step);
+        stamp
+    }
+
+    pub fn raise(&mut self, stamp: Stamp, step: &mut Step) {
+        self.stamp = self.stamp.max(stamp);
+        self.pace.observe(stamp, step.now);
+        self.make_room(stamp, step);
+    }
+
+    pub fn settle(&mut self, durable: Position) {
+        while let Some((_, ceiling)) = self.ceilings.pop_front_if(|(at, _)| *at <= durable) {
+            self.durable_ceiling = ceiling;
+        }
+    }
+
+    fn make_room(&mut self, stamp: Stamp, step: &mut Step) {
+        if stamp.0 + HEADROOM / 2 > step.state().ceiling().0 {
+            let ceiling = Stamp(stamp.0 + HEADROOM);
+            step.overlay.edit(Edit::Ceiling(ceiling));
+            self.ceilings.push_back((step.overlay.head(), ceiling));
+        }
+    }
+}

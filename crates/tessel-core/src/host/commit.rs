@@ -1,0 +1,226 @@
+//! Admitting a transaction's share, and applying it.
+//!
+//! A one-host commit is applied as soon as it is admitted. A prepare instead marks its keys, which
+//! keeps its facts true until it is decided. A prepare that meets a rival is refused rather than
+//! kept waiting, because its marks on other hosts may be what the rival is waiting for.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tessel_wire::host::{Proposal, Reply, Vote};
+use tessel_wire::log::{Edit, Outcome};
+use tessel_wire::*;
+
+use super::claims::{self, Claim, View};
+use super::escrow::{self, Verdict};
+use super::lines::Wait;
+use super::{Asker, Leader, Step};
+use crate::Time;
+use crate::rules::Rule;
+
+/// How long a one-host commit waits in line before it is refused, to come back with turns.
+const COMMIT_PATIENCE: Duration = Duration::from_millis(100);
+/// How long a prepare holds back so that a reader can see a busy counter with no marks on it.
+const PREPARE_PATIENCE: Duration = Duration::from_millis(5);
+
+pub fn patience(proposal: &Proposal) -> Duration {
+    if is_prepare(proposal) { PREPARE_PATIENCE } else { COMMIT_PATIENCE }
+}
+
+fn is_prepare(proposal: &Proposal) -> bool {
+    proposal.hosts.len() > 1
+}
+
+/// Why a share is not admitted now.
+enum Obstacle {
+    Refuse(Refusal),
+    Wait(Wait),
+}
+
+impl From<Refusal> for Obstacle {
+    fn from(refusal: Refusal) -> Self {
+        Self::Refuse(refusal)
+    }
+}
+
+impl Leader {
+    pub(super) fn commit(
+        &mut self,
+        asker: Asker,
+        proposal: &Arc<Proposal>,
+        arrived: Time,
+        step: &mut Step,
+    ) -> Result<(), Wait> {
+        let patient = step.now < arrived + patience(proposal);
+        let no = |refusal| Reply::Vote(Vote::No(refusal));
+        match self.admit(proposal, patient, step) {
+            Ok(claims) => self.accept(asker, proposal, claims, step),
+            Err(Obstacle::Wait(wait)) => return Err(wait),
+            Err(Obstacle::Refuse(Refusal::Conflict)) => {
+                self.outbox.now(asker, no(Refusal::Conflict))
+            }
+            // Any other refusal reaches the program as an error, so it is confirmed like a read.
+            Err(Obstacle::Refuse(error)) => {
+                self.outbox.when_checked(asker, no(error), step.overlay.head())
+            }
+        }
+        Ok(())
+    }
+
+    fn admit(
+        &self,
+        proposal: &Proposal,
+        patient: bool,
+        step: &Step,
+    ) -> Result<Vec<Claim>, Obstacle> {
+        let (state, share) = (step.state(), &proposal.share);
+        if !claims::is_well_formed(self.host, share) {
+            return Err(Refusal::Malformed.into());
+        }
+        let too_old = proposal.id.born < state.watermark() && Rule::WatermarkRefuses.kept();
+        if too_old || state.outcome(proposal.id).is_some() || !claims::versions_stand(state, share)
+        {
+            return Err(Refusal::Conflict.into());
+        }
+        let view = View::new(state, share);
+        let claims = view.claims(share).map_err(|refusal| self.unless_being_created(refusal))?;
+        if !claims::keeps_order(state, &claims) {
+            return Err(Refusal::Conflict.into());
+        }
+        for claim in &claims {
+            match self.make_way(claim, proposal.ticket, &view) {
+                Err(Obstacle::Wait(_)) if is_prepare(proposal) || !patient => {
+                    Err(Refusal::Conflict)?
+                }
+                other => other?,
+            }
+        }
+        let is_awaited =
+            |claim: &&Claim| claim.access != Access::READ && self.lines.is_draining(claim.key);
+        match claims.iter().filter(|_| is_prepare(proposal) && patient).find(is_awaited) {
+            Some(claim) => Err(Obstacle::Wait(Wait::Aside(claim.key))),
+            None => Ok(claims),
+        }
+    }
+
+    fn unless_being_created(&self, refusal: Refusal) -> Refusal {
+        match refusal {
+            Refusal::Missing(key) if self.lines.is_marked_against(key.var.head(), Access::READ) => {
+                Refusal::Conflict
+            }
+            _ => refusal,
+        }
+    }
+
+    /// Checks one claim against the others who are using its key.
+    fn make_way(&self, claim: &Claim, ticket: Ticket, view: &View) -> Result<(), Obstacle> {
+        let Claim { key, access, .. } = *claim;
+        let wait = |access| Err(Obstacle::Wait(Wait::InLine(key, access)));
+        if self.lines.has_older(key, access, ticket) {
+            // What it read is about to change, so there is nothing to wait for.
+            return if access.contains(Access::READ) {
+                Err(Refusal::Conflict.into())
+            } else {
+                wait(access)
+            };
+        }
+        if self.lines.is_marked_against(key, access) {
+            return wait(access);
+        }
+        if claim.bounds == Bounds::ANY {
+            return Ok(());
+        }
+        match escrow::judge(claim, view.count(key)?, self.lines.marks(key)) {
+            Verdict::Fits => Ok(()),
+            Verdict::Unsure => wait(Access::WRITE),
+            Verdict::Outside => Err(Refusal::Conflict.into()),
+            Verdict::Overflow => Err(Refusal::Overflow(key).into()),
+        }
+    }
+
+    fn accept(
+        &mut self,
+        asker: Asker,
+        proposal: &Arc<Proposal>,
+        claims: Vec<Claim>,
+        step: &mut Step,
+    ) {
+        let stamp = self.clock.propose(proposal.id.born, step);
+        claims.iter().for_each(|claim| self.note_admitted(claim, step));
+        let vote = if is_prepare(proposal) {
+            step.overlay
+                .edit(Edit::Outcome(proposal.id, Some(Outcome::Prepared(stamp, proposal.clone()))));
+            self.hold_undecided(proposal, claims, Some(step.now), step.now);
+            Vote::Yes(stamp)
+        } else {
+            self.apply(proposal, stamp, Some(step.now), step);
+            Vote::Committed(stamp)
+        };
+        self.vote(asker, vote, step);
+    }
+
+    pub(super) fn vote(&mut self, asker: Asker, vote: Vote, step: &Step) {
+        match Rule::VoteWaitsForDisk.kept() {
+            true => self.outbox.when_durable(asker, Reply::Vote(vote), step),
+            false => self.outbox.now(asker, Reply::Vote(vote)),
+        }
+    }
+
+    /// Carries out an admitted share. `began` is the earliest that it may have been committed.
+    pub(super) fn apply(
+        &mut self,
+        proposal: &Proposal,
+        stamp: Stamp,
+        began: Option<Time>,
+        step: &mut Step,
+    ) {
+        // An earlier leader may have shown this stamp as the version of something else.
+        let version = stamp.max(self.clock.first());
+        for (var, shape) in &proposal.share.creates {
+            step.overlay.edit(Edit::Create(*var, shape.clone(), version));
+        }
+        let mut changed = Vec::new();
+        for write in &proposal.share.writes {
+            changed.extend(self.write(write, version, step));
+        }
+        step.overlay.edit(Edit::Outcome(proposal.id, Some(Outcome::Committed(stamp))));
+        for key in
+            changed.into_iter().chain(proposal.share.creates.iter().map(|(var, _)| var.head()))
+        {
+            self.watches.fire(key, began, step);
+            self.lines.stir(key);
+        }
+        self.leave(proposal.ticket);
+    }
+
+    /// Returns the key whose version it changed. Writing what is already there changes none.
+    fn write(&mut self, write: &Write, stamp: Stamp, step: &mut Step) -> Option<Key> {
+        let (key, delta) = match *write {
+            Write::Set(key, _) => (key, 0),
+            Write::Add(key, delta) => (key, delta),
+            Write::Put(var, _) => (var.head(), 1),
+            Write::Take(item) => (item.var.head(), -1),
+        };
+        let old = step.state().cell(key).expect("an admitted share writes to cells that exist");
+        let content = match (write, &old.content) {
+            (Write::Set(_, value), _) => Content::Value(value.clone()),
+            (_, Content::Count(count)) => Content::Count(count.saturating_add(delta)),
+            (_, Content::Value(_)) => unreachable!("an admitted share adds only to counts"),
+        };
+        if content == old.content {
+            return None;
+        }
+        // Changes to a count may be decided out of the order of their stamps.
+        let version = stamp.max(old.version.next());
+        self.clock.raise(version, step);
+        step.overlay.edit(Edit::Cell(key, Cell { version, content }));
+        match write {
+            Write::Put(var, value) => {
+                step.overlay.edit(Edit::Item(var.at(version.0), Some(value.clone())))
+            }
+            Write::Take(item) => step.overlay.edit(Edit::Item(*item, None)),
+            Write::Set(..) | Write::Add(..) => {}
+        }
+        Some(key)
+    }
+}

@@ -1,0 +1,98 @@
+//! Choosing the item that a take gets.
+//!
+//! An item is a key, and a loan is a turn on it: it expires, and yields to an older ticket. A bag
+//! lends each taker a different item, so they do not conflict. A queue has only its front to lend,
+//! so its takers line up at the head instead. Neither says "empty" while an item might come back.
+
+use tessel_wire::{Access, Ask, Key, Stamp, Ticket, VarId};
+
+use super::lines::Wait;
+use super::{Leader, Step};
+use crate::Time;
+use crate::state::Items;
+
+impl Leader {
+    /// The item's index and the start of its span, or nothing if the attempt has taken them all.
+    pub(super) fn lend(
+        &mut self,
+        ticket: Ticket,
+        ask: &Ask,
+        items: &Items,
+        taken: &[u64],
+        now: Time,
+    ) -> Result<Option<(u64, Stamp)>, Wait> {
+        if items.is_queue() {
+            let after = taken.iter().max().map_or(0, |last| last.saturating_add(1));
+            let Some((&index, _)) = items.items.get_next(&after) else { return Ok(None) };
+            self.enter(ticket, ask, Access::POP, now)?;
+            self.lines.take_turn(ask.key, Access::POP, ticket, now)?;
+            self.lines.take_turn(ask.key.var.at(index), Access::WRITE, ticket, now)?;
+            // It has been at the front only since the last pop.
+            return Ok(Some((index, items.head.version)));
+        }
+        let bag = ask.key.var;
+        let index = match self.on_loan_to(ticket, bag, items, taken) {
+            Some(index) => index,
+            None if items.items.keys().all(|index| taken.contains(index)) => return Ok(None),
+            None => (self.oldest_free(bag, items, taken))
+                .or_else(|| self.lent_to_youngest(ticket, bag, items, taken))
+                .ok_or(Wait::InLine(ask.key, Access::empty()))?,
+        };
+        self.enter(ticket, ask, Access::CHANGE, now)?;
+        self.lines.take_turn(bag.at(index), Access::WRITE, ticket, now)?;
+        Ok(Some((index, Stamp(index))))
+    }
+
+    /// If `key` is an item, it is now free again or gone. Either ends the wait of the next taker.
+    pub(super) fn notice_loan_ended(&mut self, key: Key, step: &Step) {
+        let Some(lent_below) = self.lent_below.get_mut(&key.var).filter(|_| key.index != 0) else {
+            return;
+        };
+        match step.state().variable(key.var).and_then(|var| var.items()) {
+            Some(bag) if bag.items.contains_key(&key.index) => {
+                *lent_below = key.index.min(*lent_below)
+            }
+            Some(bag) if !bag.items.is_empty() => {}
+            _ => drop(self.lent_below.remove(&key.var)),
+        }
+        self.lines.stir(key.var.head());
+    }
+
+    /// A loan from an earlier attempt, or one whose answer was lost.
+    fn on_loan_to(&self, ticket: Ticket, bag: VarId, items: &Items, taken: &[u64]) -> Option<u64> {
+        (self.lines.turns_of(ticket))
+            .filter(|key| key.var == bag && !taken.contains(&key.index))
+            .find(|&key| {
+                items.items.contains_key(&key.index) && self.lines.holder(key) == Some(ticket)
+            })
+            .map(|key| key.index)
+    }
+
+    fn oldest_free(&mut self, bag: VarId, items: &Items, taken: &[u64]) -> Option<u64> {
+        let lent_below = self.lent_below.entry(bag).or_default();
+        let is_free = |&index: &u64| {
+            self.lines.holder(bag.at(index)).is_none()
+                && self.lines.marks(bag.at(index)).next().is_none()
+        };
+        let mut free =
+            items.items.range(*lent_below..).map(|(&index, _)| index).filter(is_free).peekable();
+        *lent_below = *free.peek()?;
+        free.find(|index| !taken.contains(index))
+    }
+
+    fn lent_to_youngest(
+        &self,
+        ticket: Ticket,
+        bag: VarId,
+        items: &Items,
+        taken: &[u64],
+    ) -> Option<u64> {
+        (items.items.keys())
+            .filter(|&index| {
+                !taken.contains(index) && self.lines.marks(bag.at(*index)).next().is_none()
+            })
+            .filter_map(|&index| Some((self.lines.holder(bag.at(index))?, index)))
+            .max()
+            .and_then(|(borrower, index)| (borrower > ticket).then_some(index))
+    }
+}

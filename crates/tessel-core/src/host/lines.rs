@@ -1,0 +1,288 @@
+//! Who is using each key, and who is next.
+//!
+//! A key has a line only while it is in use. Three things can be in it:
+//! - **Marks**, of undecided commits. Safety rests on them, and only a decision ends one.
+//! - **Turns**, held by tickets. They are leases, and an older ticket takes one from a younger.
+//! - **Waiters**. One *in line* keeps out younger tickets that conflict with it; one *aside* does not.
+//!
+//! Turns and waiters are sorted by access and then by age, so that among thousands it takes a few
+//! steps to find the oldest that conflicts.
+
+use std::collections::BTreeSet;
+use std::ops::Bound::{Excluded, Unbounded};
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use tessel_wire::{Access, Key, SessionId, Stamp, Ticket, TxId};
+
+use super::Asker;
+use super::claims::Claim;
+use crate::Time;
+
+/// How long turns and places in line outlast their gateway's last word.
+const LEASE: Duration = Duration::from_millis(90);
+const SWEEP: Duration = Duration::from_millis(10);
+
+const YOUNGEST: Ticket = Ticket { drawn: Stamp(u64::MAX), session: SessionId(u64::MAX) };
+
+/// Where a request waits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wait {
+    /// For a turn with this access, or having one, for marks to drain.
+    InLine(Key, Access),
+    /// For the key's marks to drain, so as to read it. New prepares hold back a little for it.
+    Draining(Key),
+    /// For a mark to end.
+    Aside(Key),
+}
+
+impl Wait {
+    pub fn key(self) -> Key {
+        let (Self::InLine(key, _) | Self::Draining(key) | Self::Aside(key)) = self;
+        key
+    }
+}
+
+/// Entries by access, then by age.
+#[derive(Clone, Debug, Default)]
+struct Ranks(BTreeSet<(Access, Ticket, Asker)>);
+
+impl Ranks {
+    /// The oldest entry with each access.
+    fn fronts(&self) -> impl Iterator<Item = (Access, Ticket, Asker)> {
+        std::iter::successors(self.0.first(), |(access, ..)| {
+            self.0.range((Excluded((*access, YOUNGEST, Asker::default())), Unbounded)).next()
+        })
+        .copied()
+    }
+
+    fn has_older(&self, access: Access, ticket: Ticket) -> bool {
+        self.fronts().any(|(other, oldest, _)| oldest < ticket && other.conflicts_with(access))
+    }
+
+    /// Removes the younger entries that conflict, and says whether there were any.
+    fn oust_younger(&mut self, access: Access, ticket: Ticket) -> bool {
+        let rivals = self.fronts().filter(|(other, ..)| other.conflicts_with(access));
+        let rivals: Vec<_> = rivals.map(|(other, ..)| other).collect();
+        let mut ousted = 0;
+        for other in rivals {
+            let at = |ticket| Excluded((other, ticket, Asker::default()));
+            ousted += self.0.extract_if((at(ticket), at(YOUNGEST)), |_| true).count();
+        }
+        ousted > 0
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+struct Line {
+    marks: Vec<(TxId, Claim)>,
+    turns: Ranks,
+    waiters: Ranks,
+    aside: Vec<Asker>,
+    draining: bool,
+}
+
+/// A ticket that has turns or places in line here.
+#[derive(Clone, Debug, Default)]
+struct Lease {
+    expires: Time,
+    /// Some may have been taken from it since.
+    turns: Vec<(Key, Access)>,
+    waiters: Vec<Asker>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Lines {
+    lines: FxHashMap<Key, Line>,
+    leases: FxHashMap<Ticket, Lease>,
+    /// Keys whose waiters may now be able to go on.
+    stirred: Vec<Key>,
+    swept: Time,
+}
+
+/// Marks.
+impl Lines {
+    pub fn marks(&self, key: Key) -> impl Iterator<Item = &Claim> + Clone {
+        self.lines.get(&key).into_iter().flat_map(|line| &line.marks).map(|(_, claim)| claim)
+    }
+
+    pub fn markers(&self, key: Key) -> impl Iterator<Item = TxId> {
+        self.lines.get(&key).into_iter().flat_map(|line| &line.marks).map(|&(id, _)| id)
+    }
+
+    pub fn is_marked_against(&self, key: Key, access: Access) -> bool {
+        self.marks(key).any(|mark| mark.access.conflicts_with(access))
+    }
+
+    pub fn mark(&mut self, id: TxId, claim: Claim) {
+        self.lines.entry(claim.key).or_default().marks.push((id, claim));
+    }
+
+    pub fn unmark(&mut self, id: TxId, key: Key) {
+        if let Some(line) = self.lines.get_mut(&key) {
+            line.marks.retain(|(other, _)| *other != id);
+            self.stirred.push(key);
+        }
+    }
+
+    pub fn is_draining(&self, key: Key) -> bool {
+        self.lines.get(&key).is_some_and(|line| line.draining)
+    }
+}
+
+/// Turns.
+impl Lines {
+    /// Whether an older ticket has, or is waiting for, a turn that conflicts.
+    pub fn has_older(&self, key: Key, access: Access, ticket: Ticket) -> bool {
+        self.lines.get(&key).is_some_and(|line| {
+            line.turns.has_older(access, ticket) || line.waiters.has_older(access, ticket)
+        })
+    }
+
+    /// Takes a turn, from younger tickets if need be, and then waits for conflicting marks to end.
+    pub fn take_turn(
+        &mut self,
+        key: Key,
+        access: Access,
+        ticket: Ticket,
+        now: Time,
+    ) -> Result<(), Wait> {
+        if self.has_older(key, access, ticket) {
+            return Err(Wait::InLine(key, access));
+        }
+        let line = self.lines.entry(key).or_default();
+        if line.turns.oust_younger(access, ticket) {
+            self.stirred.push(key);
+        }
+        if line.turns.0.insert((access, ticket, Asker::default())) {
+            self.lease(ticket, now).turns.push((key, access));
+        }
+        if self.is_marked_against(key, access) { Err(Wait::InLine(key, access)) } else { Ok(()) }
+    }
+
+    /// Some ticket that has a turn on `key`.
+    pub fn holder(&self, key: Key) -> Option<Ticket> {
+        self.lines.get(&key)?.turns.0.first().map(|&(_, ticket, _)| ticket)
+    }
+
+    /// The keys that `ticket` has been given turns on.
+    pub fn turns_of(&self, ticket: Ticket) -> impl Iterator<Item = Key> {
+        self.leases.get(&ticket).into_iter().flat_map(|lease| &lease.turns).map(|&(key, _)| key)
+    }
+
+    pub fn renew(&mut self, tickets: &[Ticket], now: Time) {
+        for ticket in tickets {
+            if let Some(lease) = self.leases.get_mut(ticket) {
+                lease.expires = now + LEASE;
+            }
+        }
+    }
+
+    pub fn end_turn(&mut self, ticket: Ticket, key: Key) {
+        let Some(lease) = self.leases.get_mut(&ticket) else { return };
+        let ended: Vec<_> = lease.turns.extract_if(.., |(held, _)| *held == key).collect();
+        self.vacate(ticket, ended);
+    }
+
+    /// Ends all of a ticket's turns, and returns the requests that it may still have waiting.
+    #[must_use]
+    pub fn end_lease(&mut self, ticket: Ticket) -> Vec<Asker> {
+        let Some(lease) = self.leases.remove(&ticket) else { return Vec::new() };
+        self.vacate(ticket, lease.turns);
+        lease.waiters
+    }
+
+    /// A silent node's tickets expire together, so it holds up each line once, not once for each.
+    pub fn expired(&mut self, now: Time) -> Vec<Ticket> {
+        if now < self.next_timer() {
+            return Vec::new();
+        }
+        self.swept = now;
+        let expired = self.leases.iter().filter(|(_, lease)| lease.expires <= now);
+        expired.map(|(&ticket, _)| ticket).collect()
+    }
+
+    pub fn next_timer(&self) -> Time {
+        if self.leases.is_empty() { Time::NEVER } else { self.swept + SWEEP }
+    }
+
+    fn lease(&mut self, ticket: Ticket, now: Time) -> &mut Lease {
+        let lease = self.leases.entry(ticket).or_default();
+        lease.expires = now + LEASE;
+        lease
+    }
+
+    fn vacate(&mut self, ticket: Ticket, turns: Vec<(Key, Access)>) {
+        for (key, access) in turns {
+            if let Some(line) = self.lines.get_mut(&key) {
+                line.turns.0.remove(&(access, ticket, Asker::default()));
+                self.stirred.push(key);
+            }
+        }
+    }
+}
+
+/// Waiters.
+impl Lines {
+    pub fn join(&mut self, wait: Wait, ticket: Ticket, asker: Asker) {
+        let line = self.lines.entry(wait.key()).or_default();
+        match wait {
+            Wait::InLine(_, access) => drop(line.waiters.0.insert((access, ticket, asker))),
+            Wait::Draining(_) | Wait::Aside(_) => line.aside.push(asker),
+        }
+        line.draining |= matches!(wait, Wait::Draining(_));
+    }
+
+    /// Makes a place in line last only as long as its ticket's lease.
+    pub fn tie_to_lease(&mut self, ticket: Ticket, asker: Asker, now: Time) {
+        let lease =
+            self.leases.entry(ticket).or_insert(Lease { expires: now + LEASE, ..Lease::default() });
+        if !lease.waiters.contains(&asker) {
+            lease.waiters.push(asker);
+        }
+    }
+
+    pub fn quit(&mut self, wait: Wait, ticket: Ticket, asker: Asker) {
+        let Some(line) = self.lines.get_mut(&wait.key()) else { return };
+        match wait {
+            Wait::InLine(_, access) => drop(line.waiters.0.remove(&(access, ticket, asker))),
+            Wait::Draining(_) | Wait::Aside(_) => line.aside.retain(|&other| other != asker),
+        }
+    }
+
+    /// Has the key's waiters try again.
+    pub fn stir(&mut self, key: Key) {
+        if self.lines.contains_key(&key) {
+            self.stirred.push(key);
+        }
+    }
+
+    pub fn next_stirred(&mut self) -> Option<Key> {
+        self.stirred.pop()
+    }
+
+    pub fn take_aside(&mut self, key: Key) -> Vec<Asker> {
+        let Some(line) = self.lines.get_mut(&key) else { return Vec::new() };
+        line.draining = false;
+        std::mem::take(&mut line.aside)
+    }
+
+    /// The oldest waiter in line whose access is none of `stuck`.
+    pub fn front(&self, key: Key, stuck: &[Access]) -> Option<(Access, Asker)> {
+        let fronts = self.lines.get(&key)?.waiters.fronts();
+        let oldest =
+            fronts.filter(|(access, ..)| !stuck.contains(access)).min_by_key(|front| front.1);
+        oldest.map(|(access, _, asker)| (access, asker))
+    }
+
+    pub fn remove_if_unused(&mut self, key: Key) {
+        if let Some(Line { marks, turns, waiters, aside, .. }) = self.lines.get(&key)
+            && marks.is_empty()
+            && turns.0.is_empty()
+            && waiters.0.is_empty()
+            && aside.is_empty()
+        {
+            self.lines.remove(&key);
+        }
+    }
+}

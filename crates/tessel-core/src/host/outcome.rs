@@ -1,0 +1,163 @@
+//! What a host remembers of transactions, and when it may forget.
+//!
+//! - A transaction with no record here is not committed, or else everyone who could ask about it
+//!   has learnt that it is: gateways say `Forget` only then.
+//! - Before saying so, the host makes sure that it stays true. It logs a fence, unless the
+//!   transaction was born below the watermark and would be refused anyway.
+//! - A deposed leader can be behind a decision that has since been forgotten everywhere else. So a
+//!   leader acts on the absence of a record, its own or another host's, only after a lead check.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tessel_wire::host::{Decision, Proposal, Reply, Vote};
+use tessel_wire::log::{Edit, Outcome};
+use tessel_wire::{Access, Stamp, TxId};
+
+use super::claims::{Claim, View};
+use super::{Asker, Leader, Output, Step};
+use crate::Time;
+use crate::rules::Rule;
+
+/// How long a participant waits for a decision before it has one sought.
+const RECOVER_AFTER: Duration = Duration::from_millis(200);
+/// How far the watermark trails the clock. A commit delayed by more than this may have to rerun.
+const FENCE_LIFE: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Debug)]
+pub struct Undecided {
+    proposal: Arc<Proposal>,
+    claims: Vec<Claim>,
+    /// Nothing if an earlier leader prepared it.
+    pub prepared: Option<Time>,
+    recover_at: Time,
+}
+
+impl Leader {
+    /// Marks again what earlier leaders prepared.
+    pub(super) fn inherit(&mut self, step: &Step) {
+        for (_, outcome) in step.state().outcomes() {
+            if let Outcome::Prepared(_, proposal) = outcome {
+                let claims = View::new(step.state(), &proposal.share).claims(&proposal.share);
+                let claims = claims.expect("a prepared share stays valid");
+                self.hold_undecided(proposal, claims, None, step.now);
+            }
+        }
+    }
+
+    pub(super) fn hold_undecided(
+        &mut self,
+        proposal: &Arc<Proposal>,
+        claims: Vec<Claim>,
+        prepared: Option<Time>,
+        now: Time,
+    ) {
+        for &claim in &claims {
+            if claim.access != Access::READ || Rule::ReadsAreMarked.kept() {
+                self.lines.mark(proposal.id, claim);
+            }
+        }
+        let recover_at = prepared.map_or(now, |at| at + RECOVER_AFTER);
+        self.recover_at = self.recover_at.min(recover_at);
+        self.undecided.insert(
+            proposal.id,
+            Undecided { proposal: proposal.clone(), claims, prepared, recover_at },
+        );
+    }
+
+    pub(super) fn inquire(&mut self, asker: Asker, id: TxId, step: &mut Step) {
+        let vote = match step.state().outcome(id) {
+            Some(Outcome::Prepared(stamp, _)) => Vote::Yes(*stamp),
+            Some(Outcome::Committed(stamp)) => Vote::Committed(*stamp),
+            Some(Outcome::Fenced) => Vote::Absent,
+            None => {
+                if id.born >= step.state().watermark() && Rule::FenceBeforeNo.kept() {
+                    step.overlay.edit(Edit::Outcome(id, Some(Outcome::Fenced)));
+                    self.clock.follow(id.born, step.now);
+                    self.sweep_fences_at = self.sweep_fences_at.min(step.now + FENCE_LIFE);
+                }
+                Vote::Absent
+            }
+        };
+        self.vote(asker, vote, step);
+    }
+
+    pub(super) fn decide(&mut self, asker: Asker, id: TxId, decision: Decision, step: &mut Step) {
+        let check = Rule::AbsenceChecksLead.kept();
+        match decision {
+            Decision::Absent if check && self.undecided.contains_key(&id) => {
+                self.outbox.abort_when_checked(id)
+            }
+            Decision::Absent | Decision::Refused => self.abort(id, step),
+            Decision::Commit(stamp) => {
+                self.finish(id, stamp, step);
+                match step.state().outcome(id) {
+                    None if check => {
+                        self.outbox.when_checked(asker, Reply::Done, step.overlay.head())
+                    }
+                    _ => self.outbox.when_durable(asker, Reply::Done, step),
+                }
+            }
+        }
+    }
+
+    fn finish(&mut self, id: TxId, stamp: Stamp, step: &mut Step) {
+        let Some(undecided) = self.unmark(id) else { return };
+        if Rule::DecisionRaisesClock.kept() {
+            self.clock.raise(stamp, step);
+        }
+        self.apply(&undecided.proposal, stamp, undecided.prepared, step);
+    }
+
+    /// Its ticket keeps its turns, since the rerun would only take them back.
+    pub(super) fn abort(&mut self, id: TxId, step: &mut Step) {
+        match self.unmark(id) {
+            Some(_) => step.overlay.edit(Edit::Outcome(id, None)),
+            None => self.dismiss_commit(id),
+        }
+    }
+
+    fn unmark(&mut self, id: TxId) -> Option<Undecided> {
+        let undecided = self.undecided.remove(&id)?;
+        undecided.claims.iter().for_each(|claim| self.lines.unmark(id, claim.key));
+        Some(undecided)
+    }
+
+    pub(super) fn forget(&mut self, asker: Asker, ids: Vec<TxId>, step: &mut Step) {
+        for id in ids {
+            if let Some(Outcome::Committed(_)) = step.state().outcome(id) {
+                step.overlay.edit(Edit::Outcome(id, None));
+            }
+        }
+        self.outbox.when_checked(asker, Reply::Done, step.overlay.head());
+    }
+
+    /// No one aborts on a timeout. A participant left waiting has the others asked.
+    pub(super) fn recover(&mut self, now: Time, out: &mut Vec<Output>) {
+        if now < self.recover_at {
+            return;
+        }
+        for (&id, undecided) in self.undecided.iter_mut().filter(|(_, it)| it.recover_at <= now) {
+            undecided.recover_at = now + RECOVER_AFTER;
+            out.push(Output::Recover(id, undecided.proposal.hosts.clone()));
+        }
+        self.recover_at =
+            self.undecided.values().map(|it| it.recover_at).min().unwrap_or(Time::NEVER);
+    }
+
+    /// Moves the watermark past the old fences, which then have nothing left to keep out.
+    pub(super) fn sweep_fences(&mut self, step: &mut Step) {
+        if step.now < self.sweep_fences_at {
+            return;
+        }
+        let old = Stamp(self.clock.pace(step.now).0.saturating_sub(FENCE_LIFE.as_micros() as u64));
+        let fences = step.state().outcomes().filter(|(_, outcome)| **outcome == Outcome::Fenced);
+        let (swept, kept): (Vec<_>, Vec<_>) =
+            fences.map(|(id, _)| id).partition(|id| id.born < old);
+        if let Some(last) = swept.iter().max() {
+            step.overlay.edit(Edit::Watermark(last.born.next().max(step.state().watermark())));
+        }
+        swept.into_iter().for_each(|id| step.overlay.edit(Edit::Outcome(id, None)));
+        self.sweep_fences_at = if kept.is_empty() { Time::NEVER } else { step.now + FENCE_LIFE };
+    }
+}

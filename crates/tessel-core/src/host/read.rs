@@ -1,0 +1,175 @@
+//! Answering queries.
+//!
+//! An answer is true from its `since` up to the clock shown with it. Every later commit gets a
+//! stamp above that clock, but an undecided one may land below it. So a query waits for the marks
+//! that could change its answer.
+
+use std::time::Duration;
+
+use tessel_wire::host::Reply;
+use tessel_wire::*;
+
+use super::lines::Wait;
+use super::{Asker, Leader, Step};
+use crate::Time;
+use crate::rules::Rule;
+use crate::state::Position;
+
+/// A query without a turn that has waited this long, and still meets new marks, is told to get one.
+const PATIENCE: Duration = Duration::from_millis(25);
+
+impl Leader {
+    pub(super) fn query(
+        &mut self,
+        asker: Asker,
+        ticket: Ticket,
+        query: &Query,
+        arrived: Time,
+        step: &mut Step,
+    ) -> Result<(), Wait> {
+        let answer = match self.answer(ticket, query, step) {
+            Err(Wait::Draining(key)) if self.is_overtaken(key, arrived, step.now) => {
+                Answer::Conflict
+            }
+            answer => answer?,
+        };
+        match (query, &answer) {
+            (_, Answer::Conflict) => self.outbox.now(asker, Reply::Answer(answer)),
+            (Query::Confirm { .. }, _) => self.confirm(asker, Reply::Answer(answer), step),
+            _ if self.clock.is_under_ceiling() => self.outbox.now(asker, Reply::Answer(answer)),
+            _ => self.outbox.when_durable(asker, Reply::Answer(answer), step),
+        }
+        Ok(())
+    }
+
+    fn is_overtaken(&self, key: Key, arrived: Time, now: Time) -> bool {
+        now - arrived > PATIENCE
+            && self
+                .lines
+                .markers(key)
+                .all(|id| self.undecided[&id].prepared.is_some_and(|at| at > arrived))
+    }
+
+    fn confirm(&mut self, asker: Asker, reply: Reply, step: &Step) {
+        let shown = if Rule::ConfirmWaitsForDisk.kept() {
+            step.overlay.head()
+        } else {
+            Position::default()
+        };
+        match Rule::ConfirmChecksLead.kept() {
+            true => self.outbox.when_checked(asker, reply, shown),
+            false => self.outbox.when_durable(asker, reply, step),
+        }
+    }
+
+    fn answer(&mut self, ticket: Ticket, query: &Query, step: &mut Step) -> Result<Answer, Wait> {
+        let term = self.term;
+        match *query {
+            Query::Read { ref asks, at } => {
+                let seen = self.read_all(ticket, asks, step)?;
+                self.clock.raise(at, step);
+                Ok(Answer::Read { seen, clock: self.clock.show(step), term })
+            }
+            Query::Extend { ref facts, at } | Query::Confirm { ref facts, at } => {
+                if !facts.iter().all(|&fact| self.holds_from(fact, at, step)) {
+                    return Ok(Answer::Conflict);
+                }
+                for &fact in facts {
+                    if let Fact::Version(key, _) = fact {
+                        self.drain(key, Rule::ConfirmWaitsForMarks)?;
+                    }
+                }
+                if Rule::ConfirmRaisesClock.kept() {
+                    self.clock.raise(at, step);
+                }
+                Ok(Answer::Holds { clock: self.clock.show(step).max(at), term })
+            }
+        }
+    }
+
+    fn holds_from(&self, fact: Fact, at: Stamp, step: &Step) -> bool {
+        match fact {
+            Fact::Version(key, version) => step.state().version(key) == version,
+            Fact::Within(key, bounds) => {
+                self.within_since(key, bounds, step).is_some_and(|since| since <= at)
+            }
+        }
+    }
+
+    fn read_all(&mut self, ticket: Ticket, asks: &[Ask], step: &Step) -> Result<Vec<Seen>, Wait> {
+        let (mut all, mut weight) = (Vec::with_capacity(asks.len()), 0);
+        for ask in asks {
+            let seen = self.read(ticket, ask, step)?;
+            weight += size_of::<Seen>();
+            if let Found::Value(value) | Found::Item { value, .. } = &seen.found {
+                weight += value.weight();
+            }
+            if weight > limits::TRANSACTION_BYTES {
+                break;
+            }
+            all.push(seen);
+        }
+        Ok(all)
+    }
+
+    fn read(&mut self, ticket: Ticket, ask: &Ask, step: &Step) -> Result<Seen, Wait> {
+        let Some(cell) = step.state().cell(ask.key) else {
+            // The commit that creates it may be undecided here, though its maker has been answered.
+            self.drain(ask.key.var.head(), Rule::ReadWaitsForMarks)?;
+            return Ok(Seen { found: Found::Missing, version: Stamp::NEVER, since: Stamp::NEVER });
+        };
+        let seen = |found, since| Ok(Seen { found, version: cell.version, since });
+        match (&ask.want, &cell.content) {
+            (&Want::Turn(access), _) => {
+                self.lines.take_turn(ask.key, access, ticket, step.now)?;
+                return seen(Found::Turn, Stamp::NEVER);
+            }
+            (Want::Exact, _) => {}
+            (_, Content::Value(_)) => return seen(Found::WrongKind, Stamp::NEVER),
+            (&Want::Within(bounds), _) => {
+                if let Some(since) = self.within_since(ask.key, bounds, step) {
+                    self.enter(ticket, ask, Access::CHANGE, step.now)?;
+                    return seen(Found::Within, since);
+                }
+            }
+            (Want::Item { taken }, _) => {
+                let Some(items) = step.state().variable(ask.key.var).and_then(|var| var.items())
+                else {
+                    return seen(Found::WrongKind, Stamp::NEVER);
+                };
+                if let Some((index, since)) = self.lend(ticket, ask, items, taken, step.now)? {
+                    return seen(Found::Item { index, value: items.items[&index].clone() }, since);
+                }
+            }
+        }
+        // "Short" and "empty" are exact answers too: they conflict with whatever would end them.
+        self.enter(ticket, ask, Access::READ, step.now)?;
+        self.drain(ask.key, Rule::ReadWaitsForMarks)?;
+        match &cell.content {
+            Content::Value(value) => seen(Found::Value(value.clone()), cell.version),
+            Content::Count(count) => seen(Found::Count(*count), cell.version),
+        }
+    }
+
+    /// Takes the turn that `ask` wants, if any, for an answer that uses the key with `access`.
+    pub(super) fn enter(
+        &mut self,
+        ticket: Ticket,
+        ask: &Ask,
+        access: Access,
+        now: Time,
+    ) -> Result<(), Wait> {
+        match ask.turn {
+            Turn::None => Ok(()),
+            Turn::Shared => self.lines.take_turn(ask.key, access, ticket, now),
+            Turn::Sole => self.lines.take_turn(ask.key, Access::WRITE, ticket, now),
+        }
+    }
+
+    fn drain(&self, key: Key, rule: Rule) -> Result<(), Wait> {
+        match rule.kept() && self.lines.is_marked_against(key, Access::READ) {
+            true => Err(Wait::Draining(key)),
+            false => Ok(()),
+        }
+    }
+}

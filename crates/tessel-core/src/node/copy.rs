@@ -1,0 +1,100 @@
+//! A node's copy of one host: a replica always, and a leader for as long as Raft says so.
+
+use tessel_wire::host::{Reply, ToHost};
+use tessel_wire::log::Outcome;
+use tessel_wire::status::CopyStatus;
+use tessel_wire::{HostId, NodeId};
+
+use super::{Effect, bounce};
+use crate::Time;
+use crate::host::{Leader, Output, Step};
+use crate::replica::{Lead, Replica};
+
+pub struct HostCopy {
+    host: HostId,
+    pub replica: Replica,
+    leader: Option<Leader>,
+    /// The last round of the lead check. The numbers go on from one leader to the next.
+    round: u64,
+}
+
+impl HostCopy {
+    pub fn new(host: HostId, replica: Replica) -> Self {
+        Self { host, replica, leader: None, round: 0 }
+    }
+
+    pub fn handle(&mut self, from: NodeId, message: ToHost, now: Time, out: &mut Vec<Output>) {
+        self.follow_lead(now, out);
+        match (&mut self.leader, self.replica.lead()) {
+            (Some(leader), Lead::Serving(_)) => {
+                leader.handle(
+                    from,
+                    message,
+                    &mut Step { overlay: self.replica.overlay_mut(), now },
+                );
+            }
+            _ => out.push(bounce(from, &message, self.replica.term(), Reply::NotLeader)),
+        }
+    }
+
+    pub fn poll_leader(&mut self, now: Time, out: &mut Vec<Output>) {
+        self.follow_lead(now, out);
+        let Some(leader) = &mut self.leader else { return };
+        let (lead, checked) = (self.replica.lead(), self.replica.checked());
+        let mut step = Step { overlay: self.replica.overlay_mut(), now };
+        if let Lead::Serving(_) = lead {
+            leader.poll(checked, &mut step, out);
+        }
+        leader.release(checked, &step, out);
+    }
+
+    /// Hands the leader's edits to the log, and the log's progress to the leader.
+    pub fn poll_replica(&mut self, now: Time, effects: &mut Vec<Effect>, out: &mut Vec<Output>) {
+        if let Some(round) = self.leader.as_mut().and_then(Leader::start_check) {
+            self.round = round;
+            self.replica.check_lead(round);
+        }
+        self.replica.poll(now, effects);
+        if self.follow_lead(now, out) {
+            self.replica.poll(now, effects);
+        }
+        if let Some(leader) = &mut self.leader {
+            let checked = self.replica.checked();
+            leader.release(checked, &Step { overlay: self.replica.overlay_mut(), now }, out);
+        }
+    }
+
+    pub fn next_timer(&self) -> Time {
+        match (&self.leader, self.replica.lead()) {
+            (Some(leader), Lead::Serving(_)) => leader.next_timer().min(self.replica.next_timer()),
+            _ => self.replica.next_timer(),
+        }
+    }
+
+    pub fn status(&self) -> CopyStatus {
+        let state = self.replica.overlay().state();
+        let undecided =
+            state.outcomes().filter(|(_, outcome)| matches!(outcome, Outcome::Prepared(..)));
+        CopyStatus {
+            host: self.host,
+            replica: self.replica.status(),
+            variables: state.variable_count() as u64,
+            undecided: undecided.count() as u64,
+            outcomes: state.outcomes().len() as u64,
+            leader: self.leader.as_ref().map(Leader::status),
+        }
+    }
+
+    /// Makes or ends the leader to match the replica. Says whether it made one.
+    fn follow_lead(&mut self, now: Time, out: &mut Vec<Output>) -> bool {
+        let lead = self.replica.lead();
+        let mut step = Step { overlay: self.replica.overlay_mut(), now };
+        let reigns = |term| lead == Lead::Serving(term) || lead == Lead::Draining(term);
+        if let Some(deposed) = self.leader.take_if(|leader| !reigns(leader.term())) {
+            deposed.depose(&step, out);
+        }
+        let (None, Lead::Serving(term)) = (&self.leader, lead) else { return false };
+        self.leader = Some(Leader::new(self.host, term, self.round, &mut step));
+        true
+    }
+}

@@ -1,0 +1,255 @@
+//! One node: a gateway, and a copy of each host that the map places here.
+//!
+//! The driver feeds [`Node::handle`] every input that is ready, calls [`Node::poll`] once, carries
+//! out the effects, and sleeps until more input comes or [`Node::next_timer`]. Whatever arrives
+//! together thus shares one log entry, one flush and one packet.
+
+mod copy;
+mod post;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tessel_wire::host::{FromHost, Reply, ToHost};
+use tessel_wire::peer::PeerMessage;
+use tessel_wire::status::NodeStatus;
+use tessel_wire::worker::{FromWorker, Request, Response, ToWorker};
+use tessel_wire::{ClusterMap, HostId, NodeId, Stamp, Term};
+
+use self::copy::HostCopy;
+use self::post::Post;
+use crate::Time;
+use crate::disk::{DiskEvent, DiskJob, Stored};
+use crate::gateway::{Gateway, Outgoing};
+use crate::host::Output;
+use crate::replica::Replica;
+use crate::state::Overlay;
+
+/// One connection from a worker. The driver never uses a number twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnId(pub u64);
+
+/// Something that happened to a node.
+#[derive(Debug)]
+pub enum Input {
+    /// A worker connected. It will be sent a welcome.
+    WorkerJoined(ConnId),
+    /// A worker's message.
+    Worker(ConnId, FromWorker),
+    /// A worker's connection ended, for whatever reason.
+    WorkerLeft(ConnId),
+    /// A connection to this peer was made, by either side.
+    PeerLinked(NodeId),
+    /// A peer's message.
+    Peer(NodeId, PeerMessage),
+    /// This peer's machine closed or refused a connection, so the peer has probably died. A hint.
+    PeerLost(NodeId),
+    /// News from the disk.
+    Disk(DiskEvent),
+    /// A map that this process has just committed to the directory. The node passes it on.
+    Map(Arc<ClusterMap>),
+}
+
+/// Something for the driver to do.
+#[derive(Debug)]
+pub enum Effect {
+    /// Send this, or drop it if the peer cannot be reached or is not keeping up. Never send it twice.
+    Peer(NodeId, PeerMessage),
+    /// Send this, or end the connection.
+    Worker(ConnId, ToWorker),
+    /// Start this work. A [`DiskJob::Map`] also brings the peers' addresses up to date.
+    Disk(DiskJob),
+}
+
+/// See the [module](self).
+pub struct Node {
+    id: NodeId,
+    seed: u64,
+    gateway: Gateway,
+    copies: BTreeMap<HostId, HostCopy>,
+    post: Post,
+    /// What the leaders here, and the gateway, have said and the node has not yet passed on.
+    from_leaders: Vec<Output>,
+    from_gateway: Vec<Outgoing>,
+}
+
+impl Node {
+    /// Starts from what was on disk. `seed` must be drawn afresh at every start, since the disk may
+    /// be an old one.
+    pub fn start(id: NodeId, map: Arc<ClusterMap>, stored: Stored, seed: u64, now: Time) -> Self {
+        let gateway = Gateway::new(id, map, seed);
+        let (copies, post, from_leaders, from_gateway) = Default::default();
+        let mut node = Self { id, seed, gateway, copies, post, from_leaders, from_gateway };
+        node.start_copies(stored, now);
+        node
+    }
+
+    /// Takes in one input.
+    pub fn handle(&mut self, input: Input, now: Time) {
+        match input {
+            Input::WorkerJoined(conn) => self.gateway.handle_joined(conn, now),
+            Input::Worker(conn, message) => self.handle_worker(conn, message, now),
+            Input::WorkerLeft(conn) => self.gateway.handle_left(conn, now),
+            Input::PeerLinked(peer) => self.post.send(peer, PeerMessage::Epoch(self.map().epoch)),
+            Input::Peer(from, message) => self.handle_peer(from, message, now),
+            Input::PeerLost(peer) => {
+                self.gateway.handle_peer_lost(peer, now);
+                self.copies.values_mut().for_each(|copy| copy.replica.handle_peer_lost(peer, now));
+            }
+            Input::Disk(event) => {
+                let (DiskEvent::Flushed(host, _)
+                | DiskEvent::Saved(host, _)
+                | DiskEvent::WantSnapshot(host)) = event;
+                if let Some(copy) = self.copies.get_mut(&host) {
+                    copy.replica.handle_disk(event, now);
+                }
+            }
+            Input::Map(map) => {
+                self.adopt(map.clone(), now);
+                for &peer in map.members.keys().filter(|&&peer| peer != self.id) {
+                    self.post.send(peer, PeerMessage::Map(map.clone()));
+                }
+            }
+        }
+    }
+
+    /// Runs the timers that are due, and appends all that there is to do to `effects`.
+    pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) {
+        let first = effects.len();
+        // The gateway and the leaders here finish talking before the edits are cut into an entry.
+        loop {
+            self.copies.values_mut().for_each(|copy| copy.poll_leader(now, &mut self.from_leaders));
+            self.gateway.poll(now);
+            if self.pass_on(now) {
+                continue;
+            }
+            self.copies
+                .values_mut()
+                .for_each(|copy| copy.poll_replica(now, effects, &mut self.from_leaders));
+            if self.from_leaders.is_empty() {
+                break;
+            }
+        }
+        self.post.flush(now, effects, first);
+        effects.extend(
+            self.gateway.take_responses().map(|(conn, message)| Effect::Worker(conn, message)),
+        );
+    }
+
+    /// When to poll again, if no input comes first.
+    pub fn next_timer(&self) -> Time {
+        let copies = self.copies.values().map(HostCopy::next_timer);
+        copies.fold(self.gateway.next_timer().min(self.post.next_timer()), Time::min)
+    }
+
+    /// The newest map that this node has seen.
+    pub fn map(&self) -> &Arc<ClusterMap> {
+        self.gateway.map()
+    }
+
+    /// The state of this node's copy of `host`, for a checker to look at.
+    pub fn state(&self, host: HostId) -> Option<&Overlay> {
+        self.copies.get(&host).map(|copy| copy.replica.overlay())
+    }
+
+    /// A report for an operator.
+    pub fn status(&self) -> NodeStatus {
+        let copies = self.copies.values().map(HostCopy::status).collect();
+        NodeStatus {
+            node: self.id,
+            gateway: self.gateway.status(),
+            copies,
+        }
+    }
+
+    fn handle_worker(&mut self, conn: ConnId, message: FromWorker, now: Time) {
+        match message.request {
+            Request::Status => {}
+            Request::Override { host, gone } => {
+                self.copies.entry(host).and_modify(|copy| copy.replica.override_wait(gone, now));
+            }
+            _ => return self.gateway.handle_worker(conn, message, now),
+        }
+        self.gateway.respond(conn, message.id, Response::Status(Box::new(self.status())), now);
+    }
+
+    fn handle_peer(&mut self, from: NodeId, message: PeerMessage, now: Time) {
+        match message {
+            PeerMessage::ToHost(message) => self.handle_request(from, message, now),
+            PeerMessage::FromHost(message) => self.gateway.handle_host(from, message, now),
+            PeerMessage::Replica(host, message) => match self.copies.get_mut(&host) {
+                Some(copy) => copy.replica.handle_message(from, message, now),
+                // The sender's map may be newer, and place a copy here.
+                None => self.post.send(from, PeerMessage::Epoch(self.map().epoch)),
+            },
+            PeerMessage::Epoch(epoch) if epoch < self.map().epoch => {
+                self.post.send(from, PeerMessage::Map(self.map().clone()));
+            }
+            PeerMessage::Epoch(_) => {}
+            PeerMessage::Map(map) => self.adopt(map, now),
+        }
+    }
+
+    fn handle_request(&mut self, from: NodeId, message: ToHost, now: Time) {
+        match self.copies.get_mut(&message.host) {
+            Some(copy) => copy.handle(from, message, now, &mut self.from_leaders),
+            None => self.from_leaders.push(bounce(from, &message, Term(0), Reply::NotLeader)),
+        }
+    }
+
+    /// Delivers what the gateway and the leaders have said. Says whether any of it was for this node.
+    fn pass_on(&mut self, now: Time) -> bool {
+        let mut messages = std::mem::take(&mut self.from_gateway);
+        for output in self.from_leaders.drain(..) {
+            let (to, reply, urgent) = match output {
+                Output::Send(to, reply) => (to, reply, true),
+                Output::SendLater(to, reply) => (to, reply, false),
+                Output::Recover(id, hosts) => {
+                    self.gateway.recover(id, hosts, now);
+                    continue;
+                }
+            };
+            messages.push(Outgoing { to, message: PeerMessage::FromHost(reply), urgent });
+        }
+        self.gateway.take_outgoing(now, &mut messages);
+        let mut any_local = false;
+        for Outgoing { to, message, urgent } in messages.drain(..) {
+            any_local |= to == self.id;
+            match (to == self.id, urgent) {
+                (true, _) => self.handle_peer(to, message, now),
+                (false, true) => self.post.send(to, message),
+                (false, false) => self.post.send_later(to, message, now),
+            }
+        }
+        self.from_gateway = messages;
+        any_local
+    }
+
+    fn adopt(&mut self, map: Arc<ClusterMap>, now: Time) {
+        if map.cluster == self.map().cluster && map.epoch > self.map().epoch {
+            self.post.save(map.clone());
+            self.gateway.set_map(map);
+            self.start_copies(Stored::new(), now);
+        }
+    }
+
+    fn start_copies(&mut self, mut stored: Stored, now: Time) {
+        let map = self.map().clone();
+        for host in map.copies_on(self.id) {
+            self.copies.entry(host).or_insert_with(|| {
+                let (copies, stored) =
+                    (map.hosts[&host].clone(), stored.remove(&host).unwrap_or_default());
+                let seed = self.seed.wrapping_add(host.0.into());
+                HostCopy::new(host, Replica::start(host, self.id, copies, stored, seed, now))
+            });
+        }
+    }
+}
+
+/// Hands a request back untouched.
+fn bounce(to: NodeId, message: &ToHost, term: Term, reply: Reply) -> Output {
+    Output::Send(
+        to,
+        FromHost { host: message.host, id: message.id, term, clock: Stamp::NEVER, reply },
+    )
+}
