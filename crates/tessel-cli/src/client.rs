@@ -1,0 +1,68 @@
+//! What the commands that look at a running cluster share.
+
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use tessel::{Attempt, Failure, Tessel, Tx};
+use tessel_launch::Survey;
+
+use crate::settings::DEFAULT_ADDRESS;
+
+/// A healthy node answers at once, so one that takes longer is reported as silent.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(clap::Args)]
+pub struct Client {
+    /// Any of the cluster's nodes, separated by commas
+    #[arg(long, short, value_name = "HOST:PORT", value_delimiter = ',')]
+    #[arg(env = "TESSEL_ADDRESS", default_value = DEFAULT_ADDRESS)]
+    address: Vec<String>,
+    /// Print JSON, one object a line
+    #[arg(long)]
+    pub json: bool,
+    /// Give up after this many seconds
+    #[arg(long, value_name = "SECONDS", default_value = "10", value_parser = seconds)]
+    pub timeout: Duration,
+}
+
+impl Client {
+    pub fn probe_timeout(&self) -> Duration {
+        self.timeout.min(PROBE_TIMEOUT)
+    }
+
+    pub fn survey(&self) -> Result<Survey> {
+        Ok(Survey::take(&self.address, self.probe_timeout())?)
+    }
+
+    /// Runs `work` on a connection, and closes it so that the hosts may forget its commits.
+    pub fn with_cluster<T>(&self, work: impl AsyncFnOnce(&Tessel) -> Result<T>) -> Result<T> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        runtime.block_on(async {
+            let tessel = Tessel::connect(self.address.clone()).await?;
+            let result = work(&tessel).await;
+            tessel.close().await;
+            result
+        })
+    }
+
+    /// Connects, and runs one transaction within the time allowed.
+    pub fn transact<T>(
+        &self,
+        body: impl AsyncFnOnce(&Tessel, &Tx) -> Attempt<T> + Clone,
+    ) -> Result<T> {
+        self.with_cluster(async |tessel| {
+            let outcome = tessel.atomically_within(self.timeout, async |tx| body(tessel, tx).await);
+            outcome.await.map_err(|failure| match failure {
+                Failure::NotApplied(error) => error.into(),
+                Failure::InDoubt(id) => {
+                    anyhow!("the time ran out with the outcome unknown; ask `tessel resolve {id}`")
+                }
+            })
+        })
+    }
+}
+
+pub fn seconds(text: &str) -> Result<Duration, &'static str> {
+    let seconds = text.parse().ok().filter(|seconds| (0.001..1e9).contains(seconds));
+    seconds.map(Duration::from_secs_f64).ok_or("expected a positive number of seconds")
+}

@@ -1,0 +1,91 @@
+//! The `tessel` command.
+//!
+//! Results go to standard output and everything else to standard error. A command that fails ends
+//! with one sentence that says what to do, and a non-zero exit.
+
+mod client;
+mod init;
+mod json;
+mod node;
+mod output;
+mod overrule;
+mod settings;
+mod status;
+mod up;
+mod variables;
+
+use std::io;
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+use crate::output::note;
+
+/// Distributed, durable software transactional memory.
+#[derive(Parser)]
+#[command(name = "tessel", version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run a cluster on this machine until Ctrl-C
+    Up(up::Up),
+    /// Run one node
+    Node(node::Node),
+    /// Found a cluster from running nodes, once
+    Init(init::Init),
+    /// Show each node and host, and what is wrong
+    Status(status::Status),
+    /// Print a variable's value
+    Get(variables::Get),
+    /// Change a variable's value, creating it if the name is new
+    Set(variables::Set),
+    /// Print a variable's value each time it changes
+    Watch(variables::Watch),
+    /// List the registered names
+    Names(variables::Names),
+    /// Find out whether a transaction that was left in doubt committed
+    Resolve(variables::Resolve),
+    /// Make restarted copies stop waiting for a node that is gone for good
+    Override(overrule::Override),
+}
+
+fn main() -> ExitCode {
+    match run(Cli::parse().command) {
+        Ok(code) => code,
+        // Whoever was reading, `head` say, has had enough.
+        Err(error) if is_broken_pipe(&error) => ExitCode::SUCCESS,
+        Err(error) => {
+            note(format_args!("error: {}", output::sentence(&error)));
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run(command: Command) -> anyhow::Result<ExitCode> {
+    match command {
+        Command::Up(up) => up.run(),
+        Command::Node(node) => node.run(),
+        Command::Init(init) => init.run(),
+        Command::Status(status) => status.run(),
+        Command::Get(get) => get.run(),
+        Command::Set(set) => set.run(),
+        Command::Watch(watch) => watch.run(),
+        Command::Names(names) => names.run(),
+        Command::Resolve(resolve) => resolve.run(),
+        Command::Override(order) => order.run(),
+    }?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn is_broken_pipe(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe)
+}
+
+#[test]
+fn the_flags_are_consistent() {
+    <Cli as clap::CommandFactory>::command().debug_assert();
+}

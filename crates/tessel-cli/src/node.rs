@@ -1,0 +1,104 @@
+//! `tessel node`: one node, until it is told to stop or its disk fails.
+//!
+//! It never founds a cluster. On an empty folder it waits for `tessel init`, or learns from its peers
+//! that it is a member that has lost its disk. It is safe to kill at any moment.
+
+use std::io::{self, IsTerminal};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::{env, process, thread};
+
+use anyhow::{Context, Result, ensure};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+use tessel_launch::LIFELINE_VARIABLE;
+use tessel_node::{Config, Listener};
+use tessel_store::Folder;
+use tracing::level_filters::LevelFilter;
+use tracing_subscriber::EnvFilter;
+
+use crate::settings::{DEFAULT_ADDRESS, Settings};
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "TESSEL_LOG says what is logged to standard error, such as `debug` or `warn`."
+)]
+pub struct Node {
+    #[command(flatten)]
+    settings: Settings,
+    /// A TOML file whose keys are these flags' names. Flags and the environment override it
+    #[arg(long, short, env = "TESSEL_CONFIG", value_name = "FILE")]
+    config: Option<PathBuf>,
+}
+
+impl Node {
+    pub fn run(self) -> Result<()> {
+        let from_file = self.config.as_deref().map(Settings::read).transpose()?;
+        let settings = self.settings.or(from_file.unwrap_or_default());
+        settings.check_addresses()?;
+        start_logging()?;
+        if env::var_os(LIFELINE_VARIABLE).is_some() {
+            thread::spawn(exit_with_stdin);
+        }
+        tessel_node::raise_file_limit();
+
+        let node = Arc::new(start(settings)?);
+        let (mut signals, stopper) = (Signals::new([SIGINT, SIGTERM])?, node.clone());
+        thread::spawn(move || {
+            signals.forever().next();
+            tracing::info!("stopping");
+            stopper.stop();
+        });
+        Ok(node.wait()?)
+    }
+}
+
+fn start(settings: Settings) -> Result<tessel_node::Node> {
+    let dir = settings.dir.context("a node needs a data folder; name one with --dir")?;
+    let mut folder = Folder::open(&dir)?;
+    if let Some(limit) = settings.log_limit {
+        folder.set_log_limit(limit.as_u64());
+    }
+    let mut listener = Listener::bind(settings.listen.as_deref().unwrap_or(DEFAULT_ADDRESS))?;
+    if let Some(address) = settings.advertise {
+        listener = listener.advertise(address);
+    }
+    check_address(&folder, listener.address())?;
+    let seeds = settings.peers.unwrap_or_default();
+    let config = Config { listener: Some(listener), machine: settings.machine, seeds };
+    Ok(tessel_node::Node::start(folder, config)?)
+}
+
+/// At any other address than the map's, the node would run and no one would find it.
+fn check_address(folder: &Folder, address: &str) -> Result<()> {
+    let Some((identity, map)) = folder.membership() else { return Ok(()) };
+    let known = map.members.get(&identity.node).map_or("", |member| &member.address);
+    ensure!(
+        known.is_empty() || known == address,
+        "{} belongs to node {} of cluster {}, whose address is {known} and not {address}; \
+         listen on or advertise that address, or choose this node's own folder",
+        folder.path().display(),
+        identity.node,
+        map.cluster,
+    );
+    Ok(())
+}
+
+fn start_logging() -> Result<()> {
+    let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into());
+    let filter = filter.with_env_var("TESSEL_LOG").from_env().context("TESSEL_LOG is not valid")?;
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(io::stderr)
+        .with_ansi(io::stderr().is_terminal())
+        .log_internal_errors(false)
+        .init();
+    Ok(())
+}
+
+/// The launcher holds the other end of standard input for as long as it lives.
+fn exit_with_stdin() {
+    _ = io::copy(&mut io::stdin(), &mut io::sink());
+    tracing::warn!("stopping, since the process that launched this node is gone");
+    process::exit(1);
+}

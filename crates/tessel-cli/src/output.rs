@@ -1,0 +1,45 @@
+//! Printing. Unlike `println!`, nothing here panics when its reader has gone.
+
+use std::fmt::Display;
+use std::io::{self, Write};
+
+use tabwriter::TabWriter;
+
+/// Prints a line of the result.
+pub fn say(line: impl Display) -> io::Result<()> {
+    writeln!(io::stdout(), "{line}")
+}
+
+/// Tells whoever is watching, if anyone is.
+pub fn note(line: impl Display) {
+    _ = writeln!(io::stderr(), "{line}");
+}
+
+/// Prints rows of tab-separated cells, lined up.
+pub fn table(rows: impl IntoIterator<Item = String>) -> io::Result<()> {
+    let mut table = TabWriter::new(io::stdout());
+    rows.into_iter().try_for_each(|row| writeln!(table, "{row}"))?;
+    table.flush()
+}
+
+/// An error and its causes, without those that it already quotes.
+pub fn sentence(error: &anyhow::Error) -> String {
+    error.chain().skip(1).map(ToString::to_string).fold(error.to_string(), |text, cause| {
+        if text.contains(&cause) { text } else { format!("{text}: {cause}") }
+    })
+}
+
+/// "node 2", or "nodes 2, 3 and 5".
+pub fn listed<T: Display>(noun: &str, items: impl IntoIterator<Item = T>) -> String {
+    let items: Vec<_> = items.into_iter().map(|item| item.to_string()).collect();
+    match &items[..] {
+        [] => format!("no {noun}"),
+        [only] => format!("{noun} {only}"),
+        [rest @ .., last] => format!("{noun}s {} and {last}", rest.join(", ")),
+    }
+}
+
+/// "1 node", or "3 nodes".
+pub fn counted(count: u64, noun: &str) -> String {
+    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
+}

@@ -1,0 +1,112 @@
+//! A node's settings. A flag overrides the environment, which overrides the file.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow};
+use bytesize::ByteSize;
+use serde::Deserialize;
+
+/// Loopback, so that nothing is exposed until someone asks for it.
+pub const DEFAULT_ADDRESS: &str = "127.0.0.1:7400";
+
+const LEAST_LOG_LIMIT: ByteSize = ByteSize::mib(1);
+
+#[derive(Debug, Default, PartialEq, clap::Args, Deserialize)]
+#[serde(default, deny_unknown_fields, rename_all = "kebab-case")]
+pub struct Settings {
+    /// The node's data folder, which is created if need be
+    #[arg(long, short, env = "TESSEL_DIR")]
+    pub dir: Option<PathBuf>,
+    /// Where to listen for workers and other nodes [default: 127.0.0.1:7400]
+    #[arg(long, short, env = "TESSEL_LISTEN", value_name = "HOST:PORT")]
+    pub listen: Option<String>,
+    /// The address at which others reach this node, if it is not the one it listens on
+    #[arg(long, env = "TESSEL_ADVERTISE", value_name = "HOST:PORT")]
+    pub advertise: Option<String>,
+    /// Other nodes, separated by commas. A node whose folder is empty learns from them who it is
+    #[arg(long, alias = "seeds", env = "TESSEL_PEERS", value_name = "HOST:PORT")]
+    #[arg(value_delimiter = ',')]
+    pub peers: Option<Vec<String>>,
+    /// The same for nodes that fail together, so that a host's copies are kept apart
+    /// [default: this machine's identity]
+    #[arg(long, env = "TESSEL_MACHINE", value_name = "NAME")]
+    pub machine: Option<String>,
+    /// How large the log may grow before snapshots shrink it, such as 64MiB
+    #[arg(long, env = "TESSEL_LOG_LIMIT", value_name = "SIZE", value_parser = log_limit)]
+    pub log_limit: Option<ByteSize>,
+}
+
+impl Settings {
+    /// Reads a TOML file whose keys are the flags' names.
+    pub fn read(path: &Path) -> Result<Self> {
+        let text = fs::read_to_string(path)
+            .with_context(|| format!("could not read {}", path.display()))?;
+        Self::parse(&text).with_context(|| format!("{} is not valid", path.display()))
+    }
+
+    fn parse(text: &str) -> Result<Self> {
+        let settings: Self = toml::from_str(text).map_err(|error| {
+            let before = &text[..error.span().map_or(0, |span| span.start)];
+            anyhow!("line {}: {}", before.matches('\n').count() + 1, error.message())
+        })?;
+        settings.log_limit.map(check_log_limit).transpose().map_err(anyhow::Error::msg)?;
+        Ok(settings)
+    }
+
+    /// Fills in from `fallback` what is not set here.
+    pub fn or(self, fallback: Self) -> Self {
+        Self {
+            dir: self.dir.or(fallback.dir),
+            listen: self.listen.or(fallback.listen),
+            advertise: self.advertise.or(fallback.advertise),
+            peers: self.peers.or(fallback.peers),
+            machine: self.machine.or(fallback.machine),
+            log_limit: self.log_limit.or(fallback.log_limit),
+        }
+    }
+
+    /// Catches a mistyped address now, rather than when the node first needs it.
+    pub fn check_addresses(&self) -> Result<()> {
+        let is_address = |text: &str| {
+            let parts = text.rsplit_once(':');
+            parts.is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())
+        };
+        let mut all = self.peers.iter().flatten().chain(&self.listen).chain(&self.advertise);
+        match all.find(|text| !is_address(text)) {
+            Some(text) => Err(anyhow!("`{text}` is not an address; write it as HOST:PORT")),
+            None => Ok(()),
+        }
+    }
+}
+
+pub fn log_limit(text: &str) -> Result<ByteSize, String> {
+    check_log_limit(text.parse().map_err(|_| "expected a size, such as 64MiB")?)
+}
+
+fn check_log_limit(limit: ByteSize) -> Result<ByteSize, String> {
+    if limit < LEAST_LOG_LIMIT {
+        return Err(format!("the log limit must be at least {LEAST_LOG_LIMIT}"));
+    }
+    Ok(limit)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn flags_override_the_file() {
+        let file = Settings::parse("dir = 'a'\npeers = ['b:1']\nlog-limit = '8MiB'").unwrap();
+        let settings = Settings { dir: Some("c".into()), ..Settings::default() }.or(file);
+        assert_eq!(settings.dir, Some("c".into()));
+        assert_eq!(settings.peers, Some(vec!["b:1".to_owned()]));
+        assert_eq!(settings.log_limit, Some(ByteSize::mib(8)));
+    }
+
+    #[test]
+    fn a_misspelt_key_is_named_with_its_line() {
+        let error = Settings::parse("dir = 'a'\nlisen = 'b:1'").unwrap_err().to_string();
+        assert!(error.starts_with("line 2: unknown field `lisen`"), "{error}");
+    }
+}

@@ -1,0 +1,146 @@
+//! `tessel status`: each node and host, and what is wrong.
+//!
+//! It succeeds whenever a node answers, however unwell the cluster is: that is when it is needed.
+
+mod problems;
+
+use std::io;
+
+use anyhow::Result;
+use serde_json::{Value, json};
+use tessel_launch::Survey;
+use tessel_wire::status::Role;
+use tessel_wire::{HostId, NodeId};
+
+use crate::client::Client;
+use crate::output::{counted, listed, say, table};
+
+#[derive(clap::Args)]
+pub struct Status {
+    #[command(flatten)]
+    client: Client,
+}
+
+impl Status {
+    pub fn run(self) -> Result<()> {
+        let survey = self.client.survey()?;
+        Ok(if self.client.json { say(to_json(&survey)) } else { print_words(&survey) }?)
+    }
+}
+
+fn print_words(survey: &Survey) -> io::Result<()> {
+    let problems = problems::find(survey);
+    let verdict = match (survey.is_served(), problems.is_empty()) {
+        (true, true) => "is healthy",
+        (true, false) => "serves every host, but needs attention",
+        (false, _) => "is not serving every host",
+    };
+    let running = survey.nodes.values().flatten().count();
+    say(format_args!(
+        "Cluster {} {verdict}: {running} of {} up, {}.\n",
+        survey.map.cluster,
+        counted(survey.nodes.len() as u64, "node"),
+        counted(survey.live_variables(), "live variable"),
+    ))?;
+    let heading = "node\taddress\tstate\tworkers\tparked\tcommits\tconflicts".to_owned();
+    table([heading].into_iter().chain(survey.nodes.keys().map(|&node| node_row(survey, node))))?;
+    say("")?;
+    let heading = "host\tled by\tvariables\tundecided\tcopies, home first".to_owned();
+    table(
+        [heading].into_iter().chain(survey.map.hosts.keys().map(|&host| host_row(survey, host))),
+    )?;
+    problems.iter().try_for_each(|problem| say(format_args!("\n{problem}")))
+}
+
+fn node_row(survey: &Survey, node: NodeId) -> String {
+    let address = &survey.map.members[&node].address;
+    match survey.report(node).map(|report| &report.gateway) {
+        Some(gateway) => format!(
+            "{node}\t{address}\tup\t{}\t{}\t{}\t{}",
+            gateway.workers, gateway.parked, gateway.commits, gateway.conflicts
+        ),
+        None => format!("{node}\t{address}\tdown\t-\t-\t-\t-"),
+    }
+}
+
+fn host_row(survey: &Survey, host: HostId) -> String {
+    let suffix = if host == HostId::DIRECTORY { " (directory)" } else { "" };
+    let leader = listed("node", survey.leader(host));
+    let copies = survey.map.hosts[&host].iter().map(|&node| match role(survey, host, node) {
+        Some(Role::Waiting(on)) => format!("{node} waiting for {}", listed("node", on)),
+        role => format!("{node} {}", role_name(role)),
+    });
+    let (variables, undecided) = (survey.variables(host), undecided(survey, host));
+    let copies = copies.collect::<Vec<_>>().join(", ");
+    format!("{host}{suffix}\t{leader}\t{variables}\t{undecided}\t{copies}")
+}
+
+fn to_json(survey: &Survey) -> Value {
+    let problems = problems::find(survey);
+    json!({
+        "cluster": survey.map.cluster.to_string(),
+        "healthy": problems.is_empty(),
+        "served": survey.is_served(),
+        "live_variables": survey.live_variables(),
+        // Every variable stays in memory.
+        "dormant_variables": 0,
+        "problems": problems,
+        "nodes": survey.nodes.keys().map(|&node| node_json(survey, node)).collect::<Value>(),
+        "hosts": survey.map.hosts.keys().map(|&host| host_json(survey, host)).collect::<Value>(),
+    })
+}
+
+fn node_json(survey: &Survey, node: NodeId) -> Value {
+    let (member, report) = (&survey.map.members[&node], survey.nodes[&node].as_ref());
+    json!({
+        "node": node,
+        "address": member.address,
+        "machine": member.machine,
+        "up": report.is_ok(),
+        "error": report.err(),
+        "gateway": report.ok().map(|report| &report.gateway),
+    })
+}
+
+fn host_json(survey: &Survey, host: HostId) -> Value {
+    let nodes = &survey.map.hosts[&host];
+    let copies = nodes.iter().map(|&node| {
+        let (copy, role) = (survey.copy(host, node), role(survey, host, node));
+        json!({
+            "node": node,
+            "role": role_name(role),
+            "waiting_for": if let Some(Role::Waiting(on)) = role { &on[..] } else { &[] },
+            "term": copy.map(|copy| copy.replica.term),
+            "last_index": copy.map(|copy| copy.replica.last_index),
+            "applied_index": copy.map(|copy| copy.replica.applied_index),
+            "outcomes": copy.map(|copy| copy.outcomes),
+        })
+    });
+    json!({
+        "host": host,
+        "home": nodes[0],
+        "leader": survey.leader(host),
+        "variables": survey.variables(host),
+        "undecided": undecided(survey, host),
+        "copies": copies.collect::<Value>(),
+    })
+}
+
+fn undecided(survey: &Survey, host: HostId) -> u64 {
+    survey.copies(host).map(|(_, copy)| copy.undecided).max().unwrap_or(0)
+}
+
+fn role(survey: &Survey, host: HostId, node: NodeId) -> Option<&Role> {
+    survey.copy(host, node).map(|copy| &copy.replica.role)
+}
+
+fn role_name(role: Option<&Role>) -> &'static str {
+    match role {
+        Some(Role::Leader) => "leader",
+        Some(Role::Mirror) => "mirror",
+        Some(Role::CatchingUp) => "catching up",
+        Some(Role::Waiting(_)) => "waiting",
+        Some(Role::Blank) => "blank",
+        None => "down",
+    }
+}

@@ -1,0 +1,94 @@
+//! What is wrong with a cluster and what to do about it, causes before their effects.
+
+use std::collections::BTreeMap;
+
+use tessel_launch::Survey;
+use tessel_wire::status::Role;
+use tessel_wire::{HostId, NodeId};
+
+use crate::output::listed;
+
+/// Empty if the cluster is healthy.
+pub fn find(survey: &Survey) -> Vec<String> {
+    let silent = survey.nodes.iter().filter_map(|(&node, report)| {
+        report.as_ref().err().map(|why| silent_node(survey, node, why))
+    });
+    let returning = survey.nodes.keys().flat_map(|&node| returning_copies(survey, node));
+    let hosts = survey.map.hosts.keys().filter_map(|&host| host_trouble(survey, host));
+    silent.chain(returning).chain(hosts).collect()
+}
+
+fn silent_node(survey: &Survey, node: NodeId, why: &str) -> String {
+    let map = &survey.map;
+    let folder = if map.copies_on(node).all(|host| map.hosts[&host].len() > 1) {
+        "If its folder is lost, start it on an empty one with --peers, and it will be refilled."
+    } else {
+        "Its folder holds the only copy of its variables."
+    };
+    let address = &map.members[&node].address;
+    format!("Node {node} does not report at {address}: {why}. Start it again. {folder}")
+}
+
+/// One sentence for all of a node's copies that are in the same position.
+fn returning_copies(survey: &Survey, node: NodeId) -> Vec<String> {
+    let mut waiting = BTreeMap::<NodeId, Vec<HostId>>::new();
+    let mut behind = Vec::new();
+    for copy in survey.report(node).iter().flat_map(|report| &report.copies) {
+        match &copy.replica.role {
+            Role::Waiting(on) => {
+                on.iter().for_each(|&other| waiting.entry(other).or_default().push(copy.host));
+            }
+            Role::CatchingUp => behind.push(copy.host),
+            Role::Mirror | Role::Leader | Role::Blank => {}
+        }
+    }
+    let waiting = waiting.into_iter().map(|(other, hosts)| {
+        let advice = match survey.report(other) {
+            Some(_) => "Both are running: if this lasts, check the network between them.".into(),
+            None => format!(
+                "Start node {other}. If it is gone for good, see `tessel override --gone {other}`."
+            ),
+        };
+        format!(
+            "Node {node} has restarted, and waits for node {other} before it takes part in {}. \
+             {advice}",
+            listed("host", hosts)
+        )
+    });
+    let behind = (!behind.is_empty()).then(|| {
+        format!("Node {node} is catching up on {}, which needs a leader.", listed("host", &behind))
+    });
+    waiting.chain(behind).collect()
+}
+
+fn host_trouble(survey: &Survey, host: HostId) -> Option<String> {
+    let copies = &survey.map.hosts[&host];
+    let home = copies[0];
+    match survey.leader(host) {
+        Some(leader) if leader == home => None,
+        Some(leader) => Some(format!(
+            "Node {leader} stands in for node {home} as the leader of host {host}, and will hand \
+             back by itself."
+        )),
+        None if survey.copies(host).any(|(_, copy)| copy.replica.role == Role::Blank) => {
+            Some(format!(
+                "Host {host} is not served: no copy that answers has its data. Restore the folder \
+                 of one of {}.",
+                listed("node", copies)
+            ))
+        }
+        None => {
+            let ready = survey
+                .copies(host)
+                .filter(|(_, copy)| matches!(copy.replica.role, Role::Leader | Role::Mirror));
+            let (ready, all) = (ready.count(), copies.len());
+            let why = if ready > all / 2 {
+                "its copies are electing a leader. If this lasts, check the network between them"
+                    .to_owned()
+            } else {
+                format!("it needs {} of its copies, and has {ready} of {all}", all / 2 + 1)
+            };
+            Some(format!("Host {host} is not served: {why}."))
+        }
+    }
+}

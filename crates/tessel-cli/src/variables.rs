@@ -1,0 +1,244 @@
+//! `tessel get`, `set`, `watch`, `names` and `resolve`. Each step is one ordinary transaction.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use serde_json::{Value, json};
+use tessel::{
+    Abort, AnyHandle, Attempt, DoubtId, Dynamic, Error, Id, Kind, Outcome, TArray, TBag, TCounter,
+    TQueue, TVar, Tessel, Tx,
+};
+
+use crate::client::Client;
+use crate::json::{from_json, to_json};
+use crate::output::{note, say, table};
+
+/// How many of an array's elements stand for the whole.
+const SHOWN_ELEMENTS: usize = 10;
+
+#[derive(clap::Args)]
+struct Target {
+    /// A registered name, or an id such as var:1.9f3a61c0.7
+    #[arg(value_name = "NAME|ID")]
+    name: String,
+    /// One element of an array
+    #[arg(long, short)]
+    index: Option<u64>,
+}
+
+impl Target {
+    async fn find(&self, tessel: &Tessel, tx: &Tx) -> Attempt<AnyHandle> {
+        let whole = match self.name.parse::<Id>() {
+            Ok(id) => tessel.handle(id)?,
+            Err(_) => tx.lookup(&self.name).await?,
+        };
+        Ok(match (self.index, whole.kind()) {
+            (None, _) => whole,
+            (Some(at), Kind::CounterArray) => whole.cast::<TArray<TCounter>>()?.at(at)?.erase(),
+            (Some(at), Kind::VarArray) => whole.cast::<TArray<TVar<Dynamic>>>()?.at(at)?.erase(),
+            (Some(_), kind) => return Err(Abort::new(format!("a {kind} has no --index"))),
+        })
+    }
+
+    async fn look(&self, tessel: &Tessel, tx: &Tx) -> Attempt<Sight> {
+        let handle = self.find(tessel, tx).await?;
+        Ok(Sight { id: handle.id(), value: content(tx, &handle).await? })
+    }
+
+    fn print(&self, sight: &Sight, json: bool) -> Result<()> {
+        let Sight { id, value } = sight;
+        let (name, kind, id) = (&self.name, id.kind().to_string(), id.to_string());
+        let whole = json!({ "name": name, "id": id, "kind": kind, "value": value });
+        Ok(say(if json { &whole } else { value })?)
+    }
+}
+
+/// A variable, and what it held.
+#[derive(PartialEq)]
+struct Sight {
+    id: Id,
+    value: Value,
+}
+
+async fn content(tx: &Tx, handle: &AnyHandle) -> Attempt<Value> {
+    Ok(match handle.kind() {
+        Kind::Counter => json!(handle.cast::<TCounter>()?.get(tx).await?),
+        Kind::Bag => json!({ "length": handle.cast::<TBag<Dynamic>>()?.len(tx).await? }),
+        Kind::Queue => {
+            let queue = handle.cast::<TQueue<Dynamic>>()?;
+            match queue.len(tx).await? {
+                0 => json!({ "length": 0 }),
+                length => json!({ "length": length, "front": to_json(&queue.peek(tx).await?) }),
+            }
+        }
+        Kind::VarArray => {
+            let array = handle.cast::<TArray<TVar<Dynamic>>>()?;
+            let first =
+                tx.read_many(&array.iter().take(SHOWN_ELEMENTS).collect::<Vec<_>>()).await?;
+            json!({ "length": array.len(), "first": first.iter().map(to_json).collect::<Value>() })
+        }
+        Kind::CounterArray => {
+            let array = handle.cast::<TArray<TCounter>>()?;
+            let first =
+                tx.read_many(&array.iter().take(SHOWN_ELEMENTS).collect::<Vec<_>>()).await?;
+            json!({ "length": array.len(), "first": first })
+        }
+        _ => to_json(&handle.cast::<TVar<Dynamic>>()?.read(tx).await?),
+    })
+}
+
+#[derive(clap::Args)]
+pub struct Get {
+    #[command(flatten)]
+    target: Target,
+    #[command(flatten)]
+    client: Client,
+}
+
+impl Get {
+    pub fn run(self) -> Result<()> {
+        let sight = self.client.transact(async |tessel, tx| self.target.look(tessel, tx).await)?;
+        self.target.print(&sight, self.client.json)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Set {
+    #[command(flatten)]
+    target: Target,
+    /// JSON, such as 7 or '"text"'. {"$ref": "ID"} is a reference, and {"$bytes": "HEX"} is bytes
+    #[arg(allow_negative_numbers = true, value_parser = parse_json)]
+    value: Value,
+    #[command(flatten)]
+    client: Client,
+}
+
+impl Set {
+    pub fn run(self) -> Result<()> {
+        let id = self.client.transact(async |tessel, tx| self.apply(tessel, tx).await)?;
+        self.target.print(&Sight { id, value: self.value }, self.client.json)
+    }
+
+    async fn apply(&self, tessel: &Tessel, tx: &Tx) -> Attempt<Id> {
+        let value = from_json(tessel, &self.value)?;
+        match tx.catch(async |tx| self.target.find(tessel, tx).await).await? {
+            Ok(handle) => assign(tx, &handle, value).await.map(|()| handle.id()),
+            Err(Error::NotFound(name)) if self.target.index.is_none() => {
+                let var = tx.var(value)?;
+                tx.register(&name, &var).await.map(|()| var.id())
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+}
+
+async fn assign(tx: &Tx, handle: &AnyHandle, value: Dynamic) -> Attempt<()> {
+    match (handle.kind(), value.as_i64()) {
+        (Kind::Var, _) => handle.cast::<TVar<Dynamic>>()?.write(tx, value),
+        (Kind::Counter, Some(count @ 0..)) => {
+            let counter = handle.cast::<TCounter>()?;
+            let change = count - counter.get(tx).await?;
+            if change < 0 { counter.take(tx, -change).await } else { counter.add(tx, change) }
+        }
+        (Kind::Counter, _) => Err(Abort::new("a counter holds a whole number, zero or more")),
+        (Kind::VarArray | Kind::CounterArray, _) => {
+            Err(Abort::new("an array is set one element at a time; choose one with --index"))
+        }
+        (kind, _) => Err(Abort::new(format!("a {kind} cannot be set, only a variable or counter"))),
+    }
+}
+
+fn parse_json(text: &str) -> Result<Value, String> {
+    serde_json::from_str(text)
+        .map_err(|error| format!("it is not JSON ({error}); text needs quotes, as in '\"text\"'"))
+}
+
+#[derive(clap::Args)]
+pub struct Watch {
+    #[command(flatten)]
+    target: Target,
+    /// Stop after printing this many values, the first of which is the present one
+    #[arg(long, short = 'n')]
+    count: Option<u64>,
+    #[command(flatten)]
+    client: Client,
+}
+
+impl Watch {
+    pub fn run(self) -> Result<()> {
+        self.client.with_cluster(async |tessel| {
+            let look = async |tx: &Tx| self.target.look(tessel, tx).await;
+            let mut last = tessel.atomically_within(self.client.timeout, look).await?;
+            self.target.print(&last, self.client.json)?;
+            for _ in 1..self.count.unwrap_or(u64::MAX) {
+                last = self.next_change(tessel, &last).await?;
+                self.target.print(&last, self.client.json)?;
+            }
+            Ok(())
+        })
+    }
+
+    /// Parks on the name as well as the variable, so it follows a name that is given to another.
+    async fn next_change(&self, tessel: &Tessel, last: &Sight) -> Result<Sight> {
+        loop {
+            let change = tessel.atomically(async |tx| {
+                let sight = self.target.look(tessel, tx).await?;
+                tx.check(sight != *last).map(|()| sight)
+            });
+            match change.await {
+                Err(error @ (Error::Unreachable(_) | Error::Disconnected)) => {
+                    note(format_args!("still watching, but {error}"));
+                    tokio::time::sleep(Duration::from_millis(500)).await;
+                }
+                result => return Ok(result?),
+            }
+        }
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Names {
+    /// Only the names that start with this
+    prefix: Option<String>,
+    #[command(flatten)]
+    client: Client,
+}
+
+impl Names {
+    pub fn run(self) -> Result<()> {
+        let prefix = self.prefix.as_deref().unwrap_or_default();
+        let names = self.client.transact(async |_, tx| tx.names(prefix).await)?;
+        if !self.client.json {
+            let row = |(name, handle): &(String, AnyHandle)| format!("{name}\t{}", handle.id());
+            return Ok(table(names.iter().map(row))?);
+        }
+        let names = names.iter().map(|(name, handle)| {
+            json!({ "name": name, "id": handle.id().to_string(), "kind": handle.kind().to_string() })
+        });
+        Ok(say(json!({ "names": names.collect::<Value>() }))?)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Resolve {
+    /// The id that came with `InDoubt`
+    id: DoubtId,
+    #[command(flatten)]
+    client: Client,
+}
+
+impl Resolve {
+    pub fn run(self) -> Result<()> {
+        let outcome = self.client.with_cluster(async |tessel| {
+            let outcome = tokio::time::timeout(self.client.timeout, tessel.resolve(&self.id)).await;
+            Ok(outcome.ok().context("the outcome is still unknown; see `tessel status`")??)
+        })?;
+        let committed = outcome == Outcome::Committed;
+        match (self.client.json, committed) {
+            (true, _) => say(json!({ "id": self.id.to_string(), "committed": committed })),
+            (false, true) => say("It committed."),
+            (false, false) => say("It was not applied, and never will be."),
+        }?;
+        Ok(())
+    }
+}
