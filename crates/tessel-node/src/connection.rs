@@ -164,6 +164,11 @@ impl Connection {
         Ok(None)
     }
 
+    /// Closing a socket that has unread input resets it, which can destroy our last words.
+    pub fn discard_input(&mut self) {
+        _ = self.read(&mut [0; SPARE_BYTES]);
+    }
+
     fn read<'a>(&mut self, buffer: &'a mut [u8]) -> Result<&'a [u8], Broken> {
         match (&self.socket).read(buffer) {
             Ok(0) => Err(Broken::Closed),

@@ -176,6 +176,7 @@ impl Door {
     /// Sends a greeting, and closes the connection once it has gone.
     pub fn dismiss(&mut self, mut caller: Caller, greeting: &Greeting) {
         let connection = &mut caller.connection;
+        connection.discard_input();
         connection.queue_opening(greeting);
         if connection.flush().is_ok() && connection.unsent() > 0 {
             self.arrivals += 1;
