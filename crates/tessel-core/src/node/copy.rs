@@ -78,7 +78,8 @@ impl HostCopy {
         CopyStatus {
             host: self.host,
             replica: self.replica.status(),
-            variables: state.variable_count() as u64,
+            // The root array is the host's own, not a program's.
+            variables: state.variable_count().saturating_sub(1) as u64,
             undecided: undecided.count() as u64,
             outcomes: state.outcomes().len() as u64,
             leader: self.leader.as_ref().map(Leader::status),
