@@ -1,0 +1,144 @@
+//! A load whose every transaction spans hosts, and can be accounted for exactly afterwards.
+//!
+//! Each clerk moves stock between bins that all clerks share, and in the same transaction adds one
+//! to a tally of its own on each of two hosts. So a partial transaction shows as tallies that differ
+//! or stock that does not add up, and a lost or repeated one as tallies that are not the number of
+//! commits which the clerk was told of.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use tessel::{Attempt, DoubtId, Error, Failure, Outcome, TVar, Tessel, Tx};
+use tokio::sync::watch;
+use tokio::task::JoinHandle;
+
+use crate::rig::{eventually, in_time, read};
+
+const CLERKS: usize = 12;
+const BINS_PER_HOST: usize = 4;
+const STOCK: i64 = 1000;
+
+pub struct Ledger {
+    bins: Arc<[TVar<i64>]>,
+    clerks: Vec<(Arc<Clerk>, JoinHandle<Option<DoubtId>>)>,
+    stop: watch::Sender<bool>,
+}
+
+struct Clerk {
+    number: usize,
+    bins: Arc<[TVar<i64>]>,
+    tallies: [TVar<i64>; 2],
+    acknowledged: AtomicU64,
+}
+
+impl Ledger {
+    /// Starts the clerks, spread over the nodes at `addresses`.
+    pub async fn start(addresses: &[String]) -> Self {
+        let founder = Tessel::connect(addresses.to_vec()).await.unwrap();
+        let hosts = founder.hosts().await.unwrap();
+        let var =
+            async |at: usize, value| founder.on(hosts[at % hosts.len()]).var(value).await.unwrap();
+        let mut bins = Vec::new();
+        for at in 0..hosts.len() * BINS_PER_HOST {
+            bins.push(var(at, STOCK).await);
+        }
+        let mut ledger =
+            Self { bins: bins.into(), clerks: Vec::new(), stop: watch::Sender::new(false) };
+        for number in 0..CLERKS {
+            let tallies = [var(number, 0).await, var(number + 1, 0).await];
+            let clerk = Arc::new(Clerk {
+                number,
+                bins: ledger.bins.clone(),
+                tallies,
+                acknowledged: 0.into(),
+            });
+            let worker =
+                Tessel::connect(addresses[number % addresses.len()].as_str()).await.unwrap();
+            let task = tokio::spawn(clerk.clone().work(worker, ledger.stop.subscribe()));
+            ledger.clerks.push((clerk, task));
+        }
+        ledger
+    }
+
+    /// Waits until every clerk has committed some more.
+    #[track_caller]
+    pub fn expect_progress(&self) {
+        let before: Vec<_> = self.clerks.iter().map(|(clerk, _)| clerk.acknowledged()).collect();
+        for ((clerk, task), before) in self.clerks.iter().zip(before) {
+            eventually("every clerk commits", || {
+                assert!(!task.is_finished(), "clerk {} has failed", clerk.number);
+                (clerk.acknowledged() >= before + 10).then_some(())
+            });
+        }
+    }
+
+    /// Cancels the clerks' calls, wherever they have got to.
+    pub fn stop(&self) {
+        self.stop.send_replace(true);
+    }
+
+    /// Stops the clerks, and checks the cluster against what they were told.
+    pub async fn audit(self, auditor: &Tessel) {
+        self.stop();
+        let mut expected = Vec::new();
+        for (clerk, task) in self.clerks {
+            let last = match in_time(task).await.unwrap() {
+                Some(doubt) => in_time(auditor.resolve(&doubt)).await.unwrap(),
+                None => Outcome::NotApplied,
+            };
+            expected
+                .push((clerk.acknowledged() as i64 + i64::from(last == Outcome::Committed), clerk));
+        }
+        for (commits, clerk) in expected {
+            let tallies =
+                [read(auditor, &clerk.tallies[0]).await, read(auditor, &clerk.tallies[1]).await];
+            assert_eq!(tallies, [commits; 2], "the tallies of clerk {}", clerk.number);
+        }
+        let mut stock = 0;
+        for bin in self.bins.iter() {
+            stock += read(auditor, bin).await;
+        }
+        assert_eq!(stock, STOCK * self.bins.len() as i64, "the stock in all bins");
+    }
+}
+
+impl Clerk {
+    fn acknowledged(&self) -> u64 {
+        self.acknowledged.load(Ordering::Relaxed)
+    }
+
+    /// Returns the commit that was in doubt when it was told to stop, if one was.
+    async fn work(
+        self: Arc<Self>,
+        worker: Tessel,
+        mut stop: watch::Receiver<bool>,
+    ) -> Option<DoubtId> {
+        while !*stop.borrow() {
+            let stopped = async { _ = stop.wait_for(|&stop| stop).await };
+            match worker.atomically_until(stopped, async |tx| self.transfer(tx).await).await {
+                Ok(()) => _ = self.acknowledged.fetch_add(1, Ordering::Relaxed),
+                Err(Failure::InDoubt(doubt)) => return Some(doubt),
+                Err(Failure::NotApplied(
+                    Error::Unreachable(_) | Error::Disconnected | Error::Cancelled,
+                )) => tokio::time::sleep(Duration::from_millis(10)).await,
+                Err(error) => panic!("clerk {}: {error}", self.number),
+            }
+        }
+        None
+    }
+
+    async fn transfer(&self, tx: &Tx) -> Attempt<()> {
+        // Neighbouring bins are on different hosts.
+        let at = self.number * 5 + self.acknowledged() as usize * 7;
+        let (from, to) = (&self.bins[at % self.bins.len()], &self.bins[(at + 1) % self.bins.len()]);
+        let vars = [from, to, &self.tallies[0], &self.tallies[1]];
+        let values = tx.read_many(vars).await?;
+        assert_eq!(values[2], values[3], "an attempt saw half a transaction");
+        let amount = self.number as i64 + 1;
+        for ((var, value), change) in vars.iter().zip(values).zip([-amount, amount, 1, 1]) {
+            var.write(tx, value + change)?;
+        }
+        Ok(())
+    }
+}

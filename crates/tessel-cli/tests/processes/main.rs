@@ -1,0 +1,9 @@
+//! The shipped binary and the public library, on real processes, sockets and disks.
+
+mod bad_input;
+mod commands;
+mod ledger;
+mod outcomes;
+mod recovery;
+mod rig;
+mod starting;

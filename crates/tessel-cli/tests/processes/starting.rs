@@ -1,0 +1,90 @@
+//! `tessel up`, `node` and `init`.
+
+use std::fs;
+use std::net::TcpStream;
+
+use rustix::process::Signal;
+use tessel_launch::Claim;
+
+use crate::rig::{Process, Up, command, eventually, signal, tessel, text};
+
+fn is_listening(address: &str) -> bool {
+    TcpStream::connect(address).is_ok()
+}
+
+#[test]
+fn up_stops_its_nodes_on_a_signal_and_finds_its_data_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut addresses = None;
+    for (round, stop) in [Signal::INT, Signal::TERM].into_iter().enumerate() {
+        let up = Up::start(dir.path(), 3);
+        let addresses = addresses.get_or_insert(up.addresses());
+        assert_eq!(*addresses, up.addresses());
+        if round == 0 {
+            tessel(&["set", "stock", "7", "--address", &addresses[0]]).ok();
+        }
+        assert_eq!(tessel(&["get", "stock", "--address", &addresses[1]]).ok(), "7");
+        signal(up.process.pid(), stop);
+        assert_eq!(up.process.ok(), "");
+        assert!(!addresses.iter().any(|address| is_listening(address)));
+    }
+}
+
+#[test]
+fn nodes_do_not_outlive_an_up_that_is_killed() {
+    let dir = tempfile::tempdir().unwrap();
+    let up = Up::start(dir.path(), 2);
+    signal(up.process.pid(), Signal::KILL);
+    for node in &up.nodes {
+        eventually("the node exits", || (!is_listening(&node.address)).then_some(()));
+    }
+}
+
+#[test]
+fn up_never_takes_a_used_folder_for_another_cluster() {
+    let dir = tempfile::tempdir().unwrap();
+    let again = |nodes| tessel(&["up", "--nodes", nodes, "--dir", text(dir.path())]);
+    let up = Up::start(dir.path(), 2);
+    again("2").fails_with("in use by a running cluster");
+    signal(up.process.pid(), Signal::TERM);
+    up.process.ok();
+    again("3").fails_with("a cluster of 2 nodes, not 3");
+
+    let (layout, aside) = (dir.path().join("cluster.json"), dir.path().join("aside"));
+    fs::rename(&layout, &aside).unwrap();
+    again("2").fails_with("cluster.json is missing");
+    fs::rename(&aside, &layout).unwrap();
+
+    up.nodes.iter().for_each(|node| fs::remove_dir_all(&node.dir).unwrap());
+    again("2").fails_with("all its data is gone");
+}
+
+#[test]
+fn nodes_set_up_by_flags_the_environment_and_a_file_are_founded_once() {
+    let (dir, ports) = (tempfile::tempdir().unwrap(), Claim::any(3).unwrap());
+    let [a, b, c] = [0, 1, 2].map(|index| ports[index].address());
+    let (folder, file) = (|name| dir.path().join(name), dir.path().join("node.toml"));
+    let settings = format!("dir = {:?}\nlisten = {c:?}\nmachine = 'overridden'\n", folder("c"));
+    fs::write(&file, settings).unwrap();
+    let nodes = [
+        tessel(&["node", "--dir", text(&folder("a")), "--listen", &a]),
+        Process::start(command(&["node"]).env("TESSEL_DIR", folder("b")).env("TESSEL_LISTEN", &b)),
+        tessel(&["node", "--config", text(&file), "--machine", "rack-3"]),
+    ];
+    eventually("a node listens", || is_listening(&a).then_some(()));
+    tessel(&["status", "--address", &a]).fails_with("tessel init");
+
+    let founded = tessel(&["init", &a, &b, &c, "--json", "--timeout", "60"]).json();
+    tessel(&["init", &a, &b, &c]).fails_with("already");
+    let status = eventually("it is healthy", || {
+        Some(tessel(&["status", "--json", "--address", &b]).json())
+            .filter(|now| now["healthy"] == true)
+    });
+    assert_eq!(status["cluster"], founded["cluster"]);
+    assert_eq!(status["nodes"][2]["machine"], "rack-3");
+
+    for node in nodes {
+        signal(node.pid(), Signal::TERM);
+        node.ok();
+    }
+}
