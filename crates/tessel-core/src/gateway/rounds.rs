@@ -137,6 +137,10 @@ impl Gateway {
             (Some(caller), &(Phase::Deciding { stamp, .. } | Phase::Decided { stamp })) => {
                 self.answer(caller, Response::Committed(stamp), now);
             }
+            (_, Phase::Held { .. }) => {
+                round.callers.extend(caller);
+                self.fail(id, None, Response::Refused(Refusal::Conflict), now);
+            }
             _ => round.callers.extend(caller),
         }
     }

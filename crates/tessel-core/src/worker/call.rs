@@ -10,7 +10,7 @@ use std::pin::{Pin, pin};
 use std::task::Poll;
 
 use tessel_wire::worker::{Reason, Request, Response};
-use tessel_wire::{Query, Refusal, Stamp};
+use tessel_wire::{Query, Refusal, Stamp, Ticket};
 
 use super::attempt::Attempt;
 use super::fetch::Forecast;
@@ -53,6 +53,8 @@ pub struct Call {
     /// The attempt that has begun. It has the turns meanwhile.
     tx: Option<Tx>,
     turns: Option<Turns>,
+    /// The ticket that it last parked with, until it has drawn the next.
+    parked: Option<Ticket>,
     forecast: Forecast,
     /// Kept here, so that it outlives a `finish` that is dropped.
     commit: Option<Pending>,
@@ -86,6 +88,7 @@ impl Worker {
             stamp: None,
             tx: None,
             turns: None,
+            parked: None,
             forecast: Forecast::default(),
             commit: None,
         }
@@ -107,6 +110,9 @@ impl Call {
         let home = self.worker.ready().await?.home;
         let fresh = || Turns::new(self.worker.drive(|session, now| session.names.ticket(now)));
         let turns = self.turns.take().unwrap_or_else(fresh);
+        if let Some(parked) = self.parked.take() {
+            self.worker.notify(Request::Resume { parked, ticket: turns.ticket });
+        }
         let tx = self.tx.insert(Tx::new(self.worker.clone(), self.reason, home, turns));
         if self.attempts > 0 {
             // The body may no longer need what failed. If it does, it will ask for itself.
@@ -245,7 +251,7 @@ impl Call {
         else {
             unreachable!("the session passes on only a response that suits");
         };
-        (self.reason, self.turns) = (reason, None);
+        (self.reason, self.turns, self.parked) = (reason, None, Some(ticket));
         Ok(Finish::Rerun)
     }
 }

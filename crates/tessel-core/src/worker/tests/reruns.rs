@@ -54,6 +54,7 @@ fn woken() -> (Script<()>, Ticket) {
     s.answer([text("x", 5, 10), text("y", 5, 10)]);
     let Request::Park { ticket, .. } = s.request() else { panic!("expected a park") };
     s.respond(Response::Rerun(Reason::Woken));
+    assert!(matches!(s.request(), Request::Resume { parked, .. } if parked == ticket));
     (s, ticket)
 }
 
