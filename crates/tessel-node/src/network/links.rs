@@ -98,7 +98,7 @@ impl Links {
         let (me, ours) = (self.dialler.me, self.map().cluster);
         let newer =
             |link: &Link| link.theirs.run == offered.run && link.theirs.serial > offered.serial;
-        let outranked = me < from && self.dials.get(&from).is_some_and(Dial::has_said_hello);
+        let outranked = me < from && self.has_said_hello(from);
         if cluster != ours {
             Err(Rejection::OtherCluster(ours))
         } else if to != me || from == me {
@@ -108,6 +108,10 @@ impl Links {
         } else {
             Ok(())
         }
+    }
+
+    pub fn has_said_hello(&self, peer: NodeId) -> bool {
+        self.dials.get(&peer).is_some_and(Dial::has_said_hello)
     }
 
     /// Makes a link of a connection whose hello has passed [`Links::check`].

@@ -77,6 +77,25 @@ fn crossing_dials_settle_on_one_link_and_lose_nothing() {
 }
 
 #[test]
+fn of_two_hellos_in_flight_the_lower_nodes_wins() {
+    for (me, peer) in [(ONE, TWO), (TWO, ONE)] {
+        let far = listener();
+        let mut rig = Rig::new(me, listener(), &map_of(&[far.address(); 2]));
+        // The rig takes no turn between saying its hello and being sent the peer's.
+        let mut theirs = rig.connect();
+        rig.say(peer, 1);
+        until(|| rig.turn().network.links.has_said_hello(peer));
+        let link = LinkId { run: 1, serial: 1 };
+        theirs.open(&Hello::Peer { cluster: CLUSTER, from: peer, to: me, link });
+
+        let greeting: Greeting = theirs.opening(&mut rig);
+        assert_eq!(greeting == Greeting::Refused(Rejection::Duplicate), me < peer);
+        let mut winner = if me < peer { rig.answer(&far, 2) } else { theirs };
+        assert_eq!(winner.message::<PeerMessage>(&mut rig), PeerMessage::Epoch(1));
+    }
+}
+
+#[test]
 fn a_peer_is_found_by_name_and_need_not_be_in_the_map() {
     let named = Listener::bind("localhost:0").unwrap();
     let (before, after) = (map_of(&[named.address()]), map_of(&[named.address(), ""]));
