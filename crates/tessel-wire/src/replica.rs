@@ -60,7 +60,7 @@ pub enum Body {
     },
     /// A stand-in tells the home to call an election now.
     TakeOver,
-    /// The leader hears no one, and has stepped down.
+    /// The leader has stepped down, because it hears no one or its disk is stuck.
     Resign,
     /// Asks whether the leader's term is still the newest.
     Check {

@@ -25,6 +25,8 @@ const LOYALTY_TICKS: usize = PATIENCE_TICKS - 1;
 /// How long a candidate waits for votes at first. Slow disks and links need the doublings.
 const RACE_TICKS: usize = 3;
 const RACE_DOUBLINGS: u32 = 4;
+/// A copy whose disk has finished nothing for this long answers no poll.
+const STALL_TICKS: usize = 2;
 
 /// This copy's member of the Raft group.
 pub fn member(me: NodeId, log: Log, sizes: Sizes) -> Raft<Log> {
@@ -85,7 +87,9 @@ impl Replica {
     }
 
     pub(super) fn handle_canvass(&mut self, from: NodeId, term: Term, race: Race, end: Point) {
-        if !self.rejoin.may_back(end) {
+        // Encouraging both the others, and then casting no vote, would split theirs.
+        let cannot_vote = race == Race::Poll && self.writer.stalled_ticks() >= STALL_TICKS;
+        if cannot_vote || !self.rejoin.may_back(end) {
             return;
         }
         let better = (self.end(), Reverse(self.rank(self.me))) > (end, Reverse(self.rank(from)));

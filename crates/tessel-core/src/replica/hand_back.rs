@@ -4,7 +4,6 @@
 //! and tells the home to call an election. No edit is rolled back, so no transaction is left in
 //! doubt. If that takes too long it serves again, and waits twice as long before the next try.
 
-use raft::ProgressState;
 use tessel_wire::replica::Body;
 
 use super::Replica;
@@ -57,15 +56,13 @@ impl HandBack {
 impl Replica {
     pub(super) fn tick_hand_back(&mut self) {
         let (home, end) = (self.copies[0], self.end().index);
-        let &raft::Progress { state, matched, .. } = self.progress(home);
+        let matched = self.progress(home).matched;
         let Some(office) = self.office.as_mut().filter(|office| office.serving) else { return };
         let Some(mirror) = office.mirrors.get(&home) else { return };
         // Level with the log as of the last tick, or with what is committed if round trips are long.
         let last_end = std::mem::replace(&mut office.hand_back.last_end, end);
         let level = matched >= last_end.min(self.raft.raft_log.committed);
-        office
-            .hand_back
-            .tick(level && state == ProgressState::Replicate && mirror.silent_ticks <= 2);
+        office.hand_back.tick(level && mirror.silent_ticks <= 2);
     }
 
     pub(super) fn hand_over_if_drained(&mut self) {

@@ -20,6 +20,8 @@ mod office;
 mod peers;
 mod refill;
 mod rejoin;
+#[cfg(test)]
+mod tests;
 mod writer;
 
 use std::time::Duration;
@@ -63,13 +65,13 @@ struct Sizes {
     /// Applied entries kept in memory, in case a copy turns out to lag.
     tail_bytes: usize,
     /// The most kept for a copy that is known to need them, and is catching up.
-    backlog_bytes: usize,
-    /// One append, or one chunk of a snapshot, unless a single entry or edit is larger.
+    catch_up_bytes: usize,
+    /// One append, chunk of a snapshot or spell of applying, unless one entry or edit is larger.
     message_bytes: usize,
 }
 
 const SIZES: Sizes =
-    Sizes { tail_bytes: 8 << 20, backlog_bytes: 256 << 20, message_bytes: 256 << 10 };
+    Sizes { tail_bytes: 8 << 20, catch_up_bytes: 256 << 20, message_bytes: 256 << 10 };
 
 /// See the [module](self).
 pub struct Replica {
@@ -205,9 +207,9 @@ impl Replica {
         effects.append(&mut self.outbox);
     }
 
-    /// When to poll again, if nothing else happens first.
+    /// When to poll again, if nothing else happens first. It may be in the past.
     pub fn next_timer(&self) -> Time {
-        self.next_tick
+        if self.has_backlog() { Time::default() } else { self.next_tick }
     }
 
     /// Who leads.
@@ -263,7 +265,9 @@ impl Replica {
         let period = TICK.as_micros() as u64;
         let alone = self.copies.len() == 1;
         self.next_tick = if alone { Time::NEVER } else { Time(now.0 - now.0 % period) + TICK };
+        self.writer.tick();
         self.ask_around();
+        self.drop_abandoned_snapshot();
         if self.office.is_some() {
             self.tick_in_office();
         } else {
@@ -288,7 +292,7 @@ impl Replica {
             Body::Received { stream, chunks } if current => {
                 self.handle_received(from, stream, chunks)
             }
-            Body::TakeOver if !self.may_stand() => {}
+            Body::TakeOver if !self.may_stand() || self.has_backlog() => {}
             Body::Append { .. } if self.writer.is_swamped() => {}
             // Raft trusts that these name an entry that it has.
             Body::Heartbeat { commit: index } | Body::Appended { index }
@@ -316,12 +320,25 @@ impl Replica {
             self.office = leads.map(|term| Office::new(term, self.peers.nodes()));
         }
         self.rejoin.observe(self.end());
-        let log = &self.raft.raft_log;
-        let (applied, durable) = (log.applied, log.committed.min(log.persisted));
-        if applied < durable {
-            (applied + 1..=durable).for_each(|index| self.apply(index));
-            self.raft.commit_apply(durable);
+        if self.has_backlog() {
+            self.apply_some();
             self.trim_log();
+        }
+    }
+
+    /// Whether an entry that is committed, and flushed here, is yet to be applied.
+    fn has_backlog(&self) -> bool {
+        self.raft.raft_log.has_next_entries()
+    }
+
+    /// A restarted copy has its whole log to apply, and must not keep its node from other work.
+    fn apply_some(&mut self) {
+        let mut bytes = 0;
+        while bytes < self.sizes.message_bytes && self.has_backlog() {
+            let index = self.raft.raft_log.applied + 1;
+            bytes += self.raft.store().entry(index).data.len();
+            self.apply(index);
+            self.raft.commit_apply(index);
         }
     }
 
@@ -343,7 +360,7 @@ impl Replica {
         let (applied, needed) = (self.raft.raft_log.applied, self.oldest_needed());
         let log = self.raft.mut_store();
         log.trim(applied.min(needed), self.sizes.tail_bytes);
-        log.trim(applied, self.sizes.backlog_bytes);
+        log.trim(applied, self.sizes.catch_up_bytes);
     }
 
     /// The last entry of the log, flushed or not.

@@ -25,6 +25,8 @@ const FULL_ENTRIES_IN_FLIGHT: usize = 4;
 /// Unacknowledged appends to one mirror, and the same when some of them may be large.
 pub const APPENDS_IN_FLIGHT: usize = 16;
 const LARGE_APPENDS_IN_FLIGHT: usize = 2;
+/// A leader whose disk finishes nothing for this long, while its mirrors' do, gives way to them.
+const STUCK_DISK_TICKS: usize = 20;
 /// A mirror that is silent for this long has nothing more kept for it.
 const ABSENCE_TICKS: usize = 60;
 
@@ -70,6 +72,13 @@ impl Office {
             streams: 0,
             hand_back: HandBack::default(),
         }
+    }
+
+    fn is_cut_off(&self) -> bool {
+        // The first answers take a whole round trip, however long that is.
+        let patience = if self.serving { PATIENCE_TICKS } else { 2 * PATIENCE_TICKS };
+        let silence = self.mirrors.values().map(|mirror| mirror.silent_ticks).min();
+        silence.is_some_and(|ticks| ticks >= patience)
     }
 
     /// This term's entry at `index` is committed, and flushed here.
@@ -122,10 +131,8 @@ impl Replica {
     pub(super) fn tick_in_office(&mut self) {
         let Some(office) = &mut self.office else { return };
         office.mirrors.values_mut().for_each(|mirror| mirror.silent_ticks += 1);
-        let quietest = office.mirrors.values().map(|mirror| mirror.silent_ticks).min();
-        // The first answers take a whole round trip, however long that is.
-        let patience = if office.serving { PATIENCE_TICKS } else { 2 * PATIENCE_TICKS };
-        if quietest.is_some_and(|ticks| ticks >= patience) {
+        let outrun = self.raft.raft_log.committed > self.raft.raft_log.persisted;
+        if office.is_cut_off() || (outrun && self.writer.stalled_ticks() >= STUCK_DISK_TICKS) {
             // If the mirrors can still hear it, they would otherwise wait out a timeout of their own.
             self.tell_all(&Body::Resign);
             return self.raft.become_follower(self.raft.term, raft::INVALID_ID);

@@ -203,6 +203,12 @@ impl Replica {
         self.tell(from, Body::Received { stream: id.1, chunks });
     }
 
+    /// Frees what was built of a snapshot whose sender has lost the lead.
+    pub(super) fn drop_abandoned_snapshot(&mut self) {
+        let term = self.term();
+        self.incoming.take_if(|incoming| incoming.id.0 < term && incoming.phase != Phase::Saving);
+    }
+
     /// While this is so the copy does not stand, because Raft lets only a follower take a snapshot.
     pub(super) fn is_installing(&self) -> bool {
         self.incoming.as_ref().is_some_and(|incoming| incoming.phase == Phase::Saving)

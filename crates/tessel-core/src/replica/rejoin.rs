@@ -91,7 +91,7 @@ impl Rejoin {
 
 impl Replica {
     pub(super) fn ask_around(&mut self) {
-        let curious = self.rejoin.phase == Phase::Behind && Rule::AskUntilCaughtUp.kept();
+        let curious = self.rejoin.phase == Phase::Behind;
         for node in self.peers.nodes() {
             if curious || !self.peers.is_linked(node) {
                 self.send(node, self.peers.question(node));
@@ -113,7 +113,11 @@ impl Replica {
 
     pub(super) fn handle_answer(&mut self, from: NodeId, term: Term, end: Point) {
         let Some(answer) = self.rejoin.answers.get_mut(&from) else { return };
-        *answer = Answer::End(if let Answer::End(old) = *answer { old.min(end) } else { end });
+        *answer = Answer::End(match *answer {
+            Answer::Awaited | Answer::Waived => end,
+            Answer::End(old) if Rule::AskUntilCaughtUp.kept() => old.min(end),
+            Answer::End(old) => old,
+        });
         self.rejoin.term = self.rejoin.term.max(term);
         self.try_to_join();
     }

@@ -31,6 +31,8 @@ pub struct Writer {
     issued: u64,
     /// The unflushed appends, and where each left the end of the log.
     unflushed: VecDeque<(u64, Point)>,
+    /// Since the disk last finished one, if it has any to finish.
+    stalled_ticks: usize,
     /// Each leaves when the append with its number is flushed.
     held: VecDeque<(u64, NodeId, Message)>,
     /// The newest snapshot given to the disk, and the newest that it has saved.
@@ -48,10 +50,19 @@ impl Writer {
             ballot,
             issued: 0,
             unflushed: VecDeque::new(),
+            stalled_ticks: 0,
             held: VecDeque::new(),
             saving: log.base(),
             saved: log.base(),
         }
+    }
+
+    pub fn tick(&mut self) {
+        self.stalled_ticks += usize::from(!self.unflushed.is_empty());
+    }
+
+    pub fn stalled_ticks(&self) -> usize {
+        self.stalled_ticks
     }
 
     pub fn is_swamped(&self) -> bool {
@@ -110,6 +121,7 @@ impl Replica {
     }
 
     pub(super) fn handle_flushed(&mut self, number: u64) {
+        self.writer.stalled_ticks = 0;
         while let Some((_, end)) = self.writer.unflushed.pop_front_if(|job| job.0 <= number) {
             self.raft.on_persist_entries(end.index, end.term.0);
         }

@@ -1,0 +1,71 @@
+//! A disk that takes its time, and loses what it has not flushed.
+
+use std::collections::VecDeque;
+
+use tessel_wire::log::Record;
+
+use super::group::HOST;
+use crate::disk::{DiskEvent, DiskJob, Snapshot, StoredCopy};
+
+/// What is durable. The default is an empty disk.
+#[derive(Clone, Default)]
+pub struct Image {
+    snapshot: Option<Snapshot>,
+    records: Vec<Record>,
+}
+
+impl Image {
+    pub fn founded() -> Self {
+        Self { snapshot: Some(Snapshot::founding(HOST)), records: Vec::new() }
+    }
+
+    pub fn read(&self) -> StoredCopy {
+        StoredCopy::replay(self.snapshot.clone(), self.records.clone()).expect("the log has no gap")
+    }
+}
+
+#[derive(Default)]
+pub struct Disk {
+    pub image: Image,
+    pub stalled: bool,
+    /// Each is due at its millisecond. The two queues overtake each other.
+    appends: VecDeque<(u64, u64, Vec<Record>)>,
+    snapshots: VecDeque<(u64, Snapshot)>,
+}
+
+impl Disk {
+    pub fn start(&mut self, job: DiskJob, now: u64, takes: u64) {
+        match job {
+            DiskJob::Append { number, records, .. } => {
+                self.appends.push_back((now + takes, number, records))
+            }
+            DiskJob::Snapshot(_, snapshot) => {
+                self.snapshots.push_back((now + 10 * takes, snapshot))
+            }
+            DiskJob::Map(_) => unreachable!("a copy knows nothing of the map"),
+        }
+    }
+
+    pub fn finish(&mut self, now: u64) -> Option<DiskEvent> {
+        if self.stalled {
+            return None;
+        }
+        if let Some((_, number, records)) = self.appends.pop_front_if(|job| job.0 <= now) {
+            self.image.records.extend(records);
+            return Some(DiskEvent::Flushed(HOST, number));
+        }
+        let (_, snapshot) = self.snapshots.pop_front_if(|job| job.0 <= now)?;
+        Some(DiskEvent::Saved(HOST, self.image.snapshot.insert(snapshot).point))
+    }
+
+    /// Only the first `lucky` unflushed records survive.
+    pub fn crash(&mut self, lucky: usize) {
+        self.image.records.extend(self.appends.drain(..).flat_map(|job| job.2).take(lucky));
+        self.snapshots.clear();
+        self.stalled = false;
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.appends.is_empty() && self.snapshots.is_empty()
+    }
+}

@@ -1,0 +1,13 @@
+//! Three copies on a made-up clock, network and disk, checked after every millisecond.
+
+mod coming_back;
+mod disk;
+mod group;
+mod history;
+mod leading;
+mod seeded;
+
+/// The home, and its two mirrors.
+const A: usize = 0;
+const B: usize = 1;
+const C: usize = 2;
