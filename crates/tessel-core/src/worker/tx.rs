@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex};
 use futures_util::lock::Mutex as AsyncMutex;
 use rustc_hash::FxHashMap;
 use tessel_wire::worker::Reason;
-use tessel_wire::{HostId, Key, Shape, Value, VarId, Want};
+use tessel_wire::{HostId, Key, Shape, Ticket, Value, VarId, Want};
 
 use super::attempt::{Attempt, Halt, each};
 use super::pending::Running;
@@ -24,6 +24,7 @@ pub struct Tx(Arc<Shared>);
 struct Shared {
     worker: Worker,
     reason: Reason,
+    ticket: Ticket,
     home: HostId,
     /// None once the attempt has ended.
     state: Mutex<Option<State>>,
@@ -57,6 +58,11 @@ impl Tx {
     /// Why this attempt runs.
     pub fn reason(&self) -> Reason {
         self.0.reason
+    }
+
+    /// The transaction's place in every line, which also names it in each request that it causes.
+    pub fn ticket(&self) -> Ticket {
+        self.0.ticket
     }
 
     /// The host of the worker's node.
@@ -145,6 +151,7 @@ impl Tx {
 
 impl Tx {
     pub(super) fn new(worker: Worker, reason: Reason, home: HostId, turns: Turns) -> Self {
+        let ticket = turns.ticket;
         let state = State {
             attempt: Attempt::default(),
             turns,
@@ -156,7 +163,7 @@ impl Tx {
             running: None,
             takers: BTreeMap::new(),
         };
-        Self(Arc::new(Shared { worker, reason, home, state: Mutex::new(Some(state)) }))
+        Self(Arc::new(Shared { worker, reason, ticket, home, state: Mutex::new(Some(state)) }))
     }
 
     pub(super) fn worker(&self) -> &Worker {
