@@ -1,0 +1,182 @@
+//! P2: some serial order explains every transaction that ended, and agrees with real time.
+//!
+//! The order of the stamps comes close, but may run against real time between transactions that
+//! commute. So this searches for an order, keeping to the stamps wherever two transactions conflict.
+//! It passes a history only by finding one and replaying it.
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use tessel_core::Time;
+use tessel_wire::{Access, Key, Stamp};
+
+use super::{Promise, Serial, Verdict};
+use crate::history::{AttemptId, End, History};
+use crate::model::{self, Act, Op, Thing};
+
+/// A sound history needs next to none. An unsound one could use any number.
+const MOST_DEAD_ENDS: usize = 20_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Effect {
+    Applied,
+    /// It succeeded with no commit, so its writes must make no difference.
+    Nothing,
+    /// It failed, so only what it saw counts.
+    Dropped,
+}
+
+struct Transaction<'a> {
+    id: AttemptId,
+    stamp: Stamp,
+    effect: Effect,
+    began: Time,
+    /// When someone first knew that it had happened.
+    known: Time,
+    ops: &'a [Op],
+    uses: Vec<(Key, Access)>,
+}
+
+/// See the [module](self).
+pub fn check(history: &History, serial: &Serial) -> Verdict {
+    let mut transactions = transactions(history, serial)?;
+    transactions.sort_by_key(|tx| (tx.stamp, tx.effect));
+    let mut search = Search {
+        placed: vec![false; transactions.len()],
+        transactions: &transactions,
+        state: FxHashMap::default(),
+        dead_ends: FxHashSet::default(),
+        first_stuck: Vec::new(),
+    };
+    if search.run() {
+        return Ok(());
+    }
+    let stuck = search.first_stuck.iter().map(|&i| &transactions[i]).map(|tx| {
+        format!(
+            "\n  {:?} at {}, from {} to {}: {:?}",
+            tx.id, tx.stamp, tx.began.0, tx.known.0, tx.ops
+        )
+    });
+    Promise::InOrder.broken(format!("none of these can come next:{}", stuck.collect::<String>()))
+}
+
+fn transactions<'a>(history: &'a History, serial: &Serial) -> Verdict<Vec<Transaction<'a>>> {
+    let committed: FxHashMap<_, _> = (history.commits.values())
+        .filter_map(|commit| Some((commit.attempt.0, (commit.stamp()?, commit.verdicts[0].0))))
+        .collect();
+    let mut transactions = Vec::new();
+    for (number, call) in history.calls.iter().enumerate() {
+        let Some(attempt) = call.attempts.last() else { continue };
+        let id = (number, call.attempts.len() - 1);
+        let (effect, known) = match (committed.get(&number), &call.end) {
+            (Some(&(_, told)), _) => (Effect::Applied, told),
+            (None, &Some((ended, End::Done))) => (Effect::Nothing, ended),
+            (None, &Some((ended, End::Failed))) => (Effect::Dropped, ended),
+            _ => continue,
+        };
+        let stamp = committed.get(&number).map(|&(stamp, _)| stamp);
+        let Some(stamp) = stamp.or(attempt.confirmed).or_else(|| serial.place(id)) else {
+            return Promise::InOrder.broken(format!("a call saw what never committed: {call:?}"));
+        };
+        let (began, ops) = (call.began, &attempt.ops[..]);
+        let before = Stamp(stamp.0 - u64::from(effect == Effect::Applied));
+        let used = |key| (key, access(key, &serial.at(key, before), ops, effect));
+        let uses = model::keys(ops, |_| true).into_iter().map(used).collect();
+        transactions.push(Transaction { id, stamp, effect, began, known, ops, uses });
+    }
+    Ok(transactions)
+}
+
+/// How its use of `key`, which held `before`, ties a transaction to the order of the stamps.
+fn access(key: Key, before: &Thing, ops: &[Op], effect: Effect) -> Access {
+    let is_exact = |(on, act): (Key, &Act)| match act {
+        // Anything else is its own write.
+        Act::Read(value) => on == key && *before == Thing::Value(value.clone()),
+        Act::Short(_) | Act::Count(_) | Act::Room(false) => on == key,
+        _ => false,
+    };
+    let mut access = Access::empty();
+    access.set(Access::READ, model::acts(ops).any(is_exact));
+    let after = before.after(key, ops).filter(|after| effect == Effect::Applied && after != before);
+    match (before, after) {
+        (_, None) => {}
+        (Thing::Queue(old, _), Some(Thing::Queue(new, _))) => {
+            access.set(Access::PUSH, new.back().is_some_and(|item| !old.contains(item)));
+            access.set(Access::POP, old.front().is_some_and(|item| !new.contains(item)));
+        }
+        (Thing::Count(_) | Thing::Bag(_), _) => access |= Access::CHANGE,
+        _ => access |= Access::WRITE,
+    }
+    access
+}
+
+impl Transaction<'_> {
+    fn conflicts_with(&self, other: &Self) -> bool {
+        let clash = |(key, access): &(Key, Access)| {
+            other.uses.iter().any(|(on, used)| on == key && used.conflicts_with(*access))
+        };
+        self.uses.iter().any(clash)
+    }
+}
+
+struct Search<'a> {
+    /// In the order of their stamps.
+    transactions: &'a [Transaction<'a>],
+    placed: Vec<bool>,
+    state: FxHashMap<Key, Thing>,
+    dead_ends: FxHashSet<Vec<bool>>,
+    first_stuck: Vec<usize>,
+}
+
+impl Search<'_> {
+    fn run(&mut self) -> bool {
+        let transactions = self.transactions;
+        let left: Vec<_> = (0..transactions.len()).filter(|&i| !self.placed[i]).collect();
+        let Some(horizon) = left.iter().map(|&i| transactions[i].known).min() else { return true };
+        if self.dead_ends.len() > MOST_DEAD_ENDS || self.dead_ends.contains(&self.placed) {
+            return false;
+        }
+        for (nth, &i) in left.iter().enumerate() {
+            let next = &transactions[i];
+            if next.began > horizon
+                || left[..nth].iter().any(|&e| transactions[e].conflicts_with(next))
+            {
+                continue;
+            }
+            let Some(mut changed) = self.outcome(next) else { continue };
+            self.toggle(i, &mut changed);
+            if self.run() {
+                return true;
+            }
+            self.toggle(i, &mut changed);
+        }
+        if self.dead_ends.is_empty() {
+            self.first_stuck = left;
+            self.first_stuck.retain(|&i| transactions[i].began <= horizon);
+        }
+        self.dead_ends.insert(self.placed.clone());
+        false
+    }
+
+    /// What `next` would change, if it can come next.
+    fn outcome(&mut self, next: &Transaction) -> Option<Vec<(Key, Thing)>> {
+        let mut changed = Vec::new();
+        for key in model::keys(next.ops, |act| next.effect != Effect::Dropped || act.observes()) {
+            let before = self.state.entry(key).or_insert_with(|| Thing::at_first(key));
+            let after = before.after(key, next.ops)?;
+            match next.effect {
+                Effect::Applied if after.fits() => changed.push((key, after)),
+                Effect::Nothing if after == *before => {}
+                Effect::Dropped => {}
+                _ => return None,
+            }
+        }
+        Some(changed)
+    }
+
+    /// Places a transaction, or takes it back.
+    fn toggle(&mut self, i: usize, changed: &mut [(Key, Thing)]) {
+        self.placed[i] = !self.placed[i];
+        for (key, thing) in changed {
+            std::mem::swap(self.state.get_mut(key).expect("it was looked up"), thing);
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! Once all is quiet, a host's copies are equal and nothing is left behind.
+//!
+//! This is the one checker that looks inside the nodes.
+
+use tessel_wire::TxId;
+use tessel_wire::log::Outcome;
+use tessel_wire::status::NodeStatus;
+
+use super::{Promise, Verdict};
+use crate::history::End;
+use crate::world::World;
+
+/// Whether fences, which are swept only now and then, count as left behind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub enum Fences {
+    MayStay,
+    MustGo,
+}
+
+/// See the [module](self). Every node must be up.
+pub fn check(world: &World, fences: Fences) -> Verdict {
+    let node = |id| world.node(id).expect("every node is up");
+    for id in world.nodes() {
+        is_idle(&node(id).status())?;
+    }
+    for (&host, copies) in &world.map().hosts {
+        let states: Vec<_> = copies.iter().map(|&id| Some(node(id).state(host)?.state())).collect();
+        let Some(state) = states[0].filter(|_| states.iter().all(|state| *state == states[0]))
+        else {
+            return Promise::Tidy.broken(format!("the copies of host {host} differ"));
+        };
+        let may_stay = |(id, outcome): &(TxId, &Outcome)| match outcome {
+            Outcome::Prepared(..) => false,
+            Outcome::Committed(_) => may_be_asked_about(world, *id),
+            Outcome::Fenced => fences == Fences::MayStay,
+        };
+        if let Some((id, outcome)) = state.outcomes().find(|record| !may_stay(record)) {
+            return Promise::Tidy.broken(format!("host {host} still has {id:?} as {outcome:?}"));
+        }
+    }
+    Ok(())
+}
+
+fn is_idle(status: &NodeStatus) -> Verdict {
+    let gateway = [status.gateway.parked, status.gateway.watches, status.gateway.rounds];
+    let leaders = status.copies.iter().filter_map(|copy| copy.leader.as_ref());
+    let held = leaders.flat_map(|leader| [leader.watches, leader.waiting]).chain(gateway);
+    match held.sum() {
+        0u64 => Ok(()),
+        _ => Promise::Tidy.broken(format!("a node is not idle: {status:?}")),
+    }
+}
+
+/// Whether, for all that the cluster knows, someone has yet to learn this commit's outcome.
+fn may_be_asked_about(world: &World, id: TxId) -> bool {
+    let history = world.history();
+    let call = &history.calls[history.commits[&id].attempt.0];
+    let unanswered = matches!(call.end, Some((_, End::InDoubt(_) | End::Abandoned)));
+    !world.holds_release(id) && (unanswered || world.was_disconnected(call.worker))
+}

@@ -1,0 +1,90 @@
+//! P1 and P3: what a caller is told is what happened, and it stays so.
+
+use std::collections::BTreeMap;
+
+use tessel_core::worker::{Error, Items};
+use tessel_wire::Stamp;
+
+use super::{Promise, Serial, Verdict};
+use crate::history::{End, History};
+use crate::model::{self, Thing};
+use crate::work::Step;
+
+/// Everyone is told the same of a commit, and a call applies only if it ends as that allows.
+pub fn outcomes_agree(history: &History) -> Verdict {
+    let mut applied = BTreeMap::new();
+    for (id, commit) in &history.commits {
+        if commit.verdicts.iter().any(|(_, verdict)| *verdict != commit.stamp()) {
+            return Promise::Saved.broken(format!("{id:?} has two outcomes: {commit:?}"));
+        }
+        if commit.stamp().is_none() {
+            continue;
+        }
+        let (number, nth) = commit.attempt;
+        let call = &history.calls[number];
+        let allowed = match &call.end {
+            Some((_, End::Done | End::Abandoned)) | None => true,
+            Some((_, End::InDoubt(doubted))) => doubted == id,
+            Some((_, End::Failed | End::Error(_))) => false,
+        };
+        if !allowed || nth + 1 != call.attempts.len() || applied.insert(number, id).is_some() {
+            return Promise::Saved
+                .broken(format!("{id:?} was applied, but its call went on: {call:?}"));
+        }
+    }
+    errors_have_causes(history)
+}
+
+/// The programs are correct, so few errors can befall them.
+fn errors_have_causes(history: &History) -> Verdict {
+    for call in &history.calls {
+        let Some((ended, End::Error(error))) = &call.end else { continue };
+        let has_cause = match error {
+            Error::Timeout | Error::Overflow(_) | Error::EmptyRetry => true,
+            Error::Unreachable(_) => !history.troubles.is_calm(call.worker, call.began, *ended),
+            _ => false,
+        };
+        if !has_cause {
+            return Promise::Saved.broken(format!("a call failed for no reason: {call:?}"));
+        }
+    }
+    Ok(())
+}
+
+/// A body that looks at everything that any attempt touched, and changes nothing.
+pub fn audit(history: &History, serial: &Serial) -> Vec<Step> {
+    let mut keys: Vec<_> =
+        history.attempts().flat_map(|(_, attempt)| model::keys(&attempt.ops, |_| true)).collect();
+    keys.sort_unstable();
+    keys.dedup();
+    let (mut values, mut steps) = (Vec::new(), Vec::new());
+    for key in keys {
+        let drain = |items, len| [vec![Step::Len(items)], vec![Step::Pop(items); len]].concat();
+        match &*serial.at(key, Stamp::LIMIT) {
+            Thing::Missing => {}
+            Thing::Value(_) => values.push(key),
+            Thing::Count(_) => steps.push(Step::Count(key)),
+            Thing::Bag(items) => steps.extend(drain(Items::Bag(key.var), items.len())),
+            Thing::Queue(items, _) => steps.extend(drain(Items::Queue(key.var), items.len())),
+        }
+    }
+    vec![Step::ReadMany(values), Step::OrElse(steps, Vec::new()), Step::Fail]
+}
+
+/// The [`audit`] that ran as `call`, after all else, found exactly what the commits add up to.
+pub fn all_is_there(history: &History, serial: &Serial, call: usize) -> Verdict {
+    let call = &history.calls[call];
+    let (Some(found), Some((_, End::Failed))) = (call.attempts.last(), &call.end) else {
+        return Promise::Saved.broken(format!("the audit could not read everything: {call:?}"));
+    };
+    for key in model::keys(&found.ops, |_| true) {
+        let expected = serial.at(key, Stamp::LIMIT);
+        if expected.after(key, &found.ops).is_none() {
+            let seen: Vec<_> =
+                model::acts(&found.ops).filter(|(on, _)| *on == key).map(|(_, act)| act).collect();
+            return Promise::Saved
+                .broken(format!("{key:?} should hold {expected:?}, but has {seen:?}"));
+        }
+    }
+    Ok(())
+}

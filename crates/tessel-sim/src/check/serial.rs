@@ -1,0 +1,92 @@
+//! The committed transactions, replayed one at a time in the order of their stamps.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
+use tessel_core::Time;
+use tessel_wire::{Key, Stamp};
+
+use super::{Promise, Verdict};
+use crate::history::{AttemptId, Commit, History};
+use crate::model::{self, Act, Op, Thing};
+
+/// Every value that each key has held.
+pub struct Serial<'a> {
+    history: &'a History,
+    changes: BTreeMap<Key, Vec<Change<'a>>>,
+}
+
+/// A commit that left a key different.
+pub struct Change<'a> {
+    pub stamp: Stamp,
+    pub commit: &'a Commit,
+    thing: Thing,
+}
+
+impl<'a> Serial<'a> {
+    /// Fails if some commit saw what it could not have seen in its place.
+    pub fn replay(history: &'a History) -> Verdict<Self> {
+        let mut commits: Vec<_> =
+            history.commits.values().filter_map(|c| Some((c.stamp()?, c))).collect();
+        commits.sort_by_key(|(stamp, _)| *stamp);
+        let mut serial = Self { history, changes: BTreeMap::new() };
+        for (stamp, commit) in commits {
+            let ops = &history.attempt(commit.attempt).ops;
+            for key in model::keys(ops, |_| true) {
+                let before = serial.at(key, stamp);
+                let Some(thing) = before.after(key, ops).filter(Thing::fits) else {
+                    return Promise::InOrder.broken(format!(
+                        "attempt {:?} committed at {stamp}, when {key:?} held {before:?}, but did {ops:?}",
+                        commit.attempt
+                    ));
+                };
+                if thing != *before {
+                    serial.changes.entry(key).or_default().push(Change { stamp, commit, thing });
+                }
+            }
+        }
+        Ok(serial)
+    }
+
+    pub(super) fn changes(&self, key: Key) -> &[Change<'a>] {
+        self.changes.get(&key).map_or(&[], Vec::as_slice)
+    }
+
+    /// What `key` held once every commit up to `stamp` was applied.
+    pub fn at(&self, key: Key, stamp: Stamp) -> Cow<'_, Thing> {
+        let changes = self.changes(key);
+        match changes[..changes.partition_point(|change| change.stamp <= stamp)].last() {
+            Some(change) => Cow::Borrowed(&change.thing),
+            None => Cow::Owned(Thing::at_first(key)),
+        }
+    }
+
+    /// One stamp for each state of the keys that an attempt read, as far as it could have seen
+    /// them. The latest comes first.
+    pub(super) fn moments(&self, id: AttemptId, read: &[Key]) -> Vec<Stamp> {
+        let over = self.over_by(id);
+        let changes = read.iter().flat_map(|&key| self.changes(key));
+        let stamps = changes.filter(|change| change.commit.sent <= over).map(|change| change.stamp);
+        let mut moments: Vec<_> = stamps.chain([Stamp::NEVER]).collect();
+        moments.sort_unstable_by(|a, b| b.cmp(a));
+        moments.dedup();
+        moments
+    }
+
+    /// The latest stamp at which all that an attempt saw was true.
+    pub(super) fn place(&self, id: AttemptId) -> Option<Stamp> {
+        let ops = &self.history.attempt(id).ops;
+        let read = model::keys(ops, Act::observes);
+        self.moments(id, &read).into_iter().find(|&stamp| self.explains(ops, &read, stamp))
+    }
+
+    fn explains(&self, ops: &[Op], read: &[Key], stamp: Stamp) -> bool {
+        read.iter().all(|&key| self.at(key, stamp).after(key, ops).is_some())
+    }
+
+    fn over_by(&self, (call, nth): AttemptId) -> Time {
+        let call = &self.history.calls[call];
+        let next = call.attempts.get(nth + 1).map(|next| next.began);
+        call.attempts[nth].retried.or(next).unwrap_or(call.ended())
+    }
+}

@@ -1,0 +1,85 @@
+//! P4: a parked call reruns within a second of a change to what it read, and never for nothing.
+
+use std::time::Duration;
+
+use tessel_wire::Key;
+use tessel_wire::worker::Reason;
+
+use super::serial::Change;
+use super::{Promise, Serial, Verdict};
+use crate::history::{Attempt, AttemptId, History};
+use crate::model::{self, Act};
+
+/// How long a rerun may take, while nothing is in trouble.
+pub const SECOND: Duration = Duration::from_secs(1);
+
+/// The second starts when the body has retried, some worker has been told of the commit, and no
+/// trouble is left.
+pub fn on_time(history: &History, serial: &Serial) -> Verdict {
+    for (id @ (number, nth), attempt) in history.attempts() {
+        let Some(retried) = attempt.retried else { continue };
+        let Some(change) = first_news(serial, id, attempt) else { continue };
+        let call = &history.calls[number];
+        let start = change.commit.verdicts[0].0.max(retried);
+        let due = history.troubles.calm_by(call.worker, start, SECOND);
+        let reran = call.attempts.get(nth + 1).map_or(call.ended(), |next| next.began);
+        if reran.min(history.now) > due {
+            return Promise::Woken.broken(format!(
+                "attempt {id:?} of worker {} should have rerun by {due:?}, not {reran:?}: {attempt:?} after {:?}",
+                call.worker, change.commit
+            ));
+        }
+    }
+    Ok(())
+}
+
+/// The first acknowledged of the changes that the attempt surely did not see.
+fn first_news<'a>(serial: &'a Serial, id: AttemptId, attempt: &Attempt) -> Option<&'a Change<'a>> {
+    let read = model::keys(&attempt.ops, Act::observes);
+    let changes = |keys: Vec<Key>| keys.into_iter().flat_map(|key| serial.changes(key));
+    let place = serial.place(id);
+    let later = changes(read.clone()).filter(|change| place.is_some_and(|at| change.stamp > at));
+    let spoiler =
+        later.min_by_key(|change| change.stamp).filter(|c| Some(c.commit.sent) <= attempt.retried);
+
+    // An attempt that reads its own write has not read the variable.
+    let read_first = |key: &Key| {
+        model::acts(&attempt.ops).find(|(on, _)| on == key).is_some_and(|(_, act)| act.observes())
+    };
+    let since = changes(read.into_iter().filter(read_first).collect())
+        .filter(|change| Some(change.commit.sent) > attempt.retried);
+    since.chain(spoiler).min_by_key(|change| change.commit.verdicts[0].0)
+}
+
+/// An attempt is told that it was woken only if a commit changed what the one before it read.
+pub fn never_for_nothing(history: &History, serial: &Serial) -> Verdict {
+    for call in &history.calls {
+        for [parked, next] in call.attempts.array_windows() {
+            if next.reason == Reason::Woken && !had_news(serial, parked, next) {
+                return Promise::Woken.broken(format!(
+                    "worker {} was woken by nothing at {:?}, from {parked:?}",
+                    call.worker, next.began
+                ));
+            }
+        }
+    }
+    Ok(())
+}
+
+fn had_news(serial: &Serial, parked: &Attempt, next: &Attempt) -> bool {
+    let read = model::keys(&parked.ops, Act::observes);
+    // These answers need not wait for an undecided commit, which may then land with an older stamp.
+    let loosely = model::keys(&parked.ops, |act| {
+        matches!(act, Act::Take(_) | Act::Room(true) | Act::Pop(_) | Act::Peek(_))
+    });
+    parked
+        .parked
+        .iter()
+        .filter(|seen| read.contains(&seen.key.var.head()) || read.contains(&seen.key))
+        .any(|seen| {
+            serial.changes(seen.key).iter().any(|change| {
+                let may_be_late = loosely.contains(&seen.key) && change.commit.hosts.len() > 1;
+                change.commit.sent < next.began && (change.stamp > seen.version || may_be_late)
+            })
+        })
+}

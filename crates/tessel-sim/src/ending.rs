@@ -1,0 +1,156 @@
+//! How every run ends: the faults stop, everything must finish, and the checkers have their say.
+
+use std::time::Duration;
+
+use tessel_core::worker::Error;
+use tessel_wire::worker::Reason;
+use tessel_wire::{NodeId, VarId};
+
+use crate::check::residue::{self, Fences};
+use crate::check::{self, Promise, Serial, Verdict, saved, woken};
+use crate::dice::ms;
+use crate::history::{Call, End};
+use crate::model::{self, Act};
+use crate::work::Step;
+use crate::world::World;
+
+/// How long a cluster with no faults may take over anything.
+const AMPLE: Duration = Duration::from_secs(30);
+/// How long an idle one may take to forget what it can.
+const LONG_IDLE: Duration = Duration::from_secs(300);
+
+impl World {
+    /// Lets time pass until `done`, which is `what` should happen.
+    pub fn run_until(&mut self, what: &str, done: impl Fn(&Self) -> bool) -> Verdict {
+        let (limit, mut pace) = (self.now() + AMPLE, ms(1) / 8);
+        while !done(self) {
+            if self.now() > limit {
+                let history = self.history();
+                let open = history
+                    .calls
+                    .iter()
+                    .enumerate()
+                    .find(|(_, c)| c.end.is_none() && !c.is_parked());
+                let nodes: Vec<_> =
+                    self.nodes().into_iter().map(|id| Some(self.node(id)?.status())).collect();
+                return Promise::Progress
+                    .broken(format!("waited in vain for {what}: {open:?}\n{nodes:?}"));
+            }
+            self.run_for(pace);
+            pace = (pace + pace / 8).min(ms(20));
+        }
+        Ok(())
+    }
+
+    /// Runs a transaction to its end. Returns the call's place in the history.
+    pub fn complete(&mut self, worker: usize, steps: impl Into<Vec<Step>>) -> Verdict<usize> {
+        let call = self.call(worker, steps);
+        self.run_until("a call to end", |world| world.history().calls[call].end.is_some())?;
+        Ok(call)
+    }
+
+    /// Runs a transaction to its end, and returns the variables that it created.
+    pub fn create(&mut self, worker: usize, steps: impl Into<Vec<Step>>) -> Verdict<Vec<VarId>> {
+        let call = self.complete(worker, steps)?;
+        let call = &self.history().calls[call];
+        let (Some(attempt), Some((_, End::Done))) = (call.attempts.last(), &call.end) else {
+            return Promise::Progress.broken(format!("variables could not be created: {call:?}"));
+        };
+        let acts = model::acts(&attempt.ops);
+        let heads = acts.filter(|(key, act)| key.index == 0 && matches!(act, Act::Create(_)));
+        Ok(heads.map(|(key, _)| key.var).collect())
+    }
+
+    /// Ends every fault, and waits until the cluster has recovered and each call has ended or parked.
+    pub fn settle(&mut self) -> Verdict {
+        self.mend();
+        self.run_until("every copy to catch up and every host to be led", |world| {
+            world.is_healthy() && world.map().hosts.keys().all(|&host| world.leader(host).is_some())
+        })?;
+        self.await_calls("each call to end or park", |call| call.end.is_some() || call.is_parked())
+    }
+
+    /// Settles, and holds all that has happened to every promise.
+    pub fn judge(&mut self, fences: Fences) -> Verdict {
+        self.settle()?;
+        self.end_calls()?;
+        let auditor = self.start_worker(NodeId(1));
+        self.learn_outcomes(auditor)?;
+        saved::outcomes_agree(&self.history())?;
+        let audit = saved::audit(&self.history(), &Serial::replay(&self.history())?);
+        let audit = self.complete(auditor, audit)?;
+        saved::all_is_there(&self.history(), &Serial::replay(&self.history())?, audit)?;
+        check::judge(&self.history())?;
+        self.count_outcomes();
+        self.idle_until_tidy(fences)
+    }
+
+    fn await_calls(&mut self, what: &str, ready: impl Fn(&Call) -> bool) -> Verdict {
+        self.run_until(what, |world| world.history().calls.iter().all(&ready))
+    }
+
+    /// Gives the calls that are still parked the second that they may be owed, then cancels them.
+    fn end_calls(&mut self) -> Verdict {
+        let start = self.now();
+        self.run_until("a calm second", |world| {
+            let history = world.history();
+            let due = |call: &Call| history.troubles.calm_by(call.worker, start, woken::SECOND);
+            history.calls.iter().all(|call| call.end.is_some() || due(call) < world.now())
+        })?;
+        self.settle()?;
+        self.workers().into_iter().for_each(|worker| self.cancel_calls(worker));
+        self.await_calls("cancelled calls to end", |call| call.end.is_some())
+    }
+
+    /// Resolves each commit whose outcome no one heard, and each doubt once more.
+    fn learn_outcomes(&mut self, auditor: usize) -> Verdict {
+        let history = self.history();
+        let unsure = history.commits.iter().filter(|(id, commit)| {
+            let end = &history.calls[commit.attempt.0].end;
+            commit.verdicts.is_empty() || matches!(end, Some((_, End::InDoubt(of))) if of == *id)
+        });
+        let unsure: Vec<_> = unsure.map(|(&id, commit)| (id, commit.verdicts.len())).collect();
+        drop(history);
+        unsure.iter().for_each(|&(id, _)| self.resolve(auditor, id));
+        self.run_until("every doubt to be resolved", |world| {
+            unsure.iter().all(|(id, heard)| world.history().commits[id].verdicts.len() > *heard)
+        })
+    }
+
+    fn idle_until_tidy(&mut self, fences: Fences) -> Verdict {
+        let limit = self.now() + LONG_IDLE;
+        while residue::check(self, fences).is_err() && self.now() < limit {
+            self.run_for(ms(100));
+        }
+        residue::check(self, fences)
+    }
+
+    fn count_outcomes(&mut self) {
+        let mut paths = Vec::new();
+        let history = self.history();
+        paths.extend(history.calls.iter().filter_map(|call| {
+            Some(match &call.end.as_ref()?.1 {
+                End::Done => "call: done",
+                End::Failed => "call: failed by itself",
+                End::Error(Error::Timeout) => "call: timed out",
+                End::Error(Error::Unreachable(_)) => "call: unreachable",
+                End::Error(Error::Overflow(_)) => "call: overflowed",
+                End::Error(_) => "call: other error",
+                End::InDoubt(id) if history.commits.get(id)?.stamp().is_some() => {
+                    "call: in doubt, and applied"
+                }
+                End::InDoubt(_) => "call: in doubt, and not applied",
+                End::Abandoned => "call: abandoned",
+            })
+        }));
+        paths.extend(history.attempts().map(|(_, attempt)| match attempt.reason {
+            Reason::First => "attempt: first",
+            Reason::Conflict => "attempt: after a conflict",
+            Reason::Woken => "attempt: woken",
+        }));
+        let dropped = history.commits.values().filter(|c| c.shown.is_some() && c.stamp().is_none());
+        paths.extend(dropped.map(|_| "commit shown by a leader, then dropped"));
+        drop(history);
+        paths.into_iter().for_each(|path| self.probes.hit(path));
+    }
+}

@@ -1,0 +1,236 @@
+//! What the workers did, sent and got: all that the promises are judged by.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use tessel_core::Time;
+use tessel_core::worker::Error;
+use tessel_wire::worker::{FromWorker, Parked, Reason, Request, Response, ToWorker};
+use tessel_wire::{HostId, Query, RequestId, Stamp, Ticket, TxId};
+
+use crate::model::Op;
+
+/// See the [module](self). Times are true times.
+#[derive(Clone, Debug, Default)]
+pub struct History {
+    /// In the order they began.
+    pub calls: Vec<Call>,
+    /// Every commit that left a worker.
+    pub commits: BTreeMap<TxId, Commit>,
+    /// When the promises about time were not owed.
+    pub troubles: Troubles,
+    /// When a worker last ran.
+    pub now: Time,
+    /// The latest attempt with each ticket.
+    tickets: FxHashMap<Ticket, AttemptId>,
+    /// The commit that each worker's unanswered request is about.
+    asked: FxHashMap<(usize, RequestId), TxId>,
+}
+
+/// A call's place in the history, and an attempt's place in the call.
+pub type AttemptId = (usize, usize);
+
+/// One call of `atomically`.
+#[derive(Clone, Debug)]
+pub struct Call {
+    /// Who made it.
+    pub worker: usize,
+    /// When.
+    pub began: Time,
+    /// Each run of its body.
+    pub attempts: Vec<Attempt>,
+    /// When and how it ended, if it has.
+    pub end: Option<(Time, End)>,
+}
+
+/// What a caller was told.
+#[derive(Clone, Debug, PartialEq)]
+pub enum End {
+    /// It committed.
+    Done,
+    /// The body's own error.
+    Failed,
+    /// Nothing was applied.
+    Error(Error),
+    /// It gave up in mid-commit.
+    InDoubt(TxId),
+    /// Nothing: the caller was killed, or dropped the call.
+    Abandoned,
+}
+
+/// One run of a body.
+#[derive(Clone, Debug)]
+pub struct Attempt {
+    /// Why it was told that it runs.
+    pub reason: Reason,
+    /// When the body began.
+    pub began: Time,
+    /// What the body did and saw.
+    pub ops: Vec<Op>,
+    /// When the body retried, if it ended so.
+    pub retried: Option<Time>,
+    /// The stamp at which it asked to have its reads confirmed.
+    pub confirmed: Option<Stamp>,
+    /// What it asked to park on.
+    pub parked: Vec<Parked>,
+}
+
+/// One request to commit.
+#[derive(Clone, Debug)]
+pub struct Commit {
+    /// Whose writes it carries.
+    pub attempt: AttemptId,
+    /// Its participants.
+    pub hosts: Vec<HostId>,
+    /// When it left the worker.
+    pub sent: Time,
+    /// Each time that any worker was told its outcome: its stamp, or that it will never commit.
+    pub verdicts: Vec<(Time, Option<Stamp>)>,
+    /// The stamp with which some leader applied it, perhaps only ahead of its log.
+    pub shown: Option<Stamp>,
+}
+
+impl Commit {
+    /// Its stamp, if a worker was told that it committed.
+    pub fn stamp(&self) -> Option<Stamp> {
+        self.verdicts.first()?.1
+    }
+}
+
+impl Call {
+    /// When it ended, or [`Time::NEVER`].
+    pub fn ended(&self) -> Time {
+        self.end.as_ref().map_or(Time::NEVER, |(time, _)| *time)
+    }
+
+    /// Whether it is still open, with a body that last retried.
+    pub fn is_parked(&self) -> bool {
+        self.end.is_none() && self.attempts.last().is_some_and(|last| last.retried.is_some())
+    }
+}
+
+impl History {
+    /// The attempt with this id.
+    pub fn attempt(&self, (call, attempt): AttemptId) -> &Attempt {
+        &self.calls[call].attempts[attempt]
+    }
+
+    /// Every attempt of every call.
+    pub fn attempts(&self) -> impl Iterator<Item = (AttemptId, &Attempt)> {
+        self.calls.iter().enumerate().flat_map(|(number, call)| {
+            call.attempts.iter().enumerate().map(move |(nth, attempt)| ((number, nth), attempt))
+        })
+    }
+
+    pub(crate) fn attempt_mut(&mut self, (call, attempt): AttemptId) -> &mut Attempt {
+        &mut self.calls[call].attempts[attempt]
+    }
+
+    pub(crate) fn begin_call(&mut self, worker: usize) -> usize {
+        self.calls.push(Call { worker, began: self.now, attempts: Vec::new(), end: None });
+        self.calls.len() - 1
+    }
+
+    pub(crate) fn begin_attempt(
+        &mut self,
+        call: usize,
+        ticket: Ticket,
+        reason: Reason,
+    ) -> AttemptId {
+        let attempts = &mut self.calls[call].attempts;
+        let (ops, retried, confirmed, parked) = Default::default();
+        attempts.push(Attempt { reason, began: self.now, ops, retried, confirmed, parked });
+        let id = (call, attempts.len() - 1);
+        self.tickets.insert(ticket, id);
+        id
+    }
+
+    pub(crate) fn end_call(&mut self, call: usize, end: End) {
+        self.calls[call].end = Some((self.now, end));
+    }
+
+    pub(crate) fn killed(&mut self, worker: usize, now: Time) {
+        for call in self.calls.iter_mut().filter(|call| call.worker == worker) {
+            call.end.get_or_insert((now, End::Abandoned));
+        }
+    }
+
+    pub(crate) fn sent(&mut self, worker: usize, message: &FromWorker) {
+        match &message.request {
+            Request::Commit { id, ticket, shares } => {
+                let hosts = shares.iter().map(|(host, _)| *host).collect();
+                let (attempt, sent) = (self.tickets[ticket], self.now);
+                let commit = Commit { attempt, hosts, sent, verdicts: Vec::new(), shown: None };
+                self.commits.entry(*id).or_insert(commit);
+                self.asked.insert((worker, message.id), *id);
+            }
+            Request::Resolve { id, .. } => drop(self.asked.insert((worker, message.id), *id)),
+            Request::Query { ticket, queries, .. } => {
+                if let Some((_, Query::Confirm { at, .. })) = queries.first() {
+                    self.attempt_mut(self.tickets[ticket]).confirmed = Some(*at);
+                }
+            }
+            Request::Park { ticket, reads } => {
+                self.attempt_mut(self.tickets[ticket]).parked.clone_from(reads);
+            }
+            _ => {}
+        }
+    }
+
+    pub(crate) fn got(&mut self, worker: usize, message: &ToWorker) {
+        let verdict = match &message.response {
+            Response::Committed(stamp) => Some(*stamp),
+            Response::Refused(_) | Response::Unreachable(_) => None,
+            Response::Invalid(why) => panic!("a worker's request was invalid: {why}"),
+            _ => return,
+        };
+        if let Some(id) = self.asked.remove(&(worker, message.id)) {
+            self.told(id, verdict);
+        }
+    }
+
+    /// Notes what a worker was told of a commit, unless that commit never left its own worker.
+    pub(crate) fn told(&mut self, id: TxId, verdict: Option<Stamp>) {
+        match self.commits.get_mut(&id) {
+            Some(commit) => commit.verdicts.push((self.now, verdict)),
+            None => assert!(verdict.is_none(), "a commit that was never sent has a stamp"),
+        }
+    }
+
+    pub(crate) fn shown(&mut self, id: TxId, stamp: Stamp) {
+        self.commits.entry(id).and_modify(|commit| commit.shown = Some(stamp));
+    }
+}
+
+/// For the whole cluster (`None`) and for each worker, the spans of time in which it was in trouble.
+#[derive(Clone, Debug, Default)]
+pub struct Troubles(BTreeMap<Option<usize>, Vec<(Time, Time)>>);
+
+impl Troubles {
+    /// Notes whether there is trouble from `now` on.
+    pub fn set(&mut self, whose: Option<usize>, troubled: bool, now: Time) {
+        let spans = self.0.entry(whose).or_default();
+        match spans.last_mut().filter(|(_, end)| *end == Time::NEVER) {
+            Some((_, end)) if !troubled => *end = now,
+            None if troubled => spans.push((now, Time::NEVER)),
+            _ => {}
+        }
+    }
+
+    /// The end of the first stretch of `length`, from `start` on, that is calm for `worker`.
+    pub fn calm_by(&self, worker: usize, mut start: Time, length: Duration) -> Time {
+        let spans = || [None, Some(worker)].into_iter().filter_map(|w| self.0.get(&w)).flatten();
+        while let Some(&(_, end)) =
+            spans().find(|(from, to)| *from <= start + length && *to > start)
+        {
+            start = end;
+        }
+        start + length
+    }
+
+    /// Whether `worker` met no trouble between the two times.
+    pub fn is_calm(&self, worker: usize, from: Time, to: Time) -> bool {
+        self.calm_by(worker, from, to - from) == to
+    }
+}

@@ -1,0 +1,85 @@
+//! Runs seeds on every core.
+
+use std::process::ExitCode;
+use std::time::Instant;
+
+use clap::Parser;
+use rayon::prelude::*;
+use tessel_core::rules::Rule;
+use tessel_sim::{Options, Probes, run};
+
+/// Runs Tessel's protocols under seeded faults, and checks every promise.
+#[derive(Parser)]
+struct Arguments {
+    /// How many seeds to run
+    #[arg(long, default_value_t = 1000)]
+    seeds: u64,
+    /// The first of them
+    #[arg(long, default_value_t = 0)]
+    start: u64,
+    /// Run this one seed instead
+    #[arg(long, conflicts_with_all = ["seeds", "start"])]
+    seed: Option<u64>,
+    /// Print every event of that seed
+    #[arg(long, requires = "seed")]
+    trace: bool,
+    /// Switch off a safety rule, such as VoteWaitsForDisk, to see seeds fail
+    #[arg(long = "break", value_name = "RULE", value_parser = rule)]
+    broken: Option<Rule>,
+}
+
+const FAILURES_SHOWN: usize = 20;
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    let options = Options { broken: arguments.broken, trace: arguments.trace };
+    let passed = match arguments.seed {
+        Some(seed) => run_one(seed, options),
+        None => run_many(arguments.start, arguments.seeds, options),
+    };
+    if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn rule(name: &str) -> Result<Rule, String> {
+    let found = Rule::ALL.iter().find(|rule| format!("{rule:?}").eq_ignore_ascii_case(name));
+    found.copied().ok_or_else(|| format!("the rules are {:?}", Rule::ALL))
+}
+
+fn run_one(seed: u64, options: Options) -> bool {
+    let report = run(seed, options);
+    print!("{}", report.trace);
+    match &report.verdict {
+        Ok(()) => println!("seed {seed} passed"),
+        Err(violation) => println!("seed {seed} failed: {violation}"),
+    }
+    report.verdict.is_ok()
+}
+
+fn run_many(start: u64, count: u64, options: Options) -> bool {
+    // A panic is reported with its seed. Replaying that seed shows where it was.
+    std::panic::set_hook(Box::new(|_| {}));
+    let began = Instant::now();
+    let (probes, failures) = (start..start.saturating_add(count))
+        .into_par_iter()
+        .map(|seed| {
+            let report = run(seed, options);
+            (report.probes, Vec::from_iter(report.verdict.err().map(|violation| (seed, violation))))
+        })
+        .reduce(<(Probes, Vec<_>)>::default, |(mut probes, mut failures), (more, failed)| {
+            probes.merge(more);
+            failures.extend(failed);
+            (probes, failures)
+        });
+    for (path, times) in &probes.0 {
+        println!("{times:>12}  {path}");
+    }
+    for (seed, violation) in failures.iter().take(FAILURES_SHOWN) {
+        let summary = violation.to_string();
+        println!("seed {seed} failed: {:.160}", summary.lines().next().unwrap_or_default());
+    }
+    println!("{} of {count} seeds failed, in {:.1?}", failures.len(), began.elapsed());
+    if !failures.is_empty() {
+        println!("Replay one with --seed SEED --trace.");
+    }
+    failures.is_empty()
+}

@@ -1,0 +1,162 @@
+//! What variables mean, to one transaction at a time.
+//!
+//! This is the specification that runs are held to. It shares no logic with the hosts.
+
+use std::collections::VecDeque;
+
+use tessel_wire::{Content, Key, Shape, Value, VarId};
+
+/// What one key holds. A bag or queue is one thing, at its head.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Thing {
+    /// Not yet created.
+    Missing,
+    /// A variable's.
+    Value(Value),
+    /// A counter's. Only what is committed must fit in 64 bits.
+    Count(i128),
+    /// In no order.
+    Bag(Vec<Value>),
+    /// Front first, with its capacity.
+    Queue(VecDeque<Value>, Option<i64>),
+}
+
+/// One thing that a body did, with what it was told.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Op {
+    /// An operation on one key.
+    On(Key, Act),
+    /// A branch begins.
+    Branch,
+    /// The innermost branch ends, and keeps its writes.
+    Keep,
+    /// The innermost branch ends, and its writes are dropped.
+    Undo,
+}
+
+/// An operation on one key.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Act {
+    /// Made it.
+    Create(Thing),
+    /// Read this.
+    Read(Value),
+    /// Wrote this.
+    Write(Value),
+    /// Added to a counter.
+    Add(i64),
+    /// Took from a counter.
+    Take(i64),
+    /// Found less than this in a counter.
+    Short(i64),
+    /// Found exactly this count or length.
+    Count(i64),
+    /// Added an item.
+    Put(Value),
+    /// Found room in a queue, or none.
+    Room(bool),
+    /// Removed this item.
+    Pop(Value),
+    /// Saw this item at the front of a queue.
+    Peek(Value),
+}
+
+impl Thing {
+    /// What `key` holds in a new cluster.
+    pub fn at_first(key: Key) -> Self {
+        if key.var == VarId::root(key.host()) {
+            Self::Value(Value::default())
+        } else {
+            Self::Missing
+        }
+    }
+
+    /// How many keys a new variable of this shape has, and what each holds.
+    pub fn of_shape(shape: &Shape) -> (u64, Self) {
+        let holding = |content: &Content| match content {
+            Content::Value(value) => Self::Value(value.clone()),
+            Content::Count(count) => Self::Count((*count).into()),
+        };
+        match shape {
+            Shape::One(content) => (1, holding(content)),
+            Shape::Array { len, fill } => (*len, holding(fill)),
+            Shape::Bag => (1, Self::Bag(Vec::new())),
+            Shape::Queue { capacity } => (1, Self::Queue(VecDeque::new(), *capacity)),
+        }
+    }
+
+    /// What `ops` leave in `key` if it held this, or nothing if they could not have seen what they did.
+    pub fn after(&self, key: Key, ops: &[Op]) -> Option<Self> {
+        let (mut thing, mut branches) = (self.clone(), Vec::new());
+        for op in ops {
+            match op {
+                Op::On(on, act) if *on == key => thing.allows(act).then_some(())?,
+                Op::On(..) => {}
+                Op::Branch => branches.push(thing.clone()),
+                Op::Keep => drop(branches.pop()),
+                Op::Undo => thing = branches.pop().expect("only a branch that began can end"),
+            }
+        }
+        Some(thing)
+    }
+
+    /// Whether a commit may leave this behind.
+    pub fn fits(&self) -> bool {
+        !matches!(self, Self::Count(count) if *count > i64::MAX.into())
+    }
+
+    /// Does `act`, and says whether it could have gone as it did.
+    fn allows(&mut self, act: &Act) -> bool {
+        let is_full = |len: usize, capacity: Option<i64>| capacity.is_some_and(|c| len as i64 >= c);
+        match (&mut *self, act) {
+            (Self::Missing, Act::Create(thing)) => *self = thing.clone(),
+            (Self::Value(value), Act::Read(seen)) => return value == seen,
+            (Self::Value(value), Act::Write(new)) => *value = new.clone(),
+            (Self::Count(count), Act::Add(amount)) => *count += i128::from(*amount),
+            (Self::Count(count), Act::Take(amount)) if *count >= (*amount).into() => {
+                *count -= i128::from(*amount);
+            }
+            (Self::Count(count), Act::Short(amount)) => return *count < (*amount).into(),
+            (Self::Count(count), Act::Count(seen)) => return *count == (*seen).into(),
+            (Self::Bag(items), Act::Count(seen)) => return items.len() as i64 == *seen,
+            (Self::Bag(items), Act::Put(item)) => items.push(item.clone()),
+            (Self::Bag(items), Act::Pop(item)) => match items.iter().position(|it| it == item) {
+                Some(place) => drop(items.remove(place)),
+                None => return false,
+            },
+            (Self::Queue(items, _), Act::Count(seen)) => return items.len() as i64 == *seen,
+            (Self::Queue(items, capacity), Act::Room(room)) => {
+                return is_full(items.len(), *capacity) != *room;
+            }
+            (Self::Queue(items, capacity), Act::Put(item)) if !is_full(items.len(), *capacity) => {
+                items.push_back(item.clone());
+            }
+            (Self::Queue(items, _), Act::Pop(item)) => {
+                return items.pop_front().as_ref() == Some(item);
+            }
+            (Self::Queue(items, _), Act::Peek(item)) => return items.front() == Some(item),
+            _ => return false,
+        }
+        true
+    }
+}
+
+impl Act {
+    /// Whether it tells the body something about what was there.
+    pub fn observes(&self) -> bool {
+        !matches!(self, Self::Take(0) | Self::Create(_) | Self::Write(_) | Self::Add(_) | Self::Put(_))
+    }
+}
+
+/// The operations on keys, without the branches around them.
+pub fn acts(ops: &[Op]) -> impl Iterator<Item = (Key, &Act)> {
+    ops.iter().filter_map(|op| if let Op::On(key, act) = op { Some((*key, act)) } else { None })
+}
+
+/// Each key on which `ops` do something that `counts`, once.
+pub fn keys(ops: &[Op], counts: impl Fn(&Act) -> bool) -> Vec<Key> {
+    let mut keys: Vec<_> = acts(ops).filter(|(_, act)| counts(act)).map(|(key, _)| key).collect();
+    keys.sort_unstable();
+    keys.dedup();
+    keys
+}

@@ -1,0 +1,95 @@
+//! What a seed stands for.
+//!
+//! Each seed turns on its own few kinds of fault and of transaction. A run with everything on
+//! spends its time recovering, and seldom reaches the states that one kind alone piles up.
+
+use std::time::Duration;
+
+use crate::dice::{Dice, ms, us};
+use crate::nemesis::Hazard;
+use crate::work::Theme;
+
+/// The machines of one run.
+#[derive(Clone, Debug)]
+pub struct Hardware {
+    /// Below three, each host has one copy.
+    pub nodes: usize,
+    /// Worker `i` first connects to node `i + 1`, counting round.
+    pub workers: usize,
+    /// The longest that a message takes between healthy nodes.
+    pub latency: Duration,
+    /// The longest that a healthy disk takes to flush.
+    pub flush: Duration,
+    /// How many records a host logs before its disk asks for a snapshot.
+    pub log_limit: usize,
+    /// Whether messages and snapshots pass through their encoding.
+    pub encodes: bool,
+}
+
+impl Hardware {
+    /// Quick, ordinary machines, for a story to go wrong on.
+    pub fn plain(nodes: usize, workers: usize) -> Self {
+        Self { nodes, workers, latency: us(400), flush: us(400), log_limit: 1000, encodes: true }
+    }
+}
+
+/// Everything that is drawn before a run starts.
+#[derive(Clone, Debug)]
+pub(crate) struct Plan {
+    pub hardware: Hardware,
+    /// How long calls keep starting, and faults with them.
+    pub length: Duration,
+    /// The tasks of each worker.
+    pub tasks: usize,
+    /// About how many calls all the tasks make together.
+    pub calls: usize,
+    pub themes: Vec<Theme>,
+    /// How many variables there are of each kind. One makes it hot.
+    pub spread: usize,
+    /// The chance that a call has a deadline short enough to strike in mid-commit.
+    pub haste: f64,
+    /// Empty for a calm run.
+    pub hazards: Vec<Hazard>,
+    /// The longest time between faults.
+    pub lull: Duration,
+    /// The longest that a fault lasts.
+    pub outage: Duration,
+    /// Whether to idle at the end until the fences have been swept too.
+    pub lingers: bool,
+}
+
+impl Plan {
+    pub fn draw(dice: &mut Dice) -> Self {
+        let hardware = Hardware {
+            nodes: dice.pick(&[1, 2, 2, 3, 3, 3, 3, 3, 4, 4, 5, 6]),
+            workers: dice.within(2..=5) as usize,
+            latency: dice.span(us(100), ms(3)),
+            flush: dice.span(us(100), ms(4)),
+            log_limit: dice.pick(&[4, 20, 100, 1000]),
+            encodes: dice.chance(0.2),
+        };
+        let (hazards, lull) = match dice.below(10) {
+            0 => (Vec::new(), ms(1000)),
+            // Failovers far enough apart that each must fit in a parked call's second.
+            1 | 2 => (Hazard::FAILOVERS.to_vec(), ms(3000)),
+            _ => (dice.some_of(Hazard::ALL), dice.span(ms(60), ms(1500))),
+        };
+        Self {
+            hardware,
+            length: dice.span(ms(200), ms(3200)),
+            tasks: dice.within(1..=4) as usize,
+            calls: dice.pick(&[40, 100, 200, 300]),
+            themes: if dice.chance(0.3) {
+                vec![dice.pick(Theme::ALL), dice.pick(Theme::ALL)]
+            } else {
+                dice.some_of(Theme::ALL)
+            },
+            spread: dice.pick(&[1, 2, 2, 3, 4, 8]),
+            haste: dice.pick(&[0.0, 0.0, 0.05, 0.3]),
+            hazards,
+            lull,
+            outage: dice.pick(&[ms(100), ms(800), ms(800), ms(3000)]),
+            lingers: dice.chance(0.01),
+        }
+    }
+}

@@ -1,0 +1,212 @@
+//! Runs [`Step`]s in a transaction, and writes down everything that they see.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
+use futures_util::FutureExt;
+use futures_util::future::{LocalBoxFuture, join_all};
+use tessel_core::worker::{Items, Stop, Tx};
+use tessel_wire::{Content, HostId, Key, Shape, Value, VarId};
+
+use super::{Context, Step};
+use crate::history::AttemptId;
+use crate::model::{Act, Op, Thing};
+
+/// Why a body stopped short.
+#[derive(Debug)]
+pub enum Halt {
+    Stop(Stop),
+    Own,
+}
+
+impl From<Stop> for Halt {
+    fn from(stop: Stop) -> Self {
+        Self::Stop(stop)
+    }
+}
+
+type Attempted<T = ()> = Result<T, Halt>;
+
+/// One attempt.
+pub struct Body<'a> {
+    pub context: &'a Context,
+    pub tx: &'a Tx,
+    pub id: AttemptId,
+    /// What the call first saw in each variable that it awaits a change of.
+    pub awaited: &'a RefCell<BTreeMap<Key, Value>>,
+}
+
+impl Body<'_> {
+    pub fn run<'a>(&'a self, steps: &'a [Step]) -> LocalBoxFuture<'a, Attempted> {
+        async move {
+            for step in steps {
+                self.step(step).await?;
+            }
+            Ok(())
+        }
+        .boxed_local()
+    }
+
+    async fn step(&self, step: &Step) -> Attempted {
+        match *step {
+            Step::Create(host, ref shape) => self.create(host, shape.clone()).map(drop),
+            Step::Read(key) => self.read(key).await.map(drop),
+            Step::ReadMany(ref keys) => self.read_many(keys).await,
+            Step::Join(ref steps) => {
+                join_all(steps.chunks(1).map(|step| self.run(step))).await.into_iter().collect()
+            }
+            Step::Append(key) => self.append(key).await,
+            Step::Set(key) => self.write(key, self.fresh()),
+            Step::Rewrite(key) => self.write(key, self.read(key).await?),
+            Step::Transfer(from, to, amount) => self.transfer(from, to, amount).await,
+            Step::Choose(key, ref steps) => {
+                let sum: usize = self.read(key).await?.bytes().iter().map(|&b| b as usize).sum();
+                self.run(&steps[sum % steps.len()..][..1]).await
+            }
+            Step::Link(key, host) => {
+                let var = self.create(host, Shape::One(Content::Value(self.fresh())))?;
+                self.write(key, Value::new(b"", vec![var]))
+            }
+            Step::Follow(key) => match self.read(key).await?.refs() {
+                [var, ..] => self.append(var.head()).await,
+                [] => Ok(()),
+            },
+            Step::AwaitChange(key) => {
+                let value = self.read(key).await?;
+                self.check(*self.awaited.borrow_mut().entry(key).or_insert(value.clone()) != value)
+            }
+            Step::Add(key, amount) => {
+                self.record(key, self.tx.add(key, amount), |()| Act::Add(amount))
+            }
+            Step::Take(key, amount) => {
+                let result = self.tx.take(key, amount).await;
+                self.record_or(key, result, |()| Act::Take(amount), Act::Short(amount))
+            }
+            Step::Count(key) => self.record(key, self.tx.count(key).await, Act::Count),
+            Step::Put(items) => {
+                let item = self.fresh();
+                self.record(head(items), self.tx.put(items, item.clone()), |()| Act::Put(item))
+            }
+            Step::PutBounded(queue, capacity) => {
+                let item = self.fresh();
+                let result = self.tx.put_bounded(queue, capacity, item.clone()).await;
+                self.record_or(queue.head(), result, |()| Act::Room(true), Act::Room(false))?;
+                self.record(queue.head(), Ok(item), Act::Put)
+            }
+            Step::Pop(items) => {
+                self.record_or(head(items), self.tx.pop(items).await, Act::Pop, Act::Count(0))
+            }
+            Step::Peek(queue) => {
+                let result = self.tx.peek(Items::Queue(queue)).await;
+                self.record_or(queue.head(), result, Act::Peek, Act::Count(0))
+            }
+            Step::Len(items) => self.record(head(items), self.tx.len(items).await, Act::Count),
+            Step::OrElse(ref first, ref second) => {
+                self.note(Op::Branch);
+                self.kept(self.tx.or_else(self.run(first), self.instead(second)).await)
+            }
+            Step::Catch(ref first, ref second) => {
+                self.note(Op::Branch);
+                let handler = async |_| self.instead(second).await;
+                self.kept(self.tx.catch(self.run(first), handler).await)
+            }
+            Step::Retry => self.check(false),
+            Step::Fail => Err(Halt::Own),
+            Step::Sleep(span) => self.context.sleep(span).map(Ok).await,
+        }
+    }
+
+    async fn instead(&self, steps: &[Step]) -> Attempted {
+        self.note(Op::Undo);
+        self.note(Op::Branch);
+        self.run(steps).await
+    }
+
+    fn kept(&self, result: Attempted) -> Attempted {
+        self.note(Op::Keep);
+        result
+    }
+
+    fn check(&self, holds: bool) -> Attempted {
+        if holds { Ok(()) } else { Err(self.tx.retry().into()) }
+    }
+
+    fn create(&self, host: HostId, shape: Shape) -> Attempted<VarId> {
+        let (len, thing) = Thing::of_shape(&shape);
+        let var = self.tx.create(host, shape)?;
+        (0..len).for_each(|index| self.note(Op::On(var.at(index), Act::Create(thing.clone()))));
+        Ok(var)
+    }
+
+    async fn read(&self, key: Key) -> Attempted<Value> {
+        let value = self.tx.read(key).await?;
+        self.note(Op::On(key, Act::Read(value.clone())));
+        Ok(value)
+    }
+
+    async fn read_many(&self, keys: &[Key]) -> Attempted {
+        for (&key, value) in keys.iter().zip(self.tx.read_many(keys).await?) {
+            self.note(Op::On(key, Act::Read(value)));
+        }
+        Ok(())
+    }
+
+    fn write(&self, key: Key, value: Value) -> Attempted {
+        self.record(key, self.tx.write(key, value.clone()), |()| Act::Write(value))
+    }
+
+    async fn append(&self, key: Key) -> Attempted {
+        let list = [self.read(key).await?.bytes(), self.fresh().bytes()].concat();
+        self.write(key, list[..].into())
+    }
+
+    async fn transfer(&self, from: Key, to: Key, amount: u64) -> Attempted {
+        let balance = async |key| -> Attempted<u64> {
+            let text = String::from_utf8_lossy(self.read(key).await?.bytes()).into_owned();
+            Ok(text.parse().expect("an account holds a number"))
+        };
+        let stock = balance(from).await?;
+        self.check(stock >= amount)?;
+        self.write(from, (stock - amount).to_string().as_bytes().into())?;
+        self.write(to, (balance(to).await? + amount).to_string().as_bytes().into())
+    }
+
+    /// A value that names its call, its attempt and its place there.
+    fn fresh(&self) -> Value {
+        let place = self.context.history.borrow().attempt(self.id).ops.len();
+        format!("{}.{}.{place} ", self.id.0, self.id.1).as_bytes().into()
+    }
+
+    fn record<T>(
+        &self,
+        key: Key,
+        result: Result<T, Stop>,
+        act: impl FnOnce(T) -> Act,
+    ) -> Attempted {
+        self.note(Op::On(key, act(result?)));
+        Ok(())
+    }
+
+    /// For an operation whose retry says what it `found`.
+    fn record_or<T>(
+        &self,
+        key: Key,
+        result: Result<T, Stop>,
+        act: impl FnOnce(T) -> Act,
+        found: Act,
+    ) -> Attempted {
+        if let Err(Stop::Retry) = result {
+            self.note(Op::On(key, found));
+        }
+        self.record(key, result, act)
+    }
+
+    fn note(&self, op: Op) {
+        self.context.history.borrow_mut().attempt_mut(self.id).ops.push(op);
+    }
+}
+
+fn head(items: Items) -> Key {
+    let (Items::Bag(var) | Items::Queue(var)) = items;
+    var.head()
+}

@@ -1,0 +1,154 @@
+//! What a worker's tasks can do: call, resolve and sleep.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::future::{pending, poll_fn};
+use std::pin::pin;
+use std::rc::Rc;
+use std::task::{Poll, Waker};
+use std::time::Duration;
+
+use futures_util::future::{Either, select};
+use tessel_core::Time;
+use tessel_core::worker::{Failure, InDoubt, Stop, Tx, Worker};
+
+use super::Step;
+use super::body::{Body, Halt};
+use crate::history::{End, History};
+
+/// How a caller waits.
+#[derive(Clone, Copy, Debug)]
+pub enum Patience {
+    /// Until the run ends.
+    Endless,
+    /// It cancels the call after this long, and learns what there is to learn.
+    Deadline(Duration),
+    /// It drops the call after this long, and learns nothing.
+    WalksAway(Duration),
+}
+
+#[derive(Clone)]
+pub struct Context {
+    pub worker: Worker,
+    pub(super) history: Rc<RefCell<History>>,
+    number: usize,
+    alarms: Rc<RefCell<Alarms>>,
+    cancelled: Rc<Cell<bool>>,
+}
+
+#[derive(Default)]
+struct Alarms {
+    set: u64,
+    wakers: BTreeMap<(Time, u64), Option<Waker>>,
+}
+
+/// Takes an alarm off the list when its sleeper is gone.
+struct Alarm<'a>(&'a RefCell<Alarms>, (Time, u64));
+
+impl Drop for Alarm<'_> {
+    fn drop(&mut self) {
+        self.0.borrow_mut().wakers.remove(&self.1);
+    }
+}
+
+impl Context {
+    pub fn new(number: usize, worker: Worker, history: Rc<RefCell<History>>) -> Self {
+        Self { worker, history, number, alarms: Rc::default(), cancelled: Rc::default() }
+    }
+
+    pub fn now(&self) -> Time {
+        self.history.borrow().now
+    }
+
+    pub fn next_alarm(&self) -> Time {
+        self.alarms.borrow().wakers.first_key_value().map_or(Time::NEVER, |((time, _), _)| *time)
+    }
+
+    pub fn ring_alarms(&self) {
+        let mut alarms = self.alarms.borrow_mut();
+        let due = alarms.wakers.range_mut(..=(self.now(), u64::MAX));
+        due.filter_map(|(_, waker)| waker.take()).for_each(Waker::wake);
+    }
+
+    pub fn cancel_calls(&self) {
+        self.cancelled.set(true);
+        self.alarms.borrow().wakers.values().flatten().for_each(Waker::wake_by_ref);
+    }
+
+    pub async fn sleep(&self, span: Duration) {
+        self.wait(self.now() + span, || false).await;
+    }
+
+    async fn wait(&self, until: Time, over: impl Fn() -> bool) {
+        self.alarms.borrow_mut().set += 1;
+        let alarm = Alarm(&self.alarms, (until, self.alarms.borrow().set));
+        poll_fn(|task| {
+            if self.now() >= until || over() {
+                return Poll::Ready(());
+            }
+            self.alarms.borrow_mut().wakers.insert(alarm.1, Some(task.waker().clone()));
+            Poll::Pending
+        })
+        .await;
+    }
+
+    /// Runs `steps` as one transaction. Returns the doubt that it ended in, if it did.
+    pub async fn call(&self, steps: &[Step], patience: Patience) -> Option<InDoubt> {
+        let call = self.history.borrow_mut().begin_call(self.number);
+        self.finish_call(call, steps, patience).await
+    }
+
+    /// The rest of [`Self::call`], for one that is already in the history.
+    pub async fn finish_call(
+        &self,
+        call: usize,
+        steps: &[Step],
+        patience: Patience,
+    ) -> Option<InDoubt> {
+        let awaited = RefCell::default();
+        let body = async |tx: &Tx| {
+            let id = self.history.borrow_mut().begin_attempt(call, tx.ticket(), tx.reason());
+            let result = Body { context: self, tx, id, awaited: &awaited }.run(steps).await;
+            if let Some(Stop::Retry) = tx.stopped() {
+                let now = self.now();
+                self.history.borrow_mut().attempt_mut(id).retried = Some(now);
+            }
+            result
+        };
+        let deadline = match patience {
+            Patience::Deadline(span) => self.now() + span,
+            _ => Time::NEVER,
+        };
+        let outcome =
+            pin!(self.worker.atomically(body, self.wait(deadline, || self.cancelled.get())));
+        let walks_away = pin!(async {
+            let Patience::WalksAway(span) = patience else { return pending().await };
+            self.sleep(span).await;
+        });
+        let (end, doubt) = match select(outcome, walks_away).await {
+            Either::Left((outcome, _)) => ending(outcome.result),
+            Either::Right(_) => (End::Abandoned, None),
+        };
+        self.history.borrow_mut().end_call(call, end);
+        doubt
+    }
+
+    pub async fn resolve(&self, doubt: &InDoubt) {
+        // An error here is no outcome, and the end of the run asks again.
+        if let Ok(verdict) = self.worker.resolve(doubt).await {
+            self.history.borrow_mut().told(doubt.id, verdict);
+        }
+    }
+}
+
+fn ending(result: Result<(), Failure<Halt>>) -> (End, Option<InDoubt>) {
+    match result {
+        Ok(()) => (End::Done, None),
+        Err(Failure::Body(Halt::Own)) => (End::Failed, None),
+        Err(Failure::Error(error) | Failure::Body(Halt::Stop(Stop::Error(error)))) => {
+            (End::Error(error), None)
+        }
+        Err(Failure::Body(Halt::Stop(stop))) => panic!("{stop:?} reached the caller"),
+        Err(Failure::InDoubt(doubt)) => (End::InDoubt(doubt.id), Some(doubt)),
+    }
+}

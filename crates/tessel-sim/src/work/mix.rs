@@ -1,0 +1,281 @@
+//! Makes up transactions.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use tessel_core::Time;
+use tessel_core::worker::{InDoubt, Items};
+use tessel_wire::{Content, HostId, Key, Shape, Value, VarId};
+
+use super::{Context, Patience, Step};
+use crate::check::Violation;
+use crate::dice::{Dice, ms, us};
+use crate::plan::Plan;
+
+/// A kind of thing for a transaction to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Theme {
+    Appends,
+    /// Reads one list and appends to another, which is how write skew begins.
+    Skew,
+    Transfers,
+    Reads,
+    BlindWrites,
+    DependentReads,
+    References,
+    Watching,
+    Counters,
+    /// A counter close to overflowing.
+    Brim,
+    Bags,
+    Queues,
+    BoundedQueues,
+    Branches,
+    Failures,
+    SlowBodies,
+    Long,
+}
+
+impl Theme {
+    pub const ALL: &[Self] = {
+        use Theme::*;
+        &[
+            Appends,
+            Skew,
+            Transfers,
+            Reads,
+            BlindWrites,
+            DependentReads,
+            References,
+            Watching,
+            Counters,
+            Brim,
+            Bags,
+            Queues,
+            BoundedQueues,
+            Branches,
+            Failures,
+            SlowBodies,
+            Long,
+        ]
+    };
+}
+
+const CAPACITY: i64 = 2;
+
+/// The variables of a run, and the tasks that use them.
+pub struct Mix {
+    plan: Plan,
+    hosts: Vec<HostId>,
+    lists: Vec<Key>,
+    accounts: Vec<Key>,
+    counters: Vec<Key>,
+    brims: Vec<Key>,
+    links: Vec<Key>,
+    bags: Vec<VarId>,
+    queues: Vec<VarId>,
+    bounded: Vec<VarId>,
+    /// Calls that ended in doubt, for any task to resolve.
+    doubts: RefCell<Vec<InDoubt>>,
+}
+
+impl Mix {
+    /// Lays the variables out over `hosts`. `create` makes them all, and returns their ids in order.
+    pub fn new(
+        plan: Plan,
+        hosts: Vec<HostId>,
+        dice: &mut Dice,
+        create: impl FnOnce(Vec<Step>) -> Result<Vec<VarId>, Violation>,
+    ) -> Result<Self, Violation> {
+        let text = |text: &str| Content::Value(Value::from(text.as_bytes()));
+        let (many, few) = (plan.spread, plan.spread.min(2));
+        let cells = [
+            (many + 1, text("")),
+            (many + 1, text("10")),
+            (many, Content::Count(5)),
+            (1, Content::Count(i64::MAX - 6)),
+            (few, text("")),
+        ];
+        let mut shapes = Vec::new();
+        for (count, fill) in cells.clone() {
+            // Each is the last element of an array, or on its own.
+            let array = Shape::Array { len: 3, fill: fill.clone() };
+            shapes
+                .extend((0..count).map(|_| dice.pick(&[Shape::One(fill.clone()), array.clone()])));
+        }
+        let queue = |capacity| Shape::Queue { capacity };
+        for shape in [Shape::Bag, queue(None), queue(Some(CAPACITY))] {
+            shapes.extend(vec![shape; few]);
+        }
+        let steps = shapes.iter().map(|shape| Step::Create(dice.pick(&hosts), shape.clone()));
+        let mut keys = create(steps.collect())?.into_iter().zip(&shapes).map(|(var, shape)| {
+            var.at(if let Shape::Array { len, .. } = shape { len - 1 } else { 0 })
+        });
+        let [lists, accounts, counters, brims, links] =
+            cells.map(|(count, _)| keys.by_ref().take(count).collect());
+        let [bags, queues, bounded] =
+            [few; 3].map(|count| keys.by_ref().take(count).map(|key| key.var).collect());
+        let doubts = RefCell::default();
+        Ok(Self {
+            plan,
+            hosts,
+            lists,
+            accounts,
+            counters,
+            brims,
+            links,
+            bags,
+            queues,
+            bounded,
+            doubts,
+        })
+    }
+
+    /// Makes calls until `end`. They come in bursts that all tasks share, so that they collide.
+    pub async fn task(self: Rc<Self>, context: Context, mut dice: Dice, end: Time) {
+        const BURST: u64 = 4;
+        let share = self.plan.calls / (self.plan.tasks * self.plan.hardware.workers);
+        let period = self.plan.length.as_micros() as u64 * BURST / share.max(1) as u64;
+        let period = period.min(self.plan.length.as_micros() as u64 / 2);
+        while context.now() < end {
+            let doubt = context.call(&self.transaction(&mut dice), self.patience(&mut dice)).await;
+            self.doubts.borrow_mut().extend(doubt);
+            if !self.doubts.borrow().is_empty() && dice.chance(0.1) {
+                let doubt = dice.pick(&self.doubts.borrow());
+                context.resolve(&doubt).await;
+            }
+            if dice.chance(1.0 / BURST as f64) {
+                let until_next = us(period - context.now().0 % period);
+                context.sleep(until_next + dice.span(us(10), ms(10))).await;
+            }
+        }
+    }
+
+    /// A body that changes every variable, and so must wake every parked call.
+    pub fn stir(&self) -> Vec<Step> {
+        let gift = |pair: &[Key]| Step::OrElse(vec![Step::Transfer(pair[0], pair[1], 1)], vec![]);
+        let room = |&queue| Step::OrElse(vec![Step::Pop(Items::Queue(queue))], vec![]);
+        (self.lists.iter().map(|&key| Step::Append(key)))
+            .chain(self.accounts.windows(2).map(gift))
+            .chain(self.counters.iter().map(|&key| Step::Add(key, 1)))
+            .chain(self.bags.iter().map(|&bag| Step::Put(Items::Bag(bag))))
+            .chain(self.queues.iter().map(|&queue| Step::Put(Items::Queue(queue))))
+            .chain(self.bounded.iter().map(room))
+            .collect()
+    }
+
+    fn patience(&self, dice: &mut Dice) -> Patience {
+        let round = self.plan.hardware.latency + self.plan.hardware.flush;
+        match dice.below(20) {
+            0..4 if dice.chance(self.plan.haste) => {
+                Patience::WalksAway(dice.span(round / 2, round * 16))
+            }
+            _ if dice.chance(self.plan.haste) => {
+                Patience::Deadline(dice.span(round / 2, round * 16))
+            }
+            0 => Patience::Endless,
+            1..4 => Patience::Deadline(dice.span(ms(1000), ms(4000))),
+            _ => Patience::Deadline(dice.span(ms(30), ms(1000))),
+        }
+    }
+
+    fn transaction(&self, dice: &mut Dice) -> Vec<Step> {
+        self.steps(dice, 2)
+    }
+
+    fn steps(&self, dice: &mut Dice, depth: u32) -> Vec<Step> {
+        (0..dice.pick(&[1, 1, 2, 2, 3])).flat_map(|_| self.clause(dice, depth)).collect()
+    }
+
+    fn clause(&self, dice: &mut Dice, depth: u32) -> Vec<Step> {
+        let (list, other) = (dice.pick(&self.lists), dice.pick(&self.lists));
+        let link = dice.pick(&self.links);
+        match dice.pick(&self.plan.themes) {
+            Theme::Skew => vec![Step::Read(other), Step::Append(list)],
+            Theme::Transfers => {
+                let (from, to) = (dice.pick(&self.accounts), dice.pick(&self.accounts));
+                vec![Step::Transfer(from, to, dice.within(1..=6))]
+            }
+            Theme::Reads => self.reads(dice),
+            Theme::BlindWrites if dice.chance(0.3) => vec![Step::Rewrite(list)],
+            Theme::BlindWrites => vec![Step::Set(list)],
+            Theme::DependentReads => {
+                vec![Step::Choose(list, self.lists.iter().map(|&key| Step::Append(key)).collect())]
+            }
+            Theme::References if dice.chance(0.4) => vec![Step::Link(link, dice.pick(&self.hosts))],
+            Theme::References => vec![Step::Follow(link)],
+            Theme::Watching if dice.chance(0.3) => vec![Step::AwaitChange(list)],
+            Theme::Counters => counting(dice.pick(&self.counters), dice),
+            Theme::Brim => counting(dice.pick(&self.brims), dice),
+            Theme::Bags => traffic(Items::Bag(dice.pick(&self.bags)), None, dice),
+            Theme::Queues => traffic(Items::Queue(dice.pick(&self.queues)), None, dice),
+            Theme::BoundedQueues => {
+                traffic(Items::Queue(dice.pick(&self.bounded)), Some(CAPACITY), dice)
+            }
+            Theme::Branches if depth > 0 => {
+                let (mut first, second) =
+                    (self.steps(dice, depth - 1), self.steps(dice, depth - 1));
+                first.extend(dice.pick(&[None, Some(Step::Retry), Some(Step::Fail)]));
+                // What it read first is something to park on, if both branches retry.
+                let branch = dice.pick(&[Step::OrElse as fn(_, _) -> _, Step::OrElse, Step::Catch]);
+                let fallback = vec![branch(first, second)];
+                vec![Step::Read(list), Step::OrElse(fallback, self.clause(dice, 0))]
+            }
+            Theme::Failures if dice.chance(0.4) => {
+                vec![Step::Read(list), Step::Set(other), Step::Fail]
+            }
+            Theme::SlowBodies => {
+                let longest = if dice.chance(0.1) { ms(300) } else { ms(10) };
+                vec![Step::Read(list), Step::Sleep(dice.span(us(200), longest)), Step::Read(other)]
+            }
+            Theme::Long if dice.chance(0.3) => {
+                let reads = self.lists.iter().chain(&self.accounts).map(|&key| Step::Read(key));
+                reads.chain([Step::Append(list)]).collect()
+            }
+            _ => vec![Step::Append(list)],
+        }
+    }
+
+    fn reads(&self, dice: &mut Dice) -> Vec<Step> {
+        let group = if dice.chance(0.7) { &self.lists } else { &self.accounts };
+        let keys = dice.some_of(group);
+        let mut reads: Vec<_> = keys.iter().map(|&key| Step::Read(key)).collect();
+        if dice.chance(0.3) {
+            reads.push(Step::Count(dice.pick(&self.counters)));
+            reads.push(Step::Len(Items::Bag(dice.pick(&self.bags))));
+        }
+        let first = dice.below(reads.len());
+        reads.rotate_left(first);
+        match dice.below(3) {
+            0 => vec![Step::ReadMany(keys)],
+            1 => vec![Step::Join(reads)],
+            _ => reads,
+        }
+    }
+}
+
+fn counting(counter: Key, dice: &mut Dice) -> Vec<Step> {
+    let amount = dice.within(0..=5) as i64;
+    match dice.below(8) {
+        0..3 => vec![Step::Add(counter, amount)],
+        3..7 => perhaps_waiting(Step::Take(counter, amount), dice),
+        _ => vec![Step::Count(counter)],
+    }
+}
+
+fn traffic(items: Items, capacity: Option<i64>, dice: &mut Dice) -> Vec<Step> {
+    match (dice.below(10), items, capacity) {
+        (0..4, Items::Queue(queue), Some(capacity)) => {
+            perhaps_waiting(Step::PutBounded(queue, capacity), dice)
+        }
+        (0..4, ..) => vec![Step::Put(items)],
+        (4, Items::Queue(queue), _) => perhaps_waiting(Step::Peek(queue), dice),
+        (5, ..) => vec![Step::Len(items)],
+        _ => perhaps_waiting(Step::Pop(items), dice),
+    }
+}
+
+/// A step that may retry: as it is, or so that the transaction goes on without it.
+fn perhaps_waiting(step: Step, dice: &mut Dice) -> Vec<Step> {
+    if dice.chance(0.4) { vec![step] } else { vec![Step::OrElse(vec![step], Vec::new())] }
+}

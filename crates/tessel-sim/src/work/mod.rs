@@ -1,0 +1,69 @@
+//! The programs that workers run, through the same `atomically` as any other program.
+
+mod body;
+mod context;
+mod mix;
+
+use std::time::Duration;
+
+use tessel_core::worker::Items;
+use tessel_wire::{HostId, Key, Shape, VarId};
+
+pub(crate) use self::context::Context;
+pub use self::context::Patience;
+pub(crate) use self::mix::{Mix, Theme};
+
+/// One step of a transaction's body. Whatever it writes or puts is unlike any other value in the run.
+#[derive(Clone, Debug)]
+pub enum Step {
+    /// Creates a variable of any kind.
+    Create(HostId, Shape),
+    /// Reads a variable.
+    Read(Key),
+    /// Reads several in one batch.
+    ReadMany(Vec<Key>),
+    /// Runs steps that only read, side by side.
+    Join(Vec<Step>),
+    /// Adds to the list in a variable.
+    Append(Key),
+    /// Writes a variable without reading it.
+    Set(Key),
+    /// Writes back what it reads.
+    Rewrite(Key),
+    /// Moves an amount from the first variable to the second. Retries while the first is short.
+    Transfer(Key, Key, u64),
+    /// Reads a variable, and lets its value choose the next step.
+    Choose(Key, Vec<Step>),
+    /// Creates a variable on this host, and stores a reference to it.
+    Link(Key, HostId),
+    /// Appends to the variable that this one refers to, if any.
+    Follow(Key),
+    /// Retries until the variable differs from what the call first saw in it.
+    AwaitChange(Key),
+    /// Adds to a counter.
+    Add(Key, i64),
+    /// Takes from a counter. Retries while it is short.
+    Take(Key, i64),
+    /// Reads a counter.
+    Count(Key),
+    /// Adds an item to a bag or an unbounded queue.
+    Put(Items),
+    /// Adds an item to a queue with this capacity. Retries while it is full.
+    PutBounded(VarId, i64),
+    /// Removes an item. Retries while there is none.
+    Pop(Items),
+    /// Looks at the front of a queue. Retries while it is empty.
+    Peek(VarId),
+    /// Counts the items.
+    Len(Items),
+    /// Runs the second steps if the first retry.
+    OrElse(Vec<Step>, Vec<Step>),
+    /// Runs the second steps if the first fail.
+    Catch(Vec<Step>, Vec<Step>),
+    /// Retries.
+    Retry,
+    /// Fails with an error of the body's own.
+    Fail,
+    /// Takes its time.
+    Sleep(Duration),
+}

@@ -1,0 +1,196 @@
+//! A worker's process: the shipped [`Worker`], its tasks, and a driver that reconnects anywhere.
+
+use std::future::Future;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use futures_executor::LocalPool;
+use futures_util::task::LocalSpawnExt;
+use tessel_core::Time;
+use tessel_core::node::ConnId;
+use tessel_core::worker::{Driver, Next, Worker};
+use tessel_wire::NodeId;
+use tessel_wire::worker::{FromWorker, ToWorker};
+
+use super::agenda::{LocalClock, Schedule};
+use super::{Event, World};
+use crate::dice::{ms, us};
+use crate::work::Context;
+
+#[derive(Debug)]
+pub enum Arrival {
+    Message(ToWorker),
+    Closed,
+}
+
+pub struct Client {
+    pub context: Context,
+    pub clock: LocalClock,
+    pub schedule: Schedule,
+    pub conn: Option<ConnId>,
+    /// Nothing once it has been killed.
+    pub tasks: Option<LocalPool>,
+    hooks: Arc<Hooks>,
+    inbox: Vec<Arrival>,
+    /// While it has no connection: when it next dials, and whom if not just anyone.
+    redial: (Time, Option<NodeId>),
+    /// When its keeper next runs, by its own clock.
+    keeper: Time,
+}
+
+#[derive(Default)]
+struct Hooks {
+    now: AtomicU64,
+    woken: AtomicBool,
+    keeper_woken: AtomicBool,
+}
+
+impl Driver for Hooks {
+    fn now(&self) -> Time {
+        Time(self.now.load(Relaxed))
+    }
+
+    fn wake(&self) {
+        self.woken.store(true, Relaxed);
+    }
+
+    fn wake_keeper(&self) {
+        self.keeper_woken.store(true, Relaxed);
+    }
+}
+
+impl Client {
+    /// Runs the tasks and the session until neither has anything left to do.
+    fn work(&mut self, local: Time, out: &mut Vec<FromWorker>) -> Next {
+        let (worker, tasks) = (&self.context.worker, self.tasks.as_mut().expect("it is alive"));
+        tasks.run_until_stalled();
+        loop {
+            if self.hooks.keeper_woken.swap(false, Relaxed) || self.keeper <= local {
+                self.keeper = worker.keep_alive().unwrap_or(Time::NEVER);
+            }
+            self.hooks.woken.store(false, Relaxed);
+            let next = worker.poll(out);
+            tasks.run_until_stalled();
+            let again = self.hooks.woken.load(Relaxed) || self.hooks.keeper_woken.load(Relaxed);
+            if next.hang_up || !again {
+                return next;
+            }
+        }
+    }
+}
+
+impl World {
+    /// Starts a worker process, which first dials `node`. Returns its number.
+    pub fn start_worker(&mut self, node: NodeId) -> usize {
+        let (now, number) = (self.now(), self.clients.len());
+        let clock = LocalClock::start(now, &mut self.dice);
+        let hooks = Arc::new(Hooks { now: clock.read(now).0.into(), ..Hooks::default() });
+        let worker = Worker::new(self.dice.seed(), hooks.clone());
+        self.clients.push(Client {
+            context: Context::new(number, worker, self.history.clone()),
+            clock,
+            schedule: Schedule::new(),
+            conn: None,
+            tasks: Some(LocalPool::new()),
+            hooks,
+            inbox: Vec::new(),
+            redial: (now, Some(node)),
+            keeper: Time::NEVER,
+        });
+        self.run_worker_at(number, now);
+        number
+    }
+
+    pub(crate) fn spawn<F>(&mut self, worker: usize, task: impl FnOnce(Context) -> F)
+    where
+        F: Future<Output = ()> + 'static,
+    {
+        let client = &self.clients[worker];
+        if let Some(tasks) = &client.tasks {
+            tasks.spawner().spawn_local(task(client.context.clone())).expect("its pool is there");
+            self.run_worker_at(worker, self.now());
+        }
+    }
+
+    pub(super) fn tell_worker(&mut self, worker: usize, conn: ConnId, arrival: Arrival) {
+        if self.clients[worker].conn == Some(conn) {
+            self.clients[worker].inbox.push(arrival);
+            let soon = self.now() + us(self.dice.within(1..=40));
+            self.run_worker_at(worker, soon);
+        }
+    }
+
+    pub(super) fn run_worker_at(&mut self, worker: usize, time: Time) {
+        if self.clients[worker].schedule.book(time) {
+            self.agenda.at(time, Event::RunWorker(worker));
+        }
+    }
+
+    pub(super) fn run_worker(&mut self, worker: usize) {
+        let (now, client) = (self.agenda.now(), &mut self.clients[worker]);
+        if client.tasks.is_none() || !client.schedule.claim(now) {
+            return;
+        }
+        let (local, had_input) = (client.clock.read(now), !client.inbox.is_empty());
+        client.hooks.now.store(local.0, Relaxed);
+        self.history.borrow_mut().now = now;
+        self.read_inbox(worker);
+        self.redial(worker);
+
+        let (client, mut out) = (&mut self.clients[worker], Vec::new());
+        client.context.ring_alarms();
+        let next = client.work(local, &mut out);
+        let timer = client.clock.reaches(next.timer.min(client.keeper));
+        client.schedule.watch_for_spin(had_input, timer, now);
+        for message in out {
+            let conn = self.clients[worker].conn.expect("a worker sends only when connected");
+            self.history.borrow_mut().sent(worker, &message);
+            self.send_up(conn, message);
+        }
+        if next.hang_up {
+            self.probes.hit("worker hung up on a stalled node");
+            self.hang_up(worker);
+        }
+
+        let client = &self.clients[worker];
+        let redial = if client.conn.is_none() { client.redial.0 } else { Time::NEVER };
+        let wakes = timer.min(redial).min(client.context.next_alarm());
+        self.run_worker_at(worker, wakes.max(now + us(1)));
+    }
+
+    fn read_inbox(&mut self, worker: usize) {
+        for arrival in std::mem::take(&mut self.clients[worker].inbox) {
+            self.trace.note(self.now(), format_args!("worker {worker} takes {arrival:?}"));
+            let Arrival::Message(message) = arrival else { return self.hang_up(worker) };
+            self.history.borrow_mut().got(worker, &message);
+            let session = &self.clients[worker].context.worker;
+            session.handle(message).expect("a node sends nothing that its worker rejects");
+        }
+    }
+
+    fn hang_up(&mut self, worker: usize) {
+        let redial = self.now() + self.dice.span(us(100), ms(20));
+        let client = &mut self.clients[worker];
+        let Some(conn) = client.conn.take() else { return };
+        client.context.worker.disconnected();
+        client.redial.0 = redial;
+        self.sever(conn, false, us(0));
+        self.run_worker_at(worker, self.now());
+        self.review_health();
+    }
+
+    fn redial(&mut self, worker: usize) {
+        let (now, client) = (self.agenda.now(), &mut self.clients[worker]);
+        if client.conn.is_some() || now < client.redial.0 {
+            return;
+        }
+        let anyone = NodeId(self.dice.below(self.machines.len()) as u32 + 1);
+        let node = std::mem::replace(&mut client.redial, (now + ms(20), None)).1.unwrap_or(anyone);
+        let Some(conn) = self.connect(worker, node) else { return };
+        self.trace.note(now, format_args!("worker {worker} connects to node {node}: {conn:?}"));
+        self.clients[worker].conn = Some(conn);
+        self.clients[worker].context.worker.connected(self.dice.chance(0.5));
+        self.review_health();
+    }
+}

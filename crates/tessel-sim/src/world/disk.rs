@@ -1,0 +1,142 @@
+//! One node's disk: a log that its copies share, and a snapshot for each.
+//!
+//! A crash keeps what was flushed and any prefix of the rest. A saved snapshot drops the records
+//! that it covers, so recovery cannot lean on them.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tessel_core::disk::{DiskEvent, Snapshot, Stored, StoredCopy};
+use tessel_core::state::State;
+use tessel_wire::log::{Point, Record};
+use tessel_wire::{HostId, frame};
+
+use crate::dice::Dice;
+
+/// What survives a crash.
+pub type Platter = BTreeMap<HostId, Files>;
+
+#[derive(Clone, Default)]
+pub struct Files {
+    snapshot: Option<Snapshot>,
+    records: Vec<Record>,
+}
+
+struct Append {
+    host: HostId,
+    number: u64,
+    records: Vec<Record>,
+}
+
+#[derive(Default)]
+pub struct Disk {
+    pub platter: Platter,
+    unflushed: VecDeque<Append>,
+    /// How many of `unflushed` the running flush covers.
+    flushing: usize,
+    unsaved: VecDeque<(HostId, Snapshot)>,
+}
+
+impl Disk {
+    pub fn founding(hosts: impl Iterator<Item = HostId>) -> Self {
+        let files = |host| Files { snapshot: Some(Snapshot::founding(host)), records: Vec::new() };
+        Self { platter: hosts.map(|host| (host, files(host))).collect(), ..Self::default() }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.unflushed.is_empty() && self.unsaved.is_empty()
+    }
+
+    pub fn append(&mut self, host: HostId, number: u64, records: Vec<Record>) {
+        self.unflushed.push_back(Append { host, number, records });
+    }
+
+    /// Starts a flush, if one is needed and none is running.
+    pub fn start_flush(&mut self) -> bool {
+        let starts = self.flushing == 0 && !self.unflushed.is_empty();
+        if starts {
+            self.flushing = self.unflushed.len();
+        }
+        starts
+    }
+
+    pub fn finish_flush(&mut self, log_limit: usize) -> Vec<DiskEvent> {
+        let mut reached = BTreeMap::new();
+        for append in self.unflushed.drain(..std::mem::take(&mut self.flushing)) {
+            self.platter.entry(append.host).or_default().records.extend(append.records);
+            reached.insert(append.host, append.number);
+        }
+        let mut events = Vec::new();
+        for (host, number) in reached {
+            events.push(DiskEvent::Flushed(host, number));
+            if self.platter[&host].records.len() > log_limit {
+                events.push(DiskEvent::WantSnapshot(host));
+            }
+        }
+        events
+    }
+
+    pub fn start_save(&mut self, host: HostId, mut snapshot: Snapshot, encodes: bool) {
+        if encodes {
+            let mut rebuilt = State::default();
+            for edit in snapshot.state.clone().into_edits() {
+                rebuilt.apply(frame::decode(&frame::encode(&edit)).expect("an edit decodes"));
+            }
+            snapshot.state = rebuilt;
+        }
+        self.unsaved.push_back((host, snapshot));
+    }
+
+    pub fn finish_save(&mut self) -> Option<DiskEvent> {
+        let (host, snapshot) = self.unsaved.pop_front()?;
+        let (files, point) = (self.platter.entry(host).or_default(), snapshot.point);
+        files.snapshot = Some(snapshot);
+        files.drop_covered(point);
+        Some(DiskEvent::Saved(host, point))
+    }
+
+    /// Returns how many records were lost.
+    pub fn crash(&mut self, dice: &mut Dice) -> usize {
+        let written: Vec<_> = (self.unflushed.drain(..))
+            .flat_map(|append| append.records.into_iter().map(move |record| (append.host, record)))
+            .collect();
+        let kept = if dice.chance(0.5) { 0 } else { dice.below(written.len() + 1) };
+        let lost = written.len() - kept;
+        for (host, record) in written.into_iter().take(kept) {
+            self.platter.entry(host).or_default().records.push(record);
+        }
+        for _ in 0..dice.below(self.unsaved.len() + 1) {
+            self.finish_save();
+        }
+        self.unsaved.clear();
+        self.flushing = 0;
+        lost
+    }
+
+    pub fn recover(&mut self) -> Stored {
+        self.platter.iter_mut().map(|(&host, files)| (host, files.recover())).collect()
+    }
+}
+
+impl Files {
+    fn recover(&mut self) -> StoredCopy {
+        let copy = StoredCopy::replay(self.snapshot.clone(), self.records.iter().cloned())
+            .expect("an undamaged log joins up with its snapshot");
+        // As the real store does, so that entries which the replay dropped stay dropped.
+        if let (Some(snapshot), []) = (&copy.snapshot, &copy.entries[..]) {
+            self.records.push(Record::Restart(snapshot.point));
+        }
+        copy
+    }
+
+    /// Drops the oldest records, as far as a snapshot at `point` stands for them.
+    fn drop_covered(&mut self, point: Point) {
+        let covered = |record: &&Record| match record {
+            Record::Entries(entries) => entries.iter().all(|e| e.point.index <= point.index),
+            Record::Restart(from) => from.index <= point.index,
+            Record::Ballot(_) => true,
+        };
+        let count = self.records.iter().take_while(covered).count();
+        let ballot = self.records.drain(..count).rfind(|r| matches!(r, Record::Ballot(_)));
+        self.records.splice(..0, ballot);
+    }
+}

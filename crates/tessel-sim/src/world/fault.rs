@@ -1,0 +1,241 @@
+//! Everything that can be done to the world.
+//!
+//! A fault that does not apply, such as pausing a node that is down, does nothing. Nor does one
+//! that the promises do not cover: a host never has two copies short of their disks, or its only one.
+
+use std::time::Duration;
+
+use tessel_core::node::{ConnId, Input};
+use tessel_wire::NodeId;
+
+use super::{Event, Weather, World};
+use crate::dice::{ms, us};
+
+/// A fault, or the end of one.
+#[derive(Clone, Debug)]
+pub enum Fault {
+    /// The node's process dies, and its connections close.
+    Kill(NodeId),
+    /// The node's machine dies, and no one is told.
+    PowerOff(NodeId),
+    /// A dead node starts again.
+    Restart(NodeId, Comeback),
+    /// Notes what the node's disk holds now, for [`Comeback::Old`].
+    BackUp(NodeId),
+    /// The node stops running. Its input waits for it.
+    Pause(NodeId),
+    /// It runs again.
+    Resume(NodeId),
+    /// Nothing passes from the first nodes to the second.
+    Cut(Vec<NodeId>, Vec<NodeId>),
+    /// Nothing passes between this node and the others.
+    Isolate(NodeId),
+    /// Ends every cut.
+    Heal,
+    /// Changes how every link behaves.
+    Weather(Weather),
+    /// The node's disk finishes nothing for this long.
+    StallDisk(NodeId, Duration),
+    /// The node's clock leaps ahead, then ticks this often for each thousand true ticks.
+    Skew(NodeId, Duration, u64),
+    /// The first node is told that the second has probably died.
+    Rumour(NodeId, NodeId),
+    /// The worker dies for good.
+    KillWorker(usize),
+    /// The worker stops running.
+    PauseWorker(usize),
+    /// It runs again.
+    ResumeWorker(usize),
+    /// The worker's clock leaps ahead.
+    SkewWorker(usize, Duration),
+    /// The worker's connection breaks.
+    Disconnect(usize),
+    /// The worker's connection passes nothing for this long.
+    StallConnection(usize, Duration),
+}
+
+/// What a restarted node finds on its disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Comeback {
+    /// What it had flushed.
+    Intact,
+    /// What it held at its last [`Fault::BackUp`].
+    Old,
+    /// Nothing.
+    Empty,
+    /// One of its copies is unreadable, and so blank.
+    Damaged,
+}
+
+impl World {
+    /// Lets `fault` happen later.
+    pub fn inflict_after(&mut self, wait: Duration, fault: Fault) {
+        self.agenda.after(wait, Event::Fault(fault));
+    }
+
+    /// Lets `fault` happen now.
+    pub fn inflict(&mut self, fault: Fault) {
+        let now = self.now();
+        self.trace.note(now, format_args!("FAULT {fault:?}"));
+        match fault {
+            Fault::Kill(node) => self.crash(node, true),
+            Fault::PowerOff(node) => self.crash(node, false),
+            Fault::Restart(node, comeback) => self.restart(node, comeback),
+            Fault::BackUp(node) => {
+                let machine = self.machine(node);
+                machine.backup = machine.disk.platter.clone();
+            }
+            Fault::Pause(node) => self.set_paused(node, true),
+            Fault::Resume(node) => self.set_paused(node, false),
+            Fault::Cut(senders, hearers) => self.cut(&senders, &hearers),
+            Fault::Isolate(node) => {
+                self.cut(&[node], &self.nodes());
+                self.cut(&self.nodes(), &[node]);
+            }
+            Fault::Heal => self.network.cuts.clear(),
+            Fault::Weather(weather) => self.network.weather = weather,
+            Fault::StallDisk(node, span) => {
+                let until = &mut self.machine(node).disk_stalled_until;
+                *until = (now + span).max(*until);
+            }
+            Fault::Skew(node, leap, pace) => self.skew(node, leap, pace),
+            Fault::Rumour(node, peer) => {
+                self.note_jolt(None);
+                self.tell_lost(node, peer);
+            }
+            Fault::KillWorker(worker) => {
+                self.clients[worker].tasks = None;
+                self.history.borrow_mut().killed(worker, now);
+                self.disconnect(worker);
+            }
+            Fault::PauseWorker(worker) => self.clients[worker].schedule.paused = true,
+            Fault::ResumeWorker(worker) => {
+                self.clients[worker].schedule.paused = false;
+                self.run_worker_at(worker, now);
+            }
+            Fault::SkewWorker(worker, leap) => {
+                self.clients[worker].clock.skew(now, leap, 1000);
+                self.note_jolt(Some(worker));
+                self.run_worker_at(worker, now);
+            }
+            Fault::Disconnect(worker) => self.disconnect(worker),
+            Fault::StallConnection(worker, span) => {
+                if let Some(conn) = self.clients[worker].conn {
+                    let until = &mut self.connection(conn).stalled_until;
+                    *until = (now + span).max(*until);
+                }
+            }
+        }
+        self.review_health();
+    }
+
+    /// Ends every fault, and drops those that were still to come.
+    pub fn mend(&mut self) {
+        self.agenda.retain(|event| !matches!(event, Event::Fault(_)));
+        self.release();
+        self.inflict(Fault::Heal);
+        self.inflict(Fault::Weather(Weather::default()));
+        for node in self.nodes() {
+            match self.process(node) {
+                None => self.inflict(Fault::Restart(node, Comeback::Intact)),
+                Some(process) if process.schedule.paused => self.inflict(Fault::Resume(node)),
+                Some(_) => {}
+            }
+            if self.process(node).is_some_and(|process| !process.clock.keeps_time()) {
+                self.inflict(Fault::Skew(node, Duration::ZERO, 1000));
+            }
+        }
+        for worker in self.workers() {
+            self.inflict(Fault::ResumeWorker(worker));
+        }
+    }
+
+    fn crash(&mut self, node: NodeId, noticed: bool) {
+        let machine = &mut self.machines[node.0 as usize - 1];
+        if machine.process.take().is_none() {
+            return;
+        }
+        let life = machine.life;
+        machine.life += 1;
+        self.probes.hit("node crashed");
+        if machine.disk.crash(&mut self.dice) > 0 {
+            self.probes.hit("node crashed, losing writes");
+        }
+        if self.dice.chance(0.5) {
+            self.agenda.retain(|event| !matches!(event, Event::Packet(p) if p.from == node));
+        }
+        for conn in (0..self.connections.len() as u64).map(ConnId) {
+            if (self.connection(conn).node, self.connection(conn).life) == (node, life) {
+                let unnoticed = if noticed { us(0) } else { self.dice.span(ms(50), ms(3000)) };
+                let reset = self.dice.chance(0.5);
+                self.sever(conn, reset, unnoticed);
+            }
+        }
+        for peer in self.nodes() {
+            if self.process(peer).is_some_and(|process| process.linked.remove(&node)) && noticed {
+                let takes = self.latency();
+                self.agenda.after(takes, Event::Lost { node: peer, peer: node });
+            }
+        }
+    }
+
+    pub(super) fn tell_lost(&mut self, node: NodeId, peer: NodeId) {
+        if let Some(process) = self.process(node).filter(|_| node != peer) {
+            process.linked.remove(&peer);
+            self.feed(node, Input::PeerLost(peer));
+        }
+    }
+
+    fn restart(&mut self, node: NodeId, comeback: Comeback) {
+        if self.process(node).is_some() {
+            return;
+        }
+        if comeback != Comeback::Intact && self.may_lose_disk(node) {
+            let damaged = self.dice.pick(&self.map.copies_on(node).collect::<Vec<_>>());
+            let machine = self.machine(node);
+            machine.suspect = true;
+            match comeback {
+                Comeback::Old => machine.disk.platter = machine.backup.clone(),
+                Comeback::Damaged => drop(machine.disk.platter.remove(&damaged)),
+                _ => machine.disk.platter.clear(),
+            }
+            self.probes.hit("node came back with an old, empty or damaged disk");
+        }
+        self.boot(node);
+        self.sight("node restarted", node, node);
+    }
+
+    fn may_lose_disk(&self, node: NodeId) -> bool {
+        let sound = |copy: &NodeId| *copy == node || !self.machines[copy.0 as usize - 1].suspect;
+        let mut shared = self.map.copies_on(node).map(|host| &self.map.hosts[&host]);
+        shared.all(|copies| copies.len() > 1 && copies.iter().all(sound))
+    }
+
+    fn set_paused(&mut self, node: NodeId, paused: bool) {
+        if let Some(process) = self.process(node) {
+            process.schedule.paused = paused;
+            self.run_node_at(node, self.now());
+        }
+    }
+
+    fn cut(&mut self, senders: &[NodeId], hearers: &[NodeId]) {
+        let pairs = senders.iter().flat_map(|&from| hearers.iter().map(move |&to| (from, to)));
+        self.network.cuts.extend(pairs.filter(|(from, to)| from != to));
+    }
+
+    fn skew(&mut self, node: NodeId, leap: Duration, pace: u64) {
+        let now = self.now();
+        if let Some(process) = self.process(node) {
+            process.clock.skew(now, leap, pace);
+            self.note_jolt(None);
+            self.run_node_at(node, now);
+        }
+    }
+
+    fn disconnect(&mut self, worker: usize) {
+        if let Some(conn) = self.clients[worker].conn {
+            let reset = self.dice.chance(0.5);
+            self.sever(conn, reset, us(0));
+        }
+    }
+}

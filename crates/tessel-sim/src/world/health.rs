@@ -1,0 +1,112 @@
+//! When the promises about time are owed.
+//!
+//! They are owed while every host has a working majority, messages and disks are prompt, and the
+//! worker can reach a working node. One node's outage is therefore no excuse, but another hard on
+//! its heels starts the wait afresh.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tessel_core::Time;
+use tessel_wire::NodeId;
+use tessel_wire::status::Role;
+
+use super::{Event, Weather, World};
+use crate::dice::ms;
+
+/// How often recovery is looked at, while something is ailing.
+const REVIEW_EVERY: Duration = ms(20);
+/// Outages closer together than this are not single failovers.
+const APART: Duration = ms(1000);
+
+#[derive(Default)]
+pub struct Health {
+    ailing: BTreeSet<NodeId>,
+    /// When a node last began or ceased to ail.
+    changed: Option<Time>,
+    review_booked: bool,
+}
+
+impl World {
+    /// Whether every node is up and caught up, and nothing is wrong between them.
+    pub fn is_healthy(&self) -> bool {
+        self.health.ailing.is_empty() && !self.is_stormy()
+    }
+
+    pub(super) fn review_health_as_booked(&mut self) {
+        self.health.review_booked = false;
+        self.review_health();
+    }
+
+    pub(super) fn review_health(&mut self) {
+        let now = self.now();
+        let ailing: BTreeSet<_> = self.nodes().into_iter().filter(|&n| self.ails(n)).collect();
+        if ailing != self.health.ailing {
+            let hard_on_heels = self.health.changed.replace(now).is_some_and(|at| now - at < APART);
+            if hard_on_heels && !ailing.is_subset(&self.health.ailing) {
+                self.note_jolt(None);
+            }
+        }
+        let short = |copies: &Vec<NodeId>| {
+            2 * copies.iter().filter(|copy| ailing.contains(copy)).count() >= copies.len()
+        };
+        let troubled = self.is_stormy() || self.map.hosts.values().any(short);
+        self.health.ailing = ailing;
+
+        let mut all_well = self.is_healthy() && !self.machines.iter().any(|m| m.suspect);
+        self.history.borrow_mut().troubles.set(None, troubled, now);
+        for worker in self.workers() {
+            let cut_off = self.is_cut_off(worker);
+            self.history.borrow_mut().troubles.set(Some(worker), cut_off, now);
+            all_well &= !cut_off;
+        }
+        if !all_well && !std::mem::replace(&mut self.health.review_booked, true) {
+            self.agenda.after(REVIEW_EVERY, Event::ReviewHealth);
+        }
+    }
+
+    /// Notes a trouble that takes no time, for one worker or for all.
+    pub(super) fn note_jolt(&mut self, worker: Option<usize>) {
+        self.history.borrow_mut().troubles.set(worker, true, self.now());
+    }
+
+    fn ails(&mut self, id: NodeId) -> bool {
+        let caught_up = self.node(id).is_some_and(|node| {
+            let copies = node.status().copies;
+            copies.iter().all(|copy| matches!(copy.replica.role, Role::Mirror | Role::Leader))
+        });
+        let machine = self.machine(id);
+        machine.suspect &= !(caught_up && machine.disk.is_idle());
+        !caught_up || self.is_out(id)
+    }
+
+    fn is_out(&self, id: NodeId) -> bool {
+        let process = &self.machines[id.0 as usize - 1].process;
+        process.as_ref().is_none_or(|process| process.schedule.paused) || self.is_isolated(id)
+    }
+
+    fn is_isolated(&self, id: NodeId) -> bool {
+        let cuts = self.network.cuts.iter().filter(|(from, to)| *from == id || *to == id).count();
+        cuts > 0 && cuts == 2 * (self.machines.len() - 1)
+    }
+
+    fn is_stormy(&self) -> bool {
+        let partial = |&(from, to): &_| !self.is_isolated(from) && !self.is_isolated(to);
+        let mut processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
+        self.network.weather != Weather::default()
+            || !self.network.filters.is_empty()
+            || self.network.cuts.iter().any(partial)
+            || self.machines.iter().any(|machine| machine.disk_stalled_until > self.now())
+            || processes.any(|process| !process.clock.keeps_time())
+    }
+
+    fn is_cut_off(&self, worker: usize) -> bool {
+        let client = &self.clients[worker];
+        let Some(conn) = client.conn else { return true };
+        let connection = &self.connections[conn.0 as usize];
+        client.schedule.paused
+            || connection.broken
+            || connection.stalled_until > self.now()
+            || self.is_out(connection.node)
+    }
+}

@@ -1,0 +1,174 @@
+//! A node's machine: runs the shipped [`Node`] as its real driver does, a batch of inputs at a time.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tessel_core::Time;
+use tessel_core::disk::DiskJob;
+use tessel_core::node::{Effect, Input, Node};
+use tessel_core::state::Position;
+use tessel_wire::log::Outcome;
+use tessel_wire::{HostId, NodeId};
+
+use super::agenda::{LocalClock, Schedule};
+use super::disk::{Disk, Platter};
+use super::{Event, World};
+use crate::dice::{ms, us};
+
+pub struct Machine {
+    pub process: Option<Process>,
+    /// How many times it has started. Events meant for an earlier life are dropped.
+    pub life: u32,
+    pub disk: Disk,
+    /// Nothing is flushed or saved before this.
+    pub disk_stalled_until: Time,
+    /// What an old disk comes back as.
+    pub backup: Platter,
+    /// It has lost part of its disk, and has not yet caught up.
+    pub suspect: bool,
+}
+
+pub struct Process {
+    pub node: Node,
+    pub clock: LocalClock,
+    pub schedule: Schedule,
+    /// The peers that it knows it has a connection to.
+    pub linked: BTreeSet<NodeId>,
+    inbox: Vec<Input>,
+    /// How far each copy's overlay has been searched for commits.
+    searched: Vec<(HostId, Position)>,
+}
+
+impl Machine {
+    pub fn new(disk: Disk) -> Self {
+        let backup = disk.platter.clone();
+        Self { process: None, life: 0, disk, disk_stalled_until: Time(0), backup, suspect: false }
+    }
+}
+
+impl World {
+    pub(super) fn machine(&mut self, node: NodeId) -> &mut Machine {
+        &mut self.machines[node.0 as usize - 1]
+    }
+
+    pub(super) fn process(&mut self, node: NodeId) -> Option<&mut Process> {
+        self.machine(node).process.as_mut()
+    }
+
+    pub(super) fn boot(&mut self, id: NodeId) {
+        let (now, map, seed) = (self.now(), self.map.clone(), self.dice.seed());
+        let clock = LocalClock::start(now, &mut self.dice);
+        let searched = map.copies_on(id).map(|host| (host, Position::default())).collect();
+        let machine = self.machine(id);
+        machine.life += 1;
+        machine.process = Some(Process {
+            node: Node::start(id, map, machine.disk.recover(), seed, clock.read(now)),
+            clock,
+            schedule: Schedule::new(),
+            linked: BTreeSet::new(),
+            inbox: Vec::new(),
+            searched,
+        });
+        self.run_node_at(id, now);
+    }
+
+    /// Hands `input` to the node, if it is up. Inputs that come close together make one batch.
+    pub(super) fn feed(&mut self, id: NodeId, input: Input) {
+        let soon = self.now() + us(self.dice.within(1..=40));
+        if let Some(process) = self.process(id) {
+            process.inbox.push(input);
+            self.run_node_at(id, soon);
+        }
+    }
+
+    pub(super) fn run_node_at(&mut self, id: NodeId, time: Time) {
+        if self.process(id).is_some_and(|process| process.schedule.book(time)) {
+            self.agenda.at(time, Event::RunNode(id));
+        }
+    }
+
+    pub(super) fn run_node(&mut self, id: NodeId) {
+        let now = self.now();
+        let Some(process) = &mut self.machines[id.0 as usize - 1].process else { return };
+        if !process.schedule.claim(now) {
+            return;
+        }
+        let (local, had_input) = (process.clock.read(now), !process.inbox.is_empty());
+        for input in process.inbox.drain(..) {
+            self.trace.note(now, format_args!("node {id} takes {input:?}"));
+            process.node.handle(input, local);
+        }
+        let mut effects = Vec::new();
+        process.node.poll(local, &mut effects);
+        let timer = process.clock.reaches(process.node.next_timer());
+        process.schedule.watch_for_spin(had_input, timer, now);
+        self.note_shown_commits(id);
+        for effect in effects {
+            self.carry_out(id, effect);
+        }
+        self.start_flush(id);
+        self.run_node_at(id, timer.max(now + us(1)));
+    }
+
+    fn carry_out(&mut self, id: NodeId, effect: Effect) {
+        match effect {
+            Effect::Peer(to, message) => self.send(id, to, message),
+            Effect::Worker(conn, message) => self.send_down(conn, message),
+            Effect::Disk(DiskJob::Append { host, number, records }) => {
+                self.machine(id).disk.append(host, number, records);
+            }
+            Effect::Disk(DiskJob::Snapshot(host, snapshot)) => {
+                self.probes.hit("snapshot saved");
+                let (encodes, takes) = (self.hardware.encodes, self.dice.span(us(200), ms(30)));
+                self.machine(id).disk.start_save(host, snapshot, encodes);
+                self.after_disk(id, takes, Event::Saved);
+            }
+            // The members never change in a run, so every node has the founding map.
+            Effect::Disk(DiskJob::Map(_)) => {}
+        }
+    }
+
+    fn start_flush(&mut self, id: NodeId) {
+        if self.machine(id).disk.start_flush() {
+            let takes = self.dice.span(self.hardware.flush / 4, self.hardware.flush);
+            self.after_disk(id, takes, Event::Flushed);
+        }
+    }
+
+    fn after_disk(&mut self, id: NodeId, takes: Duration, event: fn(NodeId, u32) -> Event) {
+        let Machine { life, disk_stalled_until, .. } = *self.machine(id);
+        self.agenda.at(self.now().max(disk_stalled_until) + takes, event(id, life));
+    }
+
+    pub(super) fn finish_flush(&mut self, id: NodeId) {
+        let log_limit = self.hardware.log_limit;
+        for event in self.machine(id).disk.finish_flush(log_limit) {
+            self.feed(id, Input::Disk(event));
+        }
+        self.start_flush(id);
+    }
+
+    pub(super) fn finish_save(&mut self, id: NodeId) {
+        if let Some(event) = self.machine(id).disk.finish_save() {
+            self.feed(id, Input::Disk(event));
+        }
+    }
+
+    /// Records the commits that this node has applied ahead of its log. An attempt may see one
+    /// that is then dropped, and no worker is ever told its stamp.
+    fn note_shown_commits(&mut self, id: NodeId) {
+        let Some(process) = &mut self.machines[id.0 as usize - 1].process else { return };
+        for (host, searched) in &mut process.searched {
+            let Some(overlay) = process.node.state(*host) else { continue };
+            let grew = std::mem::replace(searched, overlay.head()) != overlay.head();
+            if grew && overlay.head() > overlay.durable() {
+                let mut history = self.history.borrow_mut();
+                for (tx, outcome) in overlay.state().outcomes() {
+                    if let Outcome::Committed(stamp) = outcome {
+                        history.shown(tx, *stamp);
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,258 @@
+//! A cluster and its workers in one thread, on made-up time.
+//!
+//! Everything that happens is an event on one agenda, and every choice is a throw of seeded dice,
+//! so the same calls on a [`World`] always tell the same story.
+
+mod agenda;
+mod client;
+mod connection;
+mod disk;
+mod fault;
+mod health;
+mod machine;
+mod network;
+
+use std::cell::{Ref, RefCell};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use tessel_core::node::{ConnId, Input, Node};
+use tessel_core::worker::InDoubt;
+use tessel_core::{Time, placement};
+use tessel_wire::{ClusterId, ClusterMap, HostId, Member, NodeId, TxId};
+
+use self::agenda::Agenda;
+use self::client::{Arrival, Client};
+use self::connection::Connection;
+use self::disk::Disk;
+pub use self::fault::{Comeback, Fault};
+use self::health::Health;
+use self::machine::Machine;
+use self::network::Network;
+pub use self::network::{Packet, Weather};
+use crate::dice::Dice;
+use crate::history::History;
+use crate::plan::Hardware;
+use crate::report::{Probes, Trace};
+use crate::work::{Patience, Step};
+
+enum Event {
+    RunNode(NodeId),
+    RunWorker(usize),
+    Packet(Packet),
+    Up(ConnId, Input),
+    Down(ConnId, Arrival),
+    /// For this life of the node only.
+    Flushed(NodeId, u32),
+    Saved(NodeId, u32),
+    Lost {
+        node: NodeId,
+        peer: NodeId,
+    },
+    Fault(Fault),
+    ReviewHealth,
+}
+
+/// A delicate moment in some protocol, and the nodes that it concerns.
+#[derive(Clone, Copy)]
+pub(crate) struct Sighting {
+    pub moment: &'static str,
+    pub nodes: [NodeId; 2],
+}
+
+/// See the [module](self).
+pub struct World {
+    hardware: Hardware,
+    map: Arc<ClusterMap>,
+    dice: Dice,
+    agenda: Agenda<Event>,
+    machines: Vec<Machine>,
+    network: Network,
+    clients: Vec<Client>,
+    connections: Vec<Connection>,
+    health: Health,
+    history: Rc<RefCell<History>>,
+    /// The node, and its life, that each commit's release last reached.
+    releases: FxHashMap<TxId, (NodeId, u32)>,
+    /// During the last step.
+    pub(crate) sightings: Vec<Sighting>,
+    pub(crate) probes: Probes,
+    pub(crate) trace: Trace,
+}
+
+impl World {
+    /// Founds a cluster and starts its nodes and workers. No time has passed yet.
+    pub fn new(hardware: Hardware, seed: u64) -> Self {
+        let member = |n| Member {
+            address: format!("node{n}:7400"),
+            machine: format!("machine{n}"),
+            permanent: true,
+            token: n as u64,
+        };
+        let map = placement::found(ClusterId(seed), (1..=hardware.nodes).map(member).collect());
+        let machine = |&node| Machine::new(Disk::founding(map.copies_on(node)));
+        let mut world = Self {
+            machines: map.members.keys().map(machine).collect(),
+            map: Arc::new(map),
+            hardware,
+            dice: Dice::new(seed),
+            agenda: Agenda::new(),
+            network: Network::default(),
+            clients: Vec::new(),
+            connections: Vec::new(),
+            health: Health::default(),
+            history: Rc::default(),
+            releases: FxHashMap::default(),
+            sightings: Vec::new(),
+            probes: Probes::default(),
+            trace: Trace::default(),
+        };
+        let nodes = world.nodes();
+        nodes.iter().for_each(|&node| world.boot(node));
+        for &node in nodes.iter().cycle().take(world.hardware.workers) {
+            world.start_worker(node);
+        }
+        world.review_health();
+        world
+    }
+
+    /// True time, which no process knows.
+    pub fn now(&self) -> Time {
+        self.agenda.now()
+    }
+
+    /// Where the copies are.
+    pub fn map(&self) -> &ClusterMap {
+        &self.map
+    }
+
+    /// Every node, up or down.
+    pub fn nodes(&self) -> Vec<NodeId> {
+        self.map.members.keys().copied().collect()
+    }
+
+    /// A node, if it is up.
+    pub fn node(&self, id: NodeId) -> Option<&Node> {
+        self.machines[id.0 as usize - 1].process.as_ref().map(|process| &process.node)
+    }
+
+    /// The copy that leads `host` in the latest term that any copy does.
+    pub fn leader(&self, host: HostId) -> Option<NodeId> {
+        let reigns = self.map.hosts[&host].iter().filter_map(|&id| {
+            let copy = self.node(id)?.status().copies.into_iter().find(|c| c.host == host)?;
+            copy.leader.map(|_| (copy.replica.term, id))
+        });
+        reigns.max().map(|(_, id)| id)
+    }
+
+    /// The workers that are alive.
+    pub fn workers(&self) -> Vec<usize> {
+        (0..self.clients.len()).filter(|&worker| self.clients[worker].tasks.is_some()).collect()
+    }
+
+    /// What the workers have sent and got so far.
+    pub fn history(&self) -> Ref<'_, History> {
+        self.history.borrow()
+    }
+
+    /// Holds back, from now on, the messages between nodes that `filter` picks.
+    pub fn hold(&mut self, filter: impl Fn(&Packet) -> bool + 'static) {
+        self.network.filters.push(Box::new(filter));
+        self.review_health();
+    }
+
+    /// The messages held back so far. Take one out to lose it, or to [`Self::pass`] it.
+    pub fn held(&mut self) -> &mut Vec<Packet> {
+        &mut self.network.held
+    }
+
+    /// Delivers a message now, whatever is cut or held.
+    pub fn pass(&mut self, packet: Packet) {
+        self.agenda.at(self.now(), Event::Packet(packet));
+    }
+
+    /// Stops holding messages back, and delivers those that were.
+    pub fn release(&mut self) {
+        self.network.filters.clear();
+        std::mem::take(self.held()).into_iter().for_each(|packet| self.pass(packet));
+    }
+
+    /// Lets time pass.
+    pub fn run_for(&mut self, span: Duration) {
+        let end = self.now() + span;
+        while self.step(end) {}
+    }
+
+    /// Handles the next event, unless `limit` comes first.
+    pub fn step(&mut self, limit: Time) -> bool {
+        self.sightings.clear();
+        let Some(event) = self.agenda.advance(limit) else { return false };
+        match event {
+            Event::RunNode(node) => self.run_node(node),
+            Event::RunWorker(worker) => self.run_worker(worker),
+            Event::Packet(packet) => self.deliver(packet),
+            Event::Up(conn, input) => self.arrive_up(conn, input),
+            Event::Down(conn, arrival) => self.arrive_down(conn, arrival),
+            Event::Flushed(node, life) if self.machine(node).life == life => {
+                self.finish_flush(node);
+            }
+            Event::Saved(node, life) if self.machine(node).life == life => self.finish_save(node),
+            Event::Flushed(..) | Event::Saved(..) => {}
+            Event::Lost { node, peer } => self.tell_lost(node, peer),
+            Event::Fault(fault) => self.inflict(fault),
+            Event::ReviewHealth => self.review_health_as_booked(),
+        }
+        true
+    }
+
+    /// Has `worker` start a transaction. Returns the call's place in the history.
+    pub fn call(&mut self, worker: usize, steps: impl Into<Vec<Step>>) -> usize {
+        self.call_with(worker, steps, Patience::Endless)
+    }
+
+    /// As [`Self::call`], for a caller that may not wait.
+    pub fn call_with(
+        &mut self,
+        worker: usize,
+        steps: impl Into<Vec<Step>>,
+        patience: Patience,
+    ) -> usize {
+        self.history.borrow_mut().now = self.now();
+        let (call, steps) = (self.history.borrow_mut().begin_call(worker), steps.into());
+        self.spawn(worker, async move |context| {
+            context.finish_call(call, &steps, patience).await;
+        });
+        call
+    }
+
+    /// Has `worker` ask what became of a commit.
+    pub fn resolve(&mut self, worker: usize, id: TxId) {
+        let hosts = self.history().commits[&id].hosts.clone();
+        let doubt = InDoubt { cluster: self.map.cluster, id, hosts };
+        self.spawn(worker, async move |context| context.resolve(&doubt).await);
+    }
+
+    /// Cancels every call that a worker is in, or makes from now on.
+    pub(crate) fn cancel_calls(&mut self, worker: usize) {
+        self.clients[worker].context.cancel_calls();
+        self.run_worker_at(worker, self.now());
+    }
+
+    /// Whether a node that is still up was told that the hosts may forget this commit.
+    pub(crate) fn holds_release(&self, id: TxId) -> bool {
+        let life = |node: NodeId| self.machines[node.0 as usize - 1].life;
+        self.releases.get(&id).is_some_and(|&(node, then)| life(node) == then)
+    }
+
+    /// Whether one of the worker's connections has ever ended.
+    pub(crate) fn was_disconnected(&self, worker: usize) -> bool {
+        self.connections.iter().any(|connection| connection.worker == worker && connection.broken)
+    }
+
+    fn sight(&mut self, moment: &'static str, from: NodeId, to: NodeId) {
+        self.probes.hit(moment);
+        self.sightings.push(Sighting { moment, nodes: [from, to] });
+    }
+}

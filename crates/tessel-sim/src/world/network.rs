@@ -1,0 +1,121 @@
+//! Messages between nodes: lost, delayed and reordered, but never delivered twice.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tessel_core::node::Input;
+use tessel_wire::host::{Reply, Request, Vote};
+use tessel_wire::peer::PeerMessage;
+use tessel_wire::{NodeId, frame};
+
+use super::{Event, World};
+use crate::dice::ms;
+
+/// A message on its way.
+#[derive(Debug)]
+#[allow(missing_docs)]
+pub struct Packet {
+    pub from: NodeId,
+    pub to: NodeId,
+    pub message: PeerMessage,
+}
+
+/// How badly every link behaves.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Weather {
+    /// The chance that a message is lost.
+    pub loss: f64,
+    /// The chance that it is late.
+    pub lateness: f64,
+    /// How late it may be.
+    pub delay: Duration,
+    /// Spares all messages but those of this step of a protocol.
+    pub only: Option<&'static str>,
+}
+
+type Filter = Box<dyn Fn(&Packet) -> bool>;
+
+#[derive(Default)]
+pub struct Network {
+    pub weather: Weather,
+    /// Nothing passes from the first node of a pair to the second.
+    pub cuts: BTreeSet<(NodeId, NodeId)>,
+    pub filters: Vec<Filter>,
+    pub held: Vec<Packet>,
+}
+
+impl Packet {
+    /// What the gateway asks, if it is a request to a host.
+    pub fn request(&self) -> Option<&Request> {
+        if let PeerMessage::ToHost(message) = &self.message { Some(&message.request) } else { None }
+    }
+
+    /// What the host says, if it is a host's reply.
+    pub fn reply(&self) -> Option<&Reply> {
+        if let PeerMessage::FromHost(message) = &self.message { Some(&message.reply) } else { None }
+    }
+
+    /// The step of a protocol that it stands for, if that is a bad moment for a fault.
+    fn moment(&self) -> Option<&'static str> {
+        Some(match (self.request(), self.reply()) {
+            (Some(Request::Commit(proposal)), _) if proposal.hosts.len() > 1 => "sent: prepare",
+            (Some(Request::Commit(_)), _) => "sent: one-host commit",
+            (Some(Request::Inquire(_)), _) => "sent: inquiry",
+            (Some(Request::Decide(..)), _) => "sent: decision",
+            (Some(Request::Forget(_)), _) => "sent: forget",
+            (Some(Request::Watch(_)), _) => "sent: watch",
+            (_, Some(Reply::Vote(Vote::Yes(_)))) => "sent: yes",
+            (_, Some(Reply::Vote(Vote::Committed(_)))) => "sent: committed",
+            (_, Some(Reply::Vote(Vote::Absent))) => "sent: absent",
+            (_, Some(Reply::News(news))) if news.changes.is_empty() => "sent: new leader",
+            (_, Some(Reply::News(_))) => "sent: news",
+            (_, Some(Reply::Unknown)) => "sent: deposed, unknown",
+            (_, Some(Reply::Busy)) => "sent: busy",
+            _ => return None,
+        })
+    }
+}
+
+impl World {
+    pub(super) fn send(&mut self, from: NodeId, to: NodeId, mut message: PeerMessage) {
+        if self.hardware.encodes {
+            message = frame::decode(&frame::encode(&message)).expect("a message decodes");
+        }
+        let packet = Packet { from, to, message };
+        let moment = packet.moment();
+        if let Some(moment) = moment {
+            self.sight(moment, from, to);
+        }
+        if self.network.filters.iter().any(|holds| holds(&packet)) {
+            return self.network.held.push(packet);
+        }
+        let spared = self.network.weather.only.is_some_and(|only| moment != Some(only));
+        let Weather { loss, lateness, delay, .. } =
+            if spared { Weather::default() } else { self.network.weather };
+        if self.network.cuts.contains(&(from, to)) || self.dice.chance(loss) {
+            return self.trace.note(self.now(), format_args!("lost {packet:?}"));
+        }
+        let mut takes = self.latency();
+        if self.dice.chance(lateness) {
+            takes += self.dice.span(ms(1), delay);
+        }
+        self.agenda.after(takes, Event::Packet(packet));
+    }
+
+    pub(super) fn latency(&mut self) -> Duration {
+        self.dice.span(self.hardware.latency / 2, self.hardware.latency)
+    }
+
+    pub(super) fn deliver(&mut self, Packet { from, to, message }: Packet) {
+        if self.process(to).is_none() {
+            return;
+        }
+        for (node, peer) in [(from, to), (to, from)] {
+            let both_up = self.process(peer).is_some();
+            if both_up && self.process(node).is_some_and(|process| process.linked.insert(peer)) {
+                self.feed(node, Input::PeerLinked(peer));
+            }
+        }
+        self.feed(to, Input::Peer(from, message));
+    }
+}

@@ -1,0 +1,249 @@
+//! Each checker passes a small sound history, and fails the same one with a flaw put in.
+
+use tessel_core::Time;
+use tessel_core::worker::Error;
+use tessel_sim::check::residue::{self, Fences};
+use tessel_sim::check::{self, Promise, Serial, saved};
+use tessel_sim::history::{Attempt, Call, Commit, End, History};
+use tessel_sim::model::{Act, Op, Thing};
+use tessel_sim::{Fault, Hardware, Step, World, ms};
+use tessel_wire::worker::{Parked, Reason};
+use tessel_wire::{HostId, Key, NodeId, SessionId, Stamp, Term, TxId, VarId};
+
+const X: Key = VarId::root(HostId(1)).at(0);
+const Y: Key = VarId::root(HostId(1)).at(1);
+const THING: Key = VarId { host: HostId(1), maker: 1, serial: 1 }.head();
+
+fn read(key: Key, text: &str) -> Op {
+    Op::On(key, Act::Read(text.as_bytes().into()))
+}
+
+fn write(key: Key, text: &str) -> Op {
+    Op::On(key, Act::Write(text.as_bytes().into()))
+}
+
+fn put(text: &str) -> Op {
+    Op::On(THING, Act::Put(text.as_bytes().into()))
+}
+
+fn pop(text: &str) -> Op {
+    Op::On(THING, Act::Pop(text.as_bytes().into()))
+}
+
+fn attempt(at_ms: u64, reason: Reason, ops: &[Op]) -> Attempt {
+    let (retried, confirmed, parked) = Default::default();
+    Attempt { reason, began: Time(at_ms * 1000), ops: ops.to_vec(), retried, confirmed, parked }
+}
+
+/// A history written by hand. Times are in milliseconds, and each call takes one.
+#[derive(Default)]
+struct Story(History);
+
+impl Story {
+    fn call(&mut self, at_ms: u64, ops: &[Op], end: End) -> &mut Call {
+        let (first, ended) = (attempt(at_ms, Reason::First, ops), Time(at_ms * 1000) + ms(1));
+        let call = Call { worker: 0, began: first.began, attempts: vec![first], end: Some((ended, end)) };
+        self.0.now = Time::NEVER;
+        self.0.calls.push_mut(call)
+    }
+
+    fn commit(&mut self, at_ms: u64, stamp: u64, ops: &[Op]) -> &mut Commit {
+        let call = self.call(at_ms, ops, End::Done);
+        let (sent, verdicts) = (call.began, vec![(call.ended(), Some(Stamp(stamp)))]);
+        let attempt = (self.0.calls.len() - 1, 0);
+        let commit = Commit { attempt, hosts: vec![HostId(1)], sent, verdicts, shown: None };
+        self.0.commits.entry(TxId { born: Stamp(stamp), session: SessionId(0) }).or_insert(commit)
+    }
+
+    /// A call that parks on `X` at 10 ms, and is woken.
+    fn park_until(&mut self, woken_ms: u64) {
+        let call = self.call(10, &[read(X, "")], End::Abandoned);
+        call.attempts[0].retried = Some(call.began);
+        call.attempts[0].parked = vec![Parked { key: X, version: Stamp(1), term: Term(1) }];
+        call.attempts.push(attempt(woken_ms, Reason::Woken, &[]));
+    }
+
+    fn broken(&self) -> Option<Promise> {
+        check::judge(&self.0).err().map(|violation| violation.promise)
+    }
+}
+
+/// `tell` writes a sound history, or with `true` one that breaks `promise`.
+#[track_caller]
+fn tells_apart(promise: Promise, tell: impl Fn(&mut Story, bool)) {
+    for (flawed, expected) in [(false, None), (true, Some(promise))] {
+        let mut story = Story::default();
+        tell(&mut story, flawed);
+        assert_eq!(story.broken(), expected, "{:?}", check::judge(&story.0));
+    }
+}
+
+#[test]
+fn an_error_that_applied_is_noticed() {
+    tells_apart(Promise::Saved, |story, flawed| {
+        story.commit(0, 5, &[write(X, "a")]);
+        if flawed {
+            story.0.calls[0].end = Some((Time(1000), End::Error(Error::Timeout)));
+        }
+    });
+}
+
+#[test]
+fn a_resolve_that_changes_its_mind_is_noticed() {
+    tells_apart(Promise::Saved, |story, flawed| {
+        let again = (Time(9000), (!flawed).then_some(Stamp(5)));
+        story.commit(0, 5, &[write(X, "a")]).verdicts.push(again);
+    });
+}
+
+#[test]
+fn a_call_that_applied_twice_is_noticed() {
+    tells_apart(Promise::Saved, |story, flawed| {
+        story.commit(0, 5, &[write(X, "a")]);
+        story.commit(0, 6, &[write(X, "a")]).attempt.0 = if flawed { 0 } else { 1 };
+    });
+}
+
+#[test]
+fn an_audit_notices_half_a_commit() {
+    for (y, whole) in [("a", true), ("", false)] {
+        let mut story = Story::default();
+        story.commit(0, 5, &[write(X, "a"), write(Y, "a")]);
+        story.call(10, &[read(X, "a"), read(Y, y)], End::Failed);
+        let serial = Serial::replay(&story.0).unwrap();
+        assert_eq!(saved::all_is_there(&story.0, &serial, 1).is_ok(), whole);
+    }
+}
+
+#[test]
+fn write_skew_is_noticed() {
+    tells_apart(Promise::InOrder, |story, flawed| {
+        story.commit(0, 5, &[read(Y, ""), write(X, "a")]);
+        story.commit(0, 6, &[read(X, if flawed { "" } else { "a" }), write(Y, "b")]);
+    });
+}
+
+#[test]
+fn a_stale_read_is_noticed() {
+    tells_apart(Promise::InOrder, |story, flawed| {
+        story.commit(10, 5, &[write(X, "a")]);
+        story.call(if flawed { 20 } else { 10 }, &[read(X, "")], End::Done);
+    });
+}
+
+#[test]
+fn a_success_whose_write_never_left_is_noticed() {
+    tells_apart(Promise::InOrder, |story, flawed| {
+        story.call(0, &[read(X, ""), write(X, if flawed { "a" } else { "" })], End::Done);
+    });
+}
+
+/// The two writes have nothing in common, so their stamps may be in either order. But no one may
+/// see the later without the earlier.
+#[test]
+fn a_causal_reverse_is_noticed() {
+    tells_apart(Promise::InOrder, |story, flawed| {
+        story.commit(10, 9, &[write(X, "a")]);
+        story.commit(20, 5, &[write(Y, "b")]);
+        let saw = [read(X, if flawed { "" } else { "a" }), read(Y, "b")];
+        story.call(0, &saw, End::Done).end = Some((Time(30_000), End::Done));
+    });
+}
+
+#[test]
+fn an_overdrawn_counter_is_noticed() {
+    tells_apart(Promise::InOrder, |story, flawed| {
+        story.commit(0, 1, &[Op::On(THING, Act::Create(Thing::Count(5)))]);
+        story.commit(10, 5, &[Op::On(THING, Act::Take(3))]);
+        story.commit(10, 6, &[Op::On(THING, Act::Take(if flawed { 3 } else { 2 }))]);
+    });
+}
+
+#[test]
+fn a_bag_may_give_any_item_but_a_queue_only_its_first() {
+    tells_apart(Promise::InOrder, |story, flawed| {
+        let kind = if flawed { Thing::Queue([].into(), None) } else { Thing::Bag(Vec::new()) };
+        story.commit(0, 1, &[Op::On(THING, Act::Create(kind)), put("a"), put("b")]);
+        story.commit(10, 5, &[pop("b")]);
+    });
+}
+
+#[test]
+fn a_write_that_outlives_its_branch_is_noticed() {
+    tells_apart(Promise::InOrder, |story, flawed| {
+        let seen = read(X, if flawed { "a" } else { "" });
+        story.commit(0, 5, &[Op::Branch, write(X, "a"), Op::Undo, seen, write(Y, "b")]);
+    });
+}
+
+#[test]
+fn a_torn_read_is_noticed_in_an_attempt_that_came_to_nothing() {
+    tells_apart(Promise::Consistent, |story, flawed| {
+        story.commit(0, 5, &[write(X, "a"), write(Y, "a")]);
+        story.call(0, &[read(X, "a"), read(Y, if flawed { "" } else { "a" })], End::Abandoned);
+    });
+}
+
+#[test]
+fn a_dropped_commit_may_be_seen_but_only_whole() {
+    tells_apart(Promise::Consistent, |story, flawed| {
+        let dropped = story.commit(0, 5, &[write(X, "a"), write(Y, "a")]);
+        (dropped.shown, dropped.verdicts[0].1) = (Some(Stamp(5)), None);
+        story.0.calls[0].end = Some((Time(1000), End::Abandoned));
+        story.call(0, &[read(X, "a"), read(Y, if flawed { "" } else { "a" })], End::Abandoned);
+    });
+}
+
+#[test]
+fn a_late_wake_is_noticed_unless_there_was_trouble() {
+    tells_apart(Promise::Woken, |story, flawed| {
+        story.park_until(1200);
+        story.commit(100, 5, &[write(X, "a")]);
+        story.0.troubles.set(Some(0), true, Time(0));
+        story.0.troubles.set(Some(0), false, Time(if flawed { 150_000 } else { 250_000 }));
+    });
+}
+
+#[test]
+fn a_wake_for_the_same_bytes_is_noticed() {
+    tells_apart(Promise::Woken, |story, flawed| {
+        story.park_until(200);
+        story.commit(100, 5, &[write(X, if flawed { "" } else { "a" })]);
+    });
+}
+
+#[test]
+fn endless_conflicts_are_noticed() {
+    tells_apart(Promise::Progress, |story, flawed| {
+        let reruns = (1..if flawed { 30 } else { 3 }).map(|at| attempt(at, Reason::Conflict, &[]));
+        let call = story.call(0, &[], End::Done);
+        call.attempts.extend(reruns);
+        call.end = None;
+    });
+}
+
+#[test]
+fn a_call_that_never_ends_is_noticed() {
+    let mut world = World::new(Hardware::plain(1, 1), 0);
+    world.settle().unwrap();
+    world.inflict(Fault::StallDisk(NodeId(1), ms(3_600_000)));
+    assert_eq!(world.complete(0, [Step::Set(X)]).unwrap_err().promise, Promise::Progress);
+}
+
+#[test]
+fn a_watch_or_a_lagging_copy_is_noticed() {
+    let mut world = World::new(Hardware::plain(3, 1), 0);
+    let is_tidy = |world: &mut World| {
+        world.run_for(ms(5000));
+        residue::check(world, Fences::MayStay).is_ok()
+    };
+    world.settle().unwrap();
+    assert!(is_tidy(&mut world));
+    world.call(0, [Step::AwaitChange(X)]);
+    assert!(!is_tidy(&mut world), "a call is parked");
+    world.inflict(Fault::Isolate(NodeId(3)));
+    world.complete(0, [Step::Set(X)]).unwrap();
+    assert!(!is_tidy(&mut world), "a mirror is behind");
+    world.mend();
+    assert!(is_tidy(&mut world));
+}

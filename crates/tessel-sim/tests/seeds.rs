@@ -1,0 +1,47 @@
+//! Seeded runs.
+
+use rayon::prelude::*;
+use tessel_sim::{Options, Probes, run};
+
+const SEEDS: u64 = 600;
+
+/// If a change to the simulator or the protocols makes one of these unreachable, the seeds that
+/// pass no longer show what they used to.
+const RARE_PATHS: &[&str] = &[
+    "attempt: after a conflict",
+    "attempt: woken",
+    "call: in doubt, and applied",
+    "call: in doubt, and not applied",
+    "call: overflowed",
+    "commit shown by a leader, then dropped",
+    "node came back with an old, empty or damaged disk",
+    "node crashed, losing writes",
+    "sent: absent",
+    "sent: deposed, unknown",
+    "sent: new leader",
+    "snapshot saved",
+    "worker hung up on a stalled node",
+];
+
+#[test]
+fn seeds_keep_every_promise_and_reach_the_rare_paths() {
+    let reports: Vec<_> = (0..SEEDS).into_par_iter().map(|seed| run(seed, Options::default())).collect();
+    let mut probes = Probes::default();
+    for (seed, report) in reports.into_iter().enumerate() {
+        report.verdict.unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+        probes.merge(report.probes);
+    }
+    for path in RARE_PATHS {
+        assert!(probes.0.contains_key(path), "no seed reached {path:?}");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let trace = |seed| run(seed, Options { trace: true, ..Options::default() }).trace;
+    (0..20).into_par_iter().for_each(|seed| {
+        let again = std::thread::spawn(move || trace(seed)).join().unwrap();
+        assert!(trace(seed) == again, "seed {seed} ran differently on another thread");
+    });
+    assert!(trace(0) != trace(1));
+}
