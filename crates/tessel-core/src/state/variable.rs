@@ -21,7 +21,7 @@ pub enum Variable {
     Items(Arc<Items>),
 }
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug)]
 pub struct Array {
     len: u64,
     /// What the elements of an absent page hold.
@@ -141,6 +141,15 @@ fn page_edits(var: VarId, first: u64, page: &[Cell]) -> Vec<Edit> {
         return vec![Edit::Cells(var.at(first), page.to_vec())];
     }
     (first..).zip(page).map(|(index, cell)| Edit::Cell(var.at(index), cell.clone())).collect()
+}
+
+/// An edit that was taken back leaves its page behind, which makes no difference to the elements.
+impl PartialEq for Array {
+    fn eq(&self, other: &Self) -> bool {
+        let written = self.pages.len().max(other.pages.len()) * PAGE_CELLS;
+        (self.len, &self.fill) == (other.len, &other.fill)
+            && (0..written.min(self.len as usize)).all(|index| self.get(index) == other.get(index))
+    }
 }
 
 impl Array {
