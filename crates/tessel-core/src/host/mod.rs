@@ -164,7 +164,7 @@ impl Leader {
         self.serve_lines(step);
         self.recover(step.now, out);
         self.sweep_fences(step);
-        self.watches.drop_idle_readers(step);
+        self.watches.sweep(step);
     }
 
     /// Lets go the replies whose wait is over. It makes no edit, so it may go on during a hand-back.

@@ -147,11 +147,17 @@ impl Watches {
         self.send_at = self.unheard.values().map(|unheard| unheard.send_at).min();
     }
 
-    pub fn drop_idle_readers(&mut self, step: &mut Step) {
+    /// Drops the readers that have long been idle, and the watches that no one wants any more.
+    pub fn sweep(&mut self, step: &mut Step) {
         if step.now < self.swept + READER_LIFE {
             return;
         }
         self.swept = step.now;
+        // A watch is left behind if its gateway restarts, or if its withdrawal overtakes it. News of
+        // the same version wakes no one, and has the gateway set again those that it still wants.
+        for key in self.watchers.keys().copied().collect::<Vec<_>>() {
+            self.fire(key, None, step);
+        }
         let is_idle = |&node: &NodeId, reader: &mut Reader| {
             reader.watches == 0
                 && step.now - reader.last_used >= READER_LIFE
