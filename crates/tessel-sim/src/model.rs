@@ -144,7 +144,10 @@ impl Thing {
 impl Act {
     /// Whether it tells the body something about what was there.
     pub fn observes(&self) -> bool {
-        !matches!(self, Self::Take(0) | Self::Create(_) | Self::Write(_) | Self::Add(_) | Self::Put(_))
+        !matches!(
+            self,
+            Self::Take(0) | Self::Create(_) | Self::Write(_) | Self::Add(_) | Self::Put(_)
+        )
     }
 }
 

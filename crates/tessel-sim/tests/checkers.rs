@@ -42,7 +42,8 @@ struct Story(History);
 impl Story {
     fn call(&mut self, at_ms: u64, ops: &[Op], end: End) -> &mut Call {
         let (first, ended) = (attempt(at_ms, Reason::First, ops), Time(at_ms * 1000) + ms(1));
-        let call = Call { worker: 0, began: first.began, attempts: vec![first], end: Some((ended, end)) };
+        let call =
+            Call { worker: 0, began: first.began, attempts: vec![first], end: Some((ended, end)) };
         self.0.now = Time::NEVER;
         self.0.calls.push_mut(call)
     }

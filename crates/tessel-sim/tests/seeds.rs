@@ -25,7 +25,8 @@ const RARE_PATHS: &[&str] = &[
 
 #[test]
 fn seeds_keep_every_promise_and_reach_the_rare_paths() {
-    let reports: Vec<_> = (0..SEEDS).into_par_iter().map(|seed| run(seed, Options::default())).collect();
+    let reports: Vec<_> =
+        (0..SEEDS).into_par_iter().map(|seed| run(seed, Options::default())).collect();
     let mut probes = Probes::default();
     for (seed, report) in reports.into_iter().enumerate() {
         report.verdict.unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
