@@ -1,7 +1,7 @@
 //! Changing the cluster's map, by ordinary transactions on the directory.
 //!
 //! A host must never be founded again once it has run, or it would forget its commits. But a folder
-//! with a token and no data may have crashed while joining, or may have lost its data since. So
+//! with a token and no data may have crashed while joining, or be a backup from that moment. So
 //! joining takes three steps, each safe to repeat, and the map tells the two apart:
 //!
 //! 1. [`apply`] adds the member as an *applicant*, under the complement of its token.
@@ -10,11 +10,9 @@
 
 use tessel_core::placement;
 use tessel_store::Identity;
-use tessel_wire::{ClusterMap, HostId, Key, Member, NodeId, Value, VarId, frame};
+use tessel_wire::{ClusterMap, HostId, Member, NodeId, Value, frame};
 
 use crate::{Abort, Attempt, Result, Tessel};
-
-const MAP: Key = VarId::root(HostId::DIRECTORY).head();
 
 pub(super) fn is_applicant(map: &ClusterMap, me: Identity) -> bool {
     map.members.get(&me.node).is_some_and(|member| member.token == !me.token)
@@ -84,14 +82,14 @@ async fn change<T>(
     // If the directory turns out to be empty, no node had any map but the first when we asked.
     let first = tessel.map().await?;
     let body = async |tx: &crate::Tx| {
-        let mut map = match tx.core.read(MAP).await?.bytes() {
+        let mut map = match tx.core.read(ClusterMap::KEY).await?.bytes() {
             [] => ClusterMap::clone(&first),
             stored => frame::decode(stored)?,
         };
         let epoch = map.epoch;
         let result = edit(&mut map)?;
         if map.epoch != epoch {
-            tx.core.write(MAP, Value::from(&frame::encode(&map)[..]))?;
+            tx.core.write(ClusterMap::KEY, Value::from(&frame::encode(&map)[..]))?;
         }
         Ok((result, map))
     };

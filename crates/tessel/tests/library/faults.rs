@@ -1,0 +1,151 @@
+//! Workers whose connections and nodes fail: one outcome, and the caller learns it.
+
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
+
+use futures_util::future::join_all;
+use tessel::{DoubtId, Error, Failure, HostId, NodeId, Outcome, Reason, TVar, Tessel, Tx};
+use tokio::join;
+use tokio::time::sleep;
+
+use crate::support::*;
+
+/// A worker behind a cable, another that is not, and a variable on each of two hosts.
+async fn cabled(cluster: &Cluster) -> (Cable, Tessel, Tessel, [TVar<u32>; 2]) {
+    cluster.settle().await;
+    let cable = Cable::to(cluster.address(0)).await;
+    let (behind, direct) =
+        (Tessel::connect(&cable.address).await.unwrap(), cluster.worker(1).await);
+    let vars = [behind.var(0).await.unwrap(), direct.var(0).await.unwrap()];
+    (cable, behind, direct, vars)
+}
+
+#[tokio::test]
+async fn a_commit_whose_request_or_answer_is_lost_applies_once() {
+    let cluster = Cluster::start();
+    for (flow, hosts) in
+        [Flow::RequestsOnly, Flow::Nothing].into_iter().flat_map(|it| [(it, 1), (it, 2)])
+    {
+        let (cable, behind, direct, vars) = cabled(&cluster).await;
+        let attempts = behind.atomically(async |tx| {
+            for var in &vars[..hosts] {
+                var.modify(tx, |n| n + 1).await?;
+            }
+            cable.allow(flow);
+            Ok(tx.attempt())
+        });
+        assert_eq!(in_time(attempts).await.unwrap() > 1, flow == Flow::Nothing);
+        for var in &vars[..hosts] {
+            assert_eq!(get(&direct, var).await, 1);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_doubt_is_resolved_truly_by_anyone_and_any_number_of_times() {
+    let cluster = Cluster::start();
+    for (flow, outcome) in
+        [(Flow::RequestsOnly, Outcome::Committed), (Flow::Nothing, Outcome::NotApplied)]
+    {
+        let (cable, behind, direct, vars) = cabled(&cluster).await;
+        cable.allow(flow);
+        let write = async |tx: &Tx| vars.iter().try_for_each(|var| var.write(tx, 1));
+        let result = behind.atomically_until(sleep(A_WHILE / 10), write).await;
+        let Err(Failure::InDoubt(id)) = result else { panic!("{result:?}") };
+        if outcome == Outcome::Committed {
+            eventually(async || get(&direct, &vars[0]).await == 1).await;
+        }
+        let id: DoubtId = id.to_string().parse().unwrap();
+        for asker in [&direct, &behind, &direct] {
+            assert_eq!(in_time(asker.resolve(&id)).await.unwrap(), outcome);
+        }
+        for var in &vars {
+            assert_eq!(get(&direct, var).await, u32::from(outcome == Outcome::Committed));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_parked_worker_outlives_its_node_and_is_woken_only_by_the_change() {
+    let mut cluster = Cluster::start();
+    cluster.settle().await;
+    let (waiter, waker) = (cluster.worker(0).await, cluster.worker(1).await);
+    let (flag, wakes) = (waiter.var(false).await.unwrap(), AtomicU32::new(0));
+    let wait = waiter.atomically(async |tx| {
+        let raised = flag.read(tx).await?;
+        wakes.fetch_add(u32::from(tx.reason() == Reason::Woken && !raised), SeqCst);
+        tx.check(raised)
+    });
+    let disturb = async {
+        parked(&waiter, 1).await;
+        cluster.stop(0);
+        parked(&waiter, 1).await;
+        assert_ne!(waiter.node(), NodeId(1));
+        sleep(A_WHILE).await;
+        set(&waker, &flag, true).await;
+    };
+    in_time(async { join!(wait, disturb) }).await.0.unwrap();
+    assert_eq!(wakes.into_inner(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_acknowledged_commit_and_no_other_survives_restarts_under_load() {
+    let mut cluster = Cluster::start();
+    cluster.settle().await;
+    let workers = join_all((0..6).map(|worker| cluster.worker(worker % 3))).await;
+    let (var, counter) = (workers[0].var(0).await.unwrap(), workers[1].counter(0).await.unwrap());
+    let bag = workers[2].bag::<()>().await.unwrap();
+    let (acknowledged, done) = (AtomicU32::new(0), AtomicBool::new(false));
+    let step = async |tx: &Tx| {
+        var.modify(tx, |n| n + 1).await.and(counter.add(tx, 1)).and(bag.put(tx, ()))
+    };
+    let load = join_all(workers.iter().map(async |worker| {
+        while !done.load(SeqCst) {
+            match worker.atomically(step).await {
+                Ok(()) => _ = acknowledged.fetch_add(1, SeqCst),
+                Err(error) => assert!(matches!(error, Error::Unreachable(_)), "{error}"),
+            }
+        }
+    }));
+    let progress = async || {
+        let target = acknowledged.load(SeqCst) + 30;
+        eventually(async || acknowledged.load(SeqCst) >= target).await;
+    };
+    let faults = async {
+        for node in 0..3 {
+            progress().await;
+            cluster.stop(node);
+            progress().await;
+            cluster.restart(node);
+            cluster.settle().await;
+        }
+        (0..3).for_each(|node| cluster.stop(node));
+        (0..3).for_each(|node| cluster.restart(node));
+        progress().await;
+        done.store(true, SeqCst);
+    };
+    in_time(async { join!(load, faults) }).await;
+    let totals = workers[0].atomically(async |tx| {
+        Ok([var.read(tx).await?, counter.get(tx).await? as u32, bag.len(tx).await? as u32])
+    });
+    assert_eq!(totals.await.unwrap(), [acknowledged.into_inner(); 3]);
+}
+
+#[tokio::test]
+async fn a_host_with_no_copy_running_is_unreachable_and_nothing_applies() {
+    let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let here =
+        tessel::NodeOptions::new(folders[0].path()).listen("127.0.0.1:0").open().await.unwrap();
+    let join = || tessel::NodeOptions::new(folders[1].path()).join(here.address().unwrap()).open();
+    let there = join().await.unwrap();
+    let vars = [here.var(0).await.unwrap(), there.var(0).await.unwrap()];
+    there.close().await;
+
+    let read = in_time(here.atomically(async |tx| vars[1].read(tx).await)).await;
+    assert!(matches!(read, Err(Error::Unreachable(HostId(2)))), "{read:?}");
+    let write = async |tx: &Tx| vars.iter().try_for_each(|var| var.write(tx, 1));
+    let write = in_time(here.atomically(write)).await;
+    assert!(matches!(write, Err(Error::Unreachable(HostId(2)))), "{write:?}");
+
+    let there = join().await.unwrap();
+    assert_eq!((get(&there, &vars[0]).await, get(&there, &vars[1]).await), (0, 0));
+}

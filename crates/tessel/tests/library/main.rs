@@ -1,0 +1,11 @@
+//! The library against real nodes, with real sockets and logs, inside the test's process.
+
+mod blocking;
+mod contention;
+mod errors;
+mod faults;
+mod kinds;
+mod names;
+mod nodes;
+mod semantics;
+mod support;
