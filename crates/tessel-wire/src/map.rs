@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, HostId, NodeId};
+use crate::{ClusterId, HostId, Key, NodeId, VarId};
 
 /// The directory's one value. It changes by ordinary transactions, and nodes pass it on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +32,9 @@ pub struct Member {
 }
 
 impl ClusterMap {
+    /// Where the directory keeps it, encoded. The value is empty until the first change.
+    pub const KEY: Key = VarId::root(HostId::DIRECTORY).head();
+
     /// The hosts that `node` has a copy of.
     pub fn copies_on(&self, node: NodeId) -> impl Iterator<Item = HostId> {
         self.hosts.iter().filter(move |(_, copies)| copies.contains(&node)).map(|(&host, _)| host)

@@ -302,18 +302,13 @@ impl Links {
             return;
         }
         let map = self.map.clone();
-        match map.hosts.get(&host) {
-            Some(copies) => {
-                copies
-                    .iter()
-                    .for_each(|&copy| self.post(copy, host, RequestId::default(), Request::Probe));
-            }
-            // It may have joined since this node last heard.
-            None => {
-                self.out.extend(map.hosts.get(&HostId::DIRECTORY).into_iter().flatten().map(
-                    |&to| Outgoing { to, message: PeerMessage::Epoch(map.epoch), urgent: true },
-                ))
-            }
+        for &copy in map.hosts.get(&host).into_iter().flatten() {
+            self.post(copy, host, RequestId::default(), Request::Probe);
+        }
+        // It may have joined, or moved, since this node last heard.
+        if !map.hosts.contains_key(&host) || self.route(host).is_long_silent(now) {
+            let ask = |&to| Outgoing { to, message: PeerMessage::Epoch(map.epoch), urgent: true };
+            self.out.extend(map.hosts.get(&HostId::DIRECTORY).into_iter().flatten().map(ask));
         }
     }
 

@@ -37,7 +37,7 @@ impl Route {
 
     /// `node` has answered as the leader in `term`. Says whether it is believed.
     pub fn hear_leader(&mut self, node: NodeId, term: Term, now: Time) -> bool {
-        let believed = term >= self.term || self.silence(now) > LONG;
+        let believed = term >= self.term || self.is_long_silent(now);
         if believed {
             *self = Self { leader: Some(node), term, silent_since: None, probed: None };
         }
@@ -61,7 +61,7 @@ impl Route {
 
     /// Whether to ask the copies who leads. If so, they count as asked.
     pub fn start_probe(&mut self, now: Time) -> bool {
-        let every = if self.silence(now) > LONG { PROBE_EVERY_WHEN_LONG } else { PROBE_EVERY };
+        let every = if self.is_long_silent(now) { PROBE_EVERY_WHEN_LONG } else { PROBE_EVERY };
         let in_doubt = self.leader.is_none() || self.silence(now) > PROBE_AFTER;
         let due = self.silent_since.is_some()
             && in_doubt
@@ -74,6 +74,10 @@ impl Route {
 
     pub fn is_sound(&self, now: Time) -> bool {
         self.leader.is_some() && self.silence(now) < SUSPECT_AFTER
+    }
+
+    pub fn is_long_silent(&self, now: Time) -> bool {
+        self.silence(now) > LONG
     }
 
     pub fn is_unreachable(&self, now: Time) -> bool {

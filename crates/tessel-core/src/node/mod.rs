@@ -14,7 +14,7 @@ use tessel_wire::host::{FromHost, Reply, ToHost};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::status::NodeStatus;
 use tessel_wire::worker::{FromWorker, Request, Response, ToWorker};
-use tessel_wire::{ClusterMap, HostId, NodeId, Stamp, Term};
+use tessel_wire::{Cell, ClusterMap, Content, HostId, NodeId, Stamp, Term, frame};
 
 use self::copy::HostCopy;
 use self::post::Post;
@@ -68,6 +68,8 @@ pub struct Node {
     gateway: Gateway,
     copies: BTreeMap<HostId, HostCopy>,
     post: Post,
+    /// The version of the map that was last read from a copy of the directory here.
+    directory_version: Stamp,
     /// What the leaders here, and the gateway, have said and the node has not yet passed on.
     from_leaders: Vec<Output>,
     from_gateway: Vec<Outgoing>,
@@ -78,8 +80,9 @@ impl Node {
     /// be an old one.
     pub fn start(id: NodeId, map: Arc<ClusterMap>, stored: Stored, seed: u64, now: Time) -> Self {
         let gateway = Gateway::new(id, map, seed);
-        let (copies, post, from_leaders, from_gateway) = Default::default();
-        let mut node = Self { id, seed, gateway, copies, post, from_leaders, from_gateway };
+        let (copies, post, directory_version, from_leaders, from_gateway) = Default::default();
+        let mut node =
+            Self { id, seed, gateway, copies, post, directory_version, from_leaders, from_gateway };
         node.start_copies(stored, now);
         node
     }
@@ -130,6 +133,7 @@ impl Node {
                 break;
             }
         }
+        self.follow_directory(now);
         self.post.flush(now, effects, first);
         effects.extend(
             self.gateway.take_responses().map(|(conn, message)| Effect::Worker(conn, message)),
@@ -219,6 +223,22 @@ impl Node {
         }
         self.from_gateway = messages;
         any_local
+    }
+
+    /// Other nodes turn to the directory's copies for the newest map, so those must not depend on
+    /// being told of it by whoever changed it.
+    fn follow_directory(&mut self, now: Time) {
+        let Some(overlay) = self.state(HostId::DIRECTORY) else { return };
+        if let Some(Cell { version, content: Content::Value(value) }) =
+            overlay.state().cell(ClusterMap::KEY).cloned()
+            && version != self.directory_version
+            && overlay.head() == overlay.durable()
+        {
+            self.directory_version = version;
+            if let Ok(map) = frame::decode(value.bytes()) {
+                self.adopt(Arc::new(map), now);
+            }
+        }
     }
 
     fn adopt(&mut self, map: Arc<ClusterMap>, now: Time) {
