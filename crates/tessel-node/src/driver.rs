@@ -11,6 +11,7 @@ use tessel_core::Time;
 use tessel_core::disk::DiskJob;
 use tessel_core::node::{Effect, Input, Node as Core};
 use tessel_store::{Folder, Store};
+use tessel_wire::worker::Response;
 use tessel_wire::{ClusterMap, NodeId};
 
 use crate::door::Door;
@@ -71,7 +72,12 @@ impl Driver {
         for effect in self.effects.drain(..) {
             match effect {
                 Effect::Peer(peer, message) => self.network.send_to_peer(peer, &message, now),
-                Effect::Worker(id, message) => self.network.send_to_worker(id, &message),
+                Effect::Worker(id, mut message) => {
+                    if let Response::Status(status) = &mut message.response {
+                        status.process = system::process_status();
+                    }
+                    self.network.send_to_worker(id, &message);
+                }
                 Effect::Disk(job) => {
                     if let DiskJob::Map(map) = &job {
                         self.network.set_map(map.clone());

@@ -4,6 +4,8 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::{fs, io};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::time::{ClockId, clock_gettime};
+use tessel_wire::status::ProcessStatus;
 
 /// A name for this machine that survives a reboot.
 ///
@@ -27,6 +29,17 @@ pub fn raise_file_limit() {
 
 pub(crate) fn file_limit() -> u64 {
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
+/// What this process has used. Its memory is zero where there is no `/proc`.
+pub(crate) fn process_status() -> ProcessStatus {
+    let cpu = clock_gettime(ClockId::ProcessCPUTime);
+    let sizes = fs::read_to_string("/proc/self/statm").unwrap_or_default();
+    let pages: u64 = sizes.split(' ').nth(1).and_then(|pages| pages.parse().ok()).unwrap_or(0);
+    ProcessStatus {
+        cpu_us: (cpu.tv_sec * 1_000_000 + cpu.tv_nsec / 1_000) as u64,
+        rss_bytes: pages * rustix::param::page_size() as u64,
+    }
 }
 
 pub(crate) fn host_name() -> String {

@@ -9,6 +9,15 @@ pub struct NodeStatus {
     pub node: NodeId,
     pub gateway: GatewayStatus,
     pub copies: Vec<CopyStatus>,
+    /// The core leaves this at zero, for whoever runs it to fill in.
+    pub process: ProcessStatus,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ProcessStatus {
+    /// User and system time of all its threads, since it started.
+    pub cpu_us: u64,
+    pub rss_bytes: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

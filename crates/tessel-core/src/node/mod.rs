@@ -159,7 +159,7 @@ impl Node {
     /// A report for an operator.
     pub fn status(&self) -> NodeStatus {
         let copies = self.copies.values().map(HostCopy::status).collect();
-        NodeStatus { node: self.id, gateway: self.gateway.status(), copies }
+        NodeStatus { node: self.id, gateway: self.gateway.status(), copies, ..Default::default() }
     }
 
     fn handle_worker(&mut self, conn: ConnId, message: FromWorker, now: Time) {
