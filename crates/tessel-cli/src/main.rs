@@ -51,6 +51,9 @@ enum Command {
     Resolve(variables::Resolve),
     /// Make restarted copies stop waiting for a node that is gone for good
     Override(overrule::Override),
+    /// Measure a workload, and check its answers
+    #[command(subcommand)]
+    Bench(Box<tessel_bench::Command>),
 }
 
 fn main() -> ExitCode {
@@ -77,6 +80,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Names(names) => names.run(),
         Command::Resolve(resolve) => resolve.run(),
         Command::Override(order) => order.run(),
+        Command::Bench(scenario) => return tessel_bench::run(*scenario),
     }?;
     Ok(ExitCode::SUCCESS)
 }

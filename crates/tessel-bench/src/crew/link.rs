@@ -1,0 +1,29 @@
+//! Messages on a stream: each is its length, and then itself.
+
+use anyhow::{Result, ensure};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+const LARGEST: usize = 256 << 20;
+
+/// `message` as it is sent.
+pub fn frame(message: &impl Serialize) -> Result<Vec<u8>> {
+    let mut frame = postcard::to_extend(message, vec![0; 4])?;
+    let len = u32::try_from(frame.len() - 4)?;
+    frame[..4].copy_from_slice(&len.to_be_bytes());
+    Ok(frame)
+}
+
+pub async fn send(to: &mut (impl AsyncWrite + Unpin), message: &impl Serialize) -> Result<()> {
+    Ok(to.write_all(&frame(message)?).await?)
+}
+
+/// Fails once the stream has closed. Not cancel safe.
+pub async fn receive<T: DeserializeOwned>(from: &mut (impl AsyncRead + Unpin)) -> Result<T> {
+    let len = from.read_u32().await? as usize;
+    ensure!(len <= LARGEST, "the other end is no part of this benchmark");
+    let mut bytes = vec![0; len];
+    from.read_exact(&mut bytes).await?;
+    Ok(postcard::from_bytes(&bytes)?)
+}

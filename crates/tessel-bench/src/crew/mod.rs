@@ -1,0 +1,145 @@
+//! The workers of a run, wherever they are, as the conductor sees them.
+//!
+//! ```text
+//! conductor (place 0) ─┬─ socket pair ─ worker process ...
+//!                      └─ TCP ─ relay (each other place) ─ socket pair ─ worker process ...
+//! ```
+//!
+//! [`Order`]s go down and [`Record`]s come up. A process exits when its link closes, so none
+//! outlives the conductor, however that ends.
+
+mod link;
+mod monitor;
+mod relay;
+mod team;
+
+use std::ops::Range;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+
+pub use self::link::{receive, send};
+use self::relay::Places;
+pub use self::relay::relay;
+use self::team::Team;
+use crate::clock::{MILLISECOND, Micros, SECOND};
+use crate::record::{HostIndex, Record};
+use crate::site::{Seat, Site};
+use crate::worker::Work;
+use crate::{Common, Event, Observer};
+
+/// Batches of records that may wait for their reader. Beyond that, they wait in the workers.
+const WAITING_BATCHES: usize = 4096;
+
+type Post = mpsc::Sender<Vec<Record>>;
+
+/// What every worker is told first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Plan {
+    pub work: Work,
+    pub seed: u64,
+    pub roster: Roster,
+}
+
+/// Who sits where. Workers are dealt to the seats in turn.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Roster {
+    pub workers: u32,
+    /// For each seat, the host that its node is the home of.
+    pub homes: Vec<HostIndex>,
+}
+
+/// A worker process's part in the plan.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Assignment {
+    pub workers: Vec<(u32, Seat)>,
+    pub cores: Option<Vec<usize>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Order {
+    Run(Round),
+    /// Give up every open call, learn its outcome, and report.
+    Stop,
+}
+
+/// A stretch of load.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Round {
+    pub number: u32,
+    /// The load lasts this long, warm-up included.
+    pub span: Range<Micros>,
+    /// Calls a second from all workers together. Without one, the loop is closed.
+    pub rate: Option<f64>,
+    /// Whether a long transaction starts each second.
+    pub with_long: bool,
+}
+
+impl Roster {
+    pub fn seat_of(&self, worker: u32) -> usize {
+        worker as usize % self.homes.len()
+    }
+
+    pub fn home_of(&self, worker: u32) -> HostIndex {
+        self.homes[self.seat_of(worker)]
+    }
+
+    /// How many workers were dealt to the same seat before this one.
+    pub fn rank_of(&self, worker: u32) -> usize {
+        worker as usize / self.homes.len()
+    }
+
+    /// How often a worker sends its records: the more workers, the less they may disturb the run.
+    pub fn report_period(&self) -> Micros {
+        (Micros::from(self.workers) * MILLISECOND).clamp(SECOND / 10, SECOND)
+    }
+}
+
+pub struct Crew {
+    pub roster: Roster,
+    team: Team,
+    places: Places,
+    records: mpsc::Receiver<Vec<Record>>,
+}
+
+impl Crew {
+    /// Starts the workers on every machine. Each will record that it is [`Record::Ready`].
+    pub async fn hire(
+        common: &Common,
+        site: &Site,
+        work: Work,
+        observer: Observer<'_>,
+    ) -> Result<Self> {
+        let (post, records) = mpsc::channel(WAITING_BATCHES);
+        let mut places = Places::default();
+        let mut own: Vec<_> = site.hosts.iter().map(|host| host.home.clone()).collect();
+        if common.machines > 1 {
+            observer(Event::Stage(format!("waiting for {} more machines", common.machines - 1)));
+            own = relay::seats_at(&common.address).await?;
+            places = Places::gather(common, &site.tessel, &post).await?;
+        }
+        let home = |seat: &Seat| {
+            let found = site.hosts.iter().position(|host| host.home.node == seat.node);
+            Ok(found.with_context(|| format!("{} is no permanent node", seat.address))? as _)
+        };
+        let homes = own.iter().chain(places.seats()).map(home).collect::<Result<_>>()?;
+        let plan =
+            Plan { work, seed: site.seed, roster: Roster { workers: common.workers, homes } };
+
+        observer(Event::Stage(format!("starting {} workers", common.workers)));
+        places.assign(&plan, own.len()).await?;
+        let team = Team::start(common, &plan, &own, 0, &post).await?;
+        Ok(Self { roster: plan.roster, team, places, records })
+    }
+
+    pub async fn order(&mut self, order: &Order) -> Result<()> {
+        self.places.order(order).await?;
+        self.team.order(order).await
+    }
+
+    /// The next batch of records. Cancel safe.
+    pub async fn records(&mut self) -> Result<Vec<Record>> {
+        self.records.recv().await.context("every worker has gone")
+    }
+}

@@ -1,0 +1,113 @@
+//! The worker processes of one machine.
+
+use std::os::fd::OwnedFd;
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, Stdio};
+
+use anyhow::{Context, Result};
+use rustix::process::{Resource, getrlimit, setrlimit};
+use tokio::io::AsyncWriteExt;
+use tokio::net::UnixStream;
+use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::task::JoinSet;
+
+use super::link::{frame, receive};
+use super::monitor::monitor;
+use super::{Assignment, Order, Plan, Post};
+use crate::Common;
+use crate::record::Record;
+use crate::site::Seat;
+
+/// Dropping it kills and reaps the processes.
+#[derive(Default)]
+pub struct Team {
+    processes: Vec<Child>,
+    links: Vec<OwnedWriteHalf>,
+    tasks: JoinSet<()>,
+}
+
+impl Team {
+    /// Starts the workers of `seats`, which stand in the roster from `first_seat` on.
+    pub async fn start(
+        common: &Common,
+        plan: &Plan,
+        seats: &[Seat],
+        first_seat: usize,
+        post: &Post,
+    ) -> Result<Self> {
+        raise_file_limit()?;
+        let seated = |worker| {
+            let seat = seats.get(plan.roster.seat_of(worker).checked_sub(first_seat)?)?;
+            Some((worker, seat.clone()))
+        };
+        let workers: Vec<_> = (0..plan.roster.workers).filter_map(seated).collect();
+        let plan = frame(plan)?;
+
+        let mut team = Self::default();
+        for seat in seats {
+            team.tasks.spawn(monitor(seat.clone(), post.clone()));
+        }
+        for workers in workers.chunks(common.workers_per_process) {
+            let cores = common.worker_cores.clone().map(|cores| cores.0);
+            let assignment = frame(&Assignment { workers: workers.to_vec(), cores })?;
+            let link = team.spawn(workers.len(), post).context(
+                "starting a worker process; --workers-per-process makes do with fewer of them",
+            )?;
+            link.write_all(&[assignment.as_slice(), &plan].concat()).await?;
+        }
+        Ok(team)
+    }
+
+    fn spawn(&mut self, workers: usize, post: &Post) -> Result<&mut OwnedWriteHalf> {
+        let (ours, theirs) = std::os::unix::net::UnixStream::pair()?;
+        let process = Command::new(std::env::current_exe()?)
+            .args(["bench", "worker"])
+            .stdin(OwnedFd::from(theirs))
+            .stdout(Stdio::null())
+            // Ctrl-C is for the conductor alone.
+            .process_group(0)
+            .spawn()?;
+        self.processes.push(process);
+        ours.set_nonblocking(true)?;
+        let (from, to) = UnixStream::from_std(ours)?.into_split();
+        self.tasks.spawn(listen(from, workers, post.clone()));
+        Ok(self.links.push_mut(to))
+    }
+
+    pub async fn order(&mut self, order: &Order) -> Result<()> {
+        let order = frame(order)?;
+        for link in &mut self.links {
+            link.write_all(&order).await.context("a worker process has ended")?;
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Team {
+    fn drop(&mut self) {
+        // These fail only for a process that has ended already.
+        self.processes.iter_mut().for_each(|process| drop(process.kill()));
+        self.processes.iter_mut().for_each(|process| drop(process.wait()));
+    }
+}
+
+/// Passes on a process's records until all its `workers` have stopped.
+async fn listen(mut from: OwnedReadHalf, mut workers: usize, post: Post) {
+    while workers > 0 {
+        let Ok(records) = receive::<Vec<Record>>(&mut from).await else {
+            let failure = Record::Failed("a worker process ended early".into());
+            return drop(post.send(vec![failure]).await);
+        };
+        workers -= records.iter().filter(|record| matches!(record, Record::Stopped)).count();
+        if post.send(records).await.is_err() {
+            return;
+        }
+    }
+}
+
+/// Each process takes a socket, and the usual limit is 1,024.
+fn raise_file_limit() -> Result<()> {
+    let mut limit = getrlimit(Resource::Nofile);
+    limit.current = limit.maximum;
+    Ok(setrlimit(Resource::Nofile, limit)?)
+}

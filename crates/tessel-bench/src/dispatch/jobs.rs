@@ -1,0 +1,224 @@
+//! The life of every job, pieced together from the records of those who submitted, claimed and
+//! picked it, in whatever order they come.
+
+use rustc_hash::FxHashMap;
+
+use super::queue::OVERFLOW;
+use crate::clock::{Micros, SECOND, in_ms};
+use crate::harness::{Ledger, Wait};
+use crate::record::{Call, Deed, Outcome, Park, QueueId, Serial};
+use crate::{Check, Second};
+
+/// A backlog this small is chance.
+const SLACK: i64 = 100;
+
+#[derive(Default)]
+pub struct Jobs {
+    /// By the two halves of the serial.
+    lives: Vec<Vec<Life>>,
+    parks: Vec<Park>,
+    submitted: u64,
+    picked: u64,
+}
+
+#[derive(Clone, Default)]
+struct Life {
+    /// Where it was put, once that is acknowledged.
+    queue: Option<QueueId>,
+    claims: u8,
+    picks: u8,
+    submit: Commit,
+    claim: Commit,
+}
+
+/// The bounds on when a commit took effect.
+#[derive(Clone, Copy, Default)]
+struct Commit {
+    sent: Micros,
+    ended: Micros,
+}
+
+impl Ledger for Jobs {
+    fn enter(&mut self, call: &Call) -> Option<Wait> {
+        let commit = Commit { sent: call.timing.sent, ended: call.timing.ended };
+        let serial = match call.deed {
+            _ if call.outcome == Outcome::Never => return None,
+            Deed::Submit(serial, queue) => {
+                self.submitted += 1;
+                let life = self.life(serial);
+                (life.queue, life.submit) = (Some(queue), commit);
+                serial
+            }
+            Deed::Claim(serial, _) => {
+                let life = self.life(serial);
+                (life.claims, life.claim) = (life.claims.saturating_add(1), commit);
+                serial
+            }
+            Deed::Pick(serial, _) => {
+                self.picked += 1;
+                let life = self.life(serial);
+                life.picks = life.picks.saturating_add(1);
+                return None;
+            }
+            _ => return None,
+        };
+        // The longest that the wait can have been.
+        let Life { queue, claims, submit, claim, .. } = *self.life(serial);
+        let host = queue.filter(|_| claims > 0)?.host;
+        Some(Wait { from: submit.sent, until: claim.ended, submitter: serial.worker, host })
+    }
+
+    fn enter_park(&mut self, park: Park) {
+        self.parks.push(park);
+    }
+
+    fn is_settled(&self) -> bool {
+        self.picked >= self.submitted
+    }
+}
+
+impl Jobs {
+    fn life(&mut self, serial: Serial) -> &mut Life {
+        grown_to(grown_to(&mut self.lives, serial.worker), serial.count)
+    }
+
+    fn lives(&self) -> impl Iterator<Item = (Serial, &Life)> {
+        (0..).zip(&self.lives).flat_map(|(worker, lives)| {
+            (0..).zip(lives).map(move |(count, life)| (Serial { worker, count }, life))
+        })
+    }
+
+    pub fn submitted(&self) -> u64 {
+        self.submitted
+    }
+
+    pub fn check_once(&self) -> Check {
+        let faults = self.lives().filter_map(|(serial, &Life { queue, claims, picks, .. })| {
+            let submits = u8::from(queue.is_some());
+            (claims != submits || picks != submits).then(|| {
+                format!("job {serial} had {submits} submits, {claims} claims and {picks} picks")
+            })
+        });
+        Check::none_of("every job was claimed once and picked once", faults)
+    }
+
+    /// Counts only the time in which a job was certainly there.
+    pub fn check_parks(&self, clock_error: Micros) -> Check {
+        let mut lingerers = FxHashMap::<QueueId, Vec<_>>::default();
+        for (serial, life) in self.lives() {
+            let there =
+                life.submit.ended..if life.claims > 0 { life.claim.sent } else { Micros::MAX };
+            if let Some(queue) = life.queue.filter(|_| there.end > there.start + SECOND) {
+                lingerers.entry(queue).or_default().push((serial, there));
+            }
+        }
+        let faults = self.parks.iter().filter_map(|park| {
+            let queues = [park.queue, QueueId { index: OVERFLOW, ..park.queue }];
+            let mut jobs = queues.iter().filter_map(|queue| lingerers.get(queue)).flatten();
+            jobs.find_map(|(serial, there)| {
+                let beside = park.until.min(there.end) - park.since.max(there.start);
+                (beside > SECOND + clock_error).then(|| {
+                    format!("worker {} was for {} ms, by job {serial}", park.worker, in_ms(beside))
+                })
+            })
+        });
+        Check::none_of("no worker stayed parked for a second beside a job it could take", faults)
+    }
+}
+
+fn grown_to<T: Default>(items: &mut Vec<T>, index: u32) -> &mut T {
+    items.resize_with(items.len().max(index as usize + 1), T::default);
+    &mut items[index as usize]
+}
+
+/// A backlog keeps growing if its lowest point rises from each third of the run to the next, by more
+/// than chance and the jobs that a closed loop keeps `in_flight` explain.
+pub fn check_backlog(timeline: &[Second], in_flight: i64) -> Check {
+    let floor = |third: usize| {
+        let seconds = &timeline[timeline.len() * third / 3..timeline.len() * (third + 1) / 3];
+        seconds.iter().map(|second| second.backlog).min()
+    };
+    let picked: u64 = timeline.iter().map(|second| second.jobs).sum();
+    let allowed = in_flight + SLACK.max(picked as i64 / 100);
+    let fault = match [0, 1, 2].map(floor) {
+        [Some(a), Some(b), Some(c)] if a < b && b < c && c - a > allowed => {
+            Some(format!("it never fell below {a} jobs, then {b}, then {c}"))
+        }
+        _ => None,
+    };
+    Check::none_of("the backlog of jobs did not keep growing", fault)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const JOB: Serial = Serial { worker: 1, count: 2 };
+    const QUEUE: QueueId = QueueId { host: 0, index: 3 };
+    const SUBMIT: Deed = Deed::Submit(JOB, QUEUE);
+    const CLAIM: Deed = Deed::Claim(JOB, 0);
+    const PICK: Deed = Deed::Pick(JOB, Vec::new());
+
+    /// The deeds are two seconds apart.
+    fn after(deeds: &[Deed]) -> Jobs {
+        let mut jobs = Jobs::default();
+        for (step, deed) in (0..).zip(deeds) {
+            jobs.enter(&Call::at(2 * step * SECOND, 0, deed.clone()));
+        }
+        jobs
+    }
+
+    #[test]
+    fn a_job_that_is_lost_doubled_or_invented_is_a_fault() {
+        assert!(after(&[CLAIM, PICK, SUBMIT]).check_once().ok());
+        let wrong: [&[Deed]; 5] = [
+            &[SUBMIT],
+            &[SUBMIT, CLAIM],
+            &[SUBMIT, CLAIM, CLAIM, PICK],
+            &[SUBMIT, CLAIM, PICK, PICK],
+            &[CLAIM, PICK],
+        ];
+        for deeds in wrong {
+            assert!(!after(deeds).check_once().ok(), "{deeds:?}");
+        }
+    }
+
+    #[test]
+    fn a_claim_is_timed_from_its_job_whichever_record_comes_first() {
+        let (submit, claim) = (Call::at(10, 1, SUBMIT), Call::at(25, 0, CLAIM));
+        for [first, second] in [[&submit, &claim], [&claim, &submit]] {
+            let mut jobs = Jobs::default();
+            assert_eq!(jobs.enter(first), None);
+            assert_eq!(
+                jobs.enter(second),
+                Some(Wait { from: 10, until: 25, submitter: 1, host: 0 })
+            );
+        }
+    }
+
+    #[test]
+    fn parking_for_a_second_beside_a_job_is_a_fault() {
+        let passes = |deeds: &[Deed], index, since| {
+            let mut jobs = after(deeds);
+            let queue = QueueId { index, ..QUEUE };
+            jobs.enter_park(Park { worker: 0, queue, since, until: 9 * SECOND });
+            jobs.check_parks(0).ok()
+        };
+        assert!(!passes(&[SUBMIT, CLAIM], 3, 0));
+        assert!(!passes(&[SUBMIT], 3, 7 * SECOND), "the job is never claimed");
+        assert!(!passes(&[Deed::Submit(JOB, QueueId { index: OVERFLOW, ..QUEUE })], 4, 0));
+        assert!(passes(&[SUBMIT, CLAIM], 4, 0), "the job is in another's queue");
+        assert!(passes(&[SUBMIT, CLAIM], 3, SECOND + 1), "another took the job in time");
+    }
+
+    #[test]
+    fn a_backlog_that_keeps_growing_is_a_fault() {
+        let passes = |backlogs: [i64; 6], in_flight| {
+            let second = |backlog| Second { second: 0, tps: 0, jobs: 1_000, p99_ms: 0.0, backlog };
+            check_backlog(&backlogs.map(second), in_flight).ok()
+        };
+        assert!(!passes([50, 100, 150, 200, 250, 300], 0));
+        assert!(passes([50, 100, 150, 200, 250, 300], 512), "a closed loop is filling");
+        assert!(passes([1, 2, 3, 9_000, 4, 5], 0), "it recovered");
+    }
+}

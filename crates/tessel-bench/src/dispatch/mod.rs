@@ -1,0 +1,146 @@
+//! `tessel bench dispatch`: the main job. Workers submit jobs to one another's queues, park until
+//! they can claim one, pick the stock that it names, and meanwhile move stock and look at it.
+
+mod jobs;
+mod queue;
+mod work;
+
+use anyhow::{Result, ensure};
+
+use self::jobs::Jobs;
+use self::queue::Queue;
+pub(crate) use self::work::Work;
+use crate::clock::{Micros, in_ms, now};
+use crate::harness::{Harness, Ledger, Load, Tally, Wait};
+use crate::record::{Call, Kind, Park};
+use crate::site::Site;
+pub use crate::warehouse::Skew;
+use crate::warehouse::{Bins, Picker, Shape, Stock};
+use crate::{Common, Event, Observer, Report, options, worker};
+
+/// The units in each bin at the start.
+pub const START: i64 = 1_000;
+
+/// The flags of `tessel bench dispatch`.
+#[derive(Clone, Debug, clap::Args)]
+#[group(id = "dispatch")]
+pub struct Options {
+    /// Bins, on all hosts together
+    #[arg(long, default_value_t = 1_000_000)]
+    pub bins: u64,
+    /// How unevenly bins are chosen
+    #[arg(long, value_enum, default_value_t = Skew::Host)]
+    pub skew: Skew,
+    /// Use only variables that are read and then written, not counters and bags
+    #[arg(long)]
+    pub plain: bool,
+    /// Kill the busiest node this far into the measured time
+    #[arg(long, value_name = "SECONDS", conflicts_with = "address")]
+    pub kill_at: Option<f64>,
+    /// Start the killed node again this far into the measured time
+    #[arg(long, value_name = "SECONDS", requires = "kill_at")]
+    pub restart_at: Option<f64>,
+    /// The flags that every scenario takes.
+    #[command(flatten)]
+    pub common: Common,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        options::defaults()
+    }
+}
+
+/// Runs the scenario. Dropping the future ends its processes.
+pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
+    let Options { kill_at, restart_at, ref common, .. } = *options;
+    if let Some(kill_at) = kill_at {
+        let seconds = f64::from(common.seconds);
+        ensure!(common.nodes >= 3, "--kill-at needs 3 nodes, for a host to have mirrors");
+        ensure!((0.0..seconds).contains(&kill_at), "--kill-at must be within --seconds");
+        let is_in_order = restart_at.is_none_or(|at| kill_at < at && at < seconds);
+        ensure!(is_in_order, "--restart-at must be after --kill-at and within --seconds");
+    }
+    let mut dispatch = Dispatch::start(options, observer).await?;
+    let tally = dispatch.harness.round(Load { kill_at, restart_at, ..Load::of(common) }).await?;
+    dispatch.finish("dispatch", &tally, common.rate).await
+}
+
+/// A warehouse with its workers at their posts.
+pub(crate) struct Dispatch<'a> {
+    pub harness: Harness<'a, Books>,
+    options: &'a Options,
+    bins: Bins,
+    /// Held so that they stay alive.
+    _queues: Vec<Vec<Queue>>,
+    loading: Micros,
+}
+
+pub(crate) struct Books {
+    stock: Stock,
+    jobs: Jobs,
+}
+
+impl<'a> Dispatch<'a> {
+    pub async fn start(options: &'a Options, observer: Observer<'a>) -> Result<Self> {
+        let site = Site::open(&options.common, observer).await?;
+        let shape = Shape::new(options.bins, &site)?;
+        observer(Event::Stage(format!("loading {} bins", options.bins)));
+        let began = now();
+        let bins = Bins::create(&site, shape, options.plain, START).await?;
+        let queues = Queue::create_all(&site, options.plain).await?;
+        let loading = now() - began;
+
+        let picker = Picker { shape, skew: options.skew, seed: site.seed };
+        let work = worker::Work::Dispatch(Work::new(picker, &bins, &queues));
+        let books = Books { stock: Stock::new(shape, START), jobs: Jobs::default() };
+        let harness = Harness::start(&options.common, site, work, books, observer).await?;
+        Ok(Self { harness, options, bins, _queues: queues, loading })
+    }
+
+    /// Stops the workers, and reports the round that ran at `rate` and made `tally`.
+    pub async fn finish(self, scenario: &str, tally: &Tally, rate: Option<f64>) -> Result<Report> {
+        let Self { mut harness, options, .. } = self;
+        harness.stop().await?;
+        let mut report = harness.report(scenario, tally)?;
+        let row = |kind| report.kinds.get(&kind).copied();
+        let (claim, pick) = (row(Kind::Claim), row(Kind::Pick));
+        let others = [Kind::Submit, Kind::Pick, Kind::Move, Kind::Transfer, Kind::Look];
+        let worst = others.into_iter().filter_map(row).map(|row| row.p99_ms).reduce(f64::max);
+        report.set("worst_kind_p99_ms", worst);
+        report.set("claim_p99_ms", claim.map(|row| row.p99_ms));
+        report.set("jobs_per_s", pick.map_or(0.0, |row| row.tps + row.short_per_s));
+        let rss_bytes = harness.rss_bytes_per_copy(tally);
+        report.set_ratio("node_rss_bytes_per_bin", rss_bytes, options.bins as f64);
+        report.set("load_ms", in_ms(self.loading));
+        report.set("bins", options.bins);
+        report.set("skew", options.skew);
+        report.set("variables", if options.plain { "plain" } else { "counters and bags" });
+
+        harness.stage("reading every bin back");
+        let clock_error = harness.clock_error();
+        let Books { stock, jobs } = harness.ledger;
+        report.set("jobs", jobs.submitted());
+        report.checks.push(stock.check(&harness.site, &self.bins).await?);
+        report.checks.push(jobs.check_once());
+        report.checks.push(jobs.check_parks(clock_error));
+        let in_flight = if rate.is_none() { work::CREDITS * options.common.workers } else { 0 };
+        report.checks.push(jobs::check_backlog(&report.timeline, in_flight.into()));
+        Ok(report)
+    }
+}
+
+impl Ledger for Books {
+    fn enter(&mut self, call: &Call) -> Option<Wait> {
+        self.stock.enter(call);
+        self.jobs.enter(call)
+    }
+
+    fn enter_park(&mut self, park: Park) {
+        self.jobs.enter_park(park);
+    }
+
+    fn is_settled(&self) -> bool {
+        self.jobs.is_settled()
+    }
+}

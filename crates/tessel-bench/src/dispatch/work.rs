@@ -1,0 +1,276 @@
+//! One worker's part in dispatch: a claim-then-pick loop, beside errands that arrive at random.
+//!
+//! Submits are a third of the errands and each leads to one claim and one pick, which gives the mix.
+//! In a closed loop nothing would stop submits from outrunning the busiest host's pickers, so there
+//! a submit costs a **credit** and a pick earns one. That bounds the backlog and keeps the mix.
+
+use std::cell::Cell;
+
+use anyhow::{Context, Result, ensure};
+use rand::Rng;
+use serde::{Deserialize, Serialize};
+use tessel::{Attempt, TVar, Tx};
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+use super::queue::{Job, OVERFLOW, QUEUES, Queue};
+use crate::clock::{Micros, SECOND, now, until};
+use crate::crew::{Roster, Round};
+use crate::long;
+use crate::record::{Bin, Deed, HostIndex, Outcome, Park, QueueId, Record, Serial};
+use crate::warehouse::{Bins, Picker, share_out};
+use crate::worker::Worker;
+
+/// What each worker starts a closed loop with.
+pub const CREDITS: u32 = 2;
+/// Errands are 60 calls in 100. The rest are claims and picks.
+const ERRANDS: u32 = 60;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Work {
+    picker: Picker,
+    bins: Vec<String>,
+    queues: Vec<Vec<String>>,
+}
+
+enum Errand {
+    Submit(QueueId, Job),
+    /// A move or a transfer.
+    Change(Deed),
+    Look(Vec<Bin>),
+}
+
+struct Post<'a> {
+    worker: &'a Worker,
+    work: &'a Work,
+    bins: Bins,
+    queues: Vec<Vec<Queue>>,
+    /// For each host, how many of its queues have a worker.
+    staffed: Vec<u8>,
+    own: QueueId,
+    hand: TVar<Option<Job>>,
+    credits: Semaphore,
+}
+
+impl Work {
+    pub(super) fn new(picker: Picker, bins: &Bins, queues: &[Vec<Queue>]) -> Self {
+        let queues = queues.iter().map(|queues| queues.iter().map(Queue::id).collect()).collect();
+        Self { picker, bins: bins.ids(), queues }
+    }
+
+    pub async fn run(&self, worker: &Worker) -> Result<()> {
+        let tessel = &worker.tessel;
+        let open = |ids: &Vec<String>| ids.iter().map(|id| Queue::open(tessel, id)).collect();
+        let post = Post {
+            worker,
+            work: self,
+            bins: Bins::open(tessel, &self.bins)?,
+            queues: self.queues.iter().map(open).collect::<Result<_>>()?,
+            staffed: staffed(worker.roster(), self.queues.len()),
+            own: queue_of(worker.roster(), worker.number),
+            hand: tessel.var(None).await?,
+            credits: Semaphore::new(0),
+        };
+        let errands = worker.rounds(async |round| post.play(round).await);
+        tokio::try_join!(Box::pin(errands), Box::pin(post.serve())).map(drop)
+    }
+
+    fn choose(&self, staffed: &[u8], serial: impl Fn() -> Serial, rng: &mut impl Rng) -> Errand {
+        let picker = &self.picker;
+        let hosts = usize::from(picker.shape.hosts);
+        let bins = match rng.random_range(0..ERRANDS) {
+            0..20 => return self.choose_job(staffed, serial(), rng),
+            20..40 => {
+                let bins = picker.bins_on(picker.host(rng), 2, rng);
+                return Errand::Change(Deed::Move(share_out(&bins, || units(rng))));
+            }
+            40..55 if hosts == 1 => picker.bins_on(0, 2, rng),
+            40..55 => picker.bins_apart(rng.random_range(2..=hosts.min(8)), rng),
+            _ => {
+                return Errand::Look(picker.bins_on(
+                    picker.host(rng),
+                    rng.random_range(1..=4),
+                    rng,
+                ));
+            }
+        };
+        Errand::Change(Deed::Transfer(share_out(&bins, || units(rng))))
+    }
+
+    fn choose_job(&self, staffed: &[u8], serial: Serial, rng: &mut impl Rng) -> Errand {
+        let mut hosts = std::iter::repeat_with(|| self.picker.host(rng));
+        let host = hosts.find(|&host| staffed[usize::from(host)] > 0).expect("it never ends");
+        let index = match rng.random_ratio(1, 10) {
+            true => OVERFLOW,
+            false => rng.random_range(0..staffed[usize::from(host)]),
+        };
+        let bins = self.picker.bins_on(host, 2, rng);
+        let job = Job { serial, from: bins[0].index, to: bins[1].index, units: units(rng) };
+        Errand::Submit(QueueId { host, index }, job)
+    }
+}
+
+fn units(rng: &mut impl Rng) -> i8 {
+    rng.random_range(1..=10)
+}
+
+fn queue_of(roster: &Roster, worker: u32) -> QueueId {
+    let index = (roster.rank_of(worker) % usize::from(QUEUES)) as u8;
+    QueueId { host: roster.home_of(worker), index }
+}
+
+fn staffed(roster: &Roster, hosts: usize) -> Vec<u8> {
+    let mut staffed = vec![0; hosts];
+    for QueueId { host, index } in (0..roster.workers).map(|worker| queue_of(roster, worker)) {
+        staffed[usize::from(host)] = staffed[usize::from(host)].max(index + 1);
+    }
+    staffed
+}
+
+impl Post<'_> {
+    fn queue(&self, host: HostIndex, index: u8) -> &Queue {
+        &self.queues[usize::from(host)][usize::from(index)]
+    }
+
+    async fn play(&self, round: &Round) -> Result<()> {
+        let (worker, picker) = (self.worker, &self.work.picker);
+        self.credits.forget_permits(usize::MAX);
+        self.credits.add_permits(CREDITS as usize);
+        let errands = worker.offer(round, f64::from(ERRANDS) / 100.0, |due| {
+            let errand =
+                worker.draw(|rng| self.work.choose(&self.staffed, || worker.serial(), rng));
+            self.run_errand(round, due, errand)
+        });
+        tokio::try_join!(errands, long::play(worker, round, &self.bins, picker)).map(drop)
+    }
+
+    async fn run_errand(&self, round: &Round, due: Micros, errand: Errand) -> Result<()> {
+        match errand {
+            Errand::Change(deed) => self.bins.perform(self.worker, due, deed).await,
+            Errand::Look(bins) => self.look(due, &bins).await,
+            Errand::Submit(queue, job) if round.rate.is_some() => {
+                self.submit(due, queue, job).await
+            }
+            Errand::Submit(queue, job) => {
+                let credit = timeout(until(round.span.end), self.credits.acquire()).await;
+                let Ok(credit) = credit else { return Ok(()) };
+                credit?.forget();
+                self.submit(now(), queue, job).await
+            }
+        }
+    }
+
+    async fn submit(&self, due: Micros, to: QueueId, job: Job) -> Result<()> {
+        let queue = self.queue(to.host, to.index);
+        let (put, timing) = self.worker.call(due, async |tx| queue.put(tx, job).await).await?;
+        self.worker.record_call(Deed::Submit(job.serial, to), put.map(|()| Outcome::Done), timing);
+        Ok(())
+    }
+
+    async fn look(&self, due: Micros, bins: &[Bin]) -> Result<()> {
+        let (seen, timing) =
+            self.worker.call(due, async |tx| self.bins.read(tx, bins).await).await?;
+        ensure!(seen.iter().flatten().all(|&stock| stock >= 0), "{bins:?} held {seen:?}");
+        self.worker.record_call(Deed::Look(bins[0].host), seen.map(|_| Outcome::Done), timing);
+        Ok(())
+    }
+
+    /// Claims and picks until the run stops.
+    async fn serve(&self) -> Result<()> {
+        while let Some(job) = self.claim().await? {
+            self.pick(job).await?;
+            self.credits.add_permits(1);
+        }
+        Ok(())
+    }
+
+    async fn claim(&self) -> Result<Option<Job>> {
+        let parked = Cell::new(None);
+        let wake = || {
+            if let Some(since) = parked.take().filter(|since| now() - since >= SECOND) {
+                let park =
+                    Park { worker: self.worker.number, queue: self.own, since, until: now() };
+                self.worker.record(Record::Parked(park));
+            }
+        };
+        let body = async |tx: &Tx| {
+            wake();
+            let park = async |tx: &Tx| {
+                parked.set(Some(now()));
+                tx.retry()
+            };
+            tx.or_else(async |tx| self.take_in_hand(tx).await, park).await
+        };
+        let (job, timing) = self.worker.call(now(), body).await?;
+        wake();
+        if let Some(job) = job {
+            let claim = Deed::Claim(job.serial, self.own.host);
+            self.worker.record_call(claim, Some(Outcome::Done), timing);
+        }
+        Ok(job)
+    }
+
+    async fn take_in_hand(&self, tx: &Tx) -> Attempt<Job> {
+        let own = self.queue(self.own.host, self.own.index);
+        let overflow = self.queue(self.own.host, OVERFLOW);
+        if let Queue::Plain(jobs) = own {
+            // A plain variable is read before it is written. Together, the two take one round.
+            tokio::try_join!(self.hand.read(tx), jobs.read(tx))?;
+        }
+        let job =
+            tx.or_else(async |tx| own.take(tx).await, async |tx| overflow.take(tx).await).await?;
+        self.hand.write(tx, Some(job))?;
+        Ok(job)
+    }
+
+    async fn pick(&self, claimed: Job) -> Result<()> {
+        let host = self.own.host;
+        let body = async |tx: &Tx| {
+            let Some(job) = self.hand.read(tx).await? else { return Ok(None) };
+            self.hand.write(tx, None)?;
+            Ok(Some((job, self.bins.try_change(tx, &job.changes(host)).await?)))
+        };
+        let (picked, timing) = self.worker.call(now(), body).await?;
+        let (job, outcome) = match picked {
+            Some(picked) => picked.context("the job that it claimed was not in its hand")?,
+            None => (claimed, Outcome::Never),
+        };
+        self.worker.record_call(Deed::Pick(job.serial, job.changes(host)), Some(outcome), timing);
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand::rngs::SmallRng;
+
+    use super::*;
+    use crate::warehouse::{Shape, Skew};
+
+    #[test]
+    fn errands_keep_the_mix_and_jobs_go_only_where_a_worker_is() {
+        let roster = Roster { workers: 3, homes: vec![5, 0] };
+        let staffed = staffed(&roster, 8);
+        assert_eq!(staffed, [1, 0, 0, 0, 0, 2, 0, 0]);
+        let picker = Picker { shape: Shape { bins: 800, hosts: 8 }, skew: Skew::Host, seed: 1 };
+        let work = Work { picker, bins: Vec::new(), queues: Vec::new() };
+        let rng = &mut SmallRng::seed_from_u64(1);
+        let mut counts = [0_i32; 5];
+        for _ in 0..60_000 {
+            let sort = match work.choose(&staffed, || Serial { worker: 0, count: 0 }, rng) {
+                Errand::Submit(QueueId { host: 0 | 5, index: OVERFLOW }, _) => 0,
+                Errand::Submit(QueueId { host, index }, _) => {
+                    assert!(index < staffed[usize::from(host)]);
+                    1
+                }
+                Errand::Change(Deed::Move(_)) => 2,
+                Errand::Change(_) => 3,
+                Errand::Look(_) => 4,
+            };
+            counts[sort] += 1;
+        }
+        let expected = [2_000, 18_000, 20_000, 15_000, 5_000];
+        assert!(counts.iter().zip(expected).all(|(n, m)| (n - m).abs() < 400), "{counts:?}");
+    }
+}

@@ -1,0 +1,42 @@
+//! A distribution of waits.
+
+use hdrhistogram::Histogram;
+
+use crate::Report;
+use crate::clock::{Micros, in_ms};
+
+/// Good to three figures, and never under.
+#[derive(Clone)]
+pub struct Latency(Histogram<u64>);
+
+impl Default for Latency {
+    fn default() -> Self {
+        Self(Histogram::new(3).expect("three figures are allowed"))
+    }
+}
+
+impl Latency {
+    /// A wait that spans two clocks may come out just below zero, and counts as none.
+    pub fn record(&mut self, took: Micros) {
+        self.0.record(took.max(0) as u64).expect("the histogram grows to fit");
+    }
+
+    pub fn quantile_ms(&self, quantile: f64) -> f64 {
+        in_ms(self.0.value_at_quantile(quantile) as Micros)
+    }
+
+    pub fn report(&self, report: &mut Report) {
+        report.set("p50_ms", self.quantile_ms(0.5));
+        report.set("p99_ms", self.quantile_ms(0.99));
+        report.set("p999_ms", self.quantile_ms(0.999));
+        report.set("max_ms", self.quantile_ms(1.0));
+    }
+}
+
+impl FromIterator<Micros> for Latency {
+    fn from_iter<I: IntoIterator<Item = Micros>>(waits: I) -> Self {
+        let mut latency = Self::default();
+        waits.into_iter().for_each(|took| latency.record(took));
+        latency
+    }
+}

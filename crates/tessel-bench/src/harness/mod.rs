@@ -1,0 +1,266 @@
+//! The conductor's part of every scenario that has worker processes: it orders rounds of load,
+//! and hands each record to the tally, which makes figures, and the ledger, which checks answers.
+
+mod latency;
+mod outage;
+mod tally;
+mod usage;
+
+use std::collections::VecDeque;
+
+use anyhow::{Result, bail, ensure};
+use tokio::time::timeout;
+
+pub use self::latency::Latency;
+use self::outage::Outage;
+pub use self::tally::Tally;
+use self::usage::Meter;
+use crate::clock::{MILLISECOND, Micros, SECOND, in_ms, now, until};
+use crate::crew::{Crew, Order, Round};
+use crate::record::{Call, HostIndex, Kind, Outcome, Park, Record};
+use crate::site::{Site, median};
+use crate::worker::Work;
+use crate::{Common, Event, Observer, Report};
+
+/// How long calls and jobs have to end once the load has, and workers to stop once told.
+const PATIENCE: Micros = 60 * SECOND;
+const STARTING: Micros = 300 * SECOND;
+/// Long enough for an order to reach every worker, or a worker's report to reach the conductor.
+const DELIVERY: Micros = 300 * MILLISECOND;
+
+/// A scenario's account of what its workers did.
+pub trait Ledger {
+    /// Returns a claim's wait if `call` was the last of the two records that it takes to know it.
+    fn enter(&mut self, call: &Call) -> Option<Wait>;
+
+    fn enter_park(&mut self, _: Park) {}
+
+    /// Whether the calls entered leave workers nothing more to do.
+    fn is_settled(&self) -> bool {
+        true
+    }
+}
+
+/// The time from a job's commit to its claim's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Wait {
+    pub from: Micros,
+    pub until: Micros,
+    pub submitter: u32,
+    pub host: HostIndex,
+}
+
+/// What a round is to be.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Load {
+    pub rate: Option<f64>,
+    pub seconds: u32,
+    pub with_long: bool,
+    /// In seconds from the end of the warm-up.
+    pub kill_at: Option<f64>,
+    pub restart_at: Option<f64>,
+}
+
+impl Load {
+    pub fn of(common: &Common) -> Self {
+        Self { rate: common.rate, seconds: common.seconds, ..Self::default() }
+    }
+}
+
+/// Something that the conductor does at a set moment of a round.
+enum Cue {
+    Show(usize),
+    Kill,
+    Restart,
+}
+
+pub struct Harness<'a, L> {
+    // The workers are dropped, and so killed, before the nodes.
+    crew: Crew,
+    pub site: Site,
+    pub ledger: L,
+    common: &'a Common,
+    observer: Observer<'a>,
+    tally: Tally,
+    meter: Meter,
+    outage: Outage,
+    round_trips: Vec<Micros>,
+    rounds: u32,
+    /// How many workers have said that they are so.
+    ready: u32,
+    quiet: u32,
+    stopped: u32,
+}
+
+impl<'a, L: Ledger> Harness<'a, L> {
+    /// Returns once every worker is connected.
+    pub async fn start(
+        common: &'a Common,
+        site: Site,
+        work: Work,
+        ledger: L,
+        observer: Observer<'a>,
+    ) -> Result<Self> {
+        let crew = Crew::hire(common, &site, work, observer).await?;
+        let (tally, meter, outage, round_trips, rounds, ready, quiet, stopped) = Default::default();
+        let mut this = Self {
+            crew,
+            site,
+            ledger,
+            common,
+            observer,
+            tally,
+            meter,
+            outage,
+            round_trips,
+            rounds,
+            ready,
+            quiet,
+            stopped,
+        };
+        let all_ready = this.listen(now() + STARTING, |this| this.ready == common.workers).await?;
+        ensure!(all_ready, "only {} of the workers connected", this.ready);
+        Ok(this)
+    }
+
+    pub fn stage(&mut self, stage: impl Into<String>) {
+        (self.observer)(Event::Stage(stage.into()));
+    }
+
+    /// Runs a round, and waits for all that it started to end.
+    pub async fn round(&mut self, load: Load) -> Result<Tally> {
+        ensure!(self.stopped == 0, "the calls of an earlier round never ended");
+        let begin = now() + DELIVERY;
+        let start = begin + Micros::from(self.common.warm_up) * SECOND;
+        let end = start + Micros::from(load.seconds) * SECOND;
+        self.tally = Tally::new(start..end, self.common.workers);
+        (self.quiet, self.rounds) = (0, self.rounds + 1);
+        let Load { rate, with_long, .. } = load;
+        let round = Round { number: self.rounds, span: begin..end, rate, with_long };
+        self.crew.order(&Order::Run(round)).await?;
+
+        self.stage(format!("warming up for {} s", self.common.warm_up));
+        for (moment, cue) in self.cues(start, load) {
+            self.listen(moment, |_| false).await?;
+            self.act(cue)?;
+        }
+        let is_over = |this: &Self| this.quiet == this.common.workers && this.ledger.is_settled();
+        if !self.listen(end + PATIENCE, is_over).await? {
+            self.stop().await?;
+        }
+        Ok(std::mem::take(&mut self.tally))
+    }
+
+    fn cues(&self, start: Micros, load: Load) -> VecDeque<(Micros, Cue)> {
+        let moment = |seconds: f64| start + (seconds * SECOND as f64) as Micros;
+        let lag = self.crew.roster.report_period() + DELIVERY;
+        let show = |second| (moment(f64::from(second + 1)) + lag, Cue::Show(second as usize));
+        let mut cues: Vec<_> = (0..load.seconds).map(show).collect();
+        cues.extend(load.kill_at.map(|seconds| (moment(seconds), Cue::Kill)));
+        cues.extend(load.restart_at.map(|seconds| (moment(seconds), Cue::Restart)));
+        cues.sort_by_key(|(moment, _)| *moment);
+        cues.into()
+    }
+
+    fn act(&mut self, cue: Cue) -> Result<()> {
+        let event = match cue {
+            Cue::Show(second) => Event::Second(self.tally.second(second)),
+            Cue::Kill => {
+                self.outage.killed(0, now());
+                Event::Killed(self.site.kill_busiest()?)
+            }
+            Cue::Restart => Event::Restarted(self.site.restart_busiest()?),
+        };
+        (self.observer)(event);
+        Ok(())
+    }
+
+    /// Stops the workers, and takes in their last records.
+    pub async fn stop(&mut self) -> Result<()> {
+        if self.stopped == 0 {
+            self.crew.order(&Order::Stop).await?;
+        }
+        let all = self.listen(now() + PATIENCE, |this| this.stopped == this.common.workers).await?;
+        ensure!(all, "only {} of the workers stopped when told to", self.stopped);
+        Ok(())
+    }
+
+    /// Takes in records until `is_done`, or else `deadline`. Says whether it was done.
+    async fn listen(&mut self, deadline: Micros, is_done: impl Fn(&Self) -> bool) -> Result<bool> {
+        while !is_done(self) && now() < deadline {
+            if let Ok(records) = timeout(until(deadline), self.crew.records()).await {
+                records?.into_iter().try_for_each(|record| self.enter(record))?;
+            }
+        }
+        Ok(is_done(self))
+    }
+
+    fn enter(&mut self, record: Record) -> Result<()> {
+        match record {
+            Record::Call(call) => self.enter_call(&call),
+            Record::Parked(park) => self.ledger.enter_park(park),
+            Record::Ready => self.ready += 1,
+            Record::Quiet => self.quiet += 1,
+            Record::Stopped => self.stopped += 1,
+            Record::Failed(failure) => bail!(failure),
+            Record::Usage(usage) => self.meter.enter(usage),
+            Record::RoundTrip(took) if self.rounds > 0 => self.round_trips.push(took),
+            Record::RoundTrip(_) => {}
+            Record::Lost { node, noticed } => {
+                if let Some(host) = self.site.hosts.iter().position(|host| host.home.node == node) {
+                    self.outage.lost(host as HostIndex, noticed);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn enter_call(&mut self, call: &Call) {
+        let roster = &self.crew.roster;
+        self.tally.count(call);
+        let kind = call.deed.kind();
+        if kind != Kind::Claim {
+            // No call that ended can have taken as long as this.
+            let slowest = || now() - self.tally.window.start;
+            let took = match call.outcome {
+                Outcome::Never => slowest(),
+                _ => call.timing.ended - call.timing.due,
+            };
+            self.tally.time(kind, call.timing.due, took);
+            self.outage.enter(call, roster.home_of(call.worker));
+        }
+        if let Some(wait) = self.ledger.enter(call) {
+            self.tally.time(Kind::Claim, wait.from, wait.until - wait.from);
+            self.outage.enter_wait(wait, roster.home_of(wait.submitter));
+        }
+    }
+
+    /// The most by which a time that spans two machines may be wrong.
+    pub fn clock_error(&self) -> Micros {
+        // Each of the two is within half its round trip of place 0.
+        self.round_trips.iter().copied().max().unwrap_or(0)
+    }
+
+    /// The memory of all the nodes, divided by the copies that they keep of each host.
+    pub fn rss_bytes_per_copy(&self, tally: &Tally) -> f64 {
+        self.meter.rss_bytes(&tally.window) as f64 / self.site.hosts[0].copies as f64
+    }
+
+    /// The figures and checks that every scenario has.
+    pub fn report(&self, scenario: &str, tally: &Tally) -> Result<Report> {
+        let mut report = self.site.describe(scenario, self.common)?;
+        if self.common.machines > 1 {
+            report.set("round_trip_ms", in_ms(median(self.round_trips.clone())));
+        }
+        report.set("clock_error_ms", in_ms(self.clock_error()));
+        tally.report(&mut report);
+        let cpu_us = self.meter.cpu_us(&tally.window);
+        report.set_ratio("node_cpu_us_per_commit", cpu_us, tally.commits() as f64);
+        if let Some(failover) = self.outage.failover(&tally.window) {
+            report.set("lost_node", self.site.hosts[usize::from(failover.host)].home.node);
+            report.set("failover_ms", in_ms(failover.took));
+            report.set("bystander_p99_ms", failover.bystanders.quantile_ms(0.99));
+        }
+        Ok(report)
+    }
+}

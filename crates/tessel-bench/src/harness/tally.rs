@@ -1,0 +1,237 @@
+//! A round's figures.
+//!
+//! A call counts towards throughput if it ended in the measured window, and towards latency if it
+//! was due in it, however late it ended. Long transactions have their own row and are in no total.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use super::Latency;
+use crate::clock::{Micros, SECOND};
+use crate::record::{Call, Kind, Outcome};
+use crate::report::{Row, rounded};
+use crate::{Check, Report, Second};
+
+#[derive(Default)]
+pub struct Tally {
+    pub window: Range<Micros>,
+    total: Counts,
+    kinds: BTreeMap<Kind, Counts>,
+    seconds: Vec<Slice>,
+    /// For each worker, whether it committed anything in the window.
+    fed: Vec<bool>,
+    errors: u64,
+    unfinished: u64,
+}
+
+#[derive(Clone, Default)]
+struct Counts {
+    done: u64,
+    short: u64,
+    attempts: u64,
+    wakes: u64,
+    begun: Begun,
+    latency: Latency,
+}
+
+/// Of the calls that were due in the window, however late they ended.
+#[derive(Clone, Copy, Default)]
+pub struct Begun {
+    pub commits: u64,
+    pub max_attempts: u32,
+}
+
+/// What happened in one second.
+#[derive(Clone, Default)]
+struct Slice {
+    done: u64,
+    picked: u64,
+    /// The first second's includes the warm-up's.
+    backlog_change: i64,
+    latency: Latency,
+}
+
+impl Tally {
+    pub fn new(window: Range<Micros>, workers: u32) -> Self {
+        let seconds = vec![Slice::default(); ((window.end - window.start) / SECOND) as usize];
+        Self { window, seconds, fed: vec![false; workers as usize], ..Self::default() }
+    }
+
+    pub fn count(&mut self, call: &Call) {
+        let (kind, ended) = (call.deed.kind(), call.timing.ended);
+        self.errors += u64::from(call.timing.errors);
+        if call.outcome == Outcome::Never {
+            self.unfinished += 1;
+            return;
+        }
+        if let Some(slice) = self.slice(ended.max(self.window.start)) {
+            slice.backlog_change +=
+                i64::from(kind == Kind::Submit) - i64::from(kind == Kind::Claim);
+        }
+        if self.window.contains(&call.timing.due) {
+            let begun = &mut self.kinds.entry(kind).or_default().begun;
+            begun.commits += 1;
+            begun.max_attempts = begun.max_attempts.max(call.timing.attempts);
+        }
+        if !self.window.contains(&ended) {
+            return;
+        }
+        self.kinds.entry(kind).or_default().count(call);
+        self.fed[call.worker as usize] = true;
+        if kind != Kind::Long {
+            self.total.count(call);
+            let slice = self.slice(ended).expect("it is in the window");
+            slice.done += u64::from(call.outcome == Outcome::Done);
+            slice.picked += u64::from(kind == Kind::Pick);
+        }
+    }
+
+    pub fn time(&mut self, kind: Kind, due: Micros, took: Micros) {
+        if !self.window.contains(&due) {
+            return;
+        }
+        self.kinds.entry(kind).or_default().latency.record(took);
+        if kind != Kind::Long {
+            self.total.latency.record(took);
+            if let Some(slice) = self.slice(due + took.max(0)) {
+                slice.latency.record(took);
+            }
+        }
+    }
+
+    fn slice(&mut self, moment: Micros) -> Option<&mut Slice> {
+        self.seconds.get_mut(usize::try_from((moment - self.window.start) / SECOND).ok()?)
+    }
+
+    /// The figures of the second at `index`, so far.
+    pub fn second(&self, index: usize) -> Second {
+        let slice = &self.seconds[index];
+        Second {
+            second: index as u32 + 1,
+            tps: slice.done,
+            jobs: slice.picked,
+            p99_ms: slice.latency.quantile_ms(0.99),
+            backlog: self.seconds[..=index].iter().map(|slice| slice.backlog_change).sum(),
+        }
+    }
+
+    pub fn timeline(&self) -> Vec<Second> {
+        (0..self.seconds.len()).map(|index| self.second(index)).collect()
+    }
+
+    /// Useful commits in the window.
+    pub fn commits(&self) -> u64 {
+        self.total.done
+    }
+
+    pub fn tps(&self) -> f64 {
+        self.per_second(self.total.done)
+    }
+
+    pub fn per_second(&self, count: u64) -> f64 {
+        rounded(count as f64 / self.seconds.len() as f64)
+    }
+
+    /// How many workers committed nothing in the window.
+    pub fn starved_workers(&self) -> usize {
+        self.fed.iter().filter(|&&fed| !fed).count()
+    }
+
+    pub fn begun(&self, kind: Kind) -> Begun {
+        self.kinds.get(&kind).map(|counts| counts.begun).unwrap_or_default()
+    }
+
+    pub fn max_attempts(&self) -> u32 {
+        self.kinds.values().map(|counts| counts.begun.max_attempts).max().unwrap_or(0)
+    }
+
+    pub fn p99_ms(&self) -> f64 {
+        self.total.latency.quantile_ms(0.99)
+    }
+
+    pub fn report(&self, report: &mut Report) {
+        let Counts { done, short, attempts, wakes, .. } = self.total;
+        report.set("tps", self.tps());
+        report.set("short_per_s", self.per_second(short));
+        self.total.latency.report(report);
+        report.set_ratio("attempts_per_commit", attempts as f64, (done + short) as f64);
+        report.set_ratio("wakes_per_commit", wakes as f64, (done + short) as f64);
+        report.set("unreachable_errors", self.errors);
+        report.kinds = self.kinds.iter().map(|(&kind, counts)| (kind, self.row(counts))).collect();
+        report.timeline = self.timeline();
+        report.checks.push(self.check());
+    }
+
+    fn row(&self, counts: &Counts) -> Row {
+        let commits = (counts.done + counts.short) as f64;
+        Row {
+            tps: self.per_second(counts.done),
+            short_per_s: self.per_second(counts.short),
+            attempts_per_commit: rounded(counts.attempts as f64 / commits),
+            p50_ms: counts.latency.quantile_ms(0.5),
+            p99_ms: counts.latency.quantile_ms(0.99),
+            p999_ms: counts.latency.quantile_ms(0.999),
+            max_ms: counts.latency.quantile_ms(1.0),
+        }
+    }
+
+    fn check(&self) -> Check {
+        let faults = [
+            (self.unfinished > 0).then(|| format!("{} calls never ended", self.unfinished)),
+            (self.kinds.is_empty()).then(|| "no call was made".into()),
+        ];
+        Check::none_of("every call ended", faults.into_iter().flatten())
+    }
+}
+
+impl Counts {
+    fn count(&mut self, call: &Call) {
+        self.done += u64::from(call.outcome == Outcome::Done);
+        self.short += u64::from(call.outcome == Outcome::Short);
+        self.attempts += u64::from(call.timing.attempts);
+        self.wakes += u64::from(call.timing.wakes);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::record::Deed;
+
+    fn tally() -> Tally {
+        Tally::new(SECOND..3 * SECOND, 2)
+    }
+
+    fn moved(moment: Micros, outcome: Outcome) -> Call {
+        Call { outcome, ..Call::at(moment, 0, Deed::Move(Vec::new())) }
+    }
+
+    #[test]
+    fn only_useful_commits_in_the_window_count() {
+        let mut tally = tally();
+        for moment in [SECOND - 1, SECOND, 2 * SECOND, 3 * SECOND] {
+            tally.count(&moved(moment, Outcome::Done));
+            tally.count(&moved(moment, Outcome::Short));
+        }
+        assert_eq!(tally.tps(), 1.0);
+        assert_eq!(tally.starved_workers(), 1);
+        assert!(tally.check().ok());
+    }
+
+    #[test]
+    fn a_call_that_was_due_in_the_window_is_timed_however_late_it_ends() {
+        let mut tally = tally();
+        tally.time(Kind::Move, SECOND - 1, 90 * SECOND);
+        tally.time(Kind::Move, 3 * SECOND - 1, 40 * SECOND);
+        assert!((40_000.0..40_100.0).contains(&tally.total.latency.quantile_ms(1.0)));
+    }
+
+    #[test]
+    fn a_call_that_never_ends_fails_the_run_and_so_does_making_none() {
+        let mut tally = tally();
+        assert!(!tally.check().ok());
+        tally.count(&moved(SECOND, Outcome::Done));
+        tally.count(&moved(SECOND, Outcome::Never));
+        assert!(!tally.check().ok());
+    }
+}

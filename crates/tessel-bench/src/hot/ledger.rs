@@ -1,0 +1,130 @@
+//! What the hot variable should hold, by the calls that were acknowledged.
+
+use rustc_hash::FxHashMap;
+
+use crate::Check;
+use crate::clock::Micros;
+use crate::harness::{Ledger, Wait};
+use crate::record::{Call, Deed, Outcome, Serial, Timing};
+
+#[derive(Default)]
+pub struct Contents {
+    size: i64,
+    items: FxHashMap<Serial, Item>,
+}
+
+#[derive(Default)]
+struct Item {
+    put: Option<Commit>,
+    take: Option<Commit>,
+    takes: u32,
+}
+
+/// The bounds on when a commit took effect.
+#[derive(Clone, Copy)]
+struct Commit {
+    sent: Micros,
+    ended: Micros,
+}
+
+impl Ledger for Contents {
+    fn enter(&mut self, call: &Call) -> Option<Wait> {
+        if call.outcome != Outcome::Done {
+            return None;
+        }
+        let Timing { sent, ended, .. } = call.timing;
+        self.size += if matches!(call.deed, Deed::Take(_)) { -1 } else { 1 };
+        match call.deed {
+            Deed::Put(serial) => {
+                self.items.entry(serial).or_default().put = Some(Commit { sent, ended });
+            }
+            Deed::Take(Some(serial)) => {
+                let item = self.items.entry(serial).or_default();
+                (item.take, item.takes) = (Some(Commit { sent, ended }), item.takes + 1);
+            }
+            _ => {}
+        }
+        None
+    }
+}
+
+impl Contents {
+    pub fn check_size(&self, found: i64) -> Check {
+        let is_wrong = found != self.size || found < 0;
+        let fault = is_wrong.then(|| format!("it holds {found}, and they make {}", self.size));
+        Check::none_of("the variable holds exactly what the acknowledged calls left", fault)
+    }
+
+    pub fn check_once(&self) -> Check {
+        let faults = self.items.iter().filter_map(|(serial, item)| {
+            let puts = u32::from(item.put.is_some());
+            (item.takes > puts)
+                .then(|| format!("{serial} had {puts} puts and {} takes", item.takes))
+        });
+        Check::none_of("no item was taken twice, or without being put", faults)
+    }
+
+    /// An item is out of order if one that was certainly put before it was certainly taken after.
+    pub fn check_order(&self, clock_error: Micros) -> Check {
+        let mut earlier: Vec<_> = (self.items.values())
+            .filter_map(|item| Some((item.put?.ended, item.take.map_or(Micros::MAX, |t| t.sent))))
+            .collect();
+        earlier.sort_unstable();
+        // Each entry now gets the latest take of all the items that were put by then.
+        let mut latest = Micros::MIN;
+        for (_, taken) in &mut earlier {
+            latest = latest.max(*taken);
+            *taken = latest;
+        }
+        let faults = self.items.iter().filter_map(|(serial, item)| {
+            let (put, take) = (item.put?, item.take?);
+            let before = earlier.partition_point(|&(ended, _)| ended + clock_error < put.sent);
+            let (_, latest) = earlier[..before].last()?;
+            (*latest > take.ended + clock_error).then(|| format!("{serial} passed an older item"))
+        });
+        Check::none_of("items left in the order that they came", faults)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const A: Serial = Serial { worker: 0, count: 0 };
+    const B: Serial = Serial { worker: 1, count: 0 };
+
+    fn after(deeds: &[Deed]) -> Contents {
+        let mut contents = Contents::default();
+        for (moment, deed) in (0..).zip(deeds) {
+            contents.enter(&Call::at(moment, 0, deed.clone()));
+        }
+        contents
+    }
+
+    #[test]
+    fn a_lost_update_or_an_overdraft_is_a_fault() {
+        let contents = after(&[Deed::Increment, Deed::Increment]);
+        assert!(contents.check_size(2).ok());
+        assert!(!contents.check_size(1).ok());
+        assert!(!after(&[Deed::Take(None)]).check_size(-1).ok());
+    }
+
+    #[test]
+    fn an_item_taken_twice_or_never_put_is_a_fault() {
+        let take = Deed::Take(Some(A));
+        assert!(after(&[Deed::Put(A), Deed::Put(B), take.clone()]).check_once().ok());
+        assert!(!after(&[Deed::Put(A), take.clone(), take.clone()]).check_once().ok());
+        assert!(!after(&[Deed::Put(B), take]).check_once().ok());
+    }
+
+    #[test]
+    fn an_item_that_passes_an_older_one_is_a_fault() {
+        let passes = |taken: &[Serial]| {
+            let takes = taken.iter().map(|&serial| Deed::Take(Some(serial)));
+            let deeds: Vec<_> = [Deed::Put(A), Deed::Put(B)].into_iter().chain(takes).collect();
+            after(&deeds).check_order(0).ok()
+        };
+        assert!(passes(&[A, B]) && passes(&[A]));
+        assert!(!passes(&[B, A]) && !passes(&[B]));
+    }
+}

@@ -1,0 +1,189 @@
+//! `tessel bench hot`: every worker uses the same variable.
+//!
+//! On a plain variable each reads it and writes one more. On the other kinds half the workers put
+//! and half take, and the table gives each half's rate, since puts seldom conflict and takes may.
+
+mod ledger;
+
+use std::cell::Cell;
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+use tessel::{AnyHandle, Attempt, TBag, TCounter, TQueue, TVar, Tessel, Tx};
+use tokio::time::sleep;
+
+use self::ledger::Contents;
+use crate::clock::{Micros, SECOND, now, until};
+use crate::crew::Round;
+use crate::harness::{Harness, Load};
+use crate::record::{Deed, Outcome, Serial};
+use crate::site::Site;
+use crate::worker::{self, Worker};
+use crate::{Common, Observer, Report};
+
+/// The flags of `tessel bench hot`.
+#[derive(Clone, Debug, clap::Args)]
+#[group(id = "hot")]
+pub struct Options {
+    /// What the variable is
+    #[arg(long, value_enum, default_value_t = Kind::Var)]
+    pub kind: Kind,
+    /// The flags that every scenario takes.
+    #[command(flatten)]
+    pub common: Common,
+}
+
+/// What the variable is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    /// All read it, then write it
+    Var,
+    /// Half push and half pop
+    Queue,
+    /// Half put and half take
+    Bag,
+    /// Half add and half take
+    Counter,
+}
+
+/// Runs the scenario. Dropping the future ends its processes.
+pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
+    let Options { kind, ref common } = *options;
+    ensure!(kind == Kind::Var || common.workers >= 2, "it takes two workers to put and take");
+    let site = Site::open(common, observer).await?;
+    let handle = create(&site.tessel.on(site.hosts[0].id), kind).await?;
+    let work = worker::Work::Hot(Work { kind, id: handle.id().to_string() });
+
+    let mut harness = Harness::start(common, site, work, Contents::default(), observer).await?;
+    let tally = harness.round(Load::of(common)).await?;
+    harness.stop().await?;
+
+    let mut report = harness.report("hot", &tally)?;
+    report.set("kind", kind);
+    report.set("starved_workers", tally.starved_workers());
+    report.set("max_attempts", tally.max_attempts());
+    let variable = Variable::open(&handle, kind)?;
+    let size = harness.site.tessel.atomically(async |tx| variable.size(tx).await).await?;
+    report.checks.push(harness.ledger.check_size(size));
+    if matches!(kind, Kind::Queue | Kind::Bag) {
+        report.checks.push(harness.ledger.check_once());
+    }
+    if kind == Kind::Queue {
+        report.checks.push(harness.ledger.check_order(harness.clock_error()));
+    }
+    Ok(report)
+}
+
+async fn create(tessel: &Tessel, kind: Kind) -> Result<AnyHandle> {
+    Ok(match kind {
+        Kind::Var => tessel.var(0_i64).await?.erase(),
+        Kind::Queue => tessel.queue::<Serial>().await?.erase(),
+        Kind::Bag => tessel.bag::<Serial>().await?.erase(),
+        Kind::Counter => tessel.counter(0).await?.erase(),
+    })
+}
+
+enum Variable {
+    Var(TVar<i64>),
+    Queue(TQueue<Serial>),
+    Bag(TBag<Serial>),
+    Counter(TCounter),
+}
+
+impl Variable {
+    fn open(handle: &AnyHandle, kind: Kind) -> Result<Self> {
+        Ok(match kind {
+            Kind::Var => Self::Var(handle.cast()?),
+            Kind::Queue => Self::Queue(handle.cast()?),
+            Kind::Bag => Self::Bag(handle.cast()?),
+            Kind::Counter => Self::Counter(handle.cast()?),
+        })
+    }
+
+    /// Makes it one larger.
+    async fn put(&self, tx: &Tx, item: Serial) -> Attempt<Deed> {
+        match self {
+            Self::Var(var) => return var.modify(tx, |n| n + 1).await.map(|()| Deed::Increment),
+            Self::Queue(queue) => queue.push(tx, item).await?,
+            Self::Bag(bag) => bag.put(tx, item)?,
+            Self::Counter(counter) => counter.add(tx, 1)?,
+        }
+        Ok(Deed::Put(item))
+    }
+
+    async fn take(&self, tx: &Tx) -> Attempt<Deed> {
+        Ok(Deed::Take(match self {
+            Self::Var(_) => unreachable!("no one takes from a plain variable"),
+            Self::Queue(queue) => Some(queue.pop(tx).await?),
+            Self::Bag(bag) => Some(bag.take(tx).await?),
+            Self::Counter(counter) => counter.take(tx, 1).await.map(|()| None)?,
+        }))
+    }
+
+    async fn size(&self, tx: &Tx) -> Attempt<i64> {
+        match self {
+            Self::Var(var) => var.read(tx).await,
+            Self::Queue(queue) => Ok(queue.len(tx).await? as i64),
+            Self::Bag(bag) => Ok(bag.len(tx).await? as i64),
+            Self::Counter(counter) => counter.get(tx).await,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Work {
+    kind: Kind,
+    id: String,
+}
+
+impl Work {
+    pub async fn run(&self, worker: &Worker) -> Result<()> {
+        let variable = &Variable::open(&worker.tessel.handle(self.id.parse()?)?, self.kind)?;
+        let takes = self.kind != Kind::Var && is_taker(worker);
+        let play = async |round: &Round| match takes {
+            true => take_all(worker, variable, round).await,
+            false => worker.offer(round, 1.0, |due| put(worker, variable, due)).await,
+        };
+        worker.rounds(play).await
+    }
+}
+
+/// One of each pair of workers, such that every node has both sorts.
+fn is_taker(worker: &Worker) -> bool {
+    let roster = worker.roster();
+    let flip = if roster.homes.len().is_multiple_of(2) { roster.rank_of(worker.number) } else { 0 };
+    (worker.number as usize + flip) % 2 == 1
+}
+
+async fn put(worker: &Worker, variable: &Variable, due: Micros) -> Result<()> {
+    let item = worker.serial();
+    let (deed, timing) = worker.call(due, async |tx| variable.put(tx, item).await).await?;
+    let outcome = deed.is_some().then_some(Outcome::Done);
+    worker.record_call(deed.unwrap_or(Deed::Put(item)), outcome, timing);
+    Ok(())
+}
+
+/// When the putters stop, takes may be left parked. Their worker then puts for them itself.
+async fn take_all(worker: &Worker, variable: &Variable, round: &Round) -> Result<()> {
+    let open = &Cell::new(0);
+    let take = async |due| {
+        open.update(|count| count + 1);
+        let (deed, timing) = worker.call(due, async |tx| variable.take(tx).await).await?;
+        open.update(|count| count - 1);
+        let outcome = deed.is_some().then_some(Outcome::Done);
+        worker.record_call(deed.unwrap_or(Deed::Take(None)), outcome, timing);
+        Ok(())
+    };
+    let feed = async {
+        sleep(until(round.span.end + SECOND / 10)).await;
+        while open.get() > 0 {
+            for _ in 0..open.get() {
+                put(worker, variable, now()).await?;
+            }
+            sleep(until(now() + SECOND)).await;
+        }
+        Ok(())
+    };
+    tokio::try_join!(worker.offer(round, 1.0, take), feed).map(drop)
+}

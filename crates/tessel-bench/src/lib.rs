@@ -1,0 +1,101 @@
+//! Tessel's benchmarks: workloads that check their own answers.
+//!
+//! A scenario has two halves. Its **workers** are processes that make calls through the public
+//! library and write down what each call did. Its **conductor** starts them at one moment, folds
+//! their records into figures and a ledger, and at the end holds the ledger against what the cluster
+//! says. `docs/benchmarks.md` describes each scenario.
+
+pub mod dispatch;
+pub mod hot;
+pub mod long;
+pub mod storm;
+pub mod transfer;
+
+mod arrivals;
+mod clock;
+mod crew;
+mod harness;
+mod options;
+mod record;
+mod report;
+mod site;
+mod warehouse;
+mod worker;
+
+use std::process::ExitCode;
+
+use anyhow::{Result, anyhow, bail};
+use tokio::signal::unix::{SignalKind, signal};
+
+pub use crate::options::{Common, Cores};
+pub use crate::report::{Check, Event, Observer, Report, Second};
+
+/// The conductor mostly waits, and must not take the machine from what it measures.
+const CONDUCTOR_THREADS: usize = 8;
+
+/// The scenarios of `tessel bench`.
+#[derive(Clone, Debug, clap::Subcommand)]
+pub enum Command {
+    /// The main job: a warehouse submits, claims and picks jobs, and moves stock
+    Dispatch(dispatch::Options),
+    /// Moves stock between bins on any hosts
+    Transfer(transfer::Options),
+    /// Every worker uses one variable
+    Hot(hot::Options),
+    /// Long transactions among the short ones of dispatch
+    Long(long::Options),
+    /// Wakes many workers that are parked on one variable
+    Storm(storm::Options),
+    /// One worker process. Its conductor is on its standard input
+    #[command(hide = true)]
+    Worker,
+}
+
+/// Runs `command`, printing its progress and result. Call it outside any async runtime.
+///
+/// Workers are started as `bench worker` of the running program, and nodes as its `node`.
+pub fn run(command: Command) -> Result<ExitCode> {
+    let show = &mut |event| eprintln!("{event}");
+    match &command {
+        Command::Dispatch(options) => conduct(&options.common, dispatch::run(options, show)),
+        Command::Transfer(options) => conduct(&options.common, transfer::run(options, show)),
+        Command::Hot(options) => conduct(&options.common, hot::run(options, show)),
+        Command::Long(options) => conduct(&options.common, long::run(options, show)),
+        Command::Storm(options) => conduct(&options.common, storm::run(options, show)),
+        Command::Worker => worker::main().map(|()| ExitCode::SUCCESS),
+    }
+}
+
+/// Runs `scenario` at place 0. Any other place only lends it workers.
+fn conduct(common: &Common, scenario: impl Future<Output = Result<Report>>) -> Result<ExitCode> {
+    common.validate()?;
+    if common.place != 0 {
+        return interruptible(crew::relay(common)).map(|()| ExitCode::SUCCESS);
+    }
+    let report = interruptible(scenario)?;
+    println!("{report}");
+    if common.json {
+        println!("{}", report.to_json());
+    }
+    Ok(if report.ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// Runs `work` until it ends or a signal asks the program to stop.
+///
+/// `work` is dropped either way, which ends a scenario's processes and deletes its folder.
+pub fn interruptible<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    let threads = std::thread::available_parallelism()?.get().min(CONDUCTOR_THREADS);
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
+    runtime.block_on(async {
+        let mut interrupt = signal(SignalKind::interrupt())?;
+        let mut terminate = signal(SignalKind::terminate())?;
+        tokio::select! {
+            biased;
+            _ = interrupt.recv() => bail!("interrupted"),
+            _ = terminate.recv() => bail!("terminated"),
+            // As text, or a broken link to a worker would pass for a closed standard output.
+            result = work => result.map_err(|error| anyhow!("{error:#}")),
+        }
+    })
+}

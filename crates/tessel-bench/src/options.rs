@@ -1,0 +1,126 @@
+//! The flags that every scenario takes.
+
+use std::path::PathBuf;
+use std::str::FromStr;
+
+use anyhow::{Result, ensure};
+use rustix::thread::CpuSet;
+
+/// The flags that every scenario takes.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Common {
+    /// Nodes in the local cluster that the run starts
+    #[arg(long, default_value_t = 3, conflicts_with = "address")]
+    pub nodes: usize,
+    /// Workers, on all machines together
+    #[arg(long, default_value_t = 64)]
+    pub workers: u32,
+    /// How long to measure for
+    #[arg(long, default_value_t = 10)]
+    pub seconds: u32,
+    /// How long to run untimed first
+    #[arg(long, default_value_t = 2, value_name = "SECONDS")]
+    pub warm_up: u32,
+    /// Calls a second from all workers together, whether or not earlier ones have ended
+    /// [default: each worker goes as fast as it can]
+    #[arg(long)]
+    pub rate: Option<f64>,
+    /// Decides every call's bins, amounts and time [default: a fresh one]
+    #[arg(long)]
+    pub seed: Option<u64>,
+    /// Print the result as one JSON object, last
+    #[arg(long)]
+    pub json: bool,
+
+    /// Put several workers in each process
+    #[arg(long, default_value_t = 1, value_name = "N", help_heading = "This machine")]
+    pub workers_per_process: usize,
+    /// Where to make the nodes' data folder, which is deleted afterwards
+    /// [default: the system's temporary folder]
+    #[arg(long, help_heading = "This machine")]
+    pub dir: Option<PathBuf>,
+    /// Keep the nodes on these cores, such as 0-7
+    #[arg(long, value_name = "CORES", conflicts_with = "address", help_heading = "This machine")]
+    pub node_cores: Option<Cores>,
+    /// Keep the workers on these cores, such as 8-15,24-31
+    #[arg(long, value_name = "CORES", help_heading = "This machine")]
+    pub worker_cores: Option<Cores>,
+
+    /// Drive a running cluster. With --machines, these are the nodes for this machine's workers
+    #[arg(long, value_delimiter = ',', help_heading = "A running cluster")]
+    pub address: Vec<String>,
+    /// How many machines this same command is started on
+    #[arg(long, default_value_t = 1, requires = "address", help_heading = "A running cluster")]
+    pub machines: usize,
+    /// Which of them this is, from 0. Place 0 prints the result
+    #[arg(long, default_value_t = 0, help_heading = "A running cluster")]
+    pub place: usize,
+    /// Where place 0 listens for the others [default: port 7399 on the machine of node 1]
+    #[arg(long, value_name = "HOST:PORT", help_heading = "A running cluster")]
+    pub meet: Option<String>,
+}
+
+impl Common {
+    pub(crate) fn validate(&self) -> Result<()> {
+        ensure!(self.nodes > 0, "--nodes must be at least 1");
+        ensure!(self.workers > 0, "--workers must be at least 1");
+        ensure!(self.seconds > 0, "--seconds must be at least 1");
+        ensure!(self.workers_per_process > 0, "--workers-per-process must be at least 1");
+        ensure!(self.place < self.machines, "--place counts from 0, so must be below --machines");
+        let is_sane = |rate: f64| rate.is_finite() && rate > 0.0;
+        ensure!(self.rate.is_none_or(is_sane), "--rate must be a number above 0");
+        Ok(())
+    }
+
+    /// The folder in which data folders are made.
+    pub(crate) fn parent_dir(&self) -> PathBuf {
+        self.dir.clone().unwrap_or_else(std::env::temp_dir)
+    }
+}
+
+/// What `T` is when no flag is given.
+pub(crate) fn defaults<T: clap::Args>() -> T {
+    let matches = T::augment_args(clap::Command::new("bench")).get_matches_from(["bench"]);
+    T::from_arg_matches(&matches).expect("no flag is required")
+}
+
+/// A set of cores, written as for `taskset`.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Cores(pub Vec<usize>);
+
+impl Cores {
+    /// Confines this thread, and those it starts, to these cores.
+    pub(crate) fn pin(&self) -> Result<()> {
+        let mut set = CpuSet::new();
+        self.0.iter().for_each(|&core| set.set(core));
+        Ok(rustix::thread::sched_setaffinity(None, &set)?)
+    }
+}
+
+impl FromStr for Cores {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let mut cores = Vec::new();
+        for range in text.split(',') {
+            let (first, last) = range.split_once('-').unwrap_or((range, range));
+            let (first, last): (usize, usize) = (first.parse()?, last.parse()?);
+            ensure!(first <= last && last < CpuSet::MAX_CPU, "{range} is no range of cores");
+            cores.extend(first..=last);
+        }
+        Ok(Self(cores))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cores_are_written_as_for_taskset() {
+        assert_eq!("0-2,7".parse::<Cores>().unwrap(), Cores(vec![0, 1, 2, 7]));
+        for wrong in ["", "3-1", "a", "0-99999"] {
+            assert!(wrong.parse::<Cores>().is_err(), "{wrong}");
+        }
+    }
+}

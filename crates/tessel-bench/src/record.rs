@@ -1,0 +1,217 @@
+//! What workers write down, and the conductor reads.
+//!
+//! Times are on the clock of the machine that wrote them, until its relay moves them to place 0's.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use smallvec::{SmallVec, smallvec};
+use tessel::NodeId;
+
+use crate::clock::Micros;
+
+/// A host's position in the run's list of hosts, which starts with the busiest.
+pub type HostIndex = u16;
+
+/// The hosts that one call uses.
+pub type Hosts = SmallVec<[HostIndex; 8]>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Record {
+    /// A worker is connected.
+    Ready,
+    Call(Call),
+    /// Only parks of a second or more are recorded.
+    Parked(Park),
+    /// A worker's share of the round has ended. It may still claim and pick.
+    Quiet,
+    /// A worker has recorded all that it ever will.
+    Stopped,
+    /// The run cannot go on.
+    Failed(String),
+    Usage(Usage),
+    /// A node was found not to answer.
+    Lost {
+        node: NodeId,
+        noticed: Micros,
+    },
+    /// The round trip by which a relay is correcting its clock.
+    RoundTrip(Micros),
+}
+
+/// One call to `atomically`, with as many more as it took to get past unreachable hosts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Call {
+    pub worker: u32,
+    pub deed: Deed,
+    pub outcome: Outcome,
+    pub timing: Timing,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    Done,
+    /// It found too little stock, and committed its `or_else` branch.
+    Short,
+    /// It was given up at the end of the run, and is known not to have been applied.
+    Never,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Timing {
+    pub due: Micros,
+    /// When its last attempt's body ended. The commit lies between this and `ended`.
+    pub sent: Micros,
+    pub ended: Micros,
+    /// Runs of its body, for whatever reason.
+    pub attempts: u32,
+    /// Those of them that followed a park.
+    pub wakes: u32,
+    /// Times that it failed with `Unreachable` and was made again.
+    pub errors: u32,
+}
+
+/// What a call set out to do.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Deed {
+    Submit(Serial, QueueId),
+    Claim(Serial, HostIndex),
+    Pick(Serial, Vec<Change>),
+    Move(Vec<Change>),
+    Transfer(Vec<Change>),
+    Look(HostIndex),
+    Long(Vec<Change>),
+    Increment,
+    Put(Serial),
+    /// A counter's units have no serial.
+    Take(Option<Serial>),
+}
+
+/// A row of the result's table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    Submit,
+    Claim,
+    Pick,
+    Move,
+    Transfer,
+    Look,
+    Long,
+    Increment,
+    Put,
+    Take,
+}
+
+/// Names a job or an item: the `count`th that `worker` made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Serial {
+    pub worker: u32,
+    pub count: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct QueueId {
+    pub host: HostIndex,
+    pub index: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Bin {
+    pub host: HostIndex,
+    pub index: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Change {
+    pub bin: Bin,
+    pub units: i8,
+}
+
+/// A worker waited for a job in `queue` or its host's overflow queue.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Park {
+    pub worker: u32,
+    pub queue: QueueId,
+    pub since: Micros,
+    pub until: Micros,
+}
+
+/// What a node's process had used by some moment.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Usage {
+    pub node: NodeId,
+    pub at: Micros,
+    pub cpu_us: u64,
+    pub rss_bytes: u64,
+}
+
+impl Record {
+    /// Puts its times on a clock that is `ahead` of theirs.
+    pub fn shift(&mut self, ahead: Micros) {
+        let shift = |times: &mut [&mut Micros]| times.iter_mut().for_each(|time| **time += ahead);
+        match self {
+            Self::Call(Call { timing: Timing { due, sent, ended, .. }, .. }) => {
+                shift(&mut [due, sent, ended]);
+            }
+            Self::Parked(Park { since, until, .. }) => shift(&mut [since, until]),
+            Self::Usage(Usage { at, .. }) | Self::Lost { noticed: at, .. } => shift(&mut [at]),
+            Self::Ready | Self::Quiet | Self::Stopped | Self::Failed(_) | Self::RoundTrip(_) => {}
+        }
+    }
+}
+
+impl Deed {
+    pub fn kind(&self) -> Kind {
+        match self {
+            Self::Submit(..) => Kind::Submit,
+            Self::Claim(..) => Kind::Claim,
+            Self::Pick(..) => Kind::Pick,
+            Self::Move(_) => Kind::Move,
+            Self::Transfer(_) => Kind::Transfer,
+            Self::Look(_) => Kind::Look,
+            Self::Long(_) => Kind::Long,
+            Self::Increment => Kind::Increment,
+            Self::Put(_) => Kind::Put,
+            Self::Take(_) => Kind::Take,
+        }
+    }
+
+    /// What it does to the bins, if it is done.
+    pub fn changes(&self) -> &[Change] {
+        match self {
+            Self::Pick(_, changes)
+            | Self::Move(changes)
+            | Self::Transfer(changes)
+            | Self::Long(changes) => changes,
+            _ => &[],
+        }
+    }
+
+    pub fn hosts(&self) -> Hosts {
+        match *self {
+            Self::Submit(_, QueueId { host, .. }) | Self::Claim(_, host) | Self::Look(host) => {
+                smallvec![host]
+            }
+            // The one hot variable is on the first host.
+            Self::Increment | Self::Put(_) | Self::Take(_) => smallvec![0],
+            _ => self.changes().iter().map(|change| change.bin.host).collect(),
+        }
+    }
+}
+
+impl fmt::Display for Serial {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{} of worker {}", self.count, self.worker)
+    }
+}
+
+#[cfg(test)]
+impl Call {
+    /// A call that began, committed and ended at `moment`.
+    pub fn at(moment: Micros, worker: u32, deed: Deed) -> Self {
+        let timing =
+            Timing { due: moment, sent: moment, ended: moment, attempts: 1, ..Timing::default() };
+        Self { worker, deed, outcome: Outcome::Done, timing }
+    }
+}

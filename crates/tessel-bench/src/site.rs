@@ -1,0 +1,169 @@
+//! The cluster that a run drives, and the machine that it is driven from.
+
+use std::cmp::Reverse;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use tempfile::TempDir;
+use tessel::{ClusterMap, HostId, NodeId, Tessel};
+use tessel_launch::{Cluster, Plan};
+
+use crate::clock::{Micros, in_ms, now};
+use crate::{Common, Event, Observer, Report};
+
+const SETTLING: Duration = Duration::from_secs(120);
+const PROBES: usize = 51;
+
+/// A node that workers attach to.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Seat {
+    pub node: NodeId,
+    pub address: String,
+}
+
+/// A host that holds some of the run's data.
+#[derive(Clone, Debug)]
+pub struct Host {
+    pub id: HostId,
+    pub home: Seat,
+    pub copies: usize,
+}
+
+pub struct Site {
+    pub tessel: Tessel,
+    /// Scenarios send the most to the first. It is the last node's, so that killing the busiest
+    /// node on a fleet spares the conductor's machine.
+    pub hosts: Vec<Host>,
+    pub seed: u64,
+    flush: Micros,
+    round_trip: Micros,
+    local: Option<Local>,
+}
+
+/// The nodes are dropped, and so killed, before their folder is deleted.
+struct Local {
+    cluster: Cluster,
+    _folder: TempDir,
+}
+
+impl Site {
+    /// Starts a local cluster, unless there is an `--address`.
+    pub async fn open(common: &Common, observer: Observer<'_>) -> Result<Self> {
+        // Short enough to pass through any reader of JSON unharmed.
+        let seed = common.seed.unwrap_or_else(|| rand::random::<u32>().into());
+        observer(Event::Stage(format!("seed {seed}")));
+        let dir = common.parent_dir();
+        let flush = flush_time(&dir).with_context(|| format!("writing in {}", dir.display()))?;
+
+        let mut local = None;
+        let mut addresses = common.address.clone();
+        if addresses.is_empty() {
+            observer(Event::Stage(format!("starting {} nodes", common.nodes)));
+            let common = common.clone();
+            let started = tokio::task::spawn_blocking(move || Local::start(&common)).await??;
+            addresses = local.insert(started).cluster.addresses();
+        }
+        let tessel = Tessel::connect(addresses).await?;
+        let hosts = hosts_of(&*tessel.map().await?);
+        let round_trip = round_trip(&tessel).await?;
+        Ok(Self { tessel, hosts, seed, flush, round_trip, local })
+    }
+
+    /// Whether the run started the cluster, and so can kill its nodes.
+    pub fn is_local(&self) -> bool {
+        self.local.is_some()
+    }
+
+    /// Kills the home of the first host, as `kill -9` does.
+    pub fn kill_busiest(&mut self) -> Result<NodeId> {
+        let node = self.busiest()?;
+        node.kill();
+        Ok(node.id())
+    }
+
+    pub fn restart_busiest(&mut self) -> Result<NodeId> {
+        let node = self.busiest()?;
+        node.restart()?;
+        Ok(node.id())
+    }
+
+    fn busiest(&mut self) -> Result<&mut tessel_launch::Node> {
+        let local = self.local.as_mut().context("a run can only kill a node that it started")?;
+        Ok(local.cluster.node_mut(self.hosts[0].home.node.0 as usize - 1))
+    }
+
+    /// Starts a report with what was run, and where.
+    pub fn describe(&self, scenario: &str, common: &Common) -> Result<Report> {
+        let mut report = Report::default();
+        report.set("scenario", scenario);
+        report.set("seed", self.seed);
+        report.set("nodes", self.hosts.len());
+        report.set("copies", self.hosts[0].copies);
+        report.set("workers", common.workers);
+        report.set("workers_per_process", common.workers_per_process);
+        report.set("seconds", common.seconds);
+        report.set("rate", common.rate);
+        report.set("machines", common.machines);
+        report.set("cores", std::thread::available_parallelism()?);
+        report.set("flush_ms", in_ms(self.flush));
+        report.set("round_trip_ms", in_ms(self.round_trip));
+        Ok(report)
+    }
+}
+
+impl Local {
+    fn start(common: &Common) -> Result<Self> {
+        let folder =
+            tempfile::Builder::new().prefix("tessel-bench-").tempdir_in(common.parent_dir())?;
+        let mut plan = Plan::new(std::env::current_exe()?, folder.path(), common.nodes);
+        plan.cpus = common.node_cores.clone().unwrap_or_default().0;
+        let mut cluster = plan.start()?;
+        cluster.wait_until_settled(SETTLING)?;
+        Ok(Self { cluster, _folder: folder })
+    }
+}
+
+/// The hosts of the permanent nodes, from the last node's to the first's.
+fn hosts_of(map: &ClusterMap) -> Vec<Host> {
+    let host = |(&id, copies): (&HostId, &Vec<NodeId>)| {
+        let node = *copies.first()?;
+        let member = map.members.get(&node).filter(|member| member.permanent)?;
+        let home = Seat { node, address: member.address.clone() };
+        (id != HostId::DIRECTORY).then_some(Host { id, home, copies: copies.len() })
+    };
+    let mut hosts: Vec<_> = map.hosts.iter().filter_map(host).collect();
+    hosts.sort_by_key(|host| Reverse(host.id));
+    hosts
+}
+
+/// The median time to overwrite a page of a file in `dir` and flush it.
+fn flush_time(dir: &Path) -> Result<Micros> {
+    std::fs::create_dir_all(dir)?;
+    let file = tempfile::tempfile_in(dir)?;
+    let flush = |round| {
+        let began = now();
+        file.write_all_at(&[round as u8; 4096], 0)?;
+        file.sync_data()?;
+        Ok(now() - began)
+    };
+    Ok(median((0..PROBES).map(flush).collect::<Result<_>>()?))
+}
+
+/// The median time for an idle node to answer a worker.
+async fn round_trip(tessel: &Tessel) -> Result<Micros> {
+    let mut trips = Vec::new();
+    for _ in 0..PROBES {
+        let began = now();
+        tessel.status().await?;
+        trips.push(now() - began);
+    }
+    Ok(median(trips))
+}
+
+pub fn median(mut times: Vec<Micros>) -> Micros {
+    times.sort_unstable();
+    times.get(times.len() / 2).copied().unwrap_or_default()
+}

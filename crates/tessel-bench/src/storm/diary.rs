@@ -1,0 +1,182 @@
+//! Who slept through what.
+//!
+//! The board counts its own changes, so a worker knows which it parked after. It is owed a rerun
+//! within a second of the next, and none if there is no next.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::clock::{Micros, SECOND, in_ms};
+use crate::harness::Latency;
+use crate::{Check, Report};
+
+/// Names one value of the board.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Version {
+    changes: u32,
+    /// A value that was read, and then lost with its leader, may share its count with another.
+    nonce: u32,
+}
+
+impl Version {
+    pub fn successor(self) -> Self {
+        Self { changes: self.changes + 1, nonce: rand::random() }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Phase {
+    Release,
+    Stream,
+    Failover,
+}
+
+struct Nap {
+    saw: Version,
+    since: Micros,
+    /// When a rerun had read the board again, or the run stopped.
+    until: Micros,
+    found: Option<Version>,
+}
+
+#[derive(Default)]
+pub struct Diary {
+    parked: Option<(Version, Micros)>,
+    naps: Vec<Nap>,
+    /// When each change was acknowledged.
+    changes: BTreeMap<u32, Micros>,
+    /// The first change of each phase.
+    phases: BTreeMap<Phase, u32>,
+    offered: usize,
+    taken: Vec<usize>,
+}
+
+impl Diary {
+    pub fn park(&mut self, saw: Version, at: Micros) {
+        self.parked = Some((saw, at));
+    }
+
+    /// Ends the nap, if there is one, and says whether there was.
+    pub fn wake(&mut self, found: Option<Version>, at: Micros) -> bool {
+        let Some((saw, since)) = self.parked.take() else { return false };
+        self.naps.push(Nap { saw, since, until: at, found });
+        true
+    }
+
+    pub fn changed(&mut self, version: Version, at: Micros) {
+        self.changes.insert(version.changes, at);
+    }
+
+    pub fn enter_phase(&mut self, phase: Phase, version: Version) {
+        self.phases.entry(phase).or_insert(version.changes);
+    }
+
+    /// Numbers a new job.
+    pub fn offer(&mut self) -> usize {
+        self.offered += 1;
+        self.offered - 1
+    }
+
+    pub fn took(&mut self, job: usize, version: Version, at: Micros) {
+        self.taken.push(job);
+        self.changed(version, at);
+    }
+
+    /// Takes in a worker's diary.
+    pub fn merge(&mut self, other: Self) {
+        self.naps.extend(other.naps);
+        self.changes.extend(other.changes);
+        self.taken.extend(other.taken);
+    }
+
+    /// For each nap that was owed a rerun: the change that made it so, and how long it then went on.
+    fn lags(&self) -> impl Iterator<Item = (u32, Micros)> {
+        self.naps.iter().filter_map(|nap| {
+            let change = nap.saw.changes + 1;
+            Some((change, nap.until - nap.since.max(*self.changes.get(&change)?)))
+        })
+    }
+
+    fn missed(&self) -> impl Iterator<Item = String> {
+        let late = self.lags().filter(|&(_, lag)| lag > SECOND);
+        late.map(|(change, lag)| format!("one slept for {} ms after change {change}", in_ms(lag)))
+    }
+
+    fn spurious(&self) -> impl Iterator<Item = String> {
+        let idle = self.naps.iter().filter(|nap| nap.found == Some(nap.saw));
+        idle.map(|nap| format!("one reran and found nothing after change {}", nap.saw.changes))
+    }
+
+    fn mistaken(&self) -> impl Iterator<Item = String> {
+        let mut takes = vec![0; self.offered];
+        self.taken.iter().for_each(|&job| takes[job] += 1);
+        let wrong = takes.into_iter().enumerate().filter(|&(_, takes)| takes != 1);
+        wrong.map(|(job, takes)| format!("job {job} was taken {takes} times"))
+    }
+
+    /// The latencies are those from a change to each rerun that it caused.
+    pub fn report(&self, report: &mut Report) {
+        self.lags().map(|(_, lag)| lag).collect::<Latency>().report(report);
+        let last_ms = |from: u32, until: u32| {
+            let lags = self.lags().filter(|(change, _)| (from..until).contains(change));
+            lags.map(|(_, lag)| lag.max(0)).max().map(in_ms)
+        };
+        report.set("last_rerun_ms", last_ms(0, u32::MAX));
+        let ends = self.phases.values().copied().skip(1).chain([u32::MAX]);
+        for ((phase, &from), until) in self.phases.iter().zip(ends) {
+            report.set(&format!("{phase:?}_last_rerun_ms").to_lowercase(), last_ms(from, until));
+        }
+        report.set("missed_wakeups", self.missed().count());
+        report.set("spurious_wakeups", self.spurious().count());
+        report.set("jobs", self.offered);
+        report.checks.extend([
+            Check::none_of("every parked worker reran within a second of a change", self.missed()),
+            Check::none_of("no worker was woken by nothing", self.spurious()),
+            Check::none_of("every job was taken once", self.mistaken()),
+        ]);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn failed(diary: &Diary) -> Vec<usize> {
+        let mut report = Report::default();
+        diary.report(&mut report);
+        (0..3).filter(|&index| !report.checks[index].ok()).collect()
+    }
+
+    /// A worker parks at 0, and the board changes at 5 s.
+    fn after_nap(found: Option<u32>, until: Micros) -> Diary {
+        let version = |changes| Version { changes, nonce: 0 };
+        let mut diary = Diary::default();
+        diary.park(version(0), 0);
+        diary.changed(version(1), 5 * SECOND);
+        diary.wake(found.map(version), until);
+        diary
+    }
+
+    #[test]
+    fn a_rerun_that_is_late_or_never_comes_is_a_missed_wakeup() {
+        assert_eq!(failed(&after_nap(Some(1), 6 * SECOND)), [0; 0]);
+        assert_eq!(failed(&after_nap(Some(1), 6 * SECOND + 1)), [0]);
+        assert_eq!(failed(&after_nap(None, 7 * SECOND)), [0]);
+    }
+
+    #[test]
+    fn a_rerun_that_finds_no_change_is_a_spurious_wakeup() {
+        assert_eq!(failed(&after_nap(Some(0), 2 * SECOND)), [1]);
+    }
+
+    #[test]
+    fn a_job_must_be_taken_once() {
+        let mut diary = Diary::default();
+        let job = diary.offer();
+        for expected in [&[2][..], &[], &[2]] {
+            assert_eq!(failed(&diary), expected);
+            diary.took(job, Version::default(), 0);
+        }
+    }
+}

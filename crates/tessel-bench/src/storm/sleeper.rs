@@ -1,0 +1,176 @@
+//! One of the storm's workers. It parks on the board until the gate opens or a job suits it.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicI64, AtomicU32, AtomicU64};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use serde::{Deserialize, Serialize};
+use tessel::{Attempt, Error, Failure, TVar, Tessel, Tx};
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+
+use super::diary::{Diary, Version};
+use crate::clock::now;
+
+/// The one variable.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Board {
+    pub version: Version,
+    /// Each time this goes up, all may go on.
+    pub gate: u32,
+    pub jobs: Vec<Job>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Job {
+    pub number: usize,
+    /// The one worker that it suits.
+    pub worker: u32,
+}
+
+impl Board {
+    pub fn successor(self) -> Self {
+        Self { version: self.version.successor(), ..self }
+    }
+}
+
+/// What the conductor can see of the workers while they run.
+#[derive(Default)]
+pub struct Shared {
+    pub stop: CancellationToken,
+    /// A worker that has passed this many gates may park again.
+    resumed: watch::Sender<u32>,
+    passed: AtomicU32,
+    parked: AtomicU32,
+    open_jobs: AtomicI64,
+    attempts: AtomicU64,
+    commits: AtomicU64,
+}
+
+pub struct Calls {
+    pub attempts: u64,
+    pub commits: u64,
+}
+
+impl Shared {
+    /// How many have passed the latest gate.
+    pub fn passed(&self) -> u32 {
+        self.passed.load(Relaxed)
+    }
+
+    /// Sends those that have passed the gate back to park.
+    pub fn resume(&self) {
+        self.passed.store(0, Relaxed);
+        self.resumed.send_modify(|gates| *gates += 1);
+    }
+
+    pub fn offer(&self) {
+        self.open_jobs.fetch_add(1, Relaxed);
+    }
+
+    pub fn is_idle(&self, workers: u32) -> bool {
+        self.open_jobs.load(Relaxed) <= 0 && self.parked.load(Relaxed) == workers
+    }
+
+    pub fn count_attempt(&self) {
+        self.attempts.fetch_add(1, Relaxed);
+    }
+
+    pub fn calls(&self) -> Calls {
+        Calls { attempts: self.attempts.load(Relaxed), commits: self.commits.load(Relaxed) }
+    }
+}
+
+enum Errand {
+    PassedGate,
+    Took(Job, Version),
+}
+
+struct Sleeper {
+    number: u32,
+    board: TVar<Board>,
+    shared: Arc<Shared>,
+    diary: Mutex<Diary>,
+}
+
+/// Returns what it saw, once the run stops.
+pub async fn run(
+    number: u32,
+    tessel: Tessel,
+    board: TVar<Board>,
+    shared: Arc<Shared>,
+) -> Result<Diary> {
+    let sleeper = Sleeper { number, board, shared: shared.clone(), diary: Mutex::default() };
+    let mut resumed = shared.resumed.subscribe();
+    let mut gates = 0;
+    loop {
+        let sleeper = &sleeper;
+        match insist(&tessel, &shared, async move |tx| sleeper.attempt(tx, gates).await).await? {
+            Some(Errand::PassedGate) => {
+                gates += 1;
+                shared.passed.fetch_add(1, Relaxed);
+                resumed.wait_for(|&resumed| resumed >= gates).await?;
+            }
+            Some(Errand::Took(job, version)) => {
+                sleeper.diary().took(job.number, version, now());
+                shared.open_jobs.fetch_sub(1, Relaxed);
+            }
+            None => break,
+        }
+    }
+    let mut diary = std::mem::take(&mut *sleeper.diary());
+    diary.wake(None, now());
+    Ok(diary)
+}
+
+impl Sleeper {
+    fn diary(&self) -> std::sync::MutexGuard<'_, Diary> {
+        self.diary.lock().expect("no one panics with the diary")
+    }
+
+    async fn attempt(&self, tx: &Tx, gates: u32) -> Attempt<Errand> {
+        self.shared.count_attempt();
+        let board = self.board.read(tx).await?;
+        if self.diary().wake(Some(board.version), now()) {
+            self.shared.parked.fetch_sub(1, Relaxed);
+        }
+        if board.gate > gates {
+            return Ok(Errand::PassedGate);
+        }
+        let Some(index) = board.jobs.iter().position(|job| job.worker == self.number) else {
+            self.diary().park(board.version, now());
+            self.shared.parked.fetch_add(1, Relaxed);
+            return tx.retry();
+        };
+        let mut next = board.successor();
+        let job = next.jobs.remove(index);
+        self.board.write(tx, &next)?;
+        Ok(Errand::Took(job, next.version))
+    }
+}
+
+/// Runs `body` until it commits, through any spell in which its host is unreachable, or else until
+/// the run stops. By then every job is taken, so no commit that writes can be in doubt.
+pub async fn insist<T>(
+    tessel: &Tessel,
+    shared: &Shared,
+    body: impl AsyncFnOnce(&Tx) -> Attempt<T> + Clone,
+) -> Result<Option<T>> {
+    // A token of its own keeps the workers from all waiting in one list.
+    let stop = shared.stop.child_token();
+    loop {
+        match tessel.atomically_until(stop.cancelled(), body.clone()).await {
+            Ok(value) => {
+                shared.commits.fetch_add(1, Relaxed);
+                return Ok(Some(value));
+            }
+            Err(Failure::NotApplied(Error::Cancelled)) => return Ok(None),
+            Err(Failure::NotApplied(Error::Unreachable(_) | Error::Disconnected)) => {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+            Err(failure) => bail!(failure),
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! `tessel bench transfer`: moves of stock between bins, wherever they are, and nothing else.
+
+use anyhow::Result;
+use rand::Rng;
+use serde::{Deserialize, Serialize};
+
+use crate::harness::{Harness, Load};
+use crate::record::Deed;
+use crate::site::Site;
+use crate::warehouse::{Bins, Picker, Shape, Skew, Stock, share_out};
+use crate::worker::{self, Worker};
+use crate::{Common, Observer, Report};
+
+/// So many that no bin runs short.
+const START: i64 = 1_000_000;
+
+/// The flags of `tessel bench transfer`.
+#[derive(Clone, Debug, clap::Args)]
+#[group(id = "transfer")]
+pub struct Options {
+    /// Bins, on all hosts together
+    #[arg(long, default_value_t = 1_000_000)]
+    pub bins: u64,
+    /// How unevenly bins are chosen
+    #[arg(long, value_enum, default_value_t = Skew::Global)]
+    pub skew: Skew,
+    /// Use counters, not variables that are read and then written
+    #[arg(long)]
+    pub counters: bool,
+    /// The flags that every scenario takes.
+    #[command(flatten)]
+    pub common: Common,
+}
+
+/// Runs the scenario. Dropping the future ends its processes.
+pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
+    let common = &options.common;
+    let site = Site::open(common, observer).await?;
+    let shape = Shape::new(options.bins, &site)?;
+    let bins = Bins::create(&site, shape, !options.counters, START).await?;
+    let picker = Picker { shape, skew: options.skew, seed: site.seed };
+    let work = worker::Work::Transfer(Work { picker, bins: bins.ids() });
+
+    let mut harness =
+        Harness::start(common, site, work, Stock::new(shape, START), observer).await?;
+    let tally = harness.round(Load::of(common)).await?;
+    harness.stop().await?;
+
+    let mut report = harness.report("transfer", &tally)?;
+    report.set("starved_workers", tally.starved_workers());
+    report.set("bins", options.bins);
+    report.set("skew", options.skew);
+    report.set("variables", if options.counters { "counters" } else { "plain" });
+    harness.stage("reading every bin back");
+    report.checks.push(harness.ledger.check(&harness.site, &bins).await?);
+    Ok(report)
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Work {
+    picker: Picker,
+    bins: Vec<String>,
+}
+
+impl Work {
+    pub async fn run(&self, worker: &Worker) -> Result<()> {
+        let bins = Bins::open(&worker.tessel, &self.bins)?;
+        let transfer = |due| bins.perform(worker, due, worker.draw(|rng| self.choose(rng)));
+        worker.rounds(async |round| worker.offer(round, 1.0, transfer).await).await
+    }
+
+    /// The first bin gives one unit to each of the others.
+    fn choose(&self, rng: &mut impl Rng) -> Deed {
+        let (count, deed): (_, fn(_) -> _) = match rng.random_range(0..100) {
+            0..85 => (2, Deed::Move),
+            _ => (rng.random_range(2..=8), Deed::Transfer),
+        };
+        deed(share_out(&self.picker.bins(count, rng), || 1))
+    }
+}

@@ -1,0 +1,146 @@
+//! Bins of stock, spread evenly over the hosts: one array on each.
+
+mod picker;
+mod stock;
+
+use anyhow::{Result, ensure};
+use futures_util::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use tessel::{AnyHandle, Attempt, Kind, TArray, TCounter, TVar, Tessel, Tx};
+
+pub use self::picker::{Picker, Skew};
+pub use self::stock::Stock;
+use crate::clock::Micros;
+use crate::record::{Bin, Change, Deed, HostIndex, Outcome};
+use crate::site::Site;
+use crate::worker::Worker;
+
+/// A look reads up to four bins of a host, and a transfer may want eight from the only one.
+const FEWEST_BINS_A_HOST: u64 = 8;
+
+/// How many bins there are, on how many hosts.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Shape {
+    pub bins: u64,
+    pub hosts: HostIndex,
+}
+
+impl Shape {
+    pub fn new(bins: u64, site: &Site) -> Result<Self> {
+        let hosts = HostIndex::try_from(site.hosts.len())?;
+        let fewest = FEWEST_BINS_A_HOST * u64::from(hosts);
+        ensure!(bins >= fewest, "{hosts} hosts need at least {fewest} bins");
+        ensure!(bins <= u64::from(u32::MAX), "--bins can be at most {}", u32::MAX);
+        Ok(Self { bins, hosts })
+    }
+
+    pub fn bins_on(self, host: HostIndex) -> u32 {
+        (self.bins - u64::from(host)).div_ceil(self.hosts.into()) as u32
+    }
+}
+
+/// The handles of all the bins.
+#[derive(Clone)]
+pub enum Bins {
+    /// Read, and then written.
+    Plain(Vec<TArray<TVar<i64>>>),
+    Counters(Vec<TArray<TCounter>>),
+}
+
+impl Bins {
+    /// Makes bins that each hold `units`.
+    pub async fn create(site: &Site, shape: Shape, plain: bool, units: i64) -> Result<Self> {
+        let on = (0..)
+            .zip(&site.hosts)
+            .map(|(index, host)| (site.tessel.on(host.id), u64::from(shape.bins_on(index))));
+        Ok(if plain {
+            let arrays = on.map(async |(host, len)| host.array(len, units).await);
+            Self::Plain(try_join_all(arrays).await?)
+        } else {
+            let arrays = on.map(async |(host, len)| host.counters(len, units).await);
+            Self::Counters(try_join_all(arrays).await?)
+        })
+    }
+
+    /// What another process needs to [`open`](Self::open) them.
+    pub fn ids(&self) -> Vec<String> {
+        match self {
+            Self::Plain(arrays) => arrays.iter().map(|array| array.id().to_string()).collect(),
+            Self::Counters(arrays) => arrays.iter().map(|array| array.id().to_string()).collect(),
+        }
+    }
+
+    pub fn open(tessel: &Tessel, ids: &[String]) -> Result<Self> {
+        let open = |id: &String| Ok(tessel.handle(id.parse()?)?);
+        let arrays: Vec<AnyHandle> = ids.iter().map(open).collect::<Result<_>>()?;
+        Ok(if arrays.iter().all(|array| array.kind() == Kind::VarArray) {
+            Self::Plain(arrays.iter().map(|array| array.cast()).collect::<Result<_, _>>()?)
+        } else {
+            Self::Counters(arrays.iter().map(|array| array.cast()).collect::<Result<_, _>>()?)
+        })
+    }
+
+    /// The exact stock of `bins`, in one round.
+    pub async fn read(&self, tx: &Tx, bins: &[Bin]) -> Attempt<Vec<i64>> {
+        match self {
+            Self::Plain(arrays) => {
+                let at = |bin: &Bin| arrays[usize::from(bin.host)].at(bin.index.into());
+                tx.read_many(&bins.iter().map(at).collect::<Result<Vec<_>, _>>()?).await
+            }
+            Self::Counters(arrays) => {
+                let at = |bin: &Bin| arrays[usize::from(bin.host)].at(bin.index.into());
+                tx.read_many(&bins.iter().map(at).collect::<Result<Vec<_>, _>>()?).await
+            }
+        }
+    }
+
+    /// Makes `changes`, each to a different bin. Retries if one would go below zero.
+    pub async fn change(&self, tx: &Tx, changes: &[Change]) -> Attempt<()> {
+        match self {
+            Self::Plain(arrays) => {
+                let bins: Vec<_> = changes.iter().map(|change| change.bin).collect();
+                let stocks = self.read(tx, &bins).await?;
+                for (&Change { bin, units }, stock) in changes.iter().zip(stocks) {
+                    let stock = stock + i64::from(units);
+                    tx.check(stock >= 0)?;
+                    arrays[usize::from(bin.host)].at(bin.index.into())?.write(tx, stock)?;
+                }
+            }
+            Self::Counters(arrays) => {
+                for &Change { bin, units } in changes {
+                    let counter = arrays[usize::from(bin.host)].at(bin.index.into())?;
+                    match i64::from(units) {
+                        units @ ..0 => counter.take(tx, -units).await?,
+                        units => counter.add(tx, units)?,
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes `changes`, or else finds too little stock and makes none.
+    pub async fn try_change(&self, tx: &Tx, changes: &[Change]) -> Attempt<Outcome> {
+        let change = async |tx: &Tx| self.change(tx, changes).await.map(|()| Outcome::Done);
+        tx.or_else(change, async |_| Ok(Outcome::Short)).await
+    }
+
+    /// Makes and records a call that does nothing but `deed`'s changes.
+    pub async fn perform(&self, worker: &Worker, due: Micros, deed: Deed) -> Result<()> {
+        let changes = deed.changes();
+        let (outcome, timing) =
+            worker.call(due, async |tx| self.try_change(tx, changes).await).await?;
+        worker.record_call(deed, outcome, timing);
+        Ok(())
+    }
+}
+
+/// The first of `bins` gives to each of the others, as much as `units` says.
+pub fn share_out(bins: &[Bin], mut units: impl FnMut() -> i8) -> Vec<Change> {
+    let mut changes: Vec<_> = bins.iter().map(|&bin| Change { bin, units: 0 }).collect();
+    for taker in 1..changes.len() {
+        changes[taker].units = units();
+        changes[0].units -= changes[taker].units;
+    }
+    changes
+}

@@ -1,0 +1,239 @@
+//! A worker process: it makes calls as it is ordered to, and writes down what each one did.
+//!
+//! It keeps no figures, so it stays small however long it runs. Every call that it records has a
+//! known outcome: one that is in doubt when the run stops is resolved first.
+
+use std::cell::{Cell, RefCell};
+use std::os::fd::AsFd;
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use serde::{Deserialize, Serialize};
+use tessel::{Attempt, Error, Failure, Reason, Tessel, Tx};
+use tokio::net::UnixStream;
+use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::sync::{Notify, watch};
+use tokio::task::{LocalSet, spawn_local};
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use crate::arrivals::{closed_loop, open_loop};
+use crate::clock::{Micros, now, until};
+use crate::crew::{Assignment, Order, Plan, Roster, Round, receive, send};
+use crate::record::{Call, Deed, Outcome, Record, Serial, Timing};
+use crate::site::Seat;
+use crate::{Cores, dispatch, hot, transfer};
+
+/// How long to wait before trying an unreachable host again.
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+const RESOLVING: Duration = Duration::from_secs(30);
+
+/// A scenario, and the ids of the variables that its conductor made.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Work {
+    Dispatch(dispatch::Work),
+    Transfer(transfer::Work),
+    Hot(hot::Work),
+}
+
+/// What the workers of one process share.
+struct Process {
+    plan: Plan,
+    records: RefCell<Vec<Record>>,
+    /// The conductor is waiting for one of the records.
+    urgent: Notify,
+    round: watch::Sender<Option<Round>>,
+    stop: CancellationToken,
+}
+
+pub fn main() -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    LocalSet::new().block_on(&runtime, async {
+        let link = std::io::stdin().as_fd().try_clone_to_owned()?;
+        let link = std::os::unix::net::UnixStream::from(link);
+        link.local_addr().context("only `tessel bench` itself starts workers")?;
+        link.set_nonblocking(true)?;
+        let (mut from, to) = UnixStream::from_std(link)?.into_split();
+        let assignment: Assignment = receive(&mut from).await?;
+        if let Some(cores) = assignment.cores {
+            Cores(cores).pin().context("--worker-cores")?;
+        }
+        let process = Rc::new(Process::new(receive(&mut from).await?));
+        let first = assignment.workers.first().map_or(0, |(number, _)| *number);
+        for (number, seat) in assignment.workers {
+            spawn_local(process.clone().work(number, seat));
+        }
+        // Either ends only when the conductor has gone, and then no one is left to tell.
+        tokio::select! {
+            _ = process.obey(from) => Ok(()),
+            _ = process.report(to, first) => Ok(()),
+        }
+    })
+}
+
+impl Process {
+    fn new(plan: Plan) -> Self {
+        let (records, urgent, round, stop) = Default::default();
+        Self { plan, records, urgent, round, stop }
+    }
+
+    async fn obey(&self, mut from: OwnedReadHalf) -> Result<()> {
+        loop {
+            match receive(&mut from).await? {
+                Order::Run(round) => drop(self.round.send_replace(Some(round))),
+                Order::Stop => self.stop.cancel(),
+            }
+        }
+    }
+
+    /// Each process reports at its own point in the period, so that they do not all at once.
+    async fn report(&self, mut to: OwnedWriteHalf, first_worker: u32) -> Result<()> {
+        let roster = &self.plan.roster;
+        let period = roster.report_period();
+        let phase = period * Micros::from(first_worker) / Micros::from(roster.workers);
+        loop {
+            let next = ((now() - phase) / period + 1) * period + phase;
+            let _ = timeout(until(next), self.urgent.notified()).await;
+            let records = self.records.take();
+            if !records.is_empty() {
+                send(&mut to, &records).await?;
+            }
+        }
+    }
+
+    async fn work(self: Rc<Self>, number: u32, seat: Seat) {
+        let work = async {
+            let worker = Worker::connect(self.clone(), number, &seat).await?;
+            match &self.plan.work {
+                Work::Dispatch(work) => work.run(&worker).await?,
+                Work::Transfer(work) => work.run(&worker).await?,
+                Work::Hot(work) => work.run(&worker).await?,
+            }
+            worker.tessel.close().await;
+            anyhow::Ok(())
+        };
+        self.announce(match work.await {
+            Ok(()) => Record::Stopped,
+            Err(error) => Record::Failed(format!("worker {number}: {error:#}")),
+        });
+    }
+
+    fn announce(&self, record: Record) {
+        self.records.borrow_mut().push(record);
+        self.urgent.notify_one();
+    }
+}
+
+/// One worker, with a connection of its own.
+pub struct Worker {
+    pub number: u32,
+    pub tessel: Tessel,
+    process: Rc<Process>,
+    rng: RefCell<SmallRng>,
+    serials: Cell<u32>,
+}
+
+impl Worker {
+    /// The node names others to fall back on.
+    async fn connect(process: Rc<Process>, number: u32, seat: &Seat) -> Result<Self> {
+        let tessel = Tessel::connect(seat.address.as_str()).await?;
+        ensure!(tessel.node() == seat.node, "node {} did not take its worker", seat.node);
+        let seed = process.plan.seed.rotate_left(32) ^ u64::from(number);
+        let rng = RefCell::new(SmallRng::seed_from_u64(seed));
+        Ok(Self { number, tessel, process, rng, serials: Cell::new(0) })
+    }
+
+    pub fn roster(&self) -> &Roster {
+        &self.process.plan.roster
+    }
+
+    /// Makes a random choice, by the run's seed.
+    pub fn draw<T>(&self, choose: impl FnOnce(&mut SmallRng) -> T) -> T {
+        choose(&mut self.rng.borrow_mut())
+    }
+
+    /// A name for a job or an item that no other has.
+    pub fn serial(&self) -> Serial {
+        Serial { worker: self.number, count: self.serials.replace(self.serials.get() + 1) }
+    }
+
+    /// Says that it is ready, and then plays each round that is ordered, until the run stops.
+    pub async fn rounds(&self, play: impl AsyncFn(&Round) -> Result<()>) -> Result<()> {
+        let mut rounds = self.process.round.subscribe();
+        self.process.announce(Record::Ready);
+        while self.process.stop.run_until_cancelled(rounds.changed()).await.is_some() {
+            let round = rounds.borrow_and_update().clone().context("a round was ordered")?;
+            play(&round).await?;
+            self.process.announce(Record::Quiet);
+        }
+        Ok(())
+    }
+
+    /// Makes this worker's calls of `round`. All workers' together are `share` of its rate.
+    pub async fn offer<F>(
+        &self,
+        round: &Round,
+        share: f64,
+        call: impl FnMut(Micros) -> F,
+    ) -> Result<()>
+    where
+        F: Future<Output = Result<()>>,
+    {
+        let span = round.span.clone();
+        let Some(rate) = round.rate else { return closed_loop(span, call).await };
+        let rate = rate * share / f64::from(self.roster().workers);
+        open_loop(span, rate, self.draw(SmallRng::from_rng), call).await
+    }
+
+    /// Runs `body` until it commits, or the run stops and it is known that it never will.
+    pub async fn call<T>(
+        &self,
+        due: Micros,
+        body: impl AsyncFnOnce(&Tx) -> Attempt<T> + Clone,
+    ) -> Result<(Option<T>, Timing)> {
+        let timing = &RefCell::new(Timing { due, sent: due, ..Timing::default() });
+        // Kept on the side, because a commit that was in doubt returns no value.
+        let last = &Cell::new(None);
+        let observed = async move |tx: &Tx| {
+            timing.borrow_mut().attempts += 1;
+            timing.borrow_mut().wakes += u32::from(tx.reason() == Reason::Woken);
+            last.set(Some(body(tx).await?));
+            timing.borrow_mut().sent = now();
+            Ok(())
+        };
+        let stop = &self.process.stop;
+        let committed = loop {
+            if stop.is_cancelled() {
+                break false;
+            }
+            match self.tessel.atomically_until(stop.cancelled(), observed.clone()).await {
+                Ok(()) => break true,
+                Err(Failure::NotApplied(Error::Cancelled)) => break false,
+                Err(Failure::NotApplied(Error::Unreachable(_) | Error::Disconnected)) => {
+                    timing.borrow_mut().errors += 1;
+                    sleep(RETRY_PAUSE).await;
+                }
+                Err(Failure::NotApplied(error)) => bail!(error),
+                Err(Failure::InDoubt(id)) => {
+                    let outcome = timeout(RESOLVING, self.tessel.resolve(&id)).await;
+                    let outcome = outcome.with_context(|| format!("{id} stays in doubt"))??;
+                    break outcome == tessel::Outcome::Committed;
+                }
+            }
+        };
+        Ok((last.take().filter(|_| committed), Timing { ended: now(), ..timing.take() }))
+    }
+
+    pub fn record(&self, record: Record) {
+        self.process.records.borrow_mut().push(record);
+    }
+
+    /// Records a call that ended with `outcome`, or else never.
+    pub fn record_call(&self, deed: Deed, outcome: Option<Outcome>, timing: Timing) {
+        let outcome = outcome.unwrap_or(Outcome::Never);
+        self.record(Record::Call(Call { worker: self.number, deed, outcome, timing }));
+    }
+}
