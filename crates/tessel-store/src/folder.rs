@@ -206,15 +206,16 @@ fn write_membership(shelf: &Shelf, identity: Identity, map: &ClusterMap) -> Resu
 /// be founded over what may be the remains of an earlier one.
 fn is_occupied(shelf: &Shelf, founding: bool) -> Result<bool> {
     let names = file::names(&shelf.path)?;
+    let files = names.iter().filter(|name| shelf.path.join(name).is_file());
+    let recognised = files.map(|name| Ok(survivable(shelf.open(name))?.is_ok()));
+    let recognised = recognised.collect::<Result<Vec<_>>>().map(|all| all.contains(&true));
     if founding
         && !names.is_empty()
+        && !matches!(recognised, Ok(true))
         && let Err(StoreError::Damaged { path, problem }) = read_membership(&shelf.path)
     {
-        let problem = format!("{problem}; to start anew instead of restoring it, empty the folder");
+        let problem = format!("{problem}; restore the folder, or empty it to start anew");
         return Err(StoreError::Damaged { path, problem });
     }
-    for name in names.iter().filter(|name| shelf.path.join(name).is_file()) {
-        _ = survivable(shelf.open(name))?;
-    }
-    Ok(!names.is_empty())
+    recognised.map(|_| !names.is_empty())
 }

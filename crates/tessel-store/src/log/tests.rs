@@ -66,6 +66,17 @@ fn new_log() -> (TempDir, Shelf) {
     (root, shelf)
 }
 
+#[test]
+fn a_header_from_an_earlier_life_of_a_segment_means_nothing() {
+    let (_root, shelf) = new_log();
+    let segment = Manifest::load(&shelf).unwrap().segments[0];
+    let file = file::private().open(shelf.path.join(segment.name())).unwrap();
+    file.write_all_at(&Header::seal(9).to_bytes(segment.salt), 2 * FIRST_OFFSET).unwrap();
+    assert!(super::read(&shelf).is_err());
+    super::create(&shelf).unwrap();
+    assert!(super::read(&shelf).is_ok());
+}
+
 /// Noise, or `good` with a few bytes changed, some of them into huge numbers.
 fn hostile(good: Vec<u8>) -> impl Strategy<Value = Vec<u8>> {
     let huge = [0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x01];

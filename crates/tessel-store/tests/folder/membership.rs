@@ -90,7 +90,7 @@ fn a_folder_that_lost_its_identity_keeps_its_copies_for_the_same_member_only() {
         assert!(matches!(folder.enrol(IDENTITY, &other, &[BUSY]), Err(StoreError::Damaged { .. })));
         assert!(contents(&root) == before);
 
-        folder.enrol(IDENTITY, &map(3), &[]).unwrap();
+        folder.enrol(IDENTITY, &map(3), &[BUSY]).unwrap();
         assert_eq!(folder.start(|_| {}).unwrap().1[&BUSY].entries, [entry(2, 10)]);
     }
 }
@@ -100,4 +100,16 @@ fn an_emptied_folder_cannot_pass_for_an_only_copy() {
     let root = TempDir::new().unwrap();
     Folder::open(root.path()).unwrap().enrol(IDENTITY, &map(1), &[]).unwrap();
     assert!(matches!(read_back(&root), Err(StoreError::OnlyCopy { .. })));
+}
+
+#[test]
+fn a_member_that_lost_its_store_cannot_show_its_token() {
+    let root = TempDir::new().unwrap();
+    let mut folder = Folder::open(root.path()).unwrap();
+    let token = folder.token().unwrap();
+    folder.enrol(Identity { token, ..IDENTITY }, &map(3), &[BUSY]).unwrap();
+    drop(folder.start(|_| {}).unwrap());
+    assert_eq!(Folder::open(root.path()).unwrap().token().unwrap(), token);
+    fs::remove_dir_all(stored_file(&root, "")).unwrap();
+    assert_ne!(Folder::open(root.path()).unwrap().token().unwrap(), token);
 }
