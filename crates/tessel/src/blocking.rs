@@ -57,8 +57,8 @@ pub struct Tessel {
 /// Repeats methods of [`crate::Tessel`], waiting for each if it is `async`.
 macro_rules! forward {
     ($how:ident: $(
-        fn $name:ident $(<$T:ident $(: $bound:ident $(+ $more:ident)?)?>)? ($($arg:ident: $type:ty),*)
-            -> $result:ty;
+        fn $name:ident $(<$T:ident $(: $bound:ident $(+ $more:ident)?)?>)?
+            ($($arg:ident: $type:ty),*) -> $result:ty;
     )*) => {$(
         #[doc = concat!("See [`crate::Tessel::", stringify!($name), "`].")]
         pub fn $name $(<$T $(: $bound $(+ $more)?)?>)? (&self, $($arg: $type),*) -> $result {

@@ -25,8 +25,9 @@ const FAREWELL: Duration = Duration::from_secs(1);
 
 /// A connection to a cluster. Clones share it, and any number of tasks may use it at once.
 ///
-/// If its node goes away it reconnects, to another if need be, and its transactions carry on. Its
-/// I/O runs on the Tokio runtime that made it, which must have I/O and time enabled and outlive it.
+/// If its node goes away it reconnects, to another if need be, and its transactions carry on; it
+/// moves back once that node returns. Its I/O runs on the Tokio runtime that made it, which must
+/// have I/O and time enabled, and must outlive it.
 #[derive(Clone)]
 pub struct Tessel {
     session: Arc<Session>,
@@ -117,7 +118,8 @@ impl Tessel {
     /// While the outcome of the commit is unknown this call waits, however long that takes, so
     /// every error means that nothing was applied. If the future is dropped, the transaction is
     /// applied whole or not at all, and no one can ask which: to give up and still find out, use
-    /// [`atomically_within`](Self::atomically_within) or [`atomically_until`](Self::atomically_until).
+    /// [`atomically_within`](Self::atomically_within) or
+    /// [`atomically_until`](Self::atomically_until).
     pub async fn atomically<T>(
         &self,
         body: impl AsyncFnOnce(&Tx) -> Attempt<T> + Clone,
@@ -144,7 +146,8 @@ impl Tessel {
     /// # let tessel = tessel::Tessel::open(folder.path()).await?;
     /// let seats = tessel.counter(0).await?;
     /// let limit = Duration::from_millis(50);
-    /// let booked = match tessel.atomically_within(limit, async |tx| seats.take(tx, 1).await).await {
+    /// let booking = tessel.atomically_within(limit, async |tx| seats.take(tx, 1).await);
+    /// let booked = match booking.await {
     ///     Ok(()) => true,
     ///     Err(Failure::NotApplied(Error::Timeout)) => false,
     ///     Err(Failure::NotApplied(error)) => return Err(error.into()),

@@ -46,7 +46,8 @@
 //! let job = Job { from: tessel.var(10).await?, to: tessel.var(0).await?, count: 3 };
 //! tessel.atomically(async |tx| jobs.put(tx, &job)).await?;
 //! picker.await??;
-//! assert_eq!(tessel.atomically(async |tx| tx.read_many([&job.from, &job.to]).await).await?, [7, 3]);
+//! let stock = tessel.atomically(async |tx| tx.read_many([&job.from, &job.to]).await).await?;
+//! assert_eq!(stock, [7, 3]);
 //! # Ok(()) }
 //! ```
 //!

@@ -9,9 +9,9 @@ use tessel_core::worker;
 use tessel_wire::worker::{Reason, Welcome};
 use tessel_wire::{HostId, Shape, Value};
 
-use crate::{Abort, AnyHandle, Attempt, Element, Handle, Id, Kind, Result, value};
+use crate::{Abort, AnyHandle, Attempt, Element, Error, Handle, Id, Kind, Result, value};
 
-/// One attempt at a transaction, lent to its body by [`Tessel::atomically`](crate::Tessel::atomically).
+/// One attempt at a transaction, lent to its body by [`atomically`](crate::Tessel::atomically).
 ///
 /// Everything read through it comes from one state of the whole cluster, even in an attempt that
 /// will be thrown away. Writes are kept here until the commit. Any function that takes a `&Tx`
@@ -26,8 +26,8 @@ pub struct Tx {
 impl Tx {
     /// Abandons this attempt, and parks the transaction until a commit changes something it read.
     ///
-    /// Inside the first branch of [`or_else`](Self::or_else) it abandons only that branch. The retry
-    /// is noted on the `Tx`, so a body that swallows the error still cannot commit.
+    /// Inside the first branch of [`or_else`](Self::or_else) it abandons only that branch. The
+    /// retry is noted on the `Tx`, so a body that swallows the error still cannot commit.
     pub fn retry<T>(&self) -> Attempt<T> {
         Err(self.core.retry().into())
     }
@@ -46,7 +46,10 @@ impl Tx {
         first: impl AsyncFnOnce(&Tx) -> Attempt<T>,
         second: impl AsyncFnOnce(&Tx) -> Attempt<T>,
     ) -> Attempt<T> {
-        self.core.or_else(async { first(self).await }, async { second(self).await }).await
+        // Unboxed, a few nested branches make a type too deep for the compiler to lay out.
+        self.core
+            .or_else(async { Box::pin(first(self)).await }, async { Box::pin(second(self)).await })
+            .await
     }
 
     /// Runs `body`, and if that fails with an `E`, undoes its writes and returns the error.
@@ -54,11 +57,13 @@ impl Tx {
     /// What `body` read still counts. Retries, conflicts and errors of other types are passed on.
     ///
     /// ```
+    /// use tessel::{Attempt, TVar, Tx};
+    ///
     /// #[derive(Debug, PartialEq, thiserror::Error)]
     /// #[error("the account would be overdrawn")]
     /// struct Overdrawn;
     ///
-    /// async fn pay(tx: &tessel::Tx, account: &tessel::TVar<i64>, sum: i64) -> tessel::Attempt<()> {
+    /// async fn pay(tx: &Tx, account: &TVar<i64>, sum: i64) -> Attempt<()> {
     ///     account.modify(tx, |balance| balance - sum).await?;
     ///     if account.read(tx).await? < 0 { Err(Overdrawn)? } else { Ok(()) }
     /// }
@@ -85,7 +90,7 @@ impl Tx {
     ) -> Attempt<Result<T, E>> {
         // The core would catch any error, so those of other types go past it inside an `Ok`.
         let sorted = async {
-            match body(self).await {
+            match Box::pin(body(self)).await {
                 Err(abort) if abort.is::<E>() => Err(abort),
                 other => Ok(other.map(Ok)),
             }
@@ -132,6 +137,9 @@ impl Tx {
     }
 
     pub(crate) fn create<H: Handle>(&self, kind: Kind, extent: u64, shape: Shape) -> Attempt<H> {
+        if self.home == HostId::DIRECTORY {
+            return Err(Error::Invalid("the directory holds no variables".into()).into());
+        }
         let var = self.core.create(self.home, shape)?;
         Ok(AnyHandle::new(self.welcome.cluster, Id { kind, var, extent }).cast()?)
     }

@@ -35,7 +35,7 @@ pub struct TCounter {
 typed_handle!([] TCounter, Kind::Counter);
 
 impl TCounter {
-    /// Raises the count. Fails with [`Error::Negative`]; the commit may find an [`Error::Overflow`].
+    /// Raises the count. If it would pass `i64::MAX`, the commit fails with [`Error::Overflow`].
     pub fn add(&self, tx: &Tx, amount: i64) -> Attempt<()> {
         Ok(tx.core.add(tx.admit(self)?.key(), amount)?)
     }

@@ -4,6 +4,7 @@
 //! merely slow. So no dial is cut short. The next address joins in when one fails or has had its
 //! head start, and the first node to answer wins.
 
+use std::collections::HashSet;
 use std::io;
 use std::sync::Weak;
 use std::time::Duration;
@@ -23,6 +24,8 @@ const FIRST_HEAD_START: Duration = Duration::from_secs(1);
 const HEAD_START: Duration = Duration::from_millis(100);
 /// A first connection gives up once every address has failed and this much time has passed.
 const FIRST_PATIENCE: Duration = Duration::from_secs(2);
+/// How often, at most, a worker that has had to move tries its first node again.
+const RETURN_EVERY: Duration = Duration::from_secs(2);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// One `host:port` or several: a string, with commas between them, or a list of strings.
@@ -94,6 +97,10 @@ impl Routes {
         Self { own, own_address, given: Vec::new() }
     }
 
+    pub(super) fn is_inside(&self) -> bool {
+        self.own.strong_count() > 0
+    }
+
     pub(super) async fn dial(&self) -> Result<Dialled> {
         match self.attach().await {
             Some(dialled) => Ok(dialled),
@@ -103,13 +110,20 @@ impl Routes {
         }
     }
 
-    /// Tries until it succeeds. The node that was `lost` goes last, since it may be paused.
-    pub(super) async fn redial(&self, fallbacks: &[String], lost: Option<&String>) -> Dialled {
-        let mut addresses = self.given.clone();
-        addresses.extend(fallbacks.iter().chain(lost).cloned());
-        addresses.sort_by_key(|address| Some(address) == lost);
-        let mut seen = std::collections::HashSet::new();
+    /// Tries until it succeeds. The node that was `lost` goes first, as a dead one costs no time,
+    /// unless it is `suspect` of accepting connections and not serving them.
+    pub(super) async fn redial(
+        &self,
+        fallbacks: &[String],
+        lost: Option<String>,
+        suspect: bool,
+    ) -> Dialled {
+        // A node's workers spread over its fallbacks, rather than all fall on the first.
+        let (later, sooner) = fallbacks.split_at(random() as usize % fallbacks.len().max(1));
+        let mut addresses = [lost.as_slice(), &self.given, sooner, later].concat();
+        let mut seen = HashSet::new();
         addresses.retain(|address| !address.is_empty() && seen.insert(address.clone()));
+        addresses.sort_by_key(|address| suspect && Some(address) == lost.as_ref());
         loop {
             if let Some(dialled) = self.attach().await {
                 return dialled;
@@ -124,6 +138,16 @@ impl Routes {
     async fn attach(&self) -> Option<Dialled> {
         let socket = self.own.upgrade()?.attach().ok()?;
         Some((Connection::over(socket.into()).await.ok()?, self.own_address.clone()))
+    }
+}
+
+/// Waits until the node at `address` takes workers again.
+pub(super) async fn await_return(address: &str) -> Connection {
+    loop {
+        sleep(jittered(2 * RETURN_EVERY)).await;
+        if let Ok(connection) = dial_after(0, address).await {
+            return connection;
+        }
     }
 }
 
@@ -165,9 +189,12 @@ async fn dial_after(failures: u32, address: &str) -> io::Result<Connection> {
     timeout(DIAL_TIMEOUT, Connection::to(address)).await.map_err(late)?
 }
 
-/// Doubles with each failure, up to a fifth of a second, and is spread so that workers that lost
-/// the same node do not return in step.
+/// Doubles with each failure, up to a fifth of a second.
 pub(super) fn backoff(failures: u32) -> Duration {
-    let most_us = 6_250 << failures.min(5);
-    Duration::from_micros(most_us / 2 + random() % (most_us / 2))
+    jittered(Duration::from_micros(6_250 << failures.min(5)))
+}
+
+/// From half of `most` to all of it, so that workers that lost the same node do not move in step.
+fn jittered(most: Duration) -> Duration {
+    most / 2 + most * (random() % 1_000) as u32 / 2_000
 }

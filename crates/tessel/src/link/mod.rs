@@ -14,7 +14,7 @@ pub(crate) mod task;
 
 use std::cell::Cell;
 use std::io::{ErrorKind, Write};
-use std::mem::MaybeUninit;
+use std::mem::{self, MaybeUninit};
 use std::net::Shutdown;
 use std::ptr;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -63,6 +63,8 @@ struct Outbox {
     written: usize,
     /// When the task will next flush unprompted.
     alarm: Time,
+    /// Whether this connection was ended because its node had stalled.
+    stalled: bool,
     closing: bool,
 }
 
@@ -117,6 +119,7 @@ impl Link {
         }
         // While a body blocks the runtime, the node's answers lie unread. That is no stall.
         if next.hang_up && !outbox.has_unread() {
+            outbox.stalled = true;
             outbox.shut_down(Shutdown::Both);
         } else if !outbox.write() {
             self.clogged.notify_one();
@@ -136,11 +139,13 @@ impl Link {
         self.worker.connected(local);
     }
 
-    fn disconnected(&self) {
+    /// Returns whether the node had stalled.
+    fn disconnected(&self) -> bool {
         let mut outbox = self.outbox.lock();
         (outbox.socket, outbox.address) = (None, None);
         outbox.clear();
         self.worker.disconnected();
+        mem::take(&mut outbox.stalled)
     }
 
     fn instant(&self, time: Time) -> Option<Instant> {

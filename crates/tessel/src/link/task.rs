@@ -6,6 +6,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures_util::future::OptionFuture;
 use socket2::Socket;
 use tessel_core::Time;
 use tokio::io::Interest;
@@ -13,7 +14,7 @@ use tokio::select;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
-use super::dial::{Dialled, backoff};
+use super::dial::{Dialled, await_return, backoff};
 use super::socket::{Connection, watch};
 use super::{Link, Routes};
 use crate::Result;
@@ -59,26 +60,50 @@ async fn flush_when_due(link: &Link) -> Infallible {
     }
 }
 
+/// A worker that has had to move goes back to its first node when it can, since that is the one
+/// it was put next to.
 async fn stay_connected(link: &Link, routes: &Routes, first: Dialled) {
-    let (mut connection, mut address) = first;
-    let mut failures = 0;
+    let home = first.1.clone().filter(|_| !routes.is_inside());
+    let (mut dialled, mut failures) = (first, 0);
     loop {
-        let began = Instant::now();
-        let error = converse(link, connection, address.clone()).await;
-        link.then_flush(|| link.disconnected());
+        let (began, (connection, address)) = (Instant::now(), dialled);
+        let away_from = home.as_deref().filter(|_| address != home);
+        let returned = select! {
+            biased;
+            error = converse(link, connection, address.clone()) => {
+                tracing::debug!(address, "lost the connection to a node: {error}");
+                None
+            }
+            Some(back) = OptionFuture::from(away_from.map(|it| Box::pin(await_return(it)))) => {
+                Some((back, home.clone()))
+            }
+        };
+        let stalled = link.then_flush(|| link.disconnected());
         if link.outbox.lock().closing {
             return;
         }
-        tracing::debug!(address, "lost the connection to a node: {error}");
         failures = if began.elapsed() < SETTLED { failures + 1 } else { 0 };
-        if failures > 1 {
-            sleep(backoff(failures)).await;
-        }
-        let welcome = link.worker.welcome();
-        let fallbacks = welcome.as_ref().map_or(&[][..], |welcome| &welcome.fallbacks);
-        // Boxed, so that a task that never needs to dial stays small.
-        (connection, address) = Box::pin(routes.redial(fallbacks, address.as_ref())).await;
+        dialled = match returned {
+            Some(dialled) => dialled,
+            // Boxed, so that a task that never needs to dial stays small.
+            None => Box::pin(reconnect(link, routes, address, stalled, failures)).await,
+        };
     }
+}
+
+async fn reconnect(
+    link: &Link,
+    routes: &Routes,
+    lost: Option<String>,
+    stalled: bool,
+    failures: u32,
+) -> Dialled {
+    if failures > 1 {
+        sleep(backoff(failures)).await;
+    }
+    let welcome = link.worker.welcome();
+    let fallbacks = welcome.as_ref().map_or(&[][..], |welcome| &welcome.fallbacks);
+    routes.redial(fallbacks, lost, stalled || failures > 0).await
 }
 
 /// Returns why the connection ended.

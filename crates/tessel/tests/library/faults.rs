@@ -87,6 +87,35 @@ async fn a_parked_worker_outlives_its_node_and_is_woken_only_by_the_change() {
     assert_eq!(wakes.into_inner(), 0);
 }
 
+#[tokio::test]
+async fn a_worker_that_had_to_move_goes_back_to_its_node() {
+    let mut cluster = Cluster::start();
+    cluster.settle().await;
+    let worker = cluster.worker(0).await;
+    let var = worker.var(1).await.unwrap();
+    cluster.stop(0);
+    assert_eq!(in_time(get(&worker, &var)).await, 1);
+    assert_ne!(worker.node(), NodeId(1));
+    cluster.restart(0);
+    eventually(async || get(&worker, &var).await == 1 && worker.node() == NodeId(1)).await;
+}
+
+#[tokio::test]
+async fn a_worker_does_not_take_another_cluster_at_its_address_for_its_own() {
+    let mut cluster = Cluster::start();
+    cluster.settle().await;
+    let (worker, folder) = (cluster.worker(0).await, tempfile::tempdir().unwrap());
+    let var = worker.var(1).await.unwrap();
+    cluster.stop(0);
+    let impostor = tessel::NodeOptions::new(folder.path()).listen(cluster.address(0));
+    let _impostor = impostor.open().await.unwrap();
+    for value in 2..50 {
+        in_time(set(&worker, &var, value)).await;
+        sleep(A_WHILE / 3).await;
+        assert_eq!(in_time(get(&worker, &var)).await, value);
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn every_acknowledged_commit_and_no_other_survives_restarts_under_load() {
     let mut cluster = Cluster::start();

@@ -289,3 +289,30 @@ async fn variables_made_in_a_body_are_reached_through_values_from_anywhere() {
     })
     .await;
 }
+
+/// That this compiles is most of the test.
+#[tokio::test]
+async fn branches_nest_deeply_inside_a_spawned_task() {
+    macro_rules! layers {
+        ($last:ident) => {};
+        ($inner:ident $outer:ident $($rest:ident)*) => {
+            async fn $outer(tx: &Tx, var: &TVar<i32>) -> Attempt<()> {
+                var.modify(tx, |n| n + 1).await?;
+                tx.or_else(async |tx| $inner(tx, var).await, async |_| Ok(())).await
+            }
+            layers!($outer $($rest)*);
+        };
+    }
+    async fn zero(tx: &Tx, var: &TVar<i32>) -> Attempt<()> {
+        var.write(tx, -1).and(tx.retry())
+    }
+    layers!(zero one two three four five six seven eight);
+
+    let (tessel, _folder) = alone().await;
+    let depth = tokio::spawn(async move {
+        let var = tessel.var(0).await.unwrap();
+        tessel.atomically(async |tx| eight(tx, &var).await).await.unwrap();
+        get(&tessel, &var).await
+    });
+    assert_eq!(depth.await.unwrap(), 8);
+}
