@@ -2,6 +2,8 @@
 
 use std::error::Error as StdError;
 use std::fmt;
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
 
 use serde::Serialize;
@@ -9,7 +11,7 @@ use tessel_core::worker;
 use tessel_wire::worker::{Reason, Welcome};
 use tessel_wire::{HostId, Shape, Value};
 
-use crate::{Abort, AnyHandle, Attempt, Element, Error, Handle, Id, Kind, Result, value};
+use crate::{AnyHandle, Attempt, Element, Error, Handle, Id, Kind, Result, value};
 
 /// One attempt at a transaction, lent to its body by [`atomically`](crate::Tessel::atomically).
 ///
@@ -41,15 +43,25 @@ impl Tx {
     ///
     /// What `first` read still counts: the commit checks it, and if `second` retries too, a change
     /// to what either read wakes the transaction. An error in `first` is passed on.
+    ///
+    /// A program that nests more than eight branches may have to raise its `recursion_limit`.
     pub async fn or_else<T>(
         &self,
         first: impl AsyncFnOnce(&Tx) -> Attempt<T>,
         second: impl AsyncFnOnce(&Tx) -> Attempt<T>,
     ) -> Attempt<T> {
-        // Unboxed, a few nested branches make a type too deep for the compiler to lay out.
-        self.core
-            .or_else(async { Box::pin(first(self)).await }, async { Box::pin(second(self)).await })
-            .await
+        // Each async layer here would count towards the compiler's recursion limit once for every
+        // nested branch in a program, so the core's branch is stepped by hand.
+        let mut branch = self.core.branch();
+        let result = {
+            let mut first = pin!(first(self));
+            poll_fn(|cx| self.core.step(&mut branch, || first.as_mut().poll(cx))).await
+        };
+        if !self.core.abandon_if_retried(branch) {
+            return result;
+        }
+        drop(result);
+        second(self).await
     }
 
     /// Runs `body`, and if that fails with an `E`, undoes its writes and returns the error.
@@ -88,14 +100,17 @@ impl Tx {
         &self,
         body: impl AsyncFnOnce(&Tx) -> Attempt<T>,
     ) -> Attempt<Result<T, E>> {
-        // The core would catch any error, so those of other types go past it inside an `Ok`.
-        let sorted = async {
-            match Box::pin(body(self)).await {
-                Err(abort) if abort.is::<E>() => Err(abort),
-                other => Ok(other.map(Ok)),
-            }
+        let mut branch = self.core.branch();
+        let result = {
+            let mut body = pin!(body(self));
+            poll_fn(|cx| self.core.step(&mut branch, || body.as_mut().poll(cx))).await
         };
-        self.core.catch(sorted, async |abort: Abort| Ok(abort.downcast().map(Err))).await?
+        match result {
+            Err(abort) if abort.is::<E>() && self.core.abandon_failed(branch) => {
+                abort.downcast().map(Err)
+            }
+            other => other.map(Ok),
+        }
     }
 
     /// Reads many variables, or many counters, in one round, whichever hosts they are on.

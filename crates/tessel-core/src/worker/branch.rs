@@ -2,6 +2,7 @@
 
 use std::future::poll_fn;
 use std::pin::pin;
+use std::task::Poll;
 
 use tessel_wire::worker::Request;
 
@@ -15,6 +16,7 @@ pub struct Branch {
     start: Option<Savepoint>,
     /// Whether something outside the branch has retried, which is not the branch's to clear.
     outer_retry: bool,
+    paused: Option<Pause>,
 }
 
 /// How the attempt stood when a branch last had to wait.
@@ -72,11 +74,25 @@ impl Tx {
         }
     }
 
-    /// Starts a branch by hand. Nothing else may use the attempt until it is over.
+    /// Starts a branch by hand. Nothing else may use the attempt, except between [`Self::step`]s.
     pub fn branch(&self) -> Branch {
         let now = self.pause();
         let outer_retry = now.as_ref().is_some_and(|now| now.retried);
-        Branch { start: now.map(|now| now.savepoint), outer_retry }
+        Branch { start: now.map(|now| now.savepoint), outer_retry, paused: None }
+    }
+
+    /// Polls a branch's body once. Other futures may use the attempt between such polls.
+    pub fn step<T>(&self, branch: &mut Branch, poll: impl FnOnce() -> Poll<T>) -> Poll<T> {
+        if let Some(then) = branch.paused.take()
+            && let Some(now) = self.pause()
+        {
+            branch.resume(&then, &now);
+        }
+        let poll = poll();
+        if poll.is_pending() {
+            branch.paused = self.pause();
+        }
+        poll
     }
 
     /// The step in the middle of `or_else`. Returns whether the second branch is to run.
@@ -114,20 +130,8 @@ impl Tx {
     }
 
     async fn in_branch<T>(&self, body: impl Future<Output = T>) -> (Branch, T) {
-        let (mut branch, mut body, mut paused) = (self.branch(), pin!(body), None);
-        let result = poll_fn(|cx| {
-            if let Some(then) = &paused
-                && let Some(now) = self.pause()
-            {
-                branch.resume(then, &now);
-            }
-            let poll = body.as_mut().poll(cx);
-            if poll.is_pending() {
-                paused = self.pause();
-            }
-            poll
-        })
-        .await;
+        let (mut branch, mut body) = (self.branch(), pin!(body));
+        let result = poll_fn(|cx| self.step(&mut branch, || body.as_mut().poll(cx))).await;
         (branch, result)
     }
 
