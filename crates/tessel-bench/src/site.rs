@@ -3,18 +3,21 @@
 use std::cmp::Reverse;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 use tessel::{ClusterMap, HostId, NodeId, Tessel};
-use tessel_launch::{Cluster, Plan};
+use tessel_launch::{Cluster, Plan, Survey};
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
 
 use crate::clock::{Micros, in_ms, now};
 use crate::{Common, Event, Observer, Report};
 
 const SETTLING: Duration = Duration::from_secs(120);
+const SURVEYING: Duration = Duration::from_secs(10);
 const PROBES: usize = 51;
 
 /// A node that workers attach to.
@@ -63,8 +66,10 @@ impl Site {
         if addresses.is_empty() {
             observer(Event::Stage(format!("starting {} nodes", common.nodes)));
             let common = common.clone();
-            let started = tokio::task::spawn_blocking(move || Local::start(&common)).await??;
+            let started = spawn_blocking(move || Local::start(&common)).await??;
             addresses = local.insert(started).cluster.addresses();
+        } else {
+            wait_until_settled(&addresses).await?;
         }
         let tessel = Tessel::connect(addresses).await?;
         let hosts = hosts_of(&*tessel.map().await?);
@@ -124,6 +129,22 @@ impl Local {
         cluster.wait_until_settled(SETTLING)?;
         Ok(Self { cluster, _folder: folder })
     }
+}
+
+/// Asks every node of a running cluster how it is.
+pub async fn survey(addresses: &[String]) -> Result<Survey> {
+    let addresses = addresses.to_vec();
+    Ok(spawn_blocking(move || Survey::take(&addresses, SURVEYING)).await??)
+}
+
+/// A cluster that has only just started may still be electing its leaders.
+async fn wait_until_settled(addresses: &[String]) -> Result<()> {
+    let began = Instant::now();
+    while !survey(addresses).await?.is_settled() {
+        ensure!(began.elapsed() < SETTLING, "the cluster is not well; `tessel status` says why");
+        sleep(Duration::from_millis(200)).await;
+    }
+    Ok(())
 }
 
 /// The hosts of the permanent nodes, from the last node's to the first's.

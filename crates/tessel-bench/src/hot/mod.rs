@@ -1,7 +1,7 @@
 //! `tessel bench hot`: every worker uses the same variable.
 //!
 //! On a plain variable each reads it and writes one more. On the other kinds half the workers put
-//! and half take, and the table gives each half's rate, since puts seldom conflict and takes may.
+//! and half take. Puts seldom conflict and can far outrun takes, so takes are also reported alone.
 
 mod ledger;
 
@@ -16,7 +16,7 @@ use self::ledger::Contents;
 use crate::clock::{Micros, SECOND, now, until};
 use crate::crew::Round;
 use crate::harness::{Harness, Load};
-use crate::record::{Deed, Outcome, Serial};
+use crate::record::{self, Deed, Outcome, Serial};
 use crate::site::Site;
 use crate::worker::{self, Worker};
 use crate::{Common, Observer, Report};
@@ -63,6 +63,9 @@ pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
     report.set("kind", kind);
     report.set("starved_workers", tally.starved_workers());
     report.set("max_attempts", tally.max_attempts());
+    if let Some(takes) = report.kinds.get(&record::Kind::Take) {
+        report.set("takes_per_s", takes.tps);
+    }
     let variable = Variable::open(&handle, kind)?;
     let size = harness.site.tessel.atomically(async |tx| variable.size(tx).await).await?;
     report.checks.push(harness.ledger.check_size(size));

@@ -15,14 +15,13 @@ use anyhow::{Context, Result, ensure};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tessel::{TVar, Tessel, Tx};
-use tessel_launch::Survey;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use self::diary::{Diary, Phase};
 use self::sleeper::{Board, Job, Shared};
 use crate::clock::{Micros, SECOND, in_ms, now};
-use crate::site::Site;
+use crate::site::{Site, survey};
 use crate::{Common, Event, Observer, Report};
 
 /// Jobs a second, unless there is a `--rate`.
@@ -245,8 +244,7 @@ impl<'a> Storm<'a> {
 
     async fn cpu_us(&self) -> Result<u64> {
         let addresses: Vec<_> = self.site.hosts.iter().map(|h| h.home.address.clone()).collect();
-        let survey =
-            tokio::task::spawn_blocking(move || Survey::take(&addresses, PATIENCE)).await??;
+        let survey = survey(&addresses).await?;
         Ok(survey.nodes.values().flatten().map(|node| node.process.cpu_us).sum())
     }
 }

@@ -1,0 +1,149 @@
+//! Every benchmark, run tiny. They must pass their own checks, however slowly.
+
+use std::io::{BufRead, BufReader, Read};
+use std::path::{Path, PathBuf};
+use std::process::{Child, ChildStderr, Command, Stdio};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tessel_launch::{Claim, Plan};
+
+const BINARY: &str = env!("CARGO_BIN_EXE_tessel");
+const TINY: &str = "--workers 6 --warm-up 0 --json";
+const EVERY_RESULT: &str =
+    "seed tps p50_ms p99_ms p999_ms max_ms attempts_per_commit node_cpu_us_per_commit";
+const DISPATCH: &str = "jobs_per_s claim_p99_ms worst_kind_p99_ms node_rss_bytes_per_bin";
+const FAILOVER: &str = "failover_ms bystander_p99_ms";
+
+fn start(command: &mut Command, flags: &str) -> Child {
+    command.args(flags.split(' ').chain(TINY.split(' ')));
+    command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
+}
+
+fn bench(dir: &Path, flags: &str) -> Child {
+    start(Command::new(BINARY).arg("bench"), &format!("{flags} --dir {}", dir.display()))
+}
+
+/// Waits for a run to succeed, and returns what it printed.
+fn output(run: Child) -> String {
+    let output = run.wait_with_output().unwrap();
+    let [out, errors] = [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
+    assert!(output.status.success(), "{errors}{out}");
+    out.into_owned()
+}
+
+/// Waits for a run to pass its checks, and to report `figures` as well as the usual ones.
+fn passes(run: Child, figures: &str) -> Value {
+    let result: Value = serde_json::from_str(output(run).lines().last().unwrap()).unwrap();
+    assert_eq!(result["ok"], true, "{result}");
+    for figure in EVERY_RESULT.split(' ').chain(figures.split_whitespace()) {
+        assert!(result[figure].is_number(), "no {figure} in {result}");
+    }
+    result
+}
+
+/// Runs on a cluster of its own, which must leave nothing behind.
+fn passes_alone(flags: &str, figures: &str) -> Value {
+    let dir = tempfile::tempdir().unwrap();
+    let result = passes(bench(dir.path(), flags), figures);
+    assert_eq!(dir.path().read_dir().unwrap().count(), 0);
+    result
+}
+
+/// Waits for the first measured second. Keep what it returns, for the run to go on writing to.
+fn under_way(run: &mut Child) -> BufReader<ChildStderr> {
+    let mut progress = BufReader::new(run.stderr.take().unwrap());
+    assert!(progress.by_ref().lines().any(|line| line.unwrap().contains("a second")));
+    progress
+}
+
+#[test]
+fn dispatch() {
+    for flags in ["--skew host", "--plain --skew global", "--rate 300 --workers-per-process 4"] {
+        passes_alone(&format!("dispatch --bins 5000 --seconds 2 {flags}"), DISPATCH);
+    }
+}
+
+#[test]
+fn dispatch_across_a_kill_and_a_restart() {
+    let flags = "dispatch --bins 5000 --rate 300 --seconds 4 --kill-at 1 --restart-at 2.5";
+    passes_alone(flags, FAILOVER);
+}
+
+#[test]
+fn transfer() {
+    for flags in ["--nodes 1", "--counters --skew none"] {
+        passes_alone(&format!("transfer --bins 5000 --seconds 2 {flags}"), "");
+    }
+}
+
+#[test]
+fn hot() {
+    for kind in ["var", "queue", "bag --rate 200", "counter"] {
+        passes_alone(&format!("hot --seconds 2 --kind {kind}"), "starved_workers max_attempts");
+    }
+}
+
+#[test]
+fn long() {
+    let figures = "long_max_attempts long_max_ms short_tps_ratio";
+    let result = passes_alone("long --bins 5000 --seconds 2 --rate 200", figures);
+    assert_eq!(result["long_commits"], 2);
+}
+
+#[test]
+fn storm() {
+    let figures = "last_rerun_ms failover_last_rerun_ms missed_wakeups spurious_wakeups \
+                   host_messages_per_change bystander_p99_ratio";
+    passes_alone("storm --seconds 1", figures);
+}
+
+#[test]
+fn a_node_that_is_killed_from_outside_is_noticed() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut cluster = Plan::new(BINARY, dir.path().join("cluster"), 3).start().unwrap();
+    let address = cluster.node(0).address();
+    let flags = format!("dispatch --bins 5000 --rate 300 --seconds 6 --address {address}");
+    let mut run = bench(dir.path(), &flags);
+    let _progress = under_way(&mut run);
+    cluster.node_mut(1).kill();
+    assert_eq!(passes(run, FAILOVER)["lost_node"], 2);
+}
+
+#[test]
+fn a_fleet_merges_its_machines() {
+    let dir = tempfile::tempdir().unwrap();
+    let ports = Claim::any(4).unwrap();
+    let machine = |place| {
+        let mut fleet = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/fleet"));
+        fleet.env("TESSEL", BINARY).args(["--port", &ports.ports()[1].to_string()]);
+        fleet.args(["127.0.0.1,127.0.0.1,127.0.0.1", place]).arg(dir.path().join(place));
+        start(&mut fleet, "dispatch --bins 5000 --rate 300 --seconds 2")
+    };
+    let [first, others @ ..] = ["0", "1", "2"].map(machine);
+    assert_eq!(passes(first, "clock_error_ms")["nodes"], 3);
+    assert_eq!(others.map(output), ["", ""]);
+}
+
+#[test]
+fn an_interrupted_run_leaves_nothing_behind() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut run = bench(dir.path(), "dispatch --bins 5000 --rate 100 --seconds 600");
+    let _progress = under_way(&mut run);
+    let children = children_of(run.id());
+    assert_eq!(children.len(), 3 + 6);
+    kill_process(Pid::from_child(&run), Signal::INT).unwrap();
+    assert!(!run.wait().unwrap().success());
+    assert!(children.iter().all(|child| !child.exists()));
+    assert_eq!(dir.path().read_dir().unwrap().count(), 0);
+}
+
+/// Their folders in `/proc`.
+fn children_of(parent: u32) -> Vec<PathBuf> {
+    let is_child = |process: &PathBuf| {
+        let status = std::fs::read_to_string(process.join("status")).unwrap_or_default();
+        status.contains(&format!("\nPPid:\t{parent}\n"))
+    };
+    let processes = std::fs::read_dir("/proc").unwrap().map(|entry| entry.unwrap().path());
+    processes.filter(is_child).collect()
+}
