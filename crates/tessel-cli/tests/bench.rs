@@ -113,10 +113,11 @@ fn a_node_that_is_killed_from_outside_is_noticed() {
 #[test]
 fn a_fleet_merges_its_machines() {
     let dir = tempfile::tempdir().unwrap();
-    let ports = Claim::any(4).unwrap();
+    let in_a_row = |ports: &Vec<Claim>| ports[0].port() + 3 == ports[3].port();
+    let ports = std::iter::repeat_with(|| Claim::any(4).unwrap()).find(in_a_row).unwrap();
     let machine = |place| {
         let mut fleet = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/fleet"));
-        fleet.env("TESSEL", BINARY).args(["--port", &ports.ports()[1].to_string()]);
+        fleet.env("TESSEL", BINARY).args(["--port", &ports[1].port().to_string()]);
         fleet.args(["127.0.0.1,127.0.0.1,127.0.0.1", place]).arg(dir.path().join(place));
         start(&mut fleet, "dispatch --bins 5000 --rate 300 --seconds 2")
     };
