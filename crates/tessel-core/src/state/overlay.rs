@@ -25,6 +25,10 @@ pub struct Overlay {
     /// The encoded edits that have not been handed to the log, and how many they are.
     batch: Vec<u8>,
     batched: usize,
+    /// The commits on record before the last roll-back. A simulator has no other way to learn of
+    /// one that was applied, read and taken back within one poll.
+    #[cfg(feature = "sabotage")]
+    pub once_shown: Vec<(tessel_wire::TxId, tessel_wire::Stamp)>,
 }
 
 impl Overlay {
@@ -78,6 +82,10 @@ impl Overlay {
 
     /// Takes back every edit that is not known to be durable.
     pub fn roll_back(&mut self) {
+        #[cfg(feature = "sabotage")]
+        if !self.undo.is_empty() {
+            self.once_shown = self.state.commits().collect();
+        }
         self.undo.drain(..).rev().for_each(|undo| self.state.undo(undo));
         self.batch.clear();
         self.batched = 0;

@@ -151,6 +151,7 @@ impl World {
     }
 
     fn crash(&mut self, node: NodeId, noticed: bool) {
+        self.note_shown_commits(node, true);
         let machine = &mut self.machines[node.0 as usize - 1];
         if machine.process.take().is_none() {
             return;

@@ -6,9 +6,7 @@ use std::time::Duration;
 use tessel_core::Time;
 use tessel_core::disk::DiskJob;
 use tessel_core::node::{Effect, Input, Node};
-use tessel_core::state::Position;
-use tessel_wire::log::Outcome;
-use tessel_wire::{HostId, NodeId};
+use tessel_wire::NodeId;
 
 use super::agenda::{LocalClock, Schedule};
 use super::disk::{Disk, Platter};
@@ -35,8 +33,6 @@ pub struct Process {
     /// The peers that it knows it has a connection to.
     pub linked: BTreeSet<NodeId>,
     inbox: Vec<Input>,
-    /// How far each copy's overlay has been searched for commits.
-    searched: Vec<(HostId, Position)>,
 }
 
 impl Machine {
@@ -58,7 +54,6 @@ impl World {
     pub(super) fn boot(&mut self, id: NodeId) {
         let (now, map, seed) = (self.now(), self.map.clone(), self.dice.seed());
         let clock = LocalClock::start(now, &mut self.dice);
-        let searched = map.copies_on(id).map(|host| (host, Position::default())).collect();
         let machine = self.machine(id);
         machine.life += 1;
         machine.process = Some(Process {
@@ -67,7 +62,6 @@ impl World {
             schedule: Schedule::new(),
             linked: BTreeSet::new(),
             inbox: Vec::new(),
-            searched,
         });
         self.run_node_at(id, now);
     }
@@ -102,7 +96,7 @@ impl World {
         process.node.poll(local, &mut effects);
         let timer = process.clock.reaches(process.node.next_timer());
         process.schedule.watch_for_spin(had_input, timer, now);
-        self.note_shown_commits(id);
+        self.note_shown_commits(id, false);
         for effect in effects {
             self.carry_out(id, effect);
         }
@@ -154,20 +148,15 @@ impl World {
         }
     }
 
-    /// Records the commits that this node has applied ahead of its log. An attempt may see one
-    /// that is then dropped, and no worker is ever told its stamp.
-    fn note_shown_commits(&mut self, id: NodeId) {
-        let Some(process) = &mut self.machines[id.0 as usize - 1].process else { return };
-        for (host, searched) in &mut process.searched {
-            let Some(overlay) = process.node.state(*host) else { continue };
-            let grew = std::mem::replace(searched, overlay.head()) != overlay.head();
-            if grew && overlay.head() > overlay.durable() {
-                let mut history = self.history.borrow_mut();
-                for (tx, outcome) in overlay.state().outcomes() {
-                    if let Outcome::Committed(stamp) = outcome {
-                        history.shown(tx, *stamp);
-                    }
-                }
+    /// Records the commits that this node's leaders have taken back, or are about to lose in a
+    /// crash. An attempt may have seen one, and no worker is ever told its stamp.
+    pub(super) fn note_shown_commits(&self, id: NodeId, crashing: bool) {
+        let Some(node) = self.node(id) else { return };
+        let mut history = self.history.borrow_mut();
+        for overlay in self.map.copies_on(id).filter_map(|host| node.state(host)) {
+            overlay.once_shown.iter().for_each(|&(tx, stamp)| history.shown(tx, stamp));
+            if crashing {
+                overlay.state().commits().for_each(|(tx, stamp)| history.shown(tx, stamp));
             }
         }
     }
