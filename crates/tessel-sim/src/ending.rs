@@ -11,6 +11,7 @@ use crate::check::{self, Promise, Serial, Verdict, saved, woken};
 use crate::dice::ms;
 use crate::history::{Call, End};
 use crate::model::{self, Act};
+use crate::plan::Hardware;
 use crate::work::Step;
 use crate::world::World;
 
@@ -20,6 +21,16 @@ const AMPLE: Duration = Duration::from_secs(30);
 const LONG_IDLE: Duration = Duration::from_secs(300);
 
 impl World {
+    /// A cluster of [plain](Hardware::plain) machines, once every host is led by its home.
+    pub fn ready(nodes: usize, workers: usize, seed: u64) -> Verdict<Self> {
+        let mut world = Self::new(Hardware::plain(nodes, workers), seed);
+        world.run_until("every home to lead", |world| {
+            let mut hosts = world.map().hosts.iter();
+            world.is_healthy() && hosts.all(|(&host, copies)| world.leader(host) == Some(copies[0]))
+        })?;
+        Ok(world)
+    }
+
     /// Lets time pass until `done`, which is `what` should happen.
     pub fn run_until(&mut self, what: &str, done: impl Fn(&Self) -> bool) -> Verdict {
         let (limit, mut pace) = (self.now() + AMPLE, ms(1) / 8);

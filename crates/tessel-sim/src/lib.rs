@@ -7,6 +7,7 @@
 pub mod check;
 mod dice;
 mod ending;
+mod hazard;
 pub mod history;
 pub mod model;
 mod nemesis;
@@ -78,7 +79,7 @@ fn play(world: &mut World, plan: &Plan, dice: &mut Dice) -> Verdict {
     let mut nemesis = Nemesis::new(plan, dice.fork());
     while world.now() < end {
         nemesis.strike(world, end);
-        for _ in 0..std::mem::take(&mut nemesis.vacancies) {
+        while world.workers().len() < plan.hardware.workers {
             let worker = world.start_worker(dice.pick(&world.nodes()));
             employ(world, worker, dice);
         }

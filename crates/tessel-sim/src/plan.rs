@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use crate::dice::{Dice, ms, us};
-use crate::nemesis::Hazard;
+use crate::hazard::Hazard;
 use crate::work::Theme;
 
 /// The machines of one run.
@@ -18,6 +18,9 @@ pub struct Hardware {
     pub workers: usize,
     /// The longest that a message takes between healthy nodes.
     pub latency: Duration,
+    /// Whether they overtake each other even then. Over TCP only a broken link lets them, but the
+    /// protocols may lose nothing by it except time.
+    pub reorders: bool,
     /// The longest that a healthy disk takes to flush.
     pub flush: Duration,
     /// How many records a host logs before its disk asks for a snapshot.
@@ -29,7 +32,7 @@ pub struct Hardware {
 impl Hardware {
     /// Quick, ordinary machines, for a story to go wrong on.
     pub fn plain(nodes: usize, workers: usize) -> Self {
-        Self { nodes, workers, latency: us(400), flush: us(400), log_limit: 1000, encodes: true }
+        Self { nodes, workers, latency: us(400), reorders: false, flush: us(400), log_limit: 1000, encodes: true }
     }
 }
 
@@ -39,7 +42,7 @@ pub(crate) struct Plan {
     pub hardware: Hardware,
     /// How long calls keep starting, and faults with them.
     pub length: Duration,
-    /// The tasks of each worker.
+    /// The tasks of each worker. Now and then they are enough to make a crowd.
     pub tasks: usize,
     /// About how many calls all the tasks make together.
     pub calls: usize,
@@ -67,17 +70,21 @@ impl Plan {
             flush: dice.span(us(100), ms(4)),
             log_limit: dice.pick(&[4, 20, 100, 1000]),
             encodes: dice.chance(0.2),
+reorders: dice.chance(0.6),
         };
         let (hazards, lull) = match dice.below(10) {
             0 => (Vec::new(), ms(1000)),
             // Failovers far enough apart that each must fit in a parked call's second.
             1 | 2 => (Hazard::FAILOVERS.to_vec(), ms(3000)),
-            _ => (dice.some_of(Hazard::ALL), dice.span(ms(60), ms(1500))),
+            3..6 => {
+                ((0..3).map(|_| dice.pick(Hazard::ALL)).collect(), dice.span(ms(100), ms(1600)))
+            }
+            _ => (dice.some_of(Hazard::ALL), dice.span(ms(50), ms(800))),
         };
         Self {
             hardware,
-            length: dice.span(ms(200), ms(3200)),
-            tasks: dice.within(1..=4) as usize,
+            length: dice.span(ms(500), ms(4000)),
+            tasks: if dice.chance(0.05) { 16 } else { dice.within(1..=4) as usize },
             calls: dice.pick(&[40, 100, 200, 300]),
             themes: if dice.chance(0.3) {
                 vec![dice.pick(Theme::ALL), dice.pick(Theme::ALL)]

@@ -180,7 +180,11 @@ impl Mix {
     }
 
     fn transaction(&self, dice: &mut Dice) -> Vec<Step> {
-        self.steps(dice, 2)
+        match dice.below(20) {
+            0 => vec![Step::Read(dice.pick(&self.lists)), Step::Fail],
+            1..4 => self.reads(dice),
+            _ => self.steps(dice, 2),
+        }
     }
 
     fn steps(&self, dice: &mut Dice, depth: u32) -> Vec<Step> {
@@ -204,7 +208,9 @@ impl Mix {
             }
             Theme::References if dice.chance(0.4) => vec![Step::Link(link, dice.pick(&self.hosts))],
             Theme::References => vec![Step::Follow(link)],
-            Theme::Watching if dice.chance(0.3) => vec![Step::AwaitChange(list)],
+            Theme::Watching if dice.chance(if self.plan.tasks > 4 { 0.8 } else { 0.3 }) => {
+                vec![Step::AwaitChange(list)]
+            }
             Theme::Counters => counting(dice.pick(&self.counters), dice),
             Theme::Brim => counting(dice.pick(&self.brims), dice),
             Theme::Bags => traffic(Items::Bag(dice.pick(&self.bags)), None, dice),

@@ -94,12 +94,12 @@ impl Disk {
         Some(DiskEvent::Saved(host, point))
     }
 
-    /// Returns how many records were lost.
-    pub fn crash(&mut self, dice: &mut Dice) -> usize {
+    /// Returns how many records were lost: all that were unflushed, if it had `written_none`.
+    pub fn crash(&mut self, written_none: bool, dice: &mut Dice) -> usize {
         let written: Vec<_> = (self.unflushed.drain(..))
             .flat_map(|append| append.records.into_iter().map(move |record| (append.host, record)))
             .collect();
-        let kept = if dice.chance(0.5) { 0 } else { dice.below(written.len() + 1) };
+        let kept = if written_none || dice.chance(0.3) { 0 } else { dice.below(written.len() + 1) };
         let lost = written.len() - kept;
         for (host, record) in written.into_iter().take(kept) {
             self.platter.entry(host).or_default().records.push(record);

@@ -16,7 +16,7 @@ use crate::dice::{ms, us};
 pub enum Fault {
     /// The node's process dies, and its connections close.
     Kill(NodeId),
-    /// The node's machine dies, and no one is told.
+    /// The node's machine dies, and no one is told. If its disk was stalled, all since is lost.
     PowerOff(NodeId),
     /// A dead node starts again.
     Restart(NodeId, Comeback),
@@ -159,7 +159,9 @@ impl World {
         let life = machine.life;
         machine.life += 1;
         self.probes.hit("node crashed");
-        if machine.disk.crash(&mut self.dice) > 0 {
+        let written_none = !noticed && machine.disk_stalled_until > self.agenda.now();
+        machine.disk_stalled_until = self.agenda.now();
+        if machine.disk.crash(written_none, &mut self.dice) > 0 {
             self.probes.hit("node crashed, losing writes");
         }
         if self.dice.chance(0.5) {

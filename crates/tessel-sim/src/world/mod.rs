@@ -157,6 +157,11 @@ impl World {
         self.history.borrow()
     }
 
+    /// Returns the events since this was last called, a line each. None are kept until it first is.
+    pub fn take_trace(&mut self) -> String {
+        self.trace.0.replace(String::new()).unwrap_or_default()
+    }
+
     /// Holds back, from now on, the messages between nodes that `filter` picks.
     pub fn hold(&mut self, filter: impl Fn(&Packet) -> bool + 'static) {
         self.network.filters.push(Box::new(filter));
@@ -225,6 +230,16 @@ impl World {
             context.finish_call(call, &steps, patience).await;
         });
         call
+    }
+
+    /// Has `worker` run the same transaction over and over, for this long.
+    pub fn repeat(&mut self, worker: usize, steps: impl Into<Vec<Step>>, span: Duration) {
+        let (steps, end) = (steps.into(), self.now() + span);
+        self.spawn(worker, async move |context| {
+            while context.now() < end {
+                context.call(&steps, Patience::Endless).await;
+            }
+        });
     }
 
     /// Has `worker` ask what became of a commit.

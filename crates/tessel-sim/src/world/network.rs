@@ -3,10 +3,12 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
+use tessel_core::Time;
 use tessel_core::node::Input;
 use tessel_wire::host::{Reply, Request, Vote};
 use tessel_wire::peer::PeerMessage;
-use tessel_wire::{NodeId, frame};
+use tessel_wire::{NodeId, Stamp, frame};
 
 use super::{Event, World};
 use crate::dice::ms;
@@ -31,6 +33,9 @@ pub struct Weather {
     pub delay: Duration,
     /// Spares all messages but those of this step of a protocol.
     pub only: Option<&'static str>,
+    /// Requests lose the clock that they carry, so hosts' clocks drift apart. It is there for speed,
+    /// and would otherwise hide the want of a rule that raises one.
+    pub muffles_clocks: bool,
 }
 
 type Filter = Box<dyn Fn(&Packet) -> bool>;
@@ -42,6 +47,8 @@ pub struct Network {
     pub cuts: BTreeSet<(NodeId, NodeId)>,
     pub filters: Vec<Filter>,
     pub held: Vec<Packet>,
+    /// When the last punctual message on each link arrives.
+    last: FxHashMap<(NodeId, NodeId), Time>,
 }
 
 impl Packet {
@@ -81,6 +88,11 @@ impl World {
         if self.hardware.encodes {
             message = frame::decode(&frame::encode(&message)).expect("a message decodes");
         }
+        if let (PeerMessage::ToHost(request), true) =
+            (&mut message, self.network.weather.muffles_clocks)
+        {
+            request.clock = Stamp::NEVER;
+        }
         let packet = Packet { from, to, message };
         let moment = packet.moment();
         if let Some(moment) = moment {
@@ -95,11 +107,14 @@ impl World {
         if self.network.cuts.contains(&(from, to)) || self.dice.chance(loss) {
             return self.trace.note(self.now(), format_args!("lost {packet:?}"));
         }
-        let mut takes = self.latency();
+        let mut arrives = self.now() + self.latency();
         if self.dice.chance(lateness) {
-            takes += self.dice.span(ms(1), delay);
+            arrives = arrives + self.dice.span(ms(1), delay);
+        } else if !self.hardware.reorders {
+            arrives = arrives.max(self.network.last.get(&(from, to)).copied().unwrap_or_default());
+            self.network.last.insert((from, to), arrives);
         }
-        self.agenda.after(takes, Event::Packet(packet));
+        self.agenda.at(arrives, Event::Packet(packet));
     }
 
     pub(super) fn latency(&mut self) -> Duration {

@@ -1,0 +1,195 @@
+//! The kinds of trouble that a seed can meet, each a few faults and their endings.
+
+use std::time::Duration;
+
+use tessel_core::placement;
+use tessel_wire::NodeId;
+
+use crate::dice::{Dice, ms, us};
+use crate::world::{Comeback, Fault, Weather, World};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Hazard {
+    Kill,
+    PowerOff,
+    /// Two machines lose power, or all of them.
+    Blackout,
+    /// Disks stall, and power fails with their writes still pending.
+    Brownout,
+    DiskLoss,
+    /// A copy forgets what only it and the leader had, just as the leader goes away.
+    Amnesia,
+    Pause,
+    Isolation,
+    /// A leader is cut off, with a clock so slow that it does not notice.
+    Zombie,
+    Partition,
+    OneWayCut,
+    Weather,
+    /// Bad weather for one step of a protocol alone.
+    Clog,
+    SlowDisk,
+    Skew,
+    /// One host's clock leaps ahead, and the others do not hear of it in passing.
+    Divergence,
+    Rumour,
+    WorkerKill,
+    WorkerPause,
+    WorkerSkew,
+    Disconnect,
+    Stall,
+}
+
+impl Hazard {
+    #[rustfmt::skip]
+    pub const ALL: &[Self] = {
+        use Hazard::*;
+        &[
+            Kill, PowerOff, Blackout, Brownout, DiskLoss, Amnesia, Pause, Isolation, Zombie,
+            Partition, OneWayCut, Weather, Clog, SlowDisk, Skew, Divergence, Rumour,
+            WorkerKill, WorkerPause, WorkerSkew, Disconnect, Stall,
+        ]
+    };
+    pub const FAILOVERS: &[Self] = &[Self::Kill, Self::PowerOff, Self::Pause, Self::Isolation];
+}
+
+/// One hazard about to befall one node.
+pub struct Strike<'a> {
+    pub world: &'a mut World,
+    pub dice: &'a mut Dice,
+    /// The steps of protocols that there are to clog.
+    pub moments: &'a [&'static str],
+    pub node: NodeId,
+    pub lasts: Duration,
+}
+
+impl Strike<'_> {
+    pub fn inflict(mut self, hazard: Hazard) {
+        let (node, lasts) = (self.node, self.lasts);
+        let other = self.dice.pick(&self.world.nodes());
+        let worker = self.dice.pick(&self.world.workers());
+        let leap = self.dice.span(ms(1), Duration::from_secs(4000));
+        match hazard {
+            Hazard::Kill => self.spell(Fault::Kill(node), Fault::Restart(node, Comeback::Intact)),
+            Hazard::PowerOff => self.power_off(&[node], us(0)),
+            Hazard::Blackout if self.dice.chance(0.4) => self.power_off(&[node, other], us(0)),
+            Hazard::Blackout => self.power_off(&self.world.nodes(), us(0)),
+            Hazard::Brownout => self.brownout(),
+            Hazard::DiskLoss => {
+                let dies = self.dice.span(us(100), ms(100));
+                self.lose_disk(node, dies, dies + lasts);
+            }
+            Hazard::Amnesia => self.amnesia(),
+            Hazard::Pause => self.spell(Fault::Pause(node), Fault::Resume(node)),
+            Hazard::Isolation => self.spell(Fault::Isolate(node), Fault::Heal),
+            Hazard::Zombie => {
+                self.lasts += ms(400);
+                self.spell(Fault::Isolate(node), Fault::Heal);
+                self.skew(us(0), 100);
+            }
+            Hazard::Partition => {
+                let (near, far) = (vec![node, other], self.dice.some_of(&self.world.nodes()));
+                self.world.inflict(Fault::Cut(near.clone(), far.clone()));
+                self.spell(Fault::Cut(far, near), Fault::Heal);
+            }
+            Hazard::OneWayCut => {
+                let mut sides = [vec![node], self.dice.some_of(&self.world.nodes())];
+                sides.rotate_left(self.dice.below(2));
+                let [senders, hearers] = sides;
+                self.spell(Fault::Cut(senders, hearers), Fault::Heal);
+            }
+            Hazard::Weather => self.storm(None, &[0.0, 0.02, 0.1, 0.3]),
+            Hazard::Clog => {
+                let step = self.dice.pick(self.moments);
+                self.storm(Some(step), &[0.0, 0.5, 0.9]);
+            }
+            Hazard::SlowDisk => self.world.inflict(Fault::StallDisk(node, lasts)),
+            Hazard::Skew => {
+                let pace = self.dice.pick(&[1000, 1000, 100, 700, 1500, 4000]);
+                self.skew(leap, pace);
+            }
+            Hazard::Divergence => {
+                self.weather(Weather { muffles_clocks: true, ..Weather::default() });
+                self.skew(leap, 4000);
+            }
+            Hazard::Rumour => self.world.inflict(Fault::Rumour(other, node)),
+            Hazard::WorkerKill => self.world.inflict(Fault::KillWorker(worker)),
+            Hazard::WorkerPause => {
+                self.spell(Fault::PauseWorker(worker), Fault::ResumeWorker(worker))
+            }
+            Hazard::WorkerSkew => self.world.inflict(Fault::SkewWorker(worker, leap)),
+            Hazard::Disconnect => self.world.inflict(Fault::Disconnect(worker)),
+            Hazard::Stall => self.world.inflict(Fault::StallConnection(worker, lasts)),
+        }
+    }
+
+    fn spell(&mut self, fault: Fault, ending: Fault) {
+        self.world.inflict(fault);
+        self.world.inflict_after(self.lasts, ending);
+    }
+
+    fn power_off(&mut self, nodes: &[NodeId], wait: Duration) {
+        for &node in nodes {
+            let back = wait + self.dice.span(self.lasts / 4, self.lasts);
+            self.world.inflict_after(wait, Fault::PowerOff(node));
+            self.world.inflict_after(back, Fault::Restart(node, Comeback::Intact));
+        }
+    }
+
+    /// The one node whose disk keeps working may lose it instead.
+    fn brownout(&mut self) {
+        let (spared, dies) = (self.dice.pick(&self.world.nodes()), self.dice.span(ms(2), ms(100)));
+        let mut stalled = self.world.nodes();
+        if self.dice.chance(0.5) {
+            stalled.retain(|&node| node != spared);
+            self.lose_disk(spared, dies, dies + self.lasts);
+        } else if self.dice.chance(0.5) {
+            stalled = vec![self.node];
+        }
+        for &node in &stalled {
+            self.world.inflict(Fault::StallDisk(node, dies + ms(1)));
+        }
+        self.power_off(&stalled, dies);
+    }
+
+    fn lose_disk(&mut self, node: NodeId, dies: Duration, back: Duration) {
+        let comeback =
+            self.dice.pick(&[Comeback::Old, Comeback::Old, Comeback::Empty, Comeback::Damaged]);
+        if self.dice.chance(0.7) {
+            self.world.inflict(Fault::BackUp(node));
+        }
+        self.world.inflict_after(dies, Fault::Kill(node));
+        self.world.inflict_after(back, Fault::Restart(node, comeback));
+    }
+
+    fn amnesia(&mut self) {
+        let host = placement::home_host(self.node);
+        let [leader, mut forgetful, mut lagging] = self.world.map().hosts[&host][..] else {
+            return;
+        };
+        if self.dice.chance(0.5) {
+            std::mem::swap(&mut forgetful, &mut lagging);
+        }
+        let dies = self.dice.span(ms(5), ms(300));
+        let (back, leaves) =
+            (dies + self.dice.span(us(100), ms(20)), dies + self.dice.span(us(100), ms(100)));
+        self.world.inflict(Fault::Cut(vec![leader], vec![lagging]));
+        self.lose_disk(forgetful, dies, back);
+        self.world.inflict_after(leaves, Fault::Isolate(leader));
+        self.world.inflict_after(leaves + ms(400) + self.lasts, Fault::Heal);
+    }
+
+    fn storm(&mut self, only: Option<&'static str>, odds: &[f64]) {
+        let (loss, lateness) = (self.dice.pick(odds), self.dice.pick(odds));
+        let delay = self.dice.pick(&[ms(8), ms(200), ms(4000), ms(16_000)]);
+        self.weather(Weather { loss, lateness, delay, only, muffles_clocks: false });
+    }
+
+    fn weather(&mut self, weather: Weather) {
+        self.spell(Fault::Weather(weather), Fault::Weather(Weather::default()));
+    }
+
+    fn skew(&mut self, leap: Duration, pace: u64) {
+        self.spell(Fault::Skew(self.node, leap, pace), Fault::Skew(self.node, us(0), 1000));
+    }
+}

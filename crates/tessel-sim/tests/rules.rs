@@ -1,0 +1,315 @@
+//! Each safety rule, and a run that keeps every promise only while the rule is on.
+//!
+//! Where random faults soon show that a rule is off, the test searches seeds. The others are
+//! stories. Worker `i` starts on node `i + 1`, and hosts are led by their homes.
+
+use std::time::Duration;
+
+use rayon::prelude::*;
+use tessel_core::rules::Rule;
+use tessel_sim::Step::*;
+use tessel_sim::check::residue::Fences;
+use tessel_sim::check::{Promise, Verdict};
+use tessel_sim::{Comeback, Fault, Options, Packet, Step, Weather, World, ms, run};
+use tessel_wire::host::Request;
+use tessel_wire::peer::PeerMessage;
+use tessel_wire::{HostId, Key, NodeId, VarId};
+
+const A: Key = VarId::root(HostId(1)).at(0);
+const A2: Key = VarId::root(HostId(1)).at(1);
+const B: Key = VarId::root(HostId(2)).at(0);
+const ONE: NodeId = NodeId(1);
+const TWO: NodeId = NodeId(2);
+/// Further than any two clocks start apart.
+const FAR: Duration = Duration::from_secs(1_000_000);
+
+/// A story that merely went astray would break some other promise.
+fn is_wrong_answer(verdict: &Verdict) -> bool {
+    use Promise::*;
+    verdict.as_ref().is_err_and(|it| matches!(it.promise, Saved | InOrder | Consistent | Woken))
+}
+
+/// Each of these shows in more than one seed in a hundred, so no lucky seed is needed.
+fn seeds_need(rule: Rule) {
+    let options = Options { broken: Some(rule), trace: false };
+    let fails = |&seed: &u64| is_wrong_answer(&run(seed, options).verdict);
+    let seed = (0..3000).into_par_iter().find_any(fails).expect("no seed noticed");
+    run(seed, Options::default()).verdict.unwrap_or_else(|it| panic!("seed {seed}: {it}"));
+}
+
+/// The story goes the same way whatever the delays, so it is told with several.
+fn story_needs(rule: Rule, nodes: usize, story: impl Fn(&mut World) -> Verdict) {
+    for seed in 0..8 {
+        let tell = || {
+            let mut world = World::ready(nodes, 3, seed)?;
+            story(&mut world)?;
+            world.judge(Fences::MayStay)
+        };
+        tell().unwrap_or_else(|violation| panic!("with the rule on, seed {seed}: {violation}"));
+        let verdict = rule.broken_in(tell);
+        assert!(is_wrong_answer(&verdict), "with the rule off, seed {seed}: {verdict:?}");
+    }
+}
+
+/// Runs a transaction, and gives what follows from it a moment to be logged.
+fn transact(world: &mut World, worker: usize, steps: impl Into<Vec<Step>>) -> Verdict {
+    world.complete(worker, steps)?;
+    world.run_for(ms(20));
+    Ok(())
+}
+
+/// Starts a transaction, and lets it get as far as it can.
+fn begin(world: &mut World, worker: usize, steps: impl Into<Vec<Step>>) {
+    world.call(worker, steps);
+    world.run_for(ms(20));
+}
+
+fn power_cycle(world: &mut World, node: NodeId) {
+    world.inflict(Fault::PowerOff(node));
+    world.inflict(Fault::Restart(node, Comeback::Intact));
+}
+
+/// Puts host 2's clock far ahead of the others', which do not hear of it in passing.
+fn set_host_two_ahead(world: &mut World) -> Verdict {
+    world.inflict(Fault::Weather(Weather { muffles_clocks: true, ..Weather::default() }));
+    world.inflict(Fault::Skew(TWO, FAR, 1000));
+    transact(world, 1, [Set(B.var.at(9))])
+}
+
+/// Stops node 1's clock almost dead, so that it believes that it leads for as long as we like.
+fn slow_node_one(world: &mut World, leap: Duration) {
+    world.inflict(Fault::Skew(ONE, leap, 10));
+}
+
+/// Host 1's first leader lives on, cut off, while the next one changes `A`.
+fn depose_unawares(world: &mut World) -> Verdict {
+    transact(world, 0, [Set(A)])?;
+    world.run_for(ms(1200));
+    slow_node_one(world, ms(0));
+    transact(world, 0, [Read(A)])?;
+    world.inflict(Fault::Isolate(ONE));
+    transact(world, 1, [Set(A)])
+}
+
+/// The only copy of host 1 applies a commit, and its disk never gets to it.
+fn commit_ahead_of_disk(world: &mut World) -> Verdict {
+    transact(world, 0, [Set(A.var.at(9))])?;
+    world.inflict(Fault::StallDisk(ONE, ms(5000)));
+    begin(world, 0, [Set(A), Set(A2)]);
+    Ok(())
+}
+
+/// A commit is so slow that its gateway gives up on it, and the call commits by another attempt.
+fn overtaken_commit(world: &mut World) -> Verdict<Packet> {
+    world.hold(|packet| matches!(packet.request(), Some(Request::Commit(_))));
+    begin(world, 0, [Set(B)]);
+    let slow = world.held().remove(0);
+    world.settle()?;
+    Ok(slow)
+}
+
+// Reading.
+
+#[test]
+fn read_waits_for_marks() {
+    seeds_need(Rule::ReadWaitsForMarks);
+}
+
+#[test]
+fn confirm_waits_for_marks() {
+    seeds_need(Rule::ConfirmWaitsForMarks);
+}
+
+#[test]
+fn spans_overlap() {
+    seeds_need(Rule::SpansOverlap);
+}
+
+/// Host 1 vouches for `A` up to `B`'s far later version, and then lets a commit in below that.
+#[test]
+fn confirm_raises_clock() {
+    story_needs(Rule::ConfirmRaisesClock, 2, |world| {
+        set_host_two_ahead(world)?;
+        transact(world, 1, [Set(B)])?;
+        begin(world, 1, [Read(A), Read(B), Sleep(ms(100)), Read(A2)]);
+        transact(world, 0, [Set(A), Set(A2)])?;
+        world.run_for(ms(100));
+        Ok(())
+    });
+}
+
+/// The write of `A` must follow the commit that read it. With a lower stamp it is seen without.
+#[test]
+fn decision_raises_clock() {
+    story_needs(Rule::DecisionRaisesClock, 3, |world| {
+        set_host_two_ahead(world)?;
+        begin(world, 1, [Read(B), Sleep(ms(200)), Read(A)]);
+        transact(world, 2, [Read(A), Set(B)])?;
+        transact(world, 0, [Set(A)])?;
+        world.run_for(ms(200));
+        Ok(())
+    });
+}
+
+/// Host 1 vouches for `A` up to a high stamp, restarts with a low clock, and commits below it.
+#[test]
+fn clock_under_ceiling() {
+    story_needs(Rule::ClockUnderCeiling, 2, |world| {
+        world.inflict(Fault::Skew(ONE, FAR, 1000));
+        transact(world, 0, [Read(A)])?;
+        begin(world, 0, [Read(A), Sleep(ms(2000)), Read(B)]);
+        power_cycle(world, ONE);
+        transact(world, 1, [Set(A), Set(B)])
+    });
+}
+
+/// One half of a commit is read before a crash drops it, and the other half after.
+#[test]
+fn one_term_per_host() {
+    story_needs(Rule::OneTermPerHost, 1, |world| {
+        commit_ahead_of_disk(world)?;
+        begin(world, 1, [Read(A), Sleep(ms(100)), Read(A2)]);
+        world.inflict(Fault::KillWorker(0));
+        power_cycle(world, ONE);
+        Ok(())
+    });
+}
+
+// Committing.
+
+#[test]
+fn vote_waits_for_disk() {
+    seeds_need(Rule::VoteWaitsForDisk);
+}
+
+#[test]
+fn confirm_waits_for_disk() {
+    story_needs(Rule::ConfirmWaitsForDisk, 1, |world| {
+        commit_ahead_of_disk(world)?;
+        begin(world, 1, [Read(A)]);
+        power_cycle(world, ONE);
+        Ok(())
+    });
+}
+
+#[test]
+fn wake_waits_for_disk() {
+    story_needs(Rule::WakeWaitsForDisk, 1, |world| {
+        begin(world, 1, [AwaitChange(A)]);
+        commit_ahead_of_disk(world)?;
+        power_cycle(world, ONE);
+        Ok(())
+    });
+}
+
+#[test]
+fn confirm_checks_lead() {
+    story_needs(Rule::ConfirmChecksLead, 3, |world| {
+        depose_unawares(world)?;
+        begin(world, 0, [Read(A)]);
+        Ok(())
+    });
+}
+
+#[test]
+fn error_is_confirmed() {
+    story_needs(Rule::ErrorIsConfirmed, 3, |world| {
+        depose_unawares(world)?;
+        begin(world, 0, [Read(A), Fail]);
+        Ok(())
+    });
+}
+
+#[test]
+fn reads_are_marked() {
+    seeds_need(Rule::ReadsAreMarked);
+}
+
+#[test]
+fn fence_before_no() {
+    story_needs(Rule::FenceBeforeNo, 2, |world| {
+        let slow = overtaken_commit(world)?;
+        world.pass(slow);
+        Ok(())
+    });
+}
+
+/// As above, but it arrives after its fence has been swept.
+#[test]
+fn watermark_refuses() {
+    story_needs(Rule::WatermarkRefuses, 2, |world| {
+        let slow = overtaken_commit(world)?;
+        world.run_for(ms(30_000));
+        world.pass(slow);
+        Ok(())
+    });
+}
+
+#[test]
+fn prepare_once() {
+    seeds_need(Rule::PrepareOnce);
+}
+
+#[test]
+fn deposed_says_unknown() {
+    seeds_need(Rule::DeposedSaysUnknown);
+}
+
+#[test]
+fn remember_for_worker() {
+    seeds_need(Rule::RememberForWorker);
+}
+
+#[test]
+fn remember_for_hosts() {
+    seeds_need(Rule::RememberForHosts);
+}
+
+/// A deposed leader still holds a prepare that has long been committed and forgotten. It asks, is
+/// told that there is no record, and would drop its marks and show `A` without the commit.
+#[test]
+fn absence_checks_lead() {
+    story_needs(Rule::AbsenceChecksLead, 3, |world| {
+        transact(world, 2, [Set(A), Set(B)])?;
+        world.run_for(ms(1200));
+        slow_node_one(world, ms(0));
+        world.hold(|packet| {
+            packet.to == ONE && matches!(packet.request(), Some(Request::Decide(..)))
+        });
+        transact(world, 2, [Set(A), Set(B)])?;
+        world.hold(|packet| {
+            let among_copies = matches!(packet.message, PeerMessage::Replica(HostId(1), _));
+            among_copies && [packet.from, packet.to].contains(&ONE)
+        });
+        world.run_for(ms(4000));
+        slow_node_one(world, ms(200));
+        world.run_for(ms(20));
+        begin(world, 0, [Read(B), Read(A)]);
+        Ok(())
+    });
+}
+
+#[test]
+fn escrow() {
+    seeds_need(Rule::Escrow);
+}
+
+// Coming back. The replica has stories of its own for these rules and the rest.
+
+#[test]
+fn ask_before_voting() {
+    seeds_need(Rule::AskBeforeVoting);
+}
+
+#[test]
+fn back_no_one_behind() {
+    seeds_need(Rule::BackNoOneBehind);
+}
+
+#[test]
+fn the_documents_name_a_test_for_every_rule() {
+    let table = include_str!("../../../docs/testing.md");
+    for rule in Rule::ALL {
+        assert!(table.contains(&format!("| `{rule:?}` |")), "docs/testing.md lacks {rule:?}");
+    }
+}

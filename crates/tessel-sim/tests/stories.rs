@@ -1,0 +1,184 @@
+//! Promises about load, crowds and long waits, which random seeds are too short or too small to try.
+
+use std::time::Duration;
+
+use tessel_core::worker::Items;
+use tessel_sim::Step::*;
+use tessel_sim::check::Verdict;
+use tessel_sim::check::residue::Fences;
+use tessel_sim::history::{Call, End};
+use tessel_sim::{Comeback, Fault, Patience, Step, World, ms};
+use tessel_wire::worker::Reason;
+use tessel_wire::{Content, HostId, Key, NodeId, Shape, VarId};
+
+const A: Key = VarId::root(HostId(1)).at(0);
+const B: Key = VarId::root(HostId(2)).at(0);
+const C: Key = VarId::root(HostId(3)).at(0);
+const ONE: NodeId = NodeId(1);
+
+/// Tells a story on three nodes, each with a worker, and holds it to every promise.
+fn tell(story: impl Fn(&mut World) -> Verdict) {
+    for seed in 0..4 {
+        let verdict = World::ready(3, 3, seed).and_then(|mut world| {
+            story(&mut world)?;
+            world.judge(Fences::MustGo)
+        });
+        verdict.unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    }
+}
+
+fn the_call(world: &World, call: usize) -> Call {
+    world.history().calls[call].clone()
+}
+
+/// Every worker runs `load` flat out for `span`, and `steps` must commit before that is over.
+fn commits_under(
+    world: &mut World,
+    load: &[Step],
+    span: Duration,
+    steps: &[Step],
+) -> Verdict<Call> {
+    let over = world.now() + span;
+    for worker in [0, 1, 1, 2] {
+        world.repeat(worker, load, span);
+    }
+    world.run_for(ms(20));
+    let call = world.complete(2, steps)?;
+    assert!(world.now() < over, "it starved until the load was over");
+    world.run_for(over - world.now());
+    Ok(the_call(world, call))
+}
+
+#[test]
+fn a_long_transaction_commits_under_writes() {
+    tell(|world| {
+        let long =
+            [Read(A), Sleep(ms(10)), Choose(B, vec![Read(C), Read(A)]), Sleep(ms(10)), Append(C)];
+        let call = commits_under(world, &[Append(A), Set(B), Set(C)], ms(300), &long)?;
+        assert!(call.attempts.len() <= 5, "{call:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_slow_body_keeps_its_turn_for_longer_each_time() {
+    tell(|world| {
+        let slow = [Read(A), Sleep(ms(4500)), Append(A)];
+        commits_under(world, &[Sleep(ms(100)), Set(A)], ms(20_000), &slow).map(drop)
+    });
+}
+
+#[test]
+fn readers_do_not_starve_a_writer() {
+    tell(|world| commits_under(world, &[Read(A), Set(B)], ms(200), &[Set(A), Set(C)]).map(drop));
+}
+
+#[test]
+fn changes_do_not_starve_an_exact_count() {
+    tell(|world| {
+        let counter = |host| Create(HostId(host), Shape::One(Content::Count(0)));
+        let keys: Vec<_> =
+            world.create(0, [counter(1), counter(2)])?.into_iter().map(VarId::head).collect();
+        let exact = [Count(keys[0]), Count(keys[1]), Set(C)];
+        commits_under(world, &[Add(keys[0], 1), Add(keys[1], 1)], ms(200), &exact).map(drop)
+    });
+}
+
+#[test]
+fn a_paused_or_dead_worker_soon_loses_its_turn() {
+    for fault in [Fault::PauseWorker(1), Fault::KillWorker(1)] {
+        tell(|world| {
+            let holder = world.call(1, [Read(A), Sleep(ms(50)), Append(A)]);
+            world.run_for(ms(10));
+            world.complete(0, [Set(A)])?;
+            world.run_until("a rerun", |world| the_call(world, holder).attempts.len() == 2)?;
+            world.inflict(fault.clone());
+            let call = world.complete(2, [Append(A)])?;
+            let call = the_call(world, call);
+            assert!(call.ended() - call.began < ms(120), "{call:?}");
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn outcomes_and_fences_do_not_pile_up_behind_a_paused_worker() {
+    tell(|world| {
+        world.call(1, [Set(A), Set(B)]);
+        world.run_until("its commit to leave", |world| !world.history().commits.is_empty())?;
+        world.inflict(Fault::PauseWorker(1));
+        world.repeat(2, [Set(A), Set(B), Sleep(ms(5))], ms(2000));
+        for _ in 0..10 {
+            world.run_for(ms(200));
+            world.inflict(Fault::Disconnect(2));
+        }
+        world.run_for(ms(20_000));
+        let copies =
+            world.nodes().into_iter().flat_map(|id| world.node(id).unwrap().status().copies);
+        assert!(copies.map(|copy| copy.outcomes).max() <= Some(1));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_doubt_is_resolved_by_another_worker_much_later_and_twice() {
+    tell(|world| {
+        world.complete(0, [Read(B)])?;
+        world.hold(|packet| packet.reply().is_some());
+        let call = world.call_with(0, [Set(A), Set(B)], Patience::Deadline(ms(50)));
+        world.run_for(ms(60));
+        let Some((_, End::InDoubt(id))) = the_call(world, call).end else {
+            panic!("it is not in doubt")
+        };
+        world.mend();
+        for worker in [1, 2] {
+            world.run_for(ms(60_000));
+            world.nodes().into_iter().for_each(|node| world.inflict(Fault::PowerOff(node)));
+            world.settle()?;
+            world.resolve(worker, id);
+        }
+        world
+            .run_until("both answers", |world| world.history().commits[&id].verdicts.len() >= 2)?;
+        assert!(world.history().commits[&id].stamp().is_some());
+        Ok(())
+    });
+}
+
+#[test]
+fn a_crowd_wakes_in_time_though_the_host_dies_right_after_the_commit() {
+    for fault in [Fault::Kill(ONE), Fault::PowerOff(ONE), Fault::Pause(ONE), Fault::Isolate(ONE)] {
+        tell(|world| {
+            let bag = Items::Bag(world.create(0, [Create(HostId(1), Shape::Bag)])?[0]);
+            for worker in [1, 2].repeat(40) {
+                world.call(worker, [AwaitChange(A)]);
+                world.call(worker, [AwaitChange(A), Retry]);
+                world.call(worker, [Pop(bag)]);
+            }
+            world.run_for(ms(1500));
+            world.complete(2, [Set(A), Put(bag), Set(B)])?;
+            world.inflict(fault.clone());
+            world.run_for(ms(2000));
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_long_park_sleeps_through_restarts_and_wakes_for_a_change() {
+    tell(|world| {
+        let parked = world.call(1, [AwaitChange(A)]);
+        for node in world.nodes() {
+            world.run_for(ms(70_000));
+            world.inflict(Fault::Kill(node));
+            world.inflict_after(ms(1000), Fault::Restart(node, Comeback::Empty));
+        }
+        world.run_for(ms(70_000));
+        world.complete(0, [Rewrite(A), Set(B)])?;
+        world.run_for(ms(1000));
+        assert_eq!(the_call(world, parked).attempts.len(), 1);
+        world.complete(0, [Set(A)])?;
+        world.run_for(ms(1000));
+        assert_eq!(the_call(world, parked).attempts[1].reason, Reason::Woken);
+        Ok(())
+    });
+}
