@@ -32,7 +32,15 @@ pub struct Hardware {
 impl Hardware {
     /// Quick, ordinary machines, for a story to go wrong on.
     pub fn plain(nodes: usize, workers: usize) -> Self {
-        Self { nodes, workers, latency: us(400), reorders: false, flush: us(400), log_limit: 1000, encodes: true }
+        Self {
+            nodes,
+            workers,
+            latency: us(400),
+            reorders: false,
+            flush: us(400),
+            log_limit: 1000,
+            encodes: true,
+        }
     }
 }
 
@@ -70,7 +78,7 @@ impl Plan {
             flush: dice.span(us(100), ms(4)),
             log_limit: dice.pick(&[4, 20, 100, 1000]),
             encodes: dice.chance(0.2),
-reorders: dice.chance(0.6),
+            reorders: dice.chance(0.6),
         };
         let (hazards, lull) = match dice.below(10) {
             0 => (Vec::new(), ms(1000)),

@@ -11,7 +11,8 @@ type Verdict = Result<(), &'static str>;
 pub fn request(conn: &Conn, message: &FromWorker) -> Verdict {
     let has_room = conn.open.len() - conn.parked < limits::OPEN_REQUESTS;
     let has_room = match &message.request {
-        Request::Query { queries, .. } => {
+        Request::Query { ticket, queries, .. } => {
+            stamp(ticket.drawn)?;
             queries.iter().try_for_each(|(_, query)| stamp(query.at()))?;
             require(!queries.is_empty(), "a query must name a host").map(|()| has_room)?
         }

@@ -143,6 +143,8 @@ impl Gateway {
         }
         match message.request {
             Request::Query { ticket, attempt, queries } => {
+                // If its worker's clock is ahead, every new ticket would otherwise be the older.
+                self.clock.observe(ticket.drawn, now);
                 self.open(caller, Open::Query(ticket));
                 self.turns.note_query(conn, ticket, attempt, &queries, now);
                 self.scatter(caller, ticket, queries, now);
