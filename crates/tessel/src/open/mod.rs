@@ -51,8 +51,8 @@ pub struct NodeOptions {
 }
 
 impl NodeOptions {
-    /// The node keeps its data in `folder`, which is created if need be. What is not set here stays
-    /// as it was when the folder was last opened.
+    /// The node keeps its data in `folder`, which is created if need be. Its address, machine
+    /// and permanence stay as they were when the folder was last opened, unless they are set here.
     pub fn new(folder: impl Into<PathBuf>) -> Self {
         let (listen, advertise, permanent, machine) = Default::default();
         Self { folder: folder.into(), listen, advertise, seeds: Vec::new(), permanent, machine }

@@ -316,3 +316,28 @@ async fn branches_nest_deeply_inside_a_spawned_task() {
     });
     assert_eq!(depth.await.unwrap(), 8);
 }
+
+/// As above: async closures easily make a future that the compiler cannot prove `Send`.
+#[tokio::test]
+async fn every_kind_of_call_can_be_spawned() {
+    let folder = tempfile::tempdir().unwrap();
+    let calls = tokio::spawn(async move {
+        let node = tessel::NodeOptions::new(folder.path()).listen("127.0.0.1:0").open().await?;
+        let tessel = Tessel::connect(&node.address().unwrap_or_default()).await?;
+        let (array, queue) = (tessel.array(2, 1).await?, tessel.bounded_queue::<i32>(2).await?);
+        tessel.register("queue", &queue).await?;
+        tessel.replace("queue", &tessel.wait_for::<tessel::AnyHandle>("queue").await?).await?;
+        assert_eq!((tessel.names("").await?.len(), tessel.hosts().await?.len()), (1, 1));
+        let cells: Vec<_> = array.iter().collect();
+        let body = async |tx: &Tx| {
+            let sum: i32 = tx.read_many(cells.iter().filter(|_| true)).await?.into_iter().sum();
+            tx.catch::<_, Saw>(async |tx| queue.push(tx, &sum).await).await??;
+            queue.len(tx).await
+        };
+        tessel.atomically_within(PATIENCE, body).await?;
+        let len = tessel.atomically_until(sleep(PATIENCE), body).await;
+        tessel.close().await;
+        len
+    });
+    assert_eq!(calls.await.unwrap().unwrap(), 2);
+}
