@@ -54,6 +54,8 @@ enum Command {
     /// Measure a workload, and check its answers
     #[command(subcommand)]
     Bench(Box<tessel_bench::Command>),
+    /// Check every promise while nodes, workers, disks and the network fail
+    Torture(tessel_torture::Torture),
 }
 
 fn main() -> ExitCode {
@@ -81,6 +83,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Resolve(resolve) => resolve.run(),
         Command::Override(order) => order.run(),
         Command::Bench(scenario) => return tessel_bench::run(*scenario),
+        Command::Torture(torture) => return torture.run(),
     }?;
     Ok(ExitCode::SUCCESS)
 }

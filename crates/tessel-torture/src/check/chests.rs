@@ -1,0 +1,127 @@
+//! Bags and queues, against their sequential model (P1, P2).
+//!
+//! Items are unique, so a history fits the model if each item is taken exactly once and not before
+//! it was put, no item of a queue overtakes one that was surely ahead of it, and every count, "empty"
+//! included, lies between the items that were surely there and those that may have been.
+
+use std::collections::BTreeMap;
+
+use super::{Findings, Promise};
+use crate::journal::{Job, Nanos};
+use crate::record::{Call, Record};
+use crate::world::{CAPACITY, CHESTS, is_bag, is_bounded};
+
+/// An item's time in a chest.
+struct Stay<'a> {
+    item: i64,
+    put: &'a Call,
+    take: &'a Call,
+}
+
+pub fn check(record: &Record, findings: &mut Findings) {
+    // The last reading empties every chest.
+    if record.closing.is_none() {
+        return;
+    }
+    for chest in 0..CHESTS {
+        let stays = stays(record, chest, findings);
+        if !is_bag(chest) {
+            check_order(chest, &stays, findings);
+        }
+        check_counts(record, chest, &stays, findings);
+    }
+}
+
+/// In the order of the items, and so in the order that one call put them.
+fn stays<'a>(record: &'a Record, chest: usize, findings: &mut Findings) -> Vec<Stay<'a>> {
+    let puts = record
+        .committed()
+        .flat_map(|call| put_by(call, chest).iter().map(move |&item| (item, call)));
+    let mut puts: BTreeMap<_, _> = puts.collect();
+    let mut stays = Vec::new();
+    for take in record.committed() {
+        let Some((_, item)) = take.saw().taken.filter(|&(from, _)| from == chest) else { continue };
+        findings.count("items_taken");
+        match puts.remove(&item) {
+            Some(put) if put.start <= take.known => stays.push(Stay { item, put, take }),
+            _ => findings
+                .broke(Promise::P2, format!("{take} got {item}, which was not in chest {chest}")),
+        }
+    }
+    for (item, put) in puts {
+        findings.broke(Promise::P1, format!("item {item} of {put} was lost"));
+    }
+    stays.sort_by_key(|stay| stay.item);
+    stays
+}
+
+fn put_by(call: &Call, into: usize) -> &[i64] {
+    match &call.job {
+        Job::Put { chest, items } if *chest == into => items,
+        Job::Take { pass_on: Some((chest, item)), .. } if *chest == into && call.saw().tallied => {
+            std::slice::from_ref(item)
+        }
+        _ => &[],
+    }
+}
+
+fn check_order(chest: usize, stays: &[Stay], findings: &mut Findings) {
+    let mut compare = |ahead: &Stay, behind: &Stay| {
+        if behind.take.known < ahead.take.start {
+            let what = format!("in queue {chest}, {} overtook {}", behind.item, ahead.item);
+            findings.broke(Promise::P2, what);
+        }
+    };
+    for together in stays.chunk_by(|a, b| std::ptr::eq(a.put, b.put)) {
+        for (place, ahead) in together.iter().enumerate() {
+            together[place + 1..].iter().for_each(|behind| compare(ahead, behind));
+        }
+    }
+    // Of the items that were in before a put began, only the one taken last need be compared.
+    let (mut by_start, mut by_end): (Vec<_>, Vec<_>) =
+        stays.iter().map(|stay| (stay, stay)).unzip();
+    by_start.sort_by_key(|stay| stay.put.start);
+    by_end.sort_by_key(|stay| stay.put.known);
+    let (mut earlier, mut slowest) = (by_end.into_iter().peekable(), None::<&Stay>);
+    for behind in by_start {
+        while let Some(ahead) = earlier.next_if(|ahead| ahead.put.known < behind.put.start) {
+            slowest =
+                slowest.filter(|slowest| slowest.take.start > ahead.take.start).or(Some(ahead));
+        }
+        slowest.inspect(|ahead| compare(ahead, behind));
+    }
+}
+
+fn check_counts(record: &Record, chest: usize, stays: &[Stay], findings: &mut Findings) {
+    let times = |of: fn(&Stay) -> Nanos| {
+        let mut times: Vec<_> = stays.iter().map(of).collect();
+        times.sort_unstable();
+        move |before: Nanos| times.partition_point(|&at| at < before) as i64
+    };
+    let (maybe_put, surely_put) = (times(|stay| stay.put.start), times(|stay| stay.put.known));
+    let (maybe_taken, surely_taken) =
+        (times(|stay| stay.take.start), times(|stay| stay.take.known));
+    let room = if is_bounded(chest) { CAPACITY.cast_signed() } else { i64::MAX };
+    for call in record.committed() {
+        let Some(count) = count_by(call, chest) else { continue };
+        let least = (surely_put(call.start) - maybe_taken(call.known)).max(0);
+        let most = (maybe_put(call.known) - surely_taken(call.start)).min(room);
+        if !(least..=most).contains(&count) {
+            let what =
+                format!("{call} found {count} items in chest {chest}, not {least} to {most}");
+            findings.broke(Promise::P2, what);
+        }
+    }
+}
+
+fn count_by(call: &Call, of: usize) -> Option<i64> {
+    match &call.job {
+        Job::Count { chest } if *chest == of => call.saw().counts.first().copied(),
+        Job::Take { chests, .. } => {
+            let source = call.saw().taken.map(|(chest, _)| chest);
+            let mut passed_over = chests.iter().take_while(|&&chest| Some(chest) != source);
+            passed_over.any(|&chest| chest == of).then_some(0)
+        }
+        _ => None,
+    }
+}

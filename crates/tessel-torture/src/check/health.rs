@@ -1,0 +1,136 @@
+//! Which time counts against a promise that has a limit.
+//!
+//! The limit starts afresh whenever a trouble that the promise excuses ends, so what counts is the
+//! longest stretch without one. If that is over the limit by less than the machine itself stalled
+//! in it, the run says so, and blames no one.
+
+use std::collections::HashMap;
+use std::ops::Range;
+
+use super::{Findings, Promise, Violation};
+use crate::journal::{MILLISECOND, Nanos};
+use crate::record::{Record, Scope, Trouble};
+
+/// Sorted, and not overlapping.
+#[derive(Default)]
+pub struct Spans(Vec<Range<Nanos>>);
+
+pub struct Health {
+    excuses: HashMap<usize, Spans>,
+    /// Whenever the cluster was not whole and settled.
+    pub unsettled: Spans,
+    pub stalls: Spans,
+}
+
+/// A promise's limit, and the figure that reports how close the run came.
+pub struct Limit {
+    pub promise: Promise,
+    pub most: Nanos,
+    pub figure: &'static str,
+}
+
+impl Health {
+    pub fn of(record: &Record) -> Option<Self> {
+        let troubles = record.troubles.as_ref()?;
+        let mut excuses = HashMap::new();
+        for call in &record.calls {
+            let attachments = record.attachments.get(&call.process).map_or(&[][..], |all| all);
+            let spans =
+                troubles.iter().flat_map(|trouble| felt(trouble, call.process, attachments));
+            excuses.entry(call.process).or_insert_with(|| Spans::of(spans));
+        }
+        let of_nodes =
+            troubles.iter().filter(|trouble| !matches!(trouble.scope, Scope::Process(_)));
+        let unsettled = Spans::of(of_nodes.map(|trouble| trouble.span.clone()));
+        Some(Self { excuses, unsettled, stalls: Spans::of(record.stalls.iter().cloned()) })
+    }
+
+    /// When a process was paused or cut off, or a host may have had no majority.
+    pub fn excuses(&self, process: usize) -> &Spans {
+        &self.excuses[&process]
+    }
+
+    /// Holds a wait to a limit.
+    pub fn time(
+        &self,
+        wait: Range<Nanos>,
+        excuses: &Spans,
+        limit: &Limit,
+        findings: &mut Findings,
+        what: impl Fn() -> String,
+    ) {
+        let length = |span: &Range<Nanos>| span.end - span.start;
+        let stretches = excuses.gaps(wait);
+        let Some(gross) = stretches.iter().map(length).max() else { return };
+        let net = stretches.into_iter().map(|span| self.stalls.gaps(span).iter().map(length).sum());
+        let net: Nanos = net.max().unwrap_or(0);
+        findings.most(limit.figure, gross / MILLISECOND);
+        if gross <= limit.most {
+            return;
+        }
+        let stalled_ms = (gross - net) / MILLISECOND;
+        let what = format!(
+            "{} for {} ms, and the machine stalled for {stalled_ms}",
+            what(),
+            gross / MILLISECOND
+        );
+        if net > limit.most {
+            findings.violations.push(Violation { promise: limit.promise, timed: true, what });
+        } else {
+            findings.starved.push(what);
+        }
+    }
+}
+
+fn felt(
+    trouble: &Trouble,
+    process: usize,
+    attachments: &[(Nanos, tessel::NodeId)],
+) -> Vec<Range<Nanos>> {
+    let Range { start, end } = trouble.span;
+    match trouble.scope {
+        Scope::Cluster => vec![trouble.span.clone()],
+        Scope::Process(troubled) if troubled == process => vec![trouble.span.clone()],
+        Scope::Node(troubled) => {
+            let departures = attachments.iter().skip(1).map(|&(at, _)| at).chain([Nanos::MAX]);
+            let visits =
+                attachments.iter().zip(departures).filter(|((_, node), _)| *node == troubled);
+            visits.map(|(&(came, _), left)| came.max(start)..left.min(end)).collect()
+        }
+        Scope::Process(_) | Scope::Failover => Vec::new(),
+    }
+}
+
+impl Spans {
+    fn of(spans: impl Iterator<Item = Range<Nanos>>) -> Self {
+        let mut spans: Vec<_> = spans.filter(|span| !span.is_empty()).collect();
+        spans.sort_by_key(|span| span.start);
+        spans.dedup_by(|next, last| {
+            let overlaps = next.start <= last.end;
+            last.end = if overlaps { last.end.max(next.end) } else { last.end };
+            overlaps
+        });
+        Self(spans)
+    }
+
+    pub fn touches(&self, span: &Range<Nanos>) -> bool {
+        self.after(span.start).first().is_some_and(|next| next.start < span.end)
+    }
+
+    /// The parts of `span` that these do not cover.
+    fn gaps(&self, mut span: Range<Nanos>) -> Vec<Range<Nanos>> {
+        let mut gaps = Vec::new();
+        for covered in self.after(span.start).iter().take_while(|covered| covered.start < span.end)
+        {
+            gaps.push(span.start..covered.start);
+            span.start = covered.end;
+        }
+        gaps.push(span);
+        gaps.retain(|gap| !gap.is_empty());
+        gaps
+    }
+
+    fn after(&self, at: Nanos) -> &[Range<Nanos>] {
+        &self.0[self.0.partition_point(|span| span.end <= at)..]
+    }
+}

@@ -1,0 +1,29 @@
+//! The hot variable counts its commits: each saw the one before, in the order of real time (P2).
+
+use super::{Findings, Promise};
+use crate::journal::Job;
+use crate::record::Record;
+
+pub fn check(record: &Record, findings: &mut Findings) {
+    if record.closing.is_none() {
+        return;
+    }
+    let mut bumps: Vec<_> =
+        record.committed().filter(|call| matches!(call.job, Job::Bump { .. })).collect();
+    bumps.sort_by_key(|call| call.saw().counts.first());
+    let mut latest_start = 0;
+    for (call, expected) in bumps.into_iter().zip(0..) {
+        if call.saw().counts != [expected] {
+            let what = format!(
+                "commit {expected} of the hot variable, {call}, saw {:?}",
+                call.saw().counts
+            );
+            return findings.broke(Promise::P2, what);
+        }
+        if call.known < latest_start {
+            findings
+                .broke(Promise::P2, format!("{call} saw a commit that began after it had ended"));
+        }
+        latest_start = call.start.max(latest_start);
+    }
+}

@@ -1,0 +1,57 @@
+//! P6: every call commits or parks soon, in few attempts, whoever is paused or killed.
+
+use super::health::{Health, Limit};
+use super::{Findings, Promise, Violation};
+use crate::journal::{Job, MILLISECOND, Nanos, SECOND};
+use crate::record::{Call, Record};
+
+/// From a call's start or wakeup until it returns or parks. It leaves room for one failover.
+const CALL: Limit = Limit { promise: Promise::P6, most: 2 * SECOND, figure: "slowest_call_ms" };
+/// From the halt of a turn's holder to the next commit of that variable. The turn is lost within
+/// 100 ms, and the next in line, which may be a long transaction, must then run and commit.
+const HANDOVER: Limit =
+    Limit { promise: Promise::P6, most: 500 * MILLISECOND, figure: "slowest_handover_ms" };
+/// A rerun loses only to an older transaction, and few are older.
+const ATTEMPTS: u64 = 20;
+
+pub fn check(record: &Record, health: &Health, findings: &mut Findings) {
+    for call in &record.calls {
+        check_call(call, health, findings);
+    }
+    let bumps: Vec<_> =
+        record.committed().filter(|call| matches!(call.job, Job::Bump { .. })).collect();
+    for &halt in &record.halts {
+        let later =
+            bumps.iter().filter(|call| call.attempts.last().is_some_and(|last| last.end > halt));
+        let Some(next) = later.map(|call| call.known).min() else { continue };
+        findings.count("handovers");
+        let what = || format!("a holder that halted at {halt} kept everyone from the hot variable");
+        health.time(halt..next, &health.unsettled, &HANDOVER, findings, what);
+    }
+}
+
+fn check_call(call: &Call, health: &Health, findings: &mut Findings) {
+    let excuses = health.excuses(call.process);
+    let time = |span: std::ops::Range<Nanos>, findings: &mut Findings| {
+        health.time(span, excuses, &CALL, findings, || format!("{call} made no progress"));
+    };
+    if call.attempts.is_empty() {
+        time(call.start..call.ended(), findings);
+    }
+    for (place, run) in call.attempts.split_inclusive(|attempt| attempt.saw.parked).enumerate() {
+        let (first, last) = (&run[0], &run[run.len() - 1]);
+        let start = if place == 0 { call.start } else { first.start };
+        time(start..if last.saw.parked { last.end } else { call.ended() }, findings);
+
+        // An attempt that a fault or a stall met may have lost its turns through no one's failing.
+        let lost = run.windows(2).map(|pair| pair[0].start..pair[1].start);
+        let upsets = [excuses, &health.unsettled, &health.stalls];
+        let attempts =
+            1 + lost.filter(|span| !upsets.iter().any(|upset| upset.touches(span))).count() as u64;
+        findings.most("most_attempts", attempts);
+        if attempts > ATTEMPTS {
+            let what = format!("{call} took {attempts} attempts in calm");
+            findings.violations.push(Violation { promise: Promise::P6, timed: true, what });
+        }
+    }
+}

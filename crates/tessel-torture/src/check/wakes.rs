@@ -1,0 +1,134 @@
+//! Both halves of P4: a parked transaction reruns within a second of a change, and never without one.
+
+use std::collections::HashMap;
+
+use tessel::Reason;
+
+use super::health::{Health, Limit};
+use super::{Findings, Promise};
+use crate::journal::{Attempt, Job, Nanos, SECOND};
+use crate::record::{Call, Fate, Record};
+
+const WAKE: Limit = Limit { promise: Promise::P4, most: SECOND, figure: "slowest_wake_ms" };
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Watched {
+    Bell(usize),
+    Chest(usize),
+}
+
+/// Something that rises with each change of a variable, and when that change was known to be done.
+/// For a bell it is the count that the change found, and for a chest the time that it began.
+type Change = (u64, Nanos);
+
+pub fn check_delays(record: &Record, health: &Health, findings: &mut Findings) {
+    let changes = changes(record);
+    for call in &record.calls {
+        for (place, attempt) in call.attempts.iter().enumerate().filter(|(_, each)| each.saw.parked)
+        {
+            let first_unseen = watches(call, attempt).into_iter().filter_map(|(watched, seen)| {
+                let changes = changes.get(&watched)?;
+                Some(changes.get(changes.partition_point(|&(mark, _)| mark < seen))?.1)
+            });
+            let Some(changed) = first_unseen.min() else { continue };
+            let rerun = call.attempts.get(place + 1).map_or(call.ended(), |next| next.start);
+            findings.count("wakes_timed");
+            let what = || format!("{call} stayed parked after a commit at {changed}");
+            health.time(
+                changed.max(attempt.end)..rerun,
+                health.excuses(call.process),
+                &WAKE,
+                findings,
+                what,
+            );
+        }
+    }
+}
+
+/// Each variable's changes in order, each with the earliest time at which it or a later one was done.
+fn changes(record: &Record) -> HashMap<Watched, Vec<Change>> {
+    let mut all: HashMap<_, Vec<Change>> = HashMap::new();
+    for call in record.committed().filter(|call| call.saw().tallied) {
+        let mut note = |watched, mark| all.entry(watched).or_default().push((mark, call.known));
+        match &call.job {
+            Job::Ring { bells } => {
+                counts(bells, &call.saw().counts).for_each(|(bell, count)| note(bell, count))
+            }
+            Job::Put { chest, .. } => note(Watched::Chest(*chest), call.start),
+            // Taking from a chest and putting back into it leaves its count as it was.
+            Job::Take { pass_on, .. } => match (call.saw().taken, pass_on) {
+                (Some((from, _)), Some((to, _))) if from == *to => {}
+                (taken, put) => taken
+                    .iter()
+                    .chain(put)
+                    .for_each(|&(chest, _)| note(Watched::Chest(chest), call.start)),
+            },
+            _ => {}
+        }
+    }
+    for changes in all.values_mut() {
+        changes.sort_unstable();
+        let mut earliest = Nanos::MAX;
+        for (_, done) in changes.iter_mut().rev() {
+            earliest = earliest.min(*done);
+            *done = earliest;
+        }
+    }
+    all
+}
+
+/// What a parked attempt read, and the least mark of a change that it cannot have seen.
+fn watches(call: &Call, attempt: &Attempt) -> Vec<(Watched, u64)> {
+    let chest = |&chest: &usize| (Watched::Chest(chest), attempt.end);
+    match &call.job {
+        Job::Wait { bells } => counts(bells, &attempt.saw.counts).collect(),
+        Job::Take { chests, .. } => chests.iter().map(chest).collect(),
+        Job::Put { chest: full, .. } => vec![chest(full)],
+        _ => Vec::new(),
+    }
+}
+
+fn counts(bells: &[usize], counts: &[i64]) -> impl Iterator<Item = (Watched, u64)> {
+    bells.iter().zip(counts).map(|(&bell, count)| (Watched::Bell(bell), count.cast_unsigned()))
+}
+
+/// A waiter may rerun only if it then sees another count, or if a ring was under way, which it may
+/// have seen before it was durable. That holds whatever reason the rerun is given.
+pub fn check_causes(record: &Record, findings: &mut Findings) {
+    let rings = record.calls.iter().filter(|call| call.fate != Fate::Fail).filter_map(|call| {
+        match &call.job {
+            Job::Ring { bells } => Some((bells, call)),
+            _ => None,
+        }
+    });
+    let rings: Vec<_> = rings.collect();
+    for call in &record.calls {
+        let mut parked = false;
+        for attempt in &call.attempts {
+            if attempt.reason == Reason::Woken && !parked {
+                findings.broke(Promise::P4, format!("{call} was woken without having parked"));
+            }
+            parked = attempt.saw.parked;
+        }
+        let Job::Wait { bells } = &call.job else { continue };
+        let whole: Vec<_> =
+            call.attempts.iter().filter(|each| each.saw.counts.len() == bells.len()).collect();
+        for (before, after) in
+            whole.iter().zip(whole.iter().skip(1)).filter(|(before, _)| before.saw.parked)
+        {
+            findings.count("wakes_explained");
+            let was_ringing = rings.iter().any(|(rung, ring)| {
+                ring.start < after.end
+                    && ring.known > before.start
+                    && rung.iter().any(|bell| bells.contains(bell))
+            });
+            if before.saw.counts == after.saw.counts && !was_ringing {
+                let what = format!(
+                    "{call} reran at {} as {:?}, though nothing had changed",
+                    after.start, after.reason
+                );
+                findings.broke(Promise::P4, what);
+            }
+        }
+    }
+}

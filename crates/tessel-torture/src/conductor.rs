@@ -1,0 +1,95 @@
+//! The run's own client, process 0. It makes the world before the load and reads it all afterwards.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures_util::future::try_join_all;
+use tessel::{TCounter, Tessel};
+use tokio::runtime::Runtime;
+use tokio::time::{sleep, timeout};
+
+use crate::PATIENCE;
+use crate::journal::{Job, Journal, Step, now};
+use crate::record::Closing;
+use crate::worker::{Client, Worker, persist};
+use crate::world::{BELLS_PER_HOST, CHESTS, TASKS, World};
+
+pub struct Conductor<'a> {
+    runtime: &'a Runtime,
+    client: Client,
+    /// What to start workers with.
+    pub orders: Worker,
+}
+
+impl<'a> Conductor<'a> {
+    /// Makes a world for `seconds` of load by `workers`, and by those that replace them.
+    pub fn begin(
+        runtime: &'a Runtime,
+        addresses: &[String],
+        run: &Path,
+        seed: u64,
+        seconds: u64,
+        workers: usize,
+    ) -> Result<Self> {
+        let name = format!("torture/{:016x}", rand::random::<u64>());
+        // A run may overstay, and then takes up to twice as long.
+        let (seconds, processes) = (2 * seconds + 10, workers + 2 * seconds as usize + 20);
+        let (tessel, world) = runtime.block_on(async {
+            let tessel = Tessel::connect(addresses).await?;
+            let hosts = tessel.hosts().await?;
+            let create = async |tx: &tessel::Tx| {
+                let world = World::create(tx, &hosts, now(), seconds, processes)?;
+                tx.register(&name, &tx.var(world.clone())?).await?;
+                Ok(world)
+            };
+            let world = persist(async || tessel.atomically(create).await).await?;
+            anyhow::Ok((tessel, world))
+        })?;
+        let client = Client::new(tessel, world, Journal::create(run, 0)?, 0);
+        let orders =
+            Worker { run: run.into(), world: name, addresses: String::new(), process: 0, seed };
+        Ok(Self { runtime, client, orders })
+    }
+
+    /// Rings every bell of the host at this place.
+    pub fn ring(&self, place: usize) {
+        let bells = (place * BELLS_PER_HOST..(place + 1) * BELLS_PER_HOST).collect();
+        let stop = async { sleep(Duration::from_secs(2)).await };
+        self.runtime.block_on(self.client.call(0, &Job::Ring { bells }, stop));
+    }
+
+    /// Resolves every doubt once more, and reads everything that `processes` processes wrote.
+    pub fn close(&self, doubts: &[String], processes: usize) -> Result<Closing> {
+        let close = async { timeout(5 * PATIENCE, self.read_all(doubts, processes)).await };
+        self.runtime.block_on(close).context("the last reading did not end")?
+    }
+
+    async fn read_all(&self, doubts: &[String], processes: usize) -> Result<Closing> {
+        let Self { client, .. } = self;
+        for doubts in doubts.chunks(64) {
+            try_join_all(doubts.iter().map(|doubt| persist(async || client.resolve(doubt).await)))
+                .await?;
+        }
+        let mut closing = Closing { start: now(), ..Closing::default() };
+        for tallies in &client.world.tallies {
+            let used: Vec<TCounter> = tallies.iter().take(processes * TASKS).collect();
+            let read =
+                async || client.tessel.atomically(async |tx| tx.read_many(&used).await).await;
+            for (place, count) in persist(read).await?.into_iter().enumerate() {
+                *closing.tallies.entry((place / TASKS, place % TASKS)).or_default() += count;
+            }
+        }
+        client.insist(0, &Job::Bump { long: true }).await;
+        for chest in 0..CHESTS {
+            let take = Job::Take { chests: vec![chest], wait: false, pass_on: None };
+            while client.insist(0, &take).await.taken.is_some() {}
+        }
+        for era in 0..client.world.eras {
+            let reads = client.world.keys(era).map(|key| Step { key, append: None });
+            client.insist(0, &Job::Lists(reads.collect())).await;
+        }
+        client.tessel.unregister(&self.orders.world).await?;
+        Ok(closing)
+    }
+}

@@ -1,0 +1,134 @@
+//! The worker processes of a run. Each has a seat, which a new process takes if it is killed.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+use std::{env, thread};
+
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
+
+use crate::check::{Promise, Violation};
+use crate::worker::{HALT, Worker};
+
+pub struct Crew {
+    /// What every worker is told. Its process number is the last one used.
+    orders: Worker,
+    env: Vec<(String, String)>,
+    pub seats: Vec<Seat>,
+    pub violations: Vec<Violation>,
+}
+
+pub struct Seat {
+    addresses: String,
+    pub process: usize,
+    child: Child,
+}
+
+impl Crew {
+    /// Starts one worker for each list of addresses.
+    pub fn start(
+        orders: Worker,
+        addresses: Vec<String>,
+        env: Vec<(String, String)>,
+    ) -> io::Result<Self> {
+        let mut crew = Self { orders, env, seats: Vec::new(), violations: Vec::new() };
+        for addresses in addresses {
+            let seat = crew.hire(addresses)?;
+            crew.seats.push(seat);
+        }
+        Ok(crew)
+    }
+
+    /// How many processes have worked, counting the run's own, which is process 0.
+    pub fn processes(&self) -> usize {
+        self.orders.process + 1
+    }
+
+    /// Kills a worker, and starts another in its seat.
+    pub fn replace(&mut self, seat: usize) -> io::Result<()> {
+        if self.seats[seat].child.try_wait()?.is_some() {
+            self.blame(seat, "stopped by itself");
+        }
+        self.seats[seat] = self.hire(self.seats[seat].addresses.clone())?;
+        Ok(())
+    }
+
+    /// Tells these workers to finish, and waits for them. One that does not in time is killed.
+    pub fn dismiss(&mut self, seats: std::ops::Range<usize>, patience: Duration) -> io::Result<()> {
+        let deadline = Instant::now() + patience;
+        self.seats[seats.clone()].iter_mut().for_each(|seat| seat.child.stdin = None);
+        for seat in seats {
+            let child = &mut self.seats[seat].child;
+            while child.try_wait()?.is_none() && Instant::now() < deadline {
+                thread::sleep(Duration::from_millis(20));
+            }
+            match child.try_wait()? {
+                Some(status) if status.success() => {}
+                Some(_) => self.blame(seat, "stopped by itself"),
+                None => {
+                    child.kill()?;
+                    self.blame(seat, "still had calls open long after the last fault");
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn hire(&mut self, addresses: String) -> io::Result<Seat> {
+        self.orders.process += 1;
+        let Worker { run, world, process, seed, .. } = &self.orders;
+        let mut command = Command::new(env::current_exe()?);
+        command.args(["torture", "worker"]).arg(run).args([world, &addresses]);
+        command.args([process.to_string(), seed.to_string()]).envs(self.env.iter().cloned());
+        command
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null())
+            .stderr(File::create(self.log(*process))?);
+        // A process that is killed at once has still left a journal.
+        crate::journal::Journal::create(run, *process)?;
+        Ok(Seat { addresses, process: *process, child: command.spawn()? })
+    }
+
+    fn blame(&mut self, seat: usize, what: &str) {
+        let process = self.seats[seat].process;
+        let said = fs::read_to_string(self.log(process)).unwrap_or_default();
+        let what = format!("process {process} {what}. {}", said.trim());
+        self.violations.push(Violation::new(Promise::P6, what));
+    }
+
+    fn log(&self, process: usize) -> std::path::PathBuf {
+        self.orders.run.join(format!("process-{process}.log"))
+    }
+}
+
+impl Seat {
+    pub fn pid(&self) -> u32 {
+        self.child.id()
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        _ = kill_process(Pid::from_child(&self.child), signal);
+    }
+
+    /// Orders it to stop itself while it holds a turn, and says whether it has within `patience`.
+    pub fn halt(&mut self, patience: Duration) -> bool {
+        let deadline = Instant::now() + patience;
+        _ = self.child.stdin.as_mut().map(|orders| writeln!(orders, "{HALT}"));
+        let options = WaitIdOptions::STOPPED | WaitIdOptions::NOHANG;
+        while Instant::now() < deadline {
+            if matches!(waitid(WaitId::Pid(Pid::from_child(&self.child)), options), Ok(Some(_))) {
+                return true;
+            }
+            thread::sleep(Duration::from_millis(2));
+        }
+        false
+    }
+}
+
+impl Drop for Seat {
+    fn drop(&mut self) {
+        _ = self.child.kill();
+        _ = self.child.wait();
+    }
+}

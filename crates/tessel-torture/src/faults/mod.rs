@@ -1,0 +1,139 @@
+//! The faults, and the seeded schedule that deals them.
+//!
+//! Faults of nodes and faults of workers come from two decks, dealt side by side. Each deck holds
+//! every kind once and is shuffled anew when it runs out. A fault's choices come from a seed of its
+//! own, so the schedule does not depend on how long anything took.
+
+mod disks;
+mod nodes;
+pub mod proxy;
+pub mod shim;
+mod workers;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Mutex;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::Result;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use serde::Serialize;
+
+pub use self::nodes::NodeFaults;
+use self::proxy::Network;
+use self::shim::Shim;
+pub use self::workers::WorkerFaults;
+use crate::check::Violation;
+use crate::journal::{Nanos, SECOND, now};
+use crate::record::{Scope, Trouble};
+
+/// A run at least this long goes on until every kind has been dealt.
+const FULL_RUN: Nanos = 60 * SECOND;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Fault {
+    KillNode,
+    KillSeveral,
+    KillAll,
+    PauseNode,
+    PauseSeveral,
+    PauseAll,
+    CutNode,
+    CutOneWay,
+    CutLink,
+    Partition,
+    LoseMessages,
+    JumpClock,
+    FullDisk,
+    EmptyDisk,
+    OldDisk,
+    DamagedDisk,
+    /// Kills, pauses, cuts, losses and jumps in quick succession, with no time to recover.
+    PileUp,
+    KillWorker,
+    PauseWorker,
+    CutWorker,
+    CutWorkerOneWay,
+    LoseWorkerMessage,
+    JumpWorkerClock,
+    KillTurnHolder,
+    PauseTurnHolder,
+}
+
+/// What both decks act through and write to.
+pub struct Stage {
+    pub network: Network,
+    pub shim: Shim,
+    pub started: Nanos,
+    pub length: Nanos,
+    pub log: Mutex<Log>,
+}
+
+#[derive(Default)]
+pub struct Log {
+    /// How often each kind in the decks has taken effect.
+    pub fired: BTreeMap<Fault, u64>,
+    pub troubles: Vec<Trouble>,
+    pub violations: Vec<Violation>,
+}
+
+impl Stage {
+    /// Deals `deck` until the time is up. `strike` says whether its fault took effect.
+    fn deal(
+        &self,
+        mut deck: Vec<Fault>,
+        seed: u64,
+        mut strike: impl FnMut(Fault, &mut StdRng) -> Result<bool>,
+    ) -> Result<()> {
+        self.log().fired.extend(deck.iter().map(|&fault| (fault, 0)));
+        let mut dealer = StdRng::seed_from_u64(seed);
+        loop {
+            deck.shuffle(&mut dealer);
+            for &fault in &deck {
+                if self.is_over(&deck) {
+                    return Ok(());
+                }
+                let rng = &mut StdRng::from_rng(&mut dealer);
+                nap(rng, 100..1_300);
+                let fired = strike(fault, rng)?;
+                *self.log().fired.entry(fault).or_default() += u64::from(fired);
+            }
+        }
+    }
+
+    fn is_over(&self, deck: &[Fault]) -> bool {
+        let elapsed = now() - self.started;
+        let log = self.log();
+        let all_fired = deck.iter().all(|fault| log.fired[fault] > 0);
+        elapsed >= self.length
+            && (all_fired || self.length < FULL_RUN || elapsed >= 2 * self.length)
+    }
+
+    /// The kinds that a full run should have fired, and did not.
+    pub fn unfired(&self) -> Vec<Fault> {
+        let log = self.log();
+        let unfired = log.fired.iter().filter(|&(_, &count)| count == 0 && self.length >= FULL_RUN);
+        unfired.map(|(&fault, _)| fault).collect()
+    }
+
+    /// Notes that `scope` was in trouble from `start` until now.
+    pub fn trouble(&self, scope: Scope, start: Nanos) {
+        self.log().troubles.push(Trouble { scope, span: start..now() });
+    }
+
+    pub fn say(&self, what: std::fmt::Arguments) {
+        eprintln!("{:7.3} s  {what}", (now() - self.started) as f64 / SECOND as f64);
+    }
+
+    pub fn log(&self) -> std::sync::MutexGuard<'_, Log> {
+        self.log.lock().expect("no holder panics")
+    }
+}
+
+fn nap(rng: &mut StdRng, ms: Range<u64>) {
+    thread::sleep(Duration::from_millis(rng.random_range(ms)));
+}

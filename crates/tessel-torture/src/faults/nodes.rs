@@ -1,0 +1,274 @@
+//! Faults of nodes, their disks and the network between them.
+//!
+//! Each fault starts from a settled cluster and is healed before the next. So only one copy of a
+//! host ever has a bad disk, which is as much as P1 covers.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use anyhow::{Context, Result, bail};
+use rand::Rng;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use tessel::status::Role;
+use tessel_launch::Cluster;
+
+use super::proxy::End;
+use super::{Fault, Stage, disks, nap};
+use crate::PATIENCE;
+use crate::check::{Promise, Violation};
+use crate::journal::now;
+use crate::record::Scope;
+
+use Fault::*;
+
+const ALWAYS: [Fault; 4] = [KillAll, PauseAll, JumpClock, FullDisk];
+/// Below three nodes a host has one copy.
+const WITH_MIRRORS: [Fault; 13] = [
+    KillNode,
+    KillSeveral,
+    PauseNode,
+    PauseSeveral,
+    CutNode,
+    CutOneWay,
+    CutLink,
+    Partition,
+    LoseMessages,
+    EmptyDisk,
+    OldDisk,
+    DamagedDisk,
+    PileUp,
+];
+
+/// Longer than P4's second, so that a wakeup cannot be on time only because the fault ended.
+const LONG_MS: std::ops::Range<u64> = 1_200..1_800;
+const ANY_MS: std::ops::Range<u64> = 100..1_500;
+
+pub struct NodeFaults<'a> {
+    pub stage: &'a Stage,
+    pub cluster: &'a mut Cluster,
+    /// Commits a change that parked transactions wait for, on the host of the node at this index.
+    pub ring: &'a dyn Fn(usize),
+}
+
+impl NodeFaults<'_> {
+    pub fn run(mut self, seed: u64) -> Result<()> {
+        (0..self.count()).try_for_each(|node| self.back_up(node))?;
+        let mirrored = WITH_MIRRORS.iter().filter(|_| self.count() >= 3);
+        let deck = ALWAYS.iter().chain(mirrored).copied().collect();
+        self.stage.deal(deck, seed, |fault, rng| self.strike(fault, rng))
+    }
+
+    fn strike(&mut self, fault: Fault, rng: &mut StdRng) -> Result<bool> {
+        let mut nodes: Vec<_> = (0..self.count()).collect();
+        nodes.shuffle(rng);
+        let struck = match fault {
+            KillAll | PauseAll | LoseMessages | PileUp => nodes.len(),
+            KillSeveral | PauseSeveral => rng.random_range(2..nodes.len()),
+            Partition => nodes.len() / 2,
+            CutLink => 2,
+            EmptyDisk | OldDisk | DamagedDisk if rng.random() => 3,
+            _ => 1,
+        };
+        let (victims, others) = nodes.split_at(struck);
+        let ids: Vec<_> = victims.iter().map(|&node| self.cluster.node(node).id()).collect();
+        (self.ring)(victims[0]);
+        let start = now();
+        self.stage.say(format_args!("{fault:?} of {ids:?}"));
+        let fired = self.inflict(fault, victims, others, rng)?;
+        self.heal()?;
+
+        let spares_majority = (struck == 1 || fault == CutLink) && self.count() >= 3;
+        if !spares_majority {
+            self.wait_for_answers();
+            self.stage.trouble(Scope::Cluster, start);
+        } else if matches!(fault, PauseNode | CutNode | CutOneWay | CutLink) {
+            ids.iter().for_each(|&id| self.stage.trouble(Scope::Node(id), start));
+        }
+        self.cluster.wait_until_settled(PATIENCE).with_context(|| format!("after {fault:?}"))?;
+        self.stage.trouble(Scope::Failover, start);
+        if rng.random_ratio(1, 3) {
+            self.back_up(victims[0])?;
+        }
+        Ok(fired)
+    }
+
+    fn inflict(
+        &mut self,
+        fault: Fault,
+        victims: &[usize],
+        others: &[usize],
+        rng: &mut StdRng,
+    ) -> Result<bool> {
+        let first = victims[0];
+        match fault {
+            KillAll => self.cluster.kill_all(),
+            KillNode | KillSeveral => victims.iter().for_each(|&node| self.kill(node)),
+            PauseNode | PauseSeveral | PauseAll => {
+                victims.iter().for_each(|&node| self.cluster.node(node).pause());
+            }
+            CutNode | Partition => self.sever(victims, others),
+            CutOneWay if rng.random() => self.cut(victims, others),
+            CutOneWay => self.cut(others, victims),
+            CutLink => self.sever(&victims[..1], &victims[1..]),
+            LoseMessages => self.lose(rng),
+            JumpClock => return Ok(self.jump(first, rng)),
+            FullDisk => return self.fill(first, rng),
+            PileUp => (0..12).try_for_each(|_| self.pile_on(rng))?,
+            _ => return self.swap_disk(fault, victims, rng).map(|()| true),
+        }
+        nap(rng, if victims.len() == 1 || fault == CutLink { LONG_MS } else { ANY_MS });
+        Ok(true)
+    }
+
+    /// With three victims this is the worst that the promise covers: the third lags, so only the
+    /// first two have the latest commits, and the first is back without them before the second is.
+    fn swap_disk(&mut self, fault: Fault, victims: &[usize], rng: &mut StdRng) -> Result<()> {
+        if let [first, second, laggard] = *victims {
+            self.sever(&[laggard], &[first, second]);
+            nap(rng, 200..600);
+            self.kill(second);
+        }
+        self.kill(victims[0]);
+        let folder = self.cluster.node(victims[0]).dir();
+        match fault {
+            EmptyDisk => fs::remove_dir_all(folder)?,
+            OldDisk => disks::copy(&self.backup(victims[0]), folder)?,
+            _ => self.stage.say(format_args!("  {}", disks::damage(folder, rng)?)),
+        }
+        self.mend_network();
+        self.cluster.node_mut(victims[0]).restart()?;
+        nap(rng, 500..1_200);
+        self.check_alive(victims[0]);
+        Ok(())
+    }
+
+    /// A node whose write fails must stop, and say why rather than crash.
+    fn fill(&mut self, node: usize, rng: &mut StdRng) -> Result<bool> {
+        let process = self.cluster.node_mut(node);
+        // There is room for its last words.
+        let room = fs::metadata(process.log())?.len() + rng.random_range(2_000..20_000);
+        disks::fill(process.pid().context("a settled node is running")?, room)?;
+        let deadline = Instant::now() + Duration::from_secs(5);
+        while process.exit_status().is_none() && Instant::now() < deadline {
+            thread::sleep(Duration::from_millis(10));
+        }
+        let status = process.exit_status();
+        if status.is_some_and(|status| status.code() != Some(1)) {
+            self.blame(node);
+        }
+        nap(rng, ANY_MS);
+        self.cluster.node_mut(node).restart()?;
+        Ok(status.is_some())
+    }
+
+    fn pile_on(&mut self, rng: &mut StdRng) -> Result<()> {
+        let [node, other] = [(); 2].map(|()| rng.random_range(0..self.count()));
+        match rng.random_range(0..8) {
+            0 => self.kill(node),
+            1 => self.cluster.node(node).pause(),
+            2 => self.cut(&[node], &[other]),
+            3 => self.sever(&[node], &(0..self.count()).collect::<Vec<_>>()),
+            4 => self.lose(rng),
+            5 => _ = self.jump(node, rng),
+            _ => self.heal()?,
+        }
+        nap(rng, 10..400);
+        Ok(())
+    }
+
+    fn kill(&mut self, node: usize) {
+        self.check_alive(node);
+        self.cluster.node_mut(node).kill();
+    }
+
+    fn jump(&self, node: usize, rng: &mut StdRng) -> bool {
+        self.cluster.node(node).pid().is_some_and(|pid| self.stage.shim.jump(pid, rng).is_ok())
+    }
+
+    fn lose(&self, rng: &mut StdRng) {
+        self.stage.network.change(|weather| weather.loss = rng.random_range(0.01..0.3));
+    }
+
+    fn cut(&self, from: &[usize], to: &[usize]) {
+        let pairs =
+            from.iter().flat_map(|&a| to.iter().map(move |&b| (End::Node(a), End::Node(b))));
+        self.stage.network.change(|weather| weather.cuts.extend(pairs));
+    }
+
+    fn sever(&self, side: &[usize], other_side: &[usize]) {
+        self.cut(side, other_side);
+        self.cut(other_side, side);
+    }
+
+    fn mend_network(&self) {
+        self.stage.network.change(|weather| {
+            weather.cuts.retain(|cut| !matches!(cut, (End::Node(_), End::Node(_))));
+            weather.loss = 0.0;
+        });
+    }
+
+    fn heal(&mut self) -> Result<()> {
+        self.mend_network();
+        for node in 0..self.count() {
+            self.check_alive(node);
+            match self.cluster.node_mut(node) {
+                node if node.pid().is_some() => node.resume(),
+                node => node.restart()?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits until every copy counts towards its host's majority: it is up and has been answered.
+    fn wait_for_answers(&self) {
+        let counts = |role: &Role| !matches!(role, Role::Waiting(_) | Role::Blank);
+        let deadline = Instant::now() + PATIENCE;
+        while Instant::now() < deadline {
+            let all_count = self.cluster.survey().is_ok_and(|survey| {
+                survey.map.hosts.iter().all(|(&host, nodes)| {
+                    survey.copies(host).filter(|(_, copy)| counts(&copy.replica.role)).count()
+                        == nodes.len()
+                })
+            });
+            if all_count {
+                return;
+            }
+            thread::sleep(Duration::from_millis(10));
+        }
+    }
+
+    /// Keeps a copy of a running node's folder, to hand back later.
+    fn back_up(&self, node: usize) -> Result<()> {
+        // Files come and go under the copy, which is then tried again.
+        let copy = || disks::copy(self.cluster.node(node).dir(), &self.backup(node));
+        if !(0..20).any(|_| copy().is_ok()) {
+            bail!("the folder of node {} could not be copied", node + 1);
+        }
+        Ok(())
+    }
+
+    fn backup(&self, node: usize) -> PathBuf {
+        self.cluster.node(node).dir().with_extension("old")
+    }
+
+    fn check_alive(&mut self, node: usize) {
+        let process = self.cluster.node_mut(node);
+        if process.pid().is_some() && process.exit_status().is_some() {
+            self.blame(node);
+        }
+    }
+
+    fn blame(&self, node: usize) {
+        let log = fs::read_to_string(self.cluster.node(node).log()).unwrap_or_default();
+        let lines: Vec<_> = log.lines().collect();
+        let last_words = lines[lines.len().saturating_sub(4)..].join(" / ");
+        let what = format!("node {} stopped by itself: {last_words}", node + 1);
+        self.stage.log().violations.push(Violation::new(Promise::P6, what));
+    }
+
+    fn count(&self) -> usize {
+        self.cluster.nodes().len()
+    }
+}

@@ -1,0 +1,194 @@
+//! The network between processes: a proxy for every way into a node.
+//!
+//! Nodes advertise their proxies, and say who they are in their hello. Each worker has proxies of
+//! its own. A cut is silent, as when packets vanish: nothing is refused or reset, and what was sent
+//! arrives late if the cut heals, even if its sender has hung up meanwhile.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+
+use tessel_wire::frame;
+use tessel_wire::handshake::{self, Greeting, Hello};
+use tessel_wire::limits::FRAME_BYTES;
+use tessel_wire::worker::{Response, ToWorker};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+
+/// One end of a connection: a node's index, or a worker's seat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum End {
+    Node(usize),
+    Worker(usize),
+    /// Someone who only asks for the map.
+    Stranger,
+}
+
+#[derive(Default)]
+pub struct Weather {
+    /// From and to.
+    pub cuts: BTreeSet<(End, End)>,
+    /// The share of messages between nodes that vanish.
+    pub loss: f64,
+    /// Workers whose next message, either way, vanishes. Since TCP never skips, the connection breaks.
+    pub doomed: BTreeSet<End>,
+}
+
+#[derive(Clone, Default)]
+pub struct Network {
+    weather: watch::Sender<Weather>,
+}
+
+/// A way into one node.
+pub struct Door {
+    pub listener: TcpListener,
+    pub node: usize,
+    pub target: String,
+    pub guest: Option<Arc<Guest>>,
+}
+
+/// The worker that a door is kept for.
+pub struct Guest {
+    pub seat: usize,
+    /// Whether it may move to the node's Unix socket, where no cut can reach it.
+    pub local: bool,
+    /// Each advertised address, and this worker's door to the same node.
+    pub doors: Vec<(String, String)>,
+}
+
+impl Network {
+    pub fn change(&self, change: impl FnOnce(&mut Weather)) {
+        self.weather.send_modify(change);
+    }
+
+    pub async fn serve(self, door: Door) {
+        let door = Arc::new(door);
+        loop {
+            let Ok((caller, _)) = door.listener.accept().await else { continue };
+            let (network, door) = (self.clone(), door.clone());
+            tokio::spawn(async move { network.connect(caller, &door).await });
+        }
+    }
+
+    async fn connect(&self, mut caller: TcpStream, door: &Door) -> io::Result<()> {
+        let hello: Hello = opening(&mut caller).await?;
+        let near = match (hello, &door.guest) {
+            (Hello::Peer { from, .. }, _) => End::Node(from.0 as usize - 1),
+            (_, Some(guest)) => End::Worker(guest.seat),
+            _ => End::Stranger,
+        };
+        let far = End::Node(door.node);
+        self.passage(near, far).await;
+        let mut node = TcpStream::connect(&door.target).await?;
+        caller.set_nodelay(true).and(node.set_nodelay(true))?;
+        open(&mut node, &hello).await?;
+
+        let mut greeting: Greeting = opening(&mut node).await?;
+        if let Greeting::Worker { socket } = &mut greeting {
+            socket.take_if(|_| door.guest.as_ref().is_some_and(|guest| !guest.local));
+        }
+        self.passage(far, near).await;
+        open(&mut caller, &greeting).await?;
+        if let (Greeting::Worker { .. }, Some(guest)) = (greeting, &door.guest) {
+            caller.write_all(&guest.reroute(&whole_frame(&mut node).await?)?).await?;
+        }
+
+        let ((from_caller, to_caller), (from_node, to_node)) =
+            (caller.into_split(), node.into_split());
+        let there = self.carry(near, far, from_caller, to_node);
+        let back = self.carry(far, near, from_node, to_caller);
+        _ = tokio::join!(there, back);
+        Ok(())
+    }
+
+    /// Carries frames one way. Returning drops `output`, which hangs up.
+    async fn carry(
+        &self,
+        from: End,
+        to: End,
+        input: OwnedReadHalf,
+        mut output: OwnedWriteHalf,
+    ) -> io::Result<()> {
+        let (mut input, mut batch) = (BufReader::with_capacity(64 << 10, input), Vec::new());
+        let between_nodes = matches!((from, to), (End::Node(_), End::Node(_)));
+        loop {
+            let frame = whole_frame(&mut input).await;
+            // Not even a hang-up crosses a cut.
+            self.passage(from, to).await;
+            if self.takes_doom(from) || self.takes_doom(to) {
+                return Ok(());
+            }
+            let frame = frame?;
+            if !(between_nodes && rand::random_bool(self.weather.borrow().loss)) {
+                batch.extend(frame);
+            }
+            if !holds_frame(input.buffer()) {
+                output.write_all(&batch).await?;
+                batch.clear();
+            }
+        }
+    }
+
+    async fn passage(&self, from: End, to: End) {
+        let is_open = |weather: &Weather| !weather.cuts.contains(&(from, to));
+        if !is_open(&self.weather.borrow()) {
+            _ = self.weather.subscribe().wait_for(is_open).await;
+        }
+    }
+
+    fn takes_doom(&self, end: End) -> bool {
+        let doomed = self.weather.borrow().doomed.contains(&end);
+        doomed && self.weather.send_if_modified(|weather| weather.doomed.remove(&end))
+    }
+}
+
+impl Guest {
+    /// Makes a welcome name this worker's own doors, so that it cannot slip round a cut.
+    fn reroute(&self, mut frame: &[u8]) -> io::Result<Vec<u8>> {
+        let message = frame::take::<ToWorker>(&mut frame, FRAME_BYTES).map_err(io::Error::other)?;
+        let mut message = message.expect("the frame is whole");
+        if let Response::Welcome(welcome) = &mut message.response {
+            for fallback in &mut welcome.fallbacks {
+                if let Some((_, door)) = self.doors.iter().find(|(public, _)| public == fallback) {
+                    fallback.clone_from(door);
+                }
+            }
+        }
+        let mut out = Vec::new();
+        frame::put(&message, &mut out);
+        Ok(out)
+    }
+}
+
+async fn opening<T: serde::de::DeserializeOwned>(input: &mut TcpStream) -> io::Result<T> {
+    let mut preamble = [0; frame::PREAMBLE_BYTES];
+    input.read_exact(&mut preamble).await?;
+    let bytes = [&preamble[..], &whole_frame(input).await?].concat();
+    let opening = handshake::take(&mut &bytes[..], FRAME_BYTES).map_err(io::Error::other)?;
+    Ok(opening.expect("the frame is whole"))
+}
+
+async fn open(output: &mut TcpStream, opening: &impl serde::Serialize) -> io::Result<()> {
+    let mut bytes = Vec::new();
+    handshake::put(opening, &mut bytes);
+    output.write_all(&bytes).await
+}
+
+/// The next frame, with its length.
+async fn whole_frame(input: &mut (impl AsyncRead + Unpin)) -> io::Result<Vec<u8>> {
+    let length = input.read_u32_le().await?;
+    if length as usize > FRAME_BYTES {
+        return Err(io::ErrorKind::InvalidData.into());
+    }
+    let mut frame = length.to_le_bytes().to_vec();
+    frame.resize(size_of::<u32>() + length as usize, 0);
+    input.read_exact(&mut frame[size_of::<u32>()..]).await?;
+    Ok(frame)
+}
+
+fn holds_frame(buffer: &[u8]) -> bool {
+    let first = buffer.split_first_chunk();
+    first.is_some_and(|(&length, rest)| rest.len() >= u32::from_le_bytes(length) as usize)
+}

@@ -1,0 +1,171 @@
+//! What a process writes down as it goes.
+//!
+//! Each event is one line and one `write`, made before whatever it announces can take effect. So a
+//! process that is killed leaves every call that it began, and every attempt that may have committed.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
+use tessel::{NodeId, Reason};
+
+/// Nanoseconds, on the clock of [`now`] if it is an instant.
+pub type Nanos = u64;
+pub const MILLISECOND: Nanos = 1_000_000;
+pub const SECOND: Nanos = 1_000 * MILLISECOND;
+
+/// The one clock that all processes share. No fault moves it.
+pub fn now() -> Nanos {
+    let time = clock_gettime(ClockId::Boottime);
+    time.tv_sec as Nanos * SECOND + time.tv_nsec as Nanos
+}
+
+/// What a call sets out to do. The numbers are places in the [`World`](crate::world::World).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Job {
+    Lists(Vec<Step>),
+    /// Moves nothing if `from` is short.
+    Transfer {
+        from: usize,
+        to: usize,
+        amount: i64,
+    },
+    Audit {
+        branch: usize,
+        at_once: bool,
+    },
+    Put {
+        chest: usize,
+        items: Vec<i64>,
+    },
+    /// Takes from the first of `chests` that has an item, and then puts `pass_on` in a chest.
+    Take {
+        chests: Vec<usize>,
+        wait: bool,
+        pass_on: Option<(usize, i64)>,
+    },
+    Count {
+        chest: usize,
+    },
+    /// Raises each bell's count by one.
+    Ring {
+        bells: Vec<usize>,
+    },
+    /// Changes nothing: it writes what is there, or rings and then fails.
+    Feint {
+        bell: usize,
+        fails: bool,
+    },
+    /// Parks until the bells have rung a few times.
+    Wait {
+        bells: Vec<usize>,
+    },
+    /// Adds one to the hot variable. If `long`, it first reads every account, one at a time.
+    Bump {
+        long: bool,
+    },
+}
+
+/// Appends to a list, or else reads it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Step {
+    pub key: u64,
+    pub append: Option<i64>,
+}
+
+/// One run of a body, as far as it got.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Attempt {
+    pub start: Nanos,
+    pub end: Nanos,
+    pub reason: Reason,
+    pub saw: Saw,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Saw {
+    /// One for each step that reads.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub lists: Vec<Vec<i64>>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub balances: Vec<(usize, i64)>,
+    /// Of a chest, the hot variable, or each bell, before any change.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub counts: Vec<i64>,
+    /// A chest and an item.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub taken: Option<(usize, i64)>,
+    /// Whether it ran to its end, and added one to its task's tally beside its other writes.
+    pub tallied: bool,
+    pub parked: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ending {
+    Ok,
+    /// An error that a fault or the job itself explains.
+    Failed(String),
+    /// An error that nothing explains.
+    Broken(String),
+    InDoubt(String),
+}
+
+/// A task makes one call at a time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Event {
+    Begin {
+        task: usize,
+        at: Nanos,
+        job: Job,
+    },
+    Attempt {
+        task: usize,
+        attempt: Attempt,
+    },
+    End {
+        task: usize,
+        at: Nanos,
+        ending: Ending,
+    },
+    Resolved {
+        doubt: String,
+        at: Nanos,
+        committed: bool,
+    },
+    Attached {
+        at: Nanos,
+        node: NodeId,
+    },
+    /// The process stops itself, holding the turn on the hot variable.
+    Halted {
+        at: Nanos,
+    },
+}
+
+pub struct Journal(File);
+
+impl Journal {
+    pub fn create(run: &Path, process: usize) -> io::Result<Self> {
+        File::create(path(run, process)).map(Self)
+    }
+
+    pub fn write(&self, event: &Event) {
+        let mut line = serde_json::to_vec(event).expect("events always encode");
+        line.push(b'\n');
+        (&self.0).write_all(&line).expect("a run cannot go on without its record");
+    }
+
+    /// A process's events, without a last line that its death cut short.
+    pub fn read(run: &Path, process: usize) -> io::Result<Vec<Event>> {
+        let text = std::fs::read_to_string(path(run, process))?;
+        let whole = text.split_inclusive('\n').filter(|line| line.ends_with('\n'));
+        whole.map(|line| Ok(serde_json::from_str(line)?)).collect()
+    }
+}
+
+fn path(run: &Path, process: usize) -> PathBuf {
+    run.join(format!("process-{process}.jsonl"))
+}

@@ -1,0 +1,161 @@
+//! All that a run leaves for the checks: every call, and when each fault was on.
+
+use std::collections::HashMap;
+use std::ops::Range;
+
+use serde::Serialize;
+use tessel::NodeId;
+
+use crate::journal::{Attempt, Ending, Event, Job, Nanos, Saw};
+
+#[derive(Default)]
+pub struct Record {
+    /// Each task's calls are in order.
+    pub calls: Vec<Call>,
+    /// Every answer that `resolve` gave for each doubt: when, and whether it had committed.
+    pub resolutions: HashMap<String, Vec<(Nanos, bool)>>,
+    /// When each process moved to each node, in order.
+    pub attachments: HashMap<usize, Vec<(Nanos, NodeId)>>,
+    /// When a process stopped while it held the hot variable's turn.
+    pub halts: Vec<Nanos>,
+    /// Nothing if the faults came from outside, in which case nothing can be called late.
+    pub troubles: Option<Vec<Trouble>>,
+    pub stalls: Vec<Range<Nanos>>,
+    /// Nothing if the run did not get as far as its last reading.
+    pub closing: Option<Closing>,
+}
+
+/// The last reading, made after every worker has gone.
+#[derive(Default)]
+pub struct Closing {
+    /// Its calls are those that start from now on.
+    pub start: Nanos,
+    /// Each task's count of its commits, by process and task, unless it is zero.
+    pub tallies: HashMap<(usize, usize), i64>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Call {
+    pub process: usize,
+    pub task: usize,
+    pub job: Job,
+    pub start: Nanos,
+    pub attempts: Vec<Attempt>,
+    /// Nothing if its process was killed first.
+    pub returned: Option<(Nanos, Ending)>,
+    /// What became of it, as far as is known.
+    pub fate: Fate,
+    /// When someone first knew its fate, or else never.
+    pub known: Nanos,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Fate {
+    Ok,
+    Fail,
+    Unknown,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Trouble {
+    pub scope: Scope,
+    pub span: Range<Nanos>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub enum Scope {
+    /// Some host may have had no majority, or messages were being lost.
+    Cluster,
+    /// This node was paused or cut off, and with it the workers that were attached to it.
+    Node(NodeId),
+    /// This worker was paused, cut off or dead.
+    Process(usize),
+    /// The cluster had not settled. That alone excuses neither a late wakeup nor a slow call.
+    Failover,
+}
+
+impl Record {
+    pub fn add(&mut self, process: usize, events: Vec<Event>) {
+        let mut open = HashMap::new();
+        for event in events {
+            match event {
+                Event::Begin { task, at, job } => {
+                    open.insert(task, self.calls.len());
+                    self.calls.push(Call::new(process, task, at, job));
+                }
+                Event::Attempt { task, attempt } => self.calls[open[&task]].attempts.push(attempt),
+                Event::End { task, at, ending } => self.calls[open[&task]].end(at, ending),
+                Event::Resolved { doubt, at, committed } => {
+                    self.resolutions.entry(doubt).or_default().push((at, committed));
+                }
+                Event::Attached { at, node } => {
+                    self.attachments.entry(process).or_default().push((at, node));
+                }
+                Event::Halted { at } => self.halts.push(at),
+            }
+        }
+    }
+
+    pub fn committed(&self) -> impl Iterator<Item = &Call> {
+        self.calls.iter().filter(|call| call.fate == Fate::Ok)
+    }
+
+    pub fn is_closing(&self, call: &Call) -> bool {
+        self.closing.as_ref().is_some_and(|closing| call.start >= closing.start)
+    }
+}
+
+impl Call {
+    pub fn new(process: usize, task: usize, start: Nanos, job: Job) -> Self {
+        let (attempts, returned) = (Vec::new(), None);
+        Self {
+            process,
+            task,
+            job,
+            start,
+            attempts,
+            returned,
+            fate: Fate::Unknown,
+            known: Nanos::MAX,
+        }
+    }
+
+    pub fn end(&mut self, at: Nanos, ending: Ending) {
+        match ending {
+            Ending::Ok => (self.fate, self.known) = (Fate::Ok, at),
+            Ending::Failed(_) | Ending::Broken(_) => (self.fate, self.known) = (Fate::Fail, at),
+            Ending::InDoubt(_) => {}
+        }
+        self.returned = Some((at, ending));
+    }
+
+    pub fn doubt(&self) -> Option<&str> {
+        match &self.returned {
+            Some((_, Ending::InDoubt(doubt))) => Some(doubt),
+            _ => None,
+        }
+    }
+
+    /// When it returned, or else never.
+    pub fn ended(&self) -> Nanos {
+        self.returned.as_ref().map_or(Nanos::MAX, |&(at, _)| at)
+    }
+
+    /// What its last attempt saw, which is the only one that can have committed.
+    pub fn saw(&self) -> &Saw {
+        static NOTHING: std::sync::LazyLock<Saw> = std::sync::LazyLock::new(Saw::default);
+        self.attempts.last().map_or(&NOTHING, |attempt| &attempt.saw)
+    }
+}
+
+/// Enough to find the call in its process's journal.
+impl std::fmt::Display for Call {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(
+            f,
+            "{:?} (process {}, task {}, at {})",
+            self.job, self.process, self.task, self.start
+        )
+    }
+}

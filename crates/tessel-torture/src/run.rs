@@ -1,0 +1,186 @@
+//! One run: load and faults, healing, the last reading, and the verdict.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+use std::{env, fs, thread};
+
+use anyhow::Result;
+use rustix::process::Signal;
+use tessel_launch::Cluster;
+use tokio::runtime::Runtime;
+
+use crate::check::{self, Findings, Promise, fates, history, outside};
+use crate::conductor::Conductor;
+use crate::crew::Crew;
+use crate::faults::{Fault, NodeFaults, Stage, WorkerFaults};
+use crate::journal::{Journal, SECOND, now};
+use crate::record::{Record, Scope};
+use crate::report::Report;
+use crate::rig::{Rig, route};
+use crate::stalls::Meter;
+use crate::{Options, PATIENCE};
+
+/// How long hosts get to forget, once the load has ended.
+const FORGETTING: Duration = Duration::from_secs(20);
+
+pub struct Run<'a> {
+    options: &'a Options,
+    seed: u64,
+    folder: &'a Path,
+    runtime: &'a Runtime,
+    record: Record,
+    findings: Findings,
+    faults: BTreeMap<Fault, u64>,
+}
+
+pub fn run(options: &Options, seed: u64, folder: &Path) -> Result<Report> {
+    let runtime =
+        &tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
+    let (record, findings, faults) = Default::default();
+    let mut run = Run { options, seed, folder, runtime, record, findings, faults };
+    if options.address.is_empty() {
+        run.under_faults()?
+    } else {
+        run.on_running_cluster()?
+    }
+    run.judge()
+}
+
+impl Run<'_> {
+    fn under_faults(&mut self) -> Result<()> {
+        let (nodes, seed) = (self.options.nodes.into(), self.seed);
+        // One more worker stays paused from the first second until all the others have gone.
+        let sleeper = self.options.workers(nodes);
+        let Rig { mut cluster, network, shim, routes } =
+            Rig::start(self.runtime, self.folder, nodes, sleeper + 1)?;
+        let conductor = Conductor::begin(
+            self.runtime,
+            &cluster.addresses(),
+            self.folder,
+            seed,
+            self.options.seconds,
+            sleeper + 1,
+        )?;
+        let meter = Meter::start(self.folder)?;
+        let mut crew = Crew::start(conductor.orders.clone(), routes, shim.env())?;
+        let (started, length) = (now(), self.options.seconds * SECOND);
+        let stage = &Stage { network, shim, started, length, log: Default::default() };
+        stage.say(format_args!("is {started} in the record"));
+        thread::sleep(Duration::from_secs(1));
+        let asleep = now();
+        crew.seats[sleeper].signal(Signal::STOP);
+
+        let (of_nodes, of_workers) = thread::scope(|scope| {
+            let workers = WorkerFaults { stage, crew: &mut crew, seats: sleeper, nodes };
+            let workers = scope.spawn(move || workers.run(seed));
+            let nodes =
+                NodeFaults { stage, cluster: &mut cluster, ring: &|place| conductor.ring(place) };
+            (nodes.run(seed), workers.join().expect("it does not panic"))
+        });
+        of_workers?;
+        self.faults = stage.log().fired.clone();
+        self.findings.violations.append(&mut stage.log().violations);
+        if let Err(error) = of_nodes {
+            self.findings.broke(Promise::P6, format!("the cluster did not recover: {error:#}"));
+            return self.gather(&mut crew);
+        }
+        for fault in stage.unfired() {
+            self.findings.broke(Promise::Run, format!("{fault:?} never took effect"));
+        }
+        if self.faults.values().all(|&count| count == 0) {
+            self.findings.broke(Promise::Run, "there was no fault".into());
+        }
+
+        stage.say(format_args!("healed"));
+        crew.dismiss(0..sleeper, PATIENCE)?;
+        self.check_forgetting(&cluster)?;
+        crew.seats[sleeper].signal(Signal::CONT);
+        stage.trouble(Scope::Process(crew.seats[sleeper].process), asleep);
+        // Long enough to show whether its parked transactions wake.
+        thread::sleep(Duration::from_millis(1_500));
+        crew.dismiss(sleeper..sleeper + 1, PATIENCE)?;
+        self.close(&conductor, &mut crew)?;
+        self.record.stalls = meter.stop();
+        let troubles = std::mem::take(&mut stage.log().troubles);
+        fs::write(
+            self.folder.join("troubles.json"),
+            serde_json::to_vec(&(&troubles, &self.record.stalls))?,
+        )?;
+        self.record.troubles = Some(troubles);
+        Ok(())
+    }
+
+    fn on_running_cluster(&mut self) -> Result<()> {
+        let Options { address, seconds, .. } = self.options;
+        let workers = self.options.workers(address.len());
+        let conductor =
+            Conductor::begin(self.runtime, address, self.folder, self.seed, *seconds, workers)?;
+        let routes = (0..workers).map(|seat| route(address, seat)).collect();
+        let mut crew = Crew::start(conductor.orders.clone(), routes, Vec::new())?;
+        eprintln!("{workers} workers are running for {seconds} s");
+        thread::sleep(Duration::from_secs(*seconds));
+        eprintln!("the load has ended; every host must be served for the last reading");
+        crew.dismiss(0..workers, 5 * PATIENCE)?;
+        self.close(&conductor, &mut crew)
+    }
+
+    fn check_forgetting(&mut self, cluster: &Cluster) -> Result<()> {
+        let doubts = fs::read_to_string(self.folder.join("doubts"))?.lines().count() as u64;
+        let allowed = fates::outcomes_allowed(doubts, self.faults.values().sum());
+        let deadline = Instant::now() + FORGETTING;
+        loop {
+            let survey = cluster.survey()?;
+            let copies = survey.nodes.values().flatten().flat_map(|node| &node.copies);
+            let kept = copies.map(|copy| copy.outcomes).max().unwrap_or(0);
+            if kept <= allowed || Instant::now() > deadline {
+                fates::check_outcomes(kept, allowed, &mut self.findings);
+                return Ok(());
+            }
+            thread::sleep(Duration::from_millis(200));
+        }
+    }
+
+    fn close(&mut self, conductor: &Conductor, crew: &mut Crew) -> Result<()> {
+        self.gather(crew)?;
+        let doubts: Vec<_> =
+            self.record.calls.iter().filter_map(|call| call.doubt()).map(String::from).collect();
+        match conductor.close(&doubts, crew.processes()) {
+            Ok(closing) => self.record.closing = Some(closing),
+            Err(error) => self.findings.broke(Promise::P6, format!("{error:#}")),
+        }
+        // The conductor's journal has grown.
+        self.record.calls.retain(|call| call.process != 0);
+        self.record.add(0, Journal::read(self.folder, 0)?);
+        Ok(())
+    }
+
+    fn gather(&mut self, crew: &mut Crew) -> Result<()> {
+        crew.seats.clear();
+        self.findings.violations.append(&mut crew.violations);
+        for process in 0..crew.processes() {
+            self.record.add(process, Journal::read(self.folder, process)?);
+        }
+        Ok(())
+    }
+
+    fn judge(mut self) -> Result<Report> {
+        eprintln!("checking {} calls", self.record.calls.len());
+        let entries = check::judge(&mut self.record, &mut self.findings);
+        let path =
+            self.options.history.clone().unwrap_or_else(|| self.folder.join("history.jsonl"));
+        history::write(&entries, &path)?;
+        let mut checkers = vec!["adya"];
+        if let Some(program) = self.options.porcupine.clone().or_else(built_porcupine) {
+            outside::porcupine(&program, &path, &mut self.findings)?;
+            checkers.push("porcupine");
+        }
+        Ok(Report::new(self.seed, &self.record, self.faults, checkers, self.findings))
+    }
+}
+
+/// Where `scripts/test` leaves it, if this program is still in Cargo's target folder.
+fn built_porcupine() -> Option<PathBuf> {
+    Some(env::current_exe().ok()?.parent()?.parent()?.join("porcupine"))
+        .filter(|path| path.is_file())
+}

@@ -1,0 +1,190 @@
+//! The body of each job. A body notes what it sees as soon as it sees it.
+
+use std::cell::{Cell, RefCell};
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use rustix::process::{Signal, getpid, kill_process};
+use tessel::{Abort, Attempt, Tx};
+use tokio::time::sleep;
+
+use super::Client;
+use crate::journal::{Event, Job, Saw, Step, now};
+use crate::world::{self, ACCOUNTS, BRANCH_ACCOUNTS};
+
+/// How many rings a waiter stays for.
+const RINGS: i64 = 3;
+
+#[derive(Clone, Copy)]
+pub struct Body<'a> {
+    pub client: &'a Client,
+    pub task: usize,
+    pub saw: &'a RefCell<Saw>,
+    /// The count that a waiter waits for, which its first attempt sets.
+    pub goal: &'a Cell<Option<i64>>,
+}
+
+impl Body<'_> {
+    pub async fn run(self, tx: &Tx, job: &Job) -> Attempt<()> {
+        match job {
+            Job::Lists(steps) => self.lists(tx, steps).await,
+            &Job::Transfer { from, to, amount } => self.transfer(tx, from, to, amount).await,
+            &Job::Audit { branch, at_once } => self.audit(tx, branch, at_once).await,
+            Job::Put { chest, items } => self.put(tx, *chest, items).await,
+            Job::Take { chests, wait, pass_on } => self.take(tx, chests, *wait, *pass_on).await,
+            &Job::Count { chest } => self.count(tx, &self.client.world.chests[chest]).await,
+            Job::Ring { bells } => self.ring(tx, bells).await,
+            &Job::Feint { bell, fails } => self.feint(tx, bell, fails).await,
+            Job::Wait { bells } => self.wait(tx, bells).await,
+            &Job::Bump { long } => self.bump(tx, long).await,
+        }
+    }
+
+    async fn lists(self, tx: &Tx, steps: &[Step]) -> Attempt<()> {
+        for step in steps {
+            let var = self.client.world.list(step.key)?;
+            let mut list = var.read(tx).await?;
+            match step.append {
+                Some(element) => {
+                    list.push(element);
+                    var.write(tx, list)?;
+                }
+                None => self.saw.borrow_mut().lists.push(list),
+            }
+        }
+        Ok(())
+    }
+
+    async fn transfer(self, tx: &Tx, from: usize, to: usize, amount: i64) -> Attempt<()> {
+        let accounts = &self.client.world.accounts;
+        // Paying in first leaves a write for `or_else` to drop when the payer is short.
+        let pay = async |tx: &Tx| {
+            accounts[to].add(tx, amount).await?;
+            accounts[from].take(tx, amount).await?;
+            self.tally(tx, &accounts[from])
+        };
+        tx.or_else(pay, async |_| Ok(())).await?;
+        // Some look at the whole branch through their own writes.
+        if amount % 4 == 0 { self.audit(tx, from / BRANCH_ACCOUNTS, false).await } else { Ok(()) }
+    }
+
+    async fn audit(self, tx: &Tx, branch: usize, at_once: bool) -> Attempt<()> {
+        let look = async |account: usize| {
+            let balance = self.client.world.accounts[account].count(tx).await?;
+            self.saw.borrow_mut().balances.push((account, balance));
+            Attempt::Ok(())
+        };
+        let accounts = branch * BRANCH_ACCOUNTS..(branch + 1) * BRANCH_ACCOUNTS;
+        if at_once {
+            return try_join_all(accounts.map(&look)).await.map(drop);
+        }
+        for account in accounts {
+            look(account).await?;
+        }
+        Ok(())
+    }
+
+    async fn put(self, tx: &Tx, chest: usize, items: &[i64]) -> Attempt<()> {
+        let chest = &self.client.world.chests[chest];
+        let put = async |tx: &Tx| {
+            for &item in items {
+                chest.add(tx, item).await?;
+            }
+            self.tally(tx, chest)
+        };
+        tx.or_else(put, async |tx| self.park(tx)).await
+    }
+
+    async fn take(
+        self,
+        tx: &Tx,
+        from: &[usize],
+        wait: bool,
+        pass_on: Option<(usize, i64)>,
+    ) -> Attempt<()> {
+        let chests = &self.client.world.chests;
+        for &chest in from {
+            let take = async |tx: &Tx| chests[chest].take(tx, 1).await.map(Some);
+            let Some(item) = tx.or_else(take, async |_| Ok(None)).await? else { continue };
+            self.saw.borrow_mut().taken = Some((chest, item));
+            if let Some((next, item)) = pass_on {
+                chests[next].add(tx, item).await?;
+            }
+            return self.tally(tx, &chests[chest]);
+        }
+        if wait { self.park(tx) } else { Ok(()) }
+    }
+
+    async fn ring(self, tx: &Tx, bells: &[usize]) -> Attempt<()> {
+        let all = &self.client.world.bells;
+        for &bell in bells {
+            self.count(tx, &all[bell]).await?;
+            all[bell].add(tx, 1).await?;
+        }
+        self.tally(tx, &all[bells[0]])
+    }
+
+    async fn feint(self, tx: &Tx, bell: usize, fails: bool) -> Attempt<()> {
+        let bell = &self.client.world.bells[bell];
+        match bell {
+            world::Cell::Var(_) | world::Cell::Counter(_) if !fails => bell.add(tx, 0).await?,
+            _ if !fails => _ = bell.count(tx).await?,
+            _ => {
+                bell.add(tx, 1).await?;
+                return Err(Abort::new("a feint"));
+            }
+        }
+        // A real write beside it, so that there is a commit to wake someone by mistake.
+        self.tally(tx, bell)
+    }
+
+    async fn wait(self, tx: &Tx, bells: &[usize]) -> Attempt<()> {
+        for &bell in bells {
+            self.count(tx, &self.client.world.bells[bell]).await?;
+        }
+        let rung: i64 = self.saw.borrow().counts.iter().sum();
+        let goal = self.goal.get().unwrap_or(rung + RINGS);
+        self.goal.set(Some(goal));
+        if rung < goal { self.park(tx) } else { Ok(()) }
+    }
+
+    async fn bump(self, tx: &Tx, long: bool) -> Attempt<()> {
+        let hot = &self.client.world.hot;
+        for branch in (0..ACCOUNTS / BRANCH_ACCOUNTS).filter(|_| long) {
+            self.audit(tx, branch, false).await?;
+        }
+        self.count(tx, hot).await?;
+        if self.client.must_halt.get() {
+            self.halt_with_turn(tx).await;
+        }
+        hot.add(tx, 1).await?;
+        self.tally(tx, hot)
+    }
+
+    /// Only a rerun takes turns, so a first attempt dawdles until someone overtakes it.
+    async fn halt_with_turn(self, tx: &Tx) {
+        if tx.attempt() == 1 {
+            return sleep(Duration::from_millis(20)).await;
+        }
+        self.client.must_halt.set(false);
+        self.client.journal.write(&Event::Halted { at: now() });
+        kill_process(getpid(), Signal::STOP).expect("a process may signal itself");
+    }
+
+    async fn count(self, tx: &Tx, cell: &world::Cell) -> Attempt<()> {
+        let count = cell.count(tx).await?;
+        self.saw.borrow_mut().counts.push(count);
+        Ok(())
+    }
+
+    fn tally(self, tx: &Tx, beside: &world::Cell) -> Attempt<()> {
+        self.client.world.tally(beside, self.client.process, self.task)?.add(tx, 1)?;
+        self.saw.borrow_mut().tallied = true;
+        Ok(())
+    }
+
+    fn park(self, tx: &Tx) -> Attempt<()> {
+        self.saw.borrow_mut().parked = true;
+        tx.retry()
+    }
+}

@@ -1,0 +1,178 @@
+//! A worker process: many tasks on one connection, each making one recorded call after another.
+//!
+//! The run gives orders on standard input, and closing that tells the worker to finish. Calls that
+//! can park are then cancelled, and all others must end by themselves.
+
+mod bodies;
+mod client;
+mod roles;
+
+use std::fs::File;
+use std::future::pending;
+use std::io::{self, BufRead, BufReader, Write};
+use std::os::unix::process::parent_id;
+use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures_util::future::try_join_all;
+use tessel::{Error, TVar, Tessel};
+use tokio::select;
+use tokio::sync::{mpsc, watch};
+use tokio::time::sleep;
+
+pub use self::client::Client;
+use self::roles::Script;
+use crate::journal::{Ending, Event, Job, Journal, now};
+use crate::world::{TASKS, World};
+
+/// The order to stop itself while it holds a turn.
+pub const HALT: &str = "halt";
+
+#[derive(clap::Args, Clone, Debug)]
+pub struct Worker {
+    pub run: PathBuf,
+    pub world: String,
+    pub addresses: String,
+    pub process: usize,
+    pub seed: u64,
+}
+
+impl Worker {
+    pub fn run(&self) -> Result<()> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let journal = Journal::create(&self.run, self.process)?;
+        let (halt, halts) = mpsc::channel(1);
+        let (running, finish) = watch::channel(());
+        let run = parent_id();
+        thread::spawn(move || {
+            let orders = io::stdin().lines().map_while(Result::ok);
+            orders.filter(|order| order == HALT).for_each(|_| _ = halt.try_send(()));
+            drop(running);
+            // If the run is gone, so is the cluster that the last calls are waiting for.
+            while parent_id() == run {
+                thread::sleep(Duration::from_millis(200));
+            }
+            std::process::exit(1);
+        });
+        runtime.block_on(self.work(journal, halts, &Finish(finish)))
+    }
+
+    async fn work(
+        &self,
+        journal: Journal,
+        halts: mpsc::Receiver<()>,
+        finish: &Finish,
+    ) -> Result<()> {
+        let (tessel, world) = select! {
+            entered = self.enter() => entered?,
+            () = finish.ordered() => return Ok(()),
+        };
+        let client = Client::new(tessel, world, journal, self.process);
+        let tasks = (0..TASKS).map(|task| self.task(&client, task, finish));
+        select! {
+            ended = try_join_all(tasks) => ended.map(drop)?,
+            failed = self.resolve_for_others(&client) => failed?,
+            () = attend(&client, halts) => {}
+        }
+        client.tessel.close().await;
+        Ok(())
+    }
+
+    async fn enter(&self) -> tessel::Result<(Tessel, World)> {
+        let tessel = persist(async || Tessel::connect(&self.addresses).await).await?;
+        let world = persist(async || {
+            let world: TVar<World> = tessel.lookup(&self.world).await?;
+            tessel.atomically(async |tx| world.read(tx).await).await
+        });
+        Ok((tessel.clone(), world.await?))
+    }
+
+    async fn task(&self, client: &Client, task: usize, finish: &Finish) -> io::Result<()> {
+        let mut script = Script::new(&client.world, self.seed, self.process, task);
+        while !finish.is_ordered() {
+            let (job, deadline) = (script.job(), script.deadline());
+            let stop = async {
+                match (deadline, &job) {
+                    (Some(limit), _) => sleep(limit).await,
+                    (_, Job::Put { .. } | Job::Take { .. } | Job::Wait { .. }) => {
+                        finish.ordered().await
+                    }
+                    _ => pending().await,
+                }
+            };
+            if let (Ending::InDoubt(doubt), _) = client.call(task, &job, stop).await {
+                doubts(&self.run)?.write_all(format!("{} {doubt}\n", self.process).as_bytes())?;
+            }
+            sleep(script.rest()).await;
+        }
+        Ok(())
+    }
+
+    /// Follows the shared list of doubts, and resolves some of those that other processes left.
+    async fn resolve_for_others(&self, client: &Client) -> Result<()> {
+        let (mut list, mut line) = (BufReader::new(doubts(&self.run)?), String::new());
+        loop {
+            list.read_line(&mut line)?;
+            let Some((owner, doubt)) =
+                line.strip_suffix('\n').and_then(|line| line.split_once(' '))
+            else {
+                sleep(Duration::from_millis(5)).await;
+                continue;
+            };
+            if owner.parse() != Ok(self.process) && rand::random_ratio(1, 5) {
+                persist(async || client.resolve(doubt).await).await?;
+            }
+            line.clear();
+        }
+    }
+}
+
+/// Closes when the worker is to finish.
+struct Finish(watch::Receiver<()>);
+
+impl Finish {
+    fn is_ordered(&self) -> bool {
+        self.0.has_changed().is_err()
+    }
+
+    async fn ordered(&self) {
+        _ = self.0.clone().changed().await;
+    }
+}
+
+/// Notes each node that the worker moves to, and passes on orders.
+async fn attend(client: &Client, mut halts: mpsc::Receiver<()>) {
+    let mut attached = None;
+    loop {
+        let node = client.tessel.node();
+        if attached.replace(node) != Some(node) {
+            client.journal.write(&Event::Attached { at: now(), node });
+        }
+        if halts.try_recv().is_ok() {
+            client.must_halt.set(true);
+        }
+        sleep(Duration::from_millis(10)).await;
+    }
+}
+
+fn doubts(run: &Path) -> io::Result<File> {
+    File::options().create(true).read(true).append(true).open(run.join("doubts"))
+}
+
+/// Repeats `step` for as long as a fault is why it fails.
+pub async fn persist<T>(step: impl AsyncFn() -> tessel::Result<T>) -> tessel::Result<T> {
+    loop {
+        match step().await {
+            Err(Error::Connect { .. } | Error::Unreachable(_) | Error::Disconnected) => {
+                breathe().await
+            }
+            result => return result,
+        }
+    }
+}
+
+async fn breathe() {
+    sleep(Duration::from_millis(50)).await;
+}

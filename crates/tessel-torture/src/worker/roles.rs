@@ -1,0 +1,133 @@
+//! Which jobs a worker's tasks draw, and how often.
+
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::seq::index::sample;
+use rand::{Rng, SeedableRng};
+
+use crate::journal::{Job, Step, now};
+use crate::world::{BRANCH_ACCOUNTS, BRANCHES, CHESTS, ERA, TASKS, World, is_bag};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Role {
+    Lister,
+    Teller,
+    Producer,
+    Consumer,
+    Ringer,
+    Waiter,
+    Bumper,
+    Sweeper,
+}
+
+/// The tasks of every worker.
+pub const ROLES: [Role; TASKS] = {
+    use Role::*;
+    [
+        Lister, Lister, Lister, Teller, Teller, Producer, Consumer, Consumer, Consumer, Ringer,
+        Waiter, Waiter, Waiter, Waiter, Bumper, Sweeper,
+    ]
+};
+
+/// One task's seeded choices.
+pub struct Script<'a> {
+    role: Role,
+    world: &'a World,
+    rng: StdRng,
+    /// The last number given to a list or a chest. No two tasks' ranges meet.
+    unique: i64,
+}
+
+impl<'a> Script<'a> {
+    pub fn new(world: &'a World, seed: u64, process: usize, task: usize) -> Self {
+        let number = (process * TASKS + task) as u64;
+        let rng = StdRng::seed_from_u64(seed ^ number.rotate_right(24));
+        Self { role: ROLES[task], world, rng, unique: number.cast_signed() * 10_000_000 }
+    }
+
+    /// How long to rest before the next call. It keeps a run's record small enough to judge.
+    pub fn rest(&mut self) -> Duration {
+        let most_ms = match self.role {
+            Role::Consumer | Role::Waiter | Role::Bumper => 20,
+            Role::Lister | Role::Teller => 40,
+            Role::Producer => 80,
+            Role::Ringer => 400,
+            Role::Sweeper => 2_000,
+        };
+        Duration::from_millis(self.rng.random_range(0..most_ms))
+    }
+
+    /// One call in eight has a deadline, many of them short enough to end while a commit is out.
+    pub fn deadline(&mut self) -> Option<Duration> {
+        let most_us = if self.rng.random_ratio(1, 8) { 3_000 } else { 300_000 };
+        let limit = Duration::from_micros(self.rng.random_range(0..most_us));
+        Some(limit).filter(|_| self.rng.random_ratio(1, 8))
+    }
+
+    pub fn job(&mut self) -> Job {
+        let bells = self.world.bells.len();
+        match self.role {
+            Role::Lister => self.lists(),
+            Role::Teller => self.banking(),
+            Role::Producer => self.producing(),
+            Role::Consumer => self.consuming(),
+            Role::Ringer if self.rng.random_ratio(1, 10) => Job::Ring { bells: self.few(bells) },
+            Role::Ringer => {
+                Job::Feint { bell: self.rng.random_range(0..bells), fails: self.rng.random() }
+            }
+            Role::Waiter => Job::Wait { bells: self.few(bells) },
+            Role::Bumper => Job::Bump { long: false },
+            Role::Sweeper => Job::Bump { long: true },
+        }
+    }
+
+    fn lists(&mut self) -> Job {
+        let era = ((now() - self.world.born) / ERA).min(self.world.eras - 1);
+        let (keys, hosts) = (self.world.keys(era), self.world.hosts.len() as u64);
+        let only_host = self.rng.random_ratio(1, 3).then(|| self.rng.random_range(0..hosts));
+        let read_only = self.rng.random_ratio(1, 4);
+        let steps = (0..self.rng.random_range(1..=4)).map(|_| {
+            let key = self.rng.random_range(keys.clone());
+            let key = only_host.map_or(key, |host| key - key % hosts + host);
+            Step { key, append: (!read_only && self.rng.random()).then(|| self.next_unique()) }
+        });
+        Job::Lists(steps.collect())
+    }
+
+    fn banking(&mut self) -> Job {
+        let branch = self.rng.random_range(0..BRANCHES);
+        if self.rng.random_ratio(1, 3) {
+            return Job::Audit { branch, at_once: self.rng.random() };
+        }
+        let pair = sample(&mut self.rng, BRANCH_ACCOUNTS, 2);
+        let [from, to] = [0, 1].map(|which| branch * BRANCH_ACCOUNTS + pair.index(which));
+        Job::Transfer { from, to, amount: self.rng.random_range(1..=40) }
+    }
+
+    fn producing(&mut self) -> Job {
+        let chest = self.rng.random_range(0..CHESTS);
+        if self.rng.random_ratio(1, 4) {
+            return Job::Count { chest };
+        }
+        let items = (0..self.rng.random_range(1..=3)).map(|_| self.next_unique()).collect();
+        Job::Put { chest, items }
+    }
+
+    fn consuming(&mut self) -> Job {
+        let next = self.rng.random_range(0..CHESTS);
+        let pass_on = is_bag(next).then(|| (next, self.next_unique()));
+        Job::Take { chests: self.few(CHESTS), wait: self.rng.random_ratio(2, 3), pass_on }
+    }
+
+    /// One or two different places out of `count`.
+    fn few(&mut self, count: usize) -> Vec<usize> {
+        let how_many = self.rng.random_range(1..=2);
+        sample(&mut self.rng, count, how_many).into_vec()
+    }
+
+    fn next_unique(&mut self) -> i64 {
+        self.unique += 1;
+        self.unique
+    }
+}

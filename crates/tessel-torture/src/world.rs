@@ -1,0 +1,164 @@
+//! The variables that a run works on, spread over all hosts.
+
+use serde::{Deserialize, Serialize};
+use tessel::{Attempt, HostId, TArray, TBag, TCounter, TQueue, TVar, Tx};
+
+use crate::journal::{Nanos, SECOND};
+
+/// Lists are used for one era and then left, which keeps them short and their history easy to judge.
+pub const ERA: Nanos = SECOND / 2;
+pub const LISTS_PER_HOST: u64 = 2;
+
+/// Money moves only inside a branch, whose accounts are on different hosts.
+pub const BRANCHES: usize = 6;
+pub const BRANCH_ACCOUNTS: usize = 3;
+pub const ACCOUNTS: usize = BRANCHES * BRANCH_ACCOUNTS;
+pub const OPENING_BALANCE: i64 = 100;
+
+/// A bag, a queue and a bounded queue, in that order, on each of a few hosts.
+pub const CHESTS: usize = 9;
+pub const CAPACITY: u64 = 6;
+
+/// One of each kind of variable.
+pub const BELLS_PER_HOST: usize = 4;
+
+/// The most tasks that one process runs.
+pub const TASKS: usize = 16;
+
+pub fn is_bag(chest: usize) -> bool {
+    chest.is_multiple_of(3)
+}
+
+pub fn is_bounded(chest: usize) -> bool {
+    chest % 3 == 2
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct World {
+    /// When the first era began.
+    pub born: Nanos,
+    pub eras: u64,
+    pub hosts: Vec<HostId>,
+    lists: Vec<TArray<TVar<Vec<i64>>>>,
+    pub accounts: Vec<Cell>,
+    pub chests: Vec<Cell>,
+    /// Their counts only rise, and seldom, so that a wakeup by nothing shows.
+    pub bells: Vec<Cell>,
+    pub hot: Cell,
+    /// On each host, a counter for each task, which counts its commits.
+    pub tallies: Vec<TArray<TCounter>>,
+}
+
+/// A variable of any kind, seen as a number: its value, or how many items it holds.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Cell {
+    Var(TVar<i64>),
+    Counter(TCounter),
+    Bag(TBag<i64>),
+    Queue(TQueue<i64>),
+}
+
+impl World {
+    /// Makes room for `seconds` of load by `processes` processes.
+    pub fn create(
+        tx: &Tx,
+        hosts: &[HostId],
+        born: Nanos,
+        seconds: u64,
+        processes: usize,
+    ) -> Attempt<Self> {
+        let on = |place: usize| tx.on(hosts[place % hosts.len()]);
+        let eras = seconds * SECOND / ERA;
+        let account = |place| match (place / BRANCH_ACCOUNTS % 3, place % 2) {
+            (0, _) | (1, 0) => on(place).var(OPENING_BALANCE).map(Cell::Var),
+            _ => on(place).counter(OPENING_BALANCE).map(Cell::Counter),
+        };
+        let chest = |place| match (is_bag(place), is_bounded(place)) {
+            (true, _) => on(place).bag().map(Cell::Bag),
+            (_, true) => on(place).bounded_queue(CAPACITY).map(Cell::Queue),
+            _ => on(place).queue().map(Cell::Queue),
+        };
+        let bell = |place| match (on(place / BELLS_PER_HOST), place % BELLS_PER_HOST) {
+            (tx, 0) => tx.var(0).map(Cell::Var),
+            (tx, 1) => tx.counter(0).map(Cell::Counter),
+            (tx, 2) => tx.bag().map(Cell::Bag),
+            (tx, _) => tx.queue().map(Cell::Queue),
+        };
+        Ok(Self {
+            born,
+            eras,
+            hosts: hosts.to_vec(),
+            lists: each(hosts.len(), |place| on(place).array(eras * LISTS_PER_HOST, Vec::new()))?,
+            accounts: each(ACCOUNTS, account)?,
+            chests: each(CHESTS, chest)?,
+            bells: each(hosts.len() * BELLS_PER_HOST, bell)?,
+            hot: Cell::Var(on(0).var(0)?),
+            tallies: each(hosts.len(), |place| on(place).counters((processes * TASKS) as u64, 0))?,
+        })
+    }
+
+    /// The keys of an era. Key `k` is on the host at place `k % hosts`.
+    pub fn keys(&self, era: u64) -> std::ops::Range<u64> {
+        let count = self.hosts.len() as u64 * LISTS_PER_HOST;
+        era * count..(era + 1) * count
+    }
+
+    pub fn list(&self, key: u64) -> tessel::Result<TVar<Vec<i64>>> {
+        let hosts = self.hosts.len() as u64;
+        self.lists[(key % hosts) as usize].at(key / hosts)
+    }
+
+    /// A task's tally on the host of `cell`, so that tallying adds no host to a transaction.
+    pub fn tally(&self, cell: &Cell, process: usize, task: usize) -> tessel::Result<TCounter> {
+        let place = self.hosts.iter().position(|&host| host == cell.host()).expect("one of ours");
+        self.tallies[place].at((process * TASKS + task) as u64)
+    }
+}
+
+fn each<T>(count: usize, make: impl FnMut(usize) -> Attempt<T>) -> Attempt<Vec<T>> {
+    (0..count).map(make).collect()
+}
+
+impl Cell {
+    fn host(&self) -> HostId {
+        match self {
+            Self::Var(var) => var.host(),
+            Self::Counter(counter) => counter.host(),
+            Self::Bag(bag) => bag.host(),
+            Self::Queue(queue) => queue.host(),
+        }
+    }
+
+    pub async fn count(&self, tx: &Tx) -> Attempt<i64> {
+        match self {
+            Self::Var(var) => var.read(tx).await,
+            Self::Counter(counter) => counter.get(tx).await,
+            Self::Bag(bag) => Ok(bag.len(tx).await?.cast_signed()),
+            Self::Queue(queue) => Ok(queue.len(tx).await?.cast_signed()),
+        }
+    }
+
+    /// Adds an amount to a number, or an item to a chest.
+    pub async fn add(&self, tx: &Tx, what: i64) -> Attempt<()> {
+        match self {
+            Self::Var(var) => var.modify(tx, |value| value + what).await,
+            Self::Counter(counter) => counter.add(tx, what),
+            Self::Bag(bag) => bag.put(tx, what),
+            Self::Queue(queue) => queue.push(tx, what).await,
+        }
+    }
+
+    /// Takes `amount` from a number, or one item from a chest, and returns it. Retries if short.
+    pub async fn take(&self, tx: &Tx, amount: i64) -> Attempt<i64> {
+        match self {
+            Self::Var(var) => {
+                let value = var.read(tx).await?;
+                tx.check(value >= amount)?;
+                var.write(tx, value - amount).map(|()| amount)
+            }
+            Self::Counter(counter) => counter.take(tx, amount).await.map(|()| amount),
+            Self::Bag(bag) => bag.take(tx).await,
+            Self::Queue(queue) => queue.pop(tx).await,
+        }
+    }
+}
