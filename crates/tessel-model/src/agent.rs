@@ -1,0 +1,132 @@
+//! The shipped [`Gateway`], with its timeouts fired on demand instead of by a clock.
+//!
+//! Its search for a leader is left out. Probes are dropped, and the word of a leader, past or
+//! present, is instead an input that may come at any moment.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tessel_core::Time;
+use tessel_core::gateway::{Gateway, Outgoing};
+use tessel_core::node::ConnId;
+use tessel_wire::host::{FromHost, Reply, Request};
+use tessel_wire::peer::PeerMessage;
+use tessel_wire::worker::{FromWorker, Response};
+use tessel_wire::*;
+
+use crate::known::{Known, Machine};
+use crate::message::{Message, leader_node};
+
+/// Long enough for a gateway to send what it has been gathering.
+const MOMENT: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Debug)]
+pub struct Agent {
+    node: NodeId,
+    gateway: Gateway,
+    now: Time,
+    life: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Input {
+    Deliver(Known<Message>),
+    /// The leader of this term says that it leads.
+    Hear(HostId, Term),
+    /// The gateway gives up on what it has sent to that leader, and then hears from it.
+    Timeout(HostId, Term),
+    Recover(Known<(TxId, Vec<HostId>)>),
+    Restart,
+}
+
+pub enum Output {
+    Send(Known<Message>),
+    /// A commit's stamp, or nothing for an error.
+    Tell(ConnId, Option<Stamp>),
+}
+
+impl Agent {
+    pub fn first(node: NodeId, hosts: impl Iterator<Item = HostId>) -> Self {
+        let hosts = hosts.map(|host| (host, vec![leader_node(host, Term(1))])).collect();
+        let (cluster, epoch, members, name_hosts) = Default::default();
+        Self::start(node, Arc::new(ClusterMap { cluster, epoch, members, hosts, name_hosts }), 0)
+    }
+
+    fn start(node: NodeId, map: Arc<ClusterMap>, life: u64) -> Self {
+        let gateway = Gateway::new(node, map.clone(), life << 16);
+        let mut agent = Self { node, gateway, now: Time(0), life };
+        map.hosts.keys().for_each(|&host| agent.hear(host, Term(1)));
+        agent
+    }
+
+    fn hear(&mut self, host: HostId, term: Term) {
+        let (id, clock) = Default::default();
+        let word = FromHost { host, id, term, clock, reply: Reply::Serving };
+        self.gateway.handle_host(leader_node(host, term), word, self.now);
+    }
+
+    fn deliver(&mut self, message: Message) {
+        match message {
+            Message::FromHost(_, term, message) => {
+                self.gateway.handle_host(leader_node(message.host, term), message, self.now)
+            }
+            // A connection has one request open at a time, so it can as well begin with this one.
+            Message::FromWorker(_, conn, request) => {
+                self.gateway.handle_joined(conn, self.now);
+                let message = FromWorker { id: RequestId(1), request };
+                self.gateway.handle_worker(conn, message, self.now);
+            }
+            Message::ToHost(..) => unreachable!("that is for a host"),
+        }
+    }
+
+    fn take_outputs(&mut self) -> Vec<Output> {
+        let mut outgoing = Vec::new();
+        self.gateway.take_outgoing(self.now, &mut outgoing);
+        let sends = outgoing.into_iter().filter_map(|Outgoing { to, message, .. }| match message {
+            PeerMessage::ToHost(message) if message.request != Request::Probe => {
+                Some(Output::Send(Message::to_host(self.node, to, message)))
+            }
+            _ => None,
+        });
+        let tells = self.gateway.take_responses().filter_map(|(conn, it)| match it.response {
+            Response::Welcome(_) => None,
+            Response::Committed(stamp) => Some(Output::Tell(conn, Some(stamp))),
+            Response::Refused(_) | Response::Unreachable(_) => Some(Output::Tell(conn, None)),
+            other => panic!("a commit was answered with {other:?}"),
+        });
+        sends.chain(tells).collect()
+    }
+}
+
+impl Machine for Agent {
+    type Input = Input;
+    type Output = Output;
+    /// Its clock goes only into messages, where it is wiped.
+    const IDLE_FIELDS: &[&str] = &["commits:", "conflicts:", "clock: Clock"];
+
+    fn step(&mut self, input: Input) -> Vec<Output> {
+        match input {
+            Input::Deliver(message) => self.deliver((*message).clone()),
+            Input::Hear(host, term) => self.hear(host, term),
+            Input::Timeout(host, term) => {
+                self.gateway.handle_peer_lost(leader_node(host, term), self.now);
+                self.hear(host, term);
+            }
+            Input::Recover(doubt) => self.gateway.recover(doubt.0, doubt.1.clone(), self.now),
+            Input::Restart => {
+                *self = Self::start(self.node, self.gateway.map().clone(), self.life + 1)
+            }
+        }
+        let mut outputs = self.take_outputs();
+        // Time passes only when something comes of it, or there would be no end of states.
+        let mut later = Self { now: self.now + MOMENT, ..self.clone() };
+        later.gateway.poll(later.now);
+        let gathered = later.take_outputs();
+        if !gathered.is_empty() {
+            *self = later;
+            outputs.extend(gathered);
+        }
+        outputs
+    }
+}

@@ -1,0 +1,39 @@
+//! What is on the network.
+//!
+//! The clocks that messages carry only keep hosts' stamps close, so they are wiped. Otherwise every
+//! order of delivery would leave different numbers behind.
+
+use tessel_core::node::ConnId;
+use tessel_wire::host::{FromHost, ToHost};
+use tessel_wire::worker::Request;
+use tessel_wire::{HostId, NodeId, Stamp, Term};
+
+use crate::known::Known;
+
+/// A message, with its sender and its receiver.
+#[derive(Clone, Debug)]
+pub enum Message {
+    /// From this gateway, to the copy that leads or led in this term.
+    ToHost(NodeId, Term, ToHost),
+    /// To this gateway, from the copy that leads or led in this term.
+    FromHost(NodeId, Term, FromHost),
+    /// To this gateway, on this connection.
+    FromWorker(NodeId, ConnId, Request),
+}
+
+impl Message {
+    pub fn to_host(gateway: NodeId, copy: NodeId, message: ToHost) -> Known<Self> {
+        let term = Term((copy.0 % 10).into());
+        Known::new(Self::ToHost(gateway, term, ToHost { clock: Stamp::NEVER, ..message }))
+    }
+
+    pub fn from_host(gateway: NodeId, message: FromHost) -> Known<Self> {
+        let message = FromHost { clock: Stamp::NEVER, ..message };
+        Known::new(Self::FromHost(gateway, message.term, message))
+    }
+}
+
+/// Each term's leader is on a node of its own, apart from the gateways, which are numbered from 0.
+pub fn leader_node(host: HostId, term: Term) -> NodeId {
+    NodeId(host.0 * 10 + term.0 as u32)
+}

@@ -1,0 +1,140 @@
+//! What must be true in every state.
+//!
+//! The truth about a transaction comes from the logs alone: it is committed once every participant
+//! has ever durably voted yes. A check of "not committed" in every later state means "never".
+
+use tessel_wire::log::Outcome;
+use tessel_wire::{Content, Stamp};
+
+use crate::reign::{Input, Output};
+use crate::script::{self, FIRST};
+use crate::worker::Worker;
+use crate::world::{Action, GATEWAYS, Setting, World};
+
+/// More steps than any run without faults needs. One that goes on has a livelock.
+const ENDLESS: usize = 1000;
+/// Rounds of timeouts. One gets requests to the new leaders, one recovers, and one sweeps.
+const HEALING_ROUNDS: usize = 3;
+
+/// Something that the protocol promises.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Promise {
+    /// Each participant's log holds a committed transaction exactly once, and applies no other.
+    Atomic,
+    /// A success is of a committed transaction and has its stamp. An error means never.
+    Truthful,
+    /// No leader, past or present, shows a cross-host transaction that is not committed, or a state
+    /// at or after its stamp without one that is.
+    ShownWhole,
+    /// Once a worker has been told of success, no leader confirms a read from before it.
+    Fresh,
+    /// Of two committed transactions, one that read what the other replaced has the earlier stamp.
+    Serializable,
+    /// Once faults stop, every worker is answered and every host forgets everything.
+    Settles,
+}
+
+impl Promise {
+    pub(crate) const ALL: [Self; 6] = [
+        Self::Atomic,
+        Self::Truthful,
+        Self::ShownWhole,
+        Self::Fresh,
+        Self::Serializable,
+        Self::Settles,
+    ];
+
+    pub(crate) fn is_kept(self, world: &World, setting: &Setting) -> bool {
+        let mut workers = world.workers.iter();
+        match self {
+            Self::Atomic => workers.all(|worker| is_atomic(worker, world)),
+            Self::Truthful => {
+                workers.all(|worker| worker.told.is_none_or(|told| told == stamp(worker, world)))
+            }
+            Self::ShownWhole => workers.all(|worker| is_shown_whole(worker, world, setting)),
+            Self::Fresh => workers.all(|worker| is_fresh(worker, world, setting)),
+            Self::Serializable => workers.all(|worker| is_in_order(worker, world)),
+            // Every run comes to an empty network, so it is enough to go on from there.
+            Self::Settles => !world.network.is_empty() || settles(world.clone(), setting),
+        }
+    }
+}
+
+/// Nothing unless it is committed.
+fn stamp(worker: &Worker, world: &World) -> Option<Stamp> {
+    let mut proposals = worker.script.hosts().map(|it| world.latest(it).log.proposed[worker.tx]);
+    proposals.try_fold(Stamp::NEVER, |highest, proposed| Some(highest.max(proposed?)))
+}
+
+fn is_atomic(worker: &Worker, world: &World) -> bool {
+    let stamp = stamp(worker, world);
+    worker.script.hosts().all(|host| {
+        let state = &world.latest(host).log.state;
+        let tally = &state.cell(script::tally(host, worker.tx)).expect("it is never freed").content;
+        match state.outcome(script::id(worker.tx)) {
+            Some(Outcome::Prepared(..)) => *tally == Content::Count(0),
+            Some(Outcome::Committed(at)) if Some(*at) != stamp => false,
+            _ => *tally == Content::Count((stamp.is_some() && worker.script.writes_to(host)).into()),
+        }
+    })
+}
+
+fn is_shown_whole(worker: &Worker, world: &World, setting: &Setting) -> bool {
+    // A one-host commit is shown before it is durable, and its reader is held to that when it ends.
+    if worker.script.hosts().count() == 1 {
+        return true;
+    }
+    let stamp = stamp(worker, world);
+    let read = Input::Read(worker.tx, stamp.unwrap_or(FIRST));
+    shown(read, worker, world, setting).all(|tally| tally == i64::from(stamp.is_some()))
+}
+
+fn is_fresh(worker: &Worker, world: &World, setting: &Setting) -> bool {
+    worker.told.flatten().is_none()
+        || shown(Input::Confirm(worker.tx), worker, world, setting).next().is_none()
+}
+
+/// The tallies that a reader gets from whichever leaders answer it, of the hosts that are written to.
+fn shown(
+    query: Input,
+    worker: &Worker,
+    world: &World,
+    setting: &Setting,
+) -> impl Iterator<Item = i64> {
+    let reigns = world.reigns.iter().filter(|reign| worker.script.writes_to(reign.host));
+    reigns.flat_map(move |&reign| setting.reigns.step(reign, query).1).filter_map(|output| {
+        if let Output::Tally(tally) = output { Some(*tally) } else { None }
+    })
+}
+
+fn is_in_order(worker: &Worker, world: &World) -> bool {
+    let Some(own) = stamp(worker, world) else { return true };
+    (world.workers.iter())
+        .filter(|other| other.tx != worker.tx && worker.script.must_precede(other.script))
+        .all(|other| stamp(other, world).is_none_or(|later| own < later))
+}
+
+/// Lets every timer fire in turn, and loses nothing.
+fn settles(mut world: World, setting: &Setting) -> bool {
+    let hosts = || setting.scenario.hosts();
+    for host in hosts() {
+        if world.latest(host).cut_off {
+            world.take(Action::Elect(host, 0), setting);
+        }
+    }
+    let mut timers = Vec::new();
+    for (host, term) in hosts().map(|host| (host, world.latest(host).term)) {
+        timers.extend((0..GATEWAYS).map(|gateway| Action::Timeout { gateway, host, term }));
+        timers.extend([Action::Recover { gateway: 0, host, term }, Action::Sweep(host)]);
+    }
+    let mut steps = 0..ENDLESS;
+    for &timer in timers.iter().cycle().take(HEALING_ROUNDS * timers.len()) {
+        world.take(timer, setting);
+        while let Some((&message, _)) = world.network.first().zip(steps.next()) {
+            world.take(Action::Deliver(message), setting);
+        }
+    }
+    world.network.is_empty()
+        && world.workers.iter().all(|worker| worker.told.is_some())
+        && hosts().all(|host| world.latest(host).log.state.outcomes().len() == 0)
+}

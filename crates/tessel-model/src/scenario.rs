@@ -1,0 +1,114 @@
+//! The bounds of one check: which transactions run, and how much may go wrong.
+
+use tessel_wire::HostId;
+
+use crate::script::Script;
+
+/// Something that may happen only so often in one run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Fault {
+    /// A message between a gateway and a host is lost.
+    Loss,
+    /// A gateway gives up on its requests to a leader, which may yet get them.
+    Timeout,
+    /// A participant has a gateway seek a decision.
+    Recovery,
+    /// A gateway restarts.
+    Crash,
+    /// A worker goes to the other gateway.
+    Move,
+    /// A leader is cut off from its mirrors, and in time succeeded.
+    Failover,
+    /// A leader that is cut off notices.
+    Resignation,
+    /// A host sweeps its fences.
+    Sweep,
+}
+
+const KINDS: usize = Fault::Sweep as usize + 1;
+
+/// How many faults may yet happen, of each kind and in all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Budget {
+    each: [u8; KINDS],
+    total: u8,
+}
+
+impl Budget {
+    /// Up to `total` faults, of any kinds.
+    pub fn any(total: u8) -> Self {
+        Self { each: [total; _], total }
+    }
+
+    /// Any of these faults, each as often as it is listed.
+    pub fn of(faults: &[Fault]) -> Self {
+        let mut each = [0; _];
+        faults.iter().for_each(|&fault| each[fault as usize] += 1);
+        Self { each, total: faults.len() as u8 }
+    }
+
+    pub(crate) fn allows(self, fault: Fault) -> bool {
+        self.each[fault as usize] > 0
+    }
+
+    pub(crate) fn spend(&mut self, fault: Fault) {
+        self.each[fault as usize] -= 1;
+        self.total -= 1;
+        // Budgets that allow the same are then equal.
+        self.each = self.each.map(|left| left.min(self.total));
+    }
+}
+
+/// The transactions that run at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Cast {
+    /// One, on one host.
+    OneHost,
+    /// One, on two hosts.
+    TwoHosts,
+    /// One, on three hosts.
+    ThreeHosts,
+    /// Two on two hosts, each of which writes what the other only read.
+    WriteSkew,
+    /// One on two hosts, and a one-host commit that writes what it read.
+    Overtaken,
+    /// Two that read and write the same value, each with another host of its own.
+    LostUpdate,
+}
+
+impl Cast {
+    fn scripts(self) -> &'static [Script] {
+        match self {
+            Self::OneHost => &[Script { reads: &[], writes: &[1] }],
+            Self::TwoHosts => &[Script { reads: &[], writes: &[1, 2] }],
+            Self::ThreeHosts => &[Script { reads: &[], writes: &[1, 2, 3] }],
+            Self::WriteSkew => {
+                &[Script { reads: &[1], writes: &[2] }, Script { reads: &[2], writes: &[1] }]
+            }
+            Self::Overtaken => {
+                &[Script { reads: &[1], writes: &[2] }, Script { reads: &[], writes: &[1] }]
+            }
+            Self::LostUpdate => {
+                &[Script { reads: &[1], writes: &[1, 2] }, Script { reads: &[1], writes: &[1, 3] }]
+            }
+        }
+    }
+}
+
+/// See the [module](self).
+#[derive(Clone, Copy, Debug)]
+pub struct Scenario {
+    pub scripts: &'static [Script],
+    pub budget: Budget,
+}
+
+impl Scenario {
+    pub fn new(cast: Cast, budget: Budget) -> Self {
+        Self { scripts: cast.scripts(), budget }
+    }
+
+    pub fn hosts(self) -> impl Iterator<Item = HostId> {
+        let last = self.scripts.iter().flat_map(|script| script.hosts()).max();
+        (1..=last.map_or(0, |host| host.0)).map(HostId)
+    }
+}

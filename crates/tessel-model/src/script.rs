@@ -1,0 +1,75 @@
+//! The transactions that are checked, and the variables that they use.
+//!
+//! Each host has one value for transactions to conflict over, and for each transaction a *tally*:
+//! a counter that it adds one to if it writes there, and so says how often it was applied.
+
+use tessel_core::state::State;
+use tessel_wire::log::Edit;
+use tessel_wire::*;
+
+/// The most transactions in one check.
+pub const TRANSACTIONS: usize = 2;
+/// The version that every variable starts with, and that every transaction has read.
+pub const FIRST: Stamp = Stamp(1);
+
+/// A transaction, by the numbers of its hosts.
+#[derive(Clone, Copy, Debug)]
+pub struct Script {
+    /// Those whose value it has read.
+    pub reads: &'static [u32],
+    /// Those whose value it sets.
+    pub writes: &'static [u32],
+}
+
+impl Script {
+    pub fn hosts(self) -> impl Iterator<Item = HostId> {
+        (1..=3).filter(move |n| self.reads.contains(n) || self.writes.contains(n)).map(HostId)
+    }
+
+    pub fn writes_to(self, host: HostId) -> bool {
+        self.writes.contains(&host.0)
+    }
+
+    /// Whether it read a value as it was before `other` wrote it.
+    pub fn must_precede(self, other: Self) -> bool {
+        self.reads.iter().any(|host| other.writes.contains(host))
+    }
+
+    pub fn share(self, tx: usize, host: HostId) -> Share {
+        let read = self.reads.contains(&host.0).then_some(Fact::Version(value(host), FIRST));
+        let set = Write::Set(value(host), Value::from(&[b'a' + tx as u8][..]));
+        let add = Write::Add(tally(host, tx), 1);
+        let writes = if self.writes_to(host) { vec![set, add] } else { Vec::new() };
+        Share { facts: read.into_iter().collect(), creates: Vec::new(), writes }
+    }
+}
+
+pub fn id(tx: usize) -> TxId {
+    TxId { born: FIRST.next(), session: SessionId(tx as u64) }
+}
+
+pub fn number(id: TxId) -> usize {
+    id.session.0 as usize
+}
+
+pub fn ticket(tx: usize) -> Ticket {
+    Ticket { drawn: FIRST, session: id(tx).session }
+}
+
+pub fn tally(host: HostId, tx: usize) -> Key {
+    VarId { host, maker: 1, serial: tx as u32 }.head()
+}
+
+fn value(host: HostId) -> Key {
+    VarId { host, maker: 2, serial: 0 }.head()
+}
+
+pub fn first_state(host: HostId) -> State {
+    let tallies = (0..TRANSACTIONS).map(|tx| (tally(host, tx), Content::Count(0)));
+    let mut state = State::default();
+    for (key, content) in tallies.chain([(value(host), Content::Value(Value::default()))]) {
+        state.apply(Edit::Create(key.var, Shape::One(content), FIRST));
+    }
+    state.apply(Edit::Ceiling(FIRST));
+    state
+}

@@ -1,0 +1,67 @@
+//! A worker's side of one commit: it sends it once, asks after it on each new connection until it
+//! is answered, and then releases it.
+
+use tessel_core::node::ConnId;
+use tessel_wire::worker::{Receipt, Request};
+use tessel_wire::{NodeId, Stamp};
+
+use crate::known::{Known, Machine};
+use crate::message::Message;
+use crate::script::{self, Script, TRANSACTIONS};
+use crate::world::GATEWAYS;
+
+#[derive(Clone, Debug)]
+pub struct Worker {
+    pub tx: usize,
+    pub script: Script,
+    moves: usize,
+    /// Once it has been answered: its commit's stamp, or nothing for an error.
+    pub told: Option<Option<Stamp>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Input {
+    Commit,
+    /// It goes to the next gateway. What it sent to the last may still arrive.
+    Move,
+    Told(Option<Stamp>),
+}
+
+impl Worker {
+    pub fn new(tx: usize, script: Script) -> Self {
+        Self { tx, script, moves: 0, told: None }
+    }
+
+    pub fn gateway(&self) -> NodeId {
+        NodeId(((self.tx + self.moves) % GATEWAYS) as u32)
+    }
+
+    pub fn conn(&self) -> ConnId {
+        ConnId((self.moves * TRANSACTIONS + self.tx) as u64)
+    }
+}
+
+impl Machine for Worker {
+    type Input = Input;
+    type Output = Known<Message>;
+    const IDLE_FIELDS: &[&str] = &[];
+
+    fn step(&mut self, input: Input) -> Vec<Known<Message>> {
+        match input {
+            Input::Commit => {}
+            Input::Move => self.moves += usize::from(self.told != Some(None)),
+            Input::Told(outcome) => assert_eq!(self.told.replace(outcome), None, "answered twice"),
+        }
+        let (id, hosts) = (script::id(self.tx), self.script.hosts());
+        let request = match self.told {
+            None if input == Input::Commit => {
+                let shares = hosts.map(|host| (host, self.script.share(self.tx, host))).collect();
+                Request::Commit { id, ticket: script::ticket(self.tx), shares }
+            }
+            None => Request::Resolve { id, hosts: hosts.collect() },
+            Some(Some(stamp)) => Request::Release(Receipt { id, hosts: hosts.collect(), stamp }),
+            Some(None) => return Vec::new(),
+        };
+        vec![Known::new(Message::FromWorker(self.gateway(), self.conn(), request))]
+    }
+}

@@ -1,0 +1,259 @@
+//! A whole cluster, and everything that can happen to it next.
+//!
+//! Any message may be delivered at any time, or in a run that ends sooner, never. Every other
+//! source of trouble draws on a [`Budget`], so the states are finite.
+
+use tessel_wire::{HostId, NodeId, Term};
+
+use crate::agent::{self, Agent};
+use crate::known::{Known, Table};
+use crate::message::Message;
+use crate::reign::{self, Reign};
+use crate::scenario::{Budget, Fault, Scenario};
+use crate::worker::{self, Worker};
+
+pub const GATEWAYS: usize = 2;
+
+/// What all the states of one check share.
+pub struct Setting {
+    pub scenario: Scenario,
+    pub reigns: Table<Reign>,
+    pub agents: Table<Agent>,
+    pub workers: Table<Worker>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct World {
+    /// Every leader there has been, by host and then by term.
+    pub reigns: Vec<Known<Reign>>,
+    agents: [Known<Agent>; GATEWAYS],
+    /// One for each transaction.
+    pub workers: Vec<Known<Worker>>,
+    /// Sorted.
+    pub network: Vec<Known<Message>>,
+    budget: Budget,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Action {
+    Deliver(Known<Message>),
+    Lose(Known<Message>),
+    /// A gateway learns of a leader.
+    Hear { gateway: usize, host: HostId, term: Term },
+    /// A gateway tires of waiting for a leader.
+    Timeout { gateway: usize, host: HostId, term: Term },
+    /// A leader tires of waiting for a decision, and has a gateway seek it.
+    Recover { gateway: usize, host: HostId, term: Term },
+    /// A gateway forgets everything, and its workers move.
+    Crash { gateway: usize },
+    /// A worker leaves its gateway, which carries on, for the other.
+    Move { tx: usize },
+    CutOff(HostId),
+    /// A leader that is cut off is succeeded by one with this many of its unflushed entries.
+    Elect(HostId, usize),
+    Resign(HostId, Term),
+    /// A leader sweeps its fences.
+    Sweep(HostId),
+}
+
+impl Action {
+    fn fault(self) -> Option<Fault> {
+        match self {
+            Self::Deliver(_) | Self::Hear { .. } | Self::Elect(..) => None,
+            Self::Lose(_) => Some(Fault::Loss),
+            Self::Timeout { .. } => Some(Fault::Timeout),
+            Self::Recover { .. } => Some(Fault::Recovery),
+            Self::Crash { .. } => Some(Fault::Crash),
+            Self::Move { .. } => Some(Fault::Move),
+            Self::CutOff(_) => Some(Fault::Failover),
+            Self::Resign(..) => Some(Fault::Resignation),
+            Self::Sweep(_) => Some(Fault::Sweep),
+        }
+    }
+}
+
+impl World {
+    /// Every worker has just sent its commit.
+    pub fn new(setting: &Setting) -> Self {
+        let Setting { scenario, reigns, agents, workers } = setting;
+        let worker = |(tx, &script)| workers.keep(Worker::new(tx, script));
+        let agent = |n| agents.keep(Agent::first(NodeId(n as u32), scenario.hosts()));
+        let mut world = Self {
+            reigns: scenario.hosts().map(|host| reigns.keep(Reign::first(host))).collect(),
+            agents: std::array::from_fn(agent),
+            workers: scenario.scripts.iter().enumerate().map(worker).collect(),
+            network: Vec::new(),
+            budget: scenario.budget,
+        };
+        (0..world.workers.len()).for_each(|tx| world.step_worker(tx, worker::Input::Commit, setting));
+        world
+    }
+
+    /// The last leader that `host` has had.
+    pub fn latest(&self, host: HostId) -> Known<Reign> {
+        *self.reigns.iter().rfind(|reign| reign.host == host).expect("a host has a leader")
+    }
+
+    /// All that the budget allows. Some of it may turn out to have no effect.
+    pub fn actions(&self, actions: &mut Vec<Action>) {
+        for &message in &self.network {
+            actions.push(Action::Deliver(message));
+            if !matches!(*message, Message::FromWorker(..)) {
+                actions.push(Action::Lose(message));
+            }
+        }
+        for reign in &self.reigns {
+            let Reign { host, term, cut_off, .. } = **reign;
+            for gateway in 0..GATEWAYS {
+                actions.push(Action::Hear { gateway, host, term });
+                actions.push(Action::Timeout { gateway, host, term });
+                actions.push(Action::Recover { gateway, host, term });
+            }
+            actions.extend(cut_off.then_some(Action::Resign(host, term)));
+            if !cut_off {
+                actions.extend([Action::CutOff(host), Action::Sweep(host)]);
+            } else if *reign == self.latest(host) {
+                actions.extend((0..=reign.unflushed.len()).map(|kept| Action::Elect(host, kept)));
+            }
+        }
+        actions.extend((0..GATEWAYS).map(|gateway| Action::Crash { gateway }));
+        actions.extend((0..self.workers.len()).map(|tx| Action::Move { tx }));
+        actions.retain(|action| action.fault().is_none_or(|fault| self.budget.allows(fault)));
+    }
+
+    /// Nothing if the action has no effect.
+    pub fn after(&self, action: Action, setting: &Setting) -> Option<Self> {
+        let mut next = self.clone();
+        next.take(action, setting);
+        if next == *self {
+            return None;
+        }
+        next.drop_dead_replies(setting);
+        action.fault().inspect(|&fault| next.budget.spend(fault));
+        Some(next)
+    }
+
+    /// Takes an action, whatever the budget says.
+    pub fn take(&mut self, action: Action, setting: &Setting) {
+        match action {
+            Action::Deliver(message) => self.deliver(message, setting),
+            Action::Lose(message) => self.remove(message),
+            Action::Hear { gateway, host, term } => {
+                self.step_agent(gateway, agent::Input::Hear(host, term), setting)
+            }
+            Action::Timeout { gateway, host, term } => {
+                self.step_agent(gateway, agent::Input::Timeout(host, term), setting)
+            }
+            Action::Recover { gateway, host, term } => self.recover(gateway, host, term, setting),
+            Action::Crash { gateway } => self.crash(gateway, setting),
+            Action::Move { tx } => self.step_worker(tx, worker::Input::Move, setting),
+            Action::CutOff(host) => {
+                self.step_reign(host, self.latest(host).term, reign::Input::CutOff, setting)
+            }
+            Action::Elect(host, kept) => {
+                let old = self.latest(host);
+                let (new, _) = setting.reigns.step(old, reign::Input::Succeed(kept));
+                self.reigns.insert(self.place(host, old.term) + 1, new);
+            }
+            Action::Resign(host, term) => {
+                self.step_reign(host, term, reign::Input::Resign, setting)
+            }
+            Action::Sweep(host) => {
+                let old = self.latest(host);
+                let (new, _) = setting.reigns.step(old, reign::Input::Wait);
+                if new.log.state.watermark() != old.log.state.watermark() {
+                    self.step_reign(host, old.term, reign::Input::Wait, setting);
+                }
+            }
+        }
+    }
+
+    /// A reply that its gateway no longer awaits says only who leads, as [`Action::Hear`] does.
+    fn drop_dead_replies(&mut self, setting: &Setting) {
+        self.network.retain(|&message| {
+            let Message::FromHost(gateway, term, ref reply) = *message else { return true };
+            let after = |input| setting.agents.step(self.agents[gateway.0 as usize], input).0;
+            after(agent::Input::Deliver(message)) != after(agent::Input::Hear(reply.host, term))
+        });
+    }
+
+    fn deliver(&mut self, message: Known<Message>, setting: &Setting) {
+        self.remove(message);
+        match &*message {
+            Message::ToHost(_, term, request) => {
+                self.step_reign(request.host, *term, reign::Input::Deliver(message), setting)
+            }
+            Message::FromHost(gateway, ..) | Message::FromWorker(gateway, ..) => {
+                self.step_agent(gateway.0 as usize, agent::Input::Deliver(message), setting)
+            }
+        }
+    }
+
+    /// Acts on what the leader would ask for if it waited, without moving its clock.
+    fn recover(&mut self, gateway: usize, host: HostId, term: Term, setting: &Setting) {
+        let (_, outputs) =
+            setting.reigns.step(self.reigns[self.place(host, term)], reign::Input::Wait);
+        for output in outputs {
+            if let reign::Output::Recover(doubt) = *output {
+                self.step_agent(gateway, agent::Input::Recover(doubt), setting);
+            }
+        }
+    }
+
+    fn crash(&mut self, gateway: usize, setting: &Setting) {
+        self.step_agent(gateway, agent::Input::Restart, setting);
+        let node = NodeId(gateway as u32);
+        self.network.retain(|it| !matches!(**it, Message::FromWorker(to, ..) if to == node));
+        for tx in 0..self.workers.len() {
+            if self.workers[tx].gateway() == node {
+                self.step_worker(tx, worker::Input::Move, setting);
+            }
+        }
+    }
+
+    fn step_worker(&mut self, tx: usize, input: worker::Input, setting: &Setting) {
+        let messages;
+        (self.workers[tx], messages) = setting.workers.step(self.workers[tx], input);
+        messages.iter().for_each(|&message| self.send(message));
+    }
+
+    fn step_reign(&mut self, host: HostId, term: Term, input: reign::Input, setting: &Setting) {
+        let place = self.place(host, term);
+        let outputs;
+        (self.reigns[place], outputs) = setting.reigns.step(self.reigns[place], input);
+        for output in outputs {
+            if let reign::Output::Send(message) = *output {
+                self.send(message);
+            }
+        }
+    }
+
+    /// A worker hears at once. To miss a response is the same as to have moved before it.
+    fn step_agent(&mut self, gateway: usize, input: agent::Input, setting: &Setting) {
+        let outputs;
+        (self.agents[gateway], outputs) = setting.agents.step(self.agents[gateway], input);
+        for output in outputs {
+            match *output {
+                agent::Output::Send(message) => self.send(message),
+                agent::Output::Tell(conn, outcome) => {
+                    if let Some(tx) = self.workers.iter().position(|it| it.conn() == conn) {
+                        self.step_worker(tx, worker::Input::Told(outcome), setting);
+                    }
+                }
+            }
+        }
+    }
+
+    fn place(&self, host: HostId, term: Term) -> usize {
+        let place = self.reigns.iter().position(|it| (it.host, it.term) == (host, term));
+        place.expect("a gateway knows only of leaders that there have been")
+    }
+
+    fn send(&mut self, message: Known<Message>) {
+        self.network.insert(self.network.partition_point(|other| *other < message), message);
+    }
+
+    fn remove(&mut self, message: Known<Message>) {
+        self.network.remove(self.network.binary_search(&message).expect("it is on the network"));
+    }
+}

@@ -1,0 +1,76 @@
+//! The checks that are small enough to run every time, and proof that they can fail.
+
+use tessel_core::rules::Rule;
+use tessel_model::Cast::*;
+use tessel_model::Fault::*;
+use tessel_model::{Budget, Cast, Check, Fault, Promise};
+
+fn holds(cast: Cast, budget: Budget) {
+    if let Err(counterexample) = Check::new(cast, budget, None).run(1) {
+        panic!("{cast:?} within {budget:?}: {counterexample}");
+    }
+}
+
+#[test]
+fn one_host_survives_any_three_faults() {
+    holds(OneHost, Budget::any(3));
+}
+
+#[test]
+fn two_and_three_hosts_survive_any_fault() {
+    holds(TwoHosts, Budget::any(1));
+    holds(ThreeHosts, Budget::any(1));
+}
+
+#[test]
+fn two_hosts_survive_a_failover_and_any_other_fault() {
+    for other in [Loss, Timeout, Recovery, Crash, Move, Failover, Resignation] {
+        holds(TwoHosts, Budget::of(&[Failover, other]));
+    }
+}
+
+#[test]
+fn rivals_survive_any_fault() {
+    holds(Overtaken, Budget::any(1));
+    holds(LostUpdate, Budget::any(1));
+}
+
+#[test]
+fn write_skew_is_refused_across_a_crash_or_a_failover() {
+    holds(WriteSkew, Budget::of(&[Crash]));
+    holds(WriteSkew, Budget::of(&[Failover]));
+}
+
+/// Each rule, the least that shows why it is there, and a promise that is broken without it.
+const NEEDED: &[(Rule, Cast, &[Fault], Promise)] = &[
+    (Rule::ReadWaitsForMarks, TwoHosts, &[], Promise::ShownWhole),
+    (Rule::ConfirmWaitsForMarks, TwoHosts, &[], Promise::Fresh),
+    (Rule::DecisionRaisesClock, Overtaken, &[Failover], Promise::Serializable),
+    (Rule::ClockUnderCeiling, TwoHosts, &[Failover], Promise::ShownWhole),
+    (Rule::VoteWaitsForDisk, TwoHosts, &[Failover], Promise::Truthful),
+    (Rule::ConfirmChecksLead, TwoHosts, &[Failover], Promise::Fresh),
+    (Rule::ReadsAreMarked, WriteSkew, &[], Promise::Serializable),
+    (Rule::FenceBeforeNo, TwoHosts, &[Move], Promise::Truthful),
+    (Rule::PrepareOnce, TwoHosts, &[Timeout], Promise::Atomic),
+    (Rule::DeposedSaysUnknown, TwoHosts, &[Failover, Resignation], Promise::Truthful),
+    (Rule::WatermarkRefuses, TwoHosts, &[Move, Sweep], Promise::Truthful),
+    (Rule::RememberForWorker, TwoHosts, &[Move], Promise::Truthful),
+    (Rule::RememberForHosts, TwoHosts, &[Recovery], Promise::Atomic),
+    (Rule::AbsenceChecksLead, TwoHosts, &[Failover, Recovery], Promise::ShownWhole),
+];
+
+#[test]
+fn each_rule_is_needed() {
+    for &(rule, cast, faults, promise) in NEEDED {
+        let verdict = Check::new(cast, Budget::of(faults), Some(rule)).run(1);
+        let Err(counterexample) = verdict else { panic!("{rule:?} was not missed") };
+        assert!(counterexample.promises.contains(&promise), "without {rule:?}, {counterexample}");
+    }
+}
+
+#[test]
+fn with_every_rule_those_same_runs_are_safe() {
+    for &(_, cast, faults, _) in NEEDED {
+        holds(cast, Budget::of(faults));
+    }
+}
