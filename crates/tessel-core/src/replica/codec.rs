@@ -4,7 +4,8 @@
 //! no form for a proposal, so a mirror cannot forward one.
 
 use raft::eraftpb::{self, MessageType};
-use tessel_wire::log::{Entry, Point};
+use tessel_wire::frame::{self, FrameError};
+use tessel_wire::log::{Edit, Entry, Point};
 use tessel_wire::replica::{Body, Race};
 use tessel_wire::{NodeId, Term};
 
@@ -31,7 +32,9 @@ pub fn is_well_formed(term: Term, body: &Body) -> bool {
             let follow = |last: Point, &Entry { point, .. }: &Entry| {
                 (point.index == last.index + 1 && point.term >= last.term).then_some(point)
             };
-            is_real(*after) && entries.iter().try_fold(*after, follow).is_some_and(is_real)
+            is_real(*after)
+                && entries.iter().try_fold(*after, follow).is_some_and(is_real)
+                && entries.iter().all(|entry| edits(&entry.data).is_ok())
         }
         Body::Mismatch { index, hint } => is_sane(*index) && is_sane(hint.index),
         Body::Canvass { end, .. } => is_real(*end),
@@ -39,6 +42,11 @@ pub fn is_well_formed(term: Term, body: &Body) -> bool {
         _ => true,
     };
     term > Term(0) && is_sane(term.0) && fits
+}
+
+/// What an entry holds. A copy must never log one that it could not then apply.
+pub fn edits(data: &[u8]) -> Result<Vec<Edit>, FrameError> {
+    if data.is_empty() { Ok(Vec::new()) } else { frame::decode(data) }
 }
 
 pub fn entry_to_raft(Entry { point, data }: Entry) -> eraftpb::Entry {

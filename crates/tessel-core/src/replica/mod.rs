@@ -27,11 +27,11 @@ mod writer;
 use std::time::Duration;
 
 use raft::{Raft, StateRole};
-use tessel_wire::log::{Edit, Point};
+use tessel_wire::log::Point;
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::replica::{Body, Life, Message};
 use tessel_wire::status::{ReplicaStatus, Role};
-use tessel_wire::{HostId, NodeId, Term, frame};
+use tessel_wire::{HostId, NodeId, Term};
 
 use self::log::Log;
 use self::office::Office;
@@ -348,10 +348,10 @@ impl Replica {
             Some(office) if entry.point.term == office.term => {
                 office.settle(index, &mut self.overlay)
             }
-            _ if entry.data.is_empty() => {}
-            _ => match frame::decode::<Vec<Edit>>(&entry.data) {
+            _ => match codec::edits(&entry.data) {
                 Ok(edits) => edits.into_iter().for_each(|edit| self.overlay.follow(edit)),
-                Err(error) => tracing::error!(host = %self.host, index, %error, "skipped an entry"),
+                // It was checked on arrival, so it came from the disk. To go on would split the copies.
+                Err(error) => panic!("entry {index} of host {} is unreadable: {error}", self.host),
             },
         }
     }

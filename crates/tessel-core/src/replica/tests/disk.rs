@@ -11,7 +11,7 @@ use crate::disk::{DiskEvent, DiskJob, Snapshot, StoredCopy};
 #[derive(Clone, Default)]
 pub struct Image {
     snapshot: Option<Snapshot>,
-    records: Vec<Record>,
+    pub records: Vec<Record>,
 }
 
 impl Image {

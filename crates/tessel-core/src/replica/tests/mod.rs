@@ -2,6 +2,7 @@
 
 mod coming_back;
 mod disk;
+mod garbled;
 mod group;
 mod history;
 mod leading;
