@@ -20,6 +20,8 @@ mod lines;
 mod outbox;
 mod outcome;
 mod read;
+#[cfg(test)]
+mod tests;
 mod wait;
 mod watch;
 

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tessel_wire::host::{Proposal, Reply};
@@ -14,6 +15,10 @@ use tessel_wire::{Key, Query, Ticket, TxId};
 use super::lines::Wait;
 use super::{Asker, Leader, Step, commit};
 use crate::Time;
+
+/// How often the queries that have waited this long for a mark are handed back. A gateway does not
+/// say when it gives one up, and a mark lasts for as long as another participant is down.
+const HAND_BACK_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
 pub enum Work {
@@ -47,6 +52,7 @@ impl Work {
 pub struct Waiting {
     waiters: FxHashMap<Asker, Waiter>,
     deadlines: BTreeSet<((Time, TxId), Asker)>,
+    swept: Time,
 }
 
 impl Waiting {
@@ -59,7 +65,28 @@ impl Waiting {
     }
 
     pub fn next_timer(&self) -> Time {
-        self.deadlines.first().map_or(Time::NEVER, |((deadline, _), _)| *deadline)
+        let sweep_at =
+            if self.waiters.is_empty() { Time::NEVER } else { self.swept + HAND_BACK_AFTER };
+        self.deadlines.first().map_or(sweep_at, |((deadline, _), _)| sweep_at.min(*deadline))
+    }
+
+    /// The old queries that no lease will end.
+    fn stale(&mut self, now: Time) -> Vec<Asker> {
+        if self.waiters.is_empty() || now < self.swept + HAND_BACK_AFTER {
+            return Vec::new();
+        }
+        self.swept = now;
+        let is_stale = |waiter: &Waiter| {
+            matches!(
+                (&waiter.work, waiter.wait),
+                (Work::Query(..), Wait::Draining(_) | Wait::Aside(_))
+            ) && now - waiter.arrived >= HAND_BACK_AFTER
+        };
+        self.waiters
+            .iter()
+            .filter(|(_, waiter)| is_stale(waiter))
+            .map(|(&asker, _)| asker)
+            .collect()
     }
 }
 
@@ -85,12 +112,14 @@ impl Leader {
 
     /// Ends the leases and the waits that have run out.
     pub(super) fn expire(&mut self, step: &mut Step) {
+        let mut lapsed = self.waiting.stale(step.now);
         for ticket in self.lines.expired(step.now) {
-            for asker in self.lines.end_lease(ticket) {
-                // If its gateway is only slow, it will ask again and get its place back.
-                if self.dismiss(asker) {
-                    self.outbox.now(asker, Reply::Busy);
-                }
+            lapsed.extend(self.lines.end_lease(ticket));
+        }
+        for asker in lapsed {
+            // If its gateway still wants it, it will ask again and get its place back.
+            if self.dismiss(asker) {
+                self.outbox.now(asker, Reply::Busy);
             }
         }
         while let Some(&((deadline, _), asker)) = self.waiting.deadlines.first()
