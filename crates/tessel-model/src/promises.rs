@@ -74,7 +74,9 @@ fn is_atomic(worker: &Worker, world: &World) -> bool {
         match state.outcome(script::id(worker.tx)) {
             Some(Outcome::Prepared(..)) => *tally == Content::Count(0),
             Some(Outcome::Committed(at)) if Some(*at) != stamp => false,
-            _ => *tally == Content::Count((stamp.is_some() && worker.script.writes_to(host)).into()),
+            _ => {
+                *tally == Content::Count((stamp.is_some() && worker.script.writes_to(host)).into())
+            }
         }
     })
 }
@@ -102,9 +104,9 @@ fn shown(
     setting: &Setting,
 ) -> impl Iterator<Item = i64> {
     let reigns = world.reigns.iter().filter(|reign| worker.script.writes_to(reign.host));
-    reigns.flat_map(move |&reign| setting.reigns.step(reign, query).1).filter_map(|output| {
-        if let Output::Tally(tally) = output { Some(*tally) } else { None }
-    })
+    reigns
+        .flat_map(move |&reign| setting.reigns.step(reign, query).1)
+        .filter_map(|output| if let Output::Tally(tally) = output { Some(*tally) } else { None })
 }
 
 fn is_in_order(worker: &Worker, world: &World) -> bool {

@@ -67,8 +67,10 @@ pub enum Output {
 impl Log {
     fn append(&mut self, edits: Vec<Edit>) {
         for edit in edits {
-            if let Edit::Outcome(id, Some(Outcome::Prepared(stamp, _) | Outcome::Committed(stamp))) =
-                edit
+            if let Edit::Outcome(
+                id,
+                Some(Outcome::Prepared(stamp, _) | Outcome::Committed(stamp)),
+            ) = edit
             {
                 self.proposed[script::number(id)].get_or_insert(stamp);
             }

@@ -39,15 +39,31 @@ pub enum Action {
     Deliver(Known<Message>),
     Lose(Known<Message>),
     /// A gateway learns of a leader.
-    Hear { gateway: usize, host: HostId, term: Term },
+    Hear {
+        gateway: usize,
+        host: HostId,
+        term: Term,
+    },
     /// A gateway tires of waiting for a leader.
-    Timeout { gateway: usize, host: HostId, term: Term },
+    Timeout {
+        gateway: usize,
+        host: HostId,
+        term: Term,
+    },
     /// A leader tires of waiting for a decision, and has a gateway seek it.
-    Recover { gateway: usize, host: HostId, term: Term },
+    Recover {
+        gateway: usize,
+        host: HostId,
+        term: Term,
+    },
     /// A gateway forgets everything, and its workers move.
-    Crash { gateway: usize },
+    Crash {
+        gateway: usize,
+    },
     /// A worker leaves its gateway, which carries on, for the other.
-    Move { tx: usize },
+    Move {
+        tx: usize,
+    },
     CutOff(HostId),
     /// A leader that is cut off is succeeded by one with this many of its unflushed entries.
     Elect(HostId, usize),
@@ -85,7 +101,8 @@ impl World {
             network: Vec::new(),
             budget: scenario.budget,
         };
-        (0..world.workers.len()).for_each(|tx| world.step_worker(tx, worker::Input::Commit, setting));
+        (0..world.workers.len())
+            .for_each(|tx| world.step_worker(tx, worker::Input::Commit, setting));
         world
     }
 
