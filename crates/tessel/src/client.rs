@@ -194,7 +194,12 @@ impl Tessel {
                 (self.session.welcome.clone(), attempts.fetch_add(1, Ordering::Relaxed));
             body(&Tx { core: core.clone(), welcome, home: self.home, attempt }).await
         };
-        self.worker().atomically(typed_body, stop).await.result.map_err(|failure| match failure {
+        let result = self.worker().atomically(typed_body, stop).await.result;
+        if let Err(worker::Failure::Error(worker::Error::Closed)) = result {
+            // This error comes at once, so a loop that retries would never let its runtime stop.
+            tokio::task::coop::consume_budget().await;
+        }
+        result.map_err(|failure| match failure {
             worker::Failure::Body(abort) => abort.into_error().into(),
             worker::Failure::Error(worker::Error::Timeout) => stopped().into(),
             worker::Failure::Error(error) => Error::from_core(error).into(),

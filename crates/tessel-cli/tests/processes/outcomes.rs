@@ -157,6 +157,20 @@ async fn a_host_without_a_majority_is_unreachable_and_nothing_is_applied() {
     assert_eq!(values(&rig, &vars).await, [0, 0]);
 }
 
+#[test]
+fn retrying_on_a_closed_connection_does_not_starve_the_runtime() {
+    let rig = Rig::new(1);
+    let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let worker = runtime().block_on(rig.worker(0));
+    runtime().block_on(async {
+        let bystander = tokio::spawn(async {});
+        for _ in 0..10_000 {
+            assert!(matches!(worker.var(0).await, Err(Error::Closed)));
+        }
+        assert!(bystander.is_finished());
+    });
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_deadline_that_passes_while_parked_is_a_timeout_and_nothing_is_applied() {
     let (rig, worker, vars) = scene().await;
