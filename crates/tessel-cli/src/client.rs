@@ -38,11 +38,21 @@ impl Client {
     pub fn with_cluster<T>(&self, work: impl AsyncFnOnce(&Tessel) -> Result<T>) -> Result<T> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         runtime.block_on(async {
-            let tessel = Tessel::connect(self.address.clone()).await?;
+            let tessel = self.connect().await?;
             let result = work(&tessel).await;
             tessel.close().await;
             result
         })
+    }
+
+    async fn connect(&self) -> Result<Tessel> {
+        let why =
+            match tokio::time::timeout(self.timeout, Tessel::connect(self.address.clone())).await {
+                Ok(Err(tessel::Error::Connect { reason, .. })) => reason,
+                Ok(result) => return Ok(result?),
+                Err(_) => "the time ran out".to_owned(),
+            };
+        Err(tessel_launch::Error::NoNode { addresses: self.address.join(", "), why }.into())
     }
 
     /// Connects, and runs one transaction within the time allowed.

@@ -4,6 +4,7 @@
 //! with one sentence that says what to do, and a non-zero exit.
 
 mod client;
+mod demo;
 mod init;
 mod json;
 mod node;
@@ -31,6 +32,8 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run a warehouse on a throwaway cluster, kill a node, and check that nothing was lost
+    Demo,
     /// Run a cluster on this machine until Ctrl-C
     Up(up::Up),
     /// Run one node
@@ -72,6 +75,7 @@ fn main() -> ExitCode {
 
 fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
+        Command::Demo => return demo::run(),
         Command::Up(up) => up.run(),
         Command::Node(node) => node.run(),
         Command::Init(init) => init.run(),

@@ -26,7 +26,9 @@ fn silent_node(survey: &Survey, node: NodeId, why: &str) -> String {
         "Its folder holds the only copy of its variables."
     };
     let address = &map.members[&node].address;
-    format!("Node {node} does not report at {address}: {why}. Start it again. {folder}")
+    format!(
+        "Node {node} does not report at {address}: {why}. Start it, or check its machine and the network. {folder}"
+    )
 }
 
 /// One sentence for all of a node's copies that are in the same position.

@@ -1,4 +1,4 @@
-//! `tessel up`, `node` and `init`.
+//! `tessel demo`, `up`, `node` and `init`.
 
 use std::fs;
 use std::net::TcpStream;
@@ -87,4 +87,20 @@ fn nodes_set_up_by_flags_the_environment_and_a_file_are_founded_once() {
         signal(node.pid(), Signal::TERM);
         node.ok();
     }
+}
+
+#[test]
+fn the_demo_loses_nothing_across_a_kill_and_cleans_up() {
+    let dir = tempfile::tempdir().unwrap();
+    let output = command(&["demo"]).env("TMPDIR", dir.path()).output().unwrap();
+    let words = String::from_utf8_lossy(&output.stdout);
+    let has = |start: &str, part: &str| {
+        words.lines().any(|line| line.starts_with(start) && line.contains(part))
+    };
+    // Some of its other checks are of speed, which a busy machine may fail.
+    let expected =
+        [("  >>", "kill -9"), ("  >>", "restarts"), ("ok", "every bin"), ("ok", "every job")];
+    assert!(expected.iter().all(|(start, part)| has(start, part)), "{output:?}");
+    assert_eq!(output.status.success(), !has("FAILED", ""));
+    assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
 }
