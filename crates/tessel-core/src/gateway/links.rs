@@ -23,8 +23,9 @@ const SWEEP: Duration = Duration::from_millis(10);
 /// How long a request goes unanswered before it is taken for lost. It doubles, up to the most.
 const FIRST_PATIENCE: Duration = Duration::from_millis(200);
 const MOST_PATIENCE: Duration = Duration::from_millis(800);
-/// A host that has been silent for long gets this much more time for each new query.
-pub const LAST_CHANCE: Duration = Duration::from_millis(250);
+/// A host that has been silent for long gets this much more time for each new query. It covers an
+/// election, in case the host's majority has only just come back.
+pub const LAST_CHANCE: Duration = Duration::from_secs(1);
 
 /// What the gateway wants a reply for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
