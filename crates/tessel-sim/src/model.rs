@@ -49,6 +49,8 @@ pub enum Act {
     Take(i64),
     /// Found less than this in a counter.
     Short(i64),
+    /// Found that a counter could not hold this much more, on top of the body's own adds.
+    Overflow(i64),
     /// Found exactly this count or length.
     Count(i64),
     /// Added an item.
@@ -117,6 +119,7 @@ impl Thing {
                 *count -= i128::from(*amount);
             }
             (Self::Count(count), Act::Short(amount)) => return *count < (*amount).into(),
+            (Self::Count(count), Act::Overflow(more)) => return *count > (i64::MAX - more).into(),
             (Self::Count(count), Act::Count(seen)) => return *count == (*seen).into(),
             (Self::Bag(items), Act::Count(seen)) => return items.len() as i64 == *seen,
             (Self::Bag(items), Act::Put(item)) => items.push(item.clone()),
@@ -154,6 +157,14 @@ impl Act {
 /// The operations on keys, without the branches around them.
 pub fn acts(ops: &[Op]) -> impl Iterator<Item = (Key, &Act)> {
     ops.iter().filter_map(|op| if let Op::On(key, act) = op { Some((*key, act)) } else { None })
+}
+
+/// The keys that `ops` looked at before they did anything else with them. Looking at one's own
+/// write need not read the variable.
+pub fn surely_read(ops: &[Op]) -> Vec<Key> {
+    let mut read = keys(ops, Act::observes);
+    read.retain(|key| acts(ops).find(|(on, _)| on == key).is_some_and(|(_, act)| act.observes()));
+    read
 }
 
 /// Each key on which `ops` do something that `counts`, once.

@@ -106,6 +106,14 @@ fn a_call_that_applied_twice_is_noticed() {
 }
 
 #[test]
+fn an_error_with_no_cause_is_noticed() {
+    tells_apart(Promise::Saved, |story, flawed| {
+        story.call(10, &[], End::Error(Error::Unreachable(Some(HostId(1)))));
+        story.0.troubles.set(None, !flawed, Time(0));
+    });
+}
+
+#[test]
 fn an_audit_notices_half_a_commit() {
     for (y, whole) in [("a", true), ("", false)] {
         let mut story = Story::default();

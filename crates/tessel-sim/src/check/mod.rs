@@ -58,6 +58,7 @@ impl Promise {
 pub fn judge(history: &History) -> Verdict {
     saved::outcomes_agree(history)?;
     let serial = Serial::replay(history)?;
+    saved::errors_have_causes(history, &serial)?;
     consistent::check(history, &serial)?;
     order::check(history, &serial)?;
     woken::never_for_nothing(history, &serial)?;

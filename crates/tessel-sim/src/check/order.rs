@@ -90,7 +90,7 @@ fn access(key: Key, before: &Thing, ops: &[Op], effect: Effect) -> Access {
     let is_exact = |(on, act): (Key, &Act)| match act {
         // Anything else is its own write.
         Act::Read(value) => on == key && *before == Thing::Value(value.clone()),
-        Act::Short(_) | Act::Count(_) | Act::Room(false) => on == key,
+        Act::Short(_) | Act::Overflow(_) | Act::Count(_) | Act::Room(false) => on == key,
         _ => false,
     };
     let mut access = Access::empty();

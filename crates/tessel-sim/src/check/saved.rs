@@ -7,7 +7,7 @@ use tessel_wire::Stamp;
 
 use super::{Promise, Serial, Verdict};
 use crate::history::{End, History};
-use crate::model::{self, Thing};
+use crate::model::{self, Act, Thing};
 use crate::work::Step;
 
 /// Everyone is told the same of a commit, and a call applies only if it ends as that allows.
@@ -32,15 +32,26 @@ pub fn outcomes_agree(history: &History) -> Verdict {
                 .broken(format!("{id:?} was applied, but its call went on: {call:?}"));
         }
     }
-    errors_have_causes(history)
+    Ok(())
 }
 
 /// The programs are correct, so few errors can befall them.
-fn errors_have_causes(history: &History) -> Verdict {
-    for call in &history.calls {
+pub fn errors_have_causes(history: &History, serial: &Serial) -> Verdict {
+    for (number, call) in history.calls.iter().enumerate() {
         let Some((ended, End::Error(error))) = &call.end else { continue };
-        let has_cause = match error {
-            Error::Timeout | Error::Overflow(_) | Error::EmptyRetry => true,
+        let ops = call.attempts.last().map_or(&[][..], |last| &last.ops);
+        let has_cause = match *error {
+            Error::Timeout => true,
+            Error::EmptyRetry => model::surely_read(ops).is_empty(),
+            Error::Overflow(key) => {
+                let overflows =
+                    |at| serial.at(key, at).after(key, ops).is_some_and(|it| !it.fits());
+                model::acts(ops).any(|(on, act)| on == key && matches!(act, Act::Overflow(_)))
+                    || serial
+                        .moments((number, call.attempts.len() - 1), &[key])
+                        .into_iter()
+                        .any(overflows)
+            }
             Error::Unreachable(_) => !history.troubles.is_calm(call.worker, call.began, *ended),
             _ => false,
         };

@@ -38,15 +38,10 @@ fn first_news<'a>(serial: &'a Serial, id: AttemptId, attempt: &Attempt) -> Optio
     let read = model::keys(&attempt.ops, Act::observes);
     let changes = |keys: Vec<Key>| keys.into_iter().flat_map(|key| serial.changes(key));
     let place = serial.place(id);
-    let later = changes(read.clone()).filter(|change| place.is_some_and(|at| change.stamp > at));
+    let later = changes(read).filter(|change| place.is_some_and(|at| change.stamp > at));
     let spoiler =
         later.min_by_key(|change| change.stamp).filter(|c| Some(c.commit.sent) <= attempt.retried);
-
-    // An attempt that reads its own write has not read the variable.
-    let read_first = |key: &Key| {
-        model::acts(&attempt.ops).find(|(on, _)| on == key).is_some_and(|(_, act)| act.observes())
-    };
-    let since = changes(read.into_iter().filter(read_first).collect())
+    let since = changes(model::surely_read(&attempt.ops))
         .filter(|change| Some(change.commit.sent) > attempt.retried);
     since.chain(spoiler).min_by_key(|change| change.commit.verdicts[0].0)
 }

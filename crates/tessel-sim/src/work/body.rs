@@ -1,11 +1,11 @@
 //! Runs [`Step`]s in a transaction, and writes down everything that they see.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 
 use futures_util::FutureExt;
 use futures_util::future::{LocalBoxFuture, join_all};
-use tessel_core::worker::{Items, Stop, Tx};
+use tessel_core::worker::{Error, Items, Stop, Tx};
 use tessel_wire::{Content, HostId, Key, Shape, Value, VarId};
 
 use super::{Context, Step};
@@ -34,6 +34,8 @@ pub struct Body<'a> {
     pub id: AttemptId,
     /// What the call first saw in each variable that it awaits a change of.
     pub awaited: &'a RefCell<BTreeMap<Key, Value>>,
+    /// How many fresh values it has made.
+    pub made: Cell<u32>,
 }
 
 impl Body<'_> {
@@ -75,14 +77,19 @@ impl Body<'_> {
                 let value = self.read(key).await?;
                 self.check(*self.awaited.borrow_mut().entry(key).or_insert(value.clone()) != value)
             }
-            Step::Add(key, amount) => {
-                self.record(key, self.tx.add(key, amount), |()| Act::Add(amount))
-            }
+            Step::Add(key, amount) => self.record_or(
+                key,
+                self.tx.add(key, amount),
+                |()| Act::Add(amount),
+                Act::Overflow(amount),
+            ),
             Step::Take(key, amount) => {
                 let result = self.tx.take(key, amount).await;
                 self.record_or(key, result, |()| Act::Take(amount), Act::Short(amount))
             }
-            Step::Count(key) => self.record(key, self.tx.count(key).await, Act::Count),
+            Step::Count(key) => {
+                self.record_or(key, self.tx.count(key).await, Act::Count, Act::Overflow(0))
+            }
             Step::Put(items) => {
                 let item = self.fresh();
                 self.record(head(items), self.tx.put(items, item.clone()), |()| Act::Put(item))
@@ -173,7 +180,7 @@ impl Body<'_> {
 
     /// A value that names its call, its attempt and its place there.
     fn fresh(&self) -> Value {
-        let place = self.context.history.borrow().attempt(self.id).ops.len();
+        let place = self.made.replace(self.made.get() + 1);
         format!("{}.{}.{place} ", self.id.0, self.id.1).as_bytes().into()
     }
 
@@ -187,7 +194,7 @@ impl Body<'_> {
         Ok(())
     }
 
-    /// For an operation whose retry says what it `found`.
+    /// For an operation whose retry or overflow says what it `found`.
     fn record_or<T>(
         &self,
         key: Key,
@@ -195,7 +202,7 @@ impl Body<'_> {
         act: impl FnOnce(T) -> Act,
         found: Act,
     ) -> Attempted {
-        if let Err(Stop::Retry) = result {
+        if let Err(Stop::Retry | Stop::Error(Error::Overflow(_))) = result {
             self.note(Op::On(key, found));
         }
         self.record(key, result, act)

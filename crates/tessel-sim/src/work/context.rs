@@ -108,7 +108,8 @@ impl Context {
         let awaited = RefCell::default();
         let body = async |tx: &Tx| {
             let id = self.history.borrow_mut().begin_attempt(call, tx.ticket(), tx.reason());
-            let result = Body { context: self, tx, id, awaited: &awaited }.run(steps).await;
+            let body = Body { context: self, tx, id, awaited: &awaited, made: Cell::new(0) };
+            let result = body.run(steps).await;
             if let Some(Stop::Retry) = tx.stopped() {
                 let now = self.now();
                 self.history.borrow_mut().attempt_mut(id).retried = Some(now);

@@ -30,6 +30,8 @@ pub enum Theme {
     Bags,
     Queues,
     BoundedQueues,
+    /// Operations of every kind side by side, so that their rounds cross.
+    Joins,
     Branches,
     Failures,
     SlowBodies,
@@ -37,26 +39,12 @@ pub enum Theme {
 }
 
 impl Theme {
+    #[rustfmt::skip]
     pub const ALL: &[Self] = {
         use Theme::*;
         &[
-            Appends,
-            Skew,
-            Transfers,
-            Reads,
-            BlindWrites,
-            DependentReads,
-            References,
-            Watching,
-            Counters,
-            Brim,
-            Bags,
-            Queues,
-            BoundedQueues,
-            Branches,
-            Failures,
-            SlowBodies,
-            Long,
+            Appends, Skew, Transfers, Reads, BlindWrites, DependentReads, References, Watching,
+            Counters, Brim, Bags, Queues, BoundedQueues, Joins, Branches, Failures, SlowBodies, Long,
         ]
     };
 }
@@ -218,6 +206,10 @@ impl Mix {
             Theme::BoundedQueues => {
                 traffic(Items::Queue(dice.pick(&self.bounded)), Some(CAPACITY), dice)
             }
+            Theme::Joins => {
+                let steps = (0..dice.within(2..=4)).map(|_| self.operation(dice)).collect();
+                perhaps_waiting(Step::Join(steps), dice)
+            }
             Theme::Branches if depth > 0 => {
                 let (mut first, second) =
                     (self.steps(dice, depth - 1), self.steps(dice, depth - 1));
@@ -239,6 +231,24 @@ impl Mix {
                 reads.chain([Step::Append(list)]).collect()
             }
             _ => vec![Step::Append(list)],
+        }
+    }
+
+    fn operation(&self, dice: &mut Dice) -> Step {
+        let (counter, bounded) = (dice.pick(&self.counters), dice.pick(&self.bounded));
+        let (bag, queue) = (dice.pick(&self.bags), dice.pick(&self.queues));
+        let items = dice.pick(&[Items::Bag(bag), Items::Queue(queue)]);
+        match dice.below(12) {
+            0 => Step::Append(dice.pick(&self.lists)),
+            1 => Step::Add(counter, 3),
+            2 => Step::Take(counter, 2),
+            3 => Step::Count(counter),
+            4 => Step::PutBounded(bounded, CAPACITY),
+            5 => Step::Pop(Items::Queue(bounded)),
+            6 => Step::Peek(queue),
+            7 => Step::Len(items),
+            8 | 9 => Step::Put(items),
+            _ => Step::Pop(items),
         }
     }
 

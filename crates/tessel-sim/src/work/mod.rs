@@ -22,7 +22,7 @@ pub enum Step {
     Read(Key),
     /// Reads several in one batch.
     ReadMany(Vec<Key>),
-    /// Runs steps that only read, side by side.
+    /// Runs steps side by side. None of them may branch.
     Join(Vec<Step>),
     /// Adds to the list in a variable.
     Append(Key),

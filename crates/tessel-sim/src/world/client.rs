@@ -29,6 +29,8 @@ pub struct Client {
     pub clock: LocalClock,
     pub schedule: Schedule,
     pub conn: Option<ConnId>,
+    /// Whether the node has spoken on that connection.
+    pub welcomed: bool,
     /// Nothing once it has been killed.
     pub tasks: Option<LocalPool>,
     hooks: Arc<Hooks>,
@@ -92,6 +94,7 @@ impl World {
             clock,
             schedule: Schedule::new(),
             conn: None,
+            welcomed: false,
             tasks: Some(LocalPool::new()),
             hooks,
             inbox: Vec::new(),
@@ -166,6 +169,9 @@ impl World {
             self.history.borrow_mut().got(worker, &message);
             let session = &self.clients[worker].context.worker;
             session.handle(message).expect("a node sends nothing that its worker rejects");
+            if !std::mem::replace(&mut self.clients[worker].welcomed, true) {
+                self.review_health();
+            }
         }
     }
 
@@ -174,7 +180,7 @@ impl World {
         let client = &mut self.clients[worker];
         let Some(conn) = client.conn.take() else { return };
         client.context.worker.disconnected();
-        client.redial.0 = redial;
+        (client.redial.0, client.welcomed) = (redial, false);
         self.sever(conn, false, us(0));
         self.run_worker_at(worker, self.now());
         self.review_health();
@@ -191,6 +197,5 @@ impl World {
         self.trace.note(now, format_args!("worker {worker} connects to node {node}: {conn:?}"));
         self.clients[worker].conn = Some(conn);
         self.clients[worker].context.worker.connected(self.dice.chance(0.5));
-        self.review_health();
     }
 }

@@ -133,8 +133,9 @@ impl World {
     pub fn mend(&mut self) {
         self.agenda.retain(|event| !matches!(event, Event::Fault(_)));
         self.release();
-        self.inflict(Fault::Heal);
-        self.inflict(Fault::Weather(Weather::default()));
+        self.trace.note(self.now(), format_args!("MEND"));
+        self.network.cuts.clear();
+        self.network.weather = Weather::default();
         for node in self.nodes() {
             match self.process(node) {
                 None => self.inflict(Fault::Restart(node, Comeback::Intact)),
@@ -146,8 +147,11 @@ impl World {
             }
         }
         for worker in self.workers() {
-            self.inflict(Fault::ResumeWorker(worker));
+            if self.clients[worker].schedule.paused {
+                self.inflict(Fault::ResumeWorker(worker));
+            }
         }
+        self.review_health();
     }
 
     fn crash(&mut self, node: NodeId, noticed: bool) {

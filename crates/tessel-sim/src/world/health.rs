@@ -102,7 +102,7 @@ impl World {
 
     fn is_cut_off(&self, worker: usize) -> bool {
         let client = &self.clients[worker];
-        let Some(conn) = client.conn else { return true };
+        let Some(conn) = client.conn.filter(|_| client.welcomed) else { return true };
         let connection = &self.connections[conn.0 as usize];
         client.schedule.paused
             || connection.broken
