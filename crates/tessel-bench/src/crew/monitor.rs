@@ -11,7 +11,7 @@ use crate::clock::now;
 use crate::record::{Record, Usage};
 use crate::site::Seat;
 
-const PERIOD: Duration = Duration::from_millis(500);
+const PERIOD: Duration = Duration::from_millis(250);
 /// A machine that loses power closes no connection, so only silence tells.
 const SILENCE: Duration = Duration::from_secs(3);
 

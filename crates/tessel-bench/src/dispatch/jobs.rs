@@ -75,6 +75,11 @@ impl Ledger for Jobs {
     fn is_settled(&self) -> bool {
         self.picked >= self.submitted
     }
+
+    fn unclaimed(&self) -> Vec<Micros> {
+        let waiting = self.lives().filter(|(_, life)| life.queue.is_some() && life.claims == 0);
+        waiting.map(|(_, life)| life.submit.sent).collect()
+    }
 }
 
 impl Jobs {

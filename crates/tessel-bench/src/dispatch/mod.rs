@@ -143,4 +143,8 @@ impl Ledger for Books {
     fn is_settled(&self) -> bool {
         self.jobs.is_settled()
     }
+
+    fn unclaimed(&self) -> Vec<Micros> {
+        self.jobs.unclaimed()
+    }
 }

@@ -6,8 +6,6 @@ mod outage;
 mod tally;
 mod usage;
 
-use std::collections::VecDeque;
-
 use anyhow::{Result, bail, ensure};
 use tokio::time::timeout;
 
@@ -38,6 +36,11 @@ pub trait Ledger {
     /// Whether the calls entered leave workers nothing more to do.
     fn is_settled(&self) -> bool {
         true
+    }
+
+    /// When each job that has not been claimed was committed.
+    fn unclaimed(&self) -> Vec<Micros> {
+        Vec::new()
     }
 }
 
@@ -134,6 +137,7 @@ impl<'a, L: Ledger> Harness<'a, L> {
         let start = begin + Micros::from(self.common.warm_up) * SECOND;
         let end = start + Micros::from(load.seconds) * SECOND;
         self.tally = Tally::new(start..end, self.common.workers);
+        self.outage = Outage::default();
         (self.quiet, self.rounds) = (0, self.rounds + 1);
         let Load { rate, with_long, .. } = load;
         let round = Round { number: self.rounds, span: begin..end, rate, with_long };
@@ -147,11 +151,14 @@ impl<'a, L: Ledger> Harness<'a, L> {
         let is_over = |this: &Self| this.quiet == this.common.workers && this.ledger.is_settled();
         if !self.listen(end + PATIENCE, is_over).await? {
             self.stop().await?;
+            for since in self.ledger.unclaimed() {
+                self.tally.time(Kind::Claim, since, self.slowest());
+            }
         }
         Ok(std::mem::take(&mut self.tally))
     }
 
-    fn cues(&self, start: Micros, load: Load) -> VecDeque<(Micros, Cue)> {
+    fn cues(&self, start: Micros, load: Load) -> Vec<(Micros, Cue)> {
         let moment = |seconds: f64| start + (seconds * SECOND as f64) as Micros;
         let lag = self.crew.roster.report_period() + DELIVERY;
         let show = |second| (moment(f64::from(second + 1)) + lag, Cue::Show(second as usize));
@@ -159,7 +166,7 @@ impl<'a, L: Ledger> Harness<'a, L> {
         cues.extend(load.kill_at.map(|seconds| (moment(seconds), Cue::Kill)));
         cues.extend(load.restart_at.map(|seconds| (moment(seconds), Cue::Restart)));
         cues.sort_by_key(|(moment, _)| *moment);
-        cues.into()
+        cues
     }
 
     fn act(&mut self, cue: Cue) -> Result<()> {
@@ -220,10 +227,8 @@ impl<'a, L: Ledger> Harness<'a, L> {
         self.tally.count(call);
         let kind = call.deed.kind();
         if kind != Kind::Claim {
-            // No call that ended can have taken as long as this.
-            let slowest = || now() - self.tally.window.start;
             let took = match call.outcome {
-                Outcome::Never => slowest(),
+                Outcome::Never => self.slowest(),
                 _ => call.timing.ended - call.timing.due,
             };
             self.tally.time(kind, call.timing.due, took);
@@ -233,6 +238,11 @@ impl<'a, L: Ledger> Harness<'a, L> {
             self.tally.time(Kind::Claim, wait.from, wait.until - wait.from);
             self.outage.enter_wait(wait, roster.home_of(wait.submitter));
         }
+    }
+
+    /// The time given to a call that never ended. None that did can have taken as long.
+    fn slowest(&self) -> Micros {
+        now() - self.tally.window.start
     }
 
     /// The most by which a time that spans two machines may be wrong.

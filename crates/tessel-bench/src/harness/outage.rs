@@ -16,7 +16,7 @@ use crate::record::{Call, HostIndex, Hosts, Outcome};
 const KEPT_BEFORE: Micros = 8 * SECOND;
 const KEPT_AFTER: Micros = 20 * SECOND;
 
-/// Only the first loss of a run is measured.
+/// Only the first loss of a round is measured.
 #[derive(Default)]
 pub struct Outage {
     loss: Option<Loss>,
