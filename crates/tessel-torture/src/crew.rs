@@ -47,8 +47,8 @@ impl Crew {
 
     /// Kills a worker, and starts another in its seat.
     pub fn replace(&mut self, seat: usize) -> io::Result<()> {
-        if self.seats[seat].child.try_wait()?.is_some() {
-            self.blame(seat, "stopped by itself");
+        if let Some(status) = self.seats[seat].child.try_wait()? {
+            self.blame(seat, &format!("stopped by itself ({status})"));
         }
         self.seats[seat] = self.hire(self.seats[seat].addresses.clone())?;
         Ok(())
@@ -65,7 +65,7 @@ impl Crew {
             }
             match child.try_wait()? {
                 Some(status) if status.success() => {}
-                Some(_) => self.blame(seat, "stopped by itself"),
+                Some(status) => self.blame(seat, &format!("stopped by itself ({status})")),
                 None => {
                     child.kill()?;
                     self.blame(seat, "still had calls open long after the last fault");

@@ -4,6 +4,7 @@
 //! host ever has a bad disk, which is as much as P1 covers.
 
 use std::path::PathBuf;
+use std::process::ExitStatus;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
@@ -41,8 +42,8 @@ const WITH_MIRRORS: [Fault; 13] = [
     PileUp,
 ];
 
-/// Longer than P4's second, so that a wakeup cannot be on time only because the fault ended.
-const LONG_MS: std::ops::Range<u64> = 1_200..1_800;
+/// Longer than any limit that is checked, so that nothing is on time only because the fault ended.
+const LONG_MS: std::ops::Range<u64> = 2_400..2_800;
 const ANY_MS: std::ops::Range<u64> = 100..1_500;
 
 pub struct NodeFaults<'a> {
@@ -155,8 +156,8 @@ impl NodeFaults<'_> {
             thread::sleep(Duration::from_millis(10));
         }
         let status = process.exit_status();
-        if status.is_some_and(|status| status.code() != Some(1)) {
-            self.blame(node);
+        if let Some(status) = status.filter(|status| status.code() != Some(1)) {
+            self.blame(node, status);
         }
         nap(rng, ANY_MS);
         self.cluster.node_mut(node).restart()?;
@@ -255,16 +256,18 @@ impl NodeFaults<'_> {
 
     fn check_alive(&mut self, node: usize) {
         let process = self.cluster.node_mut(node);
-        if process.pid().is_some() && process.exit_status().is_some() {
-            self.blame(node);
+        if process.pid().is_some()
+            && let Some(status) = process.exit_status()
+        {
+            self.blame(node, status);
         }
     }
 
-    fn blame(&self, node: usize) {
+    fn blame(&self, node: usize, status: ExitStatus) {
         let log = fs::read_to_string(self.cluster.node(node).log()).unwrap_or_default();
         let lines: Vec<_> = log.lines().collect();
         let last_words = lines[lines.len().saturating_sub(4)..].join(" / ");
-        let what = format!("node {} stopped by itself: {last_words}", node + 1);
+        let what = format!("node {} stopped by itself ({status}): {last_words}", node + 1);
         self.stage.log().violations.push(Violation::new(Promise::P6, what));
     }
 

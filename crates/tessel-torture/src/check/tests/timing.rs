@@ -1,0 +1,97 @@
+use super::*;
+
+fn timed(record: &Record) -> (Vec<Promise>, usize) {
+    let (health, mut starved) = (Health::of(record).unwrap(), 0);
+    let promises = broken(|findings| {
+        wakes::check_delays(record, &health, findings);
+        progress::check(record, &health, findings);
+        starved = findings.starved.len();
+    });
+    (promises, starved)
+}
+
+/// Parks at 1 ms, having seen no ring, and reruns at `at` to see `count`.
+fn waiter(at: u64, count: i64) -> Call {
+    let saw = Saw { counts: vec![0], parked: true, ..Saw::default() };
+    let mut call = ok(1..at + 1, Job::Wait { bells: vec![0] }, saw);
+    call.attempts.push(attempt(at..at, Reason::Woken, wrote(&[count])));
+    call
+}
+
+fn ring() -> Call {
+    ok(90..100, Job::Ring { bells: vec![0] }, wrote(&[0]))
+}
+
+#[test]
+fn a_wakeup_has_one_second() {
+    assert_eq!(timed(&record([ring(), waiter(1_100, 1)])), (vec![], 0));
+    assert_eq!(timed(&record([ring(), waiter(1_101, 1)])), (vec![P4], 0));
+
+    let take = Job::Take { chests: vec![3, 4], wait: true, pass_on: None };
+    let put = ok(90..100, Job::Put { chest: 4, items: vec![1] }, wrote(&[]));
+    let never_woken = ok(1..1_500, take, Saw { parked: true, ..Saw::default() });
+    assert_eq!(timed(&record([put, never_woken])), (vec![P4], 0));
+}
+
+#[test]
+fn only_the_troubles_that_the_promise_names_put_the_second_off() {
+    let judged = |scope, until| {
+        let mut record = record([ring(), waiter(3_000, 1)]);
+        record.attachments.insert(1, vec![(0, NodeId(1))]);
+        record.troubles = Some(vec![Trouble { scope, span: nanos(200..until) }]);
+        timed(&record).0
+    };
+    for scope in [Scope::Cluster, Scope::Process(1), Scope::Node(NodeId(1))] {
+        assert_eq!(judged(scope, 2_000), []);
+        assert_eq!(judged(scope, 1_999), [P4]);
+    }
+    for scope in [Scope::Failover, Scope::Process(2), Scope::Node(NodeId(2))] {
+        assert_eq!(judged(scope, 2_900), [P4]);
+    }
+}
+
+#[test]
+fn a_stall_of_the_machine_explains_only_its_own_length_and_is_reported() {
+    let judged = |stall: Range<u64>| {
+        timed(&Record { stalls: vec![nanos(stall)], ..record([ring(), waiter(1_400, 1)]) })
+    };
+    assert_eq!(judged(500..800), (vec![], 1));
+    assert_eq!(judged(500..799), (vec![P4], 0));
+}
+
+#[test]
+fn nothing_wakes_no_one() {
+    let judged = |calls: &[Call]| broken(|findings| wakes::check_causes(&record(calls), findings));
+    let failed = ending(90..100, ring().job, wrote(&[0]), Ending::Failed(String::new()));
+    assert_eq!(judged(&[ring(), waiter(200, 1)]), []);
+    assert_eq!(judged(&[waiter(200, 0)]), [P4]);
+    assert_eq!(judged(&[failed, waiter(200, 0)]), [P4]);
+    let mut never_parked = waiter(200, 1);
+    never_parked.attempts[0].saw.parked = false;
+    assert_eq!(judged(&[never_parked]), [P4]);
+}
+
+fn bump(ms: Range<u64>) -> Call {
+    ok(ms, Job::Bump { long: false }, wrote(&[0]))
+}
+
+#[test]
+fn no_call_starves() {
+    assert_eq!(timed(&record([bump(0..2_000)])).0, []);
+    assert_eq!(timed(&record([bump(0..2_001)])).0, [P6]);
+    let after = |attempts| {
+        let mut call = bump(0..100);
+        call.attempts
+            .extend((1..attempts).map(|at| attempt(at..at, Reason::Conflict, wrote(&[0]))));
+        timed(&record([call])).0
+    };
+    assert_eq!(after(20), []);
+    assert_eq!(after(21), [P6]);
+}
+
+#[test]
+fn a_halted_holder_delays_others_briefly() {
+    let judged = |next| timed(&Record { halts: vec![0], ..record([bump(next - 1..next)]) }).0;
+    assert_eq!(judged(120), []);
+    assert_eq!(judged(600), [P6]);
+}
