@@ -1,12 +1,17 @@
 //! P6: every call commits or parks soon, in few attempts, whoever is paused or killed.
 
+use std::mem;
+use std::ops::Range;
+
 use super::health::{Health, Limit};
 use super::{Findings, Promise, Violation};
 use crate::journal::{Job, MILLISECOND, Nanos, SECOND};
 use crate::record::{Call, Record};
 
-/// From a call's start or wakeup until it returns or parks. It leaves room for one failover.
-const CALL: Limit = Limit { promise: Promise::P6, most: 2 * SECOND, figure: "slowest_call_ms" };
+/// From a call's start or wakeup until it returns or parks, or moves up in its [`Line`]. It leaves
+/// room for one failover.
+const CALL: Limit =
+    Limit { promise: Promise::P6, most: 2 * SECOND, figure: "longest_standstill_ms" };
 /// From the halt of a turn's holder to the next commit of that variable. The turn is lost within
 /// 100 ms, and the next in line, which may be a long transaction, must then run and commit.
 const HANDOVER: Limit =
@@ -15,8 +20,9 @@ const HANDOVER: Limit =
 const ATTEMPTS: u64 = 20;
 
 pub fn check(record: &Record, health: &Health, findings: &mut Findings) {
+    let line = Line::of(record);
     for call in &record.calls {
-        check_call(call, health, findings);
+        check_call(call, &line, health, findings);
     }
     let bumps: Vec<_> =
         record.committed().filter(|call| matches!(call.job, Job::Bump { .. })).collect();
@@ -30,10 +36,38 @@ pub fn check(record: &Record, health: &Health, findings: &mut Findings) {
     }
 }
 
-fn check_call(call: &Call, health: &Health, findings: &mut Findings) {
+/// The commits of the calls that long transactions join in one line, in order. A call may wait for
+/// all that are older than it, so long as they keep committing. A younger one's commit is no excuse.
+struct Line<'a>(Vec<&'a Call>);
+
+impl<'a> Line<'a> {
+    fn of(record: &'a Record) -> Self {
+        let mut commits: Vec<_> = record.committed().filter(|call| Self::admits(call)).collect();
+        commits.sort_by_key(|call| call.known);
+        Self(commits)
+    }
+
+    fn admits(call: &Call) -> bool {
+        matches!(call.job, Job::Transfer { .. } | Job::Audit { .. } | Job::Bump { .. })
+    }
+
+    /// Cuts a call's wait at each commit of an older one.
+    fn split(&self, call: &Call, wait: Range<Nanos>) -> Vec<Range<Nanos>> {
+        let later = &self.0[self.0.partition_point(|other| other.known <= wait.start)..];
+        let meanwhile =
+            later.iter().take_while(|other| Self::admits(call) && other.known < wait.end);
+        let cuts = meanwhile.filter(|other| other.start < call.start).map(|other| other.known);
+        let mut start = wait.start;
+        cuts.chain([wait.end]).map(|end| mem::replace(&mut start, end)..end).collect()
+    }
+}
+
+fn check_call(call: &Call, line: &Line, health: &Health, findings: &mut Findings) {
     let excuses = health.excuses(call.process);
-    let time = |span: std::ops::Range<Nanos>, findings: &mut Findings| {
-        health.time(span, excuses, &CALL, findings, || format!("{call} made no progress"));
+    let time = |wait: Range<Nanos>, findings: &mut Findings| {
+        for wait in line.split(call, wait) {
+            health.time(wait, excuses, &CALL, findings, || format!("{call} made no progress"));
+        }
     };
     if call.attempts.is_empty() {
         time(call.start..call.ended(), findings);

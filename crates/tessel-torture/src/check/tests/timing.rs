@@ -79,6 +79,8 @@ fn bump(ms: Range<u64>) -> Call {
 fn no_call_starves() {
     assert_eq!(timed(&record([bump(0..2_000)])).0, []);
     assert_eq!(timed(&record([bump(0..2_001)])).0, [P6]);
+    assert_eq!(timed(&record([bump(0..1_500), bump(1..3_000)])).0, [], "behind an older one");
+    assert_eq!(timed(&record([bump(2..1_500), bump(1..3_000)])).0, [P6], "overtaken");
     let after = |attempts| {
         let mut call = bump(0..100);
         call.attempts
