@@ -102,6 +102,25 @@ fn a_paused_or_dead_worker_soon_loses_its_turn() {
 }
 
 #[test]
+fn a_call_that_cannot_hear_a_host_soon_loses_its_turns() {
+    let [two, three] = [NodeId(2), NodeId(3)];
+    for cut in [Fault::Cut(vec![three], vec![two]), Fault::Cut(vec![ONE, three], vec![two])] {
+        tell(|world| {
+            let holder = world.call(1, [Read(A), Sleep(ms(50)), Read(B), Read(C), Append(A)]);
+            world.run_for(ms(10));
+            world.complete(0, [Set(A), Set(B)])?;
+            world.run_until("a rerun", |world| the_call(world, holder).attempts.len() == 2)?;
+            world.inflict(cut.clone());
+            world.inflict_after(ms(3000), Fault::Heal);
+            let call = world.complete(0, [Append(A)])?;
+            let call = the_call(world, call);
+            assert!(call.ended() - call.began < ms(400), "{call:?}");
+            Ok(())
+        });
+    }
+}
+
+#[test]
 fn outcomes_and_fences_do_not_pile_up_behind_a_paused_worker() {
     tell(|world| {
         world.call(1, [Set(A), Set(B)]);

@@ -151,7 +151,7 @@ impl Gateway {
             }
             Request::Commit { id, ticket, shares } => {
                 self.open(caller, Open::Commit(ticket));
-                self.turns.note_request(ticket);
+                self.turns.note_request(ticket, &shares);
                 self.commit(caller, id, ticket, shares, now);
             }
             Request::Resolve { id, hosts } => {

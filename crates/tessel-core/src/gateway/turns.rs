@@ -2,7 +2,8 @@
 //!
 //! A host lets a ticket's turns lapse unless its gateway renews them. The gateway renews them while
 //! the call is waiting for a host or its worker is being heard from, so a paused or dead worker
-//! soon loses them. A body that never ends loses them too, but each attempt gets longer than the last.
+//! soon loses them. So does a call whose host has gone silent, since others may still reach theirs.
+//! A body that never ends loses them too, but each attempt gets longer than the last.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -27,6 +28,8 @@ const FIRST_ALLOWANCE: Duration = Duration::from_secs(1);
 struct Call {
     conn: ConnId,
     hosts: Vec<HostId>,
+    /// The hosts that it has sent anything to, turns or not.
+    needs: Vec<HostId>,
     /// The bags and queues that it has asked for an item.
     takes: Vec<Key>,
     began: Time,
@@ -69,12 +72,13 @@ impl Turns {
             }
             (call.conn, call.attempt) = (conn, attempt);
         }
-        self.note_request(ticket);
+        self.note_request(ticket, queries);
     }
 
-    pub fn note_request(&mut self, ticket: Ticket) {
+    pub fn note_request<T>(&mut self, ticket: Ticket, parts: &[(HostId, T)]) {
         if let Some(call) = self.calls.get_mut(&ticket) {
             call.open += 1;
+            parts.iter().for_each(|&(host, _)| add_once(&mut call.needs, host));
         }
     }
 
@@ -99,10 +103,11 @@ impl Turns {
 
 impl Call {
     fn new(conn: ConnId, now: Time) -> Self {
-        let (hosts, takes) = (Vec::new(), Vec::new());
+        let (hosts, needs, takes) = Default::default();
         Self {
             conn,
             hosts,
+            needs,
             takes,
             began: now,
             attempt: 0,
@@ -150,6 +155,9 @@ impl Gateway {
             }
             if call.ran > call.allowance() {
                 hung.push(ticket);
+            }
+            if call.open > 0 && !call.needs.iter().all(|&host| self.links.is_sound(host, now)) {
+                continue;
             }
             call.hosts.iter().for_each(|&host| renewals.entry(host).or_default().push(ticket));
         }
