@@ -1,12 +1,14 @@
 //! Runs seeds on every core.
 
+use std::collections::BTreeMap;
 use std::process::ExitCode;
-use std::time::Instant;
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
 
 use clap::Parser;
 use rayon::prelude::*;
 use tessel_core::rules::Rule;
-use tessel_sim::{Options, Probes, run};
+use tessel_sim::{Options, Probes, Report, run};
 
 /// Runs Tessel's protocols under seeded faults, and checks every promise.
 #[derive(Parser)]
@@ -29,10 +31,16 @@ struct Arguments {
 }
 
 const FAILURES_SHOWN: usize = 20;
+/// A seed takes milliseconds. One that takes this long is in a loop, and may be filling memory.
+const RUNAWAY: Duration = Duration::from_secs(60);
+
+/// The seeds being run, and since when.
+static RUNNING: Mutex<BTreeMap<u64, Instant>> = Mutex::new(BTreeMap::new());
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let options = Options { broken: arguments.broken, trace: arguments.trace };
+    std::thread::spawn(stop_runaways);
     let passed = match arguments.seed {
         Some(seed) => run_one(seed, options),
         None => run_many(arguments.start, arguments.seeds, options),
@@ -45,8 +53,27 @@ fn rule(name: &str) -> Result<Rule, String> {
     found.copied().ok_or_else(|| format!("the rules are {:?}", Rule::ALL))
 }
 
-fn run_one(seed: u64, options: Options) -> bool {
+fn run_watched(seed: u64, options: Options) -> Report {
+    RUNNING.lock().unwrap().insert(seed, Instant::now());
     let report = run(seed, options);
+    RUNNING.lock().unwrap().remove(&seed);
+    report
+}
+
+/// Made-up time stands still inside one step, so only real time can show that a step never ends.
+fn stop_runaways() {
+    loop {
+        std::thread::sleep(RUNAWAY / 20);
+        let running = RUNNING.lock().unwrap();
+        if let Some((seed, _)) = running.iter().find(|(_, began)| began.elapsed() > RUNAWAY) {
+            println!("seed {seed} failed: it is still running after {RUNAWAY:?}");
+            std::process::exit(1);
+        }
+    }
+}
+
+fn run_one(seed: u64, options: Options) -> bool {
+    let report = run_watched(seed, options);
     print!("{}", report.trace);
     match &report.verdict {
         Ok(()) => println!("seed {seed} passed"),
@@ -62,7 +89,7 @@ fn run_many(start: u64, count: u64, options: Options) -> bool {
     let (probes, failures) = (start..start.saturating_add(count))
         .into_par_iter()
         .map(|seed| {
-            let report = run(seed, options);
+            let report = run_watched(seed, options);
             (report.probes, Vec::from_iter(report.verdict.err().map(|violation| (seed, violation))))
         })
         .reduce(<(Probes, Vec<_>)>::default, |(mut probes, mut failures), (more, failed)| {

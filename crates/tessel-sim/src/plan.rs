@@ -89,7 +89,7 @@ impl Plan {
             }
             _ => (dice.some_of(Hazard::ALL), dice.span(ms(50), ms(800))),
         };
-        Self {
+        let mut plan = Self {
             hardware,
             length: dice.span(ms(500), ms(4000)),
             tasks: if dice.chance(0.05) { 16 } else { dice.within(1..=4) as usize },
@@ -105,6 +105,12 @@ impl Plan {
             lull,
             outage: dice.pick(&[ms(100), ms(800), ms(800), ms(3000)]),
             lingers: dice.chance(0.01),
+        };
+        if plan.hazards == Hazard::FAILOVERS {
+            // Some calls must be parked, and the node away for longer than they may wait.
+            plan.themes.extend([Theme::Watching; 3]);
+            plan.outage = ms(6000);
         }
+        plan
     }
 }
