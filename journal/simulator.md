@@ -1,0 +1,30 @@
+# How the simulator judges a run
+
+**The problem.** A run has a few hundred calls on variables, counters, bags and queues, and must be
+judged in milliseconds. A search with no hints is too slow for that. Replaying in the order of the
+commit stamps is quick, but proves only serializability: stamps may run against real time between
+transactions that commute.
+
+**What we do.** Stamps fix the order of transactions that conflict. A search places the rest within real
+time, and replays the result on the model. A history passes only by that replay, so a bad hint can
+raise a false alarm but cannot hide a fault.
+
+**Wrong guesses.**
+
+- Conflicts were first taken from the operations that a body ran. A write of the same bytes, or one in
+  an abandoned branch, then tied down transactions that commute, and about a third of 300 seeds failed.
+  They are now taken from what the transaction changed.
+- An attempt may see a commit that its leader then drops. Looking at each node after each poll missed
+  those applied, read and dropped within one (2 of 10,000 seeds), so the overlay now keeps a note for tests.
+- Random faults were expected to expose every rule. With 1,500 seeds each, five of the reading and
+  committing rules went unnoticed. Two are hidden because every request carries a clock, which does
+  their work by accident; the others need a leader that is deposed and does not know it, or a message
+  that is seconds late. Faults were added for these, and each rare rule has a story instead of a seed.
+- Seeds cannot show starvation, since their load ends. A story with steady load found it at once: a
+  worker whose clock was ahead drew tickets that every later one was older than.
+- Stories about starvation first ran on links that reorder. An abort that overtakes its prepare leaves a
+  mark for the 200 ms until recovery, which outlasted their load. A healthy TCP link cannot do that, so
+  stories use links that keep order. Six seeds in ten still reorder.
+
+**What it found in the core.** That starvation; watches left at a host for ever after a gateway restarted
+(about 1 seed in 70); and calls failing as unreachable during the election after a long outage (2 in 100,000).
