@@ -2,6 +2,9 @@
 //!
 //! Silence earns a ping, and an unanswered ping a hang-up. The wait for the answer is counted in
 //! ticks, so however long the worker is itself paused, the node is blamed for one tick of it.
+//!
+//! A query may wait in line for seconds behind thousands of others. Its pings grow further apart, or
+//! together they would take the CPU that the line needs to move.
 
 use std::mem;
 use std::time::Duration;
@@ -9,6 +12,8 @@ use std::time::Duration;
 use crate::Time;
 
 const TICK: Duration = Duration::from_millis(100);
+/// The most ticks of silence before a ping, when the last request sent was a query.
+const MOST_TICKS_IN_LINE: u32 = 16;
 /// How long a remote node may be silent when only parks are waiting on it.
 const PARKED_SILENCE: Duration = Duration::from_secs(3);
 /// The ticks that a ping is given. They double with each hang-up, in case every node is just busy.
@@ -41,6 +46,8 @@ pub struct Health {
     owed: bool,
     /// The ticks left, while the node owes an answer to a ping.
     ticks_left: Option<u32>,
+    /// The ticks of silence that earn the next ping, if the last request sent was a query.
+    ticks_in_line: Option<u32>,
     patience: u32,
     hung_up: Time,
 }
@@ -58,6 +65,11 @@ impl Health {
         }
     }
 
+    /// A new request has left.
+    pub fn sent(&mut self, is_query: bool) {
+        self.ticks_in_line = is_query.then_some(1);
+    }
+
     /// The node owes a prompt word: a pong, or the welcome on a new connection.
     pub fn probe(&mut self, now: Time) {
         if self.patience == 0 || now - self.hung_up > CALM {
@@ -68,7 +80,8 @@ impl Health {
 
     pub fn next_check(&self, expecting: Expecting) -> Time {
         match (self.ticks_left, expecting) {
-            (Some(_), _) | (None, Expecting::Response) => self.since + TICK,
+            (Some(_), _) => self.since + TICK,
+            (None, Expecting::Response) => self.since + TICK * self.ticks_in_line.unwrap_or(1),
             (None, Expecting::Wakeup) => self.since + PARKED_SILENCE,
             (None, Expecting::Nothing) => Time::NEVER,
         }
@@ -81,6 +94,7 @@ impl Health {
         match self.ticks_left {
             None => {
                 self.probe(now);
+                self.ticks_in_line = self.ticks_in_line.map(|n| MOST_TICKS_IN_LINE.min(n * 4));
                 Verdict::Ping
             }
             Some(..=1) => {

@@ -69,6 +69,7 @@ impl Session {
             let open = self.open.get_mut(&id).expect("an unsent request is open");
             let (request, park) = (open.send(), open.is_park());
             *self.tally(park) += 1;
+            self.health.sent(matches!(request, Request::Query { .. }));
             out.push(FromWorker { id, request });
         }
         if self.awaited > 0 {

@@ -167,6 +167,21 @@ fn a_node_that_answers_pings_is_kept_and_a_silent_one_is_dropped_with_growing_pa
 }
 
 #[test]
+fn a_query_that_waits_in_line_pings_less_and_less_but_still_notices_a_stall() {
+    let mut s = start!(wait);
+    assert!(matches!(s.request(), Request::Query { .. }));
+    for silence_ms in [100, 400, 1600, 1600] {
+        s.wait_ms(silence_ms - 100);
+        s.assert_silent();
+        s.wait_ms(100);
+        assert_eq!(s.request(), Request::Ping);
+        s.respond(Response::Pong);
+    }
+    s.wait_ms(1600 + 500);
+    assert!(s.next.hang_up);
+}
+
+#[test]
 fn the_workers_own_pause_is_not_held_against_its_node() {
     let (mut s, _) = committing();
     s.wait_ms(100);
