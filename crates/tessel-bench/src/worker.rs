@@ -43,6 +43,8 @@ pub enum Work {
 struct Process {
     plan: Plan,
     records: RefCell<Vec<Record>>,
+    /// There are records. A worker with none sets no timer, and so costs nothing while it waits.
+    written: Notify,
     /// The conductor is waiting for one of the records.
     urgent: Notify,
     round: watch::Sender<Option<Round>>,
@@ -76,8 +78,8 @@ pub fn main() -> Result<()> {
 
 impl Process {
     fn new(plan: Plan) -> Self {
-        let (records, urgent, round, stop) = Default::default();
-        Self { plan, records, urgent, round, stop }
+        let (records, written, urgent, round, stop) = Default::default();
+        Self { plan, records, written, urgent, round, stop }
     }
 
     async fn obey(&self, mut from: OwnedReadHalf) -> Result<()> {
@@ -95,12 +97,11 @@ impl Process {
         let period = roster.report_period();
         let phase = period * Micros::from(first_worker) / Micros::from(roster.workers);
         loop {
+            self.written.notified().await;
             let next = ((now() - phase) / period + 1) * period + phase;
             let _ = timeout(until(next), self.urgent.notified()).await;
             let records = self.records.take();
-            if !records.is_empty() {
-                send(&mut to, &records).await?;
-            }
+            send(&mut to, &records).await?;
         }
     }
 
@@ -121,8 +122,16 @@ impl Process {
         });
     }
 
+    fn write(&self, record: Record) {
+        let mut records = self.records.borrow_mut();
+        if records.is_empty() {
+            self.written.notify_one();
+        }
+        records.push(record);
+    }
+
     fn announce(&self, record: Record) {
-        self.records.borrow_mut().push(record);
+        self.write(record);
         self.urgent.notify_one();
     }
 }
@@ -228,7 +237,7 @@ impl Worker {
     }
 
     pub fn record(&self, record: Record) {
-        self.process.records.borrow_mut().push(record);
+        self.process.write(record);
     }
 
     /// Records a call that ended with `outcome`, or else never.
