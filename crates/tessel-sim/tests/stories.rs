@@ -121,6 +121,25 @@ fn a_call_that_cannot_hear_a_host_soon_loses_its_turns() {
 }
 
 #[test]
+fn marks_do_not_wait_for_the_link_between_two_participants() {
+    tell(|world| {
+        world.complete(0, [Read(B)])?;
+        world.hold(|packet| {
+            packet.from == NodeId(2) && packet.to == ONE && packet.reply().is_some()
+        });
+        world.call(0, [Set(A), Set(B)]);
+        world.run_for(ms(20));
+        world.inflict(Fault::Cut(vec![ONE], vec![NodeId(2)]));
+        world.inflict(Fault::Cut(vec![NodeId(2)], vec![ONE]));
+        world.inflict_after(ms(3000), Fault::Heal);
+        let call = world.complete(2, [Append(B)])?;
+        let call = the_call(world, call);
+        assert!(call.ended() - call.began < ms(600), "{call:?}");
+        Ok(())
+    });
+}
+
+#[test]
 fn outcomes_and_fences_do_not_pile_up_behind_a_paused_worker() {
     tell(|world| {
         world.call(1, [Set(A), Set(B)]);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::host::{FromHost, ToHost};
-use crate::{ClusterMap, HostId, replica};
+use crate::{ClusterMap, HostId, TxId, replica};
 
 /// May be lost, delayed or reordered, but is never delivered twice.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -16,4 +16,6 @@ pub enum PeerMessage {
     /// The epoch of the sender's map. Whoever has the newer map sends it to the other.
     Epoch(u64),
     Map(Arc<ClusterMap>),
+    /// The sender cannot reach all these participants, so will the receiver find out the outcome?
+    Recover(TxId, Vec<HostId>),
 }

@@ -143,6 +143,12 @@ impl Links {
         }
     }
 
+    /// Sends `message` once to each node that has a copy of `host`.
+    pub fn tell_copies(&mut self, host: HostId, message: PeerMessage) {
+        let copy = |&to| Outgoing { to, message: message.clone(), urgent: true };
+        self.out.extend(self.map.hosts.get(&host).into_iter().flatten().map(copy));
+    }
+
     /// Whether `host` seems well enough to prepare at. If not, it is looked for.
     pub fn is_sound(&mut self, host: HostId, now: Time) -> bool {
         let sound = self.route(host).is_sound(now);
@@ -308,8 +314,7 @@ impl Links {
         }
         // It may have joined, or moved, since this node last heard.
         if !map.hosts.contains_key(&host) || self.route(host).is_long_silent(now) {
-            let ask = |&to| Outgoing { to, message: PeerMessage::Epoch(map.epoch), urgent: true };
-            self.out.extend(map.hosts.get(&HostId::DIRECTORY).into_iter().flatten().map(ask));
+            self.tell_copies(HostId::DIRECTORY, PeerMessage::Epoch(map.epoch));
         }
     }
 

@@ -20,6 +20,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use tessel_wire::host::{self, FromHost, Reply};
+use tessel_wire::peer::PeerMessage;
 use tessel_wire::status::GatewayStatus;
 use tessel_wire::worker::{FromWorker, Request, Response, ToWorker, Welcome};
 use tessel_wire::*;
@@ -191,6 +192,16 @@ impl Gateway {
     /// Finds out what became of a transaction, and tells its participants.
     pub fn recover(&mut self, id: TxId, hosts: Vec<HostId>, now: Time) {
         self.resolve(None, id, hosts, now);
+    }
+
+    /// Has the copies of each participant that seems to be down [recover](Self::recover) too. If only
+    /// a link is down, they can reach it, and the marks need not outlast the fault.
+    pub fn seek_help(&mut self, id: TxId, hosts: &[HostId], now: Time) {
+        for &host in hosts {
+            if !self.links.is_sound(host, now) {
+                self.links.tell_copies(host, PeerMessage::Recover(id, hosts.to_vec()));
+            }
+        }
     }
 
     /// Runs the timers, and sends what it has been gathering since the last poll.

@@ -187,6 +187,7 @@ impl Node {
             }
             PeerMessage::Epoch(_) => {}
             PeerMessage::Map(map) => self.adopt(map, now),
+            PeerMessage::Recover(id, hosts) => self.gateway.recover(id, hosts, now),
         }
     }
 
@@ -205,6 +206,7 @@ impl Node {
                 Output::Send(to, reply) => (to, reply, true),
                 Output::SendLater(to, reply) => (to, reply, false),
                 Output::Recover(id, hosts) => {
+                    self.gateway.seek_help(id, &hosts, now);
                     self.gateway.recover(id, hosts, now);
                     continue;
                 }
