@@ -44,6 +44,10 @@ impl Report {
         if committed == 0 {
             findings.broke(Promise::Run, "nothing committed".into());
         }
+        // A run on someone else's cluster has no kinds of fault to fire.
+        if faults.values().max() == Some(&0) {
+            findings.broke(Promise::Run, "there was no fault".into());
+        }
         for stall in &record.stalls {
             findings.most("longest_stall_ms", (stall.end - stall.start) / MILLISECOND);
         }
@@ -92,4 +96,20 @@ impl fmt::Display for Report {
         }
         write!(f, "seed {seed} {}", if self.ok { "kept every promise" } else { "FAILED" })
     }
+}
+
+#[test]
+fn a_run_needs_faults_and_commits() {
+    use crate::journal::Job;
+    use crate::record::Call;
+
+    let passes = |fate, kills| {
+        let call = Call { fate, ..Call::new(1, 0, 0, Job::Count { chest: 0 }) };
+        let record = Record { calls: vec![call], ..Record::default() };
+        Report::new(0, &record, [(Fault::KillNode, kills)].into(), Vec::new(), Findings::default())
+            .ok
+    };
+    assert!(passes(Fate::Ok, 1));
+    assert!(!passes(Fate::Ok, 0));
+    assert!(!passes(Fate::Fail, 1));
 }

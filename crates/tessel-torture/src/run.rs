@@ -88,9 +88,6 @@ impl Run<'_> {
         for fault in stage.unfired() {
             self.findings.broke(Promise::Run, format!("{fault:?} never took effect"));
         }
-        if self.faults.values().all(|&count| count == 0) {
-            self.findings.broke(Promise::Run, "there was no fault".into());
-        }
 
         stage.say(format_args!("healed"));
         crew.dismiss(0..sleeper, PATIENCE)?;
