@@ -4,7 +4,7 @@
 //! has ever durably voted yes. A check of "not committed" in every later state means "never".
 
 use tessel_wire::log::Outcome;
-use tessel_wire::{Content, Stamp};
+use tessel_wire::{Content, Stamp, Term};
 
 use crate::reign::{Input, Output};
 use crate::script::{self, FIRST};
@@ -49,7 +49,7 @@ impl Promise {
         match self {
             Self::Atomic => workers.all(|worker| is_atomic(worker, world)),
             Self::Truthful => {
-                workers.all(|worker| worker.told.is_none_or(|told| told == stamp(worker, world)))
+                workers.all(|worker| worker.told.is_none_or(|told| is_its_stamp(told, worker, world)))
             }
             Self::ShownWhole => workers.all(|worker| is_shown_whole(worker, world, setting)),
             Self::Fresh => workers.all(|worker| is_fresh(worker, world, setting)),
@@ -60,7 +60,15 @@ impl Promise {
     }
 }
 
-/// Nothing unless it is committed.
+/// A new leader votes afresh, so after a failover a cross-host commit may also have a later stamp.
+fn is_its_stamp(claimed: Option<Stamp>, worker: &Worker, world: &World) -> bool {
+    let first = stamp(worker, world);
+    let failed_over = worker.script.hosts().any(|host| world.latest(host).term > Term(1));
+    let may_be_later = first.is_some() && failed_over && worker.script.hosts().count() > 1;
+    claimed == first || (may_be_later && claimed > first)
+}
+
+/// Its place in the serial order. Nothing unless it is committed.
 fn stamp(worker: &Worker, world: &World) -> Option<Stamp> {
     let mut proposals = worker.script.hosts().map(|it| world.latest(it).log.proposed[worker.tx]);
     proposals.try_fold(Stamp::NEVER, |highest, proposed| Some(highest.max(proposed?)))
@@ -73,7 +81,7 @@ fn is_atomic(worker: &Worker, world: &World) -> bool {
         let tally = &state.cell(script::tally(host, worker.tx)).expect("it is never freed").content;
         match state.outcome(script::id(worker.tx)) {
             Some(Outcome::Prepared(..)) => *tally == Content::Count(0),
-            Some(Outcome::Committed(at)) if Some(*at) != stamp => false,
+            Some(Outcome::Committed(at)) if !is_its_stamp(Some(*at), worker, world) => false,
             _ => {
                 *tally == Content::Count((stamp.is_some() && worker.script.writes_to(host)).into())
             }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use tessel_core::Time;
 use tessel_core::host::{self, Leader, Step};
 use tessel_core::state::{Overlay, State};
-use tessel_wire::host::{FromHost, Reply, Request, ToHost};
+use tessel_wire::host::{Vote, FromHost, Reply, Request, ToHost};
 use tessel_wire::log::{Edit, Outcome};
 use tessel_wire::*;
 
@@ -35,7 +35,7 @@ pub struct Reign {
     pub log: Log,
 }
 
-/// What is durable, and for the checker's eyes only, every yes that ever was.
+/// What is durable, and for the checker's eyes only, the first yes to each transaction.
 #[derive(Clone, Debug)]
 pub struct Log {
     pub state: State,
@@ -67,11 +67,7 @@ pub enum Output {
 impl Log {
     fn append(&mut self, edits: Vec<Edit>) {
         for edit in edits {
-            if let Edit::Outcome(
-                id,
-                Some(Outcome::Prepared(stamp, _) | Outcome::Committed(stamp)),
-            ) = edit
-            {
+            if let Edit::Outcome(id, Some(Outcome::Committed(stamp))) = edit {
                 self.proposed[script::number(id)].get_or_insert(stamp);
             }
             self.state.apply(edit);
@@ -111,6 +107,32 @@ impl Reign {
             }
         }
         leader.release(self.checked, &step, out);
+        self.note_votes();
+    }
+
+    /// The log does not hold the stamp that a yes proposes, so a copy of the leader is asked.
+    fn note_votes(&mut self) {
+        let is_prepared = |(_, outcome): &(_, &Outcome)| matches!(outcome, Outcome::Prepared(_));
+        let prepared = self.log.state.outcomes().filter(is_prepared).map(|(id, _)| id);
+        let unnoted = prepared.filter(|&id| self.log.proposed[script::number(id)].is_none());
+        for id in unnoted.collect::<Vec<_>>() {
+            let mut copy = self.clone();
+            copy.log.proposed = [Some(Stamp::NEVER); _];
+            let Some(Reply::Vote(Vote::Yes(stamp))) = copy.ask(Request::Inquire(id)) else {
+                unreachable!("a prepare that has just become durable has a yes");
+            };
+            self.log.proposed[script::number(id)] = Some(stamp);
+        }
+    }
+
+    fn ask(mut self, request: Request) -> Option<Reply> {
+        let message = ToHost { host: self.host, id: RequestId(1), clock: Stamp::NEVER, request };
+        let mut out = Vec::new();
+        self.handle(NodeId::default(), message, &mut out);
+        out.into_iter().find_map(|output| match output {
+            host::Output::Send(to, message) if to == NodeId::default() => Some(message.reply),
+            _ => None,
+        })
     }
 
     fn handle(&mut self, from: NodeId, message: ToHost, out: &mut Vec<host::Output>) {
@@ -125,21 +147,14 @@ impl Reign {
 
     /// What a reader would be shown now, if it is not kept waiting. It leaves no trace.
     fn show(&self, query: Query) -> Option<Output> {
-        let request = Request::Query(Ticket::default(), query.into());
-        let message = ToHost { host: self.host, id: RequestId(1), clock: Stamp::NEVER, request };
-        let mut out = Vec::new();
-        self.clone().handle(NodeId::default(), message, &mut out);
-        out.into_iter().find_map(|output| match output {
-            host::Output::Send(_, FromHost { reply: Reply::Answer(answer), .. }) => match answer {
-                Answer::Read { seen, .. } => match seen[0].found {
-                    Found::Count(count) => Some(Output::Tally(count)),
-                    _ => unreachable!("a tally is a count"),
-                },
-                Answer::Holds { .. } => Some(Output::Tally(0)),
-                Answer::Conflict => None,
+        match self.clone().ask(Request::Query(Ticket::default(), query.into()))? {
+            Reply::Answer(Answer::Read { seen, .. }) => match seen[0].found {
+                Found::Count(count) => Some(Output::Tally(count)),
+                _ => unreachable!("a tally is a count"),
             },
+            Reply::Answer(Answer::Holds { .. }) => Some(Output::Tally(0)),
             _ => None,
-        })
+        }
     }
 }
 

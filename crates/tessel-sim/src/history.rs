@@ -87,14 +87,16 @@ pub struct Commit {
     pub sent: Time,
     /// Each time that any worker was told its outcome: its stamp, or that it will never commit.
     pub verdicts: Vec<(Time, Option<Stamp>)>,
-    /// The stamp with which some leader applied it, perhaps only ahead of its log.
+    /// The lowest stamp with which some leader applied it, perhaps only ahead of its log.
     pub shown: Option<Stamp>,
 }
 
 impl Commit {
-    /// Its stamp, if a worker was told that it committed.
+    /// Its place in the serial order, if a worker was told that it committed. A new leader votes
+    /// afresh, so one that spans hosts may have several stamps, and must fit in at the lowest.
     pub fn stamp(&self) -> Option<Stamp> {
-        self.verdicts.first()?.1
+        self.verdicts.first()?.1?;
+        self.verdicts.iter().filter_map(|(_, stamp)| *stamp).chain(self.shown).min()
     }
 }
 
@@ -199,7 +201,8 @@ impl History {
     }
 
     pub(crate) fn shown(&mut self, id: TxId, stamp: Stamp) {
-        self.commits.entry(id).and_modify(|commit| commit.shown = Some(stamp));
+        let Some(commit) = self.commits.get_mut(&id) else { return };
+        commit.shown = Some(commit.shown.map_or(stamp, |earlier| earlier.min(stamp)));
     }
 }
 

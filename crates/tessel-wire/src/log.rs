@@ -31,8 +31,8 @@ pub enum Edit {
 /// What a host remembers of a transaction.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Outcome {
-    /// It voted yes, proposing this stamp, and has not heard the decision.
-    Prepared(Stamp, Arc<Proposal>),
+    /// Its vote is yes, and it has not heard the decision.
+    Prepared(Arc<Proposal>),
     Committed(Stamp),
     /// It was asked before the transaction arrived, and said no.
     Fenced,

@@ -64,10 +64,8 @@ impl HostClock {
     }
 
     /// A stamp for a commit: above `after`, and above all that this host has shown.
-    pub fn propose(&mut self, after: Stamp, step: &mut Step) -> Stamp {
-        let stamp = self.stamp.max(after).max(self.pace(step.now)).next();
-        self.raise(stamp, step);
-        stamp
+    pub fn next(&self, after: Stamp, now: Time) -> Stamp {
+        self.stamp.max(after).max(self.pace(now)).next()
     }
 
     pub fn raise(&mut self, stamp: Stamp, step: &mut Step) {

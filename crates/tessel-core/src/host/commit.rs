@@ -19,13 +19,7 @@ use crate::Time;
 use crate::rules::Rule;
 
 /// How long a one-host commit waits in line before it is refused, to come back with turns.
-const COMMIT_PATIENCE: Duration = Duration::from_millis(100);
-/// How long a prepare holds back so that a reader can see a busy counter with no marks on it.
-const PREPARE_PATIENCE: Duration = Duration::from_millis(5);
-
-pub fn patience(proposal: &Proposal) -> Duration {
-    if is_prepare(proposal) { PREPARE_PATIENCE } else { COMMIT_PATIENCE }
-}
+pub const PATIENCE: Duration = Duration::from_millis(100);
 
 fn is_prepare(proposal: &Proposal) -> bool {
     proposal.hosts.len() > 1
@@ -51,7 +45,7 @@ impl Leader {
         arrived: Time,
         step: &mut Step,
     ) -> Result<(), Wait> {
-        let patient = step.now < arrived + patience(proposal);
+        let patient = step.now < arrived + PATIENCE && !is_prepare(proposal);
         let no = |refusal| Reply::Vote(Vote::No(refusal));
         match self.admit(proposal, patient, step) {
             Ok(claims) => self.accept(asker, proposal, claims, step),
@@ -89,18 +83,13 @@ impl Leader {
         }
         for claim in &claims {
             match self.make_way(claim, proposal.ticket, &view) {
-                Err(Obstacle::Wait(_)) if is_prepare(proposal) || !patient => {
+                Err(Obstacle::Wait(_)) if !patient => {
                     Err(Refusal::Conflict)?
                 }
                 other => other?,
             }
         }
-        let is_awaited =
-            |claim: &&Claim| claim.access != Access::READ && self.lines.is_draining(claim.key);
-        match claims.iter().filter(|_| is_prepare(proposal) && patient).find(is_awaited) {
-            Some(claim) => Err(Obstacle::Wait(Wait::Aside(claim.key))),
-            None => Ok(claims),
-        }
+        Ok(claims)
     }
 
     fn unless_being_created(&self, refusal: Refusal) -> Refusal {
@@ -145,18 +134,18 @@ impl Leader {
         claims: Vec<Claim>,
         step: &mut Step,
     ) {
-        let stamp = self.clock.propose(proposal.id.born, step);
+        // A prepare's stamp is settled later, but the ceiling for it may as well share this flush.
+        let stamp = self.clock.next(proposal.id.born, step.now);
+        self.clock.raise(stamp, step);
         claims.iter().for_each(|claim| self.note_admitted(claim, step));
-        let vote = if is_prepare(proposal) {
-            step.overlay
-                .edit(Edit::Outcome(proposal.id, Some(Outcome::Prepared(stamp, proposal.clone()))));
+        if is_prepare(proposal) {
+            step.overlay.edit(Edit::Outcome(proposal.id, Some(Outcome::Prepared(proposal.clone()))));
             self.hold_undecided(proposal, claims, Some(step.now), step.now);
-            Vote::Yes(stamp)
+            self.votes.push(step.overlay.head(), proposal.id, asker);
         } else {
             self.apply(proposal, stamp, Some(step.now), step);
-            Vote::Committed(stamp)
-        };
-        self.vote(asker, vote, step);
+            self.vote(asker, Vote::Committed(stamp), step);
+        }
     }
 
     pub(super) fn vote(&mut self, asker: Asker, vote: Vote, step: &Step) {

@@ -30,15 +30,13 @@ const YOUNGEST: Ticket = Ticket { drawn: Stamp(u64::MAX), session: SessionId(u64
 pub enum Wait {
     /// For a turn with this access, or having one, for marks to drain.
     InLine(Key, Access),
-    /// For the key's marks to drain, so as to read it. New prepares hold back a little for it.
-    Draining(Key),
     /// For a mark to end.
     Aside(Key),
 }
 
 impl Wait {
     pub fn key(self) -> Key {
-        let (Self::InLine(key, _) | Self::Draining(key) | Self::Aside(key)) = self;
+        let (Self::InLine(key, _) | Self::Aside(key)) = self;
         key
     }
 }
@@ -78,8 +76,7 @@ struct Line {
     marks: Vec<(TxId, Claim)>,
     turns: Ranks,
     waiters: Ranks,
-    aside: Vec<Asker>,
-    draining: bool,
+    aside: BTreeSet<Asker>,
 }
 
 /// A ticket that has turns or places in line here.
@@ -106,12 +103,14 @@ impl Lines {
         self.lines.get(&key).into_iter().flat_map(|line| &line.marks).map(|(_, claim)| claim)
     }
 
-    pub fn markers(&self, key: Key) -> impl Iterator<Item = TxId> {
-        self.lines.get(&key).into_iter().flat_map(|line| &line.marks).map(|&(id, _)| id)
+    /// The transactions whose marks on `key` conflict with `access`.
+    pub fn markers(&self, key: Key, access: Access) -> impl Iterator<Item = TxId> {
+        let marks = self.lines.get(&key).into_iter().flat_map(|line| &line.marks);
+        marks.filter(move |(_, mark)| mark.access.conflicts_with(access)).map(|&(id, _)| id)
     }
 
     pub fn is_marked_against(&self, key: Key, access: Access) -> bool {
-        self.marks(key).any(|mark| mark.access.conflicts_with(access))
+        self.markers(key, access).next().is_some()
     }
 
     pub fn mark(&mut self, id: TxId, claim: Claim) {
@@ -123,10 +122,6 @@ impl Lines {
             line.marks.retain(|(other, _)| *other != id);
             self.stirred.push(key);
         }
-    }
-
-    pub fn is_draining(&self, key: Key) -> bool {
-        self.lines.get(&key).is_some_and(|line| line.draining)
     }
 }
 
@@ -228,9 +223,8 @@ impl Lines {
         let line = self.lines.entry(wait.key()).or_default();
         match wait {
             Wait::InLine(_, access) => drop(line.waiters.0.insert((access, ticket, asker))),
-            Wait::Draining(_) | Wait::Aside(_) => line.aside.push(asker),
+            Wait::Aside(_) => drop(line.aside.insert(asker)),
         }
-        line.draining |= matches!(wait, Wait::Draining(_));
     }
 
     /// Makes a place in line last only as long as its ticket's lease.
@@ -246,7 +240,7 @@ impl Lines {
         let Some(line) = self.lines.get_mut(&wait.key()) else { return };
         match wait {
             Wait::InLine(_, access) => drop(line.waiters.0.remove(&(access, ticket, asker))),
-            Wait::Draining(_) | Wait::Aside(_) => line.aside.retain(|&other| other != asker),
+            Wait::Aside(_) => drop(line.aside.remove(&asker)),
         }
     }
 
@@ -261,10 +255,8 @@ impl Lines {
         self.stirred.pop()
     }
 
-    pub fn take_aside(&mut self, key: Key) -> Vec<Asker> {
-        let Some(line) = self.lines.get_mut(&key) else { return Vec::new() };
-        line.draining = false;
-        std::mem::take(&mut line.aside)
+    pub fn take_aside(&mut self, key: Key) -> BTreeSet<Asker> {
+        self.lines.get_mut(&key).map(|line| std::mem::take(&mut line.aside)).unwrap_or_default()
     }
 
     /// The oldest waiter in line whose access is none of `stuck`.

@@ -8,8 +8,8 @@
 //! - Each undecided transaction has marked every key that it relies on or changes, and no two
 //!   marks on a key conflict.
 //! - Only the answer to a read may depend on edits that are not yet durable.
-//! - Only tickets wait for tickets, the younger for the older, and a mark waits for no one for
-//!   long. So nothing waits in a circle.
+//! - Tickets wait only for older tickets and for marks, and a mark's vote only for those of older
+//!   transactions. So nothing waits in a circle.
 
 mod claims;
 mod clock;
@@ -22,6 +22,7 @@ mod outcome;
 mod read;
 #[cfg(test)]
 mod tests;
+mod vote;
 mod wait;
 mod watch;
 
@@ -37,6 +38,7 @@ use self::escrow::History;
 use self::lines::Lines;
 use self::outbox::{Outbox, Then};
 use self::outcome::Undecided;
+use self::vote::Votes;
 use self::wait::{Waiting, Work};
 use self::watch::Watches;
 use crate::Time;
@@ -88,6 +90,7 @@ pub struct Leader {
     lines: Lines,
     waiting: Waiting,
     undecided: BTreeMap<TxId, Undecided>,
+    votes: Votes,
     history: History,
     /// For each bag with loans, an index below which no item is free.
     lent_below: FxHashMap<VarId, u64>,
@@ -108,6 +111,7 @@ impl Leader {
             lines: Lines::default(),
             waiting: Waiting::default(),
             undecided: BTreeMap::new(),
+            votes: Votes::default(),
             history: History::default(),
             lent_below: FxHashMap::default(),
             watches: Watches::new(step),
@@ -173,6 +177,7 @@ impl Leader {
     pub fn release(&mut self, checked: u64, step: &Step, out: &mut Vec<Output>) {
         let durable = step.overlay.durable();
         self.clock.settle(durable);
+        self.release_votes(step);
         self.outbox.release(durable, checked);
         self.watches.tell(durable, step.now, &mut self.outbox);
         let (host, term, clock) = (self.host, self.term, self.clock.pace(step.now));
@@ -192,6 +197,7 @@ impl Leader {
     /// When to call [`Self::poll`] and [`Self::release`] again.
     pub fn next_timer(&self) -> Time {
         (self.recover_at.min(self.sweep_fences_at))
+            .min(self.votes.next_timer())
             .min(self.lines.next_timer())
             .min(self.waiting.next_timer())
             .min(self.watches.next_timer())
@@ -199,7 +205,7 @@ impl Leader {
 
     /// Answers everything that it still holds, now that it cannot tell what will become of it.
     pub fn depose(mut self, step: &Step, out: &mut Vec<Output>) {
-        self.outbox.give_up();
+        self.outbox.give_up(self.votes.drain());
         for asker in self.waiting.askers() {
             self.outbox.now(asker, Reply::NotLeader);
         }
@@ -217,6 +223,6 @@ impl Leader {
     }
 
     fn is_overloaded(&self, step: &Step) -> bool {
-        step.overlay.batch_bytes() > BATCH_BYTES || self.waiting.len() + self.outbox.len() > BACKLOG
+        step.overlay.batch_bytes() > BATCH_BYTES || self.waiting.len() + self.votes.len() + self.outbox.len() > BACKLOG
     }
 }

@@ -89,15 +89,15 @@ impl Outbox {
     }
 
     /// The edits that the held replies wait for may yet be committed by the next leader, or not.
-    pub fn give_up(&mut self) {
-        let for_disk = self.for_disk.drain(..).map(|(_, then)| then);
-        let for_check = self.for_check.drain(..).map(|(_, _, then)| then);
-        self.ready.extend(for_disk.chain(for_check).map(|Then { asker, reply }| match reply {
-            Reply::Vote(_) if !Rule::DeposedSaysUnknown.kept() => {
-                Then { asker, reply: Reply::Vote(Vote::No(Refusal::Conflict)) }
-            }
-            _ => Then { asker, reply: Reply::Unknown },
-        }));
+    pub fn give_up(&mut self, owed_a_yes: impl Iterator<Item = Asker>) {
+        let for_disk = self.for_disk.drain(..).map(|(_, then)| then.asker);
+        let for_check = self.for_check.drain(..).map(|(_, _, then)| then.asker);
+        let reply = match Rule::DeposedSaysUnknown.kept() {
+            true => Reply::Unknown,
+            false => Reply::Vote(Vote::No(Refusal::Conflict)),
+        };
+        let askers = for_disk.chain(for_check).chain(owed_a_yes);
+        self.ready.extend(askers.map(|asker| Then { asker, reply: reply.clone() }));
     }
 
     pub fn drain(&mut self) -> impl Iterator<Item = Then> {

@@ -27,7 +27,9 @@ const FENCE_LIFE: Duration = Duration::from_secs(5);
 #[derive(Clone, Debug)]
 pub struct Undecided {
     proposal: Arc<Proposal>,
-    claims: Vec<Claim>,
+    pub claims: Vec<Claim>,
+    /// The stamp that this leader has proposed, if its yes has left.
+    pub vote: Option<Stamp>,
     /// Nothing if an earlier leader prepared it.
     pub prepared: Option<Time>,
     recover_at: Time,
@@ -37,10 +39,12 @@ impl Leader {
     /// Marks again what earlier leaders prepared.
     pub(super) fn inherit(&mut self, step: &Step) {
         for (_, outcome) in step.state().outcomes() {
-            if let Outcome::Prepared(_, proposal) = outcome {
+            if let Outcome::Prepared(proposal) = outcome {
                 let claims = View::new(step.state(), &proposal.share).claims(&proposal.share);
                 let claims = claims.expect("a prepared share stays valid");
                 self.hold_undecided(proposal, claims, None, step.now);
+                // The last leader's yes may have left.
+                self.cast_vote(proposal.id, step.now);
             }
         }
     }
@@ -61,13 +65,13 @@ impl Leader {
         self.recover_at = self.recover_at.min(recover_at);
         self.undecided.insert(
             proposal.id,
-            Undecided { proposal: proposal.clone(), claims, prepared, recover_at },
+            Undecided { proposal: proposal.clone(), claims, vote: None, prepared, recover_at },
         );
     }
 
     pub(super) fn inquire(&mut self, asker: Asker, id: TxId, step: &mut Step) {
         let vote = match step.state().outcome(id) {
-            Some(Outcome::Prepared(stamp, _)) => Vote::Yes(*stamp),
+            Some(Outcome::Prepared(_)) => Vote::Yes(self.cast_vote(id, step.now)),
             Some(Outcome::Committed(stamp)) => Vote::Committed(*stamp),
             Some(Outcome::Fenced) => Vote::Absent,
             None => {
@@ -111,9 +115,8 @@ impl Leader {
 
     /// Its ticket keeps its turns, since the rerun would only take them back.
     pub(super) fn abort(&mut self, id: TxId, step: &mut Step) {
-        match self.unmark(id) {
-            Some(_) => step.overlay.edit(Edit::Outcome(id, None)),
-            None => self.dismiss_commit(id),
+        if self.unmark(id).is_some() {
+            step.overlay.edit(Edit::Outcome(id, None));
         }
     }
 

@@ -1,7 +1,7 @@
 //! Answering queries.
 //!
 //! An answer is true from its `since` up to the clock shown with it. Every later commit gets a
-//! stamp above that clock, but an undecided one may land below it. So a query waits for the marks
+//! stamp above that clock, but one that has voted may land below it. So a query waits for the marks
 //! that could change its answer.
 
 use std::time::Duration;
@@ -16,7 +16,7 @@ use crate::rules::Rule;
 use crate::state::Position;
 
 /// A query without a turn that has waited this long, and still meets new marks, is told to get one.
-const PATIENCE: Duration = Duration::from_millis(25);
+const PATIENCE: Duration = Duration::from_millis(250);
 
 impl Leader {
     pub(super) fn query(
@@ -28,11 +28,14 @@ impl Leader {
         step: &mut Step,
     ) -> Result<(), Wait> {
         let answer = match self.answer(ticket, query, step) {
-            Err(Wait::Draining(key)) if self.is_overtaken(key, arrived, step.now) => {
-                Answer::Conflict
+            Err(Wait::Aside(key)) if self.is_overtaken(key, arrived, step.now) => Answer::Conflict,
+            Err(Wait::Aside(key)) => {
+                self.open_gap(asker, key, exact_keys(query), step.now);
+                return Err(Wait::Aside(key));
             }
             answer => answer?,
         };
+        self.votes.close_gap(asker);
         match (query, &answer) {
             (_, Answer::Conflict) => self.outbox.now(asker, Reply::Answer(answer)),
             (Query::Confirm { .. }, _) => self.confirm(asker, Reply::Answer(answer), step),
@@ -46,7 +49,7 @@ impl Leader {
         now - arrived > PATIENCE
             && self
                 .lines
-                .markers(key)
+                .markers(key, Access::READ)
                 .all(|id| self.undecided[&id].prepared.is_some_and(|at| at > arrived))
     }
 
@@ -74,9 +77,10 @@ impl Leader {
                 if !facts.iter().all(|&fact| self.holds_from(fact, at, step)) {
                     return Ok(Answer::Conflict);
                 }
-                for &fact in facts {
-                    if let Fact::Version(key, _) = fact {
-                        self.drain(key, Rule::ConfirmWaitsForMarks)?;
+                for &fact in facts.iter().filter(|_| Rule::ConfirmWaitsForMarks.kept()) {
+                    match fact {
+                        Fact::Version(key, _) if self.has_voted_change(key) => Err(Wait::Aside(key))?,
+                        _ => {}
                     }
                 }
                 if Rule::ConfirmRaisesClock.kept() {
@@ -115,7 +119,8 @@ impl Leader {
     fn read(&mut self, ticket: Ticket, ask: &Ask, step: &Step) -> Result<Seen, Wait> {
         let Some(cell) = step.state().cell(ask.key) else {
             // The commit that creates it may be undecided here, though its maker has been answered.
-            self.drain(ask.key.var.head(), Rule::ReadWaitsForMarks)?;
+            let head = ask.key.var.head();
+            wait_if(self.lines.is_marked_against(head, Access::READ), head)?;
             return Ok(Seen { found: Found::Missing, version: Stamp::NEVER, since: Stamp::NEVER });
         };
         let seen = |found, since| Ok(Seen { found, version: cell.version, since });
@@ -144,7 +149,12 @@ impl Leader {
         }
         // "Short" and "empty" are exact answers too: they conflict with whatever would end them.
         self.enter(ticket, ask, Access::READ, step.now)?;
-        self.drain(ask.key, Rule::ReadWaitsForMarks)?;
+        let is_marked = match (&ask.want, &cell.content) {
+            (Want::Exact, Content::Count(_)) => self.has_voted_change(ask.key),
+            // These could come first too, but would most likely lead to a rerun.
+            _ => self.lines.is_marked_against(ask.key, Access::READ),
+        };
+        wait_if(is_marked, ask.key)?;
         match &cell.content {
             Content::Value(value) => seen(Found::Value(value.clone()), cell.version),
             Content::Count(count) => seen(Found::Count(*count), cell.version),
@@ -165,11 +175,14 @@ impl Leader {
             Turn::Sole => self.lines.take_turn(ask.key, Access::WRITE, ticket, now),
         }
     }
+}
 
-    fn drain(&self, key: Key, rule: Rule) -> Result<(), Wait> {
-        match rule.kept() && self.lines.is_marked_against(key, Access::READ) {
-            true => Err(Wait::Draining(key)),
-            false => Ok(()),
-        }
-    }
+fn wait_if(is_marked: bool, key: Key) -> Result<(), Wait> {
+    if is_marked && Rule::ReadWaitsForMarks.kept() { Err(Wait::Aside(key)) } else { Ok(()) }
+}
+
+/// The keys that a query reads exactly.
+fn exact_keys(query: &Query) -> Vec<Key> {
+    let Query::Read { asks, .. } = query else { return Vec::new() };
+    asks.iter().filter(|ask| ask.want == Want::Exact).map(|ask| ask.key).collect()
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tessel_wire::host::{Proposal, Reply};
-use tessel_wire::{Key, Query, Ticket, TxId};
+use tessel_wire::{Key, Query, Ticket};
 
 use super::lines::Wait;
 use super::{Asker, Leader, Step, commit};
@@ -41,17 +41,16 @@ impl Work {
         }
     }
 
-    /// The commit's id, and when it stops waiting. A query has a lease instead.
-    fn deadline(&self, arrived: Time) -> Option<(Time, TxId)> {
-        let Self::Commit(proposal) = self else { return None };
-        Some((arrived + commit::patience(proposal), proposal.id))
+    /// When a commit stops waiting. A query has a lease instead.
+    fn deadline(&self, arrived: Time) -> Option<Time> {
+        matches!(self, Self::Commit(_)).then(|| arrived + commit::PATIENCE)
     }
 }
 
 #[derive(Clone, Debug, Default)]
 pub struct Waiting {
     waiters: FxHashMap<Asker, Waiter>,
-    deadlines: BTreeSet<((Time, TxId), Asker)>,
+    deadlines: BTreeSet<(Time, Asker)>,
     swept: Time,
 }
 
@@ -67,7 +66,7 @@ impl Waiting {
     pub fn next_timer(&self) -> Time {
         let sweep_at =
             if self.waiters.is_empty() { Time::NEVER } else { self.swept + HAND_BACK_AFTER };
-        self.deadlines.first().map_or(sweep_at, |((deadline, _), _)| sweep_at.min(*deadline))
+        self.deadlines.first().map_or(sweep_at, |(deadline, _)| sweep_at.min(*deadline))
     }
 
     /// The old queries that no lease will end.
@@ -79,7 +78,7 @@ impl Waiting {
         let is_stale = |waiter: &Waiter| {
             matches!(
                 (&waiter.work, waiter.wait),
-                (Work::Query(..), Wait::Draining(_) | Wait::Aside(_))
+                (Work::Query(..), Wait::Aside(_))
             ) && now - waiter.arrived >= HAND_BACK_AFTER
         };
         self.waiters
@@ -122,7 +121,7 @@ impl Leader {
                 self.outbox.now(asker, Reply::Busy);
             }
         }
-        while let Some(&((deadline, _), asker)) = self.waiting.deadlines.first()
+        while let Some(&(deadline, asker)) = self.waiting.deadlines.first()
             && deadline <= step.now
         {
             self.retry(asker, step);
@@ -131,15 +130,6 @@ impl Leader {
 
     pub(super) fn leave(&mut self, ticket: Ticket) {
         for asker in self.lines.end_lease(ticket) {
-            self.dismiss(asker);
-        }
-    }
-
-    /// Drops the prepare of a transaction that has been aborted, if it is still waiting.
-    pub(super) fn dismiss_commit(&mut self, id: TxId) {
-        if let Some(&(_, asker)) =
-            self.waiting.deadlines.iter().find(|((_, other), _)| *other == id)
-        {
             self.dismiss(asker);
         }
     }
@@ -186,6 +176,7 @@ impl Leader {
     }
 
     fn dismiss(&mut self, asker: Asker) -> bool {
+        self.votes.close_gap(asker);
         self.remove_waiter(asker).map(|waiter| self.lines.stir(waiter.wait.key())).is_some()
     }
 

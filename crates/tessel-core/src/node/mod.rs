@@ -156,6 +156,13 @@ impl Node {
         self.copies.get(&host).map(|copy| copy.replica.overlay())
     }
 
+    /// The commits that the leaders here have applied since the last call, for a checker.
+    #[cfg(feature = "sabotage")]
+    pub fn take_shown(&mut self) -> Vec<(tessel_wire::TxId, Stamp)> {
+        let take = |copy: &mut HostCopy| copy.replica.overlay_mut().shown.replace(Vec::new());
+        self.copies.values_mut().filter_map(take).flatten().collect()
+    }
+
     /// A report for an operator.
     pub fn status(&self) -> NodeStatus {
         let copies = self.copies.values().map(HostCopy::status).collect();

@@ -76,14 +76,6 @@ impl State {
         self.outcomes.iter().map(|(&id, outcome)| (id, outcome))
     }
 
-    /// The commits among those, with their stamps.
-    pub fn commits(&self) -> impl Iterator<Item = (TxId, Stamp)> {
-        self.outcomes().filter_map(|(id, outcome)| match outcome {
-            Outcome::Committed(stamp) => Some((id, *stamp)),
-            Outcome::Prepared(..) | Outcome::Fenced => None,
-        })
-    }
-
     /// The nodes that a new leader announces itself to.
     pub fn readers(&self) -> &BTreeSet<NodeId> {
         &self.readers

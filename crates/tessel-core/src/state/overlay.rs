@@ -25,10 +25,10 @@ pub struct Overlay {
     /// The encoded edits that have not been handed to the log, and how many they are.
     batch: Vec<u8>,
     batched: usize,
-    /// The commits on record before the last roll-back. A simulator has no other way to learn of
-    /// one that was applied, read and taken back within one poll.
+    /// The commits applied here, once a simulator has asked for them. It has no other way to learn
+    /// of one that was applied, read and taken back within one poll.
     #[cfg(feature = "sabotage")]
-    pub once_shown: Vec<(tessel_wire::TxId, tessel_wire::Stamp)>,
+    pub shown: Option<Vec<(tessel_wire::TxId, tessel_wire::Stamp)>>,
 }
 
 impl Overlay {
@@ -44,6 +44,10 @@ impl Overlay {
 
     /// Applies an edit now, and adds it to the next batch.
     pub fn edit(&mut self, edit: Edit) {
+        #[cfg(feature = "sabotage")]
+        if let Edit::Outcome(id, Some(tessel_wire::log::Outcome::Committed(stamp))) = edit {
+            self.shown.iter_mut().for_each(|shown| shown.push((id, stamp)));
+        }
         frame::encode_into(&edit, &mut self.batch);
         self.batched += 1;
         self.undo.push_back(self.state.exchange(edit));
@@ -82,10 +86,6 @@ impl Overlay {
 
     /// Takes back every edit that is not known to be durable.
     pub fn roll_back(&mut self) {
-        #[cfg(feature = "sabotage")]
-        if !self.undo.is_empty() {
-            self.once_shown = self.state.commits().collect();
-        }
         self.undo.drain(..).rev().for_each(|undo| self.state.undo(undo));
         self.batch.clear();
         self.batched = 0;

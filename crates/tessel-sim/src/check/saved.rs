@@ -14,7 +14,11 @@ use crate::work::Step;
 pub fn outcomes_agree(history: &History) -> Verdict {
     let mut applied = BTreeMap::new();
     for (id, commit) in &history.commits {
-        if commit.verdicts.iter().any(|(_, verdict)| *verdict != commit.stamp()) {
+        let agrees = |verdict: Option<Stamp>| match commit.hosts.len() {
+            1 => verdict == commit.stamp(),
+            _ => verdict.is_some() == commit.stamp().is_some(),
+        };
+        if !commit.verdicts.iter().all(|&(_, verdict)| agrees(verdict)) {
             return Promise::Saved.broken(format!("{id:?} has two outcomes: {commit:?}"));
         }
         if commit.stamp().is_none() {

@@ -155,7 +155,7 @@ impl World {
     }
 
     fn crash(&mut self, node: NodeId, noticed: bool) {
-        self.note_shown_commits(node, true);
+        self.note_shown_commits(node);
         let machine = &mut self.machines[node.0 as usize - 1];
         if machine.process.take().is_none() {
             return;

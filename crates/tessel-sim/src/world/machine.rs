@@ -96,7 +96,7 @@ impl World {
         process.node.poll(local, &mut effects);
         let timer = process.clock.reaches(process.node.next_timer());
         process.schedule.watch_for_spin(had_input, timer, now);
-        self.note_shown_commits(id, false);
+        self.note_shown_commits(id);
         for effect in effects {
             self.carry_out(id, effect);
         }
@@ -148,16 +148,12 @@ impl World {
         }
     }
 
-    /// Records the commits that this node's leaders have taken back, or are about to lose in a
-    /// crash. An attempt may have seen one, and no worker is ever told its stamp.
-    pub(super) fn note_shown_commits(&self, id: NodeId, crashing: bool) {
-        let Some(node) = self.node(id) else { return };
-        let mut history = self.history.borrow_mut();
-        for overlay in self.map.copies_on(id).filter_map(|host| node.state(host)) {
-            overlay.once_shown.iter().for_each(|&(tx, stamp)| history.shown(tx, stamp));
-            if crashing {
-                overlay.state().commits().for_each(|(tx, stamp)| history.shown(tx, stamp));
-            }
+    /// Records the commits that this node's leaders have applied. An attempt may see one that is
+    /// later taken back, and no worker is ever told its stamp.
+    pub(super) fn note_shown_commits(&mut self, id: NodeId) {
+        let Some(process) = &mut self.machines[id.0 as usize - 1].process else { return };
+        for (tx, stamp) in process.node.take_shown() {
+            self.history.borrow_mut().shown(tx, stamp);
         }
     }
 }

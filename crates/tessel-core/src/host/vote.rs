@@ -1,0 +1,148 @@
+//! When a prepare's yes leaves, and with what stamp.
+//!
+//! Until its yes has left, a transaction cannot be committed anywhere, and its stamp is not fixed:
+//! the yes proposes the clock as it leaves. So a reader may pass over such a mark and come first.
+//!
+//! That is how a busy counter gets read. It is never without marks, so a reader that meets some
+//! opens a **gap**: later votes on its keys are held until those that have left are decided.
+//! Nothing is refused, and the held prepares are being flushed meanwhile. A vote is held only for
+//! transactions with lower ids, on every host, so these waits cannot form a circle.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use tessel_wire::host::{Reply, Vote};
+use tessel_wire::{Access, Key, Stamp, TxId};
+
+use super::{Asker, Leader, Step};
+use crate::Time;
+use crate::rules::Rule;
+use crate::state::Position;
+
+/// How long a gap holds votes, at most.
+const GAP_LIFE: Duration = Duration::from_millis(30);
+/// A mark this old is waiting for a failover. Holding votes for it would only spread the delay.
+const STUCK_AFTER: Duration = Duration::from_millis(60);
+
+#[derive(Clone, Debug)]
+struct Gap {
+    keys: Vec<Key>,
+    /// The votes of later transactions are held.
+    last: TxId,
+    until: Time,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Votes {
+    for_disk: VecDeque<(Position, TxId, Asker)>,
+    held: Vec<(TxId, Asker)>,
+    gaps: FxHashMap<Asker, Gap>,
+    /// The readers that have a gap on each key.
+    readers: FxHashMap<Key, Vec<Asker>>,
+    /// The highest id whose yes has left.
+    last: Option<TxId>,
+    /// When a held vote may next be free.
+    review_at: Option<Time>,
+}
+
+impl Votes {
+    /// Has a prepare's yes leave once `position` is durable.
+    pub fn push(&mut self, position: Position, id: TxId, asker: Asker) {
+        self.for_disk.push_back((position, id, asker));
+    }
+
+    pub fn close_gap(&mut self, reader: Asker) {
+        let Some(gap) = self.gaps.remove(&reader) else { return };
+        for key in gap.keys {
+            let readers = self.readers.get_mut(&key).expect("a gap is listed under its keys");
+            readers.retain(|&other| other != reader);
+            if readers.is_empty() {
+                self.readers.remove(&key);
+            }
+        }
+        self.review_at = self.review_at.and(Some(Time(0)));
+    }
+
+    /// Those who are still owed a yes.
+    pub fn drain(&mut self) -> impl Iterator<Item = Asker> {
+        let for_disk = self.for_disk.drain(..).map(|(.., asker)| asker);
+        for_disk.chain(self.held.drain(..).map(|(_, asker)| asker))
+    }
+
+    pub fn len(&self) -> usize {
+        self.for_disk.len() + self.held.len()
+    }
+
+    pub fn next_timer(&self) -> Time {
+        self.review_at.unwrap_or(Time::NEVER)
+    }
+
+    /// The end of a gap that holds this vote, if one does.
+    fn held_until(&self, id: TxId, keys: impl Iterator<Item = Key>, now: Time) -> Option<Time> {
+        let gaps = keys.filter_map(|key| self.readers.get(&key)).flatten().map(|it| &self.gaps[it]);
+        gaps.filter(|gap| gap.last < id && now < gap.until).map(|gap| gap.until).max()
+    }
+}
+
+impl Leader {
+    /// Whether a commit that changes `key` may be decided already.
+    pub(super) fn has_voted_change(&self, key: Key) -> bool {
+        self.lines.markers(key, Access::READ).any(|id| self.undecided[&id].vote.is_some())
+    }
+
+    /// Holds later votes on `keys` for a reader that is waiting at `blocked`.
+    pub(super) fn open_gap(&mut self, reader: Asker, blocked: Key, mut keys: Vec<Key>, now: Time) {
+        let is_fresh = |id| self.undecided[&id].prepared.is_some_and(|at| now - at < STUCK_AFTER);
+        let is_open = self.votes.gaps.get(&reader).is_some_and(|gap| now < gap.until);
+        if is_open || !self.lines.markers(blocked, Access::READ).all(is_fresh) {
+            return;
+        }
+        let Some(last) = self.votes.last else { return };
+        self.votes.close_gap(reader);
+        keys.sort();
+        keys.dedup();
+        keys.iter().for_each(|&key| self.votes.readers.entry(key).or_default().push(reader));
+        self.votes.gaps.insert(reader, Gap { keys, last, until: now + GAP_LIFE });
+    }
+
+    /// Sends each yes that is durable and that no gap holds.
+    pub(super) fn release_votes(&mut self, step: &Step) {
+        if self.votes.review_at.take_if(|at| *at <= step.now).is_some() {
+            for (id, asker) in std::mem::take(&mut self.votes.held) {
+                self.release_vote(id, asker, step.now);
+            }
+        }
+        let is_due = |(position, ..): &mut (Position, TxId, Asker)| {
+            *position <= step.overlay.durable() || !Rule::VoteWaitsForDisk.kept()
+        };
+        while let Some((_, id, asker)) = self.votes.for_disk.pop_front_if(is_due) {
+            self.release_vote(id, asker, step.now);
+        }
+    }
+
+    fn release_vote(&mut self, id: TxId, asker: Asker, now: Time) {
+        // Recovery may have decided it meanwhile, and then an inquiry will say how.
+        let Some(undecided) = self.undecided.get(&id) else {
+            return self.outbox.now(asker, Reply::Unknown);
+        };
+        let changes = undecided.claims.iter().filter(|claim| claim.access != Access::READ);
+        match self.votes.held_until(id, changes.map(|claim| claim.key), now) {
+            Some(until) if undecided.vote.is_none() => {
+                self.votes.held.push((id, asker));
+                self.votes.review_at = Some(self.votes.next_timer().min(until));
+            }
+            _ => {
+                let stamp = self.cast_vote(id, now);
+                self.outbox.now(asker, Reply::Vote(Vote::Yes(stamp)));
+            }
+        }
+    }
+
+    /// The stamp that an undecided transaction's yes proposes. From now on readers wait for it.
+    pub(super) fn cast_vote(&mut self, id: TxId, now: Time) -> Stamp {
+        self.votes.last = self.votes.last.max(Some(id));
+        let undecided = self.undecided.get_mut(&id).expect("only an undecided transaction votes");
+        *undecided.vote.get_or_insert_with(|| self.clock.next(id.born, now))
+    }
+}
