@@ -48,9 +48,8 @@ impl Promise {
         let mut workers = world.workers.iter();
         match self {
             Self::Atomic => workers.all(|worker| is_atomic(worker, world)),
-            Self::Truthful => {
-                workers.all(|worker| worker.told.is_none_or(|told| is_its_stamp(told, worker, world)))
-            }
+            Self::Truthful => workers
+                .all(|worker| worker.told.is_none_or(|told| is_its_stamp(told, worker, world))),
             Self::ShownWhole => workers.all(|worker| is_shown_whole(worker, world, setting)),
             Self::Fresh => workers.all(|worker| is_fresh(worker, world, setting)),
             Self::Serializable => workers.all(|worker| is_in_order(worker, world)),

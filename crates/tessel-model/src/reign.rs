@@ -10,7 +10,7 @@ use std::time::Duration;
 use tessel_core::Time;
 use tessel_core::host::{self, Leader, Step};
 use tessel_core::state::{Overlay, State};
-use tessel_wire::host::{Vote, FromHost, Reply, Request, ToHost};
+use tessel_wire::host::{FromHost, Reply, Request, ToHost, Vote};
 use tessel_wire::log::{Edit, Outcome};
 use tessel_wire::*;
 

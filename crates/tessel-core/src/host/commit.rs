@@ -83,9 +83,7 @@ impl Leader {
         }
         for claim in &claims {
             match self.make_way(claim, proposal.ticket, &view) {
-                Err(Obstacle::Wait(_)) if !patient => {
-                    Err(Refusal::Conflict)?
-                }
+                Err(Obstacle::Wait(_)) if !patient => Err(Refusal::Conflict)?,
                 other => other?,
             }
         }
@@ -139,7 +137,8 @@ impl Leader {
         self.clock.raise(stamp, step);
         claims.iter().for_each(|claim| self.note_admitted(claim, step));
         if is_prepare(proposal) {
-            step.overlay.edit(Edit::Outcome(proposal.id, Some(Outcome::Prepared(proposal.clone()))));
+            step.overlay
+                .edit(Edit::Outcome(proposal.id, Some(Outcome::Prepared(proposal.clone()))));
             self.hold_undecided(proposal, claims, Some(step.now), step.now);
             self.votes.push(step.overlay.head(), proposal.id, asker);
         } else {

@@ -223,6 +223,7 @@ impl Leader {
     }
 
     fn is_overloaded(&self, step: &Step) -> bool {
-        step.overlay.batch_bytes() > BATCH_BYTES || self.waiting.len() + self.votes.len() + self.outbox.len() > BACKLOG
+        step.overlay.batch_bytes() > BATCH_BYTES
+            || self.waiting.len() + self.votes.len() + self.outbox.len() > BACKLOG
     }
 }

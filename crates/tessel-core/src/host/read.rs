@@ -79,7 +79,9 @@ impl Leader {
                 }
                 for &fact in facts.iter().filter(|_| Rule::ConfirmWaitsForMarks.kept()) {
                     match fact {
-                        Fact::Version(key, _) if self.has_voted_change(key) => Err(Wait::Aside(key))?,
+                        Fact::Version(key, _) if self.has_voted_change(key) => {
+                            Err(Wait::Aside(key))?
+                        }
                         _ => {}
                     }
                 }

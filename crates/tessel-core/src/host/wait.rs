@@ -76,10 +76,8 @@ impl Waiting {
         }
         self.swept = now;
         let is_stale = |waiter: &Waiter| {
-            matches!(
-                (&waiter.work, waiter.wait),
-                (Work::Query(..), Wait::Aside(_))
-            ) && now - waiter.arrived >= HAND_BACK_AFTER
+            matches!((&waiter.work, waiter.wait), (Work::Query(..), Wait::Aside(_)))
+                && now - waiter.arrived >= HAND_BACK_AFTER
         };
         self.waiters
             .iter()
