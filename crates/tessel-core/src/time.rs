@@ -12,6 +12,12 @@ pub struct Time(pub u64);
 impl Time {
     /// The time of a timer that is not set.
     pub const NEVER: Self = Self(u64::MAX);
+
+    /// Rounded down to a multiple of `step`.
+    #[must_use]
+    pub fn floor(self, step: Duration) -> Self {
+        Self(self.0 - self.0 % step.as_micros() as u64)
+    }
 }
 
 impl Add<Duration> for Time {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use tessel_core::Time;
 use tessel_core::worker::Error;
-use tessel_wire::worker::{FromWorker, Parked, Reason, Request, Response, ToWorker};
+use tessel_wire::worker::{FromWorker, Park, Parked, Reason, Request, Response, ToWorker};
 use tessel_wire::{HostId, Query, RequestId, Stamp, Ticket, TxId};
 
 use crate::model::Op;
@@ -173,7 +173,7 @@ impl History {
                     self.attempt_mut(self.tickets[ticket]).confirmed = Some(*at);
                 }
             }
-            Request::Park { ticket, reads } => {
+            Request::Park(Park { ticket, reads, .. }) => {
                 self.attempt_mut(self.tickets[ticket]).parked.clone_from(reads);
             }
             _ => {}

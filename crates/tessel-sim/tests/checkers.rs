@@ -8,7 +8,7 @@ use tessel_sim::history::{Attempt, Call, Commit, End, History};
 use tessel_sim::model::{Act, Op, Thing};
 use tessel_sim::{Fault, Hardware, Step, World, ms};
 use tessel_wire::worker::{Parked, Reason};
-use tessel_wire::{HostId, Key, NodeId, SessionId, Stamp, Term, TxId, VarId};
+use tessel_wire::{HostId, Key, NodeId, SessionId, Stamp, TxId, VarId};
 
 const X: Key = VarId::root(HostId(1)).at(0);
 const Y: Key = VarId::root(HostId(1)).at(1);
@@ -60,7 +60,8 @@ impl Story {
     fn park_until(&mut self, woken_ms: u64) {
         let call = self.call(10, &[read(X, "")], End::Abandoned);
         call.attempts[0].retried = Some(call.began);
-        call.attempts[0].parked = vec![Parked { key: X, version: Stamp(1), term: Term(1) }];
+        call.attempts[0].parked =
+            vec![Parked { key: X, version: Stamp(1), unsure_in: None, wants_item: false }];
         call.attempts.push(attempt(woken_ms, Reason::Woken, &[]));
     }
 

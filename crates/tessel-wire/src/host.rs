@@ -31,7 +31,9 @@ pub enum Request {
     Forget(Vec<TxId>),
     /// Gets `Versions`, and [`News`] at each key's next change.
     Watch(Vec<Key>),
-    /// Withdraws watches, each named with the request that set it. Gets `Done`.
+    /// Gets `Versions`, and [`News`] whenever items of these bags or queues are offered to the node.
+    StandBy(Vec<Key>),
+    /// Withdraws watches and standbys, each named with the request that set it. Gets `Done`.
     Unwatch(Vec<(Key, RequestId)>),
     /// Acknowledges the [`News`] of this term with this number.
     Heard(Term, u64),
@@ -109,18 +111,13 @@ pub struct News {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Change {
     pub key: Key,
-    /// The request that set the watch.
+    /// The request that set the watch or the standby.
     pub watch: RequestId,
+    /// Whether that stays set, as a standby does.
+    pub stands: bool,
     pub version: Stamp,
     /// How long ago the key may first have changed, if the host knows.
     pub age_us: Option<u64>,
-    pub offer: Offer,
-}
-
-/// How many of a node's workers that are parked on a bag or queue could get an item.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Offer {
-    Items(u32),
-    /// There are items, but other nodes go first. Look again in a moment.
-    Later,
+    /// How many of the node's parked takers could get an item.
+    pub offer: u32,
 }

@@ -73,6 +73,9 @@ pub enum Want {
     /// An item of the bag or queue whose head this is, other than those the attempt has taken
     /// already, or else the exact length. The item is lent whatever the ask's [`Turn`].
     Item { taken: Vec<u64> },
+    /// A first item that the attempt may turn out not to want. The answer stops short of this ask
+    /// if an earlier one was given an item, or if it would have to wait.
+    Guess,
     /// Only a turn, with this access, for a key that the attempt changes without reading it.
     Turn(Access),
 }
@@ -97,6 +100,8 @@ pub struct Seen {
     pub version: Stamp,
     /// The start of the answer's span. The span ends at the clock in [`Answer::Read`].
     pub since: Stamp,
+    /// Whether `version` is sure to outlive this leader.
+    pub durable: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -29,7 +29,7 @@ pub enum Request {
     /// Learns a commit's outcome, making sure it can no longer change. Gets `Committed` or `Refused`.
     Resolve { id: TxId, hosts: Vec<HostId> },
     /// Ends the ticket's turns, and gets `Rerun` once one of the keys has another version.
-    Park { ticket: Ticket, reads: Vec<Parked> },
+    Park(Park),
     /// Gives up the request with this message's id. A commit still runs to its end.
     Cancel,
     /// Ends the ticket's turns and loans.
@@ -50,9 +50,19 @@ pub enum Request {
     /// An operator's order that this node's copy of `host` stop waiting to hear from `gone`.
     /// Gets `Status`.
     Override { host: HostId, gone: NodeId },
-    /// The call that parked with one ticket runs again with another. How it ends tells the gateway
-    /// whether to wake more.
-    Resume { parked: Ticket, ticket: Ticket },
+}
+
+/// An attempt that has retried.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Park {
+    pub ticket: Ticket,
+    pub reads: Vec<Parked>,
+    /// The rerun's ticket.
+    pub next: Ticket,
+    /// The reads that the rerun is expected to begin with, which the gateway makes for it.
+    pub forecast: Vec<(HostId, Query)>,
+    /// It was first sent on an earlier connection, so its rerun may be owed already.
+    pub repeated: bool,
 }
 
 /// Something that a parked attempt read.
@@ -60,7 +70,10 @@ pub enum Request {
 pub struct Parked {
     pub key: Key,
     pub version: Stamp,
-    pub term: Term,
+    /// The term that it was read in, unless that version is known to be durable.
+    pub unsure_in: Option<Term>,
+    /// It is a bag or queue that had no item to take.
+    pub wants_item: bool,
 }
 
 /// A committed transaction.
@@ -90,7 +103,8 @@ pub enum Response {
     Committed(Stamp),
     Refused(Refusal),
     Unreachable(HostId),
-    Rerun(Reason),
+    /// With the answers to the park's forecast, or none if they were slow to come.
+    Rerun(Reason, Vec<Answer>),
     Pong,
     Map(Arc<ClusterMap>),
     Status(Box<NodeStatus>),

@@ -1,7 +1,7 @@
 //! What a gateway makes sure of before it acts on a worker's request.
 
-use tessel_wire::worker::{FromWorker, Request};
-use tessel_wire::{HostId, Stamp, limits};
+use tessel_wire::worker::{FromWorker, Park, Request};
+use tessel_wire::{HostId, Query, Stamp, limits};
 
 use super::Conn;
 
@@ -22,7 +22,11 @@ pub fn request(conn: &Conn, message: &FromWorker) -> Verdict {
         Request::Resolve { id, hosts: all } => {
             stamp(id.born).and(hosts(all.iter().copied())).map(|()| has_room)?
         }
-        Request::Park { reads, .. } => {
+        Request::Park(Park { reads, next, forecast, .. }) => {
+            stamp(next.drawn)?;
+            let only_reads =
+                |(_, query): &(_, Query)| matches!(query, Query::Read { at: Stamp::NEVER, .. });
+            require(forecast.iter().all(only_reads), "a forecast must be of first reads")?;
             require(!reads.is_empty(), "a park must name a variable")?;
             conn.parked < limits::PARKS
         }

@@ -8,13 +8,15 @@
 //! through another.
 
 mod check;
-mod crowd;
 mod links;
 mod parks;
+mod pool;
 mod queries;
 mod rounds;
 mod route;
 mod turns;
+mod watches;
+mod waves;
 
 use std::sync::Arc;
 
@@ -22,7 +24,7 @@ use rustc_hash::FxHashMap;
 use tessel_wire::host::{self, FromHost, Reply};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::status::GatewayStatus;
-use tessel_wire::worker::{FromWorker, Request, Response, ToWorker, Welcome};
+use tessel_wire::worker::{FromWorker, Reason, Request, Response, ToWorker, Welcome};
 use tessel_wire::*;
 
 pub use self::links::Outgoing;
@@ -31,6 +33,8 @@ use self::parks::Parks;
 use self::queries::Queries;
 use self::rounds::Rounds;
 use self::turns::Turns;
+use self::watches::Watches;
+use self::waves::{Ending, Waves};
 use crate::node::ConnId;
 use crate::{Clock, Time, placement};
 
@@ -59,6 +63,8 @@ enum Open {
     Commit(Ticket),
     Resolve,
     Park(parks::ParkId),
+    /// A park that is over, but for fetching what its rerun will ask.
+    Waking(Ticket, Reason),
 }
 
 /// See the [module](self).
@@ -72,6 +78,8 @@ pub struct Gateway {
     turns: Turns,
     rounds: Rounds,
     parks: Parks,
+    watches: Watches,
+    waves: Waves,
     responses: Vec<(ConnId, ToWorker)>,
     commits: u64,
     conflicts: u64,
@@ -89,6 +97,8 @@ impl Gateway {
             turns: Turns::default(),
             rounds: Rounds::default(),
             parks: Parks::default(),
+            watches: Watches::default(),
+            waves: Waves::default(),
             responses: Vec::new(),
             commits: 0,
             conflicts: 0,
@@ -131,6 +141,9 @@ impl Gateway {
         for ticket in self.turns.of(conn) {
             self.end_turns(ticket, &[]);
         }
+        for ticket in self.waves.of(conn) {
+            self.end_rerun(ticket, Ending::Left, now);
+        }
         self.conns.remove(&conn);
     }
 
@@ -153,18 +166,18 @@ impl Gateway {
             Request::Commit { id, ticket, shares } => {
                 self.open(caller, Open::Commit(ticket));
                 self.turns.note_request(ticket, &shares);
+                self.waves.note_commit(ticket, &shares);
                 self.commit(caller, id, ticket, shares, now);
             }
             Request::Resolve { id, hosts } => {
                 self.open(caller, Open::Resolve);
                 self.resolve(Some(caller), id, hosts, now);
             }
-            Request::Park { ticket, reads } => self.park(caller, ticket, reads, now),
-            Request::Resume { parked, ticket } => self.parks.resume(parked, ticket),
+            Request::Park(park) => self.park(caller, park, now),
             Request::Cancel => self.cancel(caller, now),
             Request::Leave(ticket) => {
                 self.end_turns(ticket, &[]);
-                self.note_rerun_ended(ticket, parks::Ending::Left, now);
+                self.end_rerun(ticket, Ending::Left, now);
             }
             Request::Return(ticket, key) => {
                 self.links.tell(key.host(), host::Request::Return(ticket, key))
@@ -211,7 +224,6 @@ impl Gateway {
         self.poll_turns(now);
         self.poll_rounds(now);
         self.poll_parks(now);
-        self.poll_queries(now);
     }
 
     /// When to poll again.
@@ -219,7 +231,8 @@ impl Gateway {
         (self.links.next_timer().min(self.turns.next_timer()))
             .min(self.rounds.next_timer())
             .min(self.parks.next_timer())
-            .min(self.queries.next_timer())
+            .min(self.watches.next_timer())
+            .min(self.waves.next_timer())
     }
 
     /// Moves its messages for other nodes, and for this node's own copies, to `out`.
@@ -242,7 +255,7 @@ impl Gateway {
         GatewayStatus {
             workers: self.conns.len() as u64,
             parked: self.parks.len() as u64,
-            watches: self.parks.watches() as u64,
+            watches: self.watches.len() as u64,
             rounds: self.rounds.len() as u64,
             commits: self.commits,
             conflicts: self.conflicts,
@@ -257,15 +270,18 @@ impl Gateway {
                     (Purpose::Vote(id), Reply::Vote(vote)) => self.count_vote(id, vote, now),
                     (Purpose::Decide(id), Reply::Done) => self.count_decided(id, now),
                     (Purpose::Watch, Reply::Versions(changes)) => {
-                        self.note_versions(term, changes, now)
+                        self.note_changes(term, &changes, now)
                     }
                     (Purpose::Tidy, Reply::Done) => {}
                     (purpose, reply) => {
                         tracing::warn!(%host, ?purpose, ?reply, "a reply fits no request")
                     }
                 },
-                Event::News(term, changes) => self.note_news(term, changes, now),
-                Event::NewTerm(host) => self.parks.watch_again(host),
+                Event::News(term, changes) => {
+                    changes.iter().for_each(|change| self.watches.note_news(change, now));
+                    self.note_changes(term, &changes, now);
+                }
+                Event::NewTerm(host) => self.watches.start_over(host),
                 Event::Unreachable(id, host) => self.gather(id, Err(host), now),
             }
         }
@@ -277,6 +293,10 @@ impl Gateway {
         conn.open.insert(caller.id, open);
     }
 
+    fn opened(&self, caller: Caller) -> Option<Open> {
+        self.conns.get(&caller.conn)?.open.get(&caller.id).copied()
+    }
+
     /// Nothing if the request was cancelled, or its worker has gone.
     fn close(&mut self, caller: Caller, now: Time) -> Option<Open> {
         let conn = self.conns.get_mut(&caller.conn)?;
@@ -284,6 +304,10 @@ impl Gateway {
         match open {
             Open::Query(ticket) | Open::Commit(ticket) => self.turns.note_response(ticket, now),
             Open::Park(_) => conn.parked -= 1,
+            Open::Waking(ticket, _) => {
+                conn.parked -= 1;
+                self.turns.note_response(ticket, now);
+            }
             Open::Resolve => {}
         }
         Some(open)
@@ -297,8 +321,10 @@ impl Gateway {
 
     fn cancel(&mut self, caller: Caller, now: Time) {
         match self.close(caller, now) {
-            Some(Open::Query(_)) => self.queries.abandon(caller, &mut self.links),
-            Some(Open::Park(park)) => self.unpark(park),
+            Some(Open::Query(_) | Open::Waking(..)) => {
+                self.queries.abandon(caller, &mut self.links)
+            }
+            Some(Open::Park(park)) => self.cancel_park(park),
             Some(Open::Commit(_) | Open::Resolve) | None => {}
         }
     }

@@ -1,43 +1,33 @@
 //! Sending a worker's queries to their hosts, and giving it all the answers at once.
 //!
-//! Workers that are woken together ask the same thing together. Such queries share one *fetch*, so
-//! long as it has not been sent: an answer from before a query was made could be stale for it.
+//! One query to one host is a **fetch**. Workers that were woken together may [share](super::pool) one.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tessel_wire::host::Request;
 use tessel_wire::worker::Response;
-use tessel_wire::{Answer, HostId, Query, RequestId, Ticket, Turn, Want};
+use tessel_wire::{Answer, HostId, Query, RequestId, Ticket};
 
 use super::links::{Links, Purpose};
-use super::parks::Ending;
-use super::{Caller, Gateway};
+use super::pool::{self, Shared};
+use super::waves::{Ending, WaveId};
+use super::{Caller, Gateway, Open};
 use crate::Time;
 
-/// How long the first of a crowd's queries waits for the others.
-const GATHER_FOR: Duration = Duration::from_millis(2);
-/// How many different queries may be waiting for company.
-const UNSENT: usize = 16;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+/// In the order of sending.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct FetchId(u64);
 
-/// One query to one host, and whose it is.
-#[derive(Clone, Debug)]
-struct Fetch {
-    askers: Vec<(Caller, usize)>,
-    request: Option<RequestId>,
-}
+/// A worker's request, and the place of one query in it.
+type Asker = (Caller, usize);
 
 #[derive(Clone, Debug)]
-struct Unsent {
-    id: FetchId,
-    host: HostId,
-    ticket: Ticket,
-    query: Query,
-    send_at: Time,
+struct Fetch {
+    askers: Vec<Asker>,
+    request: RequestId,
+    /// The wave whose pool it is in. More askers may come, so it is never cancelled.
+    wave: Option<WaveId>,
 }
 
 /// One worker's request.
@@ -52,73 +42,23 @@ struct Gather {
 pub struct Queries {
     gathers: FxHashMap<Caller, Gather>,
     fetches: FxHashMap<FetchId, Fetch>,
-    unsent: Vec<Unsent>,
-    numbered: u64,
+    last: FetchId,
 }
 
 impl Queries {
+    pub fn last_fetch(&self) -> FetchId {
+        self.last
+    }
+
     pub fn abandon(&mut self, caller: Caller, links: &mut Links) {
         for (id, _) in self.gathers.remove(&caller).into_iter().flat_map(|gather| gather.parts) {
             let Some(fetch) = self.fetches.get_mut(&id) else { continue };
             fetch.askers.retain(|(asker, _)| *asker != caller);
-            if fetch.askers.is_empty() {
-                fetch.request.inspect(|&request| links.cancel(request));
+            if fetch.wave.is_none() {
+                links.cancel(fetch.request);
                 self.fetches.remove(&id);
-                self.unsent.retain(|unsent| unsent.id != id);
             }
         }
-    }
-
-    pub fn next_timer(&self) -> Time {
-        self.unsent.first().map_or(Time::NEVER, |unsent| unsent.send_at)
-    }
-
-    /// Adds an asker to an unsent fetch of the same thing, if there is one.
-    fn merge(&mut self, asker: (Caller, usize), host: HostId, query: &Query) -> Option<FetchId> {
-        let unsent = self.unsent.iter_mut().find_map(|unsent| match (&mut unsent.query, query) {
-            _ if unsent.host != host => None,
-            (Query::Read { asks, at }, Query::Read { asks: same, .. }) if asks == same => {
-                Some((unsent.id, at))
-            }
-            (Query::Confirm { facts, at }, Query::Confirm { facts: same, .. })
-                if facts.is_empty() && same.is_empty() =>
-            {
-                Some((unsent.id, at))
-            }
-            _ => None,
-        });
-        let (id, at) = unsent?;
-        *at = query.at().max(*at);
-        self.fetches.get_mut(&id).expect("an unsent fetch exists").askers.push(asker);
-        Some(id)
-    }
-
-    fn fetch(&mut self, asker: (Caller, usize)) -> FetchId {
-        self.numbered += 1;
-        self.fetches.insert(FetchId(self.numbered), Fetch { askers: vec![asker], request: None });
-        FetchId(self.numbered)
-    }
-
-    fn send(
-        &mut self,
-        Unsent { id, host, ticket, query, .. }: Unsent,
-        links: &mut Links,
-        now: Time,
-    ) {
-        let request =
-            links.ask(host, Request::Query(ticket, Arc::new(query)), Purpose::Query(id), now);
-        self.fetches.get_mut(&id).expect("an unsent fetch exists").request = Some(request);
-    }
-}
-
-/// Whether the answer would be the same whoever asked.
-fn is_impersonal(query: &Query) -> bool {
-    match query {
-        Query::Read { asks, .. } => asks
-            .iter()
-            .all(|ask| ask.turn == Turn::None && matches!(ask.want, Want::Exact | Want::Within(_))),
-        Query::Confirm { facts, .. } => facts.is_empty(),
-        Query::Extend { .. } => false,
     }
 }
 
@@ -130,62 +70,103 @@ impl Gateway {
         queries: Vec<(HostId, Query)>,
         now: Time,
     ) {
-        let in_crowd = self.parks.is_in_crowd(ticket);
+        let company = self.waves.company(ticket, caller.conn);
         let confirms = matches!(queries[0].1, Query::Confirm { .. });
         let mut parts = Vec::with_capacity(queries.len());
         for (slot, (host, query)) in queries.into_iter().enumerate() {
-            let may_merge = in_crowd && is_impersonal(&query);
-            let merged =
-                may_merge.then(|| self.queries.merge((caller, slot), host, &query)).flatten();
-            let id = merged.unwrap_or_else(|| {
-                let id = self.queries.fetch((caller, slot));
-                let unsent = Unsent { id, host, ticket, query, send_at: now + GATHER_FOR };
-                match may_merge && self.queries.unsent.len() < UNSENT {
-                    true => self.queries.unsent.push(unsent),
-                    false => self.queries.send(unsent, &mut self.links, now),
-                }
-                id
-            });
-            parts.push((id, None));
+            let company = company.filter(|_| pool::is_impersonal(&query));
+            let shared =
+                company.and_then(|it| self.share((caller, slot), ticket, host, &query, it));
+            parts.push(shared.unwrap_or_else(|| {
+                let wave = company.map(|(wave, _)| wave);
+                (self.fetch((caller, slot), ticket, host, Arc::new(query), wave, now), None)
+            }));
         }
         self.queries.gathers.insert(caller, Gather { ticket, confirms, parts });
-    }
-
-    pub(super) fn poll_queries(&mut self, now: Time) {
-        while self.queries.next_timer() <= now {
-            let unsent = self.queries.unsent.remove(0);
-            self.queries.send(unsent, &mut self.links, now);
-        }
+        self.deliver_if_whole(caller, now);
     }
 
     /// Takes in a host's answer, or the host that could not be reached.
     pub(super) fn gather(&mut self, id: FetchId, answer: Result<Answer, HostId>, now: Time) {
-        let Some(Fetch { askers, .. }) = self.queries.fetches.remove(&id) else { return };
+        let Some(Fetch { askers, wave, .. }) = self.queries.fetches.remove(&id) else { return };
+        let last = self.queries.last;
+        if let Some(pool) = wave.and_then(|wave| self.waves.pool(wave)) {
+            pool.settle(id, answer.as_ref().ok(), last);
+        }
         let answers = std::iter::repeat_n(answer, askers.len());
         for ((caller, slot), answer) in askers.into_iter().zip(answers) {
+            let Some(gather) = self.queries.gathers.get_mut(&caller) else { continue };
             match answer {
-                Ok(answer) => self.fill(caller, slot, answer, now),
+                Ok(answer) => {
+                    gather.parts[slot].1 = Some(answer);
+                    self.waves.note_answer(gather.ticket, last);
+                    self.deliver_if_whole(caller, now);
+                }
                 Err(host) => {
                     self.queries.abandon(caller, &mut self.links);
-                    self.answer(caller, Response::Unreachable(host), now);
+                    self.deliver(caller, Err(host), now);
                 }
             }
         }
     }
 
-    fn fill(&mut self, caller: Caller, slot: usize, answer: Answer, now: Time) {
-        let Some(gather) = self.queries.gathers.get_mut(&caller) else { return };
-        gather.parts[slot].1 = Some(answer);
-        if gather.parts.iter().any(|(_, answer)| answer.is_none()) {
+    /// Joins a fetch of the same thing, and returns its answer if that has come.
+    fn share(
+        &mut self,
+        asker: Asker,
+        ticket: Ticket,
+        host: HostId,
+        query: &Query,
+        (wave, after): (WaveId, FetchId),
+    ) -> Option<(FetchId, Option<Answer>)> {
+        let Shared { fetch, answer, .. } = self.waves.pool(wave)?.find(host, query, after)?.clone();
+        match answer {
+            Some((_, last)) => self.waves.note_answer(ticket, last),
+            None => self.queries.fetches.get_mut(&fetch).expect("it is out").askers.push(asker),
+        }
+        Some((fetch, answer.map(|(answer, _)| answer)))
+    }
+
+    fn fetch(
+        &mut self,
+        asker: Asker,
+        ticket: Ticket,
+        host: HostId,
+        query: Arc<Query>,
+        wave: Option<WaveId>,
+        now: Time,
+    ) -> FetchId {
+        self.queries.last.0 += 1;
+        let id = self.queries.last;
+        let wave =
+            wave.filter(|&it| self.waves.pool(it).is_some_and(|it| it.add(id, host, &query)));
+        let request = self.links.ask(host, Request::Query(ticket, query), Purpose::Query(id), now);
+        self.queries.fetches.insert(id, Fetch { askers: vec![asker], request, wave });
+        id
+    }
+
+    fn deliver_if_whole(&mut self, caller: Caller, now: Time) {
+        if self.queries.gathers[&caller].parts.iter().any(|(_, answer)| answer.is_none()) {
             return;
         }
         let Gather { ticket, confirms, parts } =
             self.queries.gathers.remove(&caller).expect("it is there");
         let answers: Vec<_> = parts.into_iter().filter_map(|(_, answer)| answer).collect();
         let confirmed = confirms && !answers.contains(&Answer::Conflict);
-        self.answer(caller, Response::Answers(answers), now);
+        self.deliver(caller, Ok(answers), now);
         if confirmed {
-            self.note_rerun_ended(ticket, Ending::Finished { took: Vec::new() }, now);
+            self.end_rerun(ticket, Ending::Finished, now);
         }
+    }
+
+    fn deliver(&mut self, caller: Caller, answers: Result<Vec<Answer>, HostId>, now: Time) {
+        let response = match (self.opened(caller), answers) {
+            (Some(Open::Waking(_, reason)), answers) => {
+                Response::Rerun(reason, answers.unwrap_or_default())
+            }
+            (_, Ok(answers)) => Response::Answers(answers),
+            (_, Err(host)) => Response::Unreachable(host),
+        };
+        self.answer(caller, response, now);
     }
 }

@@ -19,7 +19,7 @@ use tessel_wire::worker::{Receipt, Response};
 use tessel_wire::*;
 
 use super::links::{LAST_CHANCE, Purpose};
-use super::parks::Ending;
+use super::waves::Ending;
 use super::{Caller, Gateway};
 use crate::Time;
 use crate::rules::Rule;
@@ -34,8 +34,8 @@ struct Round {
     hosts: Vec<HostId>,
     phase: Phase,
     callers: Vec<Caller>,
-    /// If this gateway was sent the commit itself: its ticket, and the bags and queues it takes from.
-    call: Option<(Ticket, Vec<Key>)>,
+    /// If this gateway was sent the commit itself: its ticket.
+    call: Option<Ticket>,
     /// What it has asked of the hosts in this phase.
     requests: Vec<RequestId>,
 }
@@ -105,11 +105,7 @@ impl Gateway {
             // It was slow to arrive, and its worker has already asked after it on another connection.
             return self.resolve(Some(caller), id, hosts, now);
         }
-        let writes = shares.iter().flat_map(|(_, share)| &share.writes);
-        let took = writes.filter_map(|write| {
-            if let Write::Take(key) = write { Some(key.var.head()) } else { None }
-        });
-        let call = Some((ticket, took.collect()));
+        let call = Some(ticket);
         let proposal = |(_, share)| Proposal { id, ticket, hosts: hosts.clone(), share };
         let phase =
             Phase::Held { proposals: shares.into_iter().map(proposal).collect(), since: now };
@@ -252,11 +248,10 @@ impl Gateway {
             .callers
             .drain(..)
             .for_each(|caller| self.answer(caller, Response::Committed(stamp), now));
-        if let Some((ticket, took)) = round.call.take() {
+        if let Some(ticket) = round.call.take() {
             self.commits += 1;
             self.end_turns(ticket, &round.hosts);
-            let took = took.into_iter().map(|key| (key, stamp)).collect();
-            self.note_rerun_ended(ticket, Ending::Finished { took }, now);
+            self.end_rerun(ticket, Ending::Finished, now);
         }
         if round.hosts.len() > 1 {
             for &host in &round.hosts {

@@ -11,7 +11,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use tessel_wire::host::Request;
 use tessel_wire::worker::Response;
-use tessel_wire::{HostId, Key, Query, Ticket, Turn, Want};
+use tessel_wire::{HostId, Query, Ticket, Turn, Want};
 
 use super::{Caller, Gateway, Open};
 use crate::Time;
@@ -30,8 +30,6 @@ struct Call {
     hosts: Vec<HostId>,
     /// The hosts that it has sent anything to, turns or not.
     needs: Vec<HostId>,
-    /// The bags and queues that it has asked for an item.
-    takes: Vec<Key>,
     began: Time,
     attempt: u32,
     /// How long this attempt's body has run.
@@ -58,11 +56,10 @@ impl Turns {
         for (host, query) in queries {
             let Query::Read { asks, .. } = query else { continue };
             for ask in asks {
-                let takes = matches!(ask.want, Want::Item { .. });
+                let takes = matches!(ask.want, Want::Item { .. } | Want::Guess);
                 if takes || ask.turn != Turn::None || matches!(ask.want, Want::Turn(_)) {
                     let call = self.calls.entry(ticket).or_insert_with(|| Call::new(conn, now));
                     add_once(&mut call.hosts, *host);
-                    takes.then(|| add_once(&mut call.takes, ask.key));
                 }
             }
         }
@@ -88,10 +85,6 @@ impl Turns {
         }
     }
 
-    pub fn takes(&self, ticket: Ticket) -> &[Key] {
-        self.calls.get(&ticket).map_or(&[], |call| &call.takes)
-    }
-
     pub fn of(&self, conn: ConnId) -> Vec<Ticket> {
         self.calls.iter().filter(|(_, call)| call.conn == conn).map(|(&ticket, _)| ticket).collect()
     }
@@ -103,12 +96,11 @@ impl Turns {
 
 impl Call {
     fn new(conn: ConnId, now: Time) -> Self {
-        let (hosts, needs, takes) = Default::default();
+        let (hosts, needs) = Default::default();
         Self {
             conn,
             hosts,
             needs,
-            takes,
             began: now,
             attempt: 0,
             ran: Duration::ZERO,

@@ -25,14 +25,16 @@ pub struct HostClock {
     first: Stamp,
     durable_ceiling: Stamp,
     ceilings: VecDeque<(Position, Stamp)>,
+    /// The lowest version among the commits up to each position that are not yet durable, rising.
+    unflushed: VecDeque<(Position, Stamp)>,
 }
 
 impl HostClock {
     pub fn new(step: &mut Step) -> Self {
         let durable_ceiling = step.state().ceiling();
         let first = if Rule::ClockUnderCeiling.kept() { durable_ceiling.next() } else { Stamp(1) };
-        let (pace, ceilings) = (Clock::default(), VecDeque::new());
-        let mut clock = Self { stamp: first, pace, first, durable_ceiling, ceilings };
+        let (pace, ceilings, unflushed) = Default::default();
+        let mut clock = Self { stamp: first, pace, first, durable_ceiling, ceilings, unflushed };
         clock.raise(first, step);
         clock
     }
@@ -74,7 +76,19 @@ impl HostClock {
         self.make_room(stamp, step);
     }
 
+    /// A commit has just given keys this version, or later ones.
+    pub fn note_unflushed(&mut self, version: Stamp, step: &Step) {
+        while self.unflushed.pop_back_if(|(_, other)| *other >= version).is_some() {}
+        self.unflushed.push_back((step.overlay.head(), version));
+    }
+
+    /// Whether every version up to this one that a key has now is durable.
+    pub fn is_durable(&self, version: Stamp) -> bool {
+        self.unflushed.front().is_none_or(|&(_, lowest)| version < lowest)
+    }
+
     pub fn settle(&mut self, durable: Position) {
+        while self.unflushed.pop_front_if(|(at, _)| *at <= durable).is_some() {}
         while let Some((_, ceiling)) = self.ceilings.pop_front_if(|(at, _)| *at <= durable) {
             self.durable_ceiling = ceiling;
         }

@@ -172,6 +172,7 @@ impl Leader {
             changed.extend(self.write(write, version, step));
         }
         step.overlay.edit(Edit::Outcome(proposal.id, Some(Outcome::Committed(stamp))));
+        self.clock.note_unflushed(version, step);
         for key in
             changed.into_iter().chain(proposal.share.creates.iter().map(|(var, _)| var.head()))
         {

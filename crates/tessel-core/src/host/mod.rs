@@ -17,6 +17,7 @@ mod commit;
 mod escrow;
 mod lend;
 mod lines;
+mod offers;
 mod outbox;
 mod outcome;
 mod read;
@@ -147,11 +148,17 @@ impl Leader {
                 let versions = self.watches.set(asker, keys, step);
                 self.outbox.when_shown_is_durable(asker, Reply::Versions(versions), step);
             }
+            Request::StandBy(keys) => {
+                let versions = self.watches.stand_by(asker, keys, step);
+                self.outbox.when_shown_is_durable(asker, Reply::Versions(versions), step);
+            }
             Request::Unwatch(watches) => {
                 self.watches.withdraw(from, watches, step.now);
                 self.outbox.now(asker, Reply::Done);
             }
-            Request::Heard(term, number) if term == self.term => self.watches.heard(from, number),
+            Request::Heard(term, number) if term == self.term => {
+                self.watches.heard(from, number, step.now)
+            }
             Request::Heard(..) => {}
             Request::Renew(tickets) => self.lines.renew(&tickets, step.now),
             Request::Leave(ticket) => self.leave(ticket),
@@ -170,6 +177,7 @@ impl Leader {
         self.serve_lines(step);
         self.recover(step.now, out);
         self.sweep_fences(step);
+        self.watches.offer_again(&self.lines, step);
         self.watches.sweep(step);
     }
 

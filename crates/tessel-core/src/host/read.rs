@@ -104,8 +104,17 @@ impl Leader {
 
     fn read_all(&mut self, ticket: Ticket, asks: &[Ask], step: &Step) -> Result<Vec<Seen>, Wait> {
         let (mut all, mut weight) = (Vec::with_capacity(asks.len()), 0);
+        let mut has_item = false;
         for ask in asks {
-            let seen = self.read(ticket, ask, step)?;
+            let is_guess = ask.want == Want::Guess;
+            if is_guess && has_item {
+                break;
+            }
+            let seen = match self.read(ticket, ask, step) {
+                Err(_) if is_guess => break,
+                seen => seen?,
+            };
+            has_item |= matches!(seen.found, Found::Item { .. });
             weight += size_of::<Seen>();
             if let Found::Value(value) | Found::Item { value, .. } = &seen.found {
                 weight += value.weight();
@@ -123,9 +132,11 @@ impl Leader {
             // The commit that creates it may be undecided here, though its maker has been answered.
             let head = ask.key.var.head();
             wait_if(self.lines.is_marked_against(head, Access::READ), head)?;
-            return Ok(Seen { found: Found::Missing, version: Stamp::NEVER, since: Stamp::NEVER });
+            let (version, since) = (Stamp::NEVER, Stamp::NEVER);
+            return Ok(Seen { found: Found::Missing, version, since, durable: true });
         };
-        let seen = |found, since| Ok(Seen { found, version: cell.version, since });
+        let durable = self.clock.is_durable(cell.version);
+        let seen = |found, since| Ok(Seen { found, version: cell.version, since, durable });
         match (&ask.want, &cell.content) {
             (&Want::Turn(access), _) => {
                 self.lines.take_turn(ask.key, access, ticket, step.now)?;
@@ -139,7 +150,8 @@ impl Leader {
                     return seen(Found::Within, since);
                 }
             }
-            (Want::Item { taken }, _) => {
+            (Want::Item { .. } | Want::Guess, _) => {
+                let taken = if let Want::Item { taken } = &ask.want { &taken[..] } else { &[] };
                 let Some(items) = step.state().variable(ask.key.var).and_then(|var| var.items())
                 else {
                     return seen(Found::WrongKind, Stamp::NEVER);

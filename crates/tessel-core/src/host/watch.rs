@@ -3,22 +3,32 @@
 //! A watch fires once, when the key's next change is durable, and the news is repeated until the
 //! gateway has heard it. Watches die with the leader. The log says only which nodes are *readers*,
 //! so that the next leader can announce itself to them and they can watch again.
+//!
+//! News also carries [offers](super::offers) of items. A reader that has gone deaf is made none,
+//! and is sent only its oldest news, slowly. It gets the rest as soon as it hears that.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tessel_wire::host::{Change, News, Offer, Reply};
+use tessel_wire::host::{Change, News, Reply};
 use tessel_wire::log::Edit;
 use tessel_wire::{Key, NodeId, RequestId};
 
+use super::lines::Lines;
+use super::offers::Offers;
 use super::outbox::Outbox;
 use super::{Asker, Step};
 use crate::Time;
 use crate::rules::Rule;
-use crate::state::Position;
+use crate::state::{Items, Position};
 
 const REPEAT_AFTER: Duration = Duration::from_millis(100);
+/// After this many repeats a reader counts as deaf. It must still hear soon after it recovers.
+const DEAF_AFTER: u32 = 3;
+const REPEAT_WHEN_DEAF: Duration = Duration::from_millis(400);
+/// The most items that a second round of offers is made for.
+const REVIEWED: usize = 1024;
 /// How long a node stays a reader with nothing watched.
 const READER_LIFE: Duration = Duration::from_secs(60);
 
@@ -29,18 +39,21 @@ type Fired = (Change, Option<Time>);
 struct Reader {
     watches: usize,
     last_used: Time,
+    deaf: bool,
 }
 
 #[derive(Clone, Debug)]
 struct Unheard {
     changes: Vec<Fired>,
     send_at: Time,
+    sent: u32,
 }
 
 #[derive(Clone, Debug, Default)]
 pub struct Watches {
     /// Oldest first.
     watchers: FxHashMap<Key, Vec<Asker>>,
+    offers: Offers,
     readers: BTreeMap<NodeId, Reader>,
     for_disk: VecDeque<(Position, NodeId, Fired)>,
     unheard: BTreeMap<(NodeId, u64), Unheard>,
@@ -54,7 +67,7 @@ impl Watches {
     pub fn new(step: &Step) -> Self {
         let mut watches = Self { swept: step.now, ..Self::default() };
         for &node in step.state().readers() {
-            watches.readers.insert(node, Reader { watches: 0, last_used: step.now });
+            watches.readers.insert(node, Reader { last_used: step.now, ..Reader::default() });
             watches.post(node, Vec::new(), step.now);
         }
         watches
@@ -66,57 +79,63 @@ impl Watches {
 
     /// Returns the keys' versions now, which the gateway compares with what its workers saw.
     pub fn set(&mut self, asker: Asker, keys: Vec<Key>, step: &mut Step) -> Vec<Change> {
-        if !step.state().readers().contains(&asker.node) {
-            step.overlay.edit(Edit::Reader(asker.node, true));
-        }
-        let reader = self.readers.entry(asker.node).or_default();
-        reader.last_used = step.now;
-        let watch = |key| {
+        self.enrol(asker.node, step);
+        for &key in &keys {
             let watchers = self.watchers.entry(key).or_default();
             if !watchers.contains(&asker) {
                 watchers.push(asker);
-                reader.watches += 1;
+                self.reader(asker.node).watches += 1;
             }
-            let (version, offer) = (step.state().version(key), Offer::Items(items(key, step)));
-            Change { key, watch: asker.id, version, age_us: None, offer }
-        };
-        keys.into_iter().map(watch).collect()
+        }
+        keys.into_iter().map(|key| current(key, asker, step)).collect()
+    }
+
+    /// As [`Self::set`], for a node that wants offers of these keys' items.
+    pub fn stand_by(&mut self, asker: Asker, keys: Vec<Key>, step: &mut Step) -> Vec<Change> {
+        self.enrol(asker.node, step);
+        for &key in &keys {
+            if self.offers.join(key, asker, length(key, step), step.now) {
+                self.reader(asker.node).watches += 1;
+            }
+        }
+        keys.into_iter().map(|key| Change { stands: true, ..current(key, asker, step) }).collect()
     }
 
     pub fn withdraw(&mut self, node: NodeId, watches: Vec<(Key, RequestId)>, now: Time) {
         for (key, id) in watches {
-            let Some(watchers) = self.watchers.get_mut(&key) else { continue };
-            let Some(at) = watchers.iter().position(|&asker| asker == Asker { node, id }) else {
-                continue;
-            };
-            watchers.remove(at);
-            if watchers.is_empty() {
-                self.watchers.remove(&key);
+            if self.unwatch(key, Asker { node, id }) || self.offers.quit(key, Asker { node, id }) {
+                self.note_ended(node, now);
             }
-            self.note_ended(node, now);
         }
     }
 
-    /// `key` has just changed. Its items are shared among the nodes that have watched longest.
+    /// `key` has just changed.
     pub fn fire(&mut self, key: Key, began: Option<Time>, step: &Step) {
-        let Some(watchers) = self.watchers.remove(&key) else { return };
-        let (version, items, nodes) =
-            (step.state().version(key), items(key, step), watchers.len() as u32);
-        let position =
-            if Rule::WakeWaitsForDisk.kept() { step.overlay.head() } else { Position::default() };
-        for (place, asker) in (0..).zip(watchers) {
-            let offer = match items / nodes + u32::from(place < items % nodes) {
-                0 if items > 0 => Offer::Later,
-                share => Offer::Items(share),
-            };
-            let change = Change { key, watch: asker.id, version, age_us: None, offer };
-            self.for_disk.push_back((position, asker.node, (change, began)));
-            self.note_ended(asker.node, step.now);
+        self.end_watches(key, began, step);
+        if let Some(new) = self.offers.note_change(key, || length(key, step)) {
+            self.offer(key, new, step);
         }
     }
 
-    pub fn heard(&mut self, node: NodeId, number: u64) {
+    /// Passes on the items that the nodes they were offered to have not borrowed.
+    pub fn offer_again(&mut self, lines: &Lines, step: &Step) {
+        while let Some(key) = self.offers.next_review(step.now) {
+            // An offer that is still waiting for the disk has not had its chance.
+            let unsent = self.for_disk.iter().any(|(.., (it, _))| it.key == key && it.offer > 0);
+            let indexes = items(key, step).into_iter().flat_map(|items| items.items.keys());
+            let free = indexes.filter(|&&index| lines.holder(key.var.at(index)).is_none());
+            self.offer(key, if unsent { 0 } else { free.take(REVIEWED).count() }, step);
+        }
+    }
+
+    pub fn heard(&mut self, node: NodeId, number: u64, now: Time) {
         self.unheard.remove(&(node, number));
+        if self.readers.get_mut(&node).is_some_and(|reader| std::mem::take(&mut reader.deaf)) {
+            for (_, unheard) in self.unheard.range_mut((node, 0)..=(node, u64::MAX)) {
+                (unheard.send_at, unheard.sent) = (now, 0);
+            }
+            self.send_at = Some(now);
+        }
         if self.unheard.is_empty() {
             self.send_at = None;
         }
@@ -132,10 +151,20 @@ impl Watches {
         if self.send_at.is_none_or(|at| now < at) {
             return;
         }
-        for (&(node, number), unheard) in
-            self.unheard.iter_mut().filter(|(_, it)| it.send_at <= now)
-        {
-            unheard.send_at = now + REPEAT_AFTER;
+        let mut last = None;
+        for (&(node, number), unheard) in &mut self.unheard {
+            let is_oldest = last.replace(node) != Some(node);
+            if now < unheard.send_at {
+                continue;
+            }
+            let reader = self.readers.get_mut(&node).expect("news is for a reader");
+            reader.deaf |= is_oldest && unheard.sent > DEAF_AFTER;
+            if reader.deaf && !is_oldest {
+                unheard.send_at = Time::NEVER;
+                continue;
+            }
+            unheard.sent = unheard.sent.saturating_add(1);
+            unheard.send_at = now + if reader.deaf { REPEAT_WHEN_DEAF } else { REPEAT_AFTER };
             let age = |began: Time| (now - began).as_micros() as u64;
             let changes = unheard
                 .changes
@@ -156,7 +185,12 @@ impl Watches {
         // A watch is left behind if its gateway restarts, or if its withdrawal overtakes it. News of
         // the same version wakes no one, and has the gateway set again those that it still wants.
         for key in self.watchers.keys().copied().collect::<Vec<_>>() {
-            self.fire(key, None, step);
+            self.end_watches(key, None, step);
+        }
+        // An offer of nothing has it withdraw the standbys that it does not want.
+        let standbys = self.offers.all().filter(|(_, asker)| !self.readers[&asker.node].deaf);
+        for (key, asker) in standbys.collect::<Vec<_>>() {
+            self.announce(asker, Change { stands: true, ..current(key, asker, step) }, None, step);
         }
         let is_idle = |&node: &NodeId, reader: &mut Reader| {
             reader.watches == 0
@@ -171,23 +205,71 @@ impl Watches {
 
     pub fn next_timer(&self) -> Time {
         let sweep_at = if self.readers.is_empty() { Time::NEVER } else { self.swept + READER_LIFE };
-        sweep_at.min(self.send_at.unwrap_or(Time::NEVER))
+        sweep_at.min(self.offers.next_timer()).min(self.send_at.unwrap_or(Time::NEVER))
+    }
+
+    fn enrol(&mut self, node: NodeId, step: &mut Step) {
+        if !step.state().readers().contains(&node) {
+            step.overlay.edit(Edit::Reader(node, true));
+        }
+        self.readers.entry(node).or_default().last_used = step.now;
+    }
+
+    fn unwatch(&mut self, key: Key, asker: Asker) -> bool {
+        let Some(watchers) = self.watchers.get_mut(&key) else { return false };
+        let found = watchers.extract_if(.., |other| *other == asker).count() > 0;
+        if watchers.is_empty() {
+            self.watchers.remove(&key);
+        }
+        found
+    }
+
+    fn end_watches(&mut self, key: Key, began: Option<Time>, step: &Step) {
+        for asker in self.watchers.remove(&key).into_iter().flatten() {
+            self.announce(asker, current(key, asker, step), began, step);
+            self.note_ended(asker.node, step.now);
+        }
+    }
+
+    fn offer(&mut self, key: Key, items: usize, step: &Step) {
+        let listens = |node| !self.readers[&node].deaf;
+        for (asker, offer) in self.offers.deal(key, items, listens, step.now) {
+            let change = Change { stands: true, offer, ..current(key, asker, step) };
+            self.announce(asker, change, None, step);
+        }
+    }
+
+    fn announce(&mut self, to: Asker, change: Change, began: Option<Time>, step: &Step) {
+        let position =
+            if Rule::WakeWaitsForDisk.kept() { step.overlay.head() } else { Position::default() };
+        self.for_disk.push_back((position, to.node, (change, began)));
     }
 
     fn post(&mut self, node: NodeId, changes: Vec<Fired>, now: Time) {
         self.numbered += 1;
-        self.unheard.insert((node, self.numbered), Unheard { changes, send_at: now });
+        self.unheard.insert((node, self.numbered), Unheard { changes, send_at: now, sent: 0 });
         self.send_at = Some(now);
     }
 
     fn note_ended(&mut self, node: NodeId, now: Time) {
-        let reader = self.readers.get_mut(&node).expect("a watcher is a reader");
-        *reader = Reader { watches: reader.watches - 1, last_used: now };
+        let reader = self.reader(node);
+        (reader.watches, reader.last_used) = (reader.watches - 1, now);
+    }
+
+    fn reader(&mut self, node: NodeId) -> &mut Reader {
+        self.readers.get_mut(&node).expect("a watcher is a reader")
     }
 }
 
-/// How many items the bag or queue at `key` has.
-fn items(key: Key, step: &Step) -> u32 {
-    let items = step.state().variable(key.var).and_then(|variable| variable.items());
-    items.map_or(0, |items| items.items.len().try_into().unwrap_or(u32::MAX))
+fn current(key: Key, asker: Asker, step: &Step) -> Change {
+    let version = step.state().version(key);
+    Change { key, watch: asker.id, stands: false, version, age_us: None, offer: 0 }
+}
+
+fn items<'a>(key: Key, step: &'a Step) -> Option<&'a Items> {
+    step.state().variable(key.var)?.items()
+}
+
+fn length(key: Key, step: &Step) -> usize {
+    items(key, step).map_or(0, |items| items.items.len())
 }

@@ -9,17 +9,21 @@ use std::mem;
 use std::pin::{Pin, pin};
 use std::task::Poll;
 
-use tessel_wire::worker::{Reason, Request, Response};
-use tessel_wire::{Query, Refusal, Stamp, Ticket};
+use tessel_wire::worker::{Park, Reason, Request, Response};
+use tessel_wire::{Answer, Query, Refusal, Stamp};
 
 use super::attempt::Attempt;
-use super::fetch::Forecast;
+use super::fetch::Asks;
+use super::forecast::Forecast;
 use super::pending::Pending;
 use super::turns::Turns;
 use super::tx::State;
 use super::view::View;
 use super::{Error, Failure, InDoubt, Stop, Tx, Worker};
 use crate::rules::Rule;
+
+/// The most asks that are sent with a park. A rerun that has more fetches them for itself.
+const HANDED_OVER: usize = 256;
 
 /// How a call to [`Worker::atomically`] went.
 #[derive(Debug)]
@@ -53,9 +57,11 @@ pub struct Call {
     /// The attempt that has begun. It has the turns meanwhile.
     tx: Option<Tx>,
     turns: Option<Turns>,
-    /// The ticket that it last parked with, until it has drawn the next.
-    parked: Option<Ticket>,
+    /// While it is parked, the turns of its rerun, for which the gateway may borrow an item.
+    next: Option<Turns>,
     forecast: Forecast,
+    /// What came with the wake.
+    handed: Option<(Asks, Vec<Answer>)>,
     /// Kept here, so that it outlives a `finish` that is dropped.
     commit: Option<Pending>,
 }
@@ -88,7 +94,8 @@ impl Worker {
             stamp: None,
             tx: None,
             turns: None,
-            parked: None,
+            next: None,
+            handed: None,
             forecast: Forecast::default(),
             commit: None,
         }
@@ -108,15 +115,14 @@ impl Call {
             return Err(Error::Nested);
         }
         let home = self.worker.ready().await?.home;
-        let fresh = || Turns::new(self.worker.drive(|session, now| session.names.ticket(now)));
-        let turns = self.turns.take().unwrap_or_else(fresh);
-        if let Some(parked) = self.parked.take() {
-            self.worker.notify(Request::Resume { parked, ticket: turns.ticket });
-        }
+        let turns = self.turns.take().unwrap_or_else(|| self.draw_ticket());
         let tx = self.tx.insert(Tx::new(self.worker.clone(), self.reason, home, turns));
         if self.attempts > 0 {
             // The body may no longer need what failed. If it does, it will ask for itself.
-            let _ = tx.prefetch(mem::take(&mut self.forecast)).await;
+            let _ = match (self.handed.take(), mem::take(&mut self.forecast)) {
+                (Some((asks, answers)), _) => tx.hand_over(asks, answers),
+                (None, forecast) => tx.prefetch(forecast).await,
+            };
             tx.resume(0);
         }
         self.attempts += 1;
@@ -135,7 +141,8 @@ impl Call {
         }
         let State { attempt, turns, noted, asked, .. } = self.tx.take().expect("as above").end();
         self.turns = Some(turns);
-        self.forecast.asks = asked;
+        self.forecast = asked;
+        self.learn_habit(&attempt.view);
         let finish = match &noted {
             Some(Stop::Error(error)) => return Err(error.clone()),
             Some(Stop::Retry) => return self.park(&attempt).await,
@@ -178,6 +185,18 @@ impl Call {
                 Finish::InDoubt(doubt) => return Err(Failure::InDoubt(doubt)),
                 Finish::Rerun => {}
             }
+        }
+    }
+
+    fn draw_ticket(&self) -> Turns {
+        Turns::new(self.worker.drive(|session, now| session.names.ticket(now)))
+    }
+
+    fn learn_habit(&self, view: &View) {
+        if let [first, rest @ ..] = self.forecast.takes()
+            && view.known(*first).is_some_and(|known| known.had_no_item)
+        {
+            self.worker.session().habits.learn(*first, rest);
         }
     }
 
@@ -247,11 +266,16 @@ impl Call {
             return Err(Error::EmptyRetry);
         }
         let ticket = self.turns().ticket;
-        let Response::Rerun(reason) = self.worker.request(Request::Park { ticket, reads }).await?
+        let next = self.next.insert(self.draw_ticket());
+        let asks = (reads.len() <= HANDED_OVER).then(|| Asks::new(self.forecast.asks(next)));
+        let forecast = asks.as_ref().map(|asks| asks.queries(Stamp::NEVER)).unwrap_or_default();
+        let park = Park { ticket, reads, next: next.ticket, forecast, repeated: false };
+        let Response::Rerun(reason, answers) = self.worker.request(Request::Park(park)).await?
         else {
             unreachable!("the session passes on only a response that suits");
         };
-        (self.reason, self.turns, self.parked) = (reason, None, Some(ticket));
+        (self.reason, self.turns) = (reason, self.next.take());
+        self.handed = asks.map(|asks| (asks, answers));
         Ok(Finish::Rerun)
     }
 }
@@ -260,7 +284,7 @@ impl Drop for Call {
     fn drop(&mut self) {
         self.commit = None;
         let turns = self.tx.take().map(|tx| tx.end().turns).or(self.turns.take());
-        if let Some(turns) = turns.filter(|turns| turns.may_hold) {
+        for turns in turns.iter().chain(&self.next).filter(|turns| turns.may_hold) {
             self.worker.notify(Request::Leave(turns.ticket));
         }
     }

@@ -5,8 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use tessel_wire::{Access, Answer, Ask, Found, HostId, Key, Query, Want};
+use tessel_wire::{Answer, Ask, Found, HostId, Key, Query, Stamp, Want};
 
+use super::forecast::Forecast;
 use super::pending::Running;
 use super::tx::State;
 use super::view::Sighting;
@@ -15,14 +16,25 @@ use super::{Error, Stop, Tx};
 /// Keeps a round of asks well within the size of a request.
 const ASKS_PER_ROUND: usize = 100_000;
 
-/// What the last attempt suggests that the next will need.
-#[derive(Default)]
-pub struct Forecast {
-    pub asks: BTreeMap<Key, Want>,
-    pub changes: Vec<(Key, Access)>,
+/// The asks of one round.
+pub struct Asks(BTreeMap<HostId, Vec<Ask>>);
+
+impl Asks {
+    pub fn new(asks: Vec<Ask>) -> Self {
+        let mut by_host = BTreeMap::<HostId, Vec<Ask>>::new();
+        for ask in asks {
+            by_host.entry(ask.key.host()).or_default().push(ask);
+        }
+        Self(by_host)
+    }
+
+    pub fn queries(&self, at: Stamp) -> Vec<(HostId, Query)> {
+        self.0.iter().map(|(&host, asks)| (host, Query::Read { asks: asks.clone(), at })).collect()
+    }
 }
 
 /// What came of a round of asks. Some may have gone unanswered.
+#[derive(Default)]
 struct Fetched {
     sightings: Vec<Sighting>,
     conflict: bool,
@@ -42,6 +54,7 @@ impl Tx {
             }
             Ok(())
         })?;
+        self.add_guesses(&mut asks)?;
         let mut fetched = self.fetch(asks).await?;
         if fetched.conflict {
             return self.with(|_| Err(Stop::Conflict));
@@ -52,18 +65,34 @@ impl Tx {
 
     /// Asks in one round for what the last attempt needed, and for the turns to commit it with.
     pub(super) async fn prefetch(&self, forecast: Forecast) -> Result<(), Stop> {
-        let asks = self.with(|State { turns, .. }| {
-            let wants = forecast.asks.into_iter();
-            let mut asks: Vec<_> = wants.map(|(key, want)| turns.ask(key, want)).collect();
-            turns.cover(&forecast.changes, &mut asks);
-            asks.truncate(ASKS_PER_ROUND);
-            Ok(asks)
-        })?;
+        let mut asks = self.with(|state| Ok(forecast.asks(&mut state.turns)))?;
+        asks.truncate(ASKS_PER_ROUND);
         let Fetched { sightings, .. } = self.fetch(asks).await?;
+        self.keep(sightings)
+    }
+
+    /// Takes in the answers that came with a wake.
+    pub(super) fn hand_over(&self, asks: Asks, answers: Vec<Answer>) -> Result<(), Stop> {
+        self.keep(self.receive(asks, answers)?.sightings)
+    }
+
+    fn keep(&self, sightings: Vec<Sighting>) -> Result<(), Stop> {
         self.with(|state| {
             state.prefetched.extend(sightings.into_iter().map(|new| (new.key, new)));
             Ok(())
         })
+    }
+
+    /// An attempt's first take also asks where the session has been turning when that found nothing.
+    fn add_guesses(&self, asks: &mut Vec<Ask>) -> Result<(), Stop> {
+        let [Ask { key, want: Want::Item { ref taken }, .. }] = asks[..] else { return Ok(()) };
+        let others = self.worker().session().habits.after(key).to_vec();
+        if taken.is_empty() && !others.is_empty() {
+            asks.extend(self.with(|State { turns, asked, .. }| {
+                Ok(if asked.takes() == [key] { turns.guesses(&others) } else { Vec::new() })
+            })?);
+        }
+        Ok(())
     }
 
     /// Gets a turn on each key that the attempt changes and has none for.
@@ -80,20 +109,19 @@ impl Tx {
     }
 
     async fn fetch(&self, asks: Vec<Ask>) -> Result<Fetched, Stop> {
-        let mut fetched = Fetched { sightings: Vec::new(), conflict: false };
         if asks.is_empty() {
-            return Ok(fetched);
+            return Ok(Fetched::default());
         }
-        let mut by_host = BTreeMap::<HostId, Vec<Ask>>::new();
-        for ask in asks {
-            by_host.entry(ask.key.host()).or_default().push(ask);
-        }
-        let at = self.with(|state| Ok(state.attempt.view.start()))?;
-        let read = |(&host, asks): (_, &Vec<_>)| (host, Query::Read { asks: asks.clone(), at });
-        let answers = self.round(by_host.iter().map(read).collect()).await?;
+        let (asks, at) = (Asks::new(asks), self.with(|state| Ok(state.attempt.view.start()))?);
+        let answers = self.round(asks.queries(at)).await?;
+        self.receive(asks, answers)
+    }
+
+    fn receive(&self, asks: Asks, answers: Vec<Answer>) -> Result<Fetched, Stop> {
         self.with(|state| {
+            let mut fetched = Fetched::default();
             state.rounds_done += 1;
-            for (asks, answer) in by_host.into_values().zip(answers) {
+            for (asks, answer) in asks.0.into_values().zip(answers) {
                 state.receive(asks, answer, &mut fetched)?;
             }
             Ok(fetched)
@@ -151,17 +179,17 @@ impl Drop for Waiting<'_> {
 impl State {
     /// Notes that the body wants this, and hands over the answer if it was fetched ahead.
     fn recall(&mut self, key: Key, want: &Want) -> Option<Sighting> {
-        if matches!(want, Want::Item { .. }) {
-            return None;
-        }
-        self.asked.entry(key).or_insert_with(|| want.clone());
+        self.asked.note(key, want);
         self.prefetched.remove(&key).filter(|sighting| sighting.want == *want)
     }
 
     fn receive(&mut self, asks: Vec<Ask>, answer: Answer, out: &mut Fetched) -> Result<(), Error> {
         let inapt = || Error::Invalid("a host's answer does not fit the question".into());
+        let is_guess = asks[0].want == Want::Guess;
         let (seen, until, term) = match answer {
-            Answer::Read { seen, clock, term } if !seen.is_empty() => (seen, clock, term),
+            Answer::Read { seen, clock, term } if is_guess || !seen.is_empty() => {
+                (seen, clock, term)
+            }
             Answer::Conflict => {
                 out.conflict = true;
                 return Ok(());
@@ -171,11 +199,14 @@ impl State {
         for (ask, seen) in asks.into_iter().zip(seen) {
             self.turns.granted(&ask, &seen.found);
             let Ask { key, want, .. } = ask;
+            let is_guess = want == Want::Guess;
+            let want = if is_guess { Want::Item { taken: Vec::new() } } else { want };
             let sighting = Sighting { key, want, seen, until, term, round: self.rounds_done };
             match sighting.want {
                 Want::Turn(_) => {}
-                _ if sighting.is_apt() => out.sightings.push(sighting),
-                _ => return Err(inapt()),
+                _ if !sighting.is_apt() => return Err(inapt()),
+                _ if is_guess => drop(self.prefetched.insert(key, sighting)),
+                _ => out.sightings.push(sighting),
             }
         }
         Ok(())

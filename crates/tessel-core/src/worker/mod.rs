@@ -17,6 +17,7 @@ mod changes;
 mod doubt;
 mod error;
 mod fetch;
+mod forecast;
 mod pending;
 mod session;
 #[cfg(test)]

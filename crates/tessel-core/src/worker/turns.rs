@@ -43,8 +43,14 @@ impl Turns {
     /// Makes an ask that is about to be sent.
     pub fn ask(&mut self, key: Key, want: Want) -> Ask {
         let turn = self.turn(key, &want);
-        self.may_hold |= turn != Turn::None || matches!(want, Want::Item { .. });
+        self.may_hold |= turn != Turn::None || matches!(want, Want::Item { .. } | Want::Guess);
         Ask { key, want, turn }
+    }
+
+    /// Asks for an item of the first of these that has one. An attempt with turns makes no guesses.
+    pub fn guesses(&mut self, heads: &[Key]) -> Vec<Ask> {
+        let heads = if self.attempt == 1 { heads } else { &[] };
+        heads.iter().map(|&head| self.ask(head, Want::Guess)).collect()
     }
 
     fn turn(&self, key: Key, want: &Want) -> Turn {
@@ -91,7 +97,7 @@ fn access_of(ask: &Ask) -> Access {
     match (&ask.want, ask.turn) {
         (&Want::Turn(access), _) => access,
         (_, Turn::Sole) => Access::WRITE,
-        (Want::Item { .. }, _) | (_, Turn::None) => Access::empty(),
+        (Want::Item { .. } | Want::Guess, _) | (_, Turn::None) => Access::empty(),
         (Want::Exact, Turn::Shared) => Access::READ,
         (Want::Within(_), Turn::Shared) => Access::CHANGE,
     }

@@ -9,9 +9,10 @@ use std::sync::{Arc, Mutex};
 use futures_util::lock::Mutex as AsyncMutex;
 use rustc_hash::FxHashMap;
 use tessel_wire::worker::Reason;
-use tessel_wire::{HostId, Key, Shape, Ticket, Value, VarId, Want};
+use tessel_wire::{HostId, Key, Shape, Ticket, Value, VarId};
 
 use super::attempt::{Attempt, Halt, each};
+use super::forecast::Forecast;
 use super::pending::Running;
 use super::turns::Turns;
 use super::view::Sighting;
@@ -34,8 +35,8 @@ pub(super) struct State {
     pub attempt: Attempt,
     pub turns: Turns,
     pub noted: Option<Stop>,
-    /// The first thing that the body asked of each key, items aside: what a rerun fetches ahead.
-    pub asked: BTreeMap<Key, Want>,
+    /// What a rerun would fetch ahead.
+    pub asked: Forecast,
     /// Fetched ahead. None of it counts unless the body asks for it.
     pub prefetched: FxHashMap<Key, Sighting>,
     pub rounds_done: u32,
@@ -156,7 +157,7 @@ impl Tx {
             attempt: Attempt::default(),
             turns,
             noted: None,
-            asked: BTreeMap::new(),
+            asked: Forecast::default(),
             prefetched: FxHashMap::default(),
             rounds_done: 0,
             rounds_open: 0,

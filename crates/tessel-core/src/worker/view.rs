@@ -61,6 +61,9 @@ impl Sighting {
 pub struct Known {
     /// What to park on: the version of the exact answer, or else of the first.
     version: Stamp,
+    durable: bool,
+    /// Whether a take found it empty.
+    pub had_no_item: bool,
     /// Its content once that is known exactly, which is none if it does not exist.
     pub exact: Option<Option<Content>>,
     pub bounds: Bounds,
@@ -158,7 +161,15 @@ impl View {
         same_term(host.term, new.term)?;
         self.many_rounds |= *self.first_round.get_or_insert(new.round) != new.round;
         let (fact, version) = (new.fact(), new.seen.version);
-        let blank = || Known { version, exact: None, bounds: Bounds::ANY, items: Vec::new() };
+        let durable = new.seen.durable;
+        let blank = || Known {
+            version,
+            durable,
+            had_no_item: false,
+            exact: None,
+            bounds: Bounds::ANY,
+            items: Vec::new(),
+        };
         let is_news = self.keys.entry(new.key).or_insert_with(blank).learn(new.want, new.seen)?;
         if let Some(fact) = fact.filter(|_| is_news) {
             host.facts.push((fact, new.until));
@@ -187,7 +198,8 @@ impl View {
         let parked = |(&key, known): (&Key, &Known)| Parked {
             key,
             version: known.version,
-            term: self.hosts[&key.host()].term,
+            unsure_in: (!known.durable).then(|| self.hosts[&key.host()].term),
+            wants_item: known.had_no_item,
         };
         self.keys.iter().map(parked).collect()
     }
@@ -196,6 +208,7 @@ impl View {
 impl Known {
     /// Returns whether it is news. Joined reads may bring the same answer twice.
     fn learn(&mut self, want: Want, seen: Seen) -> Result<bool, Stop> {
+        self.had_no_item |= matches!((&seen.found, &want), (Found::Count(0), Want::Item { .. }));
         let content = match (seen.found, want) {
             (Found::Value(value), _) => Some(Content::Value(value)),
             // The host says that there is no other item, which must agree with those we have.
@@ -218,7 +231,7 @@ impl Known {
         if self.exact.is_some() {
             return if seen.version == self.version { Ok(false) } else { Err(Stop::Conflict) };
         }
-        (self.version, self.exact) = (seen.version, Some(content));
+        (self.version, self.durable, self.exact) = (seen.version, seen.durable, Some(content));
         Ok(true)
     }
 }

@@ -14,8 +14,9 @@ use crate::Time;
 const TICK: Duration = Duration::from_millis(100);
 /// The most ticks of silence before a ping, when the last request sent was a query.
 const MOST_TICKS_IN_LINE: u32 = 16;
-/// How long a remote node may be silent when only parks are waiting on it.
-const PARKED_SILENCE: Duration = Duration::from_secs(3);
+/// How long a remote node may be silent when only parks are waiting on it. With a ping's
+/// patience, it leaves enough of the second to park again elsewhere and be woken.
+const PARKED_SILENCE: Duration = Duration::from_millis(300);
 /// The ticks that a ping is given. They double with each hang-up, in case every node is just busy.
 const LEAST_PATIENCE: u32 = 5;
 const MOST_PATIENCE: u32 = 80;

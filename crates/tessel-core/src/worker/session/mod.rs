@@ -25,6 +25,7 @@ use self::keeper::Keeper;
 use self::names::Names;
 use self::open::{Open, Stage};
 use self::releases::Releases;
+use super::forecast::Habits;
 use super::{Error, InDoubt};
 use crate::Time;
 
@@ -41,6 +42,7 @@ enum Link {
 
 pub struct Session {
     pub names: Names,
+    pub habits: Habits,
     pub welcome: Option<Arc<Welcome>>,
     closed: bool,
 
@@ -75,6 +77,7 @@ impl Session {
     pub fn new(seed: u64, now: Time) -> Self {
         Self {
             names: Names::new(seed),
+            habits: Habits::default(),
             welcome: None,
             closed: false,
             link: Link::Down,

@@ -42,20 +42,23 @@ impl Open {
     }
 
     pub fn is_park(&self) -> bool {
-        matches!(self.request, Request::Park { .. })
+        matches!(self.request, Request::Park(_))
     }
 
     /// Whether it is to wait for a connection however long that takes.
     pub fn outlasts_outage(&self) -> bool {
-        self.left.is_some()
-            || matches!(self.request, Request::Park { .. } | Request::Resolve { .. })
+        self.left.is_some() || matches!(self.request, Request::Park(_) | Request::Resolve { .. })
     }
 
     /// What goes on the wire this time.
     pub fn send(&mut self) -> Request {
         (self.stage, self.resolving) = (Stage::Sent, self.left.is_some());
         let Request::Commit { id, ref shares, .. } = self.request else {
-            return self.request.clone();
+            let request = self.request.clone();
+            if let Request::Park(park) = &mut self.request {
+                park.repeated = true;
+            }
+            return request;
         };
         let hosts: Vec<_> = shares.iter().map(|&(host, _)| host).collect();
         self.left = Some((id, hosts.clone()));
@@ -71,8 +74,10 @@ impl Open {
             (Request::Query { queries, .. }, Response::Answers(answers)) => {
                 queries.len() == answers.len()
             }
+            (Request::Park(park), Response::Rerun(_, answers)) => {
+                answers.is_empty() || answers.len() == park.forecast.len()
+            }
             (Request::Query { .. }, Response::Again)
-            | (Request::Park { .. }, Response::Rerun(_))
             | (Request::Ping, Response::Pong)
             | (Request::Map, Response::Map(_))
             | (Request::Status | Request::Override { .. }, Response::Status(_))

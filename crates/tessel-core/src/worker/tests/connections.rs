@@ -52,11 +52,11 @@ fn queries_and_parks_are_repeated() {
     s.reconnect();
     assert_eq!(s.request(), query);
     s.answer([text("x", 5, 10)]);
-    let park = s.request();
+    let Request::Park(park) = s.request() else { panic!("expected a park") };
     s.disconnect();
     s.wait_ms(60_000);
     s.reconnect();
-    assert_eq!(s.request(), park);
+    assert_eq!(s.request(), Request::Park(Park { repeated: true, ..park }));
     s.assert_silent();
 }
 
@@ -214,8 +214,10 @@ fn a_parked_worker_is_silent_unless_its_node_is_remote() {
 
     s.connect(ClusterId(1), false).unwrap();
     s.parked();
-    s.wait_ms(3000);
+    s.wait_ms(300);
     assert_eq!(s.request(), Request::Ping);
+    s.wait_ms(500);
+    assert!(s.next.hang_up, "it must have time to park elsewhere within the second");
 }
 
 #[test]

@@ -43,7 +43,12 @@ fn version(key: Key, version: u64) -> Fact {
 
 /// One host's answers, each true from its version up to `clock`.
 fn found(all: impl IntoIterator<Item = (Found, u64)>, clock: u64) -> Answer {
-    let seen = |(found, version)| Seen { found, version: Stamp(version), since: Stamp(version) };
+    let seen = |(found, version)| Seen {
+        found,
+        version: Stamp(version),
+        since: Stamp(version),
+        durable: true,
+    };
     Answer::Read { seen: all.into_iter().map(seen).collect(), clock: Stamp(clock), term: TERM }
 }
 
@@ -253,7 +258,7 @@ impl<T> Script<T> {
 
     #[track_caller]
     fn parked(&mut self) -> Vec<(Key, u64)> {
-        let Request::Park { reads, .. } = self.request() else { panic!("expected a park") };
+        let Request::Park(Park { reads, .. }) = self.request() else { panic!("expected a park") };
         let mut reads: Vec<_> = reads.iter().map(|read| (read.key, read.version.0)).collect();
         reads.sort();
         reads

@@ -48,33 +48,78 @@ async fn reads_less_when_woken(tx: &Tx) -> Result<(), Stop> {
     Err(tx.retry())
 }
 
-fn woken() -> (Script<()>, Ticket) {
+fn park<T>(s: &mut Script<T>) -> Park {
+    let Request::Park(park) = s.request() else { panic!("expected a park") };
+    park
+}
+
+fn parked_on_both() -> (Script<()>, Park) {
     let mut s = start!(reads_less_when_woken);
     s.asks();
     s.answer([text("x", 5, 10), text("y", 5, 10)]);
-    let Request::Park { ticket, .. } = s.request() else { panic!("expected a park") };
-    s.respond(Response::Rerun(Reason::Woken));
-    assert!(matches!(s.request(), Request::Resume { parked, .. } if parked == ticket));
-    (s, ticket)
+    let park = park(&mut s);
+    (s, park)
 }
 
 #[test]
 fn a_woken_call_has_a_new_ticket_and_parks_only_on_what_it_asks_for_again() {
-    let (mut s, old) = woken();
-    let Request::Query { ticket, attempt, queries } = s.request() else { panic!("no query") };
-    assert!(ticket > old);
-    assert_eq!((attempt, queries.len()), (1, 2));
-    s.answer([text("x", 11, 12), text("y", 50, 60)]);
+    let (mut s, first) = parked_on_both();
+    assert!(first.next > first.ticket);
+    assert_eq!(first.forecast.len(), 2);
+    s.respond(Response::Rerun(Reason::Woken, vec![text("x", 11, 12), text("y", 50, 60)]));
+    let Park { ticket, reads, .. } = park(&mut s);
+    assert_eq!(ticket, first.next);
+    assert!(matches!(reads[..], [Parked { key: X, version: Stamp(11), .. }]));
+}
+
+#[test]
+fn a_call_woken_with_no_answers_asks_only_for_what_it_needs() {
+    let (mut s, _) = parked_on_both();
+    s.respond(Response::Rerun(Reason::Woken, Vec::new()));
+    s.serve(X, Want::Exact, text("x", 11, 12));
     assert_eq!(s.parked(), [(X, 11)]);
 }
 
 #[test]
 fn a_failed_prefetch_does_not_fail_a_body_that_no_longer_needs_it() {
-    let (mut s, _) = woken();
+    let mut s = start!(async |tx| {
+        tx.read(if tx.reason() == Reason::First { Y } else { X }).await?;
+        tx.write(X, value("x"))
+    });
+    s.serve(Y, Want::Exact, text("y", 5, 10));
+    s.shares();
+    s.respond(CONFLICT);
     s.asks();
     s.respond(Response::Unreachable(B));
-    s.serve(X, Want::Exact, text("x", 11, 12));
-    assert_eq!(s.parked(), [(X, 11)]);
+    assert_eq!(s.asks(), [ask(X, Want::Exact, Turn::Sole)]);
+}
+
+async fn take_from_either(tx: &Tx) -> Result<Value, Stop> {
+    tx.or_else(tx.pop(Items::Bag(X.var)), tx.pop(Items::Bag(Z.var))).await
+}
+
+#[test]
+fn a_take_from_either_of_two_bags_soon_costs_one_round_and_its_rerun_none() {
+    let (empty, first) = ((Found::Count(0), 3), Want::Item { taken: Vec::new() });
+    let mut s = start!(take_from_either);
+    s.serve(X, first.clone(), found([empty.clone()], 10));
+    s.serve(Z, first.clone(), found([empty.clone()], 10));
+    assert!(park(&mut s).reads.iter().all(|read| read.wants_item));
+    let item = (Found::Item { index: 11, value: value("job") }, 11);
+    s.respond(Response::Rerun(Reason::Woken, vec![found([empty.clone(), item], 12)]));
+    assert_eq!(s.shares()[0].1.writes, [Write::Take(Z.var.at(11))]);
+    s.respond(Response::Committed(Stamp(20)));
+    assert_eq!(s.outcome().result, Ok(value("job")));
+
+    start!(s, take_from_either);
+    assert_eq!(s.asks(), [ask(X, first, Turn::None), ask(Z, Want::Guess, Turn::None)]);
+    s.sent.retain(|sent| !matches!(sent.request, Request::Release(_)));
+    s.answer([found([empty.clone(), empty], 30)]);
+    let Park { next, .. } = park(&mut s);
+
+    // The gateway may have borrowed an item for it already.
+    s.drop_call();
+    assert!(s.sent.iter().any(|sent| sent.request == Request::Leave(next)));
 }
 
 #[test]

@@ -1,0 +1,70 @@
+//! Guessing what an attempt will ask, so that it can be fetched in one round or sent with a wake.
+//!
+//! A wrong guess costs only time: nothing counts as read until the body asks for it.
+
+use std::collections::BTreeMap;
+
+use rustc_hash::FxHashMap;
+use tessel_wire::{Access, Ask, Key, Want};
+
+use super::turns::Turns;
+
+/// How many sequences of takes a session remembers, and how long each may be.
+const HABITS: usize = 64;
+const TAKES: usize = 8;
+
+/// What the last attempt suggests that the next will need.
+#[derive(Default)]
+pub struct Forecast {
+    /// The first thing that the body asked of each key, items aside.
+    pub asks: BTreeMap<Key, Want>,
+    /// The bags and queues that it asked for an item, in that order.
+    takes: Vec<Key>,
+    pub changes: Vec<(Key, Access)>,
+}
+
+impl Forecast {
+    pub fn note(&mut self, key: Key, want: &Want) {
+        if !matches!(want, Want::Item { .. }) {
+            self.asks.entry(key).or_insert_with(|| want.clone());
+        } else if self.takes.len() < TAKES
+            && !self.takes.contains(&key)
+            && self.takes.first().is_none_or(|first| first.host() == key.host())
+        {
+            // Only one host can stop at the first that has an item.
+            self.takes.push(key);
+        }
+    }
+
+    pub fn takes(&self) -> &[Key] {
+        &self.takes
+    }
+
+    /// The asks for an attempt with these turns. Guesses go last, since the answer may stop there.
+    pub fn asks(&self, turns: &mut Turns) -> Vec<Ask> {
+        let asks = self.asks.iter().map(|(&key, want)| turns.ask(key, want.clone()));
+        let mut asks: Vec<_> = asks.collect();
+        turns.cover(&self.changes, &mut asks);
+        asks.extend(turns.guesses(&self.takes));
+        asks
+    }
+}
+
+/// For a bag or queue, those that this session went on to when it last found it empty.
+#[derive(Default)]
+pub struct Habits(FxHashMap<Key, Vec<Key>>);
+
+impl Habits {
+    pub fn after(&self, first: Key) -> &[Key] {
+        self.0.get(&first).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn learn(&mut self, first: Key, rest: &[Key]) {
+        if self.after(first) != rest {
+            if self.0.len() == HABITS {
+                self.0.clear();
+            }
+            self.0.insert(first, rest.to_vec());
+        }
+    }
+}
