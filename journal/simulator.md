@@ -27,4 +27,5 @@ raise a false alarm but cannot hide a fault.
   stories use links that keep order. Six seeds in ten still reorder.
 
 **What it found in the core.** That starvation; watches left at a host for ever after a gateway restarted
-(about 1 seed in 70); and calls failing as unreachable during the election after a long outage (2 in 100,000).
+(about 1 seed in 70); calls failing as unreachable during the election after a long outage (2 in 100,000);
+and marks kept for as long as a home was silent, because each abort was sent to it and not to its stand-in (1 in 100,000).

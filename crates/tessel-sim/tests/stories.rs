@@ -8,6 +8,7 @@ use tessel_sim::check::Verdict;
 use tessel_sim::check::residue::Fences;
 use tessel_sim::history::{Call, End};
 use tessel_sim::{Comeback, Fault, Patience, Step, World, ms};
+use tessel_wire::host::Request;
 use tessel_wire::worker::Reason;
 use tessel_wire::{Content, HostId, Key, NodeId, Shape, VarId};
 
@@ -217,6 +218,25 @@ fn a_long_park_sleeps_through_restarts_and_wakes_for_a_change() {
         world.complete(0, [Set(A)])?;
         world.run_for(ms(1000));
         assert_eq!(the_call(world, parked).attempts[1].reason, Reason::Woken);
+        Ok(())
+    });
+}
+
+/// The stand-in's own gateway seeks the outcome, and has never had a reason to learn who leads.
+#[test]
+fn a_stand_in_drops_an_aborted_prepare_while_the_home_stays_silent() {
+    tell(|world| {
+        world.hold(|packet| match packet.request() {
+            Some(Request::Commit(proposal)) => proposal.share.writes.len() == 2,
+            request => packet.from == NodeId(3) && matches!(request, Some(Request::Decide(..))),
+        });
+        world.call(2, [Set(A), Set(B), Set(B.var.at(1))]);
+        world.run_for(ms(20));
+        world.inflict(Fault::KillWorker(2));
+        world.inflict(Fault::Pause(ONE));
+        world.run_for(ms(1000));
+        let stand_in = world.node(world.leader(HostId(1)).unwrap()).unwrap();
+        assert!(stand_in.status().copies.iter().all(|copy| copy.undecided == 0));
         Ok(())
     });
 }

@@ -149,6 +149,11 @@ impl Links {
         self.out.extend(self.map.hosts.get(&host).into_iter().flatten().map(copy));
     }
 
+    /// Asks whether `node` leads `host`.
+    pub fn probe_copy(&mut self, node: NodeId, host: HostId) {
+        self.post(node, host, RequestId::default(), Request::Probe);
+    }
+
     /// Whether `host` seems well enough to prepare at. If not, it is looked for.
     pub fn is_sound(&mut self, host: HostId, now: Time) -> bool {
         let sound = self.route(host).is_sound(now);

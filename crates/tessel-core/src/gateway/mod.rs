@@ -204,6 +204,8 @@ impl Gateway {
 
     /// Finds out what became of a transaction, and tells its participants.
     pub fn recover(&mut self, id: TxId, hosts: Vec<HostId>, now: Time) {
+        // An abort is sent only once, to the known leader, and must reach the one here that asked.
+        hosts.iter().for_each(|&host| self.links.probe_copy(self.node, host));
         self.resolve(None, id, hosts, now);
     }
 
