@@ -12,6 +12,7 @@ use anyhow::{Context, Result, bail};
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
+use tessel::HostId;
 use tessel::status::Role;
 use tessel_launch::Cluster;
 
@@ -69,7 +70,13 @@ impl NodeFaults<'_> {
             KillSeveral | PauseSeveral => rng.random_range(2..nodes.len()),
             Partition => nodes.len() / 2,
             CutLink => 2,
-            EmptyDisk | OldDisk | DamagedDisk if rng.random() => 3,
+            EmptyDisk | OldDisk | DamagedDisk if rng.random_ratio(3, 4) => {
+                nodes = self.copies(nodes[0])?;
+                // The last is to lag, so it must not be the leader.
+                nodes[1..].shuffle(rng);
+                nodes[..2].shuffle(rng);
+                nodes.len()
+            }
             _ => 1,
         };
         let (victims, others) = nodes.split_at(struck);
@@ -123,7 +130,7 @@ impl NodeFaults<'_> {
         Ok(true)
     }
 
-    /// With three victims this is the worst that the promise covers: the third lags, so only the
+    /// With all three copies of a host as victims, this is the worst that the promise covers: the third lags, so only the
     /// first two have the latest commits, and the first is back without them before the second is.
     fn swap_disk(&mut self, fault: Fault, victims: &[usize], rng: &mut StdRng) -> Result<()> {
         if let [first, second, laggard] = *victims {
@@ -248,6 +255,13 @@ impl NodeFaults<'_> {
             bail!("the folder of node {} could not be copied", node + 1);
         }
         Ok(())
+    }
+
+    /// The nodes that have copies of this one's host, starting with itself.
+    fn copies(&self, home: usize) -> Result<Vec<usize>> {
+        let map = self.cluster.survey()?.map;
+        let copies = &map.hosts[&HostId(self.cluster.node(home).id().0)];
+        Ok(copies.iter().map(|node| node.0 as usize - 1).collect())
     }
 
     fn backup(&self, node: usize) -> PathBuf {

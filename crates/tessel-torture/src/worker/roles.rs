@@ -85,6 +85,12 @@ impl<'a> Script<'a> {
     fn lists(&mut self) -> Job {
         let era = ((now() - self.world.born) / ERA).min(self.world.eras - 1);
         let (keys, hosts) = (self.world.keys(era), self.world.hosts.len() as u64);
+        if self.rng.random_ratio(1, 3) {
+            // Two hosts, each only read by half of these calls: the makings of write skew.
+            let (read, written) = if self.rng.random() { (0, 1) } else { (1, 0) };
+            let step = |offset, append| Step { key: keys.start + offset, append };
+            return Job::Lists(vec![step(read, None), step(written, Some(self.next_unique()))]);
+        }
         let only_host = self.rng.random_ratio(1, 3).then(|| self.rng.random_range(0..hosts));
         let read_only = self.rng.random_ratio(1, 4);
         let steps = (0..self.rng.random_range(1..=4)).map(|_| {
