@@ -15,6 +15,8 @@ const BINARY: &str = env!("CARGO_BIN_EXE_tessel");
 fn start(flags: &[&str]) -> Child {
     let mut command = Command::new(BINARY);
     command.args(["torture", "--json", "--workers", "4"]).args(flags);
+    // A run that fails keeps its folder.
+    command.env("TMPDIR", env!("CARGO_TARGET_TMPDIR"));
     command.stdout(Stdio::piped()).spawn().unwrap()
 }
 

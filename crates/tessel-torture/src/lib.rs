@@ -24,6 +24,8 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::value_parser;
 
+use crate::report::Report;
+
 /// How long a healed cluster gets for anything that has no limit of its own.
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -90,6 +92,9 @@ impl Torture {
         eprintln!("seed {seed}, in {}", folder.path().display());
         let report = run::run(&self.options, seed, folder.path());
         if !report.as_ref().is_ok_and(|report| report.ok) {
+            let verdict =
+                report.as_ref().map_or_else(|error| format!("{error:#}"), Report::to_string);
+            _ = std::fs::write(folder.path().join("verdict"), verdict);
             eprintln!("the journals, logs and disks are kept in {}", folder.keep().display());
         }
         let report = report?;
