@@ -91,7 +91,7 @@ impl NodeFaults<'_> {
         if !spares_majority {
             self.wait_for_answers();
             self.stage.trouble(Scope::Cluster, start);
-        } else if matches!(fault, PauseNode | CutNode | CutOneWay | CutLink) {
+        } else if matches!(fault, PauseNode | CutNode | CutOneWay | CutLink | Partition) {
             ids.iter().for_each(|&id| self.stage.trouble(Scope::Node(id), start));
         }
         self.cluster.wait_until_settled(PATIENCE).with_context(|| format!("after {fault:?}"))?;
