@@ -1,0 +1,41 @@
+# Checking the promises from outside
+
+The simulator runs the protocol code, but not the sockets, files, threads and library around it.
+`tessel torture` runs the shipped binary. [What it checks](../docs/promises.md) is elsewhere; this is why.
+
+## Choices
+
+- **Proxies, not network namespaces.** They need no root, and can drop one message or hold a hang-up back.
+  The price is that the kernel acknowledges everything, so TCP's own timeouts are never tried.
+- **A preloaded library for clocks.** A time namespace fixes its offset before a process starts, so it
+  cannot make a running clock jump.
+- **Tallies.** Each task adds to a counter of its own in most commits. That settles the call that a killed
+  worker had open, so balances, items and the hot variable are checked exactly, with no "maybe".
+- **Lists live for half a second.** Porcupine then sees many small independent histories, not one long one.
+- **The machine is measured too.** Lateness is put down to it only for as long as a thread that never
+  touches Tessel was itself held up, and is still listed.
+
+## What it found
+
+Both were late answers, not wrong ones, and both needed a node that is half reachable.
+
+1. A gateway renewed a call's turns while it waited for a host that it could not hear, so healthy workers
+   queued behind it for the whole cut.
+2. With only the link between two participants' leaders cut, neither could recover their commit, and its
+   marks stayed until the link healed: 2 runs of 16.
+
+## Wrong guesses
+
+- Lone faults first lasted 1.2 to 1.8 s, under the 2 s limit on a call. The first run passed, though a
+  one-way cut could block calls from its start to its end. A fault must outlast every limit that it tests.
+- That limit first ran from a call's start. At a load average over 100, long transactions that a fault had
+  queued up took over 2 s to drain, strictly oldest first. It now restarts when an older one commits.
+- With three nodes a partition leaves one alone, and its workers were timed as if they were not cut off.
+
+## Can it fail?
+
+Ten safety rules were switched off in the nodes and workers, one at a time, for one 60 s run each on five
+nodes. Seven were caught: `SpansOverlap`, `ReadWaitsForMarks`, `Escrow`, `FenceBeforeNo`, `PrepareOnce`,
+`RememberForWorker` and `VoteWaitsForDisk`. Bad disks were then aimed at the three copies of one host, and a
+third of the list calls at write skew. In two more runs each, `AskBeforeVoting` was caught twice,
+`ReadsAreMarked` once (by both `adya` and Porcupine) and `ConfirmChecksLead` never. Only the simulator guards that one.
