@@ -5,6 +5,7 @@
 
 mod client;
 mod demo;
+mod gone;
 mod init;
 mod json;
 mod node;
@@ -14,6 +15,7 @@ mod settings;
 mod status;
 mod up;
 mod variables;
+mod why;
 
 use std::io;
 use std::process::ExitCode;
@@ -50,10 +52,14 @@ enum Command {
     Watch(variables::Watch),
     /// List the registered names
     Names(variables::Names),
+    /// Show whether a variable is live, dormant or gone, and what keeps it
+    Why(why::Why),
     /// Find out whether a transaction that was left in doubt committed
     Resolve(variables::Resolve),
     /// Make restarted copies stop waiting for a node that is gone for good
     Override(overrule::Override),
+    /// Declare a machine gone for good, so that what only its workers held is deleted
+    Gone(gone::Gone),
     /// Measure a workload, and check its answers
     #[command(subcommand)]
     Bench(Box<tessel_bench::Command>),
@@ -84,6 +90,8 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Set(set) => set.run(),
         Command::Watch(watch) => watch.run(),
         Command::Names(names) => names.run(),
+        Command::Why(why) => why.run(),
+        Command::Gone(gone) => gone.run(),
         Command::Resolve(resolve) => resolve.run(),
         Command::Override(order) => order.run(),
         Command::Bench(scenario) => return tessel_bench::run(*scenario),

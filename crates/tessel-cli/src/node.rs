@@ -6,13 +6,14 @@
 use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 use std::{env, process, thread};
 
 use anyhow::{Context, Result, ensure};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use tessel_launch::LIFELINE_VARIABLE;
-use tessel_node::{Config, Listener};
+use tessel_node::{Config, Listener, Pace};
 use tessel_store::Folder;
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
@@ -65,7 +66,10 @@ fn start(settings: Settings) -> Result<tessel_node::Node> {
     }
     check_address(&folder, listener.address())?;
     let seeds = settings.peers.unwrap_or_default();
-    let config = Config { listener: Some(listener), machine: settings.machine, seeds };
+    let pace = settings
+        .reclaim_every
+        .map_or(Pace::default(), |seconds| Pace(Duration::from_secs_f64(seconds)));
+    let config = Config { listener: Some(listener), machine: settings.machine, seeds, pace };
     Ok(tessel_node::Node::start(folder, config)?)
 }
 

@@ -11,6 +11,7 @@ use serde::Deserialize;
 pub const DEFAULT_ADDRESS: &str = "127.0.0.1:7400";
 
 const LEAST_LOG_LIMIT: ByteSize = ByteSize::mib(1);
+const LONGEST_PERIOD: f64 = 86_400.0;
 
 #[derive(Debug, Default, PartialEq, clap::Args, Deserialize)]
 #[serde(default, deny_unknown_fields, rename_all = "kebab-case")]
@@ -35,6 +36,9 @@ pub struct Settings {
     /// How large the log may grow before snapshots shrink it, such as 64MiB
     #[arg(long, env = "TESSEL_LOG_LIMIT", value_name = "SIZE", value_parser = log_limit)]
     pub log_limit: Option<ByteSize>,
+    /// How often to look for variables that no one can reach. The same on every node [default: 20]
+    #[arg(long, env = "TESSEL_RECLAIM_EVERY", value_name = "SECONDS", value_parser = period)]
+    pub reclaim_every: Option<f64>,
 }
 
 impl Settings {
@@ -51,6 +55,7 @@ impl Settings {
             anyhow!("line {}: {}", before.matches('\n').count() + 1, error.message())
         })?;
         settings.log_limit.map(check_log_limit).transpose().map_err(anyhow::Error::msg)?;
+        settings.reclaim_every.map(check_period).transpose().map_err(anyhow::Error::msg)?;
         Ok(settings)
     }
 
@@ -63,6 +68,7 @@ impl Settings {
             peers: self.peers.or(fallback.peers),
             machine: self.machine.or(fallback.machine),
             log_limit: self.log_limit.or(fallback.log_limit),
+            reclaim_every: self.reclaim_every.or(fallback.reclaim_every),
         }
     }
 
@@ -89,6 +95,18 @@ fn check_log_limit(limit: ByteSize) -> Result<ByteSize, String> {
         return Err(format!("the log limit must be at least {LEAST_LOG_LIMIT}"));
     }
     Ok(limit)
+}
+
+fn period(text: &str) -> Result<f64, String> {
+    check_period(text.parse().map_err(|_| "expected a number of seconds")?)
+}
+
+fn check_period(seconds: f64) -> Result<f64, String> {
+    let least = tessel_node::Pace::QUICKEST.0.as_secs_f64();
+    if !(least..=LONGEST_PERIOD).contains(&seconds) {
+        return Err(format!("the time between traces must be {least} to {LONGEST_PERIOD} seconds"));
+    }
+    Ok(seconds)
 }
 
 #[cfg(test)]

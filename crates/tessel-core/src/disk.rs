@@ -9,7 +9,7 @@ use std::sync::Arc;
 use tessel_wire::log::{Ballot, Entry, Point, Record};
 use tessel_wire::{ClusterMap, HostId, Term};
 
-use crate::state::State;
+use crate::state::{Bundle, State};
 
 /// Work for the disk.
 #[derive(Debug)]
@@ -28,6 +28,8 @@ pub enum DiskJob {
     Snapshot(HostId, Snapshot),
     /// Replaces the node's copy of the map, all or nothing.
     Map(Arc<ClusterMap>),
+    /// Moves dormant variables out of memory, with [`Bundle::shelve`]. It need not be durable.
+    Shelve(Arc<Bundle>),
 }
 
 /// News from the disk.

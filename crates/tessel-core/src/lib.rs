@@ -13,6 +13,7 @@ pub mod gateway;
 pub mod host;
 pub mod node;
 pub mod placement;
+pub mod reclaim;
 pub mod replica;
 pub mod rules;
 pub mod state;

@@ -82,6 +82,33 @@ rules! {
     OldLivesAreIgnored,
     /// A copy acknowledges an entry, or casts a vote, only once it is flushed.
     AckWaitsForDisk,
+
+    // Reclaiming.
+
+    /// A hold that is dropped while the hosts freeze still counts in that trace.
+    DropsWaitForReport,
+    /// A reference reaches a program only if it is still stored after its hold was declared.
+    RefsAreConfirmed,
+    /// A variable is missing only as of the last sweep, so a doomed attempt reruns rather than see that.
+    MissingSinceSweep,
+    /// What an undecided commit touches or refers to is a root.
+    UndecidedAreRoots,
+    /// A host that has frozen refuses references from a commit that began before the trace did.
+    LateRefsAreRefused,
+    /// A gateway that has missed a trace vouches only for workers that have answered it since.
+    RollCall,
+    /// Each connection is enrolled in a host's log before it is used to get or store a reference.
+    EnrolFirst,
+    /// A quiet worker keeps what it holds, even with its connection closed.
+    QuietKeepsHolds,
+    /// An enrolled holder that no gateway accounts for may hold anything born before the horizon.
+    SilentKeepsHorizon,
+    /// So may a host that is absent.
+    AbsentKeepsHorizon,
+    /// The horizon moves up whenever references may have reached whoever is silent.
+    ContactMovesHorizon,
+    /// Marking ends only after two looks at every node in which nothing has happened.
+    MarkingEndsEverywhere,
 }
 
 impl Rule {

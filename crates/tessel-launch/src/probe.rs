@@ -10,9 +10,10 @@ use std::time::Duration;
 use tessel_wire::frame::{self, FrameError};
 use tessel_wire::handshake::{self, Greeting, Hello};
 use tessel_wire::limits::FRAME_BYTES;
+use tessel_wire::reclaim::Why;
 use tessel_wire::status::NodeStatus;
 use tessel_wire::worker::{FromWorker, Request, Response, ToWorker};
-use tessel_wire::{ClusterId, HostId, NodeId, RequestId};
+use tessel_wire::{ClusterId, HostId, NodeId, RequestId, VarId};
 
 /// A member of a cluster, and where to find it. Each call fails with a phrase that says why.
 #[derive(Clone, Copy, Debug)]
@@ -30,7 +31,10 @@ pub struct Probe<'a> {
 impl Probe<'_> {
     /// The node's report, which leaves out the connection that asked for it.
     pub fn status(self) -> Result<NodeStatus, String> {
-        let mut status = self.ask(Request::Status).map_err(in_plain_words)?;
+        let mut status = match self.ask(Request::Status).map_err(in_plain_words)? {
+            Response::Status(status) => *status,
+            other => return Err(format!("it answered {other:?}")),
+        };
         status.gateway.workers = status.gateway.workers.saturating_sub(1);
         Ok(status)
     }
@@ -40,7 +44,20 @@ impl Probe<'_> {
         self.ask(Request::Override { host, gone }).map(drop).map_err(in_plain_words)
     }
 
-    fn ask(self, request: Request) -> io::Result<NodeStatus> {
+    /// What the node knows of why a variable is kept.
+    pub fn why(self, var: VarId) -> Result<Why, String> {
+        match self.ask(Request::Why(var)).map_err(in_plain_words)? {
+            Response::Why(why) => Ok(*why),
+            other => Err(format!("it answered {other:?}")),
+        }
+    }
+
+    /// Has the next trace give up the unheard workers of `machine`.
+    pub fn condemn(self, machine: &str) -> Result<(), String> {
+        self.ask(Request::Condemn(machine.into())).map(drop).map_err(in_plain_words)
+    }
+
+    fn ask(self, request: Request) -> io::Result<Response> {
         let mut link = Link { stream: self.connect()?, input: Vec::new() };
         link.send(|out| handshake::put(&Hello::Worker, out))?;
         if let Greeting::Refused(why) = link.receive(|input| handshake::take(input, FRAME_BYTES))? {
@@ -51,10 +68,12 @@ impl Probe<'_> {
             _ => return Err(io::Error::other("another node has taken its address")),
         }
         link.send(|out| frame::put(&FromWorker { id: RequestId(1), request }, out))?;
-        match link.response()? {
-            Response::Status(status) => Ok(*status),
-            Response::Invalid(why) => Err(io::Error::other(why)),
-            other => Err(io::Error::other(format!("it answered {other:?}"))),
+        loop {
+            match link.response()? {
+                Response::RollCall(_) => {}
+                Response::Invalid(why) => return Err(io::Error::other(why)),
+                response => return Ok(response),
+            }
         }
     }
 

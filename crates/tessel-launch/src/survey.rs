@@ -8,8 +8,9 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
+use tessel_wire::reclaim::{Progress, Why};
 use tessel_wire::status::{CopyStatus, NodeStatus, Role};
-use tessel_wire::{ClusterMap, HostId, NodeId};
+use tessel_wire::{ClusterMap, HostId, NodeId, VarId};
 
 use crate::{Error, Probe};
 
@@ -88,10 +89,39 @@ impl Survey {
         copies.iter().all(is_back) && self.leader(host).is_some_and(is_right)
     }
 
-    /// The variables of `host`, according to its most advanced copy. An array counts as one.
+    /// The live variables of `host`, according to its most advanced copy. An array counts as one.
     pub fn variables(&self, host: HostId) -> u64 {
-        let newest = self.copies(host).max_by_key(|(_, copy)| copy.replica.applied_index);
-        newest.map_or(0, |(_, copy)| copy.variables)
+        self.newest(host).map_or(0, |copy| copy.variables)
+    }
+
+    /// Its dormant ones.
+    pub fn dormant(&self, host: HostId) -> u64 {
+        self.newest(host).map_or(0, |copy| copy.dormant)
+    }
+
+    fn newest(&self, host: HostId) -> Option<&CopyStatus> {
+        self.copies(host).map(|(_, copy)| copy).max_by_key(|copy| copy.replica.applied_index)
+    }
+
+    /// The dormant variables of all hosts.
+    pub fn dormant_variables(&self) -> u64 {
+        self.map.hosts.keys().map(|&host| self.dormant(host)).sum()
+    }
+
+    /// How reclaiming stands, if the directory's leader answered.
+    pub fn reclaiming(&self) -> Option<&Progress> {
+        self.report(self.leader(HostId::DIRECTORY)?)?.reclaiming.as_ref()
+    }
+
+    /// Asks every member why a variable is kept.
+    pub fn why(&self, var: VarId, timeout: Duration) -> Vec<(NodeId, Result<Why, String>)> {
+        in_parallel(&self.map.members, |(&node, member)| {
+            (
+                node,
+                Probe { address: &member.address, cluster: self.map.cluster, node, timeout }
+                    .why(var),
+            )
+        })
     }
 
     /// The variables of all hosts.

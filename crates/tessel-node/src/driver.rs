@@ -11,20 +11,23 @@ use tessel_core::Time;
 use tessel_core::disk::DiskJob;
 use tessel_core::node::{Effect, Input, Node as Core};
 use tessel_store::{Folder, Store};
+use tessel_wire::reclaim::Process;
 use tessel_wire::worker::Response;
 use tessel_wire::{ClusterMap, NodeId};
 
 use crate::door::Door;
-use crate::mailbox::Mail;
+use crate::mailbox::{Mail, Mailbox};
 use crate::network::Network;
 use crate::reactor::Reactor;
-use crate::{NodeError, system};
+use crate::{NodeError, Pace, process, system};
 
 pub struct Driver {
     /// First to be dropped, so that peers learn of a stop without waiting for the rest.
     network: Network,
     store: Store,
     core: Core,
+    mailbox: Arc<Mailbox>,
+    process: Process,
     /// The core's time zero.
     started: Instant,
     effects: Vec<Effect>,
@@ -36,6 +39,7 @@ impl Driver {
         folder: Folder,
         id: NodeId,
         map: Arc<ClusterMap>,
+        pace: Pace,
         reactor: Reactor,
         door: Door,
     ) -> Result<Self, NodeError> {
@@ -46,10 +50,14 @@ impl Driver {
                 Err(error) => Mail::Stop(error.into()),
             });
         })?;
+        let process = process::this_process();
+        let core = Core::start(id, map.clone(), stored, system::random(), Time(0));
         Ok(Self {
-            network: Network::new(id, map.clone(), reactor, door)?,
+            mailbox: reactor.mailbox.clone(),
+            network: Network::new(id, map, reactor, door)?,
             store,
-            core: Core::start(id, map, stored, system::random(), Time(0)),
+            core: core.reclaiming(pace, process.machine.clone()),
+            process,
             started: Instant::now(),
             effects: Vec::new(),
         })
@@ -77,6 +85,11 @@ impl Driver {
                         status.process = system::process_status();
                     }
                     self.network.send_to_worker(id, &message);
+                }
+                Effect::Suspect(holder) => {
+                    if process::is_gone(&holder.process, &self.process) {
+                        self.mailbox.post(Mail::Input(Input::Dead(holder.session)));
+                    }
                 }
                 Effect::Disk(job) => {
                     if let DiskJob::Map(map) = &job {

@@ -16,7 +16,7 @@ use crate::driver::Driver;
 use crate::lobby::Lobby;
 use crate::mailbox::{Mail, Mailbox};
 use crate::reactor::Reactor;
-use crate::{Listener, NodeError, seeds, system};
+use crate::{Listener, NodeError, Pace, seeds, system};
 
 /// How to run a node. The default suits a lone program.
 #[derive(Debug, Default)]
@@ -27,6 +27,8 @@ pub struct Config {
     pub machine: Option<String>,
     /// Other nodes of its cluster, which is how it finds its place again if its disk is emptied.
     pub seeds: Vec<String>,
+    /// How often what no one can reach is looked for. It should be the same on every node.
+    pub pace: Pace,
 }
 
 /// A node, running on a thread of its own. Dropping this stops it, and waits.
@@ -115,7 +117,7 @@ fn run(
     mut reactor: Reactor,
     life: &Life,
 ) -> Result<Infallible, NodeError> {
-    let Config { listener, machine, mut seeds } = config;
+    let Config { listener, machine, mut seeds, pace } = config;
     let address = listener.as_ref().map_or("", Listener::address).to_owned();
     let bound = listener.as_ref().map(|listener| listener.local_addr().to_string());
     seeds.retain(|seed| *seed != address && Some(seed) != bound.as_ref());
@@ -130,7 +132,7 @@ fn run(
     let (identity, map) = folder.membership().expect("only members leave the lobby");
     let (cluster, node) = (map.cluster, identity.node);
     let _asking = seeds::check_cluster(&seeds, cluster, mailbox)?;
-    let driver = Driver::start(folder, node, map, reactor, door)?;
+    let driver = Driver::start(folder, node, map, pace, reactor, door)?;
     tracing::info!(%node, %cluster, "serving");
     life.serving.get_or_init(|| Ok((cluster, node)));
     driver.run()

@@ -39,7 +39,8 @@ impl Site {
         self.node = None;
         let listener = Listener::bind(&self.address).unwrap();
         self.address = listener.address().to_owned();
-        let config = Config { listener: Some(listener), machine: None, seeds: seeds.to_vec() };
+        let config =
+            Config { listener: Some(listener), seeds: seeds.to_vec(), ..Config::default() };
         self.node.insert(Node::start(Folder::open(self.folder.path()).unwrap(), config).unwrap())
     }
 

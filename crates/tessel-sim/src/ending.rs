@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use tessel_core::Time;
 use tessel_core::worker::Error;
 use tessel_wire::worker::Reason;
-use tessel_wire::{NodeId, VarId};
+use tessel_wire::{NodeId, Stamp, VarId};
 
 use crate::check::residue::{self, Fences};
-use crate::check::{self, Promise, Serial, Verdict, saved, woken};
+use crate::check::{self, Promise, Serial, Verdict, reclaimed, saved, woken};
 use crate::dice::ms;
 use crate::history::{Call, End};
 use crate::model::{self, Act};
@@ -19,6 +20,8 @@ use crate::world::World;
 const AMPLE: Duration = Duration::from_secs(30);
 /// How long an idle one may take to forget what it can.
 const LONG_IDLE: Duration = Duration::from_secs(300);
+/// Five minutes, at the shipped pace.
+const TRACES_TO_RECLAIM: u32 = 15;
 
 impl World {
     /// A cluster of [plain](Hardware::plain) machines, once every host is led by its home.
@@ -60,8 +63,15 @@ impl World {
         Ok(call)
     }
 
-    /// Runs a transaction to its end, and returns the variables that it created.
+    /// Runs a transaction to its end, and returns the variables that it created. It names them, so
+    /// that any worker may use them.
     pub fn create(&mut self, worker: usize, steps: impl Into<Vec<Step>>) -> Verdict<Vec<VarId>> {
+        let mut steps = steps.into();
+        let index = VarId::ROOT_LEN - 1 - self.history().calls.len() as u64;
+        let host = steps
+            .iter()
+            .find_map(|step| if let Step::Create(host, _) = step { Some(*host) } else { None });
+        steps.extend(host.map(|host| Step::Name(VarId::root(host).at(index))));
         let call = self.complete(worker, steps)?;
         let call = &self.history().calls[call];
         let (Some(attempt), Some((_, End::Done))) = (call.attempts.last(), &call.end) else {
@@ -87,13 +97,16 @@ impl World {
         self.end_calls()?;
         let auditor = self.start_worker(NodeId(1));
         self.learn_outcomes(auditor)?;
+        reclaimed::never_early(&self.history(), &Serial::replay(&self.history())?)?;
         saved::outcomes_agree(&self.history())?;
         let audit = saved::audit(&self.history(), &Serial::replay(&self.history())?);
         let audit = self.complete(auditor, audit)?;
         saved::all_is_there(&self.history(), &Serial::replay(&self.history())?, audit)?;
         check::judge(&self.history())?;
         self.count_outcomes();
-        self.idle_until_tidy(fences)
+        self.idle_until_reclaimed()?;
+        self.idle_until_tidy(fences)?;
+        reclaimed::never_early(&self.history(), &Serial::replay(&self.history())?)
     }
 
     fn await_calls(&mut self, what: &str, ready: impl Fn(&Call) -> bool) -> Verdict {
@@ -126,6 +139,18 @@ impl World {
         self.run_until("every doubt to be resolved", |world| {
             unsure.iter().all(|(id, heard)| world.history().commits[id].verdicts.len() > *heard)
         })
+    }
+
+    fn idle_until_reclaimed(&mut self) -> Verdict {
+        let history = self.history();
+        let reachable =
+            reclaimed::reachable(&history, &Serial::replay(&history)?, Time::NEVER, Stamp::LIMIT);
+        drop(history);
+        let limit = self.now() + self.pace().0 * TRACES_TO_RECLAIM;
+        while reclaimed::nothing_else(self, &reachable).is_err() && self.now() < limit {
+            self.run_for(self.pace().0 / 4);
+        }
+        reclaimed::nothing_else(self, &reachable)
     }
 
     fn idle_until_tidy(&mut self, fences: Fences) -> Verdict {

@@ -50,6 +50,11 @@ impl Hazard {
             WorkerKill, WorkerPause, WorkerSkew, Disconnect, Stall,
         ]
     };
+    /// Those that make someone silent.
+    pub const LASTING: &[Self] = {
+        use Hazard::*;
+        &[Kill, PowerOff, Pause, Isolation, Partition, WorkerKill, WorkerPause, Stall]
+    };
     pub const FAILOVERS: &[Self] = &[Self::Kill, Self::PowerOff, Self::Pause, Self::Isolation];
 }
 

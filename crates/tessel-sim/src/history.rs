@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 use tessel_core::Time;
 use tessel_core::worker::Error;
 use tessel_wire::worker::{FromWorker, Park, Parked, Reason, Request, Response, ToWorker};
-use tessel_wire::{HostId, Query, RequestId, Stamp, Ticket, TxId};
+use tessel_wire::{HostId, Query, RequestId, Stamp, Ticket, TxId, VarId};
 
 use crate::model::Op;
 
@@ -18,6 +18,10 @@ pub struct History {
     pub calls: Vec<Call>,
     /// Every commit that left a worker.
     pub commits: BTreeMap<TxId, Commit>,
+    /// Every handle that a program has kept.
+    pub handles: Vec<Handle>,
+    /// When each variable was deleted. It is all that is here that no worker saw.
+    pub freed: BTreeMap<VarId, Time>,
     /// When the promises about time were not owed.
     pub troubles: Troubles,
     /// When a worker last ran.
@@ -30,6 +34,17 @@ pub struct History {
 
 /// A call's place in the history, and an attempt's place in the call.
 pub type AttemptId = (usize, usize);
+
+/// A reference that a program had, from the end of the call that gave it.
+#[derive(Clone, Copy, Debug)]
+#[allow(missing_docs)]
+pub struct Handle {
+    pub worker: usize,
+    pub var: VarId,
+    pub from: Time,
+    /// When it was dropped or its worker was killed, or [`Time::NEVER`].
+    pub until: Time,
+}
 
 /// One call of `atomically`.
 #[derive(Clone, Debug)]
@@ -153,6 +168,9 @@ impl History {
     }
 
     pub(crate) fn killed(&mut self, worker: usize, now: Time) {
+        for handle in self.handles.iter_mut().filter(|handle| handle.worker == worker) {
+            handle.until = handle.until.min(now);
+        }
         for call in self.calls.iter_mut().filter(|call| call.worker == worker) {
             call.end.get_or_insert((now, End::Abandoned));
         }

@@ -40,6 +40,8 @@ pub struct Options {
     pub broken: Option<Rule>,
     /// Whether to fill in [`Report::trace`].
     pub trace: bool,
+    /// Whether to run for hours of simulated time, rather than seconds.
+    pub hours: bool,
 }
 
 /// Runs one seed. The same seed always gives the same report.
@@ -48,7 +50,7 @@ pub fn run(seed: u64, options: Options) -> Report {
         return rule.broken_in(|| run(seed, Options { broken: None, ..options }));
     }
     let mut dice = Dice::new(seed);
-    let plan = Plan::draw(&mut dice);
+    let plan = if options.hours { Plan::draw_hours(&mut dice) } else { Plan::draw(&mut dice) };
     let mut world = World::new(plan.hardware.clone(), dice.seed());
     world.trace.0 = options.trace.then(|| format!("{plan:?}\n{:?}\n", world.map().hosts));
     let verdict = catching(|| play(&mut world, &plan, &mut dice));

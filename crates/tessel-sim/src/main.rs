@@ -25,6 +25,9 @@ struct Arguments {
     /// Print every event of that seed
     #[arg(long, requires = "seed")]
     trace: bool,
+    /// Run each seed for two hours of simulated time, with faults that last up to one
+    #[arg(long)]
+    hours: bool,
     /// Switch off a safety rule, such as VoteWaitsForDisk, to see seeds fail
     #[arg(long = "break", value_name = "RULE", value_parser = rule)]
     broken: Option<Rule>,
@@ -39,7 +42,8 @@ static RUNNING: Mutex<BTreeMap<u64, Instant>> = Mutex::new(BTreeMap::new());
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
-    let options = Options { broken: arguments.broken, trace: arguments.trace };
+    let options =
+        Options { broken: arguments.broken, trace: arguments.trace, hours: arguments.hours };
     std::thread::spawn(stop_runaways);
     let passed = match arguments.seed {
         Some(seed) => run_one(seed, options),

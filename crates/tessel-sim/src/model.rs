@@ -41,6 +41,8 @@ pub enum Act {
     Create(Thing),
     /// Read this.
     Read(Value),
+    /// Was told that there is no such variable.
+    NotFound,
     /// Wrote this.
     Write(Value),
     /// Added to a counter.
@@ -102,6 +104,16 @@ impl Thing {
         Some(thing)
     }
 
+    /// The variables that it refers to.
+    pub fn refs(&self) -> Vec<VarId> {
+        match self {
+            Self::Missing | Self::Count(_) => Vec::new(),
+            Self::Value(value) => value.refs().to_vec(),
+            Self::Bag(items) => items.iter().flat_map(Value::refs).copied().collect(),
+            Self::Queue(items, _) => items.iter().flat_map(Value::refs).copied().collect(),
+        }
+    }
+
     /// Whether a commit may leave this behind.
     pub fn fits(&self) -> bool {
         !matches!(self, Self::Count(count) if *count > i64::MAX.into())
@@ -112,6 +124,7 @@ impl Thing {
         let is_full = |len: usize, capacity: Option<i64>| capacity.is_some_and(|c| len as i64 >= c);
         match (&mut *self, act) {
             (Self::Missing, Act::Create(thing)) => *self = thing.clone(),
+            (Self::Missing, Act::NotFound) => {}
             (Self::Value(value), Act::Read(seen)) => return value == seen,
             (Self::Value(value), Act::Write(new)) => *value = new.clone(),
             (Self::Count(count), Act::Add(amount)) => *count += i128::from(*amount),

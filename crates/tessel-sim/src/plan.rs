@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use tessel_core::reclaim::Pace;
+
 use crate::dice::{Dice, ms, us};
 use crate::hazard::Hazard;
 use crate::work::Theme;
@@ -27,6 +29,8 @@ pub struct Hardware {
     pub log_limit: usize,
     /// Whether messages and snapshots pass through their encoding.
     pub encodes: bool,
+    /// How often the nodes trace. A run of seconds needs it far quicker than it is shipped.
+    pub pace: Pace,
 }
 
 impl Hardware {
@@ -40,6 +44,7 @@ impl Hardware {
             flush: us(400),
             log_limit: 1000,
             encodes: true,
+            pace: Pace::default(),
         }
     }
 }
@@ -79,6 +84,7 @@ impl Plan {
             log_limit: dice.pick(&[4, 20, 100, 1000]),
             encodes: dice.chance(0.2),
             reorders: dice.chance(0.6),
+            pace: Pace(dice.pick(&[ms(200), ms(200), ms(400), ms(1000)])),
         };
         let (hazards, lull) = match dice.below(10) {
             0 => (Vec::new(), ms(1000)),
@@ -112,5 +118,14 @@ impl Plan {
             plan.outage = ms(6000);
         }
         plan
+    }
+
+    /// A run of hours at the shipped pace, in which a fault may last for one.
+    pub fn draw_hours(dice: &mut Dice) -> Self {
+        let (mut plan, hour) = (Self::draw(dice), Duration::from_secs(3600));
+        plan.hardware.pace = Pace::default();
+        plan.themes.extend([Theme::Handles; 4]);
+        let hazards = dice.some_of(Hazard::LASTING);
+        Self { length: 2 * hour, calls: 600, hazards, lull: hour / 2, outage: hour, ..plan }
     }
 }

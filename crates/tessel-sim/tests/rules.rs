@@ -31,7 +31,7 @@ fn is_wrong_answer(verdict: &Verdict) -> bool {
 
 /// Each of these shows in more than one seed in a hundred, so no lucky seed is needed.
 fn seeds_need(rule: Rule) {
-    let options = Options { broken: Some(rule), trace: false };
+    let options = Options { broken: Some(rule), ..Options::default() };
     let fails = |&seed: &u64| is_wrong_answer(&run(seed, options).verdict);
     let seed = (0..3000).into_par_iter().find_any(fails).expect("no seed noticed");
     run(seed, Options::default()).verdict.unwrap_or_else(|it| panic!("seed {seed}: {it}"));

@@ -16,7 +16,12 @@ const RARE_PATHS: &[&str] = &[
     "commit shown by a leader, then dropped",
     "node came back with an old, empty or damaged disk",
     "node crashed, losing writes",
+    "reclaim: a worker proven dead",
+    "reclaim: deleted",
+    "reclaim: went dormant",
+    "reclaim: woke",
     "sent: absent",
+    "sent: behind a trace",
     "sent: deposed, unknown",
     "sent: new leader",
     "snapshot saved",
@@ -35,6 +40,14 @@ fn seeds_keep_every_promise_and_reach_the_rare_paths() {
     for path in RARE_PATHS {
         assert!(probes.0.contains_key(path), "no seed reached {path:?}");
     }
+}
+
+#[test]
+fn runs_of_hours_keep_every_promise() {
+    (0..4).into_par_iter().for_each(|seed| {
+        let report = run(seed, Options { hours: true, ..Options::default() });
+        report.verdict.unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    });
 }
 
 #[test]

@@ -1,18 +1,21 @@
 //! The three threads that write to a data folder. Each sleeps until it has work.
 //!
-//! One appends to the log and does nothing else. One saves snapshots. The *keeper* does the log's
+//! One appends to the log and does nothing else. One saves snapshots and dormant variables. The *keeper* does the log's
 //! slow chores ahead of need, and saves the map.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use tessel_core::disk::{DiskEvent, DiskJob, Snapshot};
+use tessel_core::state::Bundle;
 use tessel_wire::log::Record;
 use tessel_wire::{ClusterMap, HostId};
 
-use crate::error::{Doing, Result};
+use crate::dormant::Dormitory;
+use crate::error::{Doing, Result, StoreError};
 use crate::file::Shelf;
 use crate::folder::{Lock, MAP};
 use crate::log::{Appender, Keeper, Limit, SharedLedger};
@@ -32,11 +35,16 @@ type Append = (HostId, u64, Vec<Record>);
 pub struct Store {
     // Fields drop in order: closing the queues ends the threads, and the lock outlasts them.
     appends: Sender<Vec<Append>>,
-    snapshots: Sender<(HostId, Snapshot)>,
+    snapshots: Sender<Bulk>,
     chores: Sender<Chore>,
     ledger: SharedLedger,
     _threads: [Joined; 3],
     _lock: Lock,
+}
+
+enum Bulk {
+    Snapshot(HostId, Box<Snapshot>),
+    Dormant(Arc<Bundle>),
 }
 
 enum Chore {
@@ -80,8 +88,9 @@ impl Store {
                 DiskJob::Append { host, number, records } => appends.push((host, number, records)),
                 DiskJob::Snapshot(host, snapshot) => {
                     self.ledger.lock().begin_saving(host);
-                    _ = self.snapshots.send((host, snapshot));
+                    _ = self.snapshots.send(Bulk::Snapshot(host, Box::new(snapshot)));
                 }
+                DiskJob::Shelve(bundle) => _ = self.snapshots.send(Bulk::Dormant(bundle)),
                 DiskJob::Map(map) => _ = self.chores.send(Chore::Map(map)),
             }
         }
@@ -153,9 +162,22 @@ impl Crew {
         }
     }
 
-    fn save(&self, queue: Receiver<(HostId, Snapshot)>, chores: Sender<Chore>) -> Result<()> {
-        for (host, snapshot) in queue.iter().take_while(|_| !self.has_failed()) {
-            let saved = snapshot::save(&self.shelf, host, snapshot)?;
+    fn save(&self, queue: Receiver<Bulk>, chores: Sender<Chore>) -> Result<()> {
+        let mut dormitory = Dormitory::new(&self.shelf.path);
+        for job in queue.iter().take_while(|_| !self.has_failed()) {
+            let (host, snapshot) = match job {
+                Bulk::Snapshot(host, snapshot) => (host, *snapshot),
+                Bulk::Dormant(bundle) => {
+                    dormitory.shelve(&bundle)?;
+                    continue;
+                }
+            };
+            // It reads the dormant variables back, which panics if the disk has lost one.
+            let saved =
+                catch_unwind(AssertUnwindSafe(|| snapshot::save(&self.shelf, host, snapshot)))
+                    .map_err(|_| {
+                    StoreError::damaged(&self.shelf.path, "a dormant variable is unreadable")
+                })??;
             self.ledger.lock().end_saving(host, saved);
             self.report([DiskEvent::Saved(host, saved.point)]);
             _ = chores.send(Chore::Look);

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::reclaim::TraceId;
 use crate::*;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -52,6 +53,8 @@ pub struct Proposal {
     /// Every participant.
     pub hosts: Vec<HostId>,
     pub share: Share,
+    /// The last trace that is sure to count the holds of its worker.
+    pub trace: TraceId,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -98,6 +101,8 @@ pub enum Vote {
     No(Refusal),
     /// The host has no record of it, and has made sure that it will never accept it.
     Absent,
+    /// Refused, because it stores references that this later trace may not have counted.
+    Behind(TraceId),
 }
 
 /// Keys whose watches have fired. A new leader announces itself with an empty one.

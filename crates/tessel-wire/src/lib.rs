@@ -4,6 +4,7 @@
 //! - [`worker`]: between a worker and the gateway in its node.
 //! - [`host`]: between a gateway and the leader of a host.
 //! - [`replica`]: between the copies of one host.
+//! - [`reclaim`]: between the nodes that trace what is reachable.
 //! - [`log`]: what a copy keeps on disk.
 //!
 //! The encoding is `postcard`, which goes by position: add enum variants at the end, and raise
@@ -21,6 +22,7 @@ pub mod limits;
 pub mod log;
 mod map;
 pub mod peer;
+pub mod reclaim;
 pub mod replica;
 pub mod status;
 mod txn;

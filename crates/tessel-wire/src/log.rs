@@ -9,6 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::host::Proposal;
+use crate::reclaim::{Holder, TraceId};
 use crate::*;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -26,6 +27,19 @@ pub enum Edit {
     Ceiling(Stamp),
     /// Transactions born before this are refused, so their fences can go.
     Watermark(Stamp),
+    /// The last trace that the host froze for, and for how many milliseconds it has been led.
+    Trace(TraceId, u64),
+    /// A variable is born in the host's last trace, unless this says that it was an earlier one.
+    Born(VarId, TraceId),
+    /// Enrols or retires a session that may hold references.
+    Holder(SessionId, Option<Holder>),
+    /// Keeps a variable until the host has been led for this many milliseconds.
+    Export(VarId, Option<u64>),
+    /// Makes these dormant, as one bundle.
+    Sleep(Vec<VarId>),
+    Wake(Vec<VarId>),
+    /// Deletes these, whether live or dormant.
+    Free(Vec<VarId>),
 }
 
 /// What a host remembers of a transaction.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::host::{FromHost, ToHost};
-use crate::{ClusterMap, HostId, TxId, replica};
+use crate::{ClusterMap, HostId, TxId, reclaim, replica};
 
 /// May be lost, delayed or reordered, but is never delivered twice.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -18,4 +18,5 @@ pub enum PeerMessage {
     Map(Arc<ClusterMap>),
     /// The sender cannot reach all these participants, so will the receiver find out the outcome?
     Recover(TxId, Vec<HostId>),
+    Reclaim(reclaim::Message),
 }

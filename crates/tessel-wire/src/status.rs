@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::reclaim::Progress;
 use crate::{HostId, NodeId, Term};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -9,6 +10,8 @@ pub struct NodeStatus {
     pub node: NodeId,
     pub gateway: GatewayStatus,
     pub copies: Vec<CopyStatus>,
+    /// Only from the directory's leader.
+    pub reclaiming: Option<Progress>,
     /// The core leaves this at zero, for whoever runs it to fill in.
     pub process: ProcessStatus,
 }
@@ -38,6 +41,8 @@ pub struct CopyStatus {
     pub replica: ReplicaStatus,
     /// An array counts as one.
     pub variables: u64,
+    /// Not among `variables`.
+    pub dormant: u64,
     pub undecided: u64,
     /// Outcomes and fences remembered.
     pub outcomes: u64,

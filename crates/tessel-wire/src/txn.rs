@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::reclaim::Holder;
 use crate::{Key, Shape, Stamp, Term, Value, VarId};
 
 bitflags::bitflags! {
@@ -155,6 +156,28 @@ pub struct Share {
     pub writes: Vec<Write>,
 }
 
+impl Share {
+    /// The variables that it creates or stores references to.
+    pub fn refs(&self) -> impl Iterator<Item = VarId> {
+        let created =
+            self.creates.iter().flat_map(|(var, shape)| [var].into_iter().chain(shape.refs()));
+        let stored = self.writes.iter().flat_map(|write| match write {
+            Write::Set(_, value) | Write::Put(_, value) => value.refs(),
+            Write::Add(..) | Write::Take(_) => &[],
+        });
+        created.chain(stored).copied()
+    }
+
+    /// The variables that it relies on or writes to.
+    pub fn touched(&self) -> impl Iterator<Item = VarId> {
+        let written = self.writes.iter().map(|write| match write {
+            Write::Set(key, _) | Write::Add(key, _) | Write::Take(key) => key.var,
+            Write::Put(var, _) => *var,
+        });
+        self.facts.iter().map(|fact| fact.key().var).chain(written)
+    }
+}
+
 /// A request to one host that changes no variable, and so may be repeated.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Query {
@@ -165,12 +188,18 @@ pub enum Query {
     /// As `Extend`, but answers only once all that this leader has shown is durable and it is known
     /// to lead still. It ends a transaction that writes nothing.
     Confirm { facts: Vec<Fact>, at: Stamp },
+    /// Logs that this holder may have references. Gets `Holds` once that is durable.
+    Enrol(Holder),
+    /// Keeps a variable for at least this many milliseconds. Gets `Holds` once that is durable.
+    Export(VarId, u64),
 }
 
 impl Query {
     pub fn at(&self) -> Stamp {
-        let (Self::Read { at, .. } | Self::Extend { at, .. } | Self::Confirm { at, .. }) = *self;
-        at
+        match *self {
+            Self::Read { at, .. } | Self::Extend { at, .. } | Self::Confirm { at, .. } => at,
+            Self::Enrol(_) | Self::Export(..) => Stamp::NEVER,
+        }
     }
 }
 

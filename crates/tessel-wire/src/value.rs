@@ -112,6 +112,13 @@ impl Content {
             Self::Count(count) => size_of_val(count),
         }
     }
+
+    pub fn refs(&self) -> &[VarId] {
+        match self {
+            Self::Value(value) => value.refs(),
+            Self::Count(_) => &[],
+        }
+    }
 }
 
 /// What a [`Key`](crate::Key) holds, and since when.
@@ -136,4 +143,13 @@ pub enum Shape {
     Queue {
         capacity: Option<i64>,
     },
+}
+
+impl Shape {
+    pub fn refs(&self) -> &[VarId] {
+        match self {
+            Self::One(content) | Self::Array { fill: content, .. } => content.refs(),
+            Self::Bag | Self::Queue { .. } => &[],
+        }
+    }
 }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::reclaim::{Holder, TraceId, Why};
 use crate::status::NodeStatus;
 use crate::*;
 
@@ -50,6 +51,19 @@ pub enum Request {
     /// An operator's order that this node's copy of `host` stop waiting to hear from `gone`.
     /// Gets `Status`.
     Override { host: HostId, gone: NodeId },
+    /// Changes what the worker holds. Each connection starts with nothing.
+    Holds { taken: Vec<VarId>, dropped: Vec<VarId> },
+    /// Says who the worker is, once this connection has been told of all that it holds.
+    Attach(Holder),
+    /// Answers a [`Response::RollCall`].
+    Here(TraceId),
+    /// The session is over, and holds nothing.
+    Goodbye,
+    /// Gets `Why`, and takes no hold.
+    Why(VarId),
+    /// An operator's word that the unheard workers of this machine will never be back.
+    /// Gets `Status`.
+    Condemn(String),
 }
 
 /// An attempt that has retried.
@@ -110,6 +124,9 @@ pub enum Response {
     Status(Box<NodeStatus>),
     /// The request breaks a rule or a limit, and nothing was done about it.
     Invalid(String),
+    /// Unprompted: the gateway has missed a trace, and asks whether the worker is still here.
+    RollCall(TraceId),
+    Why(Box<Why>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -122,6 +139,8 @@ pub struct Welcome {
     pub name_hosts: Vec<HostId>,
     /// A few other nodes' addresses, to try if this one goes away.
     pub fallbacks: Vec<String>,
+    /// How often a worker that holds references is to say which it has dropped.
+    pub heartbeat_ms: u64,
 }
 
 /// Why an attempt runs.

@@ -136,6 +136,8 @@ impl Tessel {
         fn lookup<H: Handle>(name: &str) -> Result<H>;
         fn wait_for<H: Handle>(name: &str) -> Result<H>;
         fn names(prefix: &str) -> Result<Vec<(String, AnyHandle)>>;
+        fn export(handle: &impl Handle, life: Duration) -> Result<String>;
+        fn import<H: Handle>(text: &str) -> Result<H>;
         fn hosts() -> Result<Vec<HostId>>;
         fn map() -> Result<Arc<ClusterMap>>;
         fn status() -> Result<NodeStatus>;

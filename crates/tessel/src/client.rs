@@ -15,6 +15,7 @@ use tessel_wire::{ClusterId, ClusterMap, HostId, NodeId};
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
+use crate::handle::holding::Listed;
 use crate::link::{self, Link, Routes};
 use crate::{
     Addresses, AnyHandle, Attempt, DoubtId, Error, Failure, Id, NodeOptions, Outcome, Result, Tx,
@@ -40,6 +41,7 @@ struct Session {
     welcome: Arc<Welcome>,
     task: JoinHandle<()>,
     node: Option<Arc<Node>>,
+    _listed: Listed,
 }
 
 impl Drop for Session {
@@ -73,7 +75,7 @@ impl Tessel {
     }
 
     /// Gives up this clone. If it is the last, ends the connection, and stops this program's node
-    /// if it has one.
+    /// if it has one. The handles that came through it no longer keep their variables.
     ///
     /// Dropping does the same, but does not wait to be heard, so hosts may go on remembering the
     /// outcomes of the last few commits.
@@ -95,7 +97,11 @@ impl Tessel {
         let task = scopeguard::guard(task, |task| task.abort());
         let welcome = link.worker.ready().await.map_err(Error::from_core)?;
         let task = scopeguard::ScopeGuard::into_inner(task);
-        Ok(Self { home: welcome.home, session: Arc::new(Session { link, welcome, task, node }) })
+        let _listed = Listed::new(welcome.cluster, &link.worker);
+        Ok(Self {
+            home: welcome.home,
+            session: Arc::new(Session { link, welcome, task, node, _listed }),
+        })
     }
 
     pub(crate) fn link(&self) -> &Arc<Link> {
@@ -235,9 +241,10 @@ impl Tessel {
         self.link().address()
     }
 
-    /// The handle for a printed id. Whether there is such a variable is found out by using it.
+    /// The handle for a printed id. Whether there is such a variable is found out by using it:
+    /// the handle keeps one that is still reachable, but comes too late for one that is not.
     pub fn handle(&self, id: Id) -> Result<AnyHandle> {
-        Ok(AnyHandle::new(self.cluster(), id))
+        Ok(AnyHandle::new(self.cluster(), id, self.worker()))
     }
 
     /// The hosts that variables can be created on.

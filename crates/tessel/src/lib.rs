@@ -70,6 +70,16 @@
 //! | [`TQueue`] | push, pop, peek, len | both pop |
 //! | [`TArray`] | millions of variables or counters | as for the element |
 //!
+//! # How long a variable lasts
+//!
+//! For as long as it can be reached from a name, or from a handle in a live process, through any
+//! chain of values. Within a minute or so of the last way to it going, it is deleted. There is
+//! nothing to call: dropping handles is enough, cycles included, and so is exiting or crashing.
+//!
+//! A handle counts while the connection that it came through is open, and while its process is
+//! paused or cut off. An [`Id`], or a handle inside a [`Dynamic`] or in bytes of your own, keeps
+//! nothing: to pass a reference outside Tessel, [`export`](Tessel::export) it.
+//!
 //! # When things fail
 //!
 //! A fault may cost time, but never a right answer. An [`Error`] always means that nothing was
@@ -79,6 +89,7 @@
 pub mod blocking;
 mod client;
 mod error;
+mod export;
 mod handle;
 mod kinds;
 mod link;

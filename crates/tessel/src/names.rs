@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use tessel_wire::{Key, Value, VarId};
 
-use crate::{AnyHandle, Attempt, Error, Handle, Id, Kind, Result, Tessel, Tx, value};
+use crate::{AnyHandle, Attempt, Error, Handle, Id, Kind, Result, Tessel, Tx};
 
 const BUCKETS: u64 = VarId::ROOT_LEN;
 const NAME_BYTES: usize = 1024;
@@ -60,7 +60,7 @@ impl Tx {
         let mut names = Bucket::new();
         for (value, key) in self.core.read_many(&keys).await?.iter().zip(keys) {
             names.extend(
-                decode(value, key)?.into_iter().filter(|(name, _)| name.starts_with(prefix)),
+                decode(self, value, key)?.into_iter().filter(|(name, _)| name.starts_with(prefix)),
             );
         }
         Ok(names.into_iter().collect())
@@ -75,7 +75,7 @@ impl Tx {
             return Err(Error::Invalid(format!("a name has 1 to {NAME_BYTES} bytes")).into());
         }
         let key = self.bucket_key(u64::from(crc32fast::hash(name.as_bytes())) % BUCKETS);
-        Ok((key, decode(&self.core.read(key).await?, key)?))
+        Ok((key, decode(self, &self.core.read(key).await?, key)?))
     }
 
     fn bucket_key(&self, number: u64) -> Key {
@@ -84,11 +84,11 @@ impl Tx {
     }
 }
 
-fn decode(value: &Value, key: Key) -> Result<Bucket> {
+fn decode(tx: &Tx, value: &Value, key: Key) -> Result<Bucket> {
     if value.bytes().is_empty() {
         return Ok(Bucket::new());
     }
-    value::decode(value, Id { kind: Kind::Var, var: key.var, extent: key.index })
+    tx.decode(value, Id { kind: Kind::Var, var: key.var, extent: key.index })
 }
 
 /// Each of these is a transaction of its own, around the [`Tx`] method of the same name.

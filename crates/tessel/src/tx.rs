@@ -7,10 +7,12 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tessel_core::worker;
 use tessel_wire::worker::{Reason, Welcome};
 use tessel_wire::{HostId, Shape, Value};
 
+use crate::handle::holding;
 use crate::{AnyHandle, Attempt, Element, Error, Handle, Id, Kind, Result, value};
 
 /// One attempt at a transaction, lent to its body by [`atomically`](crate::Tessel::atomically).
@@ -151,12 +153,21 @@ impl Tx {
         value::encode(value, self.welcome.cluster)
     }
 
+    /// Decodes a value that was found in `id`. This connection holds the handles in it.
+    pub(crate) fn decode<T: DeserializeOwned>(&self, value: &Value, id: Id) -> Result<T> {
+        match value.refs() {
+            [] => value::decode(value, id),
+            _ => holding::decoding_for(self.core.worker(), || value::decode(value, id)),
+        }
+    }
+
     pub(crate) fn create<H: Handle>(&self, kind: Kind, extent: u64, shape: Shape) -> Attempt<H> {
         if self.home == HostId::DIRECTORY {
             return Err(Error::Invalid("the directory holds no variables".into()).into());
         }
         let var = self.core.create(self.home, shape)?;
-        Ok(AnyHandle::new(self.welcome.cluster, Id { kind, var, extent }).cast()?)
+        Ok(AnyHandle::new(self.welcome.cluster, Id { kind, var, extent }, self.core.worker())
+            .cast()?)
     }
 }
 

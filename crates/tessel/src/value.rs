@@ -137,7 +137,7 @@ mod tests {
     const CLUSTER: ClusterId = ClusterId(0x0102_0304_0506_0708);
 
     fn handle() -> AnyHandle {
-        AnyHandle::new(CLUSTER, "queue:2.a1a2a3a4a5a6a7a8.7:300".parse().unwrap())
+        AnyHandle::unheld(CLUSTER, "queue:2.a1a2a3a4a5a6a7a8.7:300".parse().unwrap())
     }
 
     fn dynamic() -> impl Strategy<Value = Dynamic> {

@@ -4,6 +4,7 @@
 
 mod problems;
 
+use std::collections::BTreeMap;
 use std::io;
 
 use anyhow::Result;
@@ -14,6 +15,7 @@ use tessel_wire::{HostId, NodeId};
 
 use crate::client::Client;
 use crate::output::{counted, listed, say, table};
+use crate::why::holder_json;
 
 #[derive(clap::Args)]
 pub struct Status {
@@ -37,10 +39,14 @@ fn print_words(survey: &Survey) -> io::Result<()> {
     };
     let running = survey.nodes.values().flatten().count();
     say(format_args!(
-        "Cluster {} {verdict}: {running} of {} up, {}.\n",
+        "Cluster {} {verdict}: {running} of {} up, {}{}.\n",
         survey.map.cluster,
         counted(survey.nodes.len() as u64, "node"),
         counted(survey.live_variables(), "live variable"),
+        match survey.dormant_variables() {
+            0 => String::new(),
+            dormant => format!(" and {dormant} dormant"),
+        },
     ))?;
     let heading = "node\taddress\tstate\tworkers\tparked\tcommits\tconflicts".to_owned();
     table([heading].into_iter().chain(survey.nodes.keys().map(|&node| node_row(survey, node))))?;
@@ -49,7 +55,23 @@ fn print_words(survey: &Survey) -> io::Result<()> {
     table(
         [heading].into_iter().chain(survey.map.hosts.keys().map(|&host| host_row(survey, host))),
     )?;
-    problems.iter().try_for_each(|problem| say(format_args!("\n{problem}")))
+    problems.iter().chain(&unheard(survey)).try_for_each(|line| say(format_args!("\n{line}")))
+}
+
+/// A paused worker is no fault of the cluster's, so these are not problems.
+fn unheard(survey: &Survey) -> Vec<String> {
+    let mut machines = BTreeMap::<_, u64>::new();
+    for holder in survey.reclaiming().iter().flat_map(|progress| &progress.unheard) {
+        *machines.entry(&holder.process.machine).or_default() += 1;
+    }
+    let line = |(machine, count)| {
+        format!(
+            "At the last trace, {machine} had {}. What they may hold is kept, on disk, until they \
+             are back or proven gone. If the machine is gone for good, see `tessel gone {machine}`.",
+            counted(count, "unheard worker")
+        )
+    };
+    machines.into_iter().map(line).collect()
 }
 
 fn node_row(survey: &Survey, node: NodeId) -> String {
@@ -82,8 +104,14 @@ fn to_json(survey: &Survey) -> Value {
         "healthy": problems.is_empty(),
         "served": survey.is_served(),
         "live_variables": survey.live_variables(),
-        // Every variable stays in memory.
-        "dormant_variables": 0,
+        "dormant_variables": survey.dormant_variables(),
+        "reclaiming": survey.reclaiming().map(|progress| json!({
+            "traces_finished": progress.finished,
+            "traces_failed": progress.failed,
+            "last_trace_ms": progress.took_ms,
+            "absent_hosts": progress.absent_hosts,
+            "unheard_workers": progress.unheard.iter().map(holder_json).collect::<Value>(),
+        })),
         "problems": problems,
         "nodes": survey.nodes.keys().map(|&node| node_json(survey, node)).collect::<Value>(),
         "hosts": survey.map.hosts.keys().map(|&host| host_json(survey, host)).collect::<Value>(),
@@ -121,6 +149,7 @@ fn host_json(survey: &Survey, host: HostId) -> Value {
         "home": nodes[0],
         "leader": survey.leader(host),
         "variables": survey.variables(host),
+        "dormant": survey.dormant(host),
         "undecided": undecided(survey, host),
         "copies": copies.collect::<Value>(),
     })

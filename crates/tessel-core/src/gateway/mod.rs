@@ -8,6 +8,7 @@
 //! through another.
 
 mod check;
+mod holds;
 mod links;
 mod parks;
 mod pool;
@@ -23,6 +24,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use tessel_wire::host::{self, FromHost, Reply};
 use tessel_wire::peer::PeerMessage;
+use tessel_wire::reclaim::TraceId;
 use tessel_wire::status::GatewayStatus;
 use tessel_wire::worker::{FromWorker, Reason, Request, Response, ToWorker, Welcome};
 use tessel_wire::*;
@@ -36,6 +38,7 @@ use self::turns::Turns;
 use self::watches::Watches;
 use self::waves::{Ending, Waves};
 use crate::node::ConnId;
+use crate::reclaim::Holds;
 use crate::{Clock, Time, placement};
 
 /// How many other nodes a worker is told of.
@@ -55,6 +58,8 @@ struct Conn {
     /// Its requests that await a response.
     open: FxHashMap<RequestId, Open>,
     parked: usize,
+    /// The last roll call that it answered, or that came before it.
+    answered: TraceId,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -80,6 +85,7 @@ pub struct Gateway {
     parks: Parks,
     watches: Watches,
     waves: Waves,
+    pub(crate) holds: Holds,
     responses: Vec<(ConnId, ToWorker)>,
     commits: u64,
     conflicts: u64,
@@ -99,6 +105,7 @@ impl Gateway {
             parks: Parks::default(),
             watches: Watches::default(),
             waves: Waves::default(),
+            holds: Holds::default(),
             responses: Vec::new(),
             commits: 0,
             conflicts: 0,
@@ -117,7 +124,8 @@ impl Gateway {
 
     /// Welcomes a worker.
     pub fn handle_joined(&mut self, conn: ConnId, now: Time) {
-        self.conns.insert(conn, Conn { heard: now, ..Conn::default() });
+        self.conns
+            .insert(conn, Conn { heard: now, answered: self.holds.called(), ..Conn::default() });
         let map = self.map();
         let after = map.members.range(NodeId(self.node.0 + 1)..);
         let others = after.chain(map.members.range(..self.node)).map(|(_, member)| member);
@@ -128,6 +136,7 @@ impl Gateway {
             home: placement::home_host(self.node),
             name_hosts: map.name_hosts.clone(),
             fallbacks: fallbacks.map(|member| member.address.clone()).collect(),
+            heartbeat_ms: self.holds.pace.heartbeat().as_millis() as u64,
         };
         self.respond(conn, RequestId::default(), Response::Welcome(Box::new(welcome)), now);
     }
@@ -144,13 +153,17 @@ impl Gateway {
         for ticket in self.waves.of(conn) {
             self.end_rerun(ticket, Ending::Left, now);
         }
-        self.conns.remove(&conn);
+        if let Some(Conn { heard, .. }) = self.conns.remove(&conn) {
+            self.holds.close(conn, heard);
+        }
     }
 
     /// Takes in a worker's request. Those about the node itself are the node's to answer.
     pub fn handle_worker(&mut self, conn: ConnId, message: FromWorker, now: Time) {
         let caller = Caller { conn, id: message.id };
-        let Some(state) = self.conns.get_mut(&conn) else { return };
+        let Some(state) = self.conns.get_mut(&conn) else {
+            return self.handle_forgotten(message, now);
+        };
         state.heard = now;
         if let Err(complaint) = check::request(state, &message) {
             return self.respond(conn, message.id, Response::Invalid(complaint.into()), now);
@@ -185,7 +198,15 @@ impl Gateway {
             Request::Release(receipt) => self.release(receipt, now),
             Request::Ping => self.respond(conn, message.id, Response::Pong, now),
             Request::Map => self.respond(conn, message.id, Response::Map(self.map().clone()), now),
-            Request::Alive | Request::Status | Request::Override { .. } => {}
+            Request::Holds { taken, dropped } => self.holds.change(conn, taken, dropped),
+            Request::Attach(holder) => self.holds.attach(conn, holder),
+            Request::Here(trace) => state.answered = trace,
+            Request::Goodbye => self.holds.goodbye(conn),
+            Request::Alive
+            | Request::Status
+            | Request::Override { .. }
+            | Request::Why(_)
+            | Request::Condemn(_) => {}
         }
     }
 

@@ -14,12 +14,13 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use tessel_wire::host::Change;
 use tessel_wire::worker::{self, Reason, Response};
-use tessel_wire::{HostId, Key, Query, Term, Ticket};
+use tessel_wire::{HostId, Key, Query, Term, Ticket, VarId};
 
 use super::watches::{Crowd, Due};
 use super::waves::{Cause, Ending};
 use super::{Caller, Gateway, Open};
 use crate::Time;
+use crate::node::ConnId;
 
 /// Deadlines are rounded down to this, so that the parks that share one can share their reads.
 const GRID: Duration = Duration::from_millis(50);
@@ -57,6 +58,12 @@ pub struct Parks {
 impl Parks {
     pub fn len(&self) -> usize {
         self.parks.len()
+    }
+
+    /// The connection of each call that is parked on some part of `var`.
+    pub fn on(&self, var: VarId) -> impl Iterator<Item = ConnId> {
+        let is_on = move |park: &&Park| park.crowds.iter().any(|crowd| crowd.key.var == var);
+        self.parks.values().filter(is_on).map(|park| park.caller.conn)
     }
 
     pub fn next_timer(&self) -> Time {

@@ -106,7 +106,8 @@ impl Gateway {
             return self.resolve(Some(caller), id, hosts, now);
         }
         let call = Some(ticket);
-        let proposal = |(_, share)| Proposal { id, ticket, hosts: hosts.clone(), share };
+        let trace = self.holds.vouch(self.conns[&caller.conn].answered);
+        let proposal = |(_, share)| Proposal { id, ticket, hosts: hosts.clone(), share, trace };
         let phase =
             Phase::Held { proposals: shares.into_iter().map(proposal).collect(), since: now };
         self.rounds
@@ -157,6 +158,10 @@ impl Gateway {
             Vote::Committed(stamp) => self.succeed(id, stamp, now),
             Vote::No(refusal) => {
                 self.fail(id, Some(Decision::Refused), Response::Refused(refusal), now)
+            }
+            Vote::Behind(trace) => {
+                self.catch_up(trace, now);
+                self.fail(id, Some(Decision::Refused), Response::Refused(Refusal::Conflict), now)
             }
             Vote::Absent => {
                 self.fail(id, Some(Decision::Absent), Response::Refused(Refusal::Conflict), now)
@@ -220,7 +225,8 @@ impl Gateway {
         let down: Vec<_> =
             round.hosts.iter().filter(|&&host| !self.links.is_sound(host, now)).collect();
         if down.is_empty() {
-            let send = |(proposal, &host)| {
+            let send = |(proposal, &host): (Proposal, _)| {
+                self.holds.note_sent(host, &proposal.share);
                 self.links.ask(host, Request::Commit(Arc::new(proposal)), Purpose::Vote(id), now)
             };
             round.requests = proposals.drain(..).zip(&round.hosts).map(send).collect();

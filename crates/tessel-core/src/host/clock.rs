@@ -44,6 +44,11 @@ impl HostClock {
         self.first
     }
 
+    /// No version is above this.
+    pub fn last(&self) -> Stamp {
+        self.stamp
+    }
+
     pub fn pace(&self, now: Time) -> Stamp {
         self.pace.read(now)
     }

@@ -14,7 +14,7 @@ use tessel_wire::*;
 use super::claims::{self, Claim, View};
 use super::escrow::{self, Verdict};
 use super::lines::Wait;
-use super::{Asker, Leader, Step};
+use super::{Asker, Leader, Step, reclaim};
 use crate::Time;
 use crate::rules::Rule;
 
@@ -45,6 +45,10 @@ impl Leader {
         arrived: Time,
         step: &mut Step,
     ) -> Result<(), Wait> {
+        if reclaim::is_behind(proposal, step) {
+            self.outbox.now(asker, Reply::Vote(Vote::Behind(step.state().trace())));
+            return Ok(());
+        }
         let patient = step.now < arrived + PATIENCE && !is_prepare(proposal);
         let no = |refusal| Reply::Vote(Vote::No(refusal));
         match self.admit(proposal, patient, step) {
@@ -166,6 +170,9 @@ impl Leader {
         let version = stamp.max(self.clock.first());
         for (var, shape) in &proposal.share.creates {
             step.overlay.edit(Edit::Create(*var, shape.clone(), version));
+            if proposal.trace < step.state().trace() {
+                step.overlay.edit(Edit::Born(*var, proposal.trace));
+            }
         }
         let mut changed = Vec::new();
         for write in &proposal.share.writes {

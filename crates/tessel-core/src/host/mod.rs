@@ -21,6 +21,7 @@ mod offers;
 mod outbox;
 mod outcome;
 mod read;
+mod reclaim;
 #[cfg(test)]
 mod tests;
 mod vote;
@@ -99,6 +100,8 @@ pub struct Leader {
     outbox: Outbox,
     recover_at: Time,
     sweep_fences_at: Time,
+    /// When the host's time under a leader was last logged.
+    aged: Time,
     messages: u64,
 }
 
@@ -119,6 +122,7 @@ impl Leader {
             outbox: Outbox::new(round),
             recover_at: Time::NEVER,
             sweep_fences_at: step.now,
+            aged: step.now,
             messages: 0,
         };
         leader.inherit(step);

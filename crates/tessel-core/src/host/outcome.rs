@@ -26,7 +26,7 @@ const FENCE_LIFE: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug)]
 pub struct Undecided {
-    proposal: Arc<Proposal>,
+    pub proposal: Arc<Proposal>,
     pub claims: Vec<Claim>,
     /// The stamp that this leader has proposed, if its yes has left.
     pub vote: Option<Stamp>,

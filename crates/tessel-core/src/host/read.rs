@@ -39,6 +39,9 @@ impl Leader {
         match (query, &answer) {
             (_, Answer::Conflict) => self.outbox.now(asker, Reply::Answer(answer)),
             (Query::Confirm { .. }, _) => self.confirm(asker, Reply::Answer(answer), step),
+            (Query::Enrol(_) | Query::Export(..), _) => {
+                self.outbox.when_durable(asker, Reply::Answer(answer), step)
+            }
             _ if self.clock.is_under_ceiling() => self.outbox.now(asker, Reply::Answer(answer)),
             _ => self.outbox.when_durable(asker, Reply::Answer(answer), step),
         }
@@ -90,6 +93,8 @@ impl Leader {
                 }
                 Ok(Answer::Holds { clock: self.clock.show(step).max(at), term })
             }
+            Query::Enrol(ref holder) => Ok(self.enrol(holder, step)),
+            Query::Export(var, life_ms) => Ok(self.export(var, life_ms, step)),
         }
     }
 
@@ -132,8 +137,10 @@ impl Leader {
             // The commit that creates it may be undecided here, though its maker has been answered.
             let head = ask.key.var.head();
             wait_if(self.lines.is_marked_against(head, Access::READ), head)?;
-            let (version, since) = (Stamp::NEVER, Stamp::NEVER);
-            return Ok(Seen { found: Found::Missing, version, since, durable: true });
+            // It may have been there until the last sweep, which the clock is past.
+            let since =
+                if Rule::MissingSinceSweep.kept() { self.clock.last() } else { Stamp::NEVER };
+            return Ok(Seen { found: Found::Missing, version: Stamp::NEVER, since, durable: true });
         };
         let durable = self.clock.is_durable(cell.version);
         let seen = |found, since| Ok(Seen { found, version: cell.version, since, durable });

@@ -13,7 +13,7 @@ use tessel_wire::host::{Proposal, Reply};
 use tessel_wire::{Key, Query, Ticket};
 
 use super::lines::Wait;
-use super::{Asker, Leader, Step, commit};
+use super::{Asker, Leader, Step, commit, reclaim};
 use crate::Time;
 
 /// How often the queries that have waited this long for a mark are handed back. A gateway does not
@@ -150,6 +150,7 @@ impl Leader {
         arrived: Time,
         step: &mut Step,
     ) -> Option<Wait> {
+        reclaim::rouse(&work, step);
         let wait = match &work {
             Work::Query(ticket, query) => self.query(asker, *ticket, query, arrived, step).err()?,
             Work::Commit(proposal) => self.commit(asker, proposal, arrived, step).err()?,

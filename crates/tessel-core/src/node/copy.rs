@@ -1,5 +1,7 @@
 //! A node's copy of one host: a replica always, and a leader for as long as Raft says so.
 
+use std::time::Duration;
+
 use tessel_wire::host::{Reply, ToHost};
 use tessel_wire::log::Outcome;
 use tessel_wire::status::CopyStatus;
@@ -7,8 +9,14 @@ use tessel_wire::{HostId, NodeId};
 
 use super::{Effect, bounce};
 use crate::Time;
+use crate::disk::{DiskEvent, DiskJob};
 use crate::host::{Leader, Output, Step};
 use crate::replica::{Lead, Replica};
+
+/// Once this much has been deleted, a snapshot gives the disk's space back.
+const FREED_BYTES: usize = 32 << 20;
+/// It waits this long, for the sweep to end.
+const SHRINK_AFTER: Duration = Duration::from_secs(5);
 
 pub struct HostCopy {
     host: HostId,
@@ -16,11 +24,19 @@ pub struct HostCopy {
     leader: Option<Leader>,
     /// The last round of the lead check. The numbers go on from one leader to the next.
     round: u64,
+    shrink_at: Time,
 }
 
 impl HostCopy {
     pub fn new(host: HostId, replica: Replica) -> Self {
-        Self { host, replica, leader: None, round: 0 }
+        Self { host, replica, leader: None, round: 0, shrink_at: Time::NEVER }
+    }
+
+    /// The leader and its state, if it is here and takes edits.
+    pub fn reign(&mut self, now: Time) -> Option<(&mut Leader, Step<'_>)> {
+        let lead = self.replica.lead();
+        let leader = self.leader.as_mut().filter(|leader| lead == Lead::Serving(leader.term()))?;
+        Some((leader, Step { overlay: self.replica.overlay_mut(), now }))
     }
 
     pub fn handle(&mut self, from: NodeId, message: ToHost, now: Time, out: &mut Vec<Output>) {
@@ -54,7 +70,12 @@ impl HostCopy {
             self.round = round;
             self.replica.check_lead(round);
         }
+        if self.shrink_at <= now {
+            self.shrink_at = Time::NEVER;
+            self.replica.handle_disk(DiskEvent::WantSnapshot(self.host), now);
+        }
         self.replica.poll(now, effects);
+        self.start_chores(now, effects);
         if self.follow_lead(now, out) {
             self.replica.poll(now, effects);
         }
@@ -65,9 +86,10 @@ impl HostCopy {
     }
 
     pub fn next_timer(&self) -> Time {
+        let timer = self.replica.next_timer().min(self.shrink_at);
         match (&self.leader, self.replica.lead()) {
-            (Some(leader), Lead::Serving(_)) => leader.next_timer().min(self.replica.next_timer()),
-            _ => self.replica.next_timer(),
+            (Some(leader), Lead::Serving(_)) => leader.next_timer().min(timer),
+            _ => timer,
         }
     }
 
@@ -79,10 +101,19 @@ impl HostCopy {
             host: self.host,
             replica: self.replica.status(),
             // The root array is the host's own, not a program's.
-            variables: state.variable_count().saturating_sub(1) as u64,
+            variables: state.heap().live_count().saturating_sub(1) as u64,
+            dormant: state.heap().dormant_count() as u64,
             undecided: undecided.count() as u64,
             outcomes: state.outcomes().len() as u64,
             leader: self.leader.as_ref().map(Leader::status),
+        }
+    }
+
+    fn start_chores(&mut self, now: Time, effects: &mut Vec<Effect>) {
+        let chores = self.replica.overlay_mut().chores();
+        effects.extend(chores.unshelved.drain(..).map(DiskJob::Shelve).map(Effect::Disk));
+        if chores.freed_bytes >= FREED_BYTES {
+            (chores.freed_bytes, self.shrink_at) = (0, now + SHRINK_AFTER);
         }
     }
 

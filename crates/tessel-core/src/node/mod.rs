@@ -12,16 +12,18 @@ use std::sync::Arc;
 
 use tessel_wire::host::{FromHost, Reply, ToHost};
 use tessel_wire::peer::PeerMessage;
+use tessel_wire::reclaim::Holder;
 use tessel_wire::status::NodeStatus;
 use tessel_wire::worker::{FromWorker, Request, Response, ToWorker};
-use tessel_wire::{Cell, ClusterMap, Content, HostId, NodeId, Stamp, Term, frame};
+use tessel_wire::{Cell, ClusterMap, Content, HostId, NodeId, SessionId, Stamp, Term, frame};
 
-use self::copy::HostCopy;
+pub(crate) use self::copy::HostCopy;
 use self::post::Post;
 use crate::Time;
 use crate::disk::{DiskEvent, DiskJob, Stored};
 use crate::gateway::{Gateway, Outgoing};
 use crate::host::Output;
+use crate::reclaim::{self, Pace, Reclaimer, Site};
 use crate::replica::Replica;
 use crate::state::Overlay;
 
@@ -48,6 +50,8 @@ pub enum Input {
     Disk(DiskEvent),
     /// A map that this process has just committed to the directory. The node passes it on.
     Map(Arc<ClusterMap>),
+    /// The process of an [`Effect::Suspect`] is certain not to exist any more.
+    Dead(SessionId),
 }
 
 /// Something for the driver to do.
@@ -59,6 +63,8 @@ pub enum Effect {
     Worker(ConnId, ToWorker),
     /// Start this work. A [`DiskJob::Map`] also brings the peers' addresses up to date.
     Disk(DiskJob),
+    /// Look for this process of this machine, and if it is gone for certain, say [`Input::Dead`].
+    Suspect(Holder),
 }
 
 /// See the [module](self).
@@ -67,6 +73,7 @@ pub struct Node {
     seed: u64,
     gateway: Gateway,
     copies: BTreeMap<HostId, HostCopy>,
+    reclaimer: Reclaimer,
     post: Post,
     /// The version of the map that was last read from a copy of the directory here.
     directory_version: Stamp,
@@ -81,10 +88,28 @@ impl Node {
     pub fn start(id: NodeId, map: Arc<ClusterMap>, stored: Stored, seed: u64, now: Time) -> Self {
         let gateway = Gateway::new(id, map, seed);
         let (copies, post, directory_version, from_leaders, from_gateway) = Default::default();
-        let mut node =
-            Self { id, seed, gateway, copies, post, directory_version, from_leaders, from_gateway };
+        let reclaimer = Reclaimer::new(id, seed);
+        let mut node = Self {
+            id,
+            seed,
+            gateway,
+            copies,
+            reclaimer,
+            post,
+            directory_version,
+            from_leaders,
+            from_gateway,
+        };
         node.start_copies(stored, now);
         node
+    }
+
+    /// Sets the pace of reclaiming, and names the machine whose processes the driver can look for.
+    #[must_use]
+    pub fn reclaiming(mut self, pace: Pace, machine: String) -> Self {
+        self.gateway.holds.pace = pace;
+        self.reclaimer.set_machine(machine);
+        self
     }
 
     /// Takes in one input.
@@ -94,7 +119,11 @@ impl Node {
             Input::Worker(conn, message) => self.handle_worker(conn, message, now),
             Input::WorkerLeft(conn) => self.gateway.handle_left(conn, now),
             Input::PeerLinked(peer) => self.post.send(peer, PeerMessage::Epoch(self.map().epoch)),
-            Input::Peer(from, message) => self.handle_peer(from, message, now),
+            Input::Peer(from, message) => {
+                self.reclaimer.note_contact(from);
+                self.handle_peer(from, message, now);
+            }
+            Input::Dead(session) => self.reclaimer.note_dead(session),
             Input::PeerLost(peer) => {
                 self.gateway.handle_peer_lost(peer, now);
                 self.copies.values_mut().for_each(|copy| copy.replica.handle_peer_lost(peer, now));
@@ -119,6 +148,8 @@ impl Node {
     /// Runs the timers that are due, and appends all that there is to do to `effects`.
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) {
         let first = effects.len();
+        let mut site = Site { gateway: &mut self.gateway, copies: &mut self.copies, now };
+        self.reclaimer.poll(&mut site, effects);
         // The gateway and the leaders here finish talking before the edits are cut into an entry.
         loop {
             self.copies.values_mut().for_each(|copy| copy.poll_leader(now, &mut self.from_leaders));
@@ -142,7 +173,8 @@ impl Node {
 
     /// When to poll again, if no input comes first.
     pub fn next_timer(&self) -> Time {
-        let copies = self.copies.values().map(HostCopy::next_timer);
+        let copies =
+            self.copies.values().map(HostCopy::next_timer).chain([self.reclaimer.next_timer()]);
         copies.fold(self.gateway.next_timer().min(self.post.next_timer()), Time::min)
     }
 
@@ -166,12 +198,19 @@ impl Node {
     /// A report for an operator.
     pub fn status(&self) -> NodeStatus {
         let copies = self.copies.values().map(HostCopy::status).collect();
-        NodeStatus { node: self.id, gateway: self.gateway.status(), copies, ..Default::default() }
+        let (gateway, reclaiming) = (self.gateway.status(), self.reclaimer.progress());
+        NodeStatus { node: self.id, gateway, copies, reclaiming, ..Default::default() }
     }
 
     fn handle_worker(&mut self, conn: ConnId, message: FromWorker, now: Time) {
         match message.request {
             Request::Status => {}
+            Request::Condemn(machine) => self.reclaimer.condemn(machine),
+            Request::Why(var) => {
+                let mut site = Site { gateway: &mut self.gateway, copies: &mut self.copies, now };
+                let why = Response::Why(Box::new(reclaim::why(var, &mut site)));
+                return self.gateway.respond(conn, message.id, why, now);
+            }
             Request::Override { host, gone } => {
                 self.copies.entry(host).and_modify(|copy| copy.replica.override_wait(gone, now));
             }
@@ -195,6 +234,7 @@ impl Node {
             PeerMessage::Epoch(_) => {}
             PeerMessage::Map(map) => self.adopt(map, now),
             PeerMessage::Recover(id, hosts) => self.gateway.recover(id, hosts, now),
+            PeerMessage::Reclaim(message) => self.reclaimer.handle(from, message),
         }
     }
 

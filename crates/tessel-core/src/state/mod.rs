@@ -3,36 +3,47 @@
 //! It changes only by [`Edit`]s and makes no decisions. A clone shares its memory with the
 //! original, so a snapshot is written from a clone while commits go on.
 
+mod dormant;
+mod heap;
 mod overlay;
 mod variable;
 
 use std::collections::BTreeSet;
 
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use imbl::OrdMap;
+use rustc_hash::FxHashMap;
 use tessel_wire::log::{Edit, Outcome};
-use tessel_wire::{Cell, Content, HostId, Key, NodeId, Shape, Stamp, TxId, Value, VarId};
+use tessel_wire::reclaim::{Holder, TraceId};
+use tessel_wire::{
+    Cell, Content, HostId, Key, NodeId, SessionId, Shape, Stamp, TxId, Value, VarId,
+};
 
+pub use dormant::{Bundle, Shelved};
+use heap::Place;
+pub use heap::{Chores, Heap, Scan};
 pub use overlay::{Overlay, Position};
 pub use variable::{Items, Variable};
-
-type Variables =
-    imbl::GenericHashMap<VarId, Variable, FxBuildHasher, imbl::shared_ptr::DefaultSharedPtr>;
 
 /// See the [module](self). The default is what a snapshot's edits are applied to.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct State {
-    variables: Variables,
+    variables: Heap,
     outcomes: FxHashMap<TxId, Outcome>,
     readers: BTreeSet<NodeId>,
     ceiling: Stamp,
     watermark: Stamp,
+    trace: TraceId,
+    led_ms: u64,
+    holders: OrdMap<SessionId, Holder>,
+    exports: OrdMap<VarId, u64>,
 }
 
 /// Takes back one edit.
 #[derive(Clone, Debug)]
 enum Undo {
     Edit(Edit),
-    Variable(VarId, Option<Variable>),
+    Create(VarId, Option<Place>),
+    Places(Vec<(VarId, Place)>),
     Nothing,
 }
 
@@ -46,14 +57,14 @@ impl State {
         state
     }
 
-    /// The variable, array, bag or queue with this id.
+    /// The variable, array, bag or queue with this id, unless it is dormant.
     pub fn variable(&self, var: VarId) -> Option<&Variable> {
-        self.variables.get(&var)
+        self.variables.live(var)
     }
 
-    /// How many variables there are. An array, bag or queue counts as one.
-    pub fn variable_count(&self) -> usize {
-        self.variables.len()
+    /// All the variables, live and dormant.
+    pub fn heap(&self) -> &Heap {
+        &self.variables
     }
 
     /// What `key` holds, unless it is an item or does not exist.
@@ -63,7 +74,12 @@ impl State {
 
     /// The version of a cell or an item; [`Stamp::NEVER`] if there is none.
     pub fn version(&self, key: Key) -> Stamp {
-        self.variable(key.var).map_or(Stamp::NEVER, |variable| variable.version(key.index))
+        match self.variable(key.var) {
+            Some(variable) => variable.version(key.index),
+            None => {
+                self.variables.dormant(key.var).map_or(Stamp::NEVER, |it| it.version(key.index))
+            }
+        }
     }
 
     /// What is remembered of a transaction.
@@ -91,6 +107,26 @@ impl State {
         self.watermark
     }
 
+    /// See [`Edit::Trace`].
+    pub fn trace(&self) -> TraceId {
+        self.trace
+    }
+
+    /// See [`Edit::Trace`].
+    pub fn led_ms(&self) -> u64 {
+        self.led_ms
+    }
+
+    /// See [`Edit::Holder`].
+    pub fn holders(&self) -> &OrdMap<SessionId, Holder> {
+        &self.holders
+    }
+
+    /// See [`Edit::Export`].
+    pub fn exports(&self) -> &OrdMap<VarId, u64> {
+        &self.exports
+    }
+
     /// Applies an edit for good. One that names no existing key does nothing.
     pub fn apply(&mut self, edit: Edit) {
         self.exchange(edit);
@@ -101,28 +137,29 @@ impl State {
         let outcomes = self.outcomes.into_iter().map(|(id, kept)| Edit::Outcome(id, Some(kept)));
         [Edit::Ceiling(self.ceiling), Edit::Watermark(self.watermark)]
             .into_iter()
+            .chain([Edit::Trace(self.trace, self.led_ms)])
+            .chain(self.holders.into_iter().map(|(id, holder)| Edit::Holder(id, Some(holder))))
+            .chain(self.exports.into_iter().map(|(var, until)| Edit::Export(var, Some(until))))
             .chain(self.readers.into_iter().map(|node| Edit::Reader(node, true)))
             .chain(outcomes)
-            .chain(self.variables.into_iter().flat_map(|(var, variable)| variable.into_edits(var)))
+            .chain(self.variables.into_edits())
     }
 
     fn exchange(&mut self, edit: Edit) -> Undo {
         use std::mem::replace;
         let inverse = match edit {
             Edit::Create(var, shape, stamp) => {
-                return Undo::Variable(
-                    var,
-                    self.variables.insert(var, Variable::new(shape, stamp)),
-                );
+                let old = self.variables.create(var, Variable::new(shape, stamp), self.trace);
+                return Undo::Create(var, old);
             }
-            Edit::Cell(key, cell) => (self.variables.get_mut(&key.var))
-                .and_then(|variable| variable.cell_mut(key.index))
-                .map(|old| Edit::Cell(key, replace(old, cell))),
-            Edit::Cells(first, mut cells) => self.variables.get_mut(&first.var).map(|variable| {
+            Edit::Cell(key, mut cell) => (self.variables.live_mut(key.var))
+                .and_then(|variable| variable.swap_cell(key.index, &mut cell))
+                .map(|()| Edit::Cell(key, cell)),
+            Edit::Cells(first, mut cells) => self.variables.live_mut(first.var).map(|variable| {
                 variable.swap_cells(first.index, &mut cells);
                 Edit::Cells(first, cells)
             }),
-            Edit::Item(key, value) => (self.variables.get_mut(&key.var))
+            Edit::Item(key, value) => (self.variables.live_mut(key.var))
                 .map(|variable| Edit::Item(key, variable.set_item(key.index, value))),
             Edit::Outcome(id, Some(new)) => Some(Edit::Outcome(id, self.outcomes.insert(id, new))),
             Edit::Outcome(id, None) => Some(Edit::Outcome(id, self.outcomes.remove(&id))),
@@ -130,6 +167,20 @@ impl State {
             Edit::Reader(node, false) => Some(Edit::Reader(node, self.readers.remove(&node))),
             Edit::Ceiling(new) => Some(Edit::Ceiling(replace(&mut self.ceiling, new))),
             Edit::Watermark(new) => Some(Edit::Watermark(replace(&mut self.watermark, new))),
+            Edit::Trace(trace, led_ms) => Some(Edit::Trace(
+                replace(&mut self.trace, trace),
+                replace(&mut self.led_ms, led_ms),
+            )),
+            Edit::Born(var, born) => {
+                self.variables.backdate(var, born).map(|old| Edit::Born(var, old))
+            }
+            Edit::Holder(id, Some(new)) => Some(Edit::Holder(id, self.holders.insert(id, new))),
+            Edit::Holder(id, None) => Some(Edit::Holder(id, self.holders.remove(&id))),
+            Edit::Export(var, Some(new)) => Some(Edit::Export(var, self.exports.insert(var, new))),
+            Edit::Export(var, None) => Some(Edit::Export(var, self.exports.remove(&var))),
+            Edit::Sleep(vars) => return Undo::Places(self.variables.sleep(vars)),
+            Edit::Wake(vars) => return Undo::Places(self.variables.wake(vars)),
+            Edit::Free(vars) => return Undo::Places(self.variables.free(vars)),
         };
         inverse.map_or(Undo::Nothing, Undo::Edit)
     }
@@ -137,8 +188,11 @@ impl State {
     fn undo(&mut self, undo: Undo) {
         match undo {
             Undo::Edit(inverse) => self.apply(inverse),
-            Undo::Variable(var, Some(old)) => drop(self.variables.insert(var, old)),
-            Undo::Variable(var, None) => drop(self.variables.remove(&var)),
+            Undo::Create(var, Some(old)) => self.variables.put(var, old),
+            Undo::Create(var, None) => drop(self.variables.take(var)),
+            Undo::Places(old) => {
+                old.into_iter().for_each(|(var, place)| self.variables.put(var, place))
+            }
             Undo::Nothing => {}
         }
     }

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use tessel_wire::frame;
 use tessel_wire::log::Edit;
 
-use super::{State, Undo};
+use super::{Chores, State, Undo};
 
 /// A count of the edits made through an overlay.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -95,6 +95,11 @@ impl Overlay {
     pub fn follow(&mut self, edit: Edit) {
         assert!(self.undo.is_empty(), "a copy rolls back before it follows");
         self.state.apply(edit);
+    }
+
+    /// What the edits so far have left for the disk to do.
+    pub fn chores(&mut self) -> &mut Chores {
+        &mut self.state.variables.chores
     }
 
     /// The state as of [`Self::durable`], for a snapshot.

@@ -27,6 +27,7 @@ pub struct Array {
     /// What the elements of an absent page hold.
     fill: Cell,
     pages: Vec<Option<Arc<[Cell]>>>,
+    refers: Refers,
 }
 
 /// A bag or a queue: a counter of its length, and items that are each a key of their own.
@@ -38,6 +39,18 @@ pub struct Items {
     pub head: Cell,
     /// By index, which is the head's version when the item was put, so the oldest comes first.
     pub items: OrdMap<u64, Value>,
+    refers: Refers,
+}
+
+/// Whether a reference has ever been written here. If not, a trace need not look inside.
+#[derive(Clone, Copy, Debug, Default)]
+struct Refers(bool);
+
+/// It is only a hint, on which copies may differ.
+impl PartialEq for Refers {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
 }
 
 impl Items {
@@ -55,11 +68,16 @@ impl Variable {
             Shape::Array { len, fill } => {
                 let len = len.min(limits::ARRAY_LEN);
                 let fill = Cell { version, content: fill };
-                Self::Array(Arc::new(Array { len, fill, pages: Vec::new() }))
+                Self::Array(Arc::new(Array { len, fill, pages: Vec::new(), refers: Refers(false) }))
             }
             Shape::Bag | Shape::Queue { .. } => {
                 let head = Cell { version, content: Content::Count(0) };
-                Self::Items(Arc::new(Items { shape, head, items: OrdMap::new() }))
+                Self::Items(Arc::new(Items {
+                    shape,
+                    head,
+                    items: OrdMap::new(),
+                    refers: Refers(false),
+                }))
             }
         }
     }
@@ -86,25 +104,66 @@ impl Variable {
         }
     }
 
-    pub(super) fn cell_mut(&mut self, index: u64) -> Option<&mut Cell> {
+    /// Shows `found` the references in a page or so of it, from `first` on. Says where to go on.
+    pub fn scan(&self, first: u64, mut found: impl FnMut(&[VarId])) -> Option<u64> {
+        match self {
+            Self::One(cell) => found(cell.content.refs()),
+            Self::Array(array) => {
+                let number = first as usize / PAGE_CELLS;
+                if number == 0 {
+                    found(array.fill.content.refs());
+                }
+                let page = array.pages.get(number).filter(|_| array.refers.0)?;
+                page.iter()
+                    .flat_map(|page| page.iter())
+                    .for_each(|cell| found(cell.content.refs()));
+                return Some(first + PAGE_CELLS as u64);
+            }
+            Self::Items(items) if items.refers.0 => {
+                let mut rest = items.items.range(first..);
+                rest.by_ref().take(PAGE_CELLS).for_each(|(_, value)| found(value.refs()));
+                return rest.next().map(|(&index, _)| index);
+            }
+            Self::Items(_) => {}
+        }
+        None
+    }
+
+    /// A quick guess at how many bytes it takes.
+    pub fn weight(&self) -> usize {
+        match self {
+            Self::One(cell) => size_of::<Cell>() + cell.content.weight(),
+            Self::Array(array) => array.pages.len() * PAGE_CELLS * size_of::<Cell>(),
+            Self::Items(items) => items
+                .items
+                .get_min()
+                .map_or(0, |(_, first)| items.items.len() * (size_of::<Cell>() + first.weight())),
+        }
+    }
+
+    pub(super) fn swap_cell(&mut self, index: u64, new: &mut Cell) -> Option<()> {
         self.cell(index)?;
-        Some(match self {
+        let old = match self {
             Self::One(cell) => cell,
             Self::Items(items) => &mut Arc::make_mut(items).head,
-            Self::Array(array) => Arc::make_mut(array).get_mut(index as usize),
-        })
+            Self::Array(array) => {
+                let array = Arc::make_mut(array);
+                array.refers.0 |= !new.content.refs().is_empty();
+                array.get_mut(index as usize)
+            }
+        };
+        std::mem::swap(old, new);
+        Some(())
     }
 
     pub(super) fn swap_cells(&mut self, first: u64, cells: &mut [Cell]) {
-        for (index, new) in (first..u64::MAX).zip(cells) {
-            let Some(old) = self.cell_mut(index) else { return };
-            std::mem::swap(old, new);
-        }
+        (first..u64::MAX).zip(cells).try_for_each(|(index, new)| self.swap_cell(index, new));
     }
 
     pub(super) fn set_item(&mut self, index: u64, value: Option<Value>) -> Option<Value> {
         let Self::Items(items) = self else { return None };
-        let items = &mut Arc::make_mut(items).items;
+        let Items { items, refers, .. } = Arc::make_mut(items);
+        refers.0 |= value.as_ref().is_some_and(|value| !value.refs().is_empty());
         match value {
             Some(value) => items.insert(index, value),
             None => items.remove(&index),
@@ -117,7 +176,7 @@ impl Variable {
                 Box::new(once(Edit::Create(var, Shape::One(cell.content), cell.version)))
             }
             Self::Array(array) => {
-                let Array { len, fill, pages } = Arc::unwrap_or_clone(array);
+                let Array { len, fill, pages, .. } = Arc::unwrap_or_clone(array);
                 let create =
                     Edit::Create(var, Shape::Array { len, fill: fill.content }, fill.version);
                 let written = (0..).step_by(PAGE_CELLS).zip(pages);
@@ -126,7 +185,7 @@ impl Variable {
                 Box::new(once(create).chain(runs.flatten()))
             }
             Self::Items(items) => {
-                let Items { shape, head, items } = Arc::unwrap_or_clone(items);
+                let Items { shape, head, items, .. } = Arc::unwrap_or_clone(items);
                 let start = [Edit::Create(var, shape, head.version), Edit::Cell(var.head(), head)];
                 let item = move |(index, value)| Edit::Item(var.at(index), Some(value));
                 Box::new(start.into_iter().chain(items.into_iter().map(item)))

@@ -8,7 +8,7 @@ use tessel_wire::{Bounds, Content, Key, Shape, Value, VarId, Want, limits};
 use super::changes::{Change, Changes};
 use super::error::check_size;
 use super::view::View;
-use super::{Error, Items, Stop};
+use super::{Error, Hold, Items, Stop};
 
 /// Why an operation did not complete.
 pub enum Halt {
@@ -33,6 +33,14 @@ const RETRY: Halt = Halt::Stop(Stop::Retry);
 pub struct Attempt {
     pub view: View,
     pub changes: Changes,
+    /// On whatever it has created, or read or written a reference to.
+    pub holds: Vec<Hold>,
+}
+
+impl Attempt {
+    pub fn is_holding(&self) -> bool {
+        !self.holds.is_empty()
+    }
 }
 
 /// Plain variables.

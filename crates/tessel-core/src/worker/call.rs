@@ -10,7 +10,7 @@ use std::pin::{Pin, pin};
 use std::task::Poll;
 
 use tessel_wire::worker::{Park, Reason, Request, Response};
-use tessel_wire::{Answer, Query, Refusal, Stamp};
+use tessel_wire::{Answer, HostId, Query, Refusal, Stamp};
 
 use super::attempt::Attempt;
 use super::fetch::Asks;
@@ -209,12 +209,14 @@ impl Call {
         if shares.is_empty() {
             return self.confirm(attempt).await;
         }
+        self.enrol(attempt, shares.keys().next().copied()).await?;
         for (host, facts) in attempt.view.facts() {
             shares.entry(host).or_default().facts = facts;
         }
         let id = self.worker.drive(|session, now| session.names.commit(attempt.view.start(), now));
         let (ticket, shares) = (self.turns().ticket, shares.into_iter().collect());
-        let pending = self.worker.submit(Request::Commit { id, ticket, shares })?;
+        let pending =
+            self.worker.submit(Request::Commit { id, ticket, shares }, attempt.is_holding())?;
         let response = self.commit.insert(pending).await;
         if let Some(doubt) = self.commit.take().and_then(Pending::give_up) {
             return Ok(Finish::InDoubt(doubt));
@@ -238,25 +240,39 @@ impl Call {
             Refusal::Overflow(key) => Error::Overflow(key),
         };
         // The body may have made the bad write only because what it read was stale.
-        match self.confirm_facts(&attempt.view, true).await? {
+        match self.confirm_facts(attempt, true).await? {
             Finish::Done => Err(error),
             rerun => Ok(rerun),
         }
     }
 
     async fn confirm(&mut self, attempt: &Attempt) -> Result<Finish, Error> {
-        // One answer came from one state, so only that state's durability is open to question.
-        self.confirm_facts(&attempt.view, !attempt.view.is_one_answer()).await
+        self.enrol(attempt, attempt.view.first_host()).await?;
+        // One answer came from one state, so only that state's durability is open to question,
+        // unless a reference in it may have been reclaimed on its way here.
+        let has_refs = attempt.is_holding() && Rule::RefsAreConfirmed.kept();
+        self.confirm_facts(attempt, has_refs || !attempt.view.is_one_answer()).await
     }
 
-    async fn confirm_facts(&mut self, view: &View, must_stand: bool) -> Result<Finish, Error> {
+    async fn enrol(&mut self, attempt: &Attempt, host: Option<HostId>) -> Result<(), Error> {
+        let Some(host) = host.filter(|_| attempt.is_holding()) else { return Ok(()) };
+        let &mut Turns { ticket, attempt, .. } = self.turns();
+        self.worker.enrol(host, ticket, attempt).await
+    }
+
+    async fn confirm_facts(
+        &mut self,
+        attempt: &Attempt,
+        must_stand: bool,
+    ) -> Result<Finish, Error> {
+        let (view, is_holding) = (&attempt.view, attempt.is_holding());
         let confirm = |(host, facts)| {
             let facts = if must_stand { facts } else { Vec::new() };
             (host, Query::Confirm { facts, at: view.start() })
         };
         let queries = view.facts().map(confirm).collect();
         let &mut Turns { ticket, attempt, .. } = self.turns();
-        let answers = self.worker.query(ticket, attempt, queries).await?;
+        let answers = self.worker.query(ticket, attempt, queries, is_holding).await?;
         Ok(if view.is_confirmed_by(&answers) { Finish::Done } else { Finish::Rerun })
     }
 

@@ -60,6 +60,11 @@ impl Tx {
             return self.with(|_| Err(Stop::Conflict));
         }
         new.append(&mut fetched.sightings);
+        for sighting in &new {
+            if let Found::Value(value) | Found::Item { value, .. } = &sighting.seen.found {
+                self.hold(value.refs());
+            }
+        }
         self.admit(new).await
     }
 
@@ -151,7 +156,7 @@ impl Tx {
             Ok((state.turns.ticket, state.turns.attempt))
         })?;
         let _waiting = Waiting(self);
-        Ok(self.worker().query(ticket, attempt, queries).await?)
+        Ok(self.worker().query(ticket, attempt, queries, false).await?)
     }
 
     /// Tells the session if, with these rounds over, the body runs with turns or loans to keep.

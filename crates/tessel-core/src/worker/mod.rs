@@ -18,6 +18,7 @@ mod doubt;
 mod error;
 mod fetch;
 mod forecast;
+mod holding;
 mod pending;
 mod session;
 #[cfg(test)]
@@ -29,6 +30,7 @@ mod view;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::Waker;
 
+use tessel_wire::reclaim::Process;
 use tessel_wire::worker::{FromWorker, Request, Response, ToWorker, Welcome};
 use tessel_wire::{Stamp, VarId};
 
@@ -36,6 +38,7 @@ pub use self::branch::Branch;
 pub use self::call::{Call, Finish, Outcome, as_body};
 pub use self::doubt::InDoubt;
 pub use self::error::{Error, Failure, Stop};
+pub use self::session::Hold;
 use self::session::Session;
 pub use self::tx::Tx;
 use crate::Time;
@@ -50,6 +53,9 @@ pub trait Driver: Send + Sync + 'static {
 
     /// Asks for calls to [`Worker::keep_alive`], from a thread that no body can block.
     fn wake_keeper(&self);
+
+    /// The process that the worker is in, so that a node can one day tell that it is gone.
+    fn process(&self) -> Process;
 }
 
 /// What the driver is to do after a poll.
@@ -82,6 +88,12 @@ impl Items {
 #[derive(Clone)]
 pub struct Worker(Arc<Shared>);
 
+impl PartialEq for Worker {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
 struct Shared {
     session: Mutex<Session>,
     driver: Arc<dyn Driver>,
@@ -92,7 +104,7 @@ impl Worker {
     /// A worker with no connection yet. Its identity comes from `seed`, which must be drawn at
     /// random each time a program starts.
     pub fn new(seed: u64, driver: Arc<dyn Driver>) -> Self {
-        let session = Mutex::new(Session::new(seed, driver.now()));
+        let session = Mutex::new(Session::new(seed, driver.process(), driver.now()));
         Self(Arc::new(Shared { session, driver }))
     }
 
@@ -112,7 +124,7 @@ impl Worker {
 
     /// Sends a request that is safe to repeat, and waits for its response.
     pub async fn request(&self, request: Request) -> Result<Response, Error> {
-        self.submit(request)?.await
+        self.submit(request, false)?.await
     }
 
     /// Waits for a commit's outcome: its stamp, or `None` if it was not applied and never will be.

@@ -21,9 +21,10 @@ pub struct Pending {
 }
 
 impl Worker {
-    pub(super) fn submit(&self, request: Request) -> Result<Pending, Error> {
+    /// `ends_holding` says that it commits or confirms an attempt that holds references.
+    pub(super) fn submit(&self, request: Request, ends_holding: bool) -> Result<Pending, Error> {
         check_size(frame::encoded_len(&request) + ID_BYTES, limits::TRANSACTION_BYTES)?;
-        let id = self.update(|session, _| session.submit(request))?;
+        let id = self.update(|session, _| session.submit(request, ends_holding))?;
         Ok(Pending { worker: self.clone(), id: Some(id) })
     }
 
@@ -33,11 +34,12 @@ impl Worker {
         ticket: Ticket,
         attempt: u32,
         queries: Vec<(HostId, Query)>,
+        ends_holding: bool,
     ) -> Result<Vec<Answer>, Error> {
         if queries.is_empty() {
             return Ok(Vec::new());
         }
-        match self.request(Request::Query { ticket, attempt, queries }).await? {
+        match self.submit(Request::Query { ticket, attempt, queries }, ends_holding)?.await? {
             Response::Answers(answers) => Ok(answers),
             _ => unreachable!("the session passes on only a response that suits"),
         }

@@ -85,6 +85,8 @@ impl Tx {
     /// Makes a variable, which exists once the transaction commits.
     pub fn create(&self, host: HostId, shape: Shape) -> Result<VarId, Stop> {
         let var = self.worker().session().names.variable(host);
+        self.hold(&[var]);
+        self.hold(shape.refs());
         self.with(|state| Ok(state.attempt.create(var, shape)?))?;
         Ok(var)
     }
@@ -101,6 +103,7 @@ impl Tx {
 
     /// Sets a plain variable.
     pub fn write(&self, key: Key, value: Value) -> Result<(), Stop> {
+        self.hold(value.refs());
         self.with(|state| Ok(state.attempt.write(key, value)?))
     }
 
@@ -126,11 +129,13 @@ impl Tx {
 
     /// Adds an item to a bag or an unbounded queue, without reading it.
     pub fn put(&self, items: Items, value: Value) -> Result<(), Stop> {
+        self.hold(value.refs());
         self.with(|state| Ok(state.attempt.put(items, value)?))
     }
 
     /// Adds an item to a queue made with this capacity. Retries while it is full.
     pub async fn put_bounded(&self, queue: VarId, capacity: i64, value: Value) -> Result<(), Stop> {
+        self.hold(value.refs());
         self.run(|attempt| attempt.put_bounded(queue, capacity, value.clone())).await
     }
 
@@ -167,7 +172,20 @@ impl Tx {
         Self(Arc::new(Shared { worker, reason, ticket, home, state: Mutex::new(Some(state)) }))
     }
 
-    pub(super) fn worker(&self) -> &Worker {
+    /// Holds these until the attempt has finished.
+    pub(super) fn hold(&self, vars: &[VarId]) {
+        if !vars.is_empty() {
+            let holds: Vec<_> = vars.iter().map(|&var| self.worker().hold(var)).collect();
+            // An attempt that is over has no need of them.
+            _ = self.with(|state| {
+                state.attempt.holds.extend(holds);
+                Ok(())
+            });
+        }
+    }
+
+    /// The session that it belongs to.
+    pub fn worker(&self) -> &Worker {
         &self.0.worker
     }
 

@@ -182,6 +182,10 @@ impl View {
         self.hosts.iter().map(|(&id, host)| (id, host.facts.iter().map(|fact| fact.0).collect()))
     }
 
+    pub fn first_host(&self) -> Option<HostId> {
+        self.hosts.keys().next().copied()
+    }
+
     /// Whether a host gave it all in one answer, and so from one state.
     pub fn is_one_answer(&self) -> bool {
         self.hosts.len() == 1 && !self.many_rounds

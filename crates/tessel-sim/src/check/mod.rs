@@ -1,12 +1,13 @@
 //! One checker for each promise.
 //!
-//! All but [`residue`] judge a [`History`]: what workers sent and got. Commit stamps are used only
+//! All but [`residue`] and half of [`reclaimed`] judge a [`History`]: what workers sent and got. Commit stamps are used only
 //! to guess at a serial order, which is then replayed on the [model](crate::model). A wrong stamp can
 //! therefore fail a sound run, but cannot pass an unsound one.
 
 pub mod consistent;
 pub mod order;
 pub mod progress;
+pub mod reclaimed;
 pub mod residue;
 pub mod saved;
 mod serial;
@@ -26,6 +27,8 @@ pub enum Promise {
     Consistent,
     /// P4: parked calls rerun in time, and never for nothing.
     Woken,
+    /// P5: what can be reached is kept, and nothing else is for long.
+    Reclaimed,
     /// P6: every call commits or parks, in a bounded number of attempts.
     Progress,
     /// A host's copies agree, and nothing is left behind.
@@ -59,6 +62,7 @@ pub fn judge(history: &History) -> Verdict {
     saved::outcomes_agree(history)?;
     let serial = Serial::replay(history)?;
     saved::errors_have_causes(history, &serial)?;
+    reclaimed::never_early(history, &serial)?;
     consistent::check(history, &serial)?;
     order::check(history, &serial)?;
     woken::never_for_nothing(history, &serial)?;

@@ -1,6 +1,4 @@
 //! Once all is quiet, a host's copies are equal and nothing is left behind.
-//!
-//! This is the one checker that looks inside the nodes.
 
 use tessel_wire::TxId;
 use tessel_wire::log::Outcome;

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use tessel_core::Time;
 use tessel_core::worker::{Error, Items};
-use tessel_wire::Stamp;
+use tessel_wire::{Stamp, VarId};
 
-use super::{Promise, Serial, Verdict};
+use super::{Promise, Serial, Verdict, reclaimed};
 use crate::history::{End, History};
 use crate::model::{self, Act, Thing};
 use crate::work::Step;
@@ -66,12 +67,14 @@ pub fn errors_have_causes(history: &History, serial: &Serial) -> Verdict {
     Ok(())
 }
 
-/// A body that looks at everything that any attempt touched, and changes nothing.
+/// A body that looks at everything that any attempt touched and is still reachable, and changes nothing.
 pub fn audit(history: &History, serial: &Serial) -> Vec<Step> {
     let mut keys: Vec<_> =
         history.attempts().flat_map(|(_, attempt)| model::keys(&attempt.ops, |_| true)).collect();
     keys.sort_unstable();
     keys.dedup();
+    let reachable = reclaimed::reachable(history, serial, Time::NEVER, Stamp::LIMIT);
+    keys.retain(|key| reachable.contains(&key.var) || key.var == VarId::root(key.host()));
     let (mut values, mut steps) = (Vec::new(), Vec::new());
     for key in keys {
         let drain = |items, len| [vec![Step::Len(items)], vec![Step::Pop(items); len]].concat();

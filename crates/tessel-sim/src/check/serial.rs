@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use tessel_core::Time;
-use tessel_wire::{Key, Stamp};
+use tessel_wire::{Key, Stamp, VarId};
 
 use super::{Promise, Verdict};
 use crate::history::{AttemptId, Commit, History};
@@ -59,6 +59,17 @@ impl<'a> Serial<'a> {
             Some(change) => Cow::Borrowed(&change.thing),
             None => Cow::Owned(Thing::at_first(key)),
         }
+    }
+
+    /// The hosts' root arrays that have been written to.
+    pub(super) fn roots(&self) -> impl Iterator<Item = VarId> {
+        self.changes.keys().map(|key| key.var).filter(|&var| var == VarId::root(var.host))
+    }
+
+    /// What `var` referred to at `stamp`.
+    pub(super) fn refs(&self, var: VarId, stamp: Stamp) -> impl Iterator<Item = VarId> {
+        let keys = self.changes.range(var.head()..=var.at(u64::MAX));
+        keys.flat_map(move |(&key, _)| self.at(key, stamp).refs())
     }
 
     /// One stamp for each state of the keys that an attempt read, as far as it could have seen

@@ -8,9 +8,10 @@ use futures_util::future::{LocalBoxFuture, join_all};
 use tessel_core::worker::{Error, Items, Stop, Tx};
 use tessel_wire::{Content, HostId, Key, Shape, Value, VarId};
 
+use super::pocket::Hand;
 use super::{Context, Step};
 use crate::history::AttemptId;
-use crate::model::{Act, Op, Thing};
+use crate::model::{self, Act, Op, Thing};
 
 /// Why a body stopped short.
 #[derive(Debug)]
@@ -36,6 +37,7 @@ pub struct Body<'a> {
     pub awaited: &'a RefCell<BTreeMap<Key, Value>>,
     /// How many fresh values it has made.
     pub made: Cell<u32>,
+    pub hand: &'a Hand,
 }
 
 impl Body<'_> {
@@ -73,6 +75,31 @@ impl Body<'_> {
                 [var, ..] => self.append(var.head()).await,
                 [] => Ok(()),
             },
+            Step::Name(key) => self.write(key, self.referring(self.created())),
+            Step::Make(host) => self
+                .create(host, Shape::One(Content::Value(self.fresh())))
+                .map(|var| self.keep(&[var])),
+            Step::Grab(key) => self.read(key).await.map(|value| self.keep(value.refs())),
+            Step::Visit(nth) => match self.handle(nth) {
+                Some(var) => self.read(var.head()).await.map(|value| self.keep(value.refs())),
+                None => Ok(()),
+            },
+            Step::Pass(nth, key) => self.write(key, self.referring(self.handle(nth))),
+            Step::Tie(nth, into) => self
+                .handle(into)
+                .map_or(Ok(()), |var| self.write(var.head(), self.referring(self.handle(nth)))),
+            Step::Post(nth, items) => {
+                let item = self.referring(self.handle(nth));
+                self.record(head(items), self.tx.put(items, item.clone()), |()| Act::Put(item))
+            }
+            Step::Collect(items) => {
+                let item = self.tx.pop(items).await.inspect(|item| self.keep(item.refs()));
+                self.record_or(head(items), item, Act::Pop, Act::Count(0))
+            }
+            Step::Discard(nth) => {
+                self.hand.dropped.borrow_mut().extend(self.handle(nth));
+                Ok(())
+            }
             Step::AwaitChange(key) => {
                 let value = self.read(key).await?;
                 self.check(*self.awaited.borrow_mut().entry(key).or_insert(value.clone()) != value)
@@ -124,6 +151,8 @@ impl Body<'_> {
     }
 
     async fn instead(&self, steps: &[Step]) -> Attempted {
+        // What the abandoned branch made will never exist.
+        self.hand.kept.take();
         self.note(Op::Undo);
         self.note(Op::Branch);
         self.run(steps).await
@@ -146,7 +175,11 @@ impl Body<'_> {
     }
 
     async fn read(&self, key: Key) -> Attempted<Value> {
-        let value = self.tx.read(key).await?;
+        let value = self.tx.read(key).await.inspect_err(|stop| {
+            if let Stop::Error(Error::NotFound(_)) = stop {
+                self.note(Op::On(key, Act::NotFound));
+            }
+        })?;
         self.note(Op::On(key, Act::Read(value.clone())));
         Ok(value)
     }
@@ -176,6 +209,27 @@ impl Body<'_> {
         self.check(stock >= amount)?;
         self.write(from, (stock - amount).to_string().as_bytes().into())?;
         self.write(to, (balance(to).await? + amount).to_string().as_bytes().into())
+    }
+
+    fn handle(&self, nth: usize) -> Option<VarId> {
+        self.context.pocket.borrow().lend(nth, self.hand)
+    }
+
+    fn keep(&self, vars: &[VarId]) {
+        self.hand
+            .kept
+            .borrow_mut()
+            .extend(vars.iter().map(|&var| (var, self.context.worker.hold(var))));
+    }
+
+    fn created(&self) -> Vec<VarId> {
+        let history = self.context.history.borrow();
+        let keys = model::keys(&history.attempt(self.id).ops, |act| matches!(act, Act::Create(_)));
+        keys.into_iter().filter(|key| key.index == 0).map(|key| key.var).collect()
+    }
+
+    fn referring(&self, vars: impl IntoIterator<Item = VarId>) -> Value {
+        Value::new(self.fresh().bytes(), vars.into_iter().collect())
     }
 
     /// A value that names its call, its attempt and its place there.

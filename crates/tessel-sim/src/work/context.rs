@@ -14,6 +14,7 @@ use tessel_core::worker::{Failure, InDoubt, Stop, Tx, Worker};
 
 use super::Step;
 use super::body::{Body, Halt};
+use super::pocket::{Hand, Pocket};
 use crate::history::{End, History};
 
 /// How a caller waits.
@@ -31,6 +32,7 @@ pub enum Patience {
 pub struct Context {
     pub worker: Worker,
     pub(super) history: Rc<RefCell<History>>,
+    pub(super) pocket: Rc<RefCell<Pocket>>,
     number: usize,
     alarms: Rc<RefCell<Alarms>>,
     cancelled: Rc<Cell<bool>>,
@@ -53,7 +55,14 @@ impl Drop for Alarm<'_> {
 
 impl Context {
     pub fn new(number: usize, worker: Worker, history: Rc<RefCell<History>>) -> Self {
-        Self { worker, history, number, alarms: Rc::default(), cancelled: Rc::default() }
+        Self {
+            worker,
+            history,
+            pocket: Rc::default(),
+            number,
+            alarms: Rc::default(),
+            cancelled: Rc::default(),
+        }
     }
 
     pub fn now(&self) -> Time {
@@ -106,9 +115,12 @@ impl Context {
         patience: Patience,
     ) -> Option<InDoubt> {
         let awaited = RefCell::default();
+        let hand = Hand { known: self.history.borrow().handles.len(), ..Hand::default() };
         let body = async |tx: &Tx| {
             let id = self.history.borrow_mut().begin_attempt(call, tx.ticket(), tx.reason());
-            let body = Body { context: self, tx, id, awaited: &awaited, made: Cell::new(0) };
+            _ = (hand.borrowed.take(), hand.kept.take(), hand.dropped.take());
+            let body =
+                Body { context: self, tx, id, awaited: &awaited, made: Cell::new(0), hand: &hand };
             let result = body.run(steps).await;
             if let Some(Stop::Retry) = tx.stopped() {
                 let now = self.now();
@@ -130,6 +142,9 @@ impl Context {
             Either::Left((outcome, _)) => ending(outcome.result),
             Either::Right(_) => (End::Abandoned, None),
         };
+        if end == End::Done {
+            self.pocket.borrow_mut().settle(&hand, self.number, &mut self.history.borrow_mut());
+        }
         self.history.borrow_mut().end_call(call, end);
         doubt
     }

@@ -23,6 +23,8 @@ pub enum Theme {
     BlindWrites,
     DependentReads,
     References,
+    /// Keeps handles, passes them on, ties them in cycles, and drops them.
+    Handles,
     Watching,
     Counters,
     /// A counter close to overflowing.
@@ -45,6 +47,7 @@ impl Theme {
         &[
             Appends, Skew, Transfers, Reads, BlindWrites, DependentReads, References, Watching,
             Counters, Brim, Bags, Queues, BoundedQueues, Joins, Branches, Failures, SlowBodies, Long,
+            Handles, Handles, Handles,
         ]
     };
 }
@@ -196,6 +199,7 @@ impl Mix {
             }
             Theme::References if dice.chance(0.4) => vec![Step::Link(link, dice.pick(&self.hosts))],
             Theme::References => vec![Step::Follow(link)],
+            Theme::Handles => self.handling(link, dice),
             Theme::Watching if dice.chance(if self.plan.tasks > 4 { 0.8 } else { 0.3 }) => {
                 vec![Step::AwaitChange(list)]
             }
@@ -249,6 +253,20 @@ impl Mix {
             7 => Step::Len(items),
             8 | 9 => Step::Put(items),
             _ => Step::Pop(items),
+        }
+    }
+
+    fn handling(&self, link: Key, dice: &mut Dice) -> Vec<Step> {
+        let (nth, other, bag) = (dice.below(8), dice.below(8), Items::Bag(dice.pick(&self.bags)));
+        match dice.below(12) {
+            0..3 => vec![Step::Make(dice.pick(&self.hosts))],
+            3 => vec![Step::Grab(link)],
+            4 => vec![Step::Grab(link), Step::Set(link)],
+            5 | 6 => vec![Step::Pass(nth, link), Step::Discard(nth)],
+            7 => vec![Step::Tie(nth, other), Step::Tie(other, nth), Step::Discard(nth)],
+            8 => vec![Step::Post(nth, bag), Step::Discard(nth)],
+            9 => perhaps_waiting(Step::Collect(bag), dice),
+            _ => vec![Step::Visit(nth)],
         }
     }
 

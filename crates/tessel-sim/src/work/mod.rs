@@ -3,6 +3,7 @@
 mod body;
 mod context;
 mod mix;
+mod pocket;
 
 use std::time::Duration;
 
@@ -38,6 +39,25 @@ pub enum Step {
     Link(Key, HostId),
     /// Appends to the variable that this one refers to, if any.
     Follow(Key),
+    /// Stores references to all that the attempt has created.
+    Name(Key),
+    /// Creates a variable on this host, and keeps a handle on it. The steps that use the worker's
+    /// handles take the nth of those that it has, and do nothing if it has none.
+    Make(HostId),
+    /// Keeps a handle on what this variable refers to, if anything.
+    Grab(Key),
+    /// The same, for the variable of a handle.
+    Visit(usize),
+    /// Stores a handle in a variable.
+    Pass(usize, Key),
+    /// Stores the first handle in the variable of the second.
+    Tie(usize, usize),
+    /// Adds a handle to a bag or an unbounded queue.
+    Post(usize, Items),
+    /// Removes an item, and keeps the handle in it, if any. Retries while there is none.
+    Collect(Items),
+    /// Drops a handle once the call has succeeded.
+    Discard(usize),
     /// Retries until the variable differs from what the call first saw in it.
     AwaitChange(Key),
     /// Adds to a counter.

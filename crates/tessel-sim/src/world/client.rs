@@ -11,6 +11,7 @@ use tessel_core::Time;
 use tessel_core::node::ConnId;
 use tessel_core::worker::{Driver, Next, Worker};
 use tessel_wire::NodeId;
+use tessel_wire::reclaim::Process;
 use tessel_wire::worker::{FromWorker, ToWorker};
 
 use super::agenda::{LocalClock, Schedule};
@@ -46,6 +47,7 @@ struct Hooks {
     now: AtomicU64,
     woken: AtomicBool,
     keeper_woken: AtomicBool,
+    process: Process,
 }
 
 impl Driver for Hooks {
@@ -59,6 +61,10 @@ impl Driver for Hooks {
 
     fn wake_keeper(&self) {
         self.keeper_woken.store(true, Relaxed);
+    }
+
+    fn process(&self) -> Process {
+        self.process.clone()
     }
 }
 
@@ -83,11 +89,13 @@ impl Client {
 }
 
 impl World {
-    /// Starts a worker process, which first dials `node`. Returns its number.
+    /// Starts a worker process, on the machine of `node`, which it dials first. Returns its number.
     pub fn start_worker(&mut self, node: NodeId) -> usize {
         let (now, number) = (self.now(), self.clients.len());
         let clock = LocalClock::start(now, &mut self.dice);
-        let hooks = Arc::new(Hooks { now: clock.read(now).0.into(), ..Hooks::default() });
+        let machine = self.map.members[&node].machine.clone();
+        let process = Process { machine, pid: number as u32, ..Process::default() };
+        let hooks = Arc::new(Hooks { now: clock.read(now).0.into(), process, ..Hooks::default() });
         let worker = Worker::new(self.dice.seed(), hooks.clone());
         self.clients.push(Client {
             context: Context::new(number, worker, self.history.clone()),

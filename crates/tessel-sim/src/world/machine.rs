@@ -54,10 +54,12 @@ impl World {
     pub(super) fn boot(&mut self, id: NodeId) {
         let (now, map, seed) = (self.now(), self.map.clone(), self.dice.seed());
         let clock = LocalClock::start(now, &mut self.dice);
+        let (pace, name) = (self.pace(), map.members[&id].machine.clone());
         let machine = self.machine(id);
         machine.life += 1;
         machine.process = Some(Process {
-            node: Node::start(id, map, machine.disk.recover(), seed, clock.read(now)),
+            node: Node::start(id, map, machine.disk.recover(), seed, clock.read(now))
+                .reclaiming(pace, name),
             clock,
             schedule: Schedule::new(),
             linked: BTreeSet::new(),
@@ -109,6 +111,7 @@ impl World {
             Effect::Peer(to, message) => self.send(id, to, message),
             Effect::Worker(conn, message) => self.send_down(conn, message),
             Effect::Disk(DiskJob::Append { host, number, records }) => {
+                self.note_sweeps(&records);
                 self.machine(id).disk.append(host, number, records);
             }
             Effect::Disk(DiskJob::Snapshot(host, snapshot)) => {
@@ -117,6 +120,8 @@ impl World {
                 self.machine(id).disk.start_save(host, snapshot, encodes);
                 self.after_disk(id, takes, Event::Saved);
             }
+            Effect::Disk(DiskJob::Shelve(bundle)) => self.shelve(&bundle),
+            Effect::Suspect(holder) => self.look_for(id, &holder),
             // The members never change in a run, so every node has the founding map.
             Effect::Disk(DiskJob::Map(_)) => {}
         }

@@ -7,6 +7,7 @@ mod agenda;
 mod client;
 mod connection;
 mod disk;
+mod dormant;
 mod fault;
 mod health;
 mod machine;
@@ -19,6 +20,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tessel_core::node::{ConnId, Input, Node};
+use tessel_core::reclaim::Pace;
 use tessel_core::worker::InDoubt;
 use tessel_core::{Time, placement};
 use tessel_wire::{ClusterId, ClusterMap, HostId, Member, NodeId, TxId};
@@ -121,6 +123,11 @@ impl World {
     /// True time, which no process knows.
     pub fn now(&self) -> Time {
         self.agenda.now()
+    }
+
+    /// How often the nodes trace.
+    pub fn pace(&self) -> Pace {
+        self.hardware.pace
     }
 
     /// Where the copies are.

@@ -8,6 +8,7 @@ use tessel_core::Time;
 use tessel_core::node::Input;
 use tessel_wire::host::{Reply, Request, Vote};
 use tessel_wire::peer::PeerMessage;
+use tessel_wire::reclaim::{Body, Order};
 use tessel_wire::{NodeId, Stamp, frame};
 
 use super::{Event, World};
@@ -64,6 +65,15 @@ impl Packet {
 
     /// The step of a protocol that it stands for, if that is a bad moment for a fault.
     fn moment(&self) -> Option<&'static str> {
+        if let PeerMessage::Reclaim(message) = &self.message {
+            return match &message.body {
+                Body::Order { order: Order::Begin(_), .. } => Some("sent: begin a trace"),
+                Body::Order { order: Order::Freeze, .. } => Some("sent: freeze"),
+                Body::Order { order: Order::Report, .. } => Some("sent: report"),
+                Body::Errand { .. } => Some("sent: marks"),
+                _ => None,
+            };
+        }
         Some(match (self.request(), self.reply()) {
             (Some(Request::Commit(proposal)), _) if proposal.hosts.len() > 1 => "sent: prepare",
             (Some(Request::Commit(_)), _) => "sent: one-host commit",
@@ -73,6 +83,7 @@ impl Packet {
             (Some(Request::Watch(_)), _) => "sent: watch",
             (_, Some(Reply::Vote(Vote::Yes(_)))) => "sent: yes",
             (_, Some(Reply::Vote(Vote::Committed(_)))) => "sent: committed",
+            (_, Some(Reply::Vote(Vote::Behind(_)))) => "sent: behind a trace",
             (_, Some(Reply::Vote(Vote::Absent))) => "sent: absent",
             (_, Some(Reply::News(news))) if news.changes.is_empty() => "sent: new leader",
             (_, Some(Reply::News(_))) => "sent: news",

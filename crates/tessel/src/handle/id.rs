@@ -78,6 +78,11 @@ impl Id {
         self.var.host
     }
 
+    /// The variable as its host knows it. For an element, that is its array.
+    pub fn variable(self) -> VarId {
+        self.var
+    }
+
     /// The cell of a variable or counter.
     pub(crate) fn key(self) -> Key {
         self.var.at(self.extent)

@@ -1,17 +1,19 @@
 //! Handles: references to variables, which can be cloned, sent, and stored inside values.
 //!
-//! Every typed handle wraps an [`AnyHandle`] of its own kind, and every `AnyHandle` is made by
-//! [`AnyHandle::new`]. `docs/values.md` specifies how one is stored.
+//! Every typed handle wraps an [`AnyHandle`] of its own kind, which shares a hold on its variable
+//! with its clones. `docs/values.md` specifies how one is stored.
 
+pub(crate) mod holding;
 mod id;
 
 use std::fmt;
-use std::hash::Hash;
+use std::hash::{Hash, Hasher};
 
 pub use id::{Id, Kind};
 use serde::de::{DeserializeOwned, Error as _};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_bytes::ByteArray;
+use tessel_core::worker::{Hold, Worker};
 use tessel_wire::{ClusterId, HostId, VarId};
 
 use crate::{Dynamic, Error, Result};
@@ -42,15 +44,25 @@ pub(crate) mod sealed {
 }
 
 /// A handle of any kind, for tools that learn the kind only when they run.
-#[derive(Clone, PartialEq, Eq, Hash)]
+#[derive(Clone)]
 pub struct AnyHandle {
     cluster: ClusterId,
     id: Id,
+    _hold: Option<Hold>,
 }
 
 impl AnyHandle {
-    pub(crate) fn new(cluster: ClusterId, id: Id) -> Self {
-        Self { cluster, id }
+    pub(crate) fn new(cluster: ClusterId, id: Id, worker: &Worker) -> Self {
+        Self { cluster, id, _hold: Some(worker.hold(id.var)) }
+    }
+
+    /// One that keeps nothing from being reclaimed.
+    pub(crate) fn unheld(cluster: ClusterId, id: Id) -> Self {
+        Self { cluster, id, _hold: None }
+    }
+
+    fn held(self) -> Self {
+        Self { _hold: holding::hold(self.cluster, self.id.var), ..self }
     }
 
     /// What sort of thing it points at.
@@ -78,9 +90,11 @@ impl AnyHandle {
         }
     }
 
-    /// The handle that `value` is, if it is one.
+    /// The handle that `value` is, if it is one. Only this holds its variable, and the value does
+    /// not, so call it in the transaction that read the value.
     pub fn from_dynamic(value: &Dynamic) -> Option<Self> {
-        value.as_ext().filter(|&(tag, _)| tag == EXTENSION).and_then(|(_, data)| Self::unpack(data))
+        let (_, data) = value.as_ext().filter(|&(tag, _)| tag == EXTENSION)?;
+        Self::unpack(data).map(Self::held)
     }
 
     /// This handle, as part of a dynamic value.
@@ -98,7 +112,7 @@ impl AnyHandle {
 
     /// A handle on one element of this array.
     pub(crate) fn element(&self, kind: Kind, index: u64) -> Self {
-        Self::new(self.cluster, Id { kind, var: self.id.var, extent: index })
+        Self { id: Id { kind, var: self.id.var, extent: index }, ..self.clone() }
     }
 
     fn pack(&self) -> [u8; PACKED_BYTES] {
@@ -126,7 +140,21 @@ impl AnyHandle {
         };
         let kind = Kind::ALL.into_iter().find(|&known| known as u8 == kind)?;
         let id = Id { kind, var, extent: u64::from_be_bytes(extent.try_into().ok()?) };
-        Some(Self::new(ClusterId(u64::from_be_bytes(cluster)), id))
+        Some(Self::unheld(ClusterId(u64::from_be_bytes(cluster)), id))
+    }
+}
+
+impl PartialEq for AnyHandle {
+    fn eq(&self, other: &Self) -> bool {
+        (self.cluster, self.id) == (other.cluster, other.id)
+    }
+}
+
+impl Eq for AnyHandle {}
+
+impl Hash for AnyHandle {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.id.hash(state);
     }
 }
 
@@ -164,7 +192,7 @@ impl Serialize for AnyHandle {
 impl<'de> Deserialize<'de> for AnyHandle {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let Extension((tag, packed)) = Extension::deserialize(deserializer)?;
-        (Self::unpack(&*packed).filter(|_| tag == EXTENSION))
+        (Self::unpack(&*packed).filter(|_| tag == EXTENSION).map(Self::held))
             .ok_or_else(|| D::Error::custom("expected a handle"))
     }
 }

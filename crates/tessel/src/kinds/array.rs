@@ -89,7 +89,7 @@ impl<T: DeserializeOwned> Element for TVar<T> {
 
     async fn read_all(tx: &Tx, ids: Vec<Id>) -> Attempt<Vec<T>> {
         let values = tx.core.read_many(&keys(&ids)).await?;
-        values.iter().zip(ids).map(|(value, id)| Ok(value::decode(value, id)?)).collect()
+        values.iter().zip(ids).map(|(value, id)| Ok(tx.decode(value, id)?)).collect()
     }
 }
 

@@ -9,7 +9,7 @@ use tessel_core::worker::Items;
 use tessel_wire::Shape;
 
 use crate::handle::typed_handle;
-use crate::{AnyHandle, Attempt, Kind, Result, Tessel, Tx, value};
+use crate::{AnyHandle, Attempt, Kind, Result, Tessel, Tx};
 
 /// Items that many transactions can put and take at once: the job queue to reach for.
 ///
@@ -50,7 +50,7 @@ impl<T> TBag<T> {
     where
         T: DeserializeOwned,
     {
-        Ok(value::decode(&tx.core.pop(self.items(tx)?).await?, self.id())?)
+        Ok(tx.decode(&tx.core.pop(self.items(tx)?).await?, self.id())?)
     }
 
     /// How many items it holds. This conflicts with every put and take.

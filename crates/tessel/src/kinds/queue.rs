@@ -9,7 +9,7 @@ use tessel_core::worker::Items;
 use tessel_wire::Shape;
 
 use crate::handle::typed_handle;
-use crate::{AnyHandle, Attempt, Error, Kind, Result, Tessel, Tx, value};
+use crate::{AnyHandle, Attempt, Error, Kind, Result, Tessel, Tx};
 
 /// Items in a strict order, first in and first out, with or without a bound on their number.
 ///
@@ -57,7 +57,7 @@ impl<T> TQueue<T> {
     where
         T: DeserializeOwned,
     {
-        Ok(value::decode(&tx.core.pop(self.items(tx)?).await?, self.id())?)
+        Ok(tx.decode(&tx.core.pop(self.items(tx)?).await?, self.id())?)
     }
 
     /// As [`pop`](Self::pop), but leaves the item there.
@@ -65,7 +65,7 @@ impl<T> TQueue<T> {
     where
         T: DeserializeOwned,
     {
-        Ok(value::decode(&tx.core.peek(self.items(tx)?).await?, self.id())?)
+        Ok(tx.decode(&tx.core.peek(self.items(tx)?).await?, self.id())?)
     }
 
     /// How many items it holds. This conflicts with every push and pop.

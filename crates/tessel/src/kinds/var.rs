@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use tessel_wire::{Content, Shape};
 
 use crate::handle::typed_handle;
-use crate::{AnyHandle, Attempt, Kind, Result, Tessel, Tx, value};
+use crate::{AnyHandle, Attempt, Kind, Result, Tessel, Tx};
 
 /// A variable that holds any `serde` value of up to 1 MiB, which may contain other handles.
 ///
@@ -44,7 +44,7 @@ impl<T> TVar<T> {
         T: DeserializeOwned,
     {
         let id = tx.admit(self)?;
-        Ok(value::decode(&tx.core.read(id.key()).await?, id)?)
+        Ok(tx.decode(&tx.core.read(id.key()).await?, id)?)
     }
 
     /// Sets it, if the transaction commits. Takes a `T` or a `&T`.

@@ -29,6 +29,7 @@ use socket2::Socket;
 use tessel_core::Time;
 use tessel_core::worker::{Driver, Worker};
 use tessel_wire::frame;
+use tessel_wire::reclaim::Process;
 use tessel_wire::worker::FromWorker;
 use tokio::sync::Notify;
 
@@ -210,6 +211,10 @@ impl Driver for Hooks {
 
     fn wake_keeper(&self) {
         keeper::ask(Errand::KeepAlive, self.link.clone());
+    }
+
+    fn process(&self) -> Process {
+        tessel_node::this_process()
     }
 }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tessel_core::placement;
-use tessel_node::{Config, Listener, Node};
+use tessel_node::{Config, Listener, Node, Pace};
 use tessel_store::{Folder, Identity};
 use tessel_wire::{ClusterId, ClusterMap, HostId, Member, NodeId};
 
@@ -48,14 +48,29 @@ pub struct NodeOptions {
     seeds: Vec<String>,
     permanent: Option<bool>,
     machine: Option<String>,
+    pace: Pace,
 }
 
 impl NodeOptions {
     /// The node keeps its data in `folder`, which is created if need be. Its address, machine
     /// and permanence stay as they were when the folder was last opened, unless they are set here.
     pub fn new(folder: impl Into<PathBuf>) -> Self {
-        let (listen, advertise, permanent, machine) = Default::default();
-        Self { folder: folder.into(), listen, advertise, seeds: Vec::new(), permanent, machine }
+        let (listen, advertise, permanent, machine, pace) = Default::default();
+        Self {
+            folder: folder.into(),
+            listen,
+            advertise,
+            seeds: Vec::new(),
+            permanent,
+            machine,
+            pace,
+        }
+    }
+
+    /// How often to look for variables that no one can reach, if not every 20 seconds. It should
+    /// be the same on every node of a cluster.
+    pub fn reclaim_every(self, period: Duration) -> Self {
+        Self { pace: Pace(period.max(Pace::QUICKEST.0)), ..self }
     }
 
     /// Accepts workers and other nodes at this `host:port`. Port 0 takes the last run's if it is
@@ -209,8 +224,12 @@ impl Start {
         let me = self.identity().node;
         let Self { options, folder, listener, member } = self;
         let address = listener.as_ref().map(|listener| listener.address().into());
-        let config =
-            Config { listener, machine: Some(member.machine.clone()), seeds: options.seeds };
+        let config = Config {
+            listener,
+            machine: Some(member.machine.clone()),
+            seeds: options.seeds,
+            pace: options.pace,
+        };
         let node = Arc::new(unblock(move || Ok(Node::start(folder, config)?)).await?);
         let routes = Routes::inside(Arc::downgrade(&node), address);
         let tessel = Tessel::start(routes, Some(node.clone())).await?;

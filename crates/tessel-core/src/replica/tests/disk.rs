@@ -42,7 +42,7 @@ impl Disk {
             DiskJob::Snapshot(_, snapshot) => {
                 self.snapshots.push_back((now + 10 * takes, snapshot))
             }
-            DiskJob::Map(_) => unreachable!("a copy knows nothing of the map"),
+            DiskJob::Map(_) | DiskJob::Shelve(_) => unreachable!("only a node asks for this"),
         }
     }
 

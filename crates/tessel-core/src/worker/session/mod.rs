@@ -6,6 +6,7 @@
 //! - A commit is released only if it succeeded and no doubt about it was handed out.
 
 mod health;
+mod holds;
 mod keeper;
 mod names;
 mod open;
@@ -18,9 +19,12 @@ use std::sync::Arc;
 use std::task::{Poll, Waker};
 
 use tessel_wire::RequestId;
+use tessel_wire::reclaim::Process;
 use tessel_wire::worker::{FromWorker, Receipt, Request, Response, ToWorker, Welcome};
 
 use self::health::Health;
+pub use self::holds::Hold;
+use self::holds::Holds;
 use self::keeper::Keeper;
 use self::names::Names;
 use self::open::{Open, Stage};
@@ -43,6 +47,7 @@ enum Link {
 pub struct Session {
     pub names: Names,
     pub habits: Habits,
+    pub holds: Holds,
     pub welcome: Option<Arc<Welcome>>,
     closed: bool,
 
@@ -74,9 +79,11 @@ pub struct Session {
 
 /// What calls do.
 impl Session {
-    pub fn new(seed: u64, now: Time) -> Self {
+    pub fn new(seed: u64, process: Process, now: Time) -> Self {
+        let names = Names::new(seed);
         Self {
-            names: Names::new(seed),
+            holds: Holds::new(names.session, process),
+            names,
             habits: Habits::default(),
             welcome: None,
             closed: false,
@@ -99,12 +106,12 @@ impl Session {
         }
     }
 
-    pub fn submit(&mut self, request: Request) -> Result<RequestId, Error> {
+    pub fn submit(&mut self, request: Request, ends_holding: bool) -> Result<RequestId, Error> {
         if self.closed {
             return Err(Error::Closed);
         }
         self.last_id.0 += 1;
-        self.open.insert(self.last_id, Open::new(request));
+        self.open.insert(self.last_id, Open::new(request, ends_holding));
         self.unsent.push_back(self.last_id);
         Ok(self.last_id)
     }
@@ -154,6 +161,9 @@ impl Session {
 
     pub fn close(&mut self) {
         self.closed = true;
+        if self.holds.end() {
+            self.notify(Request::Goodbye);
+        }
         self.unsent.clear();
         self.woken.extend(self.open.values_mut().filter_map(|open| open.waker.take()));
     }
@@ -214,6 +224,7 @@ impl Session {
         let ToWorker { id, clock, response } = message;
         match (self.link, response) {
             (Link::Greeting, Response::Welcome(welcome)) => self.greet(*welcome)?,
+            (Link::Up, Response::RollCall(trace)) => self.notify(Request::Here(trace)),
             (Link::Up, response) => self.respond(id, response, now)?,
             (_, Response::Invalid(why)) => return Err(Error::Invalid(why)),
             _ => return Err(Error::Invalid("the node spoke before its welcome".into())),
@@ -229,6 +240,7 @@ impl Session {
         if welcome.cluster != expected {
             return Err(Error::WrongCluster { expected, found: welcome.cluster });
         }
+        self.holds.welcomed(&welcome);
         (self.link, self.welcome) = (Link::Up, Some(Arc::new(welcome)));
         Ok(())
     }

@@ -5,7 +5,7 @@ use tessel_wire::{HostId, SessionId, Stamp, Ticket, TxId, VarId};
 use crate::{Clock, Time};
 
 pub struct Names {
-    session: SessionId,
+    pub session: SessionId,
     maker: u64,
     variables_made: u64,
     /// Follows every stamp that the session hears of.

@@ -4,7 +4,7 @@ use std::mem;
 use std::task::Waker;
 
 use tessel_wire::worker::{Request, Response};
-use tessel_wire::{HostId, TxId};
+use tessel_wire::{Answer, HostId, Refusal, TxId};
 
 use crate::rules::Rule;
 use crate::worker::Error;
@@ -13,6 +13,8 @@ use crate::worker::Error;
 pub struct Open {
     /// What to send, or to send again.
     pub request: Request,
+    /// Whether it is to commit or confirm an attempt that holds references.
+    ends_holding: bool,
     pub stage: Stage,
     /// Set once a commit may have reached a node.
     pub left: Option<(TxId, Vec<HostId>)>,
@@ -30,9 +32,10 @@ pub enum Stage {
 }
 
 impl Open {
-    pub fn new(request: Request) -> Self {
+    pub fn new(request: Request, ends_holding: bool) -> Self {
         Self {
             request,
+            ends_holding,
             stage: Stage::Unsent,
             left: None,
             resolving: false,
@@ -43,6 +46,20 @@ impl Open {
 
     pub fn is_park(&self) -> bool {
         matches!(self.request, Request::Park(_))
+    }
+
+    /// What it comes to, rather than go out on a connection that is not enrolled.
+    pub fn unenrolled(&self) -> Option<Response> {
+        match &self.request {
+            _ if !self.ends_holding || !Rule::EnrolFirst.kept() => None,
+            Request::Commit { .. } if self.left.is_none() => {
+                Some(Response::Refused(Refusal::Conflict))
+            }
+            Request::Query { queries, .. } => {
+                Some(Response::Answers(vec![Answer::Conflict; queries.len()]))
+            }
+            _ => None,
+        }
     }
 
     /// Whether it is to wait for a connection however long that takes.
@@ -80,7 +97,11 @@ impl Open {
             (Request::Query { .. }, Response::Again)
             | (Request::Ping, Response::Pong)
             | (Request::Map, Response::Map(_))
-            | (Request::Status | Request::Override { .. }, Response::Status(_))
+            | (Request::Why(_), Response::Why(_))
+            | (
+                Request::Status | Request::Override { .. } | Request::Condemn(_),
+                Response::Status(_),
+            )
             | (
                 Request::Commit { .. } | Request::Resolve { .. },
                 Response::Committed(_) | Response::Refused(_),

@@ -54,7 +54,12 @@ impl Session {
     fn has_output(&self, now: Time) -> bool {
         let due = self.releases.due();
         let releases = due <= now || (self.closed && due != Time::NEVER);
-        self.link == Link::Up && (self.can_send() || !self.notices.is_empty() || releases)
+        let unprompted = releases || self.holds_due() <= now;
+        self.link == Link::Up && (self.can_send() || !self.notices.is_empty() || unprompted)
+    }
+
+    fn holds_due(&self) -> Time {
+        if self.closed { Time::NEVER } else { self.holds.due() }
     }
 
     fn can_send(&self) -> bool {
@@ -64,9 +69,19 @@ impl Session {
     fn transmit(&mut self, out: &mut Vec<FromWorker>, now: Time) {
         self.last_sent = now;
         out.append(&mut self.notices);
+        if !self.closed {
+            self.holds.tell(now, |request| out.push(FromWorker { id: NO_ID, request }));
+        }
         while self.can_send() {
             let id = self.unsent.pop_front().expect("there is one to send");
             let open = self.open.get_mut(&id).expect("an unsent request is open");
+            if !self.holds.is_enrolled()
+                && let Some(conflict) = open.unenrolled()
+            {
+                // It was made for an earlier connection. Its rerun enrols this one.
+                self.advance(id, Stage::Ended(Ok(conflict)), now);
+                continue;
+            }
             let (request, park) = (open.send(), open.is_park());
             *self.tally(park) += 1;
             self.health.sent(matches!(request, Request::Query { .. }));
@@ -95,7 +110,7 @@ impl Session {
         match self.link {
             Link::Down => unreachable,
             Link::Greeting => check,
-            Link::Up => check.min(self.releases.due()),
+            Link::Up => check.min(self.releases.due()).min(self.holds_due()),
         }
     }
 

@@ -223,7 +223,7 @@ fn a_parked_worker_is_silent_unless_its_node_is_remote() {
 #[test]
 fn requests_over_the_limit_wait_for_a_response() {
     let mut s = Script::<()>::new();
-    let submit = |_| s.worker.submit(Request::Ping).unwrap();
+    let submit = |_| s.worker.submit(Request::Ping, false).unwrap();
     let _open: Vec<_> = (0..limits::OPEN_REQUESTS + 2).map(submit).collect();
     s.settle();
     assert_eq!(s.sent.len(), limits::OPEN_REQUESTS);

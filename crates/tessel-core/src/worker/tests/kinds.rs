@@ -121,6 +121,7 @@ fn new_variables_are_answered_locally() {
         tx.put(bag, value("job"))?;
         tx.pop(bag).await
     });
+    assert_eq!(s.enrol().len(), 3);
     let (_, Share { facts, creates, writes }) = s.shares().remove(0);
     assert_eq!((facts, creates.len()), (vec![], 3));
     assert_eq!(creates[0].1, Shape::One(Content::Count(3)));

@@ -13,6 +13,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::task::{Context, Poll, Wake, Waker};
 
+use tessel_wire::reclaim::Process;
 use tessel_wire::worker::*;
 use tessel_wire::*;
 
@@ -78,6 +79,10 @@ impl Driver for World {
 
     fn wake_keeper(&self) {
         self.keeper_wakes.fetch_add(1, Relaxed);
+    }
+
+    fn process(&self) -> Process {
+        Process::default()
     }
 }
 
@@ -177,7 +182,14 @@ impl<T> Script<T> {
         self.worker.connected(local);
         self.poll();
         let (name_hosts, fallbacks) = Default::default();
-        let welcome = Welcome { cluster, node: NodeId(1), home: A, name_hosts, fallbacks };
+        let welcome = Welcome {
+            cluster,
+            node: NodeId(1),
+            home: A,
+            name_hosts,
+            fallbacks,
+            heartbeat_ms: 10_000,
+        };
         self.deliver(RequestId(0), Response::Welcome(Box::new(welcome)))
     }
 
@@ -272,6 +284,16 @@ impl<T> Script<T> {
     #[track_caller]
     fn answer(&mut self, answers: impl IntoIterator<Item = Answer>) {
         self.respond(Response::Answers(answers.into_iter().collect()));
+    }
+
+    /// Expects a session's first holds, and then its enrolment, and grants that.
+    #[track_caller]
+    fn enrol(&mut self) -> Vec<VarId> {
+        let Request::Holds { taken, .. } = self.request() else { panic!("expected holds") };
+        let Request::Attach(holder) = self.request() else { panic!("expected a holder") };
+        assert_eq!(self.queries(), [(A, Query::Enrol(holder))]);
+        self.answer([Answer::Holds { clock: Stamp(0), term: TERM }]);
+        taken
     }
 
     /// Expects a first attempt's question, and answers it.

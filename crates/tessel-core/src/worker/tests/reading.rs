@@ -132,6 +132,7 @@ fn an_abandoned_branch_leaves_its_reads_and_none_of_its_writes() {
         tx.or_else(first, tx.catch(failing, async |_| Ok(()))).await
     });
     s.serve(X, Want::Exact, text("x", 5, 10));
+    s.enrol();
     let writes = vec![Write::Set(Z, value("before"))];
     assert_eq!(s.shares(), [(A, Share { facts: vec![version(X, 5)], creates: vec![], writes })]);
 }

@@ -1,0 +1,69 @@
+//! `tessel gone`: the operator's word that a machine's workers will never be back.
+//!
+//! Silence is not death, so what such workers may hold stays on disk until something proves them
+//! gone. If no node will ever run on their machine again, only this can.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use serde_json::json;
+use tessel_launch::{Probe, Survey};
+
+use crate::client::Client;
+use crate::output::{counted, note, say};
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+pub struct Gone {
+    /// The machine, as `tessel status` names it
+    machine: String,
+    /// Go ahead. If one of its workers does come back, variables that it holds may have been deleted
+    #[arg(long)]
+    for_good: bool,
+    #[command(flatten)]
+    client: Client,
+}
+
+impl Gone {
+    pub fn run(self) -> Result<()> {
+        let (machine, mut survey) = (&self.machine, self.client.survey()?);
+        let count =
+            self.unheard(&survey).context("no trace has finished yet; see `tessel status`")?;
+        ensure!(count > 0, "no worker of {machine} is unheard; see `tessel status`");
+        let workers = counted(count, "unheard worker");
+        ensure!(
+            self.for_good,
+            "nothing was changed: whatever only the {workers} of {machine} can reach would be \
+             deleted, so bring the machine back if you can, or else repeat this with --for-good"
+        );
+        note("Waiting for the next trace...");
+        // The word is not logged until a trace acts on it, so it is repeated until one has.
+        while self.unheard(&survey) != Some(0) {
+            self.condemn(&survey)?;
+            sleep(LOOK_EVERY);
+            survey = self.client.survey()?;
+        }
+        Ok(match self.client.json {
+            true => say(json!({ "machine": machine, "workers": count })),
+            false => say(format_args!(
+                "Gave up {workers} of {machine}. What only they held will be deleted."
+            )),
+        }?)
+    }
+
+    fn unheard(&self, survey: &Survey) -> Option<u64> {
+        let unheard = &survey.reclaiming().filter(|progress| progress.finished > 0)?.unheard;
+        Some(unheard.iter().filter(|holder| holder.process.machine == self.machine).count() as u64)
+    }
+
+    fn condemn(&self, survey: &Survey) -> Result<()> {
+        let leader = survey.leader(tessel_wire::HostId::DIRECTORY);
+        let node = leader.context("the directory is not served; see `tessel status`")?;
+        let (address, cluster) = (&survey.map.members[&node].address, survey.map.cluster);
+        (Probe { address, cluster, node, timeout: self.client.timeout })
+            .condemn(&self.machine)
+            .map_err(|why| anyhow!("node {node} did not take the order ({why}); try again"))
+    }
+}

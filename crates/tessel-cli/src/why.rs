@@ -1,0 +1,151 @@
+//! `tessel why`: whether a variable is still there, and what keeps it.
+//!
+//! It asks every node what it knows. It runs no transaction, so it neither holds nor wakes anything.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, bail};
+use serde_json::{Value, json};
+use tessel::{AnyHandle, Id};
+use tessel_wire::reclaim::{self, Holder, Presence, Standing};
+use tessel_wire::{NodeId, VarId};
+
+use crate::client::Client;
+use crate::output::{listed, say};
+
+#[derive(clap::Args)]
+pub struct Why {
+    /// An id, such as var:1.9f3a61c0.7
+    id: Id,
+    #[command(flatten)]
+    client: Client,
+}
+
+/// What the nodes said, put together.
+#[derive(Default)]
+struct Findings {
+    state: Option<Standing>,
+    names: Vec<String>,
+    exports: usize,
+    referrers: Vec<String>,
+    holders: Vec<(Holder, Presence)>,
+    parked: Vec<(NodeId, Option<Holder>)>,
+    unanswered: Vec<NodeId>,
+    partial: bool,
+}
+
+impl Why {
+    pub fn run(self) -> Result<()> {
+        let (survey, var) = (self.client.survey()?, self.id.variable());
+        let mut found = Findings::default();
+        for (node, answer) in survey.why(var, self.client.probe_timeout()) {
+            match answer {
+                Ok(mut why) => {
+                    why.state = why.state.filter(|_| survey.leader(var.host) == Some(node));
+                    found.add(var, node, why);
+                }
+                Err(_) => found.unanswered.push(node),
+            }
+        }
+        let state = match found.state {
+            Some(Standing::Live) => "live",
+            Some(Standing::Dormant) => "dormant",
+            None if survey.map.hosts.contains_key(&var.host) => {
+                bail!("host {} is not served, so it cannot say; see `tessel status`", var.host)
+            }
+            Some(Standing::Gone) | None => "gone",
+        };
+        if self.client.json {
+            return Ok(say(found.to_json(self.id, state))?);
+        }
+        say(format_args!("{} is {state}.", self.id))?;
+        Ok(found.lines().into_iter().try_for_each(|line| say(format_args!("  {line}")))?)
+    }
+}
+
+impl Findings {
+    fn add(&mut self, var: VarId, node: NodeId, why: reclaim::Why) {
+        self.state = self.state.or(why.state);
+        for bucket in &why.buckets {
+            let bucket: BTreeMap<String, AnyHandle> =
+                rmp_serde::from_slice(bucket.bytes()).unwrap_or_default();
+            let names = bucket.into_iter().filter(|(_, handle)| handle.id().variable() == var);
+            self.names.extend(names.map(|(name, _)| name));
+        }
+        for (referrer, is_export) in why.referrers {
+            match is_export {
+                true => self.exports += 1,
+                false => self.referrers.push(referrer.to_string()),
+            }
+        }
+        self.holders.extend(why.holders);
+        self.parked.extend(why.parked.into_iter().map(|holder| (node, holder)));
+        self.partial |= why.partial;
+    }
+
+    fn lines(&self) -> Vec<String> {
+        let mut lines: Vec<_> =
+            self.names.iter().map(|name| format!("It is named {name:?}.")).collect();
+        lines.extend((self.exports > 0).then(|| "It has been exported.".to_owned()));
+        lines.extend(self.referrers.iter().map(|var| format!("Variable {var} refers to it.")));
+        lines.extend(self.holders.iter().map(|(holder, presence)| {
+            format!("It is held by {} ({}).", describe(holder), presence_name(*presence))
+        }));
+        lines.extend(self.parked.iter().map(|(node, holder)| match holder {
+            Some(holder) => format!("A transaction of {} is parked on it.", describe(holder)),
+            None => format!("A transaction at node {node} is parked on it."),
+        }));
+        if lines.is_empty() && self.state.is_some_and(|state| state != Standing::Gone) {
+            lines.push(
+                "Nothing was found to hold it. It will soon be deleted, unless `tessel status` \
+                 shows someone unheard who might."
+                    .to_owned(),
+            );
+        }
+        lines.extend(
+            self.partial.then(|| "Only some variables were searched for references.".to_owned()),
+        );
+        if !self.unanswered.is_empty() {
+            lines.push(format!("There was no answer from {}.", listed("node", &self.unanswered)));
+        }
+        lines
+    }
+
+    fn to_json(&self, id: Id, state: &str) -> Value {
+        let holder = |(holder, presence): &(Holder, Presence)| {
+            let mut holder = holder_json(holder);
+            holder["presence"] = presence_name(*presence).into();
+            holder
+        };
+        let parked = |(node, holder): &(NodeId, Option<Holder>)| {
+            holder.as_ref().map_or_else(|| json!({ "node": node }), holder_json)
+        };
+        json!({
+            "id": id.to_string(),
+            "state": state,
+            "names": self.names,
+            "exports": self.exports,
+            "referrers": self.referrers,
+            "referrers_partial": self.partial,
+            "holders": self.holders.iter().map(holder).collect::<Value>(),
+            "parked": self.parked.iter().map(parked).collect::<Value>(),
+            "unanswered_nodes": self.unanswered,
+        })
+    }
+}
+
+fn describe(Holder { process, node, .. }: &Holder) -> String {
+    format!("pid {} on {}, through node {node}", process.pid, process.machine)
+}
+
+pub fn holder_json(Holder { session, node, process, .. }: &Holder) -> Value {
+    json!({ "session": session.to_string(), "node": node, "machine": process.machine, "pid": process.pid })
+}
+
+fn presence_name(presence: Presence) -> &'static str {
+    match presence {
+        Presence::Heard => "heard",
+        Presence::Quiet => "quiet",
+        Presence::Closed | Presence::SaidGoodbye => "disconnected",
+    }
+}

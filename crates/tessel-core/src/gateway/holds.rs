@@ -1,0 +1,50 @@
+//! Where a gateway's connections meet [reclaiming](crate::reclaim).
+
+use tessel_wire::reclaim::{TraceId, Why};
+use tessel_wire::worker::{FromWorker, Request, Response};
+use tessel_wire::{RequestId, SessionId, VarId};
+
+use super::{Conn, Gateway, check};
+use crate::Time;
+use crate::reclaim::Statement;
+
+impl Gateway {
+    /// Hears of a trace, and calls the roll if it has missed one.
+    pub(crate) fn catch_up(&mut self, trace: TraceId, now: Time) {
+        if self.holds.learn(trace) {
+            for conn in self.conns.keys().copied().collect::<Vec<_>>() {
+                self.respond(conn, RequestId::default(), Response::RollCall(trace), now);
+            }
+        }
+    }
+
+    pub(crate) fn report_holds(&mut self, now: Time) -> Statement {
+        self.holds.report(|conn| self.conns.get(&conn).map_or(now, |conn| conn.heard), now)
+    }
+
+    /// A worker that is still on such a connection gets no more answers, and so makes another.
+    pub(crate) fn forget_holders(&mut self, holders: &[(SessionId, u32)], now: Time) {
+        for conn in self.holds.forget(holders) {
+            self.handle_left(conn, now);
+        }
+    }
+
+    /// Only a release is still good, whoever it comes from.
+    pub(super) fn handle_forgotten(&mut self, message: FromWorker, now: Time) {
+        if check::request(&Conn::default(), &message).is_ok()
+            && let Request::Release(receipt) = message.request
+        {
+            self.release(receipt, now);
+        }
+    }
+
+    /// Who holds `var` here, and who is parked on it.
+    pub(crate) fn why(&self, var: VarId, now: Time) -> Why {
+        let heard = |conn| self.conns.get(&conn).map_or(now, |conn| conn.heard);
+        Why {
+            holders: self.holds.holders_of(var, heard, now),
+            parked: self.parks.on(var).map(|conn| self.holds.holder(conn)).collect(),
+            ..Why::default()
+        }
+    }
+}

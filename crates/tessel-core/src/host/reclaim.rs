@@ -1,0 +1,93 @@
+//! A leader's part in reclaiming: what it logs for a trace, and what it lets a sweep do.
+//!
+//! - Whatever a request names is awake before the request is tried.
+//! - What an undecided commit touches is live, and stays so.
+//! - After a freeze, no reference is stored by a commit that the trace may not have counted.
+
+use rustc_hash::FxHashSet;
+use tessel_wire::host::Proposal;
+use tessel_wire::log::Edit;
+use tessel_wire::reclaim::{Holder, Standing, TraceId};
+use tessel_wire::{Answer, Query, Stamp, VarId};
+
+use super::wait::Work;
+use super::{Leader, Step};
+use crate::rules::Rule;
+
+impl Leader {
+    /// Logs that the host takes part in `trace`. Returns its clock.
+    pub fn join_trace(&mut self, trace: TraceId, step: &mut Step) -> Stamp {
+        step.overlay.edit(Edit::Trace(trace.max(step.state().trace()), self.led_ms(step)));
+        self.aged = step.now;
+        self.clock.last()
+    }
+
+    /// What the undecided commits touch, create or refer to.
+    pub fn in_doubt(&self) -> FxHashSet<VarId> {
+        let shares = self.undecided.values().map(|undecided| &undecided.proposal.share);
+        shares.flat_map(|share| share.touched().chain(share.refs())).collect()
+    }
+
+    /// Deletes variables that no one could reach once every clock was at most `since`.
+    pub fn free(&mut self, vars: Vec<VarId>, since: Stamp, step: &mut Step) {
+        self.clock.raise(since, step);
+        vars.iter().for_each(|var| _ = self.lent_below.remove(var));
+        step.overlay.edit(Edit::Free(vars));
+    }
+
+    pub(super) fn enrol(&mut self, holder: &Holder, step: &mut Step) -> Answer {
+        let known = step.state().holders().get(&holder.session);
+        if known.is_none_or(|known| known.connection < holder.connection) {
+            step.overlay.edit(Edit::Holder(holder.session, Some(holder.clone())));
+        }
+        Answer::Holds { clock: self.clock.show(step), term: self.term }
+    }
+
+    pub(super) fn export(&mut self, var: VarId, life_ms: u64, step: &mut Step) -> Answer {
+        // The next leader counts on from what is logged, which is never more than has passed.
+        let until = self.led_ms(step).saturating_add(life_ms);
+        if step.state().exports().get(&var).is_none_or(|&known| known < until) {
+            step.overlay.edit(Edit::Export(var, Some(until)));
+        }
+        Answer::Holds { clock: self.clock.show(step), term: self.term }
+    }
+
+    fn led_ms(&self, step: &Step) -> u64 {
+        step.state().led_ms() + (step.now - self.aged).as_millis() as u64
+    }
+}
+
+/// Whether it would store a reference that the host's last trace cannot have seen, and whose hold
+/// that trace may not have counted.
+pub(super) fn is_behind(proposal: &Proposal, step: &Step) -> bool {
+    proposal.trace < step.state().trace()
+        && proposal.share.refs().next().is_some()
+        && Rule::LateRefsAreRefused.kept()
+}
+
+/// Wakes the dormant variables that `work` is about.
+pub(super) fn rouse(work: &Work, step: &mut Step) {
+    let heap = step.state().heap();
+    if heap.dormant_count() == 0 {
+        return;
+    }
+    let is_dormant = |var: &VarId| heap.standing(*var) == Standing::Dormant;
+    let sleepers: Vec<_> = match work {
+        Work::Commit(proposal) => {
+            let created = proposal.share.creates.iter().map(|(var, _)| *var);
+            proposal.share.touched().chain(created).filter(is_dormant).collect()
+        }
+        Work::Query(_, query) => match &**query {
+            Query::Read { asks, .. } => {
+                asks.iter().map(|ask| ask.key.var).filter(is_dormant).collect()
+            }
+            Query::Extend { facts, .. } | Query::Confirm { facts, .. } => {
+                facts.iter().map(|fact| fact.key().var).filter(is_dormant).collect()
+            }
+            Query::Enrol(_) | Query::Export(..) => return,
+        },
+    };
+    if !sleepers.is_empty() {
+        step.overlay.edit(Edit::Wake(sleepers));
+    }
+}

@@ -1,0 +1,196 @@
+//! What each of a gateway's workers holds.
+//!
+//! A worker declares a hold before the request that lets its program have the reference, on the
+//! same connection. So the holds here are complete for as long as it uses no other connection,
+//! whether it is running, paused or cut off.
+//!
+//! - Holds outlive their connection. Only the conductor's word, or a goodbye, ends them.
+//! - From a trace's beginning until this gateway reports, a dropped hold still counts.
+//! - A commit carries the last trace that is sure to count its worker's holds.
+
+use std::collections::BTreeMap;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use tessel_wire::reclaim::{Attached, Holder, Presence, TraceId};
+use tessel_wire::{HostId, SessionId, Share, VarId};
+
+use super::Pace;
+use crate::Time;
+use crate::node::ConnId;
+use crate::rules::Rule;
+
+#[derive(Clone, Debug, Default)]
+struct Held {
+    vars: FxHashSet<VarId>,
+    /// Who it is, and the trace that had last begun when it said so.
+    holder: Option<(Holder, TraceId)>,
+    /// Once the connection has closed: when it was last heard.
+    closed: Option<Time>,
+    said_goodbye: bool,
+}
+
+/// See the [module](self).
+#[derive(Clone, Debug, Default)]
+pub struct Holds {
+    pub pace: Pace,
+    conns: BTreeMap<ConnId, Held>,
+    /// The holds dropped since the trace began, while it is yet to be reported to.
+    dropped: Option<Vec<VarId>>,
+    /// The last trace that it has heard of, begun, reported to, and called the roll for.
+    known: TraceId,
+    begun: TraceId,
+    reported: TraceId,
+    called: TraceId,
+    /// For each host, the trace that had last begun when a reference was last sent to it.
+    sent: FxHashMap<HostId, TraceId>,
+}
+
+/// A gateway's part of a report.
+#[derive(Default)]
+pub struct Statement {
+    pub attached: Vec<Attached>,
+    pub bright: Vec<VarId>,
+    pub dim: Vec<VarId>,
+}
+
+/// What workers do.
+impl Holds {
+    pub fn change(&mut self, conn: ConnId, taken: Vec<VarId>, dropped: Vec<VarId>) {
+        let held = self.conns.entry(conn).or_default();
+        held.vars.extend(taken);
+        dropped.iter().for_each(|var| _ = held.vars.remove(var));
+        if held.vars.capacity() > 8 * held.vars.len() {
+            held.vars.shrink_to_fit();
+        }
+        self.remember(dropped);
+    }
+
+    pub fn attach(&mut self, conn: ConnId, holder: Holder) {
+        self.conns.entry(conn).or_default().holder.get_or_insert((holder, self.begun));
+    }
+
+    pub fn goodbye(&mut self, conn: ConnId) {
+        let Some(held) = self.conns.get_mut(&conn) else { return };
+        held.said_goodbye = true;
+        let vars = std::mem::take(&mut held.vars);
+        self.remember(vars);
+    }
+
+    pub fn close(&mut self, conn: ConnId, heard: Time) {
+        match self.conns.get_mut(&conn) {
+            Some(held) if held.holder.is_some() => held.closed = Some(heard),
+            _ => drop(self.conns.remove(&conn)),
+        }
+    }
+
+    /// The last roll call. A connection made since need not answer it.
+    pub fn called(&self) -> TraceId {
+        self.called
+    }
+
+    /// What to put in the commit of a worker that has `answered` that roll call.
+    pub fn vouch(&self, answered: TraceId) -> TraceId {
+        let is_here = answered == self.called || !Rule::RollCall.kept();
+        if is_here { self.known } else { TraceId::default() }
+    }
+
+    pub fn note_sent(&mut self, host: HostId, share: &Share) {
+        if share.refs().next().is_some() {
+            self.sent.insert(host, self.begun);
+        }
+    }
+
+    fn remember(&mut self, vars: impl IntoIterator<Item = VarId>) {
+        if let Some(dropped) = self.dropped.as_mut().filter(|_| Rule::DropsWaitForReport.kept()) {
+            dropped.extend(vars);
+        }
+    }
+}
+
+/// What traces do. `heard` tells when an open connection last spoke.
+impl Holds {
+    /// Takes part in `trace`. It follows on without a roll call if the one before was reported to.
+    pub fn begin(&mut self, trace: TraceId) {
+        (self.begun, self.dropped) = (trace, Some(Vec::new()));
+        if self.reported.0 + 1 == trace.0 {
+            self.known = self.known.max(trace);
+        }
+    }
+
+    /// Says whether `trace` is news. If so, workers may have left for other gateways and dropped
+    /// what they held here, with their last commits still unread. So the roll must be called.
+    pub fn learn(&mut self, trace: TraceId) -> bool {
+        let is_news = trace > self.known;
+        if is_news {
+            (self.known, self.called) = (trace, trace);
+        }
+        is_news
+    }
+
+    /// The trace has been given up.
+    pub fn abandon(&mut self) {
+        self.dropped = None;
+    }
+
+    pub fn report(&mut self, heard: impl Fn(ConnId) -> Time, now: Time) -> Statement {
+        self.reported = self.begun;
+        let bright = self.dropped.take().unwrap_or_default();
+        let mut statement = Statement { bright, ..Statement::default() };
+        for (&conn, held) in &self.conns {
+            let is_quiet = now - held.closed.unwrap_or_else(|| heard(conn)) > self.pace.silence();
+            match is_quiet {
+                false => statement.bright.extend(&held.vars),
+                true if Rule::QuietKeepsHolds.kept() => statement.dim.extend(&held.vars),
+                true => {}
+            }
+            statement.attached.extend(held.holder.clone().map(|(holder, attached_in)| Attached {
+                whole: holder.connection == 1 || attached_in < self.begun,
+                presence: held.presence(is_quiet),
+                holder,
+            }));
+        }
+        statement
+    }
+
+    /// The hosts that have been sent a reference since `trace` began.
+    pub fn sent_since(&self, trace: TraceId) -> impl Iterator<Item = HostId> {
+        self.sent.iter().filter(move |(_, last)| **last >= trace).map(|(&host, _)| host)
+    }
+
+    /// Returns the connections that these were, which must not be listened to any more.
+    pub fn forget(&mut self, holders: &[(SessionId, u32)]) -> Vec<ConnId> {
+        let holders: FxHashSet<_> = holders.iter().collect();
+        let is_named = |(it, _): &(Holder, _)| holders.contains(&(it.session, it.connection));
+        let forgotten =
+            self.conns.extract_if(.., |_, held| held.holder.as_ref().is_some_and(is_named));
+        forgotten.map(|(conn, _)| conn).collect()
+    }
+
+    pub fn holder(&self, conn: ConnId) -> Option<Holder> {
+        self.conns.get(&conn)?.holder.clone().map(|(holder, _)| holder)
+    }
+
+    pub fn holders_of(
+        &self,
+        var: VarId,
+        heard: impl Fn(ConnId) -> Time,
+        now: Time,
+    ) -> Vec<(Holder, Presence)> {
+        let holding = self.conns.iter().filter(|(_, held)| held.vars.contains(&var));
+        let describe = |(&conn, held): (&ConnId, &Held)| {
+            Some((self.holder(conn)?, held.presence(now - heard(conn) > self.pace.silence())))
+        };
+        holding.filter_map(describe).collect()
+    }
+}
+
+impl Held {
+    fn presence(&self, is_quiet: bool) -> Presence {
+        match self {
+            Self { said_goodbye: true, .. } => Presence::SaidGoodbye,
+            Self { closed: Some(_), .. } => Presence::Closed,
+            _ if is_quiet => Presence::Quiet,
+            _ => Presence::Heard,
+        }
+    }
+}

@@ -1,0 +1,175 @@
+//! Marking through the clones of the hosts that one node has frozen.
+//!
+//! To mark a variable is to take it out of its clone, so what is left at the end is garbage. The
+//! work is done in slices, with a rest after each, and never holds up a commit for long.
+//!
+//! - Nothing is marked dim until bright marking has ended on every node.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use imbl::OrdMap;
+use tessel_wire::reclaim::{Roster, Shade, TraceId};
+use tessel_wire::{HostId, NodeId, VarId};
+
+use super::courier::Courier;
+use super::leader_in;
+use crate::Time;
+use crate::rules::Rule;
+use crate::state::{Heap, Scan, State};
+
+/// How many variables, or pages of an array, one slice looks at.
+const SLICE: usize = 500;
+/// Between one full slice and the next.
+pub const REST: Duration = Duration::from_micros(500);
+
+/// Each item costs a little to produce, and only some are roots.
+type Roots = Box<dyn Iterator<Item = Option<VarId>> + Send>;
+
+/// One host, as far as it has been marked.
+#[derive(Default)]
+pub struct Marked {
+    pub unmarked: Heap,
+    pub dim: Vec<VarId>,
+    /// Bright, but dormant.
+    pub wanted: Vec<VarId>,
+    pub exports: OrdMap<VarId, u64>,
+}
+
+pub struct Marker {
+    me: NodeId,
+    roster: Arc<Roster>,
+    hosts: BTreeMap<HostId, Marked>,
+    shade: Shade,
+    /// Work, from the most urgent. Following references first keeps the first list short.
+    found: Vec<VarId>,
+    scans: Vec<Scan>,
+    roots: Vec<Roots>,
+    /// Roots that wait until every node has frozen, and until bright marking has ended.
+    bright: Vec<Roots>,
+    dim: Option<Vec<VarId>>,
+    received: u64,
+    rests_until: Time,
+    pub courier: Courier,
+}
+
+impl Marker {
+    pub fn new(me: NodeId, conductor: NodeId, trace: TraceId, roster: Arc<Roster>) -> Self {
+        Self {
+            me,
+            roster,
+            hosts: BTreeMap::new(),
+            shade: Shade::Bright,
+            found: Vec::new(),
+            scans: Vec::new(),
+            roots: Vec::new(),
+            bright: Vec::new(),
+            dim: None,
+            received: 0,
+            rests_until: Time(0),
+            courier: Courier::new(me, conductor, trace),
+        }
+    }
+
+    /// A host's roots are its names, its unexpired exports, and whatever is in doubt there.
+    pub fn freeze(
+        &mut self,
+        host: HostId,
+        state: &State,
+        in_doubt: impl IntoIterator<Item = VarId>,
+    ) {
+        let (exports, led_ms) = (state.exports().clone(), state.led_ms());
+        let unexpired =
+            exports.clone().into_iter().map(move |(var, until)| (until >= led_ms).then_some(var));
+        let in_doubt = in_doubt.into_iter().filter(|_| Rule::UndecidedAreRoots.kept());
+        self.bright
+            .extend([Box::new(unexpired), roots(in_doubt.chain([VarId::root(host)]).collect())]);
+        self.hosts
+            .insert(host, Marked { unmarked: state.heap().clone(), exports, ..Marked::default() });
+    }
+
+    /// Every node has frozen by now, so marking starts.
+    pub fn add_holds(&mut self, bright: Vec<VarId>, dim: Vec<VarId>) {
+        self.roots.push(roots(bright));
+        self.roots.append(&mut self.bright);
+        self.dim = Some(dim);
+    }
+
+    pub fn start(&mut self, shade: Shade) {
+        let Shade::Dim(horizon) = shade else { return };
+        let Some(dim) = self.dim.take() else { return };
+        self.shade = shade;
+        self.roots.push(roots(dim));
+        for marked in self.hosts.values().filter(|_| horizon > TraceId::default()) {
+            let births = marked.unmarked.clone().into_births();
+            self.roots
+                .push(Box::new(births.map(move |(var, born)| (born < horizon).then_some(var))));
+        }
+    }
+
+    pub fn receive(&mut self, shade: Shade, vars: Vec<VarId>) {
+        self.start(shade);
+        self.received += 1;
+        self.found.extend(vars.into_iter().filter(|var| self.hosts.contains_key(&var.host)));
+    }
+
+    /// If there is nothing to do here, and nothing on its way from here: the batches taken in.
+    pub fn idle(&self) -> Option<u64> {
+        (!self.has_work() && self.courier.is_idle()).then_some(self.received)
+    }
+
+    pub fn finish(&mut self) -> BTreeMap<HostId, Marked> {
+        std::mem::take(&mut self.hosts)
+    }
+
+    pub fn next_timer(&self) -> Time {
+        self.courier.next_timer().min(if self.has_work() { self.rests_until } else { Time::NEVER })
+    }
+
+    /// Does one slice, unless it is resting.
+    pub fn work(&mut self, now: Time) {
+        if now >= self.rests_until && (0..SLICE).all(|_| self.step()) {
+            self.rests_until = now + REST;
+        }
+    }
+
+    fn has_work(&self) -> bool {
+        !(self.found.is_empty() && self.scans.is_empty() && self.roots.is_empty())
+    }
+
+    fn step(&mut self) -> bool {
+        if let Some(var) = self.found.pop() {
+            self.mark(var);
+        } else if let Some(scan) = self.scans.pop() {
+            self.scans.extend(scan.advance(|refs| self.found.extend(refs)));
+        } else {
+            match self.roots.last_mut().map(Iterator::next) {
+                Some(Some(root)) => self.found.extend(root),
+                Some(None) => drop(self.roots.pop()),
+                None => return false,
+            }
+        }
+        true
+    }
+
+    fn mark(&mut self, var: VarId) {
+        let Some(marked) = self.hosts.get_mut(&var.host) else {
+            if let Some(node) = leader_in(&self.roster, var.host).filter(|&node| node != self.me) {
+                self.courier.add(node, self.shade, var);
+            }
+            return;
+        };
+        let Some(scan) = marked.unmarked.extract(var) else { return };
+        match (self.shade, scan.is_dormant()) {
+            (Shade::Bright, true) => marked.wanted.push(var),
+            (Shade::Dim(_), false) => marked.dim.push(var),
+            _ => {}
+        }
+        self.scans.push(scan);
+    }
+}
+
+fn roots(vars: Vec<VarId>) -> Roots {
+    Box::new(vars.into_iter().map(Some))
+}

@@ -1,0 +1,121 @@
+//! Acting on a finished marking, by logged edits.
+//!
+//! A host makes one slice of edits at a time, and waits until that is durable. So a sweep takes a
+//! bounded share of each flush, however much there is to delete. One that is cut short is no loss:
+//! the next trace finds the rest.
+
+use std::collections::BTreeMap;
+
+use tessel_wire::log::Edit;
+use tessel_wire::reclaim::{Standing, Sweep};
+use tessel_wire::{HostId, Stamp, VarId};
+
+use super::Site;
+use super::marker::{Marked, REST};
+use crate::Time;
+use crate::host::{Leader, Step};
+use crate::state::Position;
+
+/// How many variables one slice deletes, bundles, or reads back from the disk.
+const FREE: usize = 500;
+const SLEEP: usize = 256;
+const WAKE: usize = 64;
+
+type Vars = Box<dyn Iterator<Item = VarId> + Send>;
+
+pub struct Sweeper {
+    hosts: BTreeMap<HostId, Left>,
+    order: Sweep,
+    rests_until: Time,
+}
+
+/// What is left to do at one host.
+struct Left {
+    wake: Vars,
+    free: Vars,
+    sleep: Vars,
+    exports: Vars,
+    retired: bool,
+    last_slice: Position,
+}
+
+impl Sweeper {
+    pub fn new(hosts: BTreeMap<HostId, Marked>, order: Sweep, now: Time) -> Self {
+        let left = |(host, marked): (HostId, Marked)| {
+            let left = Left {
+                wake: Box::new(marked.wanted.into_iter()),
+                free: Box::new(marked.unmarked.into_births().map(|(var, _)| var)),
+                sleep: Box::new(if order.sleep { marked.dim } else { Vec::new() }.into_iter()),
+                exports: Box::new(marked.exports.into_iter().map(|(var, _)| var)),
+                retired: false,
+                last_slice: Position::default(),
+            };
+            (host, left)
+        };
+        Self { hosts: hosts.into_iter().map(left).collect(), order, rests_until: now }
+    }
+
+    pub fn next_timer(&self) -> Time {
+        self.rests_until
+    }
+
+    /// Says whether it is done.
+    pub fn work(&mut self, site: &mut Site) -> bool {
+        if site.now >= self.rests_until {
+            self.rests_until = site.now + REST;
+            self.hosts.retain(|&host, left| {
+                let Some((leader, mut step)) = site.reign(host) else { return false };
+                if step.overlay.durable() < left.last_slice.min(step.overlay.head()) {
+                    return true;
+                }
+                let more = left.retire(&self.order, &mut step)
+                    || left.slice(self.order.clock, leader, &mut step);
+                left.last_slice = step.overlay.head();
+                more
+            });
+        }
+        self.hosts.is_empty()
+    }
+}
+
+/// These say whether there was anything to do.
+impl Left {
+    fn retire(&mut self, order: &Sweep, step: &mut Step) -> bool {
+        let is_due = !std::mem::replace(&mut self.retired, true) && !order.retire.is_empty();
+        for &session in order.retire.iter().filter(|_| is_due) {
+            if step.overlay.state().holders().contains_key(&session) {
+                step.overlay.edit(Edit::Holder(session, None));
+            }
+        }
+        is_due
+    }
+
+    fn slice(&mut self, clock: Stamp, leader: &mut Leader, step: &mut Step) -> bool {
+        // A commit that is bound to abort can touch garbage. It must find it there until it has.
+        let spare_doubts = |mut vars: Vec<VarId>| {
+            let in_doubt = leader.in_doubt();
+            vars.retain(|var| !in_doubt.contains(var));
+            vars
+        };
+        if let Some(vars) = next(&mut self.wake, WAKE) {
+            step.overlay.edit(Edit::Wake(vars));
+        } else if let Some(vars) = next(&mut self.free, FREE).map(spare_doubts) {
+            leader.free(vars, clock.min(Stamp::LIMIT), step);
+        } else if let Some(vars) = next(&mut self.sleep, SLEEP).map(spare_doubts) {
+            step.overlay.edit(Edit::Sleep(vars));
+        } else if let Some(vars) = next(&mut self.exports, FREE) {
+            for var in vars {
+                if step.overlay.state().heap().standing(var) == Standing::Gone {
+                    step.overlay.edit(Edit::Export(var, None));
+                }
+            }
+        } else {
+            return false;
+        }
+        true
+    }
+}
+
+fn next(vars: &mut Vars, most: usize) -> Option<Vec<VarId>> {
+    Some(vars.take(most).collect()).filter(|slice: &Vec<_>| !slice.is_empty())
+}

@@ -1,0 +1,276 @@
+//! One node's part in a trace: its gateway's holds, and the hosts that it leads.
+//!
+//! - Each order is carried out once, however often it comes, and only by the life that mustered.
+//! - A host's clone, and its list of holders, are answered for only once an edit made with them is
+//!   durable. That proves that they are committed, and that this node still led when it took them.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use tessel_wire::reclaim::{Answer, Body, Errand, Holder, Order, Report, Roster, Sweep, TraceId};
+use tessel_wire::{HostId, NodeId, SessionId, Stamp, Term};
+
+use super::marker::Marker;
+use super::sweeper::Sweeper;
+use super::{Outbox, Site, leader_in};
+use crate::Time;
+use crate::state::Position;
+
+/// How many machines one node passes on an operator's word about, in one trace.
+const CONDEMNED: usize = 1024;
+
+pub struct Tracer {
+    me: NodeId,
+    life: u64,
+    pub machine: String,
+    /// The last trace that it has begun.
+    begun: TraceId,
+    part: Option<Part>,
+    /// For each node, the trace that had last begun when it was last heard from.
+    contacts: FxHashMap<NodeId, TraceId>,
+    /// To be told to the conductor.
+    pub dead: BTreeSet<SessionId>,
+    condemned: Vec<String>,
+}
+
+struct Part {
+    conductor: NodeId,
+    roster: Arc<Roster>,
+    hosts: Vec<HostId>,
+    /// When to give up, if the conductor has said no more.
+    lapses: Time,
+    /// The last order, what is left to do for it, and its answer.
+    step: u32,
+    task: Task,
+    marker: Marker,
+    /// How many of the condemned machines it has reported.
+    told: usize,
+}
+
+enum Task {
+    /// Answer once these edits are durable.
+    Log(Vec<(HostId, Term, Position)>, Answer),
+    Mark,
+    Sweep(Sweeper),
+    Answered(Answer),
+}
+
+impl Tracer {
+    pub fn new(me: NodeId, life: u64) -> Self {
+        let (machine, begun, contacts, dead, condemned) = Default::default();
+        Self { me, life, machine, begun, part: None, contacts, dead, condemned }
+    }
+
+    pub fn note_contact(&mut self, node: NodeId) {
+        self.contacts.insert(node, self.begun);
+    }
+
+    pub fn condemn(&mut self, machine: String) {
+        if self.condemned.len() < CONDEMNED && !self.condemned.contains(&machine) {
+            self.condemned.push(machine);
+        }
+    }
+
+    /// Takes in an order. Returns the holders whose processes are to be looked for.
+    pub fn obey(
+        &mut self,
+        (conductor, trace, step): (NodeId, TraceId, u32),
+        life: u64,
+        order: Order,
+        site: &mut Site,
+        out: &mut Outbox,
+    ) -> Vec<Holder> {
+        let mut answer = |answer| out.send(conductor, trace, Body::Answer { step, answer });
+        match &order {
+            Order::Muster => answer(self.present(site)),
+            Order::Begin(roster) if trace > self.begun && life == self.life => {
+                self.begin(conductor, trace, roster.clone(), site);
+            }
+            _ => {}
+        }
+        let is_ours = trace == self.begun && life == self.life;
+        let Some(mut part) = self.part.take_if(|_| is_ours && order != Order::Muster) else {
+            if order != Order::Muster {
+                answer(Answer::Failed);
+            }
+            return Vec::new();
+        };
+        part.lapses = site.now + site.pace().patience() * 4;
+        let mut suspects = Vec::new();
+        match &part.task {
+            _ if step < part.step => {}
+            Task::Answered(given) if step == part.step => answer(given.clone()),
+            _ if step == part.step => answer(Answer::Working),
+            _ => {
+                let task = self.start(&mut part, order, site, &mut suspects);
+                (part.step, part.task) =
+                    (step, task.unwrap_or(Task::Log(Vec::new(), Answer::Failed)));
+            }
+        }
+        self.part = Some(part);
+        suspects
+    }
+
+    pub fn run_errand(
+        &mut self,
+        trace: TraceId,
+        (from, via): (NodeId, NodeId),
+        number: u64,
+        errand: Errand,
+        out: &mut Outbox,
+    ) {
+        let Some(part) = self.part.as_mut().filter(|_| trace == self.begun) else { return };
+        match errand {
+            Errand::Marks(shade, vars) => {
+                part.marker.receive(shade, vars);
+                let errand = Errand::Marked;
+                out.send(via, trace, Body::Errand { from: self.me, to: from, number, errand });
+            }
+            Errand::Marked => part.marker.courier.acknowledge(from, number),
+        }
+    }
+
+    pub fn poll(&mut self, site: &mut Site, out: &mut Outbox) {
+        if self.part.take_if(|part| part.lapses <= site.now).is_some() {
+            site.gateway.holds.abandon();
+        }
+        let Some(part) = &mut self.part else { return };
+        part.marker.work(site.now);
+        part.marker.courier.poll(site.now, site.pace().resend(), out);
+        if let Some(answer) = part.finish_task(site) {
+            part.task = Task::Answered(answer.clone());
+            out.send(part.conductor, self.begun, Body::Answer { step: part.step, answer });
+        }
+    }
+
+    pub fn next_timer(&self) -> Time {
+        let Some(part) = &self.part else { return Time::NEVER };
+        let sweeps =
+            if let Task::Sweep(sweeper) = &part.task { sweeper.next_timer() } else { Time::NEVER };
+        part.lapses.min(part.marker.next_timer()).min(sweeps)
+    }
+
+    fn present(&self, site: &mut Site) -> Answer {
+        let led = |(&host, copy): (_, &mut crate::node::HostCopy)| {
+            Some((host, copy.reign(site.now)?.0.term()))
+        };
+        let leads = site.copies.iter_mut().filter_map(led).collect();
+        Answer::Present { life: self.life, machine: self.machine.clone(), leads }
+    }
+
+    fn begin(&mut self, conductor: NodeId, trace: TraceId, roster: Arc<Roster>, site: &mut Site) {
+        self.begun = trace;
+        site.gateway.holds.begin(trace);
+        site.gateway.catch_up(trace, site.now);
+        let candidates = roster.moved.iter().map(|(host, _)| *host).chain([HostId(self.me.0)]);
+        let hosts: BTreeSet<_> =
+            candidates.filter(|&host| leader_in(&roster, host) == Some(self.me)).collect();
+        self.part = Some(Part {
+            conductor,
+            marker: Marker::new(self.me, conductor, trace, roster.clone()),
+            roster,
+            hosts: hosts.into_iter().collect(),
+            lapses: site.now,
+            step: 0,
+            task: Task::Mark,
+            told: 0,
+        });
+    }
+
+    /// Nothing if a host that it was to speak for is no longer led here.
+    fn start(
+        &mut self,
+        part: &mut Part,
+        order: Order,
+        site: &mut Site,
+        suspects: &mut Vec<Holder>,
+    ) -> Option<Task> {
+        Some(match order {
+            Order::Muster | Order::Begin(_) => Task::Log(Vec::new(), Answer::Done),
+            Order::Freeze => {
+                let (edits, clock) = part.log(self.begun, site)?;
+                for &host in &part.hosts {
+                    let (leader, step) = site.reign(host)?;
+                    part.marker.freeze(host, step.overlay.state(), leader.in_doubt());
+                }
+                Task::Log(edits, Answer::Frozen(clock))
+            }
+            Order::Report => {
+                let (edits, _) = part.log(self.begun, site)?;
+                Task::Log(edits, Answer::Report(Box::new(self.report(part, site)?)))
+            }
+            Order::Mark(shade) => {
+                part.marker.start(shade);
+                Task::Mark
+            }
+            Order::Sweep(mut sweep) => {
+                *suspects = std::mem::take(&mut sweep.suspects);
+                self.sweep(part, *sweep, site)
+            }
+        })
+    }
+
+    fn report(&mut self, part: &mut Part, site: &mut Site) -> Option<Report> {
+        let mut enrolled = Vec::new();
+        for &host in &part.hosts {
+            enrolled.extend(site.reign(host)?.1.overlay.state().holders().values().cloned());
+        }
+        let statement = site.gateway.report_holds(site.now);
+        part.marker.add_holds(statement.bright, statement.dim);
+        part.told = self.condemned.len();
+        // If it did not take part in the trace before this one, the conductor assumes contact.
+        let before = TraceId(self.begun.0 - 1);
+        let was_heard = |node| self.contacts.get(node).is_some_and(|&last| last >= before);
+        let is_absent = |host| leader_in(&part.roster, host).is_none();
+        Some(Report {
+            attached: statement.attached,
+            enrolled,
+            dead: std::mem::take(&mut self.dead).into_iter().collect(),
+            condemned: self.condemned.clone(),
+            contact: part.roster.absent_nodes.iter().any(was_heard)
+                || site.gateway.holds.sent_since(before).any(is_absent),
+        })
+    }
+
+    fn sweep(&mut self, part: &mut Part, sweep: Sweep, site: &mut Site) -> Task {
+        self.condemned.drain(..std::mem::take(&mut part.told));
+        site.gateway.forget_holders(&sweep.forget, site.now);
+        Task::Sweep(Sweeper::new(part.marker.finish(), sweep, site.now))
+    }
+}
+
+impl Part {
+    /// Makes an edit at each host. Returns those, and the highest of the hosts' clocks.
+    fn log(
+        &self,
+        trace: TraceId,
+        site: &mut Site,
+    ) -> Option<(Vec<(HostId, Term, Position)>, Stamp)> {
+        let (mut edits, mut clock) = (Vec::new(), Stamp::NEVER);
+        for &host in &self.hosts {
+            let (leader, mut step) = site.reign(host)?;
+            clock = clock.max(leader.join_trace(trace, &mut step));
+            edits.push((host, leader.term(), step.overlay.head()));
+        }
+        Some((edits, clock))
+    }
+
+    fn finish_task(&mut self, site: &mut Site) -> Option<Answer> {
+        match &mut self.task {
+            Task::Log(edits, answer) => {
+                for &(host, term, position) in &*edits {
+                    match site.reign(host).filter(|(leader, _)| leader.term() == term) {
+                        None => return Some(Answer::Failed),
+                        Some((_, step)) if step.overlay.durable() < position => return None,
+                        Some(_) => {}
+                    }
+                }
+                Some(answer.clone())
+            }
+            Task::Mark => self.marker.idle().map(Answer::Idle),
+            Task::Sweep(sweeper) => sweeper.work(site).then_some(Answer::Done),
+            Task::Answered(_) => None,
+        }
+    }
+}

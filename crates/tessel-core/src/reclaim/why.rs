@@ -1,0 +1,52 @@
+//! Telling an operator what keeps a variable, as far as one node knows.
+
+use tessel_wire::reclaim::Why;
+use tessel_wire::{Content, HostId, VarId};
+
+use super::Site;
+use crate::state::State;
+
+/// No list of who refers to what is kept, so it is searched for: through at most this many
+/// variables and pages of each host, as commits wait meanwhile.
+const SEARCH: usize = 50_000;
+const SHOWN: usize = 20;
+
+pub fn why(var: VarId, site: &mut Site) -> Why {
+    let mut why = site.gateway.why(var, site.now);
+    for (&host, copy) in site.copies.iter_mut() {
+        let Some((_, step)) = copy.reign(site.now) else { continue };
+        let state = step.overlay.state();
+        if host == var.host {
+            why.state = Some(state.heap().standing(var));
+        }
+        find_names(var, host, state, &mut why);
+        why.partial |= find_referrers(var, host, state, &mut why).is_none();
+    }
+    why
+}
+
+fn find_names(var: VarId, host: HostId, state: &State, why: &mut Why) {
+    for cell in (0..VarId::ROOT_LEN).filter_map(|index| state.cell(VarId::root(host).at(index))) {
+        match &cell.content {
+            Content::Value(bucket) if bucket.refs().contains(&var) && why.buckets.len() < SHOWN => {
+                why.buckets.push(bucket.clone());
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Nothing if it gave up.
+fn find_referrers(var: VarId, host: HostId, state: &State, why: &mut Why) -> Option<()> {
+    let mut budget = SEARCH;
+    for (other, _) in state.heap().clone().into_births().filter(|(it, _)| *it != VarId::root(host))
+    {
+        let (mut scan, mut refers) = (state.heap().scan(other), false);
+        while let Some(rest) = scan.filter(|_| !refers) {
+            budget = budget.checked_sub(1).filter(|_| why.referrers.len() < SHOWN)?;
+            scan = rest.advance(|refs| refers |= refs.contains(&var));
+        }
+        why.referrers.extend(refers.then(|| (other, state.exports().contains_key(&other))));
+    }
+    Some(())
+}

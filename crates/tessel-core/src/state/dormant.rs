@@ -1,0 +1,102 @@
+//! Variables that went dormant together.
+//!
+//! A bundle never changes, and every clone of a state shares it. It starts out in memory, and the
+//! driver moves it to disk in its own time. Only the references in it stay behind, so that a trace
+//! never reads the disk.
+
+use std::fmt;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use tessel_wire::log::Edit;
+use tessel_wire::{VarId, frame};
+
+use super::{State, Variable};
+
+/// The id under which a bundle encodes each of its variables.
+const NAMELESS: VarId = VarId::root(tessel_wire::HostId::DIRECTORY);
+
+/// See the [module](self).
+pub struct Bundle {
+    /// Each variable's references, one after another, and where each one's end.
+    refs: Box<[VarId]>,
+    ends: Box<[usize]>,
+    weight: usize,
+    body: Mutex<Body>,
+}
+
+#[derive(Clone)]
+enum Body {
+    Memory(Arc<[Variable]>),
+    Disk(Arc<dyn Shelved>),
+}
+
+/// Records that the driver keeps out of memory, until this is dropped.
+pub trait Shelved: Send + Sync {
+    /// Reads one back. If it cannot, it must stop the node.
+    fn read(&self, slot: usize) -> Vec<u8>;
+}
+
+impl Bundle {
+    pub(super) fn new(variables: Vec<Variable>) -> Arc<Self> {
+        let (mut refs, mut ends) = (Vec::new(), Vec::new());
+        for variable in &variables {
+            let mut next = Some(0);
+            while let Some(first) = next {
+                next = variable.scan(first, |found| refs.extend(found));
+            }
+            ends.push(refs.len());
+        }
+        let weight = variables.iter().map(Variable::weight).sum();
+        let body = Mutex::new(Body::Memory(variables.into()));
+        Arc::new(Self { refs: refs.into(), ends: ends.into(), weight, body })
+    }
+
+    /// Hands `write` a record for each variable, and from then on reads them from what it returns.
+    pub fn shelve<E>(
+        &self,
+        write: impl FnOnce(&mut dyn Iterator<Item = Vec<u8>>) -> Result<Arc<dyn Shelved>, E>,
+    ) -> Result<(), E> {
+        let Body::Memory(variables) = self.body().clone() else { return Ok(()) };
+        let shelved = write(&mut variables.iter().map(encode))?;
+        *self.body() = Body::Disk(shelved);
+        Ok(())
+    }
+
+    pub(super) fn read(&self, slot: usize) -> Variable {
+        let body = self.body().clone();
+        match body {
+            Body::Memory(variables) => variables[slot].clone(),
+            Body::Disk(shelved) => decode(&shelved.read(slot)),
+        }
+    }
+
+    pub(super) fn refs(&self, slot: usize) -> &[VarId] {
+        let start = slot.checked_sub(1).map_or(0, |before| self.ends[before]);
+        &self.refs[start..self.ends[slot]]
+    }
+
+    pub(super) fn mean_weight(&self) -> usize {
+        self.weight / self.ends.len()
+    }
+
+    fn body(&self) -> MutexGuard<'_, Body> {
+        self.body.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl fmt::Debug for Bundle {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "a bundle of {}", self.ends.len())
+    }
+}
+
+fn encode(variable: &Variable) -> Vec<u8> {
+    frame::encode(&variable.clone().into_edits(NAMELESS).collect::<Vec<_>>())
+}
+
+fn decode(record: &[u8]) -> Variable {
+    let edits: Vec<Edit> = frame::decode(record).expect("a record comes back as it was shelved");
+    let mut state = State::default();
+    edits.into_iter().for_each(|edit| state.apply(edit));
+    state.variable(NAMELESS).expect("a record creates its variable").clone()
+}

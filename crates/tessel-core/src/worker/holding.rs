@@ -1,0 +1,46 @@
+//! What a worker does so that no reference it has is ever reclaimed.
+//!
+//! An attempt holds every variable that it creates, or reads or writes a reference to. Before it
+//! ends, its connection is enrolled, and what it read is confirmed. So each reference that reaches
+//! the program was still stored after its hold was known, and one in flight needs no protocol.
+
+use std::time::Duration;
+
+use tessel_wire::{HostId, Query, Ticket, VarId};
+
+use super::{Error, Hold, Worker};
+use crate::rules::Rule;
+
+impl Worker {
+    /// Holds a variable. That is sure to be in time if an attempt or this session holds it already.
+    pub fn hold(&self, var: VarId) -> Hold {
+        self.update(|session, _| session.holds.take(var))
+    }
+
+    /// Has the host keep `var`, which the caller holds, for at least `life` whoever holds it.
+    pub async fn export(&self, var: VarId, life: Duration) -> Result<(), Error> {
+        let ticket = self.drive(|session, now| session.names.ticket(now));
+        let life_ms = life.as_millis().try_into().unwrap_or(u64::MAX);
+        self.query(ticket, 1, vec![(var.host, Query::Export(var, life_ms))], false).await.map(drop)
+    }
+
+    /// Has `host` log this connection, unless some host has. The attempt needs that host anyway.
+    pub(super) async fn enrol(
+        &self,
+        host: HostId,
+        ticket: Ticket,
+        attempt: u32,
+    ) -> Result<(), Error> {
+        while Rule::EnrolFirst.kept() {
+            let holder = match &self.session().holds {
+                holds if holds.is_enrolled() => break,
+                holds => holds.holder.clone(),
+            };
+            let connection = holder.connection;
+            self.query(ticket, attempt, vec![(host, Query::Enrol(holder))], false).await?;
+            let holds = &mut self.session().holds;
+            holds.enrolled = holds.enrolled.max(connection);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,115 @@
+//! The variables that a session holds, and what its gateway has been told of them.
+//!
+//! - A new hold is declared ahead of the next request, and so before a program can rely on it.
+//! - Each connection is told everything afresh, and then who the worker is.
+//! - Dropping a [`Hold`] does nothing but let a count fall. The next heartbeat notices.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use tessel_wire::reclaim::{Holder, Process};
+use tessel_wire::worker::{Request, Welcome};
+use tessel_wire::{SessionId, VarId};
+
+use crate::Time;
+
+/// How many variables one message names, at most.
+const BATCH: usize = 1 << 16;
+
+/// Keeps a variable from being reclaimed, for as long as this and its session both last.
+#[derive(Clone, Debug)]
+pub struct Hold(#[expect(dead_code, reason = "it is only counted")] Arc<()>);
+
+pub struct Holds {
+    /// Who the worker is on its latest connection.
+    pub holder: Holder,
+    /// The last connection that a host is known to have logged.
+    pub enrolled: u32,
+    held: FxHashMap<VarId, Arc<()>>,
+    untold: Vec<VarId>,
+    /// Whether it has ever held anything, and whether this connection knows that.
+    has_held: bool,
+    attached: bool,
+    heartbeat: Duration,
+    next_beat: Time,
+}
+
+impl Holds {
+    pub fn new(session: SessionId, process: Process) -> Self {
+        Self {
+            holder: Holder {
+                session,
+                connection: 0,
+                node: Default::default(),
+                process: process.into(),
+            },
+            enrolled: 0,
+            held: FxHashMap::default(),
+            untold: Vec::new(),
+            has_held: false,
+            attached: false,
+            heartbeat: Duration::ZERO,
+            next_beat: Time::NEVER,
+        }
+    }
+
+    pub fn take(&mut self, var: VarId) -> Hold {
+        self.has_held = true;
+        let count = self.held.entry(var).or_insert_with(|| {
+            self.untold.push(var);
+            Arc::default()
+        });
+        Hold(count.clone())
+    }
+
+    pub fn is_enrolled(&self) -> bool {
+        self.enrolled == self.holder.connection
+    }
+
+    pub fn welcomed(&mut self, welcome: &Welcome) {
+        (self.holder.connection, self.holder.node) = (self.holder.connection + 1, welcome.node);
+        (self.attached, self.heartbeat) =
+            (false, Duration::from_millis(welcome.heartbeat_ms.max(1)));
+        self.held.retain(|_, count| Arc::strong_count(count) > 1);
+        self.untold = self.held.keys().copied().collect();
+    }
+
+    /// When it has something to say even if no request leaves.
+    pub fn due(&self) -> Time {
+        match (self.has_held, self.attached) {
+            (true, false) => Time(0),
+            _ => self.next_beat,
+        }
+    }
+
+    /// Says what must come before the next request.
+    pub fn tell(&mut self, now: Time, mut say: impl FnMut(Request)) {
+        for taken in std::mem::take(&mut self.untold).chunks(BATCH) {
+            say(Request::Holds { taken: taken.to_vec(), dropped: Vec::new() });
+        }
+        if now < self.due() {
+            return;
+        }
+        self.next_beat = now + self.heartbeat;
+        if !std::mem::replace(&mut self.attached, true) {
+            return say(Request::Attach(self.holder.clone()));
+        }
+        let unused = self.held.extract_if(|_, count| Arc::strong_count(count) == 1);
+        let dropped: Vec<_> = unused.map(|(var, _)| var).collect();
+        if self.held.capacity() > 8 * self.held.len() {
+            self.held.shrink_to_fit();
+        }
+        for dropped in dropped.chunks(BATCH) {
+            say(Request::Holds { taken: Vec::new(), dropped: dropped.to_vec() });
+        }
+        say(Request::Alive);
+    }
+
+    /// Lets go of everything. Says whether there is a gateway to tell.
+    pub fn end(&mut self) -> bool {
+        (self.has_held, self.next_beat, self.untold) = (false, Time::NEVER, Vec::new());
+        self.held = FxHashMap::default();
+        std::mem::take(&mut self.attached)
+    }
+}

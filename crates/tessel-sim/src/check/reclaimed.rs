@@ -1,0 +1,77 @@
+//! P5: what can be reached is never deleted, and what cannot is deleted in time.
+//!
+//! The graph is the true one: the references in the [`Serial`] replay, from the names and from the
+//! handles that programs had. It owes nothing to what gateways or traces believed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tessel_core::Time;
+use tessel_wire::{Stamp, VarId};
+
+use super::{Promise, Serial, Verdict};
+use crate::history::History;
+use crate::world::World;
+
+/// What programs could reach at `time`, by the references that there were at `stamp`.
+pub fn reachable(history: &History, serial: &Serial, time: Time, stamp: Stamp) -> BTreeSet<VarId> {
+    let handles = history.handles.iter().filter(|it| it.from <= time && time <= it.until);
+    let mut found: Vec<_> = handles.map(|handle| handle.var).chain(serial.roots()).collect();
+    let mut reached = BTreeSet::new();
+    while let Some(var) = found.pop() {
+        if reached.insert(var) {
+            found.extend(serial.refs(var, stamp));
+        }
+    }
+    reached
+}
+
+/// Nothing was deleted that could be reached then, or that anyone has reached since.
+pub fn never_early(history: &History, serial: &Serial) -> Verdict {
+    let mut sweeps = BTreeMap::<Time, Vec<VarId>>::new();
+    history.freed.iter().for_each(|(&var, &time)| sweeps.entry(time).or_default().push(var));
+    sweeps.insert(Time::NEVER, history.freed.keys().copied().collect());
+    for (time, freed) in sweeps {
+        // This may take in commits that came later, but garbage stays garbage.
+        let sent = history.commits.values().filter(|commit| commit.sent <= time);
+        let stamp = sent.filter_map(|commit| commit.stamp()).max().unwrap_or_default();
+        let reached = reachable(history, serial, time, stamp);
+        if let Some(var) = freed.iter().find(|var| reached.contains(var)) {
+            let at = history.freed[var];
+            return Promise::Reclaimed
+                .broken(format!("{var} was deleted at {at:?}, and is reachable at {time:?}"));
+        }
+    }
+    match history
+        .handles
+        .iter()
+        .find(|it| history.freed.get(&it.var).is_some_and(|&at| at <= it.until))
+    {
+        Some(handle) => Promise::Reclaimed.broken(format!("{handle:?} is of a deleted variable")),
+        None => Ok(()),
+    }
+}
+
+/// Every copy has just what is `reachable`, all of it live. Every node must be up.
+pub fn nothing_else(world: &World, reachable: &BTreeSet<VarId>) -> Verdict {
+    for (&host, copies) in &world.map().hosts {
+        for state in copies.iter().filter_map(|&id| Some(world.node(id)?.state(host)?.state())) {
+            let mut kept = state.heap().clone().into_births().map(|(var, _)| var);
+            if let Some(var) =
+                kept.find(|var| !reachable.contains(var) && *var != VarId::root(host))
+            {
+                return Promise::Reclaimed
+                    .broken(format!("no one can reach {var}, but it is kept"));
+            }
+            if state.heap().dormant_count() > 0 {
+                return Promise::Reclaimed
+                    .broken(format!("no one is silent, but host {host} has dormant variables"));
+            }
+            let is_alive = |pid| world.workers().contains(&(pid as usize));
+            if let Some(holder) = state.holders().values().find(|it| !is_alive(it.process.pid)) {
+                return Promise::Reclaimed
+                    .broken(format!("{holder:?} is dead, but still enrolled"));
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,51 @@
+//! The handles that a worker's program keeps between its transactions.
+
+use std::cell::RefCell;
+
+use tessel_core::Time;
+use tessel_core::worker::Hold;
+use tessel_wire::VarId;
+
+use crate::history::{Handle, History};
+
+/// The oldest handle is dropped to make room.
+const CAPACITY: usize = 5;
+
+/// Oldest first, each with its place in the history.
+#[derive(Default)]
+pub struct Pocket(Vec<(VarId, Hold, usize)>);
+
+/// What one attempt does with handles.
+#[derive(Default)]
+pub struct Hand {
+    /// How many handles the history had when the call began. A body cannot capture a later one.
+    pub known: usize,
+    /// Clones of those that it uses.
+    pub borrowed: RefCell<Vec<Hold>>,
+    /// What the program keeps and lets go of, if the call succeeds.
+    pub kept: RefCell<Vec<(VarId, Hold)>>,
+    pub dropped: RefCell<Vec<VarId>>,
+}
+
+impl Pocket {
+    /// The `nth` handle, counting round, unless there is none.
+    pub fn lend(&self, nth: usize, hand: &Hand) -> Option<VarId> {
+        let captured = self.0.partition_point(|(.., place)| *place < hand.known);
+        let (var, hold, _) = self.0[..captured].get(nth % captured.max(1))?;
+        hand.borrowed.borrow_mut().push(hold.clone());
+        Some(*var)
+    }
+
+    pub fn settle(&mut self, hand: &Hand, worker: usize, history: &mut History) {
+        for (var, hold) in hand.kept.take() {
+            self.0.push((var, hold, history.handles.len()));
+            history.handles.push(Handle { worker, var, from: history.now, until: Time::NEVER });
+        }
+        let (dropped, mut excess) = (hand.dropped.take(), 0..self.0.len().saturating_sub(CAPACITY));
+        for (.., place) in
+            self.0.extract_if(.., |(var, ..)| excess.next().is_some() || dropped.contains(var))
+        {
+            history.handles[place].until = history.now;
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! What a machine does for reclaiming, and what the checker is told of it.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use tessel_core::node::Input;
+use tessel_core::state::{Bundle, Shelved};
+use tessel_wire::log::{Edit, Record};
+use tessel_wire::reclaim::{Holder, Standing};
+use tessel_wire::worker::Request;
+use tessel_wire::{NodeId, VarId, frame};
+
+use super::World;
+
+struct Records(Vec<Vec<u8>>);
+
+impl Shelved for Records {
+    fn read(&self, slot: usize) -> Vec<u8> {
+        self.0[slot].clone()
+    }
+}
+
+impl World {
+    /// Where a variable is, according to its host's leader, which there must be.
+    pub fn standing(&self, var: VarId) -> Standing {
+        let leader = self.leader(var.host).and_then(|id| self.node(id)?.state(var.host));
+        leader.expect("its host is led").state().heap().standing(var)
+    }
+
+    /// Gives the first worker's node an operator's word that `machine` is gone for good.
+    pub fn condemn(&mut self, machine: &str) {
+        let request = Request::Condemn(machine.into());
+        self.spawn(0, async move |context| drop(context.worker.request(request).await));
+    }
+
+    pub(super) fn shelve(&mut self, bundle: &Bundle) {
+        let Ok(()) =
+            bundle.shelve::<Infallible>(|records| Ok(Arc::new(Records(records.collect()))));
+    }
+
+    pub(super) fn look_for(&mut self, node: NodeId, holder: &Holder) {
+        if self.clients[holder.process.pid as usize].tasks.is_none() {
+            self.probes.hit("reclaim: a worker proven dead");
+            self.feed(node, Input::Dead(holder.session));
+        }
+    }
+
+    /// A variable counts as deleted once any leader has proposed it.
+    pub(super) fn note_sweeps(&mut self, records: &[Record]) {
+        let entries = records.iter().flat_map(|record| match record {
+            Record::Entries(entries) => &entries[..],
+            _ => &[],
+        });
+        let edits =
+            entries.flat_map(|entry| frame::decode::<Vec<Edit>>(&entry.data).unwrap_or_default());
+        for edit in edits {
+            match edit {
+                Edit::Free(vars) => {
+                    self.probes.hit("reclaim: deleted");
+                    let freed = &mut self.history.borrow_mut().freed;
+                    vars.into_iter()
+                        .for_each(|var| _ = freed.entry(var).or_insert(self.agenda.now()));
+                }
+                Edit::Sleep(_) => self.probes.hit("reclaim: went dormant"),
+                Edit::Wake(_) => self.probes.hit("reclaim: woke"),
+                _ => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! Where dormant variables lie: files with no name, which vanish when nothing in them is needed.
+//!
+//! They only stand in for memory. The log and the snapshots have every dormant variable too, so
+//! these files are never read back after a restart, and a crash leaves nothing to clear up.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
+
+use tessel_core::state::{Bundle, Shelved};
+
+use crate::error::{Doing, Result};
+use crate::file::{self, STEP_BYTES, UNFINISHED};
+
+/// A file takes no more bundles past this size. One variable can keep a whole file.
+const FILE_BYTES: u64 = 16 << 20;
+
+/// Writes bundles out.
+pub struct Dormitory {
+    path: PathBuf,
+    file: Weak<File>,
+    written: u64,
+}
+
+/// One bundle's records, each followed by its checksum.
+struct Records {
+    file: Arc<File>,
+    /// Where each starts, and where the last ends.
+    bounds: Box<[u64]>,
+}
+
+impl Dormitory {
+    pub fn new(folder: &Path) -> Self {
+        let path = folder.join("dormant").with_extension(UNFINISHED);
+        Self { path, file: Weak::new(), written: 0 }
+    }
+
+    pub fn shelve(&mut self, bundle: &Bundle) -> Result<()> {
+        bundle.shelve(|records| {
+            let file = self.file_with_room()?;
+            let (mut bounds, mut bytes) = (vec![self.written], Vec::new());
+            for record in records {
+                bytes.extend(&record);
+                bytes.extend(crc32fast::hash(&record).to_le_bytes());
+                bounds.push(self.written + bytes.len() as u64);
+                if bytes.len() >= STEP_BYTES {
+                    self.write(&file, &std::mem::take(&mut bytes))?;
+                }
+            }
+            self.write(&file, &bytes)?;
+            Ok(Arc::new(Records { file, bounds: bounds.into() }))
+        })
+    }
+
+    fn file_with_room(&mut self) -> Result<Arc<File>> {
+        if let Some(file) = self.file.upgrade().filter(|_| self.written < FILE_BYTES) {
+            return Ok(file);
+        }
+        let file = file::private().read(true).open(&self.path).doing("create", &self.path)?;
+        fs::remove_file(&self.path).doing("unlink", &self.path)?;
+        let file = Arc::new(file);
+        (self.file, self.written) = (Arc::downgrade(&file), 0);
+        Ok(file)
+    }
+
+    /// It flushes as it goes only so that a flush of the log never finds much ahead of it.
+    fn write(&mut self, file: &File, bytes: &[u8]) -> Result<()> {
+        for piece in bytes.chunks(STEP_BYTES) {
+            file.write_all_at(piece, self.written).doing("write", &self.path)?;
+            let step = self.written / STEP_BYTES as u64;
+            self.written += piece.len() as u64;
+            if self.written / STEP_BYTES as u64 > step {
+                file.sync_data().doing("flush", &self.path)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Shelved for Records {
+    fn read(&self, slot: usize) -> Vec<u8> {
+        let (start, end) = (self.bounds[slot], self.bounds[slot + 1]);
+        let mut record = vec![0; (end - start) as usize];
+        let read = self.file.read_exact_at(&mut record, start);
+        let checksum = record.split_off(record.len() - size_of::<u32>());
+        assert!(
+            read.is_ok() && checksum == crc32fast::hash(&record).to_le_bytes(),
+            "the disk has lost a dormant variable ({read:?}); a restart reads it from the log again"
+        );
+        record
+    }
+}
