@@ -30,6 +30,8 @@ Both were late answers, not wrong ones, and both needed a node that is half reac
   one-way cut could block calls from its start to its end. A fault must outlast every limit that it tests.
 - That limit first ran from a call's start. At a load average over 100, long transactions that a fault had
   queued up took over 2 s to drain, strictly oldest first. It now restarts when an older one commits.
+  With 22 runs at once the same happened on two contended lists, 25 calls deep at about 90 ms each. The
+  probes miss such steady slowness, since they catch only stalls.
 - With three nodes a partition leaves one alone, and its workers were timed as if they were not cut off.
 
 ## Can it fail?

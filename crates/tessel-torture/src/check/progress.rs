@@ -36,29 +36,38 @@ pub fn check(record: &Record, health: &Health, findings: &mut Findings) {
     }
 }
 
-/// The commits of the calls that long transactions join in one line, in order. A call may wait for
-/// all that are older than it, so long as they keep committing. A younger one's commit is no excuse.
+/// All commits, in order. A call may wait for the older ones in its line, so long as they keep
+/// committing. A younger one's commit is no excuse, and nor is a stranger's.
 struct Line<'a>(Vec<&'a Call>);
 
 impl<'a> Line<'a> {
     fn of(record: &'a Record) -> Self {
-        let mut commits: Vec<_> = record.committed().filter(|call| Self::admits(call)).collect();
+        let mut commits: Vec<_> = record.committed().collect();
         commits.sort_by_key(|call| call.known);
         Self(commits)
     }
 
-    fn admits(call: &Call) -> bool {
-        matches!(call.job, Job::Transfer { .. } | Job::Audit { .. } | Job::Bump { .. })
-    }
-
-    /// Cuts a call's wait at each commit of an older one.
+    /// Cuts a call's wait at each commit of one that was ahead of it.
     fn split(&self, call: &Call, wait: Range<Nanos>) -> Vec<Range<Nanos>> {
         let later = &self.0[self.0.partition_point(|other| other.known <= wait.start)..];
-        let meanwhile =
-            later.iter().take_while(|other| Self::admits(call) && other.known < wait.end);
-        let cuts = meanwhile.filter(|other| other.start < call.start).map(|other| other.known);
+        let meanwhile = later.iter().take_while(|other| other.known < wait.end);
+        let ahead =
+            meanwhile.filter(|other| other.start < call.start && contend(&call.job, &other.job));
         let mut start = wait.start;
-        cuts.chain([wait.end]).map(|end| mem::replace(&mut start, end)..end).collect()
+        let ends = ahead.map(|other| other.known).chain([wait.end]);
+        ends.map(|end| mem::replace(&mut start, end)..end).collect()
+    }
+}
+
+fn contend(one: &Job, other: &Job) -> bool {
+    // Long transactions join all the accounts and the hot variable in one line.
+    let joined =
+        |job: &Job| matches!(job, Job::Transfer { .. } | Job::Audit { .. } | Job::Bump { .. });
+    match (one, other) {
+        (Job::Lists(one), Job::Lists(other)) => {
+            one.iter().any(|a| other.iter().any(|b| a.key == b.key))
+        }
+        _ => joined(one) && joined(other),
     }
 }
 
