@@ -27,6 +27,9 @@ pub struct Options {
     /// Use counters, not variables that are read and then written
     #[arg(long)]
     pub counters: bool,
+    /// Take from counters with `take`, which asks first whether there is enough, not with `deduct`
+    #[arg(long, requires = "counters")]
+    pub ask_first: bool,
     /// The flags that every scenario takes.
     #[command(flatten)]
     pub common: Common,
@@ -39,7 +42,8 @@ pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
     let shape = Shape::new(options.bins, &site)?;
     let bins = Bins::create(&site, shape, !options.counters, START).await?;
     let picker = Picker { shape, skew: options.skew, seed: site.seed };
-    let work = worker::Work::Transfer(Work { picker, bins: bins.ids() });
+    let work =
+        worker::Work::Transfer(Work { picker, bins: bins.ids(), ask_first: options.ask_first });
 
     let mut harness =
         Harness::start(common, site, work, Stock::new(shape, START), observer).await?;
@@ -60,11 +64,12 @@ pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
 pub(crate) struct Work {
     picker: Picker,
     bins: Vec<String>,
+    ask_first: bool,
 }
 
 impl Work {
     pub async fn run(&self, worker: &Worker) -> Result<()> {
-        let bins = Bins::open(&worker.tessel, &self.bins)?;
+        let bins = Bins::open(&worker.tessel, &self.bins)?.asking_first(self.ask_first);
         let transfer = |due| bins.perform(worker, due, worker.draw(|rng| self.choose(rng)));
         worker.rounds(async |round| worker.offer(round, 1.0, transfer).await).await
     }

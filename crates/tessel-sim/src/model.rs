@@ -49,6 +49,8 @@ pub enum Act {
     Add(i64),
     /// Took from a counter.
     Take(i64),
+    /// Took from a counter, perhaps without having been shown that there was enough.
+    Deduct(i64),
     /// Found less than this in a counter.
     Short(i64),
     /// Found that a counter could not hold this much more, on top of the body's own adds.
@@ -128,7 +130,9 @@ impl Thing {
             (Self::Value(value), Act::Read(seen)) => return value == seen,
             (Self::Value(value), Act::Write(new)) => *value = new.clone(),
             (Self::Count(count), Act::Add(amount)) => *count += i128::from(*amount),
-            (Self::Count(count), Act::Take(amount)) if *count >= (*amount).into() => {
+            (Self::Count(count), Act::Take(amount) | Act::Deduct(amount))
+                if *count >= (*amount).into() =>
+            {
                 *count -= i128::from(*amount);
             }
             (Self::Count(count), Act::Short(amount)) => return *count < (*amount).into(),
@@ -162,7 +166,12 @@ impl Act {
     pub fn observes(&self) -> bool {
         !matches!(
             self,
-            Self::Take(0) | Self::Create(_) | Self::Write(_) | Self::Add(_) | Self::Put(_)
+            Self::Take(0)
+                | Self::Deduct(_)
+                | Self::Create(_)
+                | Self::Write(_)
+                | Self::Add(_)
+                | Self::Put(_)
         )
     }
 }
@@ -170,6 +179,16 @@ impl Act {
 /// The operations on keys, without the branches around them.
 pub fn acts(ops: &[Op]) -> impl Iterator<Item = (Key, &Act)> {
     ops.iter().filter_map(|op| if let Op::On(key, act) = op { Some((*key, act)) } else { None })
+}
+
+/// The `ops` that one state of `key` must explain. A last deduction that no one has checked is left
+/// to the commit, if there is one.
+pub fn as_seen(key: Key, ops: &[Op]) -> &[Op] {
+    let is =
+        |op: &Op, test: fn(&Act) -> bool| matches!(op, Op::On(on, act) if *on == key && test(act));
+    let seen = ops.iter().rposition(|op| is(op, Act::observes)).unwrap_or(0);
+    let unchecked = ops[seen..].iter().position(|op| is(op, |act| matches!(act, Act::Deduct(_))));
+    &ops[..unchecked.map_or(ops.len(), |after| seen + after)]
 }
 
 /// The keys that `ops` looked at before they did anything else with them. Looking at one's own

@@ -34,6 +34,9 @@ pub struct Options {
     /// Use only variables that are read and then written, not counters and bags
     #[arg(long)]
     pub plain: bool,
+    /// Take from counters with `take`, which asks first whether there is enough, not with `deduct`
+    #[arg(long, conflicts_with = "plain")]
+    pub ask_first: bool,
     /// Kill the busiest node this far into the measured time
     #[arg(long, value_name = "SECONDS", conflicts_with = "address")]
     pub kill_at: Option<f64>,
@@ -92,7 +95,7 @@ impl<'a> Dispatch<'a> {
         let loading = now() - began;
 
         let picker = Picker { shape, skew: options.skew, seed: site.seed };
-        let work = worker::Work::Dispatch(Work::new(picker, &bins, &queues));
+        let work = worker::Work::Dispatch(Work::new(picker, &bins, options.ask_first, &queues));
         let books = Books { stock: Stock::new(shape, START), jobs: Jobs::default() };
         let harness = Harness::start(&options.common, site, work, books, observer).await?;
         Ok(Self { harness, options, bins, _queues: queues, loading })

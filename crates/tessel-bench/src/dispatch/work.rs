@@ -30,6 +30,7 @@ const ERRANDS: u32 = 60;
 pub struct Work {
     picker: Picker,
     bins: Vec<String>,
+    ask_first: bool,
     queues: Vec<Vec<String>>,
 }
 
@@ -53,9 +54,9 @@ struct Post<'a> {
 }
 
 impl Work {
-    pub(super) fn new(picker: Picker, bins: &Bins, queues: &[Vec<Queue>]) -> Self {
+    pub(super) fn new(picker: Picker, bins: &Bins, ask_first: bool, queues: &[Vec<Queue>]) -> Self {
         let queues = queues.iter().map(|queues| queues.iter().map(Queue::id).collect()).collect();
-        Self { picker, bins: bins.ids(), queues }
+        Self { picker, bins: bins.ids(), ask_first, queues }
     }
 
     pub async fn run(&self, worker: &Worker) -> Result<()> {
@@ -64,7 +65,7 @@ impl Work {
         let post = Post {
             worker,
             work: self,
-            bins: Bins::open(tessel, &self.bins)?,
+            bins: Bins::open(tessel, &self.bins)?.asking_first(self.ask_first),
             queues: self.queues.iter().map(open).collect::<Result<_>>()?,
             staffed: staffed(worker.roster(), self.queues.len()),
             own: queue_of(worker.roster(), worker.number),
@@ -254,7 +255,7 @@ mod tests {
         let staffed = staffed(&roster, 8);
         assert_eq!(staffed, [1, 0, 0, 0, 0, 2, 0, 0]);
         let picker = Picker { shape: Shape { bins: 800, hosts: 8 }, skew: Skew::Host, seed: 1 };
-        let work = Work { picker, bins: Vec::new(), queues: Vec::new() };
+        let work = Work { picker, bins: Vec::new(), ask_first: false, queues: Vec::new() };
         let rng = &mut SmallRng::seed_from_u64(1);
         let mut counts = [0_i32; 5];
         for _ in 0..60_000 {

@@ -44,7 +44,11 @@ impl Shape {
 pub enum Bins {
     /// Read, and then written.
     Plain(Vec<TArray<TVar<i64>>>),
-    Counters(Vec<TArray<TCounter>>),
+    Counters {
+        arrays: Vec<TArray<TCounter>>,
+        /// Whether a move asks if there is enough before it commits.
+        asks_first: bool,
+    },
 }
 
 impl Bins {
@@ -58,7 +62,7 @@ impl Bins {
             Self::Plain(try_join_all(arrays).await?)
         } else {
             let arrays = on.map(async |(host, len)| host.counters(len, units).await);
-            Self::Counters(try_join_all(arrays).await?)
+            Self::Counters { arrays: try_join_all(arrays).await?, asks_first: false }
         })
     }
 
@@ -66,7 +70,9 @@ impl Bins {
     pub fn ids(&self) -> Vec<String> {
         match self {
             Self::Plain(arrays) => arrays.iter().map(|array| array.id().to_string()).collect(),
-            Self::Counters(arrays) => arrays.iter().map(|array| array.id().to_string()).collect(),
+            Self::Counters { arrays, .. } => {
+                arrays.iter().map(|array| array.id().to_string()).collect()
+            }
         }
     }
 
@@ -76,8 +82,17 @@ impl Bins {
         Ok(if arrays.iter().all(|array| array.kind() == Kind::VarArray) {
             Self::Plain(arrays.iter().map(|array| array.cast()).collect::<Result<_, _>>()?)
         } else {
-            Self::Counters(arrays.iter().map(|array| array.cast()).collect::<Result<_, _>>()?)
+            let arrays = arrays.iter().map(|array| array.cast()).collect::<Result<_, _>>()?;
+            Self::Counters { arrays, asks_first: false }
         })
+    }
+
+    /// Has moves use `take` rather than `deduct`, if `asks_first`.
+    pub fn asking_first(self, asks_first: bool) -> Self {
+        match self {
+            Self::Counters { arrays, .. } => Self::Counters { arrays, asks_first },
+            plain => plain,
+        }
     }
 
     /// The exact stock of `bins`, in one round.
@@ -87,7 +102,7 @@ impl Bins {
                 let at = |bin: &Bin| arrays[usize::from(bin.host)].at(bin.index.into());
                 tx.read_many(&bins.iter().map(at).collect::<Result<Vec<_>, _>>()?).await
             }
-            Self::Counters(arrays) => {
+            Self::Counters { arrays, .. } => {
                 let at = |bin: &Bin| arrays[usize::from(bin.host)].at(bin.index.into());
                 tx.read_many(&bins.iter().map(at).collect::<Result<Vec<_>, _>>()?).await
             }
@@ -106,11 +121,12 @@ impl Bins {
                     arrays[usize::from(bin.host)].at(bin.index.into())?.write(tx, stock)?;
                 }
             }
-            Self::Counters(arrays) => {
+            Self::Counters { arrays, asks_first } => {
                 for &Change { bin, units } in changes {
                     let counter = arrays[usize::from(bin.host)].at(bin.index.into())?;
                     match i64::from(units) {
-                        units @ ..0 => counter.take(tx, -units).await?,
+                        units @ ..0 if *asks_first => counter.take(tx, -units).await?,
+                        units @ ..0 => counter.deduct(tx, -units).await?,
                         units => counter.add(tx, units)?,
                     }
                 }

@@ -30,7 +30,7 @@ impl Leader {
         let answer = match self.answer(ticket, query, step) {
             Err(Wait::Aside(key)) if self.is_overtaken(key, arrived, step.now) => Answer::Conflict,
             Err(Wait::Aside(key)) => {
-                self.open_gap(asker, key, exact_keys(query), step.now);
+                self.open_gap(asker, key, awaited_keys(query), step.now);
                 return Err(Wait::Aside(key));
             }
             answer => answer?,
@@ -172,6 +172,11 @@ impl Leader {
         self.enter(ticket, ask, Access::READ, step.now)?;
         let is_marked = match (&ask.want, &cell.content) {
             (Want::Exact, Content::Count(_)) => self.has_voted_change(ask.key),
+            (&Want::Within(bounds), &Content::Count(count))
+                if !bounds.covers(Bounds::exactly(count)) =>
+            {
+                self.has_voted_change(ask.key)
+            }
             // These could come first too, but would most likely lead to a rerun.
             _ => self.lines.is_marked_against(ask.key, Access::READ),
         };
@@ -202,8 +207,9 @@ fn wait_if(is_marked: bool, key: Key) -> Result<(), Wait> {
     if is_marked && Rule::ReadWaitsForMarks.kept() { Err(Wait::Aside(key)) } else { Ok(()) }
 }
 
-/// The keys that a query reads exactly.
-fn exact_keys(query: &Query) -> Vec<Key> {
+/// The keys whose marks a query may have to wait out.
+fn awaited_keys(query: &Query) -> Vec<Key> {
     let Query::Read { asks, .. } = query else { return Vec::new() };
-    asks.iter().filter(|ask| ask.want == Want::Exact).map(|ask| ask.key).collect()
+    let may_be_exact = |ask: &&Ask| matches!(ask.want, Want::Exact | Want::Within(_));
+    asks.iter().filter(may_be_exact).map(|ask| ask.key).collect()
 }

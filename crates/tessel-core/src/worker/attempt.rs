@@ -3,6 +3,8 @@
 //! An operation either completes, or changes nothing and says what it must learn first. It is then
 //! simply run again, so operations that are joined cannot disturb each other halfway.
 
+use std::collections::BTreeMap;
+
 use tessel_wire::{Bounds, Content, Key, Shape, Value, VarId, Want, limits};
 
 use super::changes::{Change, Changes};
@@ -35,6 +37,10 @@ pub struct Attempt {
     pub changes: Changes,
     /// On whatever it has created, or read or written a reference to.
     pub holds: Vec<Hold>,
+    /// Whether a deduction may go ahead without asking, and the bounds that such ones count on.
+    /// They are not in the view: only the commit finds out whether they hold.
+    pub may_presume: bool,
+    pub presumed: BTreeMap<Key, Bounds>,
 }
 
 impl Attempt {
@@ -113,17 +119,45 @@ impl Attempt {
     }
 
     pub fn take(&mut self, key: Key, amount: i64) -> Result<(), Halt> {
-        check_amount(amount)?;
-        let needed = amount.checked_sub(self.added(key)?).ok_or(Error::Overflow(key))?;
-        self.require(key, Bounds { min: needed, ..Bounds::ANY }, i64::MAX)?;
-        self.changes.change(key, Change::Add(-needed));
+        let needed = self.needed(key, amount)?;
+        self.check_presumed(key)?;
+        self.require(key, needed, i64::MAX)?;
+        self.changes.change(key, Change::Add(-needed.min));
+        Ok(())
+    }
+
+    pub fn deduct(&mut self, key: Key, amount: i64) -> Result<(), Halt> {
+        let is_unseen = self.view.known(key).is_none() && self.changes.created(key.var).is_none();
+        if !(self.may_presume && is_unseen) {
+            return self.take(key, amount);
+        }
+        let needed = self.needed(key, amount)?;
+        let presumed = self.presumed.entry(key).or_insert(needed);
+        *presumed = presumed.and(needed);
+        self.changes.change(key, Change::Add(-needed.min));
         Ok(())
     }
 
     pub fn count(&self, key: Key) -> Result<i64, Halt> {
         let added = self.added(key)?;
         let Some(stored) = self.stored_count(key)? else { return ask(key, Want::Exact) };
+        self.check_presumed(key)?;
         Ok(stored.checked_add(added).ok_or(Error::Overflow(key))?)
+    }
+
+    /// Where the stored count must be for `amount` more to be taken.
+    fn needed(&self, key: Key, amount: i64) -> Result<Bounds, Error> {
+        check_amount(amount)?;
+        let min = amount.checked_sub(self.added(key)?).ok_or(Error::Overflow(key))?;
+        Ok(Bounds { min, ..Bounds::ANY })
+    }
+
+    /// The body is about to learn something of a count, which must agree with what it has deducted.
+    fn check_presumed(&self, key: Key) -> Result<(), Halt> {
+        match self.presumed.get(&key).map(|&bounds| self.require(key, bounds, i64::MAX)) {
+            Some(Err(Halt::Stop(Stop::Retry))) => Err(Halt::Stop(Stop::Conflict)),
+            checked => checked.unwrap_or(Ok(())),
+        }
     }
 
     fn added(&self, key: Key) -> Result<i64, Error> {

@@ -10,7 +10,7 @@ use std::pin::{Pin, pin};
 use std::task::Poll;
 
 use tessel_wire::worker::{Park, Reason, Request, Response};
-use tessel_wire::{Answer, HostId, Query, Refusal, Stamp};
+use tessel_wire::{Answer, Fact, HostId, Query, Refusal, Stamp};
 
 use super::attempt::Attempt;
 use super::fetch::Asks;
@@ -143,15 +143,21 @@ impl Call {
         self.turns = Some(turns);
         self.forecast = asked;
         self.learn_habit(&attempt.view);
+        let presumed = !attempt.presumed.is_empty();
         let finish = match &noted {
             Some(Stop::Error(error)) => return Err(error.clone()),
+            // Only a commit checks what was presumed. Any other ending must be reached without it.
+            _ if presumed && (noted.is_some() || !succeeded) => Finish::Rerun,
             Some(Stop::Retry) => return self.park(&attempt).await,
             Some(Stop::Conflict) => Finish::Rerun,
             None if succeeded => self.commit(&attempt).await?,
             None if Rule::ErrorIsConfirmed.kept() => self.confirm(&attempt).await?,
             None => Finish::Done,
         };
-        if finish == Finish::Rerun {
+        if finish == Finish::Rerun && presumed {
+            // Most likely it met no rival, and turns would only hold up the others on a busy count.
+            self.reason = Reason::Conflict;
+        } else if finish == Finish::Rerun {
             let changes: Vec<_> = attempt.changes.accesses().collect();
             self.turns().advance(&changes, noted.is_none());
             (self.reason, self.forecast.changes) = (Reason::Conflict, changes);
@@ -207,11 +213,15 @@ impl Call {
     async fn commit(&mut self, attempt: &Attempt) -> Result<Finish, Error> {
         let mut shares = attempt.changes.shares(&attempt.view);
         if shares.is_empty() {
-            return self.confirm(attempt).await;
+            let presumed = !attempt.presumed.is_empty();
+            return if presumed { Ok(Finish::Rerun) } else { self.confirm(attempt).await };
         }
         self.enrol(attempt, shares.keys().next().copied()).await?;
         for (host, facts) in attempt.view.facts() {
             shares.entry(host).or_default().facts = facts;
+        }
+        for (&key, &bounds) in &attempt.presumed {
+            shares.entry(key.host()).or_default().facts.push(Fact::Within(key, bounds));
         }
         let id = self.worker.drive(|session, now| session.names.commit(attempt.view.start(), now));
         let (ticket, shares) = (self.turns().ticket, shares.into_iter().collect());
@@ -233,6 +243,7 @@ impl Call {
 
     async fn refused(&mut self, attempt: &Attempt, refusal: Refusal) -> Result<Finish, Error> {
         let error = match refusal {
+            _ if !attempt.presumed.is_empty() => return Ok(Finish::Rerun),
             Refusal::Conflict => return Ok(Finish::Rerun),
             Refusal::Malformed => return Err(Error::Invalid("a host refused the commit".into())),
             Refusal::Missing(key) => Error::NotFound(key),

@@ -9,6 +9,7 @@ use tessel_wire::{Answer, HostId, Query, RequestId, Ticket, frame, limits};
 
 use super::error::check_size;
 use super::{Error, InDoubt, Worker};
+use crate::Time;
 
 /// The most that a request's id adds to its encoding.
 const ID_BYTES: usize = 10;
@@ -77,7 +78,10 @@ impl Drop for Pending {
 
 /// A body that holds turns or loans and is waiting for no response. While there is one, the gateway
 /// is told that this worker is not paused.
-pub struct Running(Worker);
+pub struct Running {
+    worker: Worker,
+    since: Time,
+}
 
 impl Running {
     pub fn new(worker: &Worker) -> Self {
@@ -85,12 +89,13 @@ impl Running {
         if asleep {
             worker.0.driver.wake_keeper();
         }
-        Self(worker.clone())
+        Self { worker: worker.clone(), since: worker.0.driver.now() }
     }
 }
 
 impl Drop for Running {
     fn drop(&mut self) {
-        self.0.session().keeper.body_stopped();
+        let ran = self.worker.0.driver.now() - self.since;
+        self.worker.session().keeper.body_stopped(ran);
     }
 }

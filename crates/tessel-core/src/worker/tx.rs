@@ -117,6 +117,11 @@ impl Tx {
         self.run(|attempt| attempt.take(key, amount)).await
     }
 
+    /// As [`Self::take`], but a call's first attempt goes on without asking whether there is enough.
+    pub async fn deduct(&self, key: Key, amount: i64) -> Result<(), Stop> {
+        self.run(|attempt| attempt.deduct(key, amount)).await
+    }
+
     /// A counter's exact count.
     pub async fn count(&self, key: Key) -> Result<i64, Stop> {
         self.run(|attempt| attempt.count(key)).await
@@ -159,7 +164,7 @@ impl Tx {
     pub(super) fn new(worker: Worker, reason: Reason, home: HostId, turns: Turns) -> Self {
         let ticket = turns.ticket;
         let state = State {
-            attempt: Attempt::default(),
+            attempt: Attempt { may_presume: reason == Reason::First, ..Attempt::default() },
             turns,
             noted: None,
             asked: Forecast::default(),

@@ -25,7 +25,7 @@ fn saw_dropped_commits(history: &History, serial: &Serial, id: AttemptId) -> boo
     let read = model::keys(ops, Act::observes);
     let explains = |keys: &[Key], stamp: Stamp, dropped: &[&[Op]]| {
         keys.iter().all(|&key| {
-            let mut all = dropped.iter().copied().chain([&ops[..]]);
+            let mut all = dropped.iter().copied().chain([model::as_seen(key, ops)]);
             all.try_fold(serial.at(key, stamp).into_owned(), |thing, ops| thing.after(key, ops))
                 .is_some()
         })

@@ -92,7 +92,7 @@ impl<'a> Serial<'a> {
     }
 
     fn explains(&self, ops: &[Op], read: &[Key], stamp: Stamp) -> bool {
-        read.iter().all(|&key| self.at(key, stamp).after(key, ops).is_some())
+        read.iter().all(|&key| self.at(key, stamp).after(key, model::as_seen(key, ops)).is_some())
     }
 
     fn over_by(&self, (call, nth): AttemptId) -> Time {

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use futures_util::FutureExt;
 use futures_util::future::{LocalBoxFuture, join_all};
 use tessel_core::worker::{Error, Items, Stop, Tx};
+use tessel_wire::worker::Reason;
 use tessel_wire::{Content, HostId, Key, Shape, Value, VarId};
 
 use super::pocket::Hand;
@@ -113,6 +114,11 @@ impl Body<'_> {
             Step::Take(key, amount) => {
                 let result = self.tx.take(key, amount).await;
                 self.record_or(key, result, |()| Act::Take(amount), Act::Short(amount))
+            }
+            Step::Deduct(key, amount) => {
+                let result = self.tx.deduct(key, amount).await;
+                let act = if self.tx.reason() == Reason::First { Act::Deduct } else { Act::Take };
+                self.record_or(key, result, |()| act(amount), Act::Short(amount))
             }
             Step::Count(key) => {
                 self.record_or(key, self.tx.count(key).await, Act::Count, Act::Overflow(0))

@@ -292,7 +292,8 @@ fn counting(counter: Key, dice: &mut Dice) -> Vec<Step> {
     let amount = dice.within(0..=5) as i64;
     match dice.below(8) {
         0..3 => vec![Step::Add(counter, amount)],
-        3..7 => perhaps_waiting(Step::Take(counter, amount), dice),
+        3..6 => perhaps_waiting(Step::Take(counter, amount), dice),
+        6 => perhaps_waiting(Step::Deduct(counter, amount), dice),
         _ => vec![Step::Count(counter)],
     }
 }

@@ -64,6 +64,8 @@ pub enum Step {
     Add(Key, i64),
     /// Takes from a counter. Retries while it is short.
     Take(Key, i64),
+    /// The same, but a first attempt does not ask whether there is enough.
+    Deduct(Key, i64),
     /// Reads a counter.
     Count(Key),
     /// Adds an item to a bag or an unbounded queue.

@@ -45,6 +45,15 @@ impl TCounter {
         Ok(tx.core.take(tx.admit(self)?.key(), amount).await?)
     }
 
+    /// As [`take`](Self::take), but it saves a round trip by not asking whether there is enough.
+    ///
+    /// The commit checks instead. If the count is short, the body runs again and this time retries
+    /// here, so the transaction comes to the same end either way. But that it returns tells a first
+    /// attempt nothing about the count, so the rest of the body must not depend on that.
+    pub async fn deduct(&self, tx: &Tx, amount: i64) -> Attempt<()> {
+        Ok(tx.core.deduct(tx.admit(self)?.key(), amount).await?)
+    }
+
     /// The exact count. This conflicts with every change to it.
     pub async fn get(&self, tx: &Tx) -> Attempt<i64> {
         Ok(tx.core.count(tx.admit(self)?.key()).await?)

@@ -1,7 +1,9 @@
 //! When to tell the gateway that a slow body is running, not paused.
 //!
 //! The keeper is a thread of the driver's. Once woken it keeps ticking for as long as bodies keep
-//! starting, so a busy worker does not wake it for each.
+//! starting, so a busy worker does not wake it for each. Even those ticks cost thousands of workers
+//! dear, so after a run of quick bodies it is left asleep until one turns out to be slow. That one
+//! may lose its turns, and have to rerun.
 
 use std::mem;
 use std::time::Duration;
@@ -11,6 +13,9 @@ use crate::Time;
 /// The longest silence while a body that holds turns is running.
 const ALIVE_EVERY: Duration = Duration::from_millis(20);
 
+/// How many quick bodies in a row show that the keeper is not needed.
+const QUICK_RUN: u32 = 8;
+
 #[derive(Default)]
 pub struct Keeper {
     /// The bodies now running that hold turns or loans.
@@ -18,17 +23,21 @@ pub struct Keeper {
     awake: bool,
     /// Whether a body has started since the last tick.
     needed: bool,
+    quick_in_a_row: u32,
 }
 
 impl Keeper {
     /// Returns whether the keeper must be woken.
     pub fn body_started(&mut self) -> bool {
-        (self.bodies, self.needed) = (self.bodies + 1, true);
-        !mem::replace(&mut self.awake, true)
+        self.bodies += 1;
+        self.needed |= self.quick_in_a_row < QUICK_RUN;
+        self.needed && !mem::replace(&mut self.awake, true)
     }
 
-    pub fn body_stopped(&mut self) {
+    pub fn body_stopped(&mut self, ran: Duration) {
         self.bodies -= 1;
+        self.quick_in_a_row =
+            if ran < ALIVE_EVERY { self.quick_in_a_row.saturating_add(1) } else { 0 };
     }
 
     /// Returns whether to speak now, and when to tick again.

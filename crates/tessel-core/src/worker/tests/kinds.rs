@@ -127,3 +127,22 @@ fn new_variables_are_answered_locally() {
     assert_eq!(creates[0].1, Shape::One(Content::Count(3)));
     assert_eq!(writes, [Write::Set(creates[1].0.at(1), value(""))]);
 }
+
+#[test]
+fn a_deduction_is_checked_by_the_commit_and_a_rerun_asks_without_turns() {
+    let mut s = start!(async |tx| tx.deduct(X, 3).await);
+    let enough = Bounds { min: 3, ..Bounds::ANY };
+    let [(_, share)] = &s.shares()[..] else { panic!("one host") };
+    assert_eq!(share.facts, [Fact::Within(X, enough)]);
+    s.respond(Response::Refused(Refusal::Conflict));
+    assert_eq!(s.asks(), [Ask { key: X, want: Want::Within(enough), turn: Turn::None }]);
+}
+
+#[test]
+fn nothing_but_a_commit_rests_on_an_unchecked_deduction() {
+    let mut s = start!(async |tx| {
+        tx.deduct(X, 3).await?;
+        Err::<(), _>(Error::Negative(-1).into())
+    });
+    assert!(matches!(s.asks()[..], [Ask { key: X, want: Want::Within(_), .. }]));
+}
