@@ -3,6 +3,7 @@
 //! Results go to standard output and everything else to standard error. A command that fails ends
 //! with one sentence that says what to do, and a non-zero exit.
 
+mod certs;
 mod client;
 mod demo;
 mod gone;
@@ -18,6 +19,7 @@ mod variables;
 mod why;
 
 use std::io;
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
@@ -30,6 +32,9 @@ use crate::output::note;
 struct Cli {
     #[command(subcommand)]
     command: Command,
+    /// Use TLS, with this folder of certificates from `tessel certs` [env: TESSEL_TLS]
+    #[arg(long, global = true, value_name = "DIR")]
+    tls: Option<PathBuf>,
 }
 
 #[derive(Subcommand)]
@@ -40,6 +45,8 @@ enum Command {
     Up(up::Up),
     /// Run one node
     Node(node::Node),
+    /// Make the certificates for TLS
+    Certs(certs::Certs),
     /// Found a cluster from running nodes, once
     Init(init::Init),
     /// Show each node and host, and what is wrong
@@ -68,7 +75,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    match run(Cli::parse().command) {
+    match run(Cli::parse()) {
         Ok(code) => code,
         // Whoever was reading, `head` say, has had enough.
         Err(error) if is_broken_pipe(&error) => ExitCode::SUCCESS,
@@ -79,11 +86,15 @@ fn main() -> ExitCode {
     }
 }
 
-fn run(command: Command) -> anyhow::Result<ExitCode> {
+fn run(Cli { command, tls }: Cli) -> anyhow::Result<ExitCode> {
+    if let Some(folder) = &tls {
+        tessel_tls::use_identity(folder)?;
+    }
     match command {
         Command::Demo => return demo::run(),
         Command::Up(up) => up.run(),
-        Command::Node(node) => node.run(),
+        Command::Node(node) => node.run(tls),
+        Command::Certs(certs) => certs.run(),
         Command::Init(init) => init.run(),
         Command::Status(status) => status.run(),
         Command::Get(get) => get.run(),

@@ -15,6 +15,7 @@ use signal_hook::iterator::Signals;
 use tessel_launch::LIFELINE_VARIABLE;
 use tessel_node::{Config, Listener, Pace};
 use tessel_store::Folder;
+use tessel_tls::FOLDER_VARIABLE;
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
 
@@ -33,10 +34,15 @@ pub struct Node {
 }
 
 impl Node {
-    pub fn run(self) -> Result<()> {
+    pub fn run(self, tls: Option<PathBuf>) -> Result<()> {
         let from_file = self.config.as_deref().map(Settings::read).transpose()?;
         let settings = self.settings.or(from_file.unwrap_or_default());
         settings.check_addresses()?;
+        if let (None, None, Some(folder)) =
+            (tls, env::var_os(FOLDER_VARIABLE), &settings.tls_folder)
+        {
+            tessel_tls::use_identity(folder)?;
+        }
         start_logging()?;
         if env::var_os(LIFELINE_VARIABLE).is_some() {
             thread::spawn(exit_with_stdin);
@@ -60,7 +66,8 @@ fn start(settings: Settings) -> Result<tessel_node::Node> {
     if let Some(limit) = settings.log_limit {
         folder.set_log_limit(limit.as_u64());
     }
-    let mut listener = Listener::bind(settings.listen.as_deref().unwrap_or(DEFAULT_ADDRESS))?;
+    let listen = settings.listen.as_deref().unwrap_or(DEFAULT_ADDRESS);
+    let mut listener = Listener::bind_with(listen, settings.insecure)?;
     if let Some(address) = settings.advertise {
         listener = listener.advertise(address);
     }

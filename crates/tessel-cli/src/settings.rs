@@ -33,6 +33,13 @@ pub struct Settings {
     /// [default: this machine's identity]
     #[arg(long, env = "TESSEL_MACHINE", value_name = "NAME")]
     pub machine: Option<String>,
+    /// Listen beyond loopback without TLS. Whoever can reach the node can then do anything
+    #[arg(long, env = "TESSEL_INSECURE")]
+    pub insecure: bool,
+    /// The file's key for `--tls`, which every command has.
+    #[arg(skip)]
+    #[serde(rename = "tls")]
+    pub tls_folder: Option<PathBuf>,
     /// How large the log may grow before snapshots shrink it, such as 64MiB
     #[arg(long, env = "TESSEL_LOG_LIMIT", value_name = "SIZE", value_parser = log_limit)]
     pub log_limit: Option<ByteSize>,
@@ -67,6 +74,8 @@ impl Settings {
             advertise: self.advertise.or(fallback.advertise),
             peers: self.peers.or(fallback.peers),
             machine: self.machine.or(fallback.machine),
+            insecure: self.insecure || fallback.insecure,
+            tls_folder: self.tls_folder.or(fallback.tls_folder),
             log_limit: self.log_limit.or(fallback.log_limit),
             reclaim_every: self.reclaim_every.or(fallback.reclaim_every),
         }

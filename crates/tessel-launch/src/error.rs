@@ -10,6 +10,9 @@ use tessel_wire::NodeId;
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant's message describes it")]
 pub enum Error {
+    /// This process has certificates that will not do for nodes.
+    #[error(transparent)]
+    Certificates(#[from] tessel_tls::FolderError),
     #[error("{0}")]
     Plan(&'static str),
     #[error("{} is in use by a running cluster; stop it first, or choose another folder", .0.display())]

@@ -59,8 +59,14 @@ impl Plan {
     }
 
     /// Takes the folder and the ports, but starts nothing.
-    pub fn lay_out(self) -> Result<Cluster, Error> {
+    ///
+    /// If this process has an [identity](tessel_tls::identity), the nodes share it.
+    pub fn lay_out(mut self) -> Result<Cluster, Error> {
         self.check()?;
+        if let Some(identity) = tessel_tls::identity()? {
+            identity.check_for_node()?;
+            self.args.extend(["--tls".to_owned(), identity.folder().display().to_string()]);
+        }
         let folder = Folder::open(&self.dir)?;
         let (layout, claims) = match folder.load()? {
             Some(layout) => self.reclaim(layout, &folder)?,

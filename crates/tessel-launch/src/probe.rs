@@ -7,6 +7,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::time::Duration;
 
+use tessel_tls::Stream;
 use tessel_wire::frame::{self, FrameError};
 use tessel_wire::handshake::{self, Greeting, Hello};
 use tessel_wire::limits::FRAME_BYTES;
@@ -58,7 +59,8 @@ impl Probe<'_> {
     }
 
     fn ask(self, request: Request) -> io::Result<Response> {
-        let mut link = Link { stream: self.connect()?, input: Vec::new() };
+        let identity = tessel_tls::identity().map_err(io::Error::other)?;
+        let mut link = Link { stream: Stream::new(self.connect()?, identity), input: Vec::new() };
         link.send(|out| handshake::put(&Hello::Worker, out))?;
         if let Greeting::Refused(why) = link.receive(|input| handshake::take(input, FRAME_BYTES))? {
             return Err(io::Error::other(why));
@@ -90,7 +92,7 @@ impl Probe<'_> {
 }
 
 struct Link {
-    stream: TcpStream,
+    stream: Stream,
     input: Vec<u8>,
 }
 

@@ -72,7 +72,7 @@ impl Agent {
             }
             // A connection has one request open at a time, so it can as well begin with this one.
             Message::FromWorker(_, conn, request) => {
-                self.gateway.handle_joined(conn, self.now);
+                self.gateway.handle_joined(conn, tessel_wire::Role::Worker, self.now);
                 let message = FromWorker { id: RequestId(1), request };
                 self.gateway.handle_worker(conn, message, self.now);
             }

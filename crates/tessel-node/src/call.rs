@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
+use tessel_tls::Stream;
 use tessel_wire::frame::{self, FrameError};
 use tessel_wire::handshake::{self, Charter, Greeting, Hello, Rejection};
 use tessel_wire::{ClusterMap, limits};
@@ -40,7 +41,7 @@ pub fn fetch_map(address: &str, timeout: Duration) -> Result<Arc<ClusterMap>, Ca
     }
 }
 
-pub(crate) struct Call(TcpStream);
+pub(crate) struct Call(Stream);
 
 impl Call {
     /// `timeout` applies to each step. A refusal is an error.
@@ -49,7 +50,8 @@ impl Call {
         hello: Hello,
         timeout: Duration,
     ) -> Result<(Self, Greeting), CallError> {
-        let mut call = Self(connect(address, timeout)?);
+        let identity = tessel_tls::identity().map_err(io::Error::other)?;
+        let mut call = Self(Stream::new(connect(address, timeout)?, identity));
         let mut bytes = Vec::new();
         handshake::put(&hello, &mut bytes);
         match call.exchange(&bytes, timeout, handshake::take)? {
@@ -72,8 +74,8 @@ impl Call {
         timeout: Duration,
         take: fn(&mut &[u8], usize) -> Result<Option<T>, FrameError>,
     ) -> Result<T, CallError> {
-        self.0.set_write_timeout(Some(timeout))?;
-        self.0.set_read_timeout(Some(timeout))?;
+        self.0.socket().set_write_timeout(Some(timeout))?;
+        self.0.socket().set_read_timeout(Some(timeout))?;
         self.0.write_all(request)?;
         let (mut input, mut buffer) = (Vec::new(), [0; 4096]);
         loop {

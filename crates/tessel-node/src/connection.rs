@@ -5,6 +5,7 @@
 //! - It asks to hear of room to write only while it is short of room. A Unix socket would otherwise
 //!   wake the loop each time the other side read.
 //! - Bytes are read into the caller's buffer, and only an unfinished frame is kept.
+//! - With TLS, frames wait in the clear until a flush, so that they share a record.
 
 use std::io::{self, ErrorKind, Read};
 use std::time::Duration;
@@ -16,13 +17,16 @@ use rustix::net::SendFlags;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use socket2::{Socket, TcpKeepalive};
+use tessel_tls::{Session, TlsError};
 use tessel_wire::frame::{self, FrameError};
-use tessel_wire::handshake;
+use tessel_wire::{Role, handshake};
 
 use crate::reactor::{Owner, Registry};
 
 /// The most that an empty send buffer holds on to.
 const SPARE_BYTES: usize = 4096;
+/// The most that a TLS handshake and a hello may take together.
+const OPENING_BYTES: usize = 64 << 10;
 
 /// Why a connection is of no more use.
 #[derive(Debug, thiserror::Error)]
@@ -31,6 +35,8 @@ pub enum Broken {
     Closed,
     #[error(transparent)]
     Garbled(#[from] FrameError),
+    #[error(transparent)]
+    Untrusted(#[from] TlsError),
     #[error(transparent)]
     Failed(io::Error),
 }
@@ -58,6 +64,11 @@ pub struct Connection {
     outbox: Vec<u8>,
     /// How much of the outbox the kernel has taken.
     sent: usize,
+    /// How much was read up to the end of the hello or greeting.
+    opening_bytes: usize,
+    session: Option<Session>,
+    /// Frames that the session has yet to seal into the outbox.
+    unsealed: Vec<u8>,
 }
 
 impl Connection {
@@ -79,7 +90,21 @@ impl Connection {
             partial: Vec::new(),
             outbox: Vec::new(),
             sent: 0,
+            opening_bytes: 0,
+            session: None,
+            unsealed: Vec::new(),
         })
+    }
+
+    /// Chooses between TLS and plaintext, before anything is sent.
+    pub fn set_session(&mut self, session: Option<Session>) {
+        self.session = session;
+    }
+
+    /// What the other side has proved to be. The door lets in without TLS only those who are
+    /// trusted with everything: the node's own user, or anyone if the node has no certificate.
+    pub fn role(&self) -> Option<Role> {
+        self.session.as_ref().map_or(Some(Role::Node), Session::role)
     }
 
     pub fn socket(&self) -> &Socket {
@@ -119,7 +144,7 @@ impl Connection {
     }
 
     pub fn unsent(&self) -> usize {
-        self.outbox.len() - self.sent
+        self.outbox.len() - self.sent + self.unsealed.len()
     }
 
     /// Reads once, up to the size of `buffer`, and delivers every message that is then whole.
@@ -136,11 +161,11 @@ impl Connection {
             Ok::<_, FrameError>(input.len())
         };
         let fresh = self.read(buffer)?;
-        if self.partial.is_empty() {
+        if self.partial.is_empty() && self.session.is_none() {
             let left = take_all(fresh)?;
             self.partial = fresh[fresh.len() - left..].to_vec();
         } else {
-            self.partial.extend_from_slice(fresh);
+            self.keep(fresh)?;
             let left = take_all(&self.partial)?;
             if left < self.partial.len() {
                 self.partial = self.partial.split_off(self.partial.len() - left);
@@ -149,19 +174,42 @@ impl Connection {
         Ok(())
     }
 
-    /// Reads the other side's hello or greeting, and not a byte beyond it.
+    /// Reads the other side's hello or greeting, and leaves what follows to [`Self::receive`].
     pub fn receive_opening<T: DeserializeOwned>(&mut self) -> Result<Option<T>, Broken> {
-        let mut buffer = [0; handshake::HELLO_BYTES];
+        let mut buffer = [0; SPARE_BYTES];
+        self.flush()?;
         while self.readable {
-            let missing = handshake::missing(&self.partial).min(buffer.len());
-            let fresh = self.read(&mut buffer[..missing])?;
-            self.partial.extend_from_slice(fresh);
-            if let Some(opening) = handshake::take(&mut &*self.partial, handshake::HELLO_BYTES)? {
-                self.partial = Vec::new();
+            let wanted = match self.session {
+                Some(_) => buffer.len(),
+                None => handshake::missing(&self.partial).min(buffer.len()),
+            };
+            let fresh = self.read(&mut buffer[..wanted])?;
+            self.opening_bytes += fresh.len();
+            if self.opening_bytes > OPENING_BYTES {
+                return Err(Broken::Closed);
+            }
+            let kept = self.keep(fresh);
+            // The handshake's next step, or why it has failed.
+            let flushed = self.flush();
+            kept.and(flushed)?;
+            let mut rest = &*self.partial;
+            if let Some(opening) = handshake::take(&mut rest, handshake::HELLO_BYTES)? {
+                self.partial = rest.to_vec();
+                self.readable |= !self.partial.is_empty();
                 return Ok(Some(opening));
             }
         }
         Ok(None)
+    }
+
+    fn keep(&mut self, fresh: &[u8]) -> Result<(), Broken> {
+        let Some(session) = &mut self.session else {
+            self.partial.extend_from_slice(fresh);
+            return Ok(());
+        };
+        let opened = session.open(fresh, &mut self.partial);
+        session.seal(&[], &mut self.outbox);
+        Ok(opened?)
     }
 
     /// Closing a socket that has unread input resets it, which can destroy our last words.
@@ -187,17 +235,22 @@ impl Connection {
 
     /// Where to append frames, for the next flush.
     pub fn outbox(&mut self) -> &mut Vec<u8> {
-        &mut self.outbox
+        if self.session.is_some() { &mut self.unsealed } else { &mut self.outbox }
     }
 
     pub fn queue_opening(&mut self, opening: &impl Serialize) {
-        handshake::put(opening, &mut self.outbox);
+        handshake::put(opening, self.outbox());
     }
 
     /// Writes once, if there is something to write and there may be room.
     pub fn flush(&mut self) -> Result<(), Broken> {
         if !self.can_flush() {
             return Ok(());
+        }
+        if let Some(session) = &mut self.session {
+            session.seal(&self.unsealed, &mut self.outbox);
+            self.unsealed.clear();
+            self.unsealed.shrink_to(SPARE_BYTES);
         }
         match rustix::net::send(&self.socket, &self.outbox[self.sent..], SendFlags::NOSIGNAL) {
             Ok(count) => self.sent += count,

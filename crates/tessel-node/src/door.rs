@@ -1,9 +1,11 @@
 //! Accepts connections and reads their hellos.
 //!
 //! Until it has said hello a caller is a stranger, and can cost the node one small buffer and one
-//! descriptor for a few seconds. No number of callers can take the descriptors that the disk needs.
+//! descriptor for a few seconds. No number of callers can take the descriptors that the disk needs, and
+//! silent ones make way for newcomers. A hello is heard only from a role that may say it.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
 use std::os::unix::net::UnixStream;
@@ -13,7 +15,9 @@ use mio::Interest;
 use mio::event::Event;
 use rustix::net::sockopt::socket_peercred;
 use socket2::Socket;
+use tessel_tls::{Identity, TlsError};
 use tessel_wire::handshake::{Greeting, Hello, Rejection};
+use tessel_wire::{Role, limits};
 
 use crate::connection::{Broken, Connection};
 use crate::reactor::{Owner, Registry};
@@ -26,11 +30,16 @@ const PAUSE: Duration = Duration::from_millis(50);
 const ACCEPTS_PER_TURN: usize = 32;
 /// Descriptors kept back for the disk, and for dialling peers.
 const RESERVED_FILES: u64 = 64;
+/// With more strangers than this, the one that has waited longest is turned away.
+const STRANGERS: usize = 4096;
+/// How often, at most, a failed handshake is logged as a warning.
+const WARN_EVERY: Duration = Duration::from_secs(10);
 
 /// Someone who has said hello.
 pub struct Caller {
     pub connection: Connection,
     pub over_tcp: bool,
+    pub role: Role,
 }
 
 struct Stranger {
@@ -49,6 +58,7 @@ pub struct Door {
     /// In order of arrival, and so of deadline.
     strangers: BTreeMap<u64, Stranger>,
     arrivals: u64,
+    warned: Option<Instant>,
 }
 
 impl Door {
@@ -58,11 +68,23 @@ impl Door {
         }
         let file_limit = system::file_limit();
         let strangers = BTreeMap::new();
-        Ok(Self { listener, registry, file_limit, accept_at: None, strangers, arrivals: 0 })
+        Ok(Self {
+            listener,
+            registry,
+            file_limit,
+            accept_at: None,
+            strangers,
+            arrivals: 0,
+            warned: None,
+        })
     }
 
     pub fn unix_name(&self) -> Option<String> {
         self.listener.as_ref().map(|listener| listener.unix_name.clone())
+    }
+
+    pub fn identity(&self) -> Option<&'static Identity> {
+        self.listener.as_ref()?.identity
     }
 
     /// Takes an event for a listener or a stranger, which may complete a hello.
@@ -78,10 +100,18 @@ impl Door {
             connection.flush().is_ok() && connection.unsent() > 0
         } else {
             match connection.receive_opening() {
-                Ok(Some(hello)) => return Some((hello, stranger.caller)),
+                Ok(Some(hello)) => return self.vet(hello, stranger.caller),
                 Ok(None) => true,
                 Err(Broken::Garbled(error)) => {
                     self.refuse(stranger.caller, Rejection::Invalid(error.to_string()));
+                    return None;
+                }
+                Err(Broken::Untrusted(error)) => {
+                    self.warn(&stranger.caller, &error);
+                    if matches!(error, TlsError::Plaintext) {
+                        stranger.caller.connection.set_session(None);
+                        self.refuse(stranger.caller, Rejection::NeedsTls);
+                    }
                     return None;
                 }
                 Err(_) => false,
@@ -91,6 +121,30 @@ impl Door {
             self.strangers.insert(number, stranger);
         }
         None
+    }
+
+    fn vet(&mut self, hello: Hello, caller: Caller) -> Option<(Hello, Caller)> {
+        if let Some(role) = caller.connection.role().filter(|&role| role >= hello.needs()) {
+            return Some((hello, Caller { role, ..caller }));
+        }
+        let rejection = Rejection::NeedsRole(hello.needs());
+        self.warn(&caller, &rejection);
+        self.refuse(caller, rejection);
+        None
+    }
+
+    fn warn(&mut self, caller: &Caller, why: &dyn Display) {
+        if self.warned.is_none_or(|at| at.elapsed() > WARN_EVERY) {
+            self.warned = Some(Instant::now());
+            let from = caller.connection.socket().peer_addr().ok().and_then(|it| it.as_socket());
+            tracing::warn!(?from, "refused a connection: {why}");
+        }
+    }
+
+    /// How many workers leave enough descriptors for peers, and for strangers to be told so.
+    pub fn room_for_workers(&self) -> usize {
+        let spare = self.file_limit.saturating_sub(RESERVED_FILES) as usize;
+        limits::CONNECTIONS.min(spare - spare / 8)
     }
 
     /// Accepts a few callers, and turns away those that have been silent for too long.
@@ -105,8 +159,10 @@ impl Door {
                 }
             };
         }
-        while let Some(oldest) = self.strangers.first_entry()
-            && oldest.get().deadline <= now
+        let most = (self.file_limit as usize / 16).clamp(4 * ACCEPTS_PER_TURN, STRANGERS);
+        while let is_crowded = self.strangers.len() > most
+            && let Some(oldest) = self.strangers.first_entry()
+            && (is_crowded || oldest.get().deadline <= now)
         {
             let stranger = oldest.remove();
             if !stranger.leaving {
@@ -153,8 +209,11 @@ impl Door {
         };
         self.arrivals += 1;
         let owner = Owner::Stranger(self.arrivals);
-        let connection = Connection::new(socket, &self.registry, owner, Interest::READABLE)?;
-        let caller = Caller { connection, over_tcp };
+        let mut connection = Connection::new(socket, &self.registry, owner, Interest::READABLE)?;
+        if over_tcp && rejection.is_none() {
+            connection.set_session(self.identity().map(Identity::accept));
+        }
+        let caller = Caller { connection, over_tcp, role: Role::Worker };
         match rejection {
             Some(rejection) => self.refuse(caller, rejection),
             None => self.keep(caller, false),

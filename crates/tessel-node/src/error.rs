@@ -12,6 +12,15 @@ pub enum NodeError {
     /// The address is malformed, taken, or not this machine's.
     #[error("cannot listen on {0}: {1}")]
     Listen(String, Arc<io::Error>),
+    /// It would take orders from anyone who can reach this address.
+    #[error(
+        "{0} can be reached from other machines, and there is no TLS; make certificates with \
+         `tessel certs` and name the node's with --tls, or give --insecure on a trusted network"
+    )]
+    Exposed(String),
+    /// Its certificates are missing, expired or not a node's.
+    #[error(transparent)]
+    Certificates(#[from] tessel_tls::FolderError),
     /// The data folder could not be read or written.
     #[error(transparent)]
     Store(Arc<StoreError>),

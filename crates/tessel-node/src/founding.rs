@@ -108,7 +108,9 @@ fn hold(address: &str, deadline: Instant) -> Result<Standing, CallError> {
 
 fn may_pass(error: &CallError) -> bool {
     match error {
-        CallError::Unreachable(error) => error.kind() != ErrorKind::InvalidInput,
+        CallError::Unreachable(error) => {
+            !matches!(error.kind(), ErrorKind::InvalidInput | ErrorKind::Other)
+        }
         other => matches!(other, CallError::Timeout),
     }
 }

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use socket2::{Domain, SockAddr, Socket, Type};
+use tessel_tls::Identity;
 
 use crate::{NodeError, system};
 
@@ -20,18 +21,34 @@ pub struct Listener {
     pub(crate) tcp: Socket,
     pub(crate) unix: Socket,
     pub(crate) unix_name: String,
+    pub(crate) identity: Option<&'static Identity>,
     local: SocketAddr,
     address: String,
 }
 
 impl Listener {
     /// Listens on `host:port`. Port 0 picks a free one. Callers wait until the node starts.
+    ///
+    /// If this process has an [identity](tessel_tls::identity), callers must use TLS. If not, the
+    /// address must be on loopback.
     pub fn bind(address: &str) -> Result<Self, NodeError> {
-        Self::open(address).map_err(|error| NodeError::Listen(address.into(), Arc::new(error)))
+        Self::bind_with(address, false)
     }
 
-    fn open(address: &str) -> io::Result<Self> {
-        let tcp = listen(&system::resolve(address)?[0].into())?;
+    /// As [`bind`](Self::bind), but if `insecure` then any address will do without TLS.
+    pub fn bind_with(address: &str, insecure: bool) -> Result<Self, NodeError> {
+        let identity = tessel_tls::identity()?;
+        identity.map_or(Ok(()), Identity::check_for_node)?;
+        let failed = |error| NodeError::Listen(address.into(), Arc::new(error));
+        let place = system::resolve(address).map_err(failed)?[0];
+        if identity.is_none() && !insecure && !place.ip().to_canonical().is_loopback() {
+            return Err(NodeError::Exposed(address.into()));
+        }
+        Ok(Self { identity, ..Self::open(address, place).map_err(failed)? })
+    }
+
+    fn open(address: &str, place: SocketAddr) -> io::Result<Self> {
+        let tcp = listen(&place.into())?;
         // Accepted connections inherit this.
         tcp.set_tcp_nodelay(true)?;
         let local = tcp.local_addr()?.as_socket().expect("a TCP socket has an IP address");
@@ -41,7 +58,14 @@ impl Listener {
         };
         let unix_name = format!("tessel-{:016x}", system::random());
         let unix = listen(&SockAddr::unix(format!("\0{unix_name}"))?)?;
-        Ok(Self { tcp, unix, unix_name, local, address: format!("{host}:{}", local.port()) })
+        Ok(Self {
+            tcp,
+            unix,
+            unix_name,
+            identity: None,
+            local,
+            address: format!("{host}:{}", local.port()),
+        })
     }
 
     /// Has others reach the node at `address`, which may be a proxy's.

@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::frame::{self, FrameError, LENGTH_BYTES, PREAMBLE_BYTES};
-use crate::{ClusterId, ClusterMap, Member, NodeId};
+use crate::{ClusterId, ClusterMap, Member, NodeId, Role};
 
 /// The most that a node will read from a stranger.
 pub const HELLO_BYTES: usize = 256;
@@ -68,8 +68,12 @@ pub enum Rejection {
     Invalid(String),
     #[error("the node waited too long for a hello")]
     Silent,
-    #[error("the node has as many connections as its limit on open files allows")]
+    #[error("the node has as many connections as it can take; raise its limit on open files")]
     Full,
+    #[error("the node requires TLS; name a folder of certificates with --tls or $TESSEL_TLS")]
+    NeedsTls,
+    #[error("this needs a certificate with the role of {0}")]
+    NeedsRole(Role),
 }
 
 /// Makes a candidate a member. It answers with a `Result<(), Rejection>` once that is on its disk.

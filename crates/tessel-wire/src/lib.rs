@@ -24,6 +24,7 @@ mod map;
 pub mod peer;
 pub mod reclaim;
 pub mod replica;
+mod role;
 pub mod status;
 mod txn;
 mod value;
@@ -31,5 +32,6 @@ pub mod worker;
 
 pub use ids::*;
 pub use map::*;
+pub use role::Role;
 pub use txn::*;
 pub use value::*;

@@ -10,5 +10,7 @@ pub const FRAME_BYTES: usize = 32 << 20;
 pub const ARRAY_LEN: u64 = 1 << 28;
 /// The requests that one connection may have unanswered, parks aside.
 pub const OPEN_REQUESTS: usize = 8192;
+/// The workers that one node takes.
+pub const CONNECTIONS: usize = 1 << 16;
 /// The transactions that one connection may have parked.
 pub const PARKS: usize = 1 << 20;

@@ -54,7 +54,8 @@ impl Drop for Session {
 /// Connecting.
 impl Tessel {
     /// Connects as a worker, to the first of `addresses` that answers. A node on this machine is
-    /// reached through its Unix socket.
+    /// reached through its Unix socket. TCP connections use TLS if `$TESSEL_TLS` names a folder of
+    /// certificates, or [`use_identity`](crate::use_identity) has.
     ///
     /// Fails with [`Error::Connect`] if none does. Nodes that are still starting get two seconds.
     pub fn connect(addresses: impl Addresses) -> impl Future<Output = Result<Self>> + Send {

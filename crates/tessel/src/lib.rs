@@ -107,6 +107,7 @@ pub use open::NodeOptions;
 /// Any value at all: a `TVar<Dynamic>` can read whatever a variable holds. For the handles inside
 /// one, see [`AnyHandle::from_dynamic`].
 pub use rmpv::Value as Dynamic;
+pub use tessel_tls::{FolderError, use_identity};
 pub use tessel_wire::worker::Reason;
 pub use tessel_wire::{ClusterId, ClusterMap, HostId, NodeId, status};
 pub use tx::Tx;

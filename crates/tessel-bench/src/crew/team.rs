@@ -60,8 +60,10 @@ impl Team {
 
     fn spawn(&mut self, workers: usize, post: &Post) -> Result<&mut OwnedWriteHalf> {
         let (ours, theirs) = std::os::unix::net::UnixStream::pair()?;
+        let tls = tessel_tls::identity()?.map(|it| (tessel_tls::FOLDER_VARIABLE, it.folder()));
         let process = Command::new(std::env::current_exe()?)
             .args(["bench", "worker"])
+            .envs(tls)
             .stdin(OwnedFd::from(theirs))
             .stdout(Stdio::null())
             // Ctrl-C is for the conductor alone.

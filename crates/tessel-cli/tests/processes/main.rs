@@ -4,6 +4,8 @@ mod bad_input;
 mod commands;
 mod ledger;
 mod outcomes;
+mod raw;
 mod recovery;
 mod rig;
 mod starting;
+mod tls;

@@ -54,6 +54,7 @@ struct Caller {
 /// A worker's connection.
 #[derive(Clone, Debug, Default)]
 struct Conn {
+    role: Role,
     heard: Time,
     /// Its requests that await a response.
     open: FxHashMap<RequestId, Open>,
@@ -123,9 +124,9 @@ impl Gateway {
     }
 
     /// Welcomes a worker.
-    pub fn handle_joined(&mut self, conn: ConnId, now: Time) {
-        self.conns
-            .insert(conn, Conn { heard: now, answered: self.holds.called(), ..Conn::default() });
+    pub fn handle_joined(&mut self, conn: ConnId, role: Role, now: Time) {
+        let answered = self.holds.called();
+        self.conns.insert(conn, Conn { role, heard: now, answered, ..Conn::default() });
         let map = self.map();
         let after = map.members.range(NodeId(self.node.0 + 1)..);
         let others = after.chain(map.members.range(..self.node)).map(|(_, member)| member);
@@ -139,6 +140,11 @@ impl Gateway {
             heartbeat_ms: self.holds.pace.heartbeat().as_millis() as u64,
         };
         self.respond(conn, RequestId::default(), Response::Welcome(Box::new(welcome)), now);
+    }
+
+    /// What the worker on a connection has proved itself to be.
+    pub fn role(&self, conn: ConnId) -> Role {
+        self.conns.get(&conn).map_or(Role::Worker, |conn| conn.role)
     }
 
     /// Drops all that a worker had going, except commits, which run to their end.

@@ -10,12 +10,13 @@ mod post;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use tessel_wire::handshake::Rejection;
 use tessel_wire::host::{FromHost, Reply, ToHost};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::reclaim::Holder;
 use tessel_wire::status::NodeStatus;
 use tessel_wire::worker::{FromWorker, Request, Response, ToWorker};
-use tessel_wire::{Cell, ClusterMap, Content, HostId, NodeId, SessionId, Stamp, Term, frame};
+use tessel_wire::{Cell, ClusterMap, Content, HostId, NodeId, Role, SessionId, Stamp, Term, frame};
 
 pub(crate) use self::copy::HostCopy;
 use self::post::Post;
@@ -35,7 +36,7 @@ pub struct ConnId(pub u64);
 #[derive(Debug)]
 pub enum Input {
     /// A worker connected. It will be sent a welcome.
-    WorkerJoined(ConnId),
+    WorkerJoined(ConnId, Role),
     /// A worker's message.
     Worker(ConnId, FromWorker),
     /// A worker's connection ended, for whatever reason.
@@ -115,7 +116,7 @@ impl Node {
     /// Takes in one input.
     pub fn handle(&mut self, input: Input, now: Time) {
         match input {
-            Input::WorkerJoined(conn) => self.gateway.handle_joined(conn, now),
+            Input::WorkerJoined(conn, role) => self.gateway.handle_joined(conn, role, now),
             Input::Worker(conn, message) => self.handle_worker(conn, message, now),
             Input::WorkerLeft(conn) => self.gateway.handle_left(conn, now),
             Input::PeerLinked(peer) => self.post.send(peer, PeerMessage::Epoch(self.map().epoch)),
@@ -203,6 +204,11 @@ impl Node {
     }
 
     fn handle_worker(&mut self, conn: ConnId, message: FromWorker, now: Time) {
+        let needed = message.request.needs();
+        if needed > Role::Worker && self.gateway.role(conn) < needed {
+            let complaint = Response::Invalid(Rejection::NeedsRole(needed).to_string());
+            return self.gateway.respond(conn, message.id, complaint, now);
+        }
         match message.request {
             Request::Status => {}
             Request::Condemn(machine) => self.reclaimer.condemn(machine),

@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use mio::Interest;
 use mio::event::Event;
 use socket2::{Domain, Socket, Type};
+use tessel_tls::Identity;
 use tessel_wire::NodeId;
 use tessel_wire::handshake::{Greeting, Hello, LinkId, Rejection};
 
@@ -37,6 +38,7 @@ pub struct Dialler {
     pub me: NodeId,
     pub addresses: Addresses,
     pub registry: Registry,
+    pub identity: Option<&'static Identity>,
     pub last_link: LinkId,
 }
 
@@ -197,6 +199,7 @@ impl Dial {
 
     fn hail(&mut self, mut connection: Connection, dialler: &mut Dialler) -> Result<(), Broken> {
         connection.socket().set_tcp_user_timeout(Some(STALL))?;
+        connection.set_session(dialler.identity.map(Identity::dial));
         let (cluster, link) = (dialler.addresses.map.cluster, dialler.next_link());
         connection.queue_opening(&Hello::Peer { cluster, from: dialler.me, to: self.peer, link });
         connection.flush()?;

@@ -17,6 +17,7 @@ use std::time::Instant;
 use mio::event::Event;
 use rustc_hash::FxHashMap;
 use tessel_core::node::Input;
+use tessel_tls::Identity;
 use tessel_wire::handshake::{Greeting, LinkId, Rejection};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::{ClusterId, ClusterMap, NodeId, frame, limits};
@@ -58,10 +59,17 @@ impl Links {
         map: Arc<ClusterMap>,
         registry: Registry,
         mailbox: Arc<Mailbox>,
+        identity: Option<&'static Identity>,
     ) -> Self {
         let last_link = LinkId { run: system::random(), serial: 0 };
         Self {
-            dialler: Dialler { me, addresses: Addresses::new(map, mailbox), registry, last_link },
+            dialler: Dialler {
+                me,
+                addresses: Addresses::new(map, mailbox),
+                registry,
+                identity,
+                last_link,
+            },
             links: FxHashMap::default(),
             dials: FxHashMap::default(),
             dials_due: None,
@@ -206,7 +214,7 @@ impl Links {
         tracing::info!(%peer, %why, "lost a link");
         match why {
             Broken::Closed if link.confirmed => inputs.push(Input::PeerLost(peer)),
-            Broken::Closed | Broken::Garbled(_) => {}
+            Broken::Closed | Broken::Garbled(_) | Broken::Untrusted(_) => {}
             // It stalled with messages on their way, and the core will want to repeat them.
             Broken::Failed(_) => _ = self.dial(peer, now),
         }

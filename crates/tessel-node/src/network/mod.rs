@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tessel_core::node::{ConnId, Input};
-use tessel_wire::handshake::{Greeting, Hello};
+use tessel_wire::handshake::{Greeting, Hello, Rejection};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::worker::ToWorker;
 use tessel_wire::{ClusterMap, NodeId};
@@ -41,7 +41,8 @@ pub struct Network {
 
 impl Network {
     pub fn new(me: NodeId, map: Arc<ClusterMap>, reactor: Reactor, door: Door) -> io::Result<Self> {
-        let links = Links::new(me, map, reactor.registry()?, reactor.mailbox.clone());
+        let links =
+            Links::new(me, map, reactor.registry()?, reactor.mailbox.clone(), door.identity());
         Ok(Self { reactor, door, links, workers: Workers::new(), inputs: Vec::new() })
     }
 
@@ -77,6 +78,9 @@ impl Network {
 
     fn greet(&mut self, hello: Hello, caller: Caller) {
         match hello {
+            Hello::Worker if self.workers.len() >= self.door.room_for_workers() => {
+                self.door.refuse(caller, Rejection::Full);
+            }
             Hello::Worker => self.workers.admit(caller, self.door.unix_name(), &mut self.inputs),
             Hello::Peer { cluster, from, to, link } => {
                 match self.links.check(cluster, from, to, link) {

@@ -68,7 +68,7 @@ impl Workers {
     }
 
     pub fn admit(&mut self, caller: Caller, socket: Option<String>, inputs: &mut Vec<Input>) {
-        let Caller { mut connection, over_tcp } = caller;
+        let Caller { mut connection, over_tcp, role } = caller;
         self.joined += 1;
         let id = ConnId(self.joined);
         let watched = if over_tcp { connection.keep_alive() } else { Ok(()) };
@@ -79,7 +79,7 @@ impl Workers {
         let mut worker = Worker { connection, in_readers: false, in_writers: false };
         self.rota.enter(id, &mut worker);
         self.workers.insert(id, worker);
-        inputs.push(Input::WorkerJoined(id));
+        inputs.push(Input::WorkerJoined(id, role));
     }
 
     pub fn note(&mut self, id: ConnId, event: &Event) {
@@ -87,6 +87,10 @@ impl Workers {
             worker.connection.note(event);
             self.rota.enter(id, worker);
         }
+    }
+
+    pub fn len(&self) -> usize {
+        self.workers.len()
     }
 
     /// How many are waiting to be read from.

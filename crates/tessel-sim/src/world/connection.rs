@@ -44,7 +44,7 @@ impl World {
         let (broken, reset) = (false, false);
         let connection = Connection { worker, node, life, broken, reset, stalled_until, up, down };
         self.connections.push(connection);
-        self.post_up(conn, Input::WorkerJoined(conn));
+        self.post_up(conn, Input::WorkerJoined(conn, tessel_wire::Role::Operator));
         Some(conn)
     }
 

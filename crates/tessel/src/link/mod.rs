@@ -25,6 +25,7 @@ pub use dial::Addresses;
 pub(crate) use dial::Routes;
 use keeper::Errand;
 use parking_lot::Mutex;
+use socket::{Connection, SharedSession};
 use socket2::Socket;
 use tessel_core::Time;
 use tessel_core::worker::{Driver, Worker};
@@ -57,6 +58,7 @@ pub(crate) struct Link {
 #[derive(Default)]
 struct Outbox {
     socket: Option<Arc<Socket>>,
+    session: Option<SharedSession>,
     /// The TCP address of the node at the other end, if it has one.
     address: Option<String>,
     requests: Vec<FromWorker>,
@@ -115,9 +117,7 @@ impl Link {
     fn flush(&self) -> Time {
         let outbox = &mut *self.outbox.lock();
         let next = self.worker.poll(&mut outbox.requests);
-        for request in outbox.requests.drain(..) {
-            frame::put(&request, &mut outbox.bytes);
-        }
+        outbox.encode();
         // While a body blocks the runtime, the node's answers lie unread. That is no stall.
         if next.hang_up && !outbox.has_unread() {
             outbox.stalled = true;
@@ -134,16 +134,17 @@ impl Link {
         next.timer
     }
 
-    fn connected(&self, socket: Arc<Socket>, address: Option<String>, local: bool) {
+    fn connected(&self, connection: &Connection, address: Option<String>) {
         let mut outbox = self.outbox.lock();
-        (outbox.socket, outbox.address) = (Some(socket), address);
-        self.worker.connected(local);
+        (outbox.socket, outbox.address) = (Some(connection.socket().clone()), address);
+        outbox.session = connection.session();
+        self.worker.connected(connection.is_local());
     }
 
     /// Returns whether the node had stalled.
     fn disconnected(&self) -> bool {
         let mut outbox = self.outbox.lock();
-        (outbox.socket, outbox.address) = (None, None);
+        (outbox.socket, outbox.session, outbox.address) = (None, None, None);
         outbox.clear();
         self.worker.disconnected();
         mem::take(&mut outbox.stalled)
@@ -155,6 +156,18 @@ impl Link {
 }
 
 impl Outbox {
+    fn encode(&mut self) {
+        let start = self.bytes.len();
+        for request in self.requests.drain(..) {
+            frame::put(&request, &mut self.bytes);
+        }
+        if let Some(session) = &self.session {
+            let plain = self.bytes[start..].to_vec();
+            self.bytes.truncate(start);
+            session.lock().seal(&plain, &mut self.bytes);
+        }
+    }
+
     /// Returns false if the socket is full. If it has failed, the task will meet its end.
     fn write(&mut self) -> bool {
         while let Some(mut socket) = self.socket.as_deref()

@@ -3,8 +3,12 @@
 use std::io::{self, ErrorKind, Read, Write};
 use std::sync::Arc;
 
+use parking_lot::Mutex;
+use rustix::net::sockopt::socket_peercred;
+use rustix::process::geteuid;
 use serde::de::DeserializeOwned;
 use socket2::{Domain, SockAddr, Socket, Type};
+use tessel_tls::{Identity, Session};
 use tessel_wire::frame::{self, FrameError};
 use tessel_wire::handshake::{self, Greeting, Hello};
 use tessel_wire::limits::FRAME_BYTES;
@@ -15,12 +19,18 @@ use tokio::net::TcpStream;
 use super::KEPT_BYTES;
 
 const FIRST_BYTES: usize = 4 << 10;
+/// If this is set, a worker stays on TCP even on its node's machine.
+const TCP_VARIABLE: &str = "TESSEL_TCP";
+
+/// The task opens what it reads with this, and whoever flushes seals with it.
+pub(super) type SharedSession = Arc<Mutex<Session>>;
 
 /// A socket whose node has accepted this worker.
 pub(super) struct Connection {
     /// Watched for input alone. A Unix socket reports room to write whenever its peer reads, which
     /// would be a second wakeup in every round trip.
     socket: AsyncFd<Arc<Socket>>,
+    session: Option<SharedSession>,
     /// Bytes `taken..filled` have been read and not yet decoded.
     buffer: Vec<u8>,
     taken: usize,
@@ -30,10 +40,11 @@ pub(super) struct Connection {
 impl Connection {
     /// Connects by TCP, and moves to the node's Unix socket if that is on this machine.
     pub(super) async fn to(address: &str) -> io::Result<Self> {
+        let identity = tessel_tls::identity().map_err(io::Error::other)?;
         let stream = TcpStream::connect(address).await?;
         stream.set_nodelay(true)?;
-        let (tcp, unix_name) = Self::greet(stream.into_std()?.into()).await?;
-        match unix_name {
+        let (tcp, unix_name) = Self::greet(stream.into_std()?.into(), identity).await?;
+        match unix_name.filter(|_| std::env::var_os(TCP_VARIABLE).is_none()) {
             Some(name) => Ok(Self::to_unix(&name).await.unwrap_or(tcp)),
             None => Ok(tcp),
         }
@@ -42,7 +53,7 @@ impl Connection {
     /// Takes over a socket that already leads to a node.
     pub(super) async fn over(socket: Socket) -> io::Result<Self> {
         socket.set_nonblocking(true)?;
-        Ok(Self::greet(socket).await?.0)
+        Ok(Self::greet(socket, None).await?.0)
     }
 
     async fn to_unix(name: &str) -> io::Result<Self> {
@@ -56,17 +67,26 @@ impl Connection {
             }
             tokio::time::sleep(super::dial::backoff(2)).await;
         }
+        // Anyone can listen under a name. A node takes only its own user, so no other is the node.
+        if socket_peercred(&socket)?.uid != geteuid() {
+            return Err(ErrorKind::PermissionDenied.into());
+        }
         Self::over(socket).await
     }
 
     /// Also returns the name of the node's Unix socket.
-    async fn greet(socket: Socket) -> io::Result<(Self, Option<String>)> {
+    async fn greet(
+        socket: Socket,
+        identity: Option<&Identity>,
+    ) -> io::Result<(Self, Option<String>)> {
         let mut hello = Vec::new();
         handshake::put(&Hello::Worker, &mut hello);
-        (&socket).write_all(&hello)?;
+        let session = identity.map(|identity| Arc::new(Mutex::new(identity.dial())));
         let socket = watch(socket, Interest::READABLE)?;
-        let mut connection = Self { socket, buffer: Vec::new(), taken: 0, filled: 0 };
+        let mut connection = Self { socket, session, buffer: Vec::new(), taken: 0, filled: 0 };
         loop {
+            // After the first time, this sends only what the TLS handshake has to say.
+            connection.write_opening(&std::mem::take(&mut hello))?;
             connection.read().await?;
             match connection.decode(handshake::take)? {
                 None => {}
@@ -75,6 +95,18 @@ impl Connection {
                 Some(_) => return Err(io::Error::other("the node did not greet a worker")),
             }
         }
+    }
+
+    /// A new socket has room for all of it.
+    fn write_opening(&self, plain: &[u8]) -> io::Result<()> {
+        let Some(session) = &self.session else { return (&**self.socket()).write_all(plain) };
+        let mut sealed = Vec::new();
+        session.lock().seal(plain, &mut sealed);
+        (&**self.socket()).write_all(&sealed)
+    }
+
+    pub(super) fn session(&self) -> Option<SharedSession> {
+        self.session.clone()
     }
 
     pub(super) fn socket(&self) -> &Arc<Socket> {
@@ -107,9 +139,21 @@ impl Connection {
             if count < room.len() {
                 ready.clear_ready();
             }
-            self.filled += count;
-            return Ok(());
+            return self.accept(count);
         }
+    }
+
+    /// Counts in the bytes that have just been read, or with TLS puts what they say in their place.
+    fn accept(&mut self, mut count: usize) -> io::Result<()> {
+        if let Some(session) = &self.session {
+            let mut plain = Vec::new();
+            session.lock().open(&self.buffer[self.filled..][..count], &mut plain)?;
+            count = plain.len();
+            self.buffer.resize(self.buffer.len().max(self.filled + count), 0);
+            self.buffer[self.filled..][..count].copy_from_slice(&plain);
+        }
+        self.filled += count;
+        Ok(())
     }
 
     fn decode<T>(

@@ -109,7 +109,7 @@ async fn reconnect(
 /// Returns why the connection ended.
 async fn converse(link: &Link, mut connection: Connection, address: Option<String>) -> io::Error {
     let socket = connection.socket().clone();
-    link.connected(socket.clone(), address, connection.is_local());
+    link.connected(&connection, address);
     let Err(error) = select! {
         biased;
         ended = listen(link, &mut connection) => ended,

@@ -46,6 +46,7 @@ pub struct NodeOptions {
     listen: Option<String>,
     advertise: Option<String>,
     seeds: Vec<String>,
+    insecure: bool,
     permanent: Option<bool>,
     machine: Option<String>,
     pace: Pace,
@@ -61,6 +62,7 @@ impl NodeOptions {
             listen,
             advertise,
             seeds: Vec::new(),
+            insecure: false,
             permanent,
             machine,
             pace,
@@ -81,6 +83,12 @@ impl NodeOptions {
     /// same member, and is refilled from the mirrors.
     pub fn listen(self, address: impl Into<String>) -> Self {
         Self { listen: Some(address.into()), ..self }
+    }
+
+    /// Lets it listen beyond loopback without [TLS](crate::use_identity). Whoever can reach it can
+    /// then read, change and destroy everything.
+    pub fn insecure(self, insecure: bool) -> Self {
+        Self { insecure, ..self }
     }
 
     /// The address that others should dial, if it is not the one listened on.
@@ -127,10 +135,10 @@ impl NodeOptions {
             (None, None) if self.seeds.is_empty() => return Ok(None),
             (None, None) => "127.0.0.1:0",
         };
+        let bind = |address: &str| Listener::bind_with(address, self.insecure);
         let same_port = listen.strip_suffix(":0").zip(last.and_then(|last| last.rsplit_once(':')));
-        let again =
-            same_port.and_then(|(host, (_, port))| Listener::bind(&format!("{host}:{port}")).ok());
-        let listener = again.map_or_else(|| Listener::bind(listen), Ok)?;
+        let again = same_port.and_then(|(host, (_, port))| bind(&format!("{host}:{port}")).ok());
+        let listener = again.map_or_else(|| bind(listen), Ok)?;
         Ok(Some(match self.advertise.clone() {
             Some(address) => listener.advertise(address),
             None => listener,

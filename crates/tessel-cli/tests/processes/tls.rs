@@ -1,0 +1,174 @@
+//! Who gets into a cluster that has certificates, and what each role may do there.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use rustix::process::Signal;
+use tempfile::TempDir;
+use tessel_launch::Claim;
+use tessel_tls::{Authority, Identity};
+use tessel_wire::handshake::{Hello, LinkId};
+use tessel_wire::worker::{Request, Response};
+use tessel_wire::*;
+
+use crate::raw::Raw;
+use crate::rig::{Process, Rig, UpNode, command, eventually, signal, tessel, text};
+
+/// What `tessel certs` made.
+struct Certs(TempDir);
+
+impl Certs {
+    fn new() -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        tessel(&["certs", text(dir.path())]).ok();
+        Self(dir)
+    }
+
+    fn folder(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn identity(&self, name: &str) -> Identity {
+        Identity::read(&self.folder(name)).unwrap()
+    }
+
+    fn add_expired(&self, role: Role) {
+        let authority = Authority::open(&self.folder("authority")).unwrap();
+        let until = SystemTime::now() - Duration::from_secs(60);
+        authority.issue(&self.folder("expired"), role, until).unwrap();
+    }
+
+    /// Runs a command that stays on TCP, as it would on another machine.
+    fn run(&self, name: &str, args: &[&str]) -> Process {
+        Process::start(command(args).env("TESSEL_TLS", self.folder(name)).env("TESSEL_TCP", "1"))
+    }
+}
+
+/// Three nodes that use TLS.
+struct Guarded {
+    _up: Process,
+    nodes: Vec<UpNode>,
+    certs: Certs,
+}
+
+impl Guarded {
+    fn new() -> Self {
+        let certs = Certs::new();
+        let (data, node) = (certs.folder("data"), certs.folder("node"));
+        let mut up = tessel(&["up", "--json", "--dir", text(&data), "--tls", text(&node)]);
+        let mut ready: serde_json::Value = serde_json::from_str(&up.line()).unwrap();
+        Self { _up: up, nodes: serde_json::from_value(ready["nodes"].take()).unwrap(), certs }
+    }
+
+    fn address(&self) -> &str {
+        &self.nodes[0].address
+    }
+
+    fn run(&self, name: &str, args: &[&str]) -> Process {
+        self.certs.run(name, &[args, &["--address", self.address()]].concat())
+    }
+
+    fn is_unharmed(&self) {
+        self.run("worker", &["set", "proof", "1"]).ok();
+        eventually("all is well", || {
+            self.run("operator", &["status", "--json"]).json()["healthy"].as_bool()?.then_some(())
+        });
+    }
+}
+
+#[test]
+fn workers_and_nodes_speak_tls_through_a_failover() {
+    let cluster = Guarded::new();
+    let certs = text(cluster.certs.0.path());
+    tessel(&["certs", certs, "--add", "worker", "--name", "picker"]).ok();
+    let large = format!("\"{}\"", "0123456789".repeat(10_000));
+    cluster.run("picker", &["set", "manifest", &large]).ok();
+    assert!(cluster.run("worker", &["get", "manifest"]).ok() == large);
+
+    cluster.run("picker", &["set", "stock", "7"]).ok();
+    let mut watch = cluster.run("worker", &["watch", "stock"]);
+    assert_eq!(watch.line(), "7");
+    signal(cluster.nodes[0].pid, Signal::KILL);
+    cluster.certs.run("picker", &["set", "stock", "8", "-a", &cluster.nodes[1].address]).ok();
+    assert_eq!(watch.line(), "8");
+}
+
+#[test]
+fn plaintext_a_stranger_and_an_expired_certificate_are_refused() {
+    let (cluster, stranger) = (Guarded::new(), Certs::new());
+    cluster.certs.add_expired(Role::Worker);
+    for ask in [&["status"][..], &["set", "stock", "7"]] {
+        let args = [ask, &["--address", cluster.address()]].concat();
+        tessel(&args).fails_with("requires TLS");
+        cluster.certs.run("expired", &args).fails_with("our certificate has expired");
+        stranger.run("node", &args).fails_with("not from our authority");
+    }
+    // A stranger that is willing to trust the cluster is still not trusted by it.
+    fs::copy(cluster.certs.folder("node/ca.pem"), stranger.folder("node/ca.pem")).unwrap();
+    stranger
+        .run("node", &["set", "stock", "7", "--address", cluster.address()])
+        .fails_with("not from the other side's authority");
+    cluster.is_unharmed();
+    assert!(!cluster.run("worker", &["names"]).ok().contains("stock"));
+}
+
+#[test]
+fn a_certificate_can_do_no_more_than_its_role() {
+    let cluster = Guarded::new();
+    let [worker, operator] = ["worker", "operator"].map(|name| cluster.certs.identity(name));
+    let mut raw = Raw::worker(cluster.address(), Some(&worker));
+    let Response::Map(map) = raw.ask(Request::Map) else { panic!("anyone may read the map") };
+
+    let link = LinkId { run: 1, serial: 1 };
+    let peer = Hello::Peer { cluster: map.cluster, from: NodeId(2), to: NodeId(1), link };
+    for identity in [&worker, &operator] {
+        let refusal = Raw::hail(cluster.address(), Some(identity), peer).err().unwrap();
+        assert!(refusal.to_string().contains("role of node"), "{refusal}");
+    }
+    cluster.certs.run("worker", &["init", cluster.address()]).fails_with("role of operator");
+
+    let order = Request::Override { host: HostId(1), gone: NodeId(9) };
+    raw.is_refused(order.clone(), "role of operator");
+    let vandalism = Write::Set(ClusterMap::KEY, Value::from(&b"no map"[..]));
+    let shares = vec![(HostId::DIRECTORY, Share { writes: vec![vandalism], ..Share::default() })];
+    let id = TxId { born: Stamp(1), session: SessionId(1) };
+    raw.is_refused(Request::Commit { id, ticket: Ticket::default(), shares }, "role of operator");
+    let obeyed = Raw::worker(cluster.address(), Some(&operator)).ask(order);
+    assert!(matches!(obeyed, Response::Status(_)), "{obeyed:?}");
+    cluster.is_unharmed();
+}
+
+#[test]
+fn a_client_with_certificates_never_falls_back_to_plaintext() {
+    let (rig, certs) = (Rig::new(1), Certs::new());
+    let args = ["set", "stock", "7", "--address", rig.node(0).address()];
+    certs.run("worker", &args).fails_with("does not use TLS");
+}
+
+#[test]
+fn a_node_starts_only_with_a_sound_certificate_or_on_loopback_or_when_told_to() {
+    let (certs, port) = (Certs::new(), Claim::any(1).unwrap().remove(0));
+    certs.add_expired(Role::Node);
+    let (data, everywhere) = (certs.folder("data"), format!("0.0.0.0:{}", port.port()));
+    let node = ["node", "--dir", text(&data), "--listen", &everywhere, "--advertise", "a:1"];
+    tessel(&node).fails_with("--insecure");
+    certs.run("worker", &node).fails_with("a node's certificate");
+    certs.run("expired", &node).fails_with("expired");
+    certs.run("", &node).fails_with("cert.pem");
+
+    let config = certs.folder("node.toml");
+    fs::write(&config, format!("tls = {:?}", certs.folder("node"))).unwrap();
+    let guarded = tessel(&[&node[..], &["--config", text(&config)]].concat());
+    certs.run("operator", &["init", "--timeout", "60", &port.address()]).ok();
+    drop(guarded);
+    let _open = tessel(&[&node[..], &["--insecure"]].concat());
+    eventually("it serves", || Raw::hail(&port.address(), None, Hello::Worker).ok());
+
+    for private in ["data", "authority", "authority/key.pem", "worker/key.pem"] {
+        let mode = fs::metadata(certs.folder(private)).unwrap().permissions().mode();
+        assert_eq!(mode & 0o077, 0, "{private}");
+    }
+    tessel(&["certs", text(certs.0.path())]).fails_with("already");
+}

@@ -1,0 +1,167 @@
+//! A certificate, its key and the authorities to trust, and which of them this process uses.
+
+use std::error::Error;
+use std::path::{self, Path, PathBuf};
+use std::sync::{Arc, OnceLock};
+use std::{env, fmt};
+
+use rustls::client::{Resumption, verify_server_name};
+use rustls::crypto::CryptoProvider;
+use rustls::crypto::ring::{self, cipher_suite};
+use rustls::pki_types::pem::{self, PemObject};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::danger::ClientCertVerifier;
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection};
+use tessel_wire::Role;
+
+use crate::{AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, Session, name_of};
+
+/// The environment variable that names a process's folder of certificates.
+pub const FOLDER_VARIABLE: &str = "TESSEL_TLS";
+
+static IDENTITY: OnceLock<Option<Identity>> = OnceLock::new();
+
+/// This process's identity: the one given to [`use_identity`], or else the one in `$TESSEL_TLS`.
+pub fn identity() -> Result<Option<&'static Identity>, FolderError> {
+    if let Some(chosen) = IDENTITY.get() {
+        return Ok(chosen.as_ref());
+    }
+    let folder = env::var_os(FOLDER_VARIABLE).filter(|folder| !folder.is_empty());
+    let found = folder.map(|folder| Identity::read(folder.as_ref())).transpose()?;
+    Ok(IDENTITY.get_or_init(|| found).as_ref())
+}
+
+/// Gives this process the identity in `folder`, in place of `$TESSEL_TLS`. It must come before the
+/// first connection, and may be repeated with the same folder.
+pub fn use_identity(folder: &Path) -> Result<(), FolderError> {
+    let wanted = Identity::read(folder)?;
+    let folder = wanted.folder.clone();
+    FolderError::catch(&folder, || match IDENTITY.get_or_init(|| Some(wanted)) {
+        Some(chosen) if chosen.folder == folder => Ok(()),
+        _ => Err("this process has already connected without them; choose them first".into()),
+    })
+}
+
+/// Why a folder of certificates could not be read, written or used.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("cannot use {} for certificates: {reason}", folder.display())]
+pub struct FolderError {
+    folder: PathBuf,
+    reason: String,
+}
+
+impl FolderError {
+    pub(crate) fn catch<T>(
+        folder: &Path,
+        work: impl FnOnce() -> Result<T, Box<dyn Error>>,
+    ) -> Result<T, Self> {
+        work().map_err(|why| Self { folder: folder.into(), reason: why.to_string() })
+    }
+}
+
+/// What one end of a connection shows, and whom it trusts.
+pub struct Identity {
+    folder: PathBuf,
+    chain: Vec<CertificateDer<'static>>,
+    verifier: Arc<dyn ClientCertVerifier>,
+    client: Arc<ClientConfig>,
+    server: Arc<ServerConfig>,
+}
+
+impl Identity {
+    /// Reads `ca.pem`, `cert.pem` and `key.pem`. The first may hold several authorities.
+    pub fn read(folder: &Path) -> Result<Self, FolderError> {
+        FolderError::catch(folder, || {
+            let chain = read_pem(folder, CERTIFICATE_FILE, certificates)?;
+            let key = read_pem(folder, KEY_FILE, PrivateKeyDer::from_pem_file)?;
+            let mut roots = RootCertStore::empty();
+            let authorities = read_pem(folder, AUTHORITY_FILE, certificates)?;
+            authorities.into_iter().try_for_each(|authority| roots.add(authority))?;
+            let (roots, provider) = (Arc::new(roots), Arc::new(provider()));
+
+            let mut client = ClientConfig::builder_with_provider(provider.clone())
+                .with_safe_default_protocol_versions()?
+                .with_root_certificates(roots.clone())
+                .with_client_auth_cert(chain.clone(), key.clone_key())?;
+            let verifier =
+                WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
+            let mut server = ServerConfig::builder_with_provider(provider)
+                .with_safe_default_protocol_versions()?
+                .with_client_cert_verifier(verifier.clone())
+                .with_single_cert(chain.clone(), key)?;
+            // A resumed session would outlive its certificate.
+            (client.resumption, server.send_tls13_tickets) = (Resumption::disabled(), 0);
+            let (client, server) = (Arc::new(client), Arc::new(server));
+            Ok(Self { folder: path::absolute(folder)?, chain, verifier, client, server })
+        })
+    }
+
+    /// Where it was read from, in full.
+    pub fn folder(&self) -> &Path {
+        &self.folder
+    }
+
+    /// Makes sure that others will accept it as a node's, which they could not tell the node.
+    pub fn check_for_node(&self) -> Result<(), FolderError> {
+        FolderError::catch(&self.folder, || {
+            let (own, rest) =
+                self.chain.split_first().expect("a key matched its first certificate");
+            self.verifier.verify_client_cert(own, rest, UnixTime::now())?;
+            match role_of(own) {
+                Some(Role::Node) => Ok(()),
+                _ => Err("a node needs a node's certificate, and this is not one".into()),
+            }
+        })
+    }
+
+    /// The session of a connection that this process makes. Only a node can answer it.
+    pub fn dial(&self) -> Session {
+        let connection = ClientConnection::new(self.client.clone(), server_name(Role::Node));
+        Session::new(connection.expect("the configuration is sound").into())
+    }
+
+    /// The session of a connection that this process has accepted.
+    pub fn accept(&self) -> Session {
+        let connection = ServerConnection::new(self.server.clone());
+        Session::new(connection.expect("the configuration is sound").into())
+    }
+}
+
+impl fmt::Debug for Identity {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.debug_tuple("Identity").field(&self.folder).finish()
+    }
+}
+
+/// The least role that a certificate states.
+pub(crate) fn role_of(certificate: &CertificateDer) -> Option<Role> {
+    let parsed = ParsedCertificate::try_from(certificate).ok()?;
+    Role::ALL.into_iter().find(|&role| verify_server_name(&parsed, &server_name(role)).is_ok())
+}
+
+fn server_name(role: Role) -> ServerName<'static> {
+    name_of(role).try_into().expect("roles have valid names")
+}
+
+/// `ring` builds with only a C compiler. Its lack of post-quantum key exchange is the price.
+#[allow(deprecated)]
+fn provider() -> CryptoProvider {
+    let cipher_suites =
+        vec![cipher_suite::TLS13_AES_128_GCM_SHA256, cipher_suite::TLS13_CHACHA20_POLY1305_SHA256];
+    CryptoProvider { cipher_suites, ..ring::default_provider() }
+}
+
+fn certificates(path: PathBuf) -> Result<Vec<CertificateDer<'static>>, pem::Error> {
+    CertificateDer::pem_file_iter(path)?.collect()
+}
+
+fn read_pem<T>(
+    folder: &Path,
+    name: &str,
+    read: impl FnOnce(PathBuf) -> Result<T, pem::Error>,
+) -> Result<T, String> {
+    read(folder.join(name)).map_err(|why| {
+        format!("{name}: {why}; name one of the folders inside the one that `tessel certs` made")
+    })
+}

@@ -1,0 +1,85 @@
+//! Who may ask for what.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::handshake::Hello;
+use crate::worker::{Park, Request};
+use crate::{HostId, Query};
+
+/// What a caller has proved itself to be. Each may do all that the one before may.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Role {
+    /// Runs transactions, and reads the map and the status.
+    #[default]
+    Worker,
+    /// Also founds the cluster, changes its map and gives orders.
+    Operator,
+    /// Also links to nodes, and answers calls.
+    Node,
+}
+
+impl Role {
+    pub const ALL: [Self; 3] = [Self::Worker, Self::Operator, Self::Node];
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(match self {
+            Self::Worker => "worker",
+            Self::Operator => "operator",
+            Self::Node => "node",
+        })
+    }
+}
+
+impl Hello {
+    /// The least role that may say this.
+    pub fn needs(&self) -> Role {
+        match self {
+            Self::Worker | Self::Map => Role::Worker,
+            Self::Founder => Role::Operator,
+            Self::Peer { .. } => Role::Node,
+        }
+    }
+}
+
+impl Request {
+    /// The least role that may ask this. There is no wildcard, so a new request must be placed.
+    pub fn needs(&self) -> Role {
+        match self {
+            Self::Override { .. } | Self::Condemn(_) => Role::Operator,
+            Self::Commit { shares, .. }
+                if shares.iter().any(|(host, _)| *host == HostId::DIRECTORY) =>
+            {
+                Role::Operator
+            }
+            // A read can take a turn, and so keep the map from changing.
+            Self::Query { queries, .. } | Self::Park(Park { forecast: queries, .. })
+                if queries
+                    .iter()
+                    .any(|it| matches!(it, (HostId::DIRECTORY, Query::Read { .. }))) =>
+            {
+                Role::Operator
+            }
+            Self::Query { .. }
+            | Self::Commit { .. }
+            | Self::Resolve { .. }
+            | Self::Park { .. }
+            | Self::Cancel
+            | Self::Leave(_)
+            | Self::Return(..)
+            | Self::Release(_)
+            | Self::Holds { .. }
+            | Self::Attach(_)
+            | Self::Here(_)
+            | Self::Goodbye
+            | Self::Why(_)
+            | Self::Alive
+            | Self::Ping
+            | Self::Map
+            | Self::Status => Role::Worker,
+        }
+    }
+}
