@@ -4,6 +4,7 @@
 //! with one sentence that says what to do, and a non-zero exit.
 
 mod certs;
+mod backup;
 mod client;
 mod demo;
 mod gone;
@@ -67,6 +68,10 @@ enum Command {
     Override(overrule::Override),
     /// Declare a machine gone for good, so that what only its workers held is deleted
     Gone(gone::Gone),
+    /// Write one state of a running cluster to a file
+    Backup(backup::Backup),
+    /// Found a new cluster from running nodes, with a backup's data
+    Restore(backup::Restore),
     /// Measure a workload, and check its answers
     #[command(subcommand)]
     Bench(Box<tessel_bench::Command>),
@@ -105,6 +110,8 @@ fn run(Cli { command, tls }: Cli) -> anyhow::Result<ExitCode> {
         Command::Gone(gone) => gone.run(),
         Command::Resolve(resolve) => resolve.run(),
         Command::Override(order) => order.run(),
+        Command::Backup(backup) => backup.run(),
+        Command::Restore(restore) => restore.run(),
         Command::Bench(scenario) => return tessel_bench::run(*scenario),
         Command::Torture(torture) => return torture.run(),
     }?;

@@ -10,6 +10,7 @@ use signal_hook::consts::{SIGCHLD, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use tessel_launch::{Cluster, Plan};
 
+use crate::backup;
 use crate::output::{note, say, table};
 use crate::settings::log_limit;
 
@@ -27,6 +28,9 @@ pub struct Up {
     /// How large each node's log may grow before snapshots shrink it, such as 64MiB
     #[arg(long, value_name = "SIZE", value_parser = log_limit)]
     log_limit: Option<ByteSize>,
+    /// Start a new cluster with the data in this file, which `tessel backup` wrote
+    #[arg(long, value_name = "FILE")]
+    restore: Option<PathBuf>,
     /// Once ready, print one line of JSON
     #[arg(long)]
     json: bool,
@@ -42,7 +46,13 @@ impl Up {
             plan.args = vec!["--log-limit".to_owned(), limit.as_u64().to_string()];
         }
         // Until now a signal simply ends this process, and the nodes follow.
-        let mut cluster = plan.start()?;
+        let patience = plan.timeout;
+        let mut cluster = plan.lay_out()?;
+        if let Some(file) = &self.restore {
+            (0..cluster.nodes().len()).try_for_each(|index| cluster.node_mut(index).restart())?;
+            backup::restore(file, &cluster.addresses(), patience)?;
+        }
+        cluster.start()?;
         let mut signals = Signals::new([SIGINT, SIGTERM, SIGCHLD])?;
 
         if self.json { print_json(&cluster) } else { print_words(&cluster) }?;

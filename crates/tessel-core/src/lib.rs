@@ -8,6 +8,7 @@
 //!
 //! `docs/architecture.md` follows a transaction through them.
 
+pub mod backup;
 pub mod disk;
 pub mod gateway;
 pub mod host;

@@ -66,6 +66,13 @@ rules! {
     /// A count's change is admitted only if all bounds hold whichever way undecided commits go.
     Escrow,
 
+    // Backing up.
+
+    /// A host admits no commit from its own image until every host has one.
+    BackupHoldsCommits,
+    /// No host forgets a commit from before the first image until after the last.
+    BackupKeepsRecords,
+
     // Coming back.
 
     /// A restarted copy takes no part until all the others have answered it.

@@ -27,7 +27,7 @@ pub use error::Error;
 pub use node::{LIFELINE_VARIABLE, Node};
 pub use plan::Plan;
 pub use ports::Claim;
-pub use probe::Probe;
+pub use probe::{Line, Probe, in_plain_words};
 pub use survey::{Survey, newest_map};
 pub use usage::Usage;
 

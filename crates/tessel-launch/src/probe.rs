@@ -1,4 +1,4 @@
-//! One blocking question to one particular node.
+//! Blocking questions to one particular node.
 //!
 //! The library would move on to another node if this one were silent, and here the silence is the
 //! answer.
@@ -58,25 +58,23 @@ impl Probe<'_> {
         self.ask(Request::Condemn(machine.into())).map(drop).map_err(in_plain_words)
     }
 
-    fn ask(self, request: Request) -> io::Result<Response> {
+    /// Connects, for more than one question.
+    pub fn open(self) -> io::Result<Line> {
         let identity = tessel_tls::identity().map_err(io::Error::other)?;
-        let mut link = Link { stream: Stream::new(self.connect()?, identity), input: Vec::new() };
-        link.send(|out| handshake::put(&Hello::Worker, out))?;
-        if let Greeting::Refused(why) = link.receive(|input| handshake::take(input, FRAME_BYTES))? {
+        let mut line = Line { stream: Stream::new(self.connect()?, identity), input: Vec::new() };
+        line.put(|out| handshake::put(&Hello::Worker, out))?;
+        if let Greeting::Refused(why) = line.receive(|input| handshake::take(input, FRAME_BYTES))? {
             return Err(io::Error::other(why));
         }
-        match link.response()? {
+        match line.response()? {
             Response::Welcome(from) if (from.cluster, from.node) == (self.cluster, self.node) => {}
             _ => return Err(io::Error::other("another node has taken its address")),
         }
-        link.send(|out| frame::put(&FromWorker { id: RequestId(1), request }, out))?;
-        loop {
-            match link.response()? {
-                Response::RollCall(_) => {}
-                Response::Invalid(why) => return Err(io::Error::other(why)),
-                response => return Ok(response),
-            }
-        }
+        Ok(line)
+    }
+
+    fn ask(self, request: Request) -> io::Result<Response> {
+        self.open()?.ask(request)
     }
 
     fn connect(self) -> io::Result<TcpStream> {
@@ -91,20 +89,39 @@ impl Probe<'_> {
     }
 }
 
-struct Link {
+/// A worker's connection to one node, with one request open at a time.
+pub struct Line {
     stream: Stream,
     input: Vec<u8>,
 }
 
-impl Link {
-    fn send(&mut self, put: impl FnOnce(&mut Vec<u8>)) -> io::Result<()> {
+impl Line {
+    /// Sends a request, and waits for its response.
+    pub fn ask(&mut self, request: Request) -> io::Result<Response> {
+        self.send(request)?;
+        self.response()
+    }
+
+    /// Sends a request.
+    pub fn send(&mut self, request: Request) -> io::Result<()> {
+        self.put(|out| frame::put(&FromWorker { id: RequestId(1), request }, out))
+    }
+
+    /// Waits for the response. That the request was invalid is an error.
+    pub fn response(&mut self) -> io::Result<Response> {
+        loop {
+            match self.receive(|input| frame::take::<ToWorker>(input, FRAME_BYTES))?.response {
+                Response::RollCall(_) => {}
+                Response::Invalid(why) => return Err(io::Error::other(why)),
+                response => return Ok(response),
+            }
+        }
+    }
+
+    fn put(&mut self, put: impl FnOnce(&mut Vec<u8>)) -> io::Result<()> {
         let mut out = Vec::new();
         put(&mut out);
         self.stream.write_all(&out)
-    }
-
-    fn response(&mut self) -> io::Result<Response> {
-        Ok(self.receive(|input| frame::take::<ToWorker>(input, FRAME_BYTES))?.response)
     }
 
     fn receive<T>(
@@ -117,7 +134,7 @@ impl Link {
                 self.input = rest.to_vec();
                 return Ok(message);
             }
-            let mut chunk = [0; 4096];
+            let mut chunk = [0; 16 << 10];
             match self.stream.read(&mut chunk)? {
                 0 => return Err(ErrorKind::UnexpectedEof.into()),
                 read => self.input.extend_from_slice(&chunk[..read]),
@@ -126,7 +143,8 @@ impl Link {
     }
 }
 
-fn in_plain_words(error: io::Error) -> String {
+/// A phrase that says why a node gave no answer.
+pub fn in_plain_words(error: io::Error) -> String {
     match error.kind() {
         ErrorKind::ConnectionRefused => "nothing listens there".to_owned(),
         ErrorKind::TimedOut | ErrorKind::WouldBlock => "it did not answer in time".to_owned(),

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tessel_tls::Stream;
 use tessel_wire::frame::{self, FrameError};
-use tessel_wire::handshake::{self, Charter, Greeting, Hello, Rejection};
+use tessel_wire::handshake::{self, Charter, Founding, Greeting, Hello, Rejection};
 use tessel_wire::{ClusterMap, limits};
 
 use crate::system;
@@ -63,9 +63,14 @@ impl Call {
     /// Returns once the candidate has the charter on its disk.
     pub fn grant(mut self, charter: &Charter, timeout: Duration) -> Result<(), CallError> {
         let mut bytes = Vec::new();
-        frame::put(charter, &mut bytes);
+        frame::put(&Founding::Charter(charter.clone()), &mut bytes);
         let verdict: Result<(), Rejection> = self.exchange(&bytes, timeout, frame::take)?;
         Ok(verdict?)
+    }
+
+    pub fn send(&mut self, bytes: &[u8], timeout: Duration) -> Result<(), CallError> {
+        self.0.socket().set_write_timeout(Some(timeout))?;
+        Ok(self.0.write_all(bytes)?)
     }
 
     fn exchange<T>(
@@ -74,9 +79,8 @@ impl Call {
         timeout: Duration,
         take: fn(&mut &[u8], usize) -> Result<Option<T>, FrameError>,
     ) -> Result<T, CallError> {
-        self.0.socket().set_write_timeout(Some(timeout))?;
         self.0.socket().set_read_timeout(Some(timeout))?;
-        self.0.write_all(request)?;
+        self.send(request, timeout)?;
         let (mut input, mut buffer) = (Vec::new(), [0; 4096]);
         loop {
             if let Some(answer) = take(&mut &*input, limits::FRAME_BYTES)? {

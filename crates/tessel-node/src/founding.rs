@@ -48,9 +48,12 @@ pub enum FoundError {
     /// The node at this address may have missed its charter.
     #[error("the node at {0} may not have enrolled ({1}); found the cluster again to finish")]
     Interrupted(String, CallError),
+    /// The same, in a restore, which cannot be taken up again.
+    #[error("the node at {0} may lack its data ({1}); empty every node's folder and restore again")]
+    HalfRestored(String, CallError),
 }
 
-enum Standing {
+pub(crate) enum Standing {
     Candidate(Call, Member),
     Member(Arc<ClusterMap>),
 }
@@ -90,7 +93,7 @@ pub fn found_cluster(
     verdicts.into_iter().collect::<Result<(), _>>().map(|()| map)
 }
 
-fn hold(address: &str, deadline: Instant) -> Result<Standing, CallError> {
+pub(crate) fn hold(address: &str, deadline: Instant) -> Result<Standing, CallError> {
     loop {
         match Call::open(address, Hello::Founder, HELLO_TIMEOUT) {
             Ok((call, Greeting::Candidate(member))) => {
@@ -129,7 +132,7 @@ fn unfinished(
     Err(FoundError::AlreadyFounded { address: (*address).clone(), cluster: map.cluster })
 }
 
-fn draw_up(members: Vec<Member>) -> Result<Arc<ClusterMap>, FoundError> {
+pub(crate) fn draw_up(members: Vec<Member>) -> Result<Arc<ClusterMap>, FoundError> {
     if members.is_empty() {
         return Err(FoundError::NoNodes);
     }
@@ -137,7 +140,9 @@ fn draw_up(members: Vec<Member>) -> Result<Arc<ClusterMap>, FoundError> {
     Ok(Arc::new(placement::found(ClusterId(system::random()), members)))
 }
 
-fn check_distinct<'a>(addresses: impl IntoIterator<Item = &'a String>) -> Result<(), FoundError> {
+pub(crate) fn check_distinct<'a>(
+    addresses: impl IntoIterator<Item = &'a String>,
+) -> Result<(), FoundError> {
     let mut seen = BTreeSet::new();
     match addresses.into_iter().find(|&address| !seen.insert(address)) {
         Some(address) => Err(FoundError::SameAddress(address.clone())),

@@ -23,6 +23,7 @@ mod network;
 mod node;
 mod process;
 mod reactor;
+mod restoring;
 mod seeds;
 mod system;
 
@@ -32,5 +33,6 @@ pub use founding::{FoundError, found_cluster};
 pub use listener::Listener;
 pub use node::{Config, Node};
 pub use process::this_process;
+pub use restoring::Restoring;
 pub use system::{machine_identity, raise_file_limit};
 pub use tessel_core::reclaim::Pace;

@@ -1,17 +1,19 @@
 //! A node that is in no cluster yet. It never founds one: it waits to be told, in one of two ways.
 //!
-//! - A founder sends it a charter.
+//! - A founder sends it a charter, after its hosts' data if the cluster is being restored.
 //! - A seed's map has a member at its address. The node is that member, back with an empty disk.
 //!
 //! Either way its copies start founded only if the map carries this folder's token, which shows that
 //! the folder has never held anything else. Otherwise they start blank, and are refilled.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
 
+use tessel_core::disk::Snapshot;
 use tessel_store::{Folder, Identity};
-use tessel_wire::handshake::{Charter, Greeting, Hello, Rejection};
-use tessel_wire::{ClusterMap, Member, NodeId, frame, limits};
+use tessel_wire::handshake::{Charter, Founding, Greeting, Hello, Rejection};
+use tessel_wire::{ClusterMap, HostId, Member, NodeId, frame, limits};
 
 use crate::NodeError;
 use crate::connection::{Broken, Connection};
@@ -21,17 +23,21 @@ use crate::reactor::{Owner, Reactor};
 
 const READ_BYTES: usize = 64 << 10;
 
+type Stock = BTreeMap<HostId, Snapshot>;
+
 pub struct Lobby<'a> {
     folder: &'a mut Folder,
     door: &'a mut Door,
     candidate: Member,
     /// While one is connected, no other is heard, and nor are the seeds.
     founder: Option<Connection>,
+    /// What that founder has sent for the hosts to start with.
+    stock: Stock,
 }
 
 impl<'a> Lobby<'a> {
     pub fn new(folder: &'a mut Folder, door: &'a mut Door, candidate: Member) -> Self {
-        Self { folder, door, candidate, founder: None }
+        Self { folder, door, candidate, founder: None, stock: Stock::new() }
     }
 
     /// Returns once the folder is a member's.
@@ -84,7 +90,7 @@ impl<'a> Lobby<'a> {
 
     fn hear_founder(&mut self) -> Result<(), NodeError> {
         let Some(mut founder) = self.founder.take() else { return Ok(()) };
-        let verdict = match receive_charter(&mut founder) {
+        let verdict = match receive_charter(&mut founder, &mut self.stock) {
             Ok(None) => {
                 self.founder = Some(founder);
                 return Ok(());
@@ -92,11 +98,25 @@ impl<'a> Lobby<'a> {
             Ok(Some(Charter { node, map })) if map.members.get(&node) == Some(&self.candidate) => {
                 Ok(self.enrol(node, &map)?)
             }
+            Ok(Some(Charter { node, map }))
+                if map.members.get(&node) == Some(&self.candidate.restored()) =>
+            {
+                Ok(self.restore(node, &map)?)
+            }
             Ok(Some(_)) => Err(Rejection::Invalid("the charter is not this node's".into())),
             Err(why) => Err(Rejection::Invalid(why.to_string())),
         };
+        self.stock.clear();
         frame::put(&verdict, founder.outbox());
         _ = founder.flush();
+        Ok(())
+    }
+
+    fn restore(&mut self, node: NodeId, map: &ClusterMap) -> Result<(), NodeError> {
+        let found = |host| (host, self.stock.remove(&host).unwrap_or(Snapshot::founding(host)));
+        let identity = Identity { node, token: map.members[&node].token };
+        self.folder.enrol_with(identity, map, map.copies_on(node).map(found).collect())?;
+        tracing::info!(%node, cluster = %map.cluster, "enrolled with a backup's data");
         Ok(())
     }
 
@@ -121,10 +141,16 @@ impl<'a> Lobby<'a> {
     }
 }
 
-fn receive_charter(founder: &mut Connection) -> Result<Option<Charter>, Broken> {
+fn receive_charter(founder: &mut Connection, stock: &mut Stock) -> Result<Option<Charter>, Broken> {
     let mut charter = None;
     while charter.is_none() && founder.can_receive() {
-        founder.receive(&mut [0; READ_BYTES], limits::FRAME_BYTES, |new| charter = Some(new))?;
+        founder.receive(&mut [0; READ_BYTES], limits::FRAME_BYTES, |message| match message {
+            Founding::Charter(new) => charter = Some(new),
+            Founding::Stock(host, edits) => {
+                let founding = stock.entry(host).or_insert_with(|| Snapshot::founding(host));
+                edits.into_iter().for_each(|edit| founding.state.apply(edit));
+            }
+        })?;
     }
     Ok(charter)
 }

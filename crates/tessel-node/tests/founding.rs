@@ -13,7 +13,7 @@ use tessel_core::placement;
 use tessel_node::{CallError, Config, FoundError, Listener, Node, NodeError};
 use tessel_node::{fetch_map, found_cluster};
 use tessel_store::Folder;
-use tessel_wire::handshake::{self, Charter, Greeting, Hello, Rejection};
+use tessel_wire::handshake::{self, Charter, Founding, Greeting, Hello, Rejection};
 use tessel_wire::{ClusterId, ClusterMap, Member, NodeId, frame};
 
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -83,7 +83,7 @@ fn receive<T: DeserializeOwned>(stream: &mut TcpStream) -> T {
 
 fn grant(stream: &mut TcpStream, node: NodeId, map: &Arc<ClusterMap>) -> Result<(), Rejection> {
     let mut bytes = Vec::new();
-    frame::put(&Charter { node, map: map.clone() }, &mut bytes);
+    frame::put(&Founding::Charter(Charter { node, map: map.clone() }), &mut bytes);
     stream.write_all(&bytes).unwrap();
     receive(stream)
 }

@@ -92,6 +92,17 @@ impl Folder {
         map: &ClusterMap,
         founded: &[HostId],
     ) -> Result<()> {
+        let founded = founded.iter().map(|&host| (host, Snapshot::founding(host)));
+        self.enrol_with(identity, map, founded.collect())
+    }
+
+    /// As [`Folder::enrol`], for hosts that are founded with these snapshots.
+    pub fn enrol_with(
+        &mut self,
+        identity: Identity,
+        map: &ClusterMap,
+        founded: Vec<(HostId, Snapshot)>,
+    ) -> Result<()> {
         let shelf = self.shelf(identity, map);
         if is_occupied(&shelf, !founded.is_empty())? {
             write_membership(&shelf, identity, map)?;
@@ -99,8 +110,8 @@ impl Folder {
             let draft = Shelf { path: shelf.path.with_extension(file::UNFINISHED), ..shelf };
             file::remove_folder(&draft.path)?;
             DirBuilder::new().mode(0o700).create(&draft.path).doing("create", &draft.path)?;
-            for &host in founded {
-                snapshot::save(&draft, host, Snapshot::founding(host))?;
+            for (host, founding) in founded {
+                snapshot::save(&draft, host, founding)?;
             }
             log::create(&draft)?;
             write_membership(&draft, identity, map)?;

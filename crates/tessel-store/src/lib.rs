@@ -16,6 +16,7 @@
 //! - A crash loses only what was never reported. Any other loss is *damage*: the copies that it
 //!   touches come back blank, or the start fails if one of them is its host's only copy.
 
+pub mod archive;
 mod dormant;
 mod error;
 mod file;

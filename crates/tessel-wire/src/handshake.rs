@@ -9,7 +9,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::frame::{self, FrameError, LENGTH_BYTES, PREAMBLE_BYTES};
-use crate::{ClusterId, ClusterMap, Member, NodeId, Role};
+use crate::log::Edit;
+use crate::{ClusterId, ClusterMap, HostId, Member, NodeId, Role};
 
 /// The most that a node will read from a stranger.
 pub const HELLO_BYTES: usize = 256;
@@ -21,7 +22,7 @@ pub enum Hello {
     Worker,
     /// Gets `Peer`, and only then do the frames of [`peer`](crate::peer) flow.
     Peer { cluster: ClusterId, from: NodeId, to: NodeId, link: LinkId },
-    /// Gets `Map` from a member. Any other node answers `Candidate` and waits for a [`Charter`].
+    /// Gets `Map` from a member. Any other node answers `Candidate` and waits for a [`Founding`].
     Founder,
     /// Gets `Map`, and the connection ends.
     Map,
@@ -74,6 +75,15 @@ pub enum Rejection {
     NeedsTls,
     #[error("this needs a certificate with the role of {0}")]
     NeedsRole(Role),
+}
+
+/// What a founder sends to a candidate.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Founding {
+    /// The last message.
+    Charter(Charter),
+    /// Edits that a host of a restored cluster starts with.
+    Stock(HostId, Vec<Edit>),
 }
 
 /// Makes a candidate a member. It answers with a `Result<(), Rejection>` once that is on its disk.

@@ -5,6 +5,7 @@
 //! - [`host`]: between a gateway and the leader of a host.
 //! - [`replica`]: between the copies of one host.
 //! - [`reclaim`]: between the nodes that trace what is reachable.
+//! - [`backup`]: between whoever takes a backup and a host's leader.
 //! - [`log`]: what a copy keeps on disk.
 //!
 //! The encoding is `postcard`, which goes by position: add enum variants at the end, and raise
@@ -14,6 +15,7 @@
 // A field is documented when its name and its type's comment leave something unsaid.
 #![allow(missing_docs)]
 
+pub mod backup;
 pub mod frame;
 pub mod handshake;
 pub mod host;

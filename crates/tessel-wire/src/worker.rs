@@ -51,6 +51,8 @@ pub enum Request {
     /// An operator's order that this node's copy of `host` stop waiting to hear from `gone`.
     /// Gets `Status`.
     Override { host: HostId, gone: NodeId },
+    /// An operator's order to this node's copy of a host. Gets `Backup`.
+    Backup(HostId, backup::Order),
     /// Changes what the worker holds. Each connection starts with nothing.
     Holds { taken: Vec<VarId>, dropped: Vec<VarId> },
     /// Says who the worker is, once this connection has been told of all that it holds.
@@ -124,6 +126,7 @@ pub enum Response {
     Status(Box<NodeStatus>),
     /// The request breaks a rule or a limit, and nothing was done about it.
     Invalid(String),
+    Backup(backup::Report),
     /// Unprompted: the gateway has missed a trace, and asks whether the worker is still here.
     RollCall(TraceId),
     Why(Box<Why>),

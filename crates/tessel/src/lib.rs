@@ -111,3 +111,4 @@ pub use tessel_tls::{FolderError, use_identity};
 pub use tessel_wire::worker::Reason;
 pub use tessel_wire::{ClusterId, ClusterMap, HostId, NodeId, status};
 pub use tx::Tx;
+pub use value::readdress;

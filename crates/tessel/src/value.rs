@@ -10,7 +10,7 @@ use rmp::Marker;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tessel_wire::limits::VALUE_BYTES;
-use tessel_wire::{ClusterId, Value};
+use tessel_wire::{ClusterId, HostId, Value, VarId};
 
 use crate::handle::EXTENSION;
 use crate::{AnyHandle, Error, Id, Result};
@@ -53,8 +53,29 @@ pub(crate) fn decode<T: DeserializeOwned>(value: &Value, id: Id) -> Result<T> {
     rmp_serde::from_slice(value.bytes()).map_err(|error| wrong_type(error.to_string()))
 }
 
+/// The same value, as a cluster that is restored from a backup stores it: each handle in it belongs
+/// to `cluster`, and to the host that `host` gives for its own.
+#[doc(hidden)]
+pub fn readdress(value: Value, cluster: ClusterId, host: impl Fn(HostId) -> HostId) -> Value {
+    if value.refs().is_empty() {
+        return value;
+    }
+    let moved = |var: VarId| VarId { host: host(var.host), ..var };
+    let mut walk = Walk::over(value.bytes());
+    // Only a foreign client can have stored a flawed value, and it stays as unreadable as it was.
+    _ = walk.item(0);
+    let mut bytes = value.bytes().to_vec();
+    for (old, rest) in walk.handles.iter().zip(walk.rests) {
+        let new = AnyHandle::unheld(cluster, Id { var: moved(old.id().var), ..old.id() }).pack();
+        bytes[value.bytes().len() - rest - new.len()..][..new.len()].copy_from_slice(&new);
+    }
+    let mut refs: Vec<_> = value.refs().iter().copied().map(moved).collect();
+    refs.sort_unstable();
+    Value::new(&bytes, refs)
+}
+
 fn handles_in(bytes: &[u8]) -> Result<Vec<AnyHandle>, Flaw> {
-    let mut walk = Walk { rest: bytes, handles: Vec::new() };
+    let mut walk = Walk::over(bytes);
     walk.item(0)?;
     Ok(walk.handles)
 }
@@ -63,6 +84,8 @@ fn handles_in(bytes: &[u8]) -> Result<Vec<AnyHandle>, Flaw> {
 struct Walk<'a> {
     rest: &'a [u8],
     handles: Vec<AnyHandle>,
+    /// How many bytes follow each of them.
+    rests: Vec<usize>,
 }
 
 /// What follows a marker and its length.
@@ -73,6 +96,10 @@ enum Body {
 }
 
 impl<'a> Walk<'a> {
+    fn over(bytes: &'a [u8]) -> Self {
+        Self { rest: bytes, handles: Vec::new(), rests: Vec::new() }
+    }
+
     fn item(&mut self, depth: usize) -> Result<(), Flaw> {
         match self.header()? {
             Body::Bytes(len) => self.take(len).map(drop),
@@ -82,6 +109,7 @@ impl<'a> Walk<'a> {
                 let (tag, data) = (self.take(1)?[0], self.take(len)?);
                 if tag.cast_signed() == EXTENSION {
                     self.handles.push(AnyHandle::unpack(data).ok_or(Flaw::FalseHandle)?);
+                    self.rests.push(self.rest.len());
                 }
                 Ok(())
             }

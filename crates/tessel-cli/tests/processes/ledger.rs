@@ -19,6 +19,9 @@ const CLERKS: usize = 12;
 const BINS_PER_HOST: usize = 4;
 const STOCK: i64 = 1000;
 
+/// The bins, and each clerk's tallies.
+type Books = (Vec<TVar<i64>>, Vec<[TVar<i64>; 2]>);
+
 pub struct Ledger {
     bins: Arc<[TVar<i64>]>,
     clerks: Vec<(Arc<Clerk>, JoinHandle<Option<DoubtId>>)>,
@@ -61,10 +64,34 @@ impl Ledger {
         ledger
     }
 
+    /// Names the bins and the tallies, so that they can be found in a backup.
+    pub async fn register(&self, worker: &Tessel) {
+        let tallies = self.clerks.iter().map(|(clerk, _)| clerk.tallies.clone());
+        let books: Books = (self.bins.to_vec(), tallies.collect());
+        worker.register("books", &worker.var(books).await.unwrap()).await.unwrap();
+    }
+
+    /// How many commits each clerk has been told of.
+    pub fn acknowledged(&self) -> Vec<u64> {
+        self.clerks.iter().map(|(clerk, _)| clerk.acknowledged()).collect()
+    }
+
+    /// Checks a restored cluster against what the clerks had been told before and after its backup.
+    pub async fn audit_restored(auditor: &Tessel, before: &[u64], after: &[u64]) {
+        let books: TVar<Books> = in_time(auditor.lookup("books")).await.unwrap();
+        let (bins, tallies) = auditor.atomically(async |tx| books.read(tx).await).await.unwrap();
+        for ((tallies, &before), &after) in tallies.iter().zip(before).zip(after) {
+            let first = read(auditor, &tallies[0]).await;
+            assert_eq!(first, read(auditor, &tallies[1]).await, "half a transaction");
+            assert!((before..=after + 1).contains(&(first as u64)), "{before} {first} {after}");
+        }
+        count_stock(auditor, &bins).await;
+    }
+
     /// Waits until every clerk has committed some more.
     #[track_caller]
     pub fn expect_progress(&self) {
-        let before: Vec<_> = self.clerks.iter().map(|(clerk, _)| clerk.acknowledged()).collect();
+        let before = self.acknowledged();
         for ((clerk, task), before) in self.clerks.iter().zip(before) {
             eventually("every clerk commits", || {
                 assert!(!task.is_finished(), "clerk {} has failed", clerk.number);
@@ -95,12 +122,16 @@ impl Ledger {
                 [read(auditor, &clerk.tallies[0]).await, read(auditor, &clerk.tallies[1]).await];
             assert_eq!(tallies, [commits; 2], "the tallies of clerk {}", clerk.number);
         }
-        let mut stock = 0;
-        for bin in self.bins.iter() {
-            stock += read(auditor, bin).await;
-        }
-        assert_eq!(stock, STOCK * self.bins.len() as i64, "the stock in all bins");
+        count_stock(auditor, &self.bins).await;
     }
+}
+
+async fn count_stock(auditor: &Tessel, bins: &[TVar<i64>]) {
+    let mut stock = 0;
+    for bin in bins {
+        stock += read(auditor, bin).await;
+    }
+    assert_eq!(stock, STOCK * bins.len() as i64, "the stock in all bins");
 }
 
 impl Clerk {

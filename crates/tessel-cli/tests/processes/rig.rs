@@ -168,8 +168,12 @@ pub struct UpNode {
 
 impl Up {
     pub fn start(dir: &Path, nodes: usize) -> Self {
-        let mut process =
-            tessel(&["up", "--json", "--nodes", &nodes.to_string(), "--dir", text(dir)]);
+        Self::with_flags(dir, nodes, &[])
+    }
+
+    pub fn with_flags(dir: &Path, nodes: usize, flags: &[&str]) -> Self {
+        let up = ["up", "--json", "--nodes", &nodes.to_string(), "--dir", text(dir)];
+        let mut process = tessel(&[&up, flags].concat());
         let mut ready: Value = serde_json::from_str(&process.line()).unwrap();
         Self { process, nodes: serde_json::from_value(ready["nodes"].take()).unwrap() }
     }

@@ -210,6 +210,7 @@ impl Gateway {
             Request::Goodbye => self.holds.goodbye(conn),
             Request::Alive
             | Request::Status
+            | Request::Backup(..)
             | Request::Override { .. }
             | Request::Why(_)
             | Request::Condemn(_) => {}

@@ -49,6 +49,10 @@ impl Leader {
             self.outbox.now(asker, Reply::Vote(Vote::Behind(step.state().trace())));
             return Ok(());
         }
+        if self.pause.stops_commits(step.now) {
+            self.outbox.now(asker, Reply::Busy);
+            return Ok(());
+        }
         let patient = step.now < arrived + PATIENCE && !is_prepare(proposal);
         let no = |refusal| Reply::Vote(Vote::No(refusal));
         match self.admit(proposal, patient, step) {

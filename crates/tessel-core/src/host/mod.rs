@@ -20,6 +20,7 @@ mod lines;
 mod offers;
 mod outbox;
 mod outcome;
+mod pause;
 mod read;
 mod reclaim;
 #[cfg(test)]
@@ -40,6 +41,7 @@ use self::escrow::History;
 use self::lines::Lines;
 use self::outbox::{Outbox, Then};
 use self::outcome::Undecided;
+use self::pause::Pause;
 use self::vote::Votes;
 use self::wait::{Waiting, Work};
 use self::watch::Watches;
@@ -98,6 +100,7 @@ pub struct Leader {
     lent_below: FxHashMap<VarId, u64>,
     watches: Watches,
     outbox: Outbox,
+    pause: Pause,
     recover_at: Time,
     sweep_fences_at: Time,
     /// When the host's time under a leader was last logged.
@@ -120,6 +123,7 @@ impl Leader {
             lent_below: FxHashMap::default(),
             watches: Watches::new(step),
             outbox: Outbox::new(round),
+            pause: Pause::default(),
             recover_at: Time::NEVER,
             sweep_fences_at: step.now,
             aged: step.now,
@@ -147,6 +151,9 @@ impl Leader {
             Request::Commit(proposal) => self.begin(asker, Work::Commit(proposal), step),
             Request::Inquire(id) => self.inquire(asker, id, step),
             Request::Decide(id, decision) => self.decide(asker, id, decision, step),
+            Request::Forget(_) if self.pause.stops_forgetting(step.now) => {
+                self.outbox.now(asker, Reply::Busy);
+            }
             Request::Forget(ids) => self.forget(asker, ids, step),
             Request::Watch(keys) => {
                 let versions = self.watches.set(asker, keys, step);

@@ -105,7 +105,7 @@ impl Leader {
         }
     }
 
-    fn finish(&mut self, id: TxId, stamp: Stamp, step: &mut Step) {
+    pub(super) fn finish(&mut self, id: TxId, stamp: Stamp, step: &mut Step) {
         let Some(undecided) = self.unmark(id) else { return };
         if Rule::DecisionRaisesClock.kept() {
             self.clock.raise(stamp, step);

@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
+use tessel_wire::backup::{Order, Report};
 use tessel_wire::host::{Reply, ToHost};
 use tessel_wire::log::Outcome;
 use tessel_wire::status::CopyStatus;
 use tessel_wire::{HostId, NodeId};
 
-use super::{Effect, bounce};
+use super::{ConnId, Effect, bounce};
 use crate::Time;
+use crate::backup::Images;
 use crate::disk::{DiskEvent, DiskJob};
 use crate::host::{Leader, Output, Step};
 use crate::replica::{Lead, Replica};
@@ -22,6 +24,7 @@ pub struct HostCopy {
     host: HostId,
     pub replica: Replica,
     leader: Option<Leader>,
+    pub images: Images,
     /// The last round of the lead check. The numbers go on from one leader to the next.
     round: u64,
     shrink_at: Time,
@@ -29,7 +32,14 @@ pub struct HostCopy {
 
 impl HostCopy {
     pub fn new(host: HostId, replica: Replica) -> Self {
-        Self { host, replica, leader: None, round: 0, shrink_at: Time::NEVER }
+        Self {
+            host,
+            replica,
+            leader: None,
+            images: Images::default(),
+            round: 0,
+            shrink_at: Time::NEVER,
+        }
     }
 
     /// The leader and its state, if it is here and takes edits.
@@ -51,6 +61,18 @@ impl HostCopy {
             }
             _ => out.push(bounce(from, &message, self.replica.term(), Reply::NotLeader)),
         }
+    }
+
+    pub fn back_up(
+        &mut self,
+        conn: ConnId,
+        order: Order,
+        now: Time,
+        out: &mut Vec<Output>,
+    ) -> Report {
+        self.follow_lead(now, out);
+        let step = Step { overlay: self.replica.overlay_mut(), now };
+        self.images.obey(conn, (self.host, order), self.leader.as_mut(), &step)
     }
 
     pub fn poll_leader(&mut self, now: Time, out: &mut Vec<Output>) {

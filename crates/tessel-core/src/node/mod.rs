@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tessel_wire::handshake::Rejection;
+use tessel_wire::backup;
 use tessel_wire::host::{FromHost, Reply, ToHost};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::reclaim::Holder;
@@ -118,7 +119,10 @@ impl Node {
         match input {
             Input::WorkerJoined(conn, role) => self.gateway.handle_joined(conn, role, now),
             Input::Worker(conn, message) => self.handle_worker(conn, message, now),
-            Input::WorkerLeft(conn) => self.gateway.handle_left(conn, now),
+            Input::WorkerLeft(conn) => {
+                self.gateway.handle_left(conn, now);
+                self.copies.values_mut().for_each(|copy| copy.images.drop_for(conn));
+            }
             Input::PeerLinked(peer) => self.post.send(peer, PeerMessage::Epoch(self.map().epoch)),
             Input::Peer(from, message) => {
                 self.reclaimer.note_contact(from);
@@ -211,6 +215,12 @@ impl Node {
         }
         match message.request {
             Request::Status => {}
+            Request::Backup(host, order) => {
+                let report = self.copies.get_mut(&host).map_or(backup::Report::Lapsed, |copy| {
+                    copy.back_up(conn, order, now, &mut self.from_leaders)
+                });
+                return self.gateway.respond(conn, message.id, Response::Backup(report), now);
+            }
             Request::Condemn(machine) => self.reclaimer.condemn(machine),
             Request::Why(var) => {
                 let mut site = Site { gateway: &mut self.gateway, copies: &mut self.copies, now };

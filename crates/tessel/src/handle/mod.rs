@@ -115,7 +115,7 @@ impl AnyHandle {
         Self { id: Id { kind, var: self.id.var, extent: index }, ..self.clone() }
     }
 
-    fn pack(&self) -> [u8; PACKED_BYTES] {
+    pub(crate) fn pack(&self) -> [u8; PACKED_BYTES] {
         let Id { kind, var, extent } = self.id;
         let mut packed = [0; PACKED_BYTES];
         packed[0] = kind as u8;

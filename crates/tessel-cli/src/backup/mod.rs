@@ -1,0 +1,127 @@
+//! `tessel backup` and `tessel restore`.
+
+mod leaders;
+mod transplant;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use serde_json::json;
+use tessel_node::Restoring;
+use tessel_store::archive::{self, Archive, Contents};
+use tessel_wire::ClusterMap;
+
+use self::leaders::Cut;
+use self::transplant::Transplant;
+use crate::client::{Client, seconds};
+use crate::output::{counted, note, say};
+
+/// A cut that fails may have held commits, so they get this long before the next.
+const RETRY_AFTER: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+pub struct Backup {
+    /// The file to write, which must not exist yet
+    file: PathBuf,
+    #[command(flatten)]
+    client: Client,
+}
+
+impl Backup {
+    pub fn run(self) -> Result<()> {
+        ensure!(!self.file.exists(), "{} exists already; name a new file", self.file.display());
+        let mut cut = self.cut().context("no backup was taken")?;
+        let taken_at = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs());
+        let contents = Contents { cluster: cut.cluster, hosts: cut.hosts(), taken_at };
+        let held_ms = cut.held.as_secs_f64() * 1e3;
+        let bytes = archive::write(&self.file, &contents, cut.parts())
+            .context("no backup was taken; try again")?;
+
+        let (cluster, file) = (contents.cluster.to_string(), self.file.to_string_lossy());
+        Ok(if self.client.json {
+            say(json!({ "cluster": cluster, "file": file, "bytes": bytes, "held_ms": held_ms }))
+        } else {
+            say(format_args!(
+                "Backed up {} of cluster {cluster} to {file} ({}). Commits waited {held_ms:.0} ms.",
+                counted(contents.hosts.len() as u64, "host"),
+                ByteSize(bytes),
+            ))
+        }?)
+    }
+
+    fn cut(&self) -> Result<Cut> {
+        let deadline = Instant::now() + self.client.timeout;
+        loop {
+            match Cut::take(&self.client.survey()?, self.client.timeout) {
+                Err(why) if Instant::now() < deadline => {
+                    note(format_args!("Trying again, since {why}."));
+                    thread::sleep(RETRY_AFTER);
+                }
+                done => return done,
+            }
+        }
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Restore {
+    /// What `tessel backup` wrote
+    file: PathBuf,
+    /// Every node of the new cluster, each running `tessel node` on an empty folder
+    #[arg(value_name = "HOST:PORT", value_delimiter = ',', required_unless_present = "check")]
+    nodes: Vec<String>,
+    /// Only check that the file is whole
+    #[arg(long, conflicts_with = "nodes")]
+    check: bool,
+    /// How long to wait for nodes that are still starting
+    #[arg(long, value_name = "SECONDS", default_value = "10", value_parser = seconds)]
+    timeout: Duration,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+impl Restore {
+    pub fn run(self) -> Result<()> {
+        let file = self.file.to_string_lossy();
+        if self.check {
+            let mut archive = Archive::open(&self.file)?;
+            while archive.next_part()?.is_some() {}
+            let Contents { cluster, taken_at, .. } = archive.contents;
+            return Ok(if self.json {
+                say(json!({ "cluster": cluster.to_string(), "taken_at": taken_at }))
+            } else {
+                say(format_args!("{file} is a whole backup of cluster {cluster}."))
+            }?);
+        }
+        let map = restore(&self.file, &self.nodes, self.timeout)?;
+        let (cluster, nodes) = (map.cluster.to_string(), map.members.len() as u64);
+        Ok(if self.json {
+            say(json!({ "cluster": cluster, "nodes": nodes }))
+        } else {
+            let nodes = counted(nodes, "node");
+            say(format_args!("Restored {file} into the new cluster {cluster}, with {nodes}."))
+        }?)
+    }
+}
+
+/// Founds a cluster of the nodes at `addresses`, with the backup's variables and names.
+pub fn restore(file: &Path, addresses: &[String], patience: Duration) -> Result<Arc<ClusterMap>> {
+    const UNCHANGED: &str = "nothing was restored";
+    let mut archive = Archive::open(file).context(UNCHANGED)?;
+    let mut restoring = Restoring::begin(addresses, patience).context(UNCHANGED)?;
+    let mut transplant = Transplant::new(restoring.map().clone());
+    while let Some((_, edits)) = archive.next_part().context(UNCHANGED)? {
+        for (host, edits) in transplant.edits(edits) {
+            restoring.stock(host, edits)?;
+        }
+    }
+    for (host, ceiling) in transplant.ceilings() {
+        restoring.stock(host, vec![ceiling])?;
+    }
+    Ok(restoring.finish()?)
+}

@@ -1,0 +1,110 @@
+//! Fitting a backup's edits to a new cluster.
+//!
+//! The new cluster has an identity of its own, so that no node or worker of the old one can mistake
+//! it for theirs, and every stored handle is rewritten to match. It may be of any size. A variable
+//! stays on its host if there is one with that number, and the rest go round the hosts that there
+//! are: its maker's numbering tells it from all others, whatever its host.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tessel_wire::log::Edit;
+use tessel_wire::{Cell, ClusterMap, Content, HostId, Key, Shape, Stamp, Value, VarId};
+
+pub struct Transplant {
+    map: Arc<ClusterMap>,
+    ceiling: Stamp,
+}
+
+impl Transplant {
+    pub fn new(map: Arc<ClusterMap>) -> Self {
+        Self { map, ceiling: Stamp(1) }
+    }
+
+    /// What each of the new hosts is to apply.
+    pub fn edits(&mut self, old: Vec<Edit>) -> BTreeMap<HostId, Vec<Edit>> {
+        let mut new = BTreeMap::<_, Vec<_>>::new();
+        let mut add = |host, edit| new.entry(host).or_default().push(edit);
+        for edit in old {
+            match edit {
+                Edit::Ceiling(ceiling) => self.ceiling = self.ceiling.max(ceiling),
+                Edit::Create(var, ..) if is_root(var) => {}
+                Edit::Cell(key, cell) if is_root(key.var) => self.bucket(key.index, cell, &mut add),
+                Edit::Cells(first, cells) if is_root(first.var) => {
+                    (first.index..).zip(cells).for_each(|(at, it)| self.bucket(at, it, &mut add))
+                }
+                Edit::Create(var, shape, stamp) => {
+                    add(self.host(var.host), Edit::Create(self.var(var), self.shape(shape), stamp))
+                }
+                Edit::Cell(key, cell) => {
+                    add(self.host(key.host()), Edit::Cell(self.key(key), self.cell(cell)))
+                }
+                Edit::Cells(first, cells) => {
+                    let cells = cells.into_iter().map(|cell| self.cell(cell)).collect();
+                    add(self.host(first.host()), Edit::Cells(self.key(first), cells))
+                }
+                Edit::Item(key, item) => {
+                    let item = item.map(|value| self.value(value));
+                    add(self.host(key.host()), Edit::Item(self.key(key), item))
+                }
+                // A backup has no others.
+                _ => {}
+            }
+        }
+        new
+    }
+
+    /// Starts each host's clock above every version that it was given.
+    pub fn ceilings(&self) -> impl Iterator<Item = (HostId, Edit)> {
+        self.map.name_hosts.iter().map(|&host| (host, Edit::Ceiling(self.ceiling)))
+    }
+
+    /// A bucket of names keeps its number, which says where it belongs. Every other host has an
+    /// empty element in that place.
+    fn bucket(&self, number: u64, cell: Cell, add: &mut impl FnMut(HostId, Edit)) {
+        if cell.content != Content::Value(Value::default()) {
+            let host = self.map.name_hosts[number as usize % self.map.name_hosts.len()];
+            add(host, Edit::Cell(VarId::root(host).at(number), self.cell(cell)));
+        }
+    }
+
+    /// A new cluster's hosts all hold names, and are numbered from 1.
+    fn host(&self, old: HostId) -> HostId {
+        self.map.name_hosts[old.0.saturating_sub(1) as usize % self.map.name_hosts.len()]
+    }
+
+    fn var(&self, old: VarId) -> VarId {
+        VarId { host: self.host(old.host), ..old }
+    }
+
+    fn key(&self, old: Key) -> Key {
+        self.var(old.var).at(old.index)
+    }
+
+    fn shape(&self, old: Shape) -> Shape {
+        match old {
+            Shape::One(content) => Shape::One(self.content(content)),
+            Shape::Array { len, fill } => Shape::Array { len, fill: self.content(fill) },
+            empty => empty,
+        }
+    }
+
+    fn cell(&self, old: Cell) -> Cell {
+        Cell { version: old.version, content: self.content(old.content) }
+    }
+
+    fn content(&self, old: Content) -> Content {
+        match old {
+            Content::Value(value) => Content::Value(self.value(value)),
+            count => count,
+        }
+    }
+
+    fn value(&self, old: Value) -> Value {
+        tessel::readdress(old, self.map.cluster, |host| self.host(host))
+    }
+}
+
+fn is_root(var: VarId) -> bool {
+    var == VarId::root(var.host)
+}

@@ -1,0 +1,132 @@
+//! Backups of a cluster under load, and the clusters that they are restored into.
+
+use std::fs;
+use std::path::Path;
+
+use tessel::{Error, HostId, TArray, TBag, TCounter, TQueue, TVar, Tessel};
+use tessel_launch::{Cluster, Plan};
+
+use crate::ledger::Ledger;
+use crate::rig::{BINARY, PATIENCE, Rig, Up, in_time, read, tessel, text};
+
+fn back_up(rig: &Rig, file: &Path) {
+    rig.tessel(&["backup", text(file), "--timeout", "50"]).ok();
+}
+
+/// Nodes that wait to be made a cluster.
+fn candidates(dir: &Path, nodes: usize) -> Cluster {
+    let mut cluster = Plan::new(BINARY, dir, nodes).lay_out().unwrap();
+    (0..nodes).for_each(|index| cluster.node_mut(index).restart().unwrap());
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_taken_under_load_restores_with_every_unit_of_stock() {
+    let mut rig = Rig::new(4);
+    let ledger = Ledger::start(&rig.addresses()).await;
+    ledger.register(&rig.worker(0).await).await;
+    let mut backups = Vec::new();
+    for (number, nodes) in [4, 3, 5, 1, 4].into_iter().enumerate() {
+        ledger.expect_progress();
+        if number == 4 {
+            rig.node_mut(1).kill();
+        }
+        let (file, before) = (rig.dir.path().join(format!("{number}")), ledger.acknowledged());
+        back_up(&rig, &file);
+        backups.push((file, nodes, before, ledger.acknowledged()));
+    }
+    ledger.expect_progress();
+    ledger.audit(&rig.worker(0).await).await;
+
+    for (file, nodes, before, after) in backups {
+        let dir = tempfile::tempdir().unwrap();
+        let up = Up::with_flags(dir.path(), nodes, &["--restore", text(&file)]);
+        let auditor = Tessel::connect(up.addresses()).await.unwrap();
+        Ledger::audit_restored(&auditor, &before, &after).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_kind_and_every_reference_comes_back_in_a_smaller_cluster_of_its_own() {
+    let rig = Rig::new(5);
+    let old = rig.worker(4).await;
+    let (near, far) = (old.var(7).await.unwrap(), old.on(HostId(2)).var(8).await.unwrap());
+    let array = old.on(HostId(4)).array(200_000, near.clone()).await.unwrap();
+    let (queue, bag) =
+        (old.bounded_queue::<TVar<i64>>(3).await.unwrap(), old.bag::<TCounter>().await.unwrap());
+    let counter = old.counter(41).await.unwrap();
+    let fill = old.atomically(async |tx| {
+        (0..200_000).step_by(100).try_for_each(|at| array.at(at + 1)?.write(tx, &far))?;
+        queue.push(tx, &far).await?;
+        queue.push(tx, &near).await?;
+        bag.put(tx, &counter)?;
+        tx.register("array", &array).await?;
+        tx.register("queue", &queue).await?;
+        tx.register("bag", &bag).await
+    });
+    fill.await.unwrap();
+    let file = rig.dir.path().join("backup");
+    back_up(&rig, &file);
+
+    let dir = tempfile::tempdir().unwrap();
+    let mut cluster = candidates(dir.path(), 3);
+    tessel(&["restore", text(&file), &cluster.addresses().join(",")]).ok();
+    // Each copy has the data on its own disk.
+    cluster.kill_all();
+    cluster.start().unwrap();
+    cluster.node_mut(0).kill();
+    cluster.wait_until_served(PATIENCE).unwrap();
+
+    let new = Tessel::connect(cluster.addresses()).await.unwrap();
+    let array: TArray<TVar<TVar<i64>>> = in_time(new.lookup("array")).await.unwrap();
+    let queue: TQueue<TVar<i64>> = new.lookup("queue").await.unwrap();
+    let bag: TBag<TCounter> = new.lookup("bag").await.unwrap();
+    let found = new.atomically(async |tx| {
+        queue.push(tx, array.at(199_900)?.read(tx).await?).await?;
+        let mut vars = vec![array.at(199_901)?.read(tx).await?];
+        for _ in 0..3 {
+            vars.push(queue.pop(tx).await?);
+        }
+        Ok((tx.read_many(&vars).await?, bag.take(tx).await?.get(tx).await?))
+    });
+    assert_eq!(in_time(found).await.unwrap(), (vec![8, 8, 7, 7], 41));
+    assert_eq!(new.names("").await.unwrap().len(), 3);
+
+    let foreign = new.atomically(async |tx| near.read(tx).await).await;
+    assert!(matches!(foreign, Err(Error::WrongCluster { .. })), "{foreign:?}");
+    assert_eq!(read(&old, &near).await, 7);
+}
+
+#[test]
+fn a_damaged_backup_restores_nothing_and_a_whole_one_replaces_nothing() {
+    let mut rig = Rig::new(3);
+    rig.tessel(&["set", "dock", "7"]).ok();
+    let (file, bad) = (rig.dir.path().join("backup"), rig.dir.path().join("bad"));
+    back_up(&rig, &file);
+    tessel(&["restore", text(&file), "--check"]).ok();
+    rig.tessel(&["backup", text(&file)]).fails_with("exists already");
+    tessel(&["restore", text(&file), &rig.addresses().join(",")]).fails_with("already in cluster");
+
+    let dir = tempfile::tempdir().unwrap();
+    let cluster = candidates(dir.path(), 3);
+    let (addresses, whole) = (cluster.addresses().join(","), fs::read(&file).unwrap());
+    let mut flipped = whole.clone();
+    flipped[whole.len() - 20] ^= 1;
+    for (bytes, words) in [
+        (&flipped[..], "a checksum is wrong"),
+        (&whole[..whole.len() - 9], "cut short"),
+        (&[7; 100], "its header is garbled"),
+    ] {
+        fs::write(&bad, bytes).unwrap();
+        tessel(&["restore", text(&bad), "--check"]).fails_with(words);
+        tessel(&["restore", text(&bad), &addresses]).fails_with(words);
+    }
+    tessel(&["restore", text(&file), &addresses]).ok();
+    assert_eq!(tessel(&["get", "dock", "--address", &addresses]).ok(), "7");
+
+    rig.node_mut(0).kill();
+    rig.node_mut(1).kill();
+    let none = rig.dir.path().join("none");
+    rig.tessel(&["backup", text(&none), "--timeout", "1"]).fails_with("is not served");
+    assert!(!none.exists());
+}

@@ -1,0 +1,112 @@
+//! A copy's side of a backup. An image shares its memory with the live state, and lasts until it
+//! has been read or its connection ends.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tessel_wire::backup::{Order, Report};
+use tessel_wire::log::{Edit, Outcome};
+use tessel_wire::{HostId, TxId, frame};
+
+use crate::host::{Leader, Step};
+use crate::node::ConnId;
+use crate::state::State;
+
+/// Small enough that commits hardly wait while a part is encoded.
+const PART_BYTES: usize = 128 << 10;
+
+enum Image {
+    Held(Box<State>),
+    Settled(Box<dyn Iterator<Item = Edit> + Send>),
+}
+
+#[derive(Default)]
+pub struct Images(BTreeMap<ConnId, Image>);
+
+impl Images {
+    pub fn obey(
+        &mut self,
+        conn: ConnId,
+        (host, order): (HostId, Order),
+        leader: Option<&mut Leader>,
+        step: &Step,
+    ) -> Report {
+        let now = step.now;
+        let obeyed = match (order, leader, self.0.remove(&conn)) {
+            (Order::Remember, Some(leader), _) => {
+                leader.pause().remember(conn, now).then_some((None, Report::Done))
+            }
+            (Order::Hold, Some(leader), _) => leader
+                .pause()
+                .hold(conn, now)
+                .then(|| (Some(Image::Held(Box::new(step.overlay.state().clone()))), Report::Done)),
+            (Order::Release, Some(leader), image) => {
+                match (leader.pause().release(conn, now), image) {
+                    (true, Some(Image::Held(state))) => {
+                        let report = Report::Released(leader.term(), prepared(&state));
+                        Some((Some(Image::Held(state)), report))
+                    }
+                    _ => None,
+                }
+            }
+            (order, _, image) => image.and_then(|image| image.read(host, order)),
+        };
+        let (image, report) = obeyed.unwrap_or((None, Report::Lapsed));
+        self.0.extend(image.map(|image| (conn, image)));
+        report
+    }
+
+    pub fn drop_for(&mut self, conn: ConnId) {
+        self.0.remove(&conn);
+    }
+}
+
+impl Image {
+    /// These orders need no leader, so a backup outlasts a change of lead after its cut.
+    fn read(self, host: HostId, order: Order) -> Option<(Option<Self>, Report)> {
+        match (order, self) {
+            (Order::Find(mut ids), Self::Held(state)) => {
+                ids.retain(|&id| matches!(state.outcome(id), None | Some(Outcome::Fenced)));
+                Some((Some(Self::Held(state)), Report::Lacks(ids)))
+            }
+            (Order::Settle(out), Self::Held(state)) => {
+                let out = BTreeSet::from_iter(out);
+                let state = Leader::settle(host, *state, |id| !out.contains(&id));
+                Some((Some(Self::Settled(Box::new(state.into_edits().fuse()))), Report::Done))
+            }
+            (Order::Next, Self::Settled(mut edits)) => {
+                let part = next_part(&mut edits);
+                Some(((!part.is_empty()).then_some(Self::Settled(edits)), Report::Edits(part)))
+            }
+            _ => None,
+        }
+    }
+}
+
+fn prepared(state: &State) -> Vec<(TxId, Vec<HostId>)> {
+    let prepared = state.outcomes().filter_map(|(id, outcome)| match outcome {
+        Outcome::Prepared(proposal) => Some((id, proposal.hosts.clone())),
+        Outcome::Committed(_) | Outcome::Fenced => None,
+    });
+    prepared.collect()
+}
+
+fn next_part(edits: &mut dyn Iterator<Item = Edit>) -> Vec<Edit> {
+    let (mut part, mut bytes) = (Vec::new(), 0);
+    for edit in edits.filter(is_data) {
+        bytes += frame::encoded_len(&edit);
+        part.push(edit);
+        if bytes >= PART_BYTES {
+            break;
+        }
+    }
+    part
+}
+
+/// A backup has the variables, and a ceiling over their versions. The rest of a state is about this
+/// cluster's nodes, workers and transactions, which a restored one must not wait for.
+fn is_data(edit: &Edit) -> bool {
+    matches!(
+        edit,
+        Edit::Create(..) | Edit::Cell(..) | Edit::Cells(..) | Edit::Item(..) | Edit::Ceiling(_)
+    )
+}

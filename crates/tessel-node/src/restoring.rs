@@ -1,0 +1,73 @@
+//! Founding a cluster whose hosts start with data.
+//!
+//! Each node is sent its copies' edits before any is sent a charter, and keeps them in memory until
+//! then. So nothing is changed until the very end. The map does not carry the nodes' own tokens, so
+//! a node that misses its charter and finds the map by its seeds starts blank, never founded empty.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tessel_wire::handshake::{Charter, Founding};
+use tessel_wire::log::Edit;
+use tessel_wire::{ClusterMap, HostId, NodeId, frame};
+
+use crate::FoundError;
+use crate::call::{Call, in_parallel};
+use crate::founding::{Standing, check_distinct, draw_up, hold};
+
+/// A node writes all its copies to disk before it answers its charter.
+const TIMEOUT: Duration = Duration::from_secs(3600);
+
+/// Nodes that are held for a cluster-to-be. Dropping this lets them go, unchanged.
+pub struct Restoring {
+    map: Arc<ClusterMap>,
+    calls: BTreeMap<NodeId, (String, Call)>,
+}
+
+impl Restoring {
+    /// Holds the nodes at these addresses, numbered from 1 in the order given.
+    pub fn begin(addresses: &[String], patience: Duration) -> Result<Self, FoundError> {
+        check_distinct(addresses)?;
+        crate::system::raise_file_limit();
+        let deadline = Instant::now() + patience;
+        let (mut calls, mut members) = (Vec::new(), Vec::new());
+        for (address, standing) in in_parallel(addresses, |it| (it.clone(), hold(it, deadline))) {
+            match standing {
+                Ok(Standing::Candidate(call, member)) => {
+                    calls.push((address, call));
+                    members.push(member.restored());
+                }
+                Ok(Standing::Member(map)) => {
+                    return Err(FoundError::AlreadyFounded { address, cluster: map.cluster });
+                }
+                Err(error) => return Err(FoundError::Unavailable(address, error)),
+            }
+        }
+        Ok(Self { map: draw_up(members)?, calls: (1..).map(NodeId).zip(calls).collect() })
+    }
+
+    /// The map that the cluster will have.
+    pub fn map(&self) -> &Arc<ClusterMap> {
+        &self.map
+    }
+
+    /// Applies edits to every copy of `host`, which starts as a new host does.
+    pub fn stock(&mut self, host: HostId, edits: Vec<Edit>) -> Result<(), FoundError> {
+        let mut bytes = Vec::new();
+        frame::put(&Founding::Stock(host, edits), &mut bytes);
+        self.map.hosts[&host].iter().try_for_each(|node| {
+            let (address, call) = self.calls.get_mut(node).expect("every member is held");
+            call.send(&bytes, TIMEOUT).map_err(|why| FoundError::Unavailable(address.clone(), why))
+        })
+    }
+
+    /// Returns once every node has its copies on its disk.
+    pub fn finish(self) -> Result<Arc<ClusterMap>, FoundError> {
+        let verdicts = in_parallel(self.calls, |(node, (address, call))| {
+            call.grant(&Charter { node, map: self.map.clone() }, TIMEOUT)
+                .map_err(|error| FoundError::HalfRestored(address, error))
+        });
+        verdicts.into_iter().collect::<Result<(), _>>().map(|()| self.map)
+    }
+}

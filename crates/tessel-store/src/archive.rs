@@ -1,0 +1,74 @@
+//! A backup's file: a chunk with its [`Contents`], chunks of each host's edits, and one that says
+//! that it is whole. It is checksummed and versioned like a data folder's files.
+
+use std::fs;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use tessel_wire::log::Edit;
+use tessel_wire::{ClusterId, HostId, frame};
+
+use crate::error::{Doing, Result, StoreError};
+use crate::file::{self, Owner, Reader, Writer};
+
+/// What a backup is of.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contents {
+    /// The cluster that it was taken from.
+    pub cluster: ClusterId,
+    /// All its hosts but the directory.
+    pub hosts: Vec<HostId>,
+    /// Seconds since 1970, by the clock of whoever took it.
+    pub taken_at: u64,
+}
+
+/// Some of a host's edits. One host's parts are in order.
+pub type Part = (HostId, Vec<Edit>);
+
+/// Writes a backup, which appears at `path` only once it is whole and durable. Returns its size.
+pub fn write<E: From<StoreError>>(
+    path: &Path,
+    contents: &Contents,
+    parts: impl IntoIterator<Item = Result<Part, E>>,
+) -> Result<u64, E> {
+    let path = std::path::absolute(path).doing("find", path)?;
+    let draft = path.with_added_extension(format!("{:x}.partial", file::draw_for(&path)?));
+    let file = file::private().create_new(true).open(&draft).doing("create", &path)?;
+    let draft = scopeguard::guard(draft, |draft| _ = fs::remove_file(draft));
+
+    let owner = Owner { cluster: contents.cluster, ..Owner::default() };
+    let mut writer = Writer::start(&file, &draft, owner)?;
+    writer.put(&frame::encode(contents))?;
+    for part in parts {
+        writer.put(&frame::encode(&Some(part?)))?;
+    }
+    writer.put(&frame::encode(&None::<Part>))?;
+    file::flush(&file, &draft, fs::File::sync_all)?;
+    file::rename(&draft, &path)?;
+    file::sync_folder(path.parent().expect("a file is in a folder"))?;
+    Ok(file.metadata().doing("examine", &path)?.len())
+}
+
+/// A backup that is being read.
+pub struct Archive {
+    /// What it is of.
+    pub contents: Contents,
+    reader: Reader,
+}
+
+impl Archive {
+    /// Reads as far as the contents.
+    pub fn open(path: &Path) -> Result<Self> {
+        fs::metadata(path).doing("open", path)?;
+        let mut reader = Reader::open(path)?;
+        if reader.owner.node != Owner::default().node {
+            return Err(reader.damage("it is one of a node's files, not a backup"));
+        }
+        Ok(Self { contents: reader.value()?, reader })
+    }
+
+    /// Nothing once the backup has proved whole.
+    pub fn next_part(&mut self) -> Result<Option<Part>> {
+        self.reader.value()
+    }
+}
