@@ -3,8 +3,8 @@
 //! Results go to standard output and everything else to standard error. A command that fails ends
 //! with one sentence that says what to do, and a non-zero exit.
 
-mod certs;
 mod backup;
+mod certs;
 mod client;
 mod demo;
 mod gone;

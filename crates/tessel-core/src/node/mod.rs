@@ -10,8 +10,8 @@ mod post;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tessel_wire::handshake::Rejection;
 use tessel_wire::backup;
+use tessel_wire::handshake::Rejection;
 use tessel_wire::host::{FromHost, Reply, ToHost};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::reclaim::Holder;
