@@ -34,6 +34,8 @@ rules! {
     SpansOverlap,
     /// An attempt that meets two terms of one host reruns.
     OneTermPerHost,
+    /// An attempt that has read a draft reads nothing else, and can end only by committing.
+    DraftStandsAlone,
 
     // Committing.
 
@@ -65,6 +67,8 @@ rules! {
     AbsenceChecksLead,
     /// A count's change is admitted only if all bounds hold whichever way undecided commits go.
     Escrow,
+    /// A commit that read a draft is accepted only straight after the one that wrote it.
+    DraftIsChecked,
 
     // Backing up.
 

@@ -184,6 +184,11 @@ impl World {
             Reason::Conflict => "attempt: after a conflict",
             Reason::Woken => "attempt: woken",
         }));
+        let drafts = history.attempts().filter_map(|(_, it)| history.commits.get(&it.draft?));
+        paths.extend(drafts.map(|writer| match writer.stamp() {
+            Some(_) => "draft shown, and committed",
+            None => "draft shown, then dropped",
+        }));
         let dropped = history.commits.values().filter(|c| c.shown.is_some() && c.stamp().is_none());
         paths.extend(dropped.map(|_| "commit shown by a leader, then dropped"));
         drop(history);

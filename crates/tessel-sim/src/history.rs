@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 use tessel_core::Time;
 use tessel_core::worker::Error;
 use tessel_wire::worker::{FromWorker, Park, Parked, Reason, Request, Response, ToWorker};
-use tessel_wire::{HostId, Query, RequestId, Stamp, Ticket, TxId, VarId};
+use tessel_wire::*;
 
 use crate::model::Op;
 
@@ -30,6 +30,10 @@ pub struct History {
     tickets: FxHashMap<Ticket, AttemptId>,
     /// The commit that each worker's unanswered request is about.
     asked: FxHashMap<(usize, RequestId), TxId>,
+    /// The ticket of each worker's unanswered query.
+    queried: FxHashMap<(usize, RequestId), Ticket>,
+    /// The drafts that were fetched ahead, for attempts that have not yet begun.
+    drafts: FxHashMap<Ticket, TxId>,
 }
 
 /// A call's place in the history, and an attempt's place in the call.
@@ -89,6 +93,8 @@ pub struct Attempt {
     pub confirmed: Option<Stamp>,
     /// What it asked to park on.
     pub parked: Vec<Parked>,
+    /// The commit whose draft its worker was sent for it.
+    pub draft: Option<TxId>,
 }
 
 /// One request to commit.
@@ -98,6 +104,8 @@ pub struct Commit {
     pub attempt: AttemptId,
     /// Its participants.
     pub hosts: Vec<HostId>,
+    /// The key that it sets, if it changes nothing else.
+    pub writes_only: Option<Key>,
     /// When it left the worker.
     pub sent: Time,
     /// Each time that any worker was told its outcome: its stamp, or that it will never commit.
@@ -157,7 +165,8 @@ impl History {
     ) -> AttemptId {
         let attempts = &mut self.calls[call].attempts;
         let (ops, retried, confirmed, parked) = Default::default();
-        attempts.push(Attempt { reason, began: self.now, ops, retried, confirmed, parked });
+        let draft = self.drafts.remove(&ticket);
+        attempts.push(Attempt { reason, began: self.now, ops, retried, confirmed, parked, draft });
         let id = (call, attempts.len() - 1);
         self.tickets.insert(ticket, id);
         id
@@ -181,12 +190,15 @@ impl History {
             Request::Commit { id, ticket, shares } => {
                 let hosts = shares.iter().map(|(host, _)| *host).collect();
                 let (attempt, sent) = (self.tickets[ticket], self.now);
-                let commit = Commit { attempt, hosts, sent, verdicts: Vec::new(), shown: None };
+                let writes_only = only_write(shares);
+                let commit =
+                    Commit { attempt, hosts, writes_only, sent, verdicts: Vec::new(), shown: None };
                 self.commits.entry(*id).or_insert(commit);
                 self.asked.insert((worker, message.id), *id);
             }
             Request::Resolve { id, .. } => drop(self.asked.insert((worker, message.id), *id)),
             Request::Query { ticket, queries, .. } => {
+                self.queried.insert((worker, message.id), *ticket);
                 if let Some((_, Query::Confirm { at, .. })) = queries.first() {
                     self.attempt_mut(self.tickets[ticket]).confirmed = Some(*at);
                 }
@@ -199,6 +211,13 @@ impl History {
     }
 
     pub(crate) fn got(&mut self, worker: usize, message: &ToWorker) {
+        if let Some(ticket) = self.queried.remove(&(worker, message.id))
+            && let Response::Answers(answers) = &message.response
+            && let [Answer::Read { seen, .. }] = &answers[..]
+            && let [Seen { found: Found::Draft { by, .. }, .. }] = seen[..]
+        {
+            self.drafts.insert(ticket, by);
+        }
         let verdict = match &message.response {
             Response::Committed(stamp) => Some(*stamp),
             Response::Refused(_) | Response::Unreachable(_) => None,
@@ -222,6 +241,12 @@ impl History {
         let Some(commit) = self.commits.get_mut(&id) else { return };
         commit.shown = Some(commit.shown.map_or(stamp, |earlier| earlier.min(stamp)));
     }
+}
+
+fn only_write(shares: &[(HostId, Share)]) -> Option<Key> {
+    let [(_, share)] = shares else { return None };
+    let ([], &[Write::Set(key, _)]) = (&share.creates[..], &share.writes[..]) else { return None };
+    Some(key)
 }
 
 /// For the whole cluster (`None`) and for each worker, the spans of time in which it was in trouble.

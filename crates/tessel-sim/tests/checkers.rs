@@ -32,7 +32,15 @@ fn pop(text: &str) -> Op {
 
 fn attempt(at_ms: u64, reason: Reason, ops: &[Op]) -> Attempt {
     let (retried, confirmed, parked) = Default::default();
-    Attempt { reason, began: Time(at_ms * 1000), ops: ops.to_vec(), retried, confirmed, parked }
+    Attempt {
+        reason,
+        began: Time(at_ms * 1000),
+        ops: ops.to_vec(),
+        retried,
+        confirmed,
+        parked,
+        draft: None,
+    }
 }
 
 /// A history written by hand. Times are in milliseconds, and each call takes one.
@@ -52,7 +60,14 @@ impl Story {
         let call = self.call(at_ms, ops, End::Done);
         let (sent, verdicts) = (call.began, vec![(call.ended(), Some(Stamp(stamp)))]);
         let attempt = (self.0.calls.len() - 1, 0);
-        let commit = Commit { attempt, hosts: vec![HostId(1)], sent, verdicts, shown: None };
+        let commit = Commit {
+            attempt,
+            hosts: vec![HostId(1)],
+            sent,
+            verdicts,
+            shown: None,
+            writes_only: None,
+        };
         self.0.commits.entry(TxId { born: Stamp(stamp), session: SessionId(0) }).or_insert(commit)
     }
 

@@ -55,6 +55,8 @@ pub struct Proposal {
     pub share: Share,
     /// The last trace that is sure to count the holds of its worker.
     pub trace: TraceId,
+    /// Whether the ticket's turns outlast this commit, since they are on loan to its node.
+    pub keeps_turns: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

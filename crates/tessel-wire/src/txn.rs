@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::reclaim::Holder;
-use crate::{Key, Shape, Stamp, Term, Value, VarId};
+use crate::{Key, Shape, Stamp, Term, TxId, Value, VarId};
 
 bitflags::bitflags! {
     /// How a transaction uses a key. Turns and marks both conflict by this.
@@ -90,6 +90,9 @@ pub enum Turn {
     Shared,
     /// It has the key to itself.
     Sole,
+    /// As `Sole`, for an attempt that expects to read only this key and write it back. Its gateway
+    /// may answer with a [`Found::Draft`].
+    Chained,
 }
 
 /// The answer to an [`Ask`].
@@ -120,6 +123,11 @@ pub enum Found {
     Missing,
     /// It is not the kind of variable that the question suits.
     WrongKind,
+    /// What a commit that is still on its way to the host writes. It has no version and no span.
+    Draft {
+        value: Value,
+        by: TxId,
+    },
 }
 
 /// Something an attempt saw, and that must still be true when it commits.
@@ -128,11 +136,13 @@ pub enum Fact {
     Version(Key, Stamp),
     /// The bounds are on the count before this transaction's own change.
     Within(Key, Bounds),
+    /// This transaction has committed, and the key has not changed since.
+    LeftBy(Key, TxId),
 }
 
 impl Fact {
     pub fn key(self) -> Key {
-        let (Self::Version(key, _) | Self::Within(key, _)) = self;
+        let (Self::Version(key, _) | Self::Within(key, _) | Self::LeftBy(key, _)) = self;
         key
     }
 }

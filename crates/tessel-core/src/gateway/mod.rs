@@ -7,6 +7,7 @@
 //! A gateway logs nothing. Whatever it was doing when it died, the hosts and workers can finish
 //! through another.
 
+mod chains;
 mod check;
 mod holds;
 mod links;
@@ -29,6 +30,7 @@ use tessel_wire::status::GatewayStatus;
 use tessel_wire::worker::{FromWorker, Reason, Request, Response, ToWorker, Welcome};
 use tessel_wire::*;
 
+use self::chains::Chains;
 pub use self::links::Outgoing;
 use self::links::{Event, Links, Purpose};
 use self::parks::Parks;
@@ -82,6 +84,7 @@ pub struct Gateway {
     links: Links,
     queries: Queries,
     turns: Turns,
+    chains: Chains,
     rounds: Rounds,
     parks: Parks,
     watches: Watches,
@@ -102,6 +105,7 @@ impl Gateway {
             links: Links::new(map, seed),
             queries: Queries::default(),
             turns: Turns::default(),
+            chains: Chains::default(),
             rounds: Rounds::default(),
             parks: Parks::default(),
             watches: Watches::default(),
@@ -154,7 +158,7 @@ impl Gateway {
             self.cancel(Caller { conn, id }, now);
         }
         for ticket in self.turns.of(conn) {
-            self.end_turns(ticket, &[]);
+            self.end_turns(ticket, &[], now);
         }
         for ticket in self.waves.of(conn) {
             self.end_rerun(ticket, Ending::Left, now);
@@ -180,7 +184,7 @@ impl Gateway {
                 self.clock.observe(ticket.drawn, now);
                 self.open(caller, Open::Query(ticket));
                 self.turns.note_query(conn, ticket, attempt, &queries, now);
-                self.scatter(caller, ticket, queries, now);
+                self.chain_or_scatter(caller, (ticket, attempt), queries, now);
             }
             Request::Commit { id, ticket, shares } => {
                 self.open(caller, Open::Commit(ticket));
@@ -195,7 +199,7 @@ impl Gateway {
             Request::Park(park) => self.park(caller, park, now),
             Request::Cancel => self.cancel(caller, now),
             Request::Leave(ticket) => {
-                self.end_turns(ticket, &[]);
+                self.end_turns(ticket, &[], now);
                 self.end_rerun(ticket, Ending::Left, now);
             }
             Request::Return(ticket, key) => {
@@ -252,6 +256,7 @@ impl Gateway {
         self.links.poll(now);
         self.handle_events(now);
         self.poll_turns(now);
+        self.poll_chains(now);
         self.poll_rounds(now);
         self.poll_parks(now);
     }
@@ -259,6 +264,7 @@ impl Gateway {
     /// When to poll again.
     pub fn next_timer(&self) -> Time {
         (self.links.next_timer().min(self.turns.next_timer()))
+            .min(self.chains.next_timer())
             .min(self.rounds.next_timer())
             .min(self.parks.next_timer())
             .min(self.watches.next_timer())

@@ -50,6 +50,10 @@ impl Queries {
         self.last
     }
 
+    pub fn is_gathering(&self, caller: Caller) -> bool {
+        self.gathers.contains_key(&caller)
+    }
+
     pub fn abandon(&mut self, caller: Caller, links: &mut Links) {
         for (id, _) in self.gathers.remove(&caller).into_iter().flat_map(|gather| gather.parts) {
             let Some(fetch) = self.fetches.get_mut(&id) else { continue };

@@ -107,13 +107,23 @@ impl Gateway {
         }
         let call = Some(ticket);
         let trace = self.holds.vouch(self.conns[&caller.conn].answered);
-        let proposal = |(_, share)| Proposal { id, ticket, hosts: hosts.clone(), share, trace };
+        let link = self.chains.link(ticket, &shares, now);
+        if link.is_none() {
+            self.leave_chain(ticket, now);
+        }
+        let (ticket, keeps_turns) =
+            (link.as_ref().map_or(ticket, |link| link.ticket), link.is_some());
+        let proposal =
+            |(_, share)| Proposal { id, ticket, keeps_turns, hosts: hosts.clone(), share, trace };
         let phase =
             Phase::Held { proposals: shares.into_iter().map(proposal).collect(), since: now };
         self.rounds
             .rounds
             .insert(id, Round { hosts, phase, callers: vec![caller], call, requests: Vec::new() });
         self.send_unless_held(id, now);
+        if let Some(link) = link {
+            self.pass_on(link, id, now);
+        }
     }
 
     pub(super) fn resolve(
@@ -256,7 +266,7 @@ impl Gateway {
             .for_each(|caller| self.answer(caller, Response::Committed(stamp), now));
         if let Some(ticket) = round.call.take() {
             self.commits += 1;
-            self.end_turns(ticket, &round.hosts);
+            self.end_turns(ticket, &round.hosts, now);
             self.end_rerun(ticket, Ending::Finished, now);
         }
         if round.hosts.len() > 1 {

@@ -122,7 +122,8 @@ fn add_once<T: PartialEq>(list: &mut Vec<T>, item: T) {
 
 impl Gateway {
     /// Ends a ticket's turns. The hosts in `ended` have seen to it themselves.
-    pub(super) fn end_turns(&mut self, ticket: Ticket, ended: &[HostId]) {
+    pub(super) fn end_turns(&mut self, ticket: Ticket, ended: &[HostId], now: Time) {
+        self.leave_chain(ticket, now);
         let hosts = self.turns.calls.remove(&ticket).into_iter().flat_map(|call| call.hosts);
         for host in hosts.filter(|host| !ended.contains(host)) {
             self.links.tell(host, Request::Leave(ticket));
@@ -156,7 +157,7 @@ impl Gateway {
         renewals
             .into_iter()
             .for_each(|(host, tickets)| self.links.tell(host, Request::Renew(tickets)));
-        hung.into_iter().for_each(|ticket| self.end_turns(ticket, &[]));
+        hung.into_iter().for_each(|ticket| self.end_turns(ticket, &[], now));
         silent.into_iter().for_each(|conn| self.bounce(conn, now));
     }
 
@@ -173,7 +174,7 @@ impl Gateway {
             self.answer(caller, Response::Again, now);
         }
         for ticket in self.turns.of(conn) {
-            self.end_turns(ticket, &[]);
+            self.end_turns(ticket, &[], now);
         }
     }
 }

@@ -1,7 +1,9 @@
 //! What a share needs of each key: the common ground of validating, marking and escrow.
 
+use tessel_wire::log::Outcome;
 use tessel_wire::*;
 
+use crate::rules::Rule;
 use crate::state::{State, Variable};
 
 /// One transaction's whole use of one key.
@@ -73,7 +75,7 @@ impl<'a> View<'a> {
         let mut claims = Vec::with_capacity(share.facts.len() + share.writes.len() + 1);
         claims.extend(share.creates.iter().map(|(var, _)| Claim::new(var.head(), Access::WRITE)));
         claims.extend(share.facts.iter().map(|&fact| match fact {
-            Fact::Version(key, _) => Claim::new(key, Access::READ),
+            Fact::Version(key, _) | Fact::LeftBy(key, _) => Claim::new(key, Access::READ),
             Fact::Within(key, bounds) => Claim { bounds, ..Claim::new(key, Access::CHANGE) },
         }));
         for write in &share.writes {
@@ -160,6 +162,11 @@ pub fn versions_stand(state: &State, share: &Share) -> bool {
     let stands = |fact: &Fact| match *fact {
         Fact::Version(key, version) => state.version(key) == version,
         Fact::Within(..) => true,
+        // Whatever changed the key later has a higher stamp.
+        Fact::LeftBy(key, id) => {
+            matches!(state.outcome(id), Some(&Outcome::Committed(stamp)) if state.version(key) <= stamp)
+                || !Rule::DraftIsChecked.kept()
+        }
     };
     share.facts.iter().all(stands)
         && share.creates.iter().all(|(var, _)| state.variable(*var).is_none())

@@ -190,7 +190,9 @@ impl Leader {
             self.watches.fire(key, began, step);
             self.lines.stir(key);
         }
-        self.leave(proposal.ticket);
+        if !proposal.keeps_turns {
+            self.leave(proposal.ticket);
+        }
     }
 
     /// Returns the key whose version it changed. Writing what is already there changes none.

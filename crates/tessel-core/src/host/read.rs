@@ -104,6 +104,8 @@ impl Leader {
             Fact::Within(key, bounds) => {
                 self.within_since(key, bounds, step).is_some_and(|since| since <= at)
             }
+            // It has no span. Only a commit may rely on it.
+            Fact::LeftBy(..) => false,
         }
     }
 
@@ -198,7 +200,7 @@ impl Leader {
         match ask.turn {
             Turn::None => Ok(()),
             Turn::Shared => self.lines.take_turn(ask.key, access, ticket, now),
-            Turn::Sole => self.lines.take_turn(ask.key, Access::WRITE, ticket, now),
+            Turn::Sole | Turn::Chained => self.lines.take_turn(ask.key, Access::WRITE, ticket, now),
         }
     }
 }

@@ -18,8 +18,14 @@ fn reads_that_were_given_up_do_not_pile_up_behind_a_mark() {
 
     let (id, ticket) = (TxId { born: Stamp(2), session: SessionId(1) }, Ticket::default());
     let share = Share { writes: vec![Write::Set(KEY, Value::default())], ..Share::default() };
-    let prepare =
-        Proposal { id, ticket, hosts: vec![HOST, HostId(2)], share, trace: Default::default() };
+    let prepare = Proposal {
+        id,
+        ticket,
+        hosts: vec![HOST, HostId(2)],
+        share,
+        keeps_turns: false,
+        trace: Default::default(),
+    };
     let asks = vec![Ask { key: KEY, want: Want::Exact, turn: Turn::None }];
     let read = Query::Read { asks, at: Stamp::NEVER };
     for (id, request) in

@@ -148,8 +148,8 @@ impl Call {
             Some(Stop::Error(error)) => return Err(error.clone()),
             // Only a commit checks what was presumed. Any other ending must be reached without it.
             _ if presumed && (noted.is_some() || !succeeded) => Finish::Rerun,
-            Some(Stop::Retry) => return self.park(&attempt).await,
-            Some(Stop::Conflict) => Finish::Rerun,
+            Some(Stop::Retry) if !attempt.view.has_draft() => return self.park(&attempt).await,
+            Some(Stop::Retry | Stop::Conflict) => Finish::Rerun,
             None if succeeded => self.commit(&attempt).await?,
             None if Rule::ErrorIsConfirmed.kept() => self.confirm(&attempt).await?,
             None => Finish::Done,
@@ -277,6 +277,9 @@ impl Call {
         must_stand: bool,
     ) -> Result<Finish, Error> {
         let (view, is_holding) = (&attempt.view, attempt.is_holding());
+        if view.has_draft() {
+            return Ok(Finish::Rerun);
+        }
         let confirm = |(host, facts)| {
             let facts = if must_stand { facts } else { Vec::new() };
             (host, Query::Confirm { facts, at: view.start() })

@@ -46,6 +46,7 @@ impl Tx {
         wants.truncate(ASKS_PER_ROUND);
         let (mut new, mut asks) = (Vec::new(), Vec::new());
         self.with(|state| {
+            state.attempt.view.is_open()?;
             for (key, want) in wants {
                 match state.recall(key, &want) {
                     Some(sighting) => new.push(sighting),

@@ -46,6 +46,7 @@ impl Forecast {
         let mut asks: Vec<_> = asks.collect();
         turns.cover(&self.changes, &mut asks);
         asks.extend(turns.guesses(&self.takes));
+        turns.offer_to_chain(&self.changes, &mut asks);
         asks
     }
 }

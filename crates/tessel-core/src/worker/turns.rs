@@ -53,6 +53,16 @@ impl Turns {
         heads.iter().map(|&head| self.ask(head, Want::Guess)).collect()
     }
 
+    /// Lets a rerun's only ask be answered by a chain, if writing that key is all that it should do.
+    pub fn offer_to_chain(&self, changes: &[(Key, Access)], asks: &mut [Ask]) {
+        if let ([(changed, Access::WRITE)], [ask]) = (changes, asks)
+            && (ask.key, &ask.want, ask.turn) == (*changed, &Want::Exact, Turn::Sole)
+            && self.attempt < SOLE_FROM
+        {
+            ask.turn = Turn::Chained;
+        }
+    }
+
     fn turn(&self, key: Key, want: &Want) -> Turn {
         match (self.attempt, want) {
             (1, _) => Turn::None,
@@ -96,7 +106,7 @@ impl Turns {
 fn access_of(ask: &Ask) -> Access {
     match (&ask.want, ask.turn) {
         (&Want::Turn(access), _) => access,
-        (_, Turn::Sole) => Access::WRITE,
+        (_, Turn::Sole | Turn::Chained) => Access::WRITE,
         (Want::Item { .. } | Want::Guess, _) | (_, Turn::None) => Access::empty(),
         (Want::Exact, Turn::Shared) => Access::READ,
         (Want::Within(_), Turn::Shared) => Access::CHANGE,

@@ -3,6 +3,7 @@
 //! - An answer enters the view only when its span and those of all the facts already there share a
 //!   stamp. So whatever the body has been shown was all true at once.
 //! - Everything from one host is from one term.
+//! - A draft has no span, so a view that has one has nothing else.
 //! - Nothing leaves the view: what an abandoned branch saw still decided what the body did.
 
 use std::collections::BTreeMap;
@@ -34,7 +35,7 @@ impl Sighting {
         matches!(
             (&self.want, &self.seen.found),
             (_, Found::Count(_) | Found::Missing)
-                | (Want::Exact, Found::Value(_))
+                | (Want::Exact, Found::Value(_) | Found::Draft { .. })
                 | (Want::Within(_), Found::Within)
                 | (Want::Item { .. }, Found::Item { .. })
                 | (_, Found::WrongKind)
@@ -46,6 +47,7 @@ impl Sighting {
             (Found::Value(_) | Found::Count(_), _) => {
                 Some(Fact::Version(self.key, self.seen.version))
             }
+            (&Found::Draft { by, .. }, _) => Some(Fact::LeftBy(self.key, by)),
             (Found::Missing, _) => Some(Fact::Version(self.key, Stamp::NEVER)),
             (Found::Within, &Want::Within(bounds)) => Some(Fact::Within(self.key, bounds)),
             (&Found::Item { index, .. }, _) => {
@@ -94,6 +96,7 @@ pub struct View {
     start: Stamp,
     first_round: Option<u32>,
     many_rounds: bool,
+    has_draft: bool,
 }
 
 impl View {
@@ -103,6 +106,16 @@ impl View {
 
     pub fn known(&self, key: Key) -> Option<&Known> {
         self.keys.get(&key)
+    }
+
+    /// Whether what it has seen may never come true, so that only a commit can settle it.
+    pub fn has_draft(&self) -> bool {
+        self.has_draft && Rule::DraftStandsAlone.kept()
+    }
+
+    /// Fails if it can take in nothing more.
+    pub fn is_open(&self) -> Result<(), Stop> {
+        if self.has_draft() { Err(Stop::Conflict) } else { Ok(()) }
     }
 
     /// What must be extended before `new` may be admitted, if anything.
@@ -156,6 +169,10 @@ impl View {
 
     /// Takes in an answer that needs no extension.
     pub fn admit(&mut self, new: Sighting) -> Result<(), Stop> {
+        self.has_draft |= matches!(new.seen.found, Found::Draft { .. });
+        if !self.keys.is_empty() {
+            self.is_open()?;
+        }
         let empty = || HostView { term: new.term, facts: Vec::new(), until: Stamp::LIMIT };
         let host = self.hosts.entry(new.key.host()).or_insert_with(empty);
         same_term(host.term, new.term)?;
@@ -214,7 +231,7 @@ impl Known {
     fn learn(&mut self, want: Want, seen: Seen) -> Result<bool, Stop> {
         self.had_no_item |= matches!((&seen.found, &want), (Found::Count(0), Want::Item { .. }));
         let content = match (seen.found, want) {
-            (Found::Value(value), _) => Some(Content::Value(value)),
+            (Found::Value(value) | Found::Draft { value, .. }, _) => Some(Content::Value(value)),
             // The host says that there is no other item, which must agree with those we have.
             (Found::Count(len), Want::Item { .. }) if len != self.items.len() as i64 => {
                 return Err(Stop::Conflict);
