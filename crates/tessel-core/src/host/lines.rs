@@ -244,6 +244,12 @@ impl Lines {
         }
     }
 
+    /// How many are in the key's line, if any of them wants this access.
+    pub fn waiting_for(&self, key: Key, access: Access) -> usize {
+        let waiters = self.lines.get(&key).map(|line| &line.waiters);
+        waiters.filter(|it| it.fronts().any(|front| front.0 == access)).map_or(0, |it| it.0.len())
+    }
+
     /// Has the key's waiters try again.
     pub fn stir(&mut self, key: Key) {
         if self.lines.contains_key(&key) {

@@ -4,13 +4,13 @@
 //! tried again from the start when the key is stirred. So there is no half-done request to resume,
 //! and an answer always comes from one state.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tessel_wire::host::{Proposal, Reply};
-use tessel_wire::{Key, Query, Ticket};
+use tessel_wire::{Access, Key, Query, Share, Ticket, Write};
 
 use super::lines::Wait;
 use super::{Asker, Leader, Step, commit, reclaim};
@@ -19,6 +19,12 @@ use crate::Time;
 /// How often the queries that have waited this long for a mark are handed back. A gateway does not
 /// say when it gives one up, and a mark lasts for as long as another participant is down.
 const HAND_BACK_AFTER: Duration = Duration::from_secs(1);
+
+/// A queue's takers go one at a time, and pushes all at once. So as not to crowd the takers off the
+/// machines, a push is put off by this much for each beyond the first few, up to the most.
+const PUSH_DELAY: Duration = Duration::from_micros(100);
+const FEW_TAKERS: usize = 32;
+const MOST_PUSH_DELAY: Duration = Duration::from_millis(150);
 
 #[derive(Clone, Debug)]
 pub enum Work {
@@ -51,22 +57,25 @@ impl Work {
 pub struct Waiting {
     waiters: FxHashMap<Asker, Waiter>,
     deadlines: BTreeSet<(Time, Asker)>,
+    put_off: BTreeMap<(Time, Asker), Work>,
     swept: Time,
 }
 
 impl Waiting {
     pub fn len(&self) -> usize {
-        self.waiters.len()
+        self.waiters.len() + self.put_off.len()
     }
 
     pub fn askers(&self) -> impl Iterator<Item = Asker> {
-        self.waiters.keys().copied()
+        self.waiters.keys().copied().chain(self.put_off.keys().map(|&(_, asker)| asker))
     }
 
     pub fn next_timer(&self) -> Time {
         let sweep_at =
             if self.waiters.is_empty() { Time::NEVER } else { self.swept + HAND_BACK_AFTER };
-        self.deadlines.first().map_or(sweep_at, |(deadline, _)| sweep_at.min(*deadline))
+        let deadline = self.deadlines.first().map(|&(deadline, _)| deadline);
+        let put_off = self.put_off.keys().next().map(|&(until, _)| until);
+        deadline.into_iter().chain(put_off).fold(sweep_at, Time::min)
     }
 
     /// The old queries that no lease will end.
@@ -89,8 +98,10 @@ impl Waiting {
 
 impl Leader {
     pub(super) fn begin(&mut self, asker: Asker, work: Work, step: &mut Step) {
+        if let Some(delay) = self.push_delay(&work) {
+            self.waiting.put_off.insert((step.now + delay, asker), work);
         // A gateway repeats a query that has gone long unanswered.
-        if !self.waiting.waiters.contains_key(&asker) {
+        } else if !self.waiting.waiters.contains_key(&asker) {
             self.attempt(asker, work, step.now, step);
         }
     }
@@ -124,12 +135,30 @@ impl Leader {
         {
             self.retry(asker, step);
         }
+        while let Some(first) = self.waiting.put_off.first_entry()
+            && first.key().0 <= step.now
+        {
+            let ((_, asker), work) = first.remove_entry();
+            self.attempt(asker, work, step.now, step);
+        }
     }
 
     pub(super) fn leave(&mut self, ticket: Ticket) {
         for asker in self.lines.end_lease(ticket) {
             self.dismiss(asker);
         }
+    }
+
+    /// Only a commit that read nothing is put off, since it has nothing to go stale or to hold up.
+    fn push_delay(&self, work: &Work) -> Option<Duration> {
+        let Work::Commit(proposal) = work else { return None };
+        let Proposal { hosts, share: Share { facts, writes, .. }, ticket, .. } = &**proposal;
+        let ([_], [], [Write::Put(queue, _)]) = (&hosts[..], &facts[..], &writes[..]) else {
+            return None;
+        };
+        let takers = self.lines.waiting_for(queue.head(), Access::POP).checked_sub(FEW_TAKERS)?;
+        let has_turns = self.lines.turns_of(*ticket).next().is_some();
+        (!has_turns).then(|| MOST_PUSH_DELAY.min(PUSH_DELAY * takers as u32))
     }
 
     /// Whatever stops the oldest with some access stops the younger ones too, so they are not tried.
