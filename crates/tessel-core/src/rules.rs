@@ -34,8 +34,6 @@ rules! {
     SpansOverlap,
     /// An attempt that meets two terms of one host reruns.
     OneTermPerHost,
-    /// An attempt that has read a draft reads nothing else, and can end only by committing.
-    DraftStandsAlone,
 
     // Committing.
 

@@ -105,6 +105,29 @@ fn an_error_that_applied_is_noticed() {
     });
 }
 
+/// An attempt is shown the draft of a commit that is then refused.
+fn after_a_draft(story: &mut Story, saw: &[Op], writes_only: Option<Key>) {
+    story.commit(0, 5, &[write(Y, "y")]);
+    let lost = story.commit(2, 6, &[read(X, ""), write(X, "a")]);
+    (lost.verdicts[0].1, lost.writes_only) = (None, writes_only);
+    story.0.calls[1].end = Some((Time(3000), End::Abandoned));
+    let draft = TxId { born: Stamp(6), session: SessionId(0) };
+    story.call(2, saw, End::Abandoned).attempts[0].draft = Some(draft);
+}
+
+#[test]
+fn a_draft_that_is_wrong_partial_or_not_alone_is_noticed() {
+    tells_apart(Promise::Consistent, |story, flawed| {
+        after_a_draft(story, &[read(X, if flawed { "b" } else { "a" })], Some(X));
+    });
+    tells_apart(Promise::Consistent, |story, flawed| {
+        after_a_draft(story, &[read(X, "a")], (!flawed).then_some(X));
+    });
+    tells_apart(Promise::Consistent, |story, flawed| {
+        after_a_draft(story, &[read(X, "a"), read(Y, "y")][..1 + usize::from(flawed)], Some(X));
+    });
+}
+
 #[test]
 fn a_resolve_that_changes_its_mind_is_noticed() {
     tells_apart(Promise::Saved, |story, flawed| {

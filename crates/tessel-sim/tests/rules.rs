@@ -294,6 +294,23 @@ fn escrow() {
     seeds_need(Rule::Escrow);
 }
 
+/// Two calls on node 2 lose `A` and rerun in a chain. The first one's commit is then lost.
+#[test]
+fn draft_is_checked() {
+    story_needs(Rule::DraftIsChecked, 2, |world| {
+        transact(world, 1, [Set(A)])?;
+        world.call(1, [Read(A), Sleep(ms(30)), Append(A)]);
+        begin(world, 1, [Read(A), Sleep(ms(40)), Append(A)]);
+        world.complete(0, [Set(A)])?;
+        world
+            .hold(|packet| matches!(packet.request(), Some(Request::Commit(it)) if it.keeps_turns));
+        world.run_for(ms(120));
+        assert_eq!(world.held().drain(..).count(), 1);
+        world.release();
+        Ok(())
+    });
+}
+
 // Coming back. The replica has stories of its own for these rules and the rest.
 
 #[test]

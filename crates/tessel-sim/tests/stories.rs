@@ -70,6 +70,57 @@ fn a_slow_body_keeps_its_turn_for_longer_each_time() {
 }
 
 #[test]
+fn a_chain_commits_several_times_a_round_trip_and_starves_no_one() {
+    tell(|world| {
+        for worker in [1, 2].repeat(20) {
+            world.repeat(worker, [Rewrite(A), Set(A)], ms(200));
+        }
+        let call = commits_under(world, &[Append(A)], ms(200), &[Read(B), Append(A), Append(C)])?;
+        assert!(call.attempts.len() <= 3, "{call:?}");
+        let attempts: Vec<_> = world.history().attempts().map(|(_, it)| it.clone()).collect();
+        let drafts = attempts.iter().filter(|it| it.draft.is_some()).count();
+        assert!(drafts * 3 > attempts.len(), "{drafts} drafts in {} attempts", attempts.len());
+        Ok(())
+    });
+}
+
+#[test]
+fn a_call_that_does_otherwise_with_a_draft_runs_again() {
+    for otherwise in [vec![], vec![Read(B)], vec![Set(B)], vec![Retry], vec![Fail]] {
+        tell(|world| {
+            let first = vec![Sleep(ms(25)), Append(A)];
+            let fickle = Catch(vec![OrElse(vec![AwaitChange(A), Fail], first)], otherwise.clone());
+            world.call(1, [Read(A), Sleep(ms(20)), Append(A)]);
+            let call = world.call(1, [fickle]);
+            world.run_for(ms(10));
+            world.complete(0, [Set(A)])?;
+            world.run_for(ms(200));
+            let call = the_call(world, call);
+            assert!(call.attempts[1].draft.is_some(), "{call:?}");
+            assert_eq!(call.attempts.len(), if let [Set(_)] = otherwise[..] { 2 } else { 3 });
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn pushes_slow_down_for_a_long_line_of_takers() {
+    tell(|world| {
+        let shape = Shape::Queue { capacity: None };
+        let queue = Items::Queue(world.create(0, [Create(HostId(1), shape)])?[0]);
+        world.complete(0, vec![Put(queue); 100])?;
+        for _ in 0..100 {
+            world.call(1, [Pop(queue), Sleep(ms(1))]);
+        }
+        world.run_for(ms(5));
+        let push = world.complete(2, [Put(queue)])?;
+        let push = the_call(world, push);
+        assert!((ms(6)..ms(20)).contains(&(push.ended() - push.began)), "{push:?}");
+        Ok(())
+    });
+}
+
+#[test]
 fn readers_do_not_starve_a_writer() {
     tell(|world| commits_under(world, &[Read(A), Set(B)], ms(200), &[Set(A), Set(C)]).map(drop));
 }

@@ -110,7 +110,7 @@ impl View {
 
     /// Whether what it has seen may never come true, so that only a commit can settle it.
     pub fn has_draft(&self) -> bool {
-        self.has_draft && Rule::DraftStandsAlone.kept()
+        self.has_draft
     }
 
     /// Fails if it can take in nothing more.
