@@ -7,8 +7,8 @@
 //! - No safety rule rests on the loan. A commit that read a draft names the one that wrote it, and
 //!   the host accepts it only straight after that one.
 //! - A draft is the whole of what its writer changed, and all that its reader may read.
-//! - A chain is never without a call that is in line or running, and a loan is short. A call that
-//!   keeps losing in chains stops joining them.
+//! - A call waits here only for an older one, or for a loan, which is short. One that keeps losing
+//!   in chains stops joining them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -108,8 +108,13 @@ impl Gateway {
             return self.scatter(caller, ticket, queries, now);
         };
         chain.waiting.insert(ticket, (caller, queries.remove(0).1));
-        // It has lost in a chain before. If that was in this loan, all who follow it will lose too.
-        if attempt > 2 && chain.loan.is_some() {
+        let takes_over = match chain.loan {
+            // It has lost in a chain before. If that was in this loan, all who follow will lose too.
+            Some(_) => attempt > 2,
+            // A younger runner may be waiting, through others, for a turn that this call still has.
+            None => ticket < chain.runner,
+        };
+        if takes_over {
             self.line_up_again(key, now);
         }
     }
