@@ -26,6 +26,10 @@ pub struct History {
     pub troubles: Troubles,
     /// When a worker last ran.
     pub now: Time,
+    /// Every ticket that an attempt ran with.
+    pub draws: BTreeMap<Ticket, Draw>,
+    /// When each worker was last sent anything.
+    heard: FxHashMap<usize, Time>,
     /// The latest attempt with each ticket.
     tickets: FxHashMap<Ticket, AttemptId>,
     /// The commit that each worker's unanswered request is about.
@@ -48,6 +52,15 @@ pub struct Handle {
     pub from: Time,
     /// When it was dropped or its worker was killed, or [`Time::NEVER`].
     pub until: Time,
+}
+
+/// How a ticket came to be.
+#[derive(Clone, Copy, Debug)]
+pub struct Draw {
+    /// Its first attempt.
+    pub attempt: AttemptId,
+    /// When its worker had last heard from a node, and so set its clock.
+    pub heard: Time,
 }
 
 /// One call of `atomically`.
@@ -169,6 +182,8 @@ impl History {
         attempts.push(Attempt { reason, began: self.now, ops, retried, confirmed, parked, draft });
         let id = (call, attempts.len() - 1);
         self.tickets.insert(ticket, id);
+        let heard = self.heard.get(&self.calls[call].worker).copied().unwrap_or_default();
+        self.draws.entry(ticket).or_insert(Draw { attempt: id, heard });
         id
     }
 
@@ -211,6 +226,7 @@ impl History {
     }
 
     pub(crate) fn got(&mut self, worker: usize, message: &ToWorker) {
+        self.heard.insert(worker, self.now);
         if let Some(ticket) = self.queried.remove(&(worker, message.id))
             && let Response::Answers(answers) = &message.response
             && let [Answer::Read { seen, .. }] = &answers[..]

@@ -2,10 +2,11 @@
 //!
 //! That every call ends once the faults have stopped is checked by waiting for it.
 
+use tessel_core::Time;
 use tessel_wire::worker::Reason;
 
 use super::{Promise, Verdict};
-use crate::history::{Attempt, Call, History};
+use crate::history::{Attempt, Call, Draw, History};
 
 /// For the first, optimistic attempt, turns that expire under a slow body, and a failover.
 const SPARE_ATTEMPTS: usize = 8;
@@ -14,16 +15,17 @@ const ATTEMPTS_A_RIVAL: usize = 2;
 
 /// See the [module](self).
 pub fn check(history: &History) -> Verdict {
-    for call in &history.calls {
+    for (number, call) in history.calls.iter().enumerate() {
         let in_a_row = |a: &Attempt, b: &Attempt| {
             let lost = b.reason == Reason::Conflict && a.retried.is_none();
             lost && history.troubles.is_calm(call.worker, a.began, b.began)
         };
         for streak in call.attempts.chunk_by(in_a_row).filter(|s| s.len() > SPARE_ATTEMPTS) {
-            // Only calls that were open when it began can hold an older ticket.
+            // Only calls that were open when it began, or could not know of it, may be older.
             let began = streak[0].began;
             let was_open = |other: &&Call| other.began <= began && began <= other.ended();
-            let rivals = history.calls.iter().filter(was_open).count() - 1;
+            let rivals = history.calls.iter().filter(was_open).count() - 1
+                + older_unawares(history, number, began);
             if streak.len() > SPARE_ATTEMPTS + ATTEMPTS_A_RIVAL * rivals {
                 return Promise::Progress.broken(format!(
                     "worker {} took {} attempts from {began:?} on, against {rivals} others: {:?}",
@@ -35,4 +37,13 @@ pub fn check(history: &History) -> Verdict {
         }
     }
     Ok(())
+}
+
+/// How many later calls drew an older ticket than this one's, from clocks that nothing had set since.
+fn older_unawares(history: &History, call: usize, began: Time) -> usize {
+    let is_own =
+        |draw: &Draw| draw.attempt.0 == call && history.attempt(draw.attempt).began <= began;
+    let own = history.draws.iter().rfind(|(_, draw)| is_own(draw));
+    let older = own.into_iter().flat_map(|(ticket, _)| history.draws.range(..ticket));
+    older.filter(|(_, it)| it.heard <= began && began < history.calls[it.attempt.0].began).count()
 }
