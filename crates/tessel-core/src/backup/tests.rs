@@ -96,7 +96,14 @@ impl World {
             let writes = vec![Write::Add(counter(host, number), 1)];
             let (share, (ticket, trace)) =
                 (Share { writes, ..Share::default() }, Default::default());
-            let proposal = Proposal { id: id(number), ticket, hosts: hosts.clone(), share, trace };
+            let proposal = Proposal {
+                id: id(number),
+                ticket,
+                hosts: hosts.clone(),
+                share,
+                trace,
+                keeps_turns: false,
+            };
             self.in_flight.push((number, host, Request::Commit(proposal.into())));
         }
         let (missing, stamp) = (hosts.len(), Stamp::NEVER);
