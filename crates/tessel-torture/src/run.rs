@@ -168,7 +168,9 @@ impl Run<'_> {
             self.options.history.clone().unwrap_or_else(|| self.folder.join("history.jsonl"));
         history::write(&entries, &path)?;
         let mut checkers = vec!["adya"];
-        if let Some(program) = self.options.porcupine.clone().or_else(built_porcupine) {
+        // Without the last reading, it would take the latest appends for lost.
+        let program = self.options.porcupine.clone().or_else(built_porcupine);
+        if let Some(program) = program.filter(|_| self.record.closing.is_some()) {
             outside::porcupine(&program, &path, &mut self.findings)?;
             checkers.push("porcupine");
         }
