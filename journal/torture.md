@@ -41,3 +41,9 @@ nodes. Seven were caught: `SpansOverlap`, `ReadWaitsForMarks`, `Escrow`, `FenceB
 `RememberForWorker` and `VoteWaitsForDisk`. Bad disks were then aimed at the three copies of one host, and a
 third of the list calls at write skew. In two more runs each, `AskBeforeVoting` was caught twice,
 `ReadsAreMarked` once (by both `adya` and Porcupine) and `ConfirmChecksLead` never. Only the simulator guards that one.
+
+## A busy machine
+
+On 32 cores shared with compilers, 20 fresh seeds passed in a row, ten at a time, with 34,000 to 50,000
+commits each. A later build, 22 at a time and down to about 19,000 commits, failed 14 runs on time limits;
+eight at a time, it passed 12 of 12. Until the probes measure steady slowness too, give a run some room.
