@@ -10,6 +10,7 @@ mod demo;
 mod gone;
 mod init;
 mod json;
+mod membership;
 mod node;
 mod output;
 mod overrule;
@@ -64,6 +65,14 @@ enum Command {
     Why(why::Why),
     /// Find out whether a transaction that was left in doubt committed
     Resolve(variables::Resolve),
+    /// Move a node's leads and copies elsewhere, so that it can be stopped for maintenance
+    Drain(membership::Drain),
+    /// Undo a drain, or a removal that has not finished
+    Undrain(membership::Undrain),
+    /// Take a node out of the cluster for good. Its variables get a new home
+    Remove(membership::Remove),
+    /// Remove a node, and make another the home of its variables
+    Replace(membership::Replace),
     /// Make restarted copies stop waiting for a node that is gone for good
     Override(overrule::Override),
     /// Declare a machine gone for good, so that what only its workers held is deleted
@@ -109,6 +118,10 @@ fn run(Cli { command, tls }: Cli) -> anyhow::Result<ExitCode> {
         Command::Why(why) => why.run(),
         Command::Gone(gone) => gone.run(),
         Command::Resolve(resolve) => resolve.run(),
+        Command::Drain(drain) => drain.run(),
+        Command::Undrain(undrain) => undrain.run(),
+        Command::Remove(remove) => remove.run(),
+        Command::Replace(replace) => replace.run(),
         Command::Override(order) => order.run(),
         Command::Backup(backup) => backup.run(),
         Command::Restore(restore) => restore.run(),

@@ -1,10 +1,11 @@
 //! `tessel node`: one node, until it is told to stop or its disk fails.
 //!
-//! It never founds a cluster. On an empty folder it waits for `tessel init`, or learns from its peers
-//! that it is a member that has lost its disk. It is safe to kill at any moment.
+//! It never founds a cluster. On an empty folder it waits for `tessel init`, joins a running cluster,
+//! or learns from its peers that it is a member that has lost its disk. It is safe to kill at any
+//! moment, but a signal to stop has it hand over first.
 
 use std::io::{self, IsTerminal};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 use std::{env, process, thread};
@@ -12,13 +13,15 @@ use std::{env, process, thread};
 use anyhow::{Context, Result, ensure};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
+use tessel::NodeOptions;
 use tessel_launch::LIFELINE_VARIABLE;
-use tessel_node::{Config, Listener, Pace};
+use tessel_node::{Config, Listener, NodeError, Pace};
 use tessel_store::Folder;
 use tessel_tls::FOLDER_VARIABLE;
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
 
+use crate::output::note;
 use crate::settings::{DEFAULT_ADDRESS, Settings};
 
 #[derive(clap::Args)]
@@ -53,15 +56,25 @@ impl Node {
         let (mut signals, stopper) = (Signals::new([SIGINT, SIGTERM])?, node.clone());
         thread::spawn(move || {
             signals.forever().next();
-            tracing::info!("stopping");
+            tracing::info!("handing over, and then stopping");
+            stopper.retire();
+            signals.forever().next();
             stopper.stop();
         });
-        Ok(node.wait()?)
+        match node.wait() {
+            // It is what the operator asked for, so a supervisor should not start it again.
+            Err(removed @ NodeError::Dismissed(_)) => note(removed),
+            ended => ended?,
+        }
+        Ok(())
     }
 }
 
 fn start(settings: Settings) -> Result<tessel_node::Node> {
-    let dir = settings.dir.context("a node needs a data folder; name one with --dir")?;
+    let dir = settings.dir.clone().context("a node needs a data folder; name one with --dir")?;
+    if let Some(seeds) = &settings.join {
+        join(&dir, seeds, &settings)?;
+    }
     let mut folder = Folder::open(&dir)?;
     if let Some(limit) = settings.log_limit {
         folder.set_log_limit(limit.as_u64());
@@ -72,12 +85,28 @@ fn start(settings: Settings) -> Result<tessel_node::Node> {
         listener = listener.advertise(address);
     }
     check_address(&folder, listener.address())?;
-    let seeds = settings.peers.unwrap_or_default();
+    let seeds = settings.peers.into_iter().chain(settings.join).flatten().collect();
+    let zone = settings.zone.unwrap_or_default();
     let pace = settings
         .reclaim_every
         .map_or(Pace::default(), |seconds| Pace(Duration::from_secs_f64(seconds)));
-    let config = Config { listener: Some(listener), machine: settings.machine, seeds, pace };
+    let config = Config { listener: Some(listener), machine: settings.machine, zone, seeds, pace };
     Ok(tessel_node::Node::start(folder, config)?)
+}
+
+fn join(dir: &Path, seeds: &[String], settings: &Settings) -> Result<()> {
+    let listen = settings.listen.as_deref().unwrap_or(DEFAULT_ADDRESS);
+    let options = NodeOptions::new(dir).listen(listen).insecure(settings.insecure);
+    let mut options = options.join(seeds).permanent(true);
+    for (value, set) in [
+        (&settings.advertise, NodeOptions::advertise as fn(_, String) -> _),
+        (&settings.machine, NodeOptions::machine),
+        (&settings.zone, NodeOptions::zone),
+    ] {
+        options = value.iter().cloned().fold(options, set);
+    }
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    Ok(runtime.block_on(options.enrol())?)
 }
 
 /// At any other address than the map's, the node would run and no one would find it.

@@ -13,7 +13,7 @@ use tessel_wire::status::Role;
 use tessel_wire::{HostId, NodeId};
 
 use crate::client::Client;
-use crate::output::{listed, say};
+use crate::output::{listed, note, say};
 
 #[derive(clap::Args)]
 pub struct Override {
@@ -61,6 +61,9 @@ impl Override {
                 ))?;
             }
         }
+        note(format_args!(
+            "Now run `tessel remove {gone} --gone`, so that its disk never counts again."
+        ));
         Ok(())
     }
 

@@ -29,10 +29,18 @@ pub struct Settings {
     #[arg(long, alias = "seeds", env = "TESSEL_PEERS", value_name = "HOST:PORT")]
     #[arg(value_delimiter = ',')]
     pub peers: Option<Vec<String>>,
+    /// Nodes of a running cluster, separated by commas, to join it through if the folder is new.
+    /// They serve as --peers too
+    #[arg(long, env = "TESSEL_JOIN", value_name = "HOST:PORT", value_delimiter = ',')]
+    pub join: Option<Vec<String>>,
     /// The same for nodes that fail together, so that a host's copies are kept apart
     /// [default: this machine's identity]
     #[arg(long, env = "TESSEL_MACHINE", value_name = "NAME")]
     pub machine: Option<String>,
+    /// The same for machines that may fail together, such as a rack. A host's copies go to
+    /// different zones where they can
+    #[arg(long, env = "TESSEL_ZONE", value_name = "NAME")]
+    pub zone: Option<String>,
     /// Listen beyond loopback without TLS. Whoever can reach the node can then do anything
     #[arg(long, env = "TESSEL_INSECURE")]
     pub insecure: bool,
@@ -73,6 +81,8 @@ impl Settings {
             listen: self.listen.or(fallback.listen),
             advertise: self.advertise.or(fallback.advertise),
             peers: self.peers.or(fallback.peers),
+            join: self.join.or(fallback.join),
+            zone: self.zone.or(fallback.zone),
             machine: self.machine.or(fallback.machine),
             insecure: self.insecure || fallback.insecure,
             tls_folder: self.tls_folder.or(fallback.tls_folder),
@@ -87,7 +97,13 @@ impl Settings {
             let parts = text.rsplit_once(':');
             parts.is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())
         };
-        let mut all = self.peers.iter().flatten().chain(&self.listen).chain(&self.advertise);
+        let mut all = self
+            .peers
+            .iter()
+            .chain(&self.join)
+            .flatten()
+            .chain(&self.listen)
+            .chain(&self.advertise);
         match all.find(|text| !is_address(text)) {
             Some(text) => Err(anyhow!("`{text}` is not an address; write it as HOST:PORT")),
             None => Ok(()),

@@ -30,6 +30,9 @@ pub enum DiskJob {
     Map(Arc<ClusterMap>),
     /// Moves dormant variables out of memory, with [`Bundle::shelve`]. It need not be durable.
     Shelve(Arc<Bundle>),
+    /// Deletes the node's copy of the host, once every earlier job is done. A crash may leave its
+    /// last snapshot, but never beside an earlier map.
+    Discard(HostId),
 }
 
 /// News from the disk.
@@ -41,6 +44,8 @@ pub enum DiskEvent {
     Saved(HostId, Point),
     /// A new snapshot of this host would let the log shrink. Repeated while that is so.
     WantSnapshot(HostId),
+    /// The copy is deleted, and there will be no more news of it.
+    Discarded(HostId),
 }
 
 /// A host's committed state as of a point in its log.

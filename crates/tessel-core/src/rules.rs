@@ -92,6 +92,23 @@ rules! {
     /// A copy acknowledges an entry, or casts a vote, only once it is flushed.
     AckWaitsForDisk,
 
+    // Moving copies.
+
+    /// A restarted copy asks the copies that there are now, not those that its disk remembers.
+    AskCurrentCopies,
+    /// A leader changes the roster only once its last change is applied, and on every voter.
+    OneStepAtATime,
+    /// A lead check needs a majority of the voters: a learner is none, and of four it takes three.
+    CheckNeedsMajority,
+    /// A map older than a copy's roster neither moves nor deletes that copy.
+    OldMapsAreIgnored,
+    /// A copy that comes back from when it was the only one is discarded, once that is known.
+    LoneCopyGivesWay,
+    /// Nothing is heard from a node that was removed or declared gone.
+    DismissedAreIgnored,
+    /// A steward that cannot hear most of the cluster finds no one absent.
+    MinorityMovesNothing,
+
     // Reclaiming.
 
     /// A hold that is dropped while the hosts freeze still counts in that trace.

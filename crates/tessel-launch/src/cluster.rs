@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use tessel_node::FoundError;
-use tessel_wire::HostId;
+use tessel_wire::{HostId, NodeId};
 
 use crate::folder::{Folder, Layout};
 use crate::{Claim, Error, Node, Survey, newest_map};
@@ -21,7 +21,7 @@ pub struct Cluster {
     pub(crate) layout: Layout,
     pub(crate) timeout: Duration,
     pub(crate) folder: Folder,
-    pub(crate) _claims: Vec<Claim>,
+    pub(crate) claims: Vec<Claim>,
 }
 
 impl Cluster {
@@ -52,6 +52,24 @@ impl Cluster {
     /// One of [`Cluster::nodes`], to kill or restart.
     pub fn node_mut(&mut self, index: usize) -> &mut Node {
         &mut self.nodes[index]
+    }
+
+    /// Starts one more node, with these flags besides the plan's, and waits until it has joined.
+    /// Returns its index. The cluster's folder does not remember it.
+    pub fn add_node(&mut self, flags: &[&str]) -> Result<usize, Error> {
+        let claim = Claim::any(1)?.remove(0);
+        let (index, address) = (self.nodes.len(), claim.address());
+        let running = self.nodes.iter().filter(|node| node.pid().is_some());
+        let seeds = running.map(Node::address).collect::<Vec<_>>().join(",");
+        let flags = ["--join", &seeds].into_iter().chain(flags.iter().copied()).map(String::from);
+        let (id, launcher) = (NodeId(index as u32 + 1), self.nodes[0].launcher());
+        self.nodes.push(Node::new(id, address.clone(), flags.collect(), &self.folder, launcher));
+        self.claims.push(claim);
+        self.nodes[index].restart()?;
+        self.wait(self.timeout, |_| {
+            tessel_node::fetch_map(&address, SURVEY_TIMEOUT).map_err(|why| why.to_string())
+        })?;
+        Ok(index)
     }
 
     /// Where the nodes listen.

@@ -134,6 +134,12 @@ impl Node {
         self.reap(|child| child.wait().map(Some));
     }
 
+    /// Sends it SIGTERM, and waits until it has handed over and gone. It must not be paused.
+    pub fn stop(&mut self) {
+        self.signal(Signal::TERM);
+        self.reap(|child| child.wait().map(Some));
+    }
+
     /// Freezes it with SIGSTOP. Its connections stay open.
     pub fn pause(&self) {
         self.signal(Signal::STOP);
@@ -163,10 +169,18 @@ impl Node {
     /// Fails if it was running, and has ended without being asked to.
     pub(crate) fn check_alive(&mut self) -> Result<(), Error> {
         let Some(status) = self.pid().and_then(|_| self.exit_status()) else { return Ok(()) };
+        if status.success() {
+            // It was removed from the cluster, or someone stopped it gently.
+            return Ok(());
+        }
         let log = fs::read_to_string(&self.log).unwrap_or_default();
         let complaint = log.lines().last().and_then(|line| line.strip_prefix("error: "));
         let last_words = complaint.map_or_else(|| status.to_string(), String::from);
         Err(Error::NodeStopped { node: self.id, last_words, log: self.log.clone() })
+    }
+
+    pub(crate) fn launcher(&self) -> Arc<Launcher> {
+        self.launcher.clone()
     }
 
     pub(crate) fn signal(&self, signal: Signal) {

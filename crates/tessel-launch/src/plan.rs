@@ -82,7 +82,7 @@ impl Plan {
             let flags = flags(index, &layout.advertise, public);
             Node::new(NodeId(index as u32 + 1), address.clone(), flags, &folder, launcher.clone())
         });
-        Ok(Cluster { nodes: nodes.collect(), layout, timeout, folder, _claims: claims })
+        Ok(Cluster { nodes: nodes.collect(), layout, timeout, folder, claims })
     }
 
     fn check(&self) -> Result<(), Error> {

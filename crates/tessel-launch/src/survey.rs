@@ -54,18 +54,19 @@ impl Survey {
 
     /// The copies of `host` that answered.
     pub fn copies(&self, host: HostId) -> impl Iterator<Item = (NodeId, &CopyStatus)> {
-        let nodes = self.map.hosts.get(&host).into_iter().flatten();
-        nodes.filter_map(move |&node| Some((node, self.copy(host, node)?)))
+        self.map.holders(host).filter_map(move |node| Some((node, self.copy(host, node)?)))
     }
 
     /// The node that serves `host`: one that leads it, with a majority behind it.
     pub fn leader(&self, host: HostId) -> Option<NodeId> {
         let (node, leader) = (self.copies(host).filter(|(_, copy)| copy.leader.is_some()))
             .max_by_key(|(_, copy)| copy.replica.term)?;
-        let backers = self.copies(host).filter(|(_, copy)| {
-            copy.replica.term == leader.replica.term && takes_part(&copy.replica.role)
+        let voters = &leader.replica.voters;
+        let backers = self.copies(host).filter(|(node, copy)| {
+            let is_current = copy.replica.term == leader.replica.term;
+            is_current && voters.contains(node) && takes_part(&copy.replica.role)
         });
-        (backers.count() > self.map.hosts[&host].len() / 2).then_some(node)
+        (backers.count() > voters.len() / 2).then_some(node)
     }
 
     /// Whether every host has a leader.
@@ -73,20 +74,22 @@ impl Survey {
         self.map.hosts.keys().all(|&host| self.leader(host).is_some())
     }
 
-    /// Whether the nodes that answered are done coming back: every host is served, all their
+    /// Whether the nodes that answered are done coming back: every host is served and still, all their
     /// copies take part, and each home among them leads.
     pub fn is_settled(&self) -> bool {
         self.map.hosts.keys().all(|&host| self.has_settled(host))
     }
 
     pub(crate) fn has_settled(&self, host: HostId) -> bool {
-        let copies = &self.map.hosts[&host];
+        let Some(copies) = self.map.hosts.get(&host) else { return false };
         let is_back = |&node: &NodeId| {
             self.report(node).is_none()
                 || self.copy(host, node).is_some_and(|copy| takes_part(&copy.replica.role))
         };
         let is_right = |leader| leader == copies[0] || self.report(copies[0]).is_none();
-        copies.iter().all(is_back) && self.leader(host).is_some_and(is_right)
+        !self.map.moves.contains_key(&host)
+            && copies.iter().all(is_back)
+            && self.leader(host).is_some_and(is_right)
     }
 
     /// The live variables of `host`, according to its most advanced copy. An array counts as one.

@@ -48,8 +48,7 @@ pub enum Output {
 impl Agent {
     pub fn first(node: NodeId, hosts: impl Iterator<Item = HostId>) -> Self {
         let hosts = hosts.map(|host| (host, vec![leader_node(host, Term(1))])).collect();
-        let (cluster, epoch, members, name_hosts) = Default::default();
-        Self::start(node, Arc::new(ClusterMap { cluster, epoch, members, hosts, name_hosts }), 0)
+        Self::start(node, Arc::new(ClusterMap { hosts, ..ClusterMap::default() }), 0)
     }
 
     fn start(node: NodeId, map: Arc<ClusterMap>, life: u64) -> Self {

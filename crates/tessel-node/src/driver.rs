@@ -5,7 +5,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tessel_core::Time;
 use tessel_core::disk::DiskJob;
@@ -21,6 +21,9 @@ use crate::network::Network;
 use crate::reactor::Reactor;
 use crate::{NodeError, Pace, process, system};
 
+/// The longest that a node spends on handing over before it stops anyway.
+const RETIRING: Duration = Duration::from_secs(5);
+
 pub struct Driver {
     /// First to be dropped, so that peers learn of a stop without waiting for the rest.
     network: Network,
@@ -28,6 +31,9 @@ pub struct Driver {
     core: Core,
     mailbox: Arc<Mailbox>,
     process: Process,
+    id: NodeId,
+    /// When to stop, once the node has begun to hand over.
+    deadline: Option<Instant>,
     /// The core's time zero.
     started: Instant,
     effects: Vec<Effect>,
@@ -43,6 +49,9 @@ impl Driver {
         reactor: Reactor,
         door: Door,
     ) -> Result<Self, NodeError> {
+        if map.has_dismissed(id) {
+            return Err(NodeError::Dismissed(id));
+        }
         let mailbox = reactor.mailbox.clone();
         let (store, stored) = folder.start(move |event| {
             mailbox.post(match event {
@@ -58,6 +67,8 @@ impl Driver {
             store,
             core: core.reclaiming(pace, process.machine.clone()),
             process,
+            id,
+            deadline: None,
             started: Instant::now(),
             effects: Vec::new(),
         })
@@ -70,8 +81,23 @@ impl Driver {
             let now = Instant::now();
             self.core.poll(time(now), &mut self.effects);
             self.carry_out(now);
-            self.network.wait(started.checked_add(self.core.next_timer() - Time(0)))?;
+            let timer = started.checked_add(self.core.next_timer() - Time(0));
+            let deadline = self.check_ending(now)?;
+            self.network.wait(timer.into_iter().chain(deadline).min())?;
             self.network.receive(|input, now| self.core.handle(input, time(now)))?;
+        }
+    }
+
+    /// Returns when the node must stop, if it is handing over, or why it stops now.
+    fn check_ending(&mut self, now: Instant) -> Result<Option<Instant>, NodeError> {
+        if !self.core.is_retiring() {
+            return Ok(None);
+        }
+        let deadline = *self.deadline.get_or_insert(now + RETIRING);
+        match (now < deadline && !self.core.has_retired(), self.core.map().has_dismissed(self.id)) {
+            (true, _) => Ok(Some(deadline)),
+            (false, true) => Err(NodeError::Dismissed(self.id)),
+            (false, false) => Err(NodeError::Stopped),
         }
     }
 

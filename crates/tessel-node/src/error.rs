@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use tessel_store::StoreError;
-use tessel_wire::ClusterId;
+use tessel_wire::{ClusterId, NodeId};
 
 /// Why a node did not start, or stopped.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -37,6 +37,12 @@ pub enum NodeError {
         /// That seed's cluster.
         theirs: ClusterId,
     },
+    /// The cluster has removed it, or declared it gone.
+    #[error(
+        "node {0} was removed from its cluster, and its folder can never be used again; \
+         to add this machine back, empty the folder and join as a new node"
+    )]
+    Dismissed(NodeId),
     /// The operating system refused something that a node cannot do without.
     #[error("the node's event loop failed: {0}")]
     System(Arc<io::Error>),

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use tessel_core::disk::Snapshot;
+use tessel_core::node::Input;
 use tessel_store::{Folder, Identity};
 use tessel_wire::handshake::{Charter, Founding, Greeting, Hello, Rejection};
 use tessel_wire::{ClusterMap, HostId, Member, NodeId, frame, limits};
@@ -61,6 +62,7 @@ impl<'a> Lobby<'a> {
                     Mail::Seeded(map) => self.recognise(&map)?,
                     Mail::Attach(stream) => self.door.attach(stream),
                     Mail::Stop(why) => return Err(why),
+                    Mail::Input(Input::Retire) => return Err(NodeError::Stopped),
                     Mail::Input(_) | Mail::Resolved(..) => {}
                 }
             }
@@ -122,10 +124,16 @@ impl<'a> Lobby<'a> {
 
     fn recognise(&mut self, map: &Arc<ClusterMap>) -> Result<(), NodeError> {
         let address = &self.candidate.address;
-        match map.members.iter().find(|(_, member)| member.address == *address) {
+        match map
+            .members
+            .iter()
+            .find(|(node, it)| it.address == *address && !map.has_dismissed(**node))
+        {
             Some((&node, _)) if !self.is_spoken_for() => self.enrol(node, map)?,
             Some(_) => {}
-            None => tracing::warn!(cluster = %map.cluster, "the seeds have no member at {address}"),
+            None => {
+                tracing::warn!(cluster = %map.cluster, "the seeds have no member at {address}; a new node needs --join")
+            }
         }
         Ok(())
     }

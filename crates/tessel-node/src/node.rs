@@ -25,6 +25,8 @@ pub struct Config {
     pub listener: Option<Listener>,
     /// The same for nodes that fail together. By default, [`machine_identity`](crate::machine_identity).
     pub machine: Option<String>,
+    /// The same for machines that may fail together. It is read when the node is founded.
+    pub zone: String,
     /// Other nodes of its cluster, which is how it finds its place again if its disk is emptied.
     pub seeds: Vec<String>,
     /// How often what no one can reach is looked for. It should be the same on every node.
@@ -89,13 +91,18 @@ impl Node {
         self.mailbox.post(Mail::Input(Input::Map(map)));
     }
 
-    /// Tells the node to stop, and does not wait.
+    /// Tells the node to hand its leads over, finish its workers' commits and stop. Does not wait.
+    pub fn retire(&self) {
+        self.mailbox.post(Mail::Input(Input::Retire));
+    }
+
+    /// Tells the node to stop at once, and does not wait.
     pub fn stop(&self) {
         self.mailbox.post(Mail::Stop(NodeError::Stopped));
     }
 
     /// Waits until the node has ended, and let go of its port and its folder. It is an error if
-    /// anything but [`Node::stop`] ended it.
+    /// anything but [`Node::stop`] or [`Node::retire`] ended it.
     pub fn wait(&self) -> Result<(), NodeError> {
         match self.life.ended.wait() {
             NodeError::Stopped => Ok(()),
@@ -117,7 +124,7 @@ fn run(
     mut reactor: Reactor,
     life: &Life,
 ) -> Result<Infallible, NodeError> {
-    let Config { listener, machine, mut seeds, pace } = config;
+    let Config { listener, machine, zone, mut seeds, pace } = config;
     let address = listener.as_ref().map_or("", Listener::address).to_owned();
     let bound = listener.as_ref().map(|listener| listener.local_addr().to_string());
     seeds.retain(|seed| *seed != address && Some(seed) != bound.as_ref());
@@ -126,10 +133,14 @@ fn run(
     if folder.membership().is_none() {
         let _asking = seeds::find_map(&seeds, mailbox.clone())?;
         let machine = machine.unwrap_or_else(system::machine_identity);
-        let candidate = Member { address, machine, permanent: true, token: folder.token()? };
+        let candidate = Member { address, machine, zone, permanent: true, token: folder.token()? };
         Lobby::new(&mut folder, &mut door, candidate).run(&mut reactor)?;
     }
-    let (identity, map) = folder.membership().expect("only members leave the lobby");
+    let (identity, mut map) = folder.membership().expect("only members leave the lobby");
+    if let Some(newer) = seeds::check_lone_copies(&seeds, identity.node, &map) {
+        folder.enrol(identity, &newer, &[])?;
+        map = newer;
+    }
     let (cluster, node) = (map.cluster, identity.node);
     let _asking = seeds::check_cluster(&seeds, cluster, mailbox)?;
     let driver = Driver::start(folder, node, map, pace, reactor, door)?;

@@ -6,7 +6,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 use std::{io, thread};
 
-use tessel_wire::{ClusterId, ClusterMap};
+use tessel_wire::{ClusterId, ClusterMap, NodeId};
 
 use crate::call::in_parallel;
 use crate::mailbox::{Mail, Mailbox};
@@ -57,6 +57,19 @@ pub fn check_cluster(
         mailbox.post(Mail::Stop(NodeError::OtherCluster { ours, seed: seed.clone(), theirs }));
         ControlFlow::Break(())
     })
+}
+
+/// A copy that takes itself for its host's only one has no other to ask whether its disk is old.
+/// So a node with such a copy first asks its seeds, once, whether they have a newer map.
+pub fn check_lone_copies(
+    seeds: &[String],
+    me: NodeId,
+    map: &ClusterMap,
+) -> Option<Arc<ClusterMap>> {
+    map.hosts.values().find(|copies| **copies == [me])?;
+    let maps = in_parallel(seeds.iter().take(SEEDS_PER_ROUND), |seed| fetch_map(seed, TIMEOUT));
+    let is_newer = |it: &Arc<ClusterMap>| it.cluster == map.cluster && it.epoch > map.epoch;
+    maps.into_iter().flatten().filter(is_newer).max_by_key(|newer| newer.epoch)
 }
 
 /// Runs rounds on a thread of its own, each with a few of the seeds, ever less often.

@@ -19,7 +19,13 @@ use tessel_wire::{ClusterId, ClusterMap, Member, NodeId, RequestId, frame};
 fn lone_node(path: &Path) -> (Node, ClusterMap) {
     let mut folder = Folder::open(path).unwrap();
     let (node, token) = (NodeId(1), folder.token().unwrap());
-    let member = Member { address: String::new(), machine: String::new(), permanent: true, token };
+    let member = Member {
+        address: String::new(),
+        machine: String::new(),
+        zone: String::new(),
+        permanent: true,
+        token,
+    };
     let map = placement::found(ClusterId(7), vec![member]);
     let founded: Vec<_> = map.copies_on(node).collect();
     folder.enrol(Identity { node, token }, &map, &founded).unwrap();

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tessel_core::Time;
 use tessel_core::worker::Error;
 use tessel_wire::worker::Reason;
-use tessel_wire::{NodeId, Stamp, VarId};
+use tessel_wire::{Stamp, VarId};
 
 use crate::check::residue::{self, Fences};
 use crate::check::{self, Promise, Serial, Verdict, reclaimed, saved, woken};
@@ -86,7 +86,9 @@ impl World {
     pub fn settle(&mut self) -> Verdict {
         self.mend();
         self.run_until("every copy to catch up and every host to be led", |world| {
-            world.is_healthy() && world.map().hosts.keys().all(|&host| world.leader(host).is_some())
+            world.is_healthy()
+                && world.is_in_shape()
+                && world.map().hosts.keys().all(|&host| world.leader(host).is_some())
         })?;
         self.await_calls("each call to end or park", |call| call.end.is_some() || call.is_parked())
     }
@@ -95,7 +97,7 @@ impl World {
     pub fn judge(&mut self, fences: Fences) -> Verdict {
         self.settle()?;
         self.end_calls()?;
-        let auditor = self.start_worker(NodeId(1));
+        let auditor = self.start_worker(self.nodes()[0]);
         self.learn_outcomes(auditor)?;
         reclaimed::never_early(&self.history(), &Serial::replay(&self.history())?)?;
         saved::outcomes_agree(&self.history())?;
@@ -148,6 +150,7 @@ impl World {
         drop(history);
         let limit = self.now() + self.pace().0 * TRACES_TO_RECLAIM;
         while reclaimed::nothing_else(self, &reachable).is_err() && self.now() < limit {
+            self.give_up_on_removed_machines();
             self.run_for(self.pace().0 / 4);
         }
         reclaimed::nothing_else(self, &reachable)

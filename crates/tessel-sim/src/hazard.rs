@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use tessel_core::placement;
-use tessel_wire::NodeId;
+use tessel_wire::{NodeId, Standing};
 
 use crate::dice::{Dice, ms, us};
-use crate::world::{Comeback, Fault, Weather, World};
+use crate::world::{Comeback, Fault, Order, Weather, World};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Hazard {
@@ -38,6 +38,15 @@ pub enum Hazard {
     WorkerSkew,
     Disconnect,
     Stall,
+    Join,
+    Drain,
+    Remove,
+    /// A node is declared gone, though it may be running or come back.
+    Condemn,
+    /// A node is taken for lost, as if it had been silent for long. Perhaps it is.
+    Absence,
+    /// A node is stopped gently, and started again.
+    Roll,
 }
 
 impl Hazard {
@@ -54,6 +63,11 @@ impl Hazard {
     pub const LASTING: &[Self] = {
         use Hazard::*;
         &[Kill, PowerOff, Pause, Isolation, Partition, WorkerKill, WorkerPause, Stall]
+    };
+    #[rustfmt::skip]
+    pub const MEMBERSHIP: &[Self] = {
+        use Hazard::*;
+        &[Join, Join, Drain, Drain, Remove, Condemn, Absence, Absence, Roll]
     };
     pub const FAILOVERS: &[Self] = &[Self::Kill, Self::PowerOff, Self::Pause, Self::Isolation];
 }
@@ -125,12 +139,39 @@ impl Strike<'_> {
             Hazard::WorkerSkew => self.world.inflict(Fault::SkewWorker(worker, leap)),
             Hazard::Disconnect => self.world.inflict(Fault::Disconnect(worker)),
             Hazard::Stall => self.world.inflict(Fault::StallConnection(worker, lasts)),
+            Hazard::Join => self.world.inflict(Fault::Order(Order::Join)),
+            Hazard::Drain => self.spell(
+                Fault::Order(Order::Stand(node, Standing::Drained)),
+                Fault::Order(Order::Undrain(node)),
+            ),
+            Hazard::Remove => {
+                self.world.inflict(Fault::Order(Order::Stand(node, Standing::Leaving)))
+            }
+            Hazard::Condemn => self.replace(Order::Stand(node, Standing::Gone)),
+            Hazard::Absence => self.replace(Order::Miss(node)),
+            Hazard::Roll => {
+                self.lasts += ms(400);
+                self.spell(Fault::Retire(node), Fault::Restart(node, Comeback::Intact));
+            }
         }
     }
 
     fn spell(&mut self, fault: Fault, ending: Fault) {
         self.world.inflict(fault);
         self.world.inflict_after(self.lasts, ending);
+    }
+
+    /// The node is out of the way while its copies are rebuilt, and then comes back.
+    fn replace(&mut self, order: Order) {
+        let node = self.node;
+        self.world.inflict_after(ms(400), Fault::Order(order));
+        self.lasts += ms(1000);
+        match self.dice.below(4) {
+            0 => self.spell(Fault::Pause(node), Fault::Resume(node)),
+            1 => self.spell(Fault::Isolate(node), Fault::Heal),
+            2 => self.lose_disk(node, us(100), self.lasts),
+            _ => self.spell(Fault::Kill(node), Fault::Restart(node, Comeback::Intact)),
+        }
     }
 
     fn power_off(&mut self, nodes: &[NodeId], wait: Duration) {

@@ -31,7 +31,7 @@ use self::plan::Plan;
 pub use self::report::{Probes, Report};
 use self::work::Mix;
 pub use self::work::{Patience, Step};
-pub use self::world::{Comeback, Fault, Packet, Weather, World};
+pub use self::world::{Comeback, Fault, Order, Packet, Weather, World};
 
 /// How to run a seed.
 #[derive(Clone, Copy, Debug, Default)]
@@ -42,6 +42,8 @@ pub struct Options {
     pub trace: bool,
     /// Whether to run for hours of simulated time, rather than seconds.
     pub hours: bool,
+    /// Whether nodes also join, drain and leave.
+    pub reshapes: bool,
 }
 
 /// Runs one seed. The same seed always gives the same report.
@@ -51,6 +53,7 @@ pub fn run(seed: u64, options: Options) -> Report {
     }
     let mut dice = Dice::new(seed);
     let plan = if options.hours { Plan::draw_hours(&mut dice) } else { Plan::draw(&mut dice) };
+    let plan = Plan { reshapes: options.reshapes, ..plan };
     let mut world = World::new(plan.hardware.clone(), dice.seed());
     world.trace.0 = options.trace.then(|| format!("{plan:?}\n{:?}\n", world.map().hosts));
     let verdict = catching(|| play(&mut world, &plan, &mut dice));

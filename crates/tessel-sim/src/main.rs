@@ -28,6 +28,9 @@ struct Arguments {
     /// Run each seed for two hours of simulated time, with faults that last up to one
     #[arg(long)]
     hours: bool,
+    /// Have nodes join, drain and leave as well
+    #[arg(long)]
+    reshape: bool,
     /// Switch off a safety rule, such as VoteWaitsForDisk, to see seeds fail
     #[arg(long = "break", value_name = "RULE", value_parser = rule)]
     broken: Option<Rule>,
@@ -42,8 +45,12 @@ static RUNNING: Mutex<BTreeMap<u64, Instant>> = Mutex::new(BTreeMap::new());
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
-    let options =
-        Options { broken: arguments.broken, trace: arguments.trace, hours: arguments.hours };
+    let options = Options {
+        broken: arguments.broken,
+        trace: arguments.trace,
+        hours: arguments.hours,
+        reshapes: arguments.reshape,
+    };
     std::thread::spawn(stop_runaways);
     let passed = match arguments.seed {
         Some(seed) => run_one(seed, options),

@@ -24,7 +24,8 @@ pub(crate) struct Nemesis<'a> {
 
 impl<'a> Nemesis<'a> {
     pub fn new(plan: &'a Plan, dice: Dice) -> Self {
-        let moments = vec!["sent: commit acknowledged", "sent: new leader", "node restarted"];
+        let mut moments = vec!["sent: commit acknowledged", "sent: new leader", "node restarted"];
+        moments.extend(["sent: roster"; 6].iter().filter(|_| plan.reshapes));
         Self { plan, dice, moments }
     }
 
@@ -48,7 +49,8 @@ impl<'a> Nemesis<'a> {
             let round = self.plan.hardware.latency + self.plan.hardware.flush;
             world.run_for(self.dice.span(round / 8, round * 2));
         }
-        let hazard = self.dice.pick(&self.plan.hazards);
+        let reshapes = self.plan.reshapes && self.dice.chance(0.35);
+        let hazard = self.dice.pick(if reshapes { Hazard::MEMBERSHIP } else { &self.plan.hazards });
         let lasts = self.dice.span(self.plan.outage / 16, self.plan.outage);
         let (dice, moments) = (&mut self.dice, &self.moments);
         Strike { world, dice, moments, node: victim, lasts }.inflict(hazard);

@@ -72,6 +72,8 @@ pub(crate) struct Plan {
     pub outage: Duration,
     /// Whether to idle at the end until the fences have been swept too.
     pub lingers: bool,
+    /// Whether nodes also join, drain and leave.
+    pub reshapes: bool,
 }
 
 impl Plan {
@@ -111,6 +113,7 @@ impl Plan {
             lull,
             outage: dice.pick(&[ms(100), ms(800), ms(800), ms(3000)]),
             lingers: dice.chance(0.01),
+            reshapes: false,
         };
         if plan.hazards == Hazard::FAILOVERS {
             // Some calls must be parked, and the node away for longer than they may wait.

@@ -30,14 +30,23 @@ const RARE_PATHS: &[&str] = &[
 
 #[test]
 fn seeds_keep_every_promise_and_reach_the_rare_paths() {
-    let reports: Vec<_> =
-        (0..SEEDS).into_par_iter().map(|seed| run(seed, Options::default())).collect();
+    check_seeds(Options::default(), RARE_PATHS);
+}
+
+#[test]
+fn so_do_they_while_nodes_come_and_go() {
+    let paths = ["node joined", "node removed", "node retired", "copy discarded", "sent: roster"];
+    check_seeds(Options { reshapes: true, ..Options::default() }, &paths);
+}
+
+fn check_seeds(options: Options, rare_paths: &[&str]) {
+    let reports: Vec<_> = (0..SEEDS).into_par_iter().map(|seed| run(seed, options)).collect();
     let mut probes = Probes::default();
     for (seed, report) in reports.into_iter().enumerate() {
         report.verdict.unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
         probes.merge(report.probes);
     }
-    for path in RARE_PATHS {
+    for path in rare_paths {
         assert!(probes.0.contains_key(path), "no seed reached {path:?}");
     }
 }

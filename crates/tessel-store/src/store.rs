@@ -2,16 +2,19 @@
 //!
 //! One appends to the log and does nothing else. One saves snapshots and dormant variables. The *keeper* does the log's
 //! slow chores ahead of need, and saves the map.
+//!
+//! An order to discard a copy goes round all three, and so follows whatever each had been given. The
+//! keeper saves the map, the log drops the entries, and the keeper then deletes the snapshot.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use tessel_core::disk::{DiskEvent, DiskJob, Snapshot};
 use tessel_core::state::Bundle;
-use tessel_wire::log::Record;
+use tessel_wire::log::{Point, Record};
 use tessel_wire::{ClusterMap, HostId};
 
 use crate::dormant::Dormitory;
@@ -27,14 +30,18 @@ const IDLE: Duration = Duration::from_millis(200);
 const REMIND: Duration = Duration::from_millis(200);
 
 type Notify = Box<dyn Fn(Result<DiskEvent>) + Send + Sync>;
-type Append = (HostId, u64, Vec<Record>);
+
+enum Append {
+    Records(HostId, u64, Vec<Record>),
+    Discard(HostId),
+}
 
 /// A running data folder. Dropping it finishes the jobs submitted, then unlocks the folder.
 ///
 /// Its queues never refuse a job: the core bounds how much it leaves unreported.
 pub struct Store {
     // Fields drop in order: closing the queues ends the threads, and the lock outlasts them.
-    appends: Sender<Vec<Append>>,
+    appends: Arc<Sender<Vec<Append>>>,
     snapshots: Sender<Bulk>,
     chores: Sender<Chore>,
     ledger: SharedLedger,
@@ -45,12 +52,16 @@ pub struct Store {
 enum Bulk {
     Snapshot(HostId, Box<Snapshot>),
     Dormant(Arc<Bundle>),
+    Discard(HostId),
 }
 
 enum Chore {
     /// The ledger has changed in a way that may make work.
     Look,
     Map(Arc<ClusterMap>),
+    /// The first step of discarding a copy, and the last.
+    Discard(HostId),
+    Delete(HostId),
 }
 
 impl Store {
@@ -71,10 +82,12 @@ impl Store {
         let (snapshots, snapshot_queue) = channel();
         let (chores, chore_queue) = channel();
         let (after_append, after_save) = (chores.clone(), chores.clone());
-        appending =
-            crew.spawn("tessel-log", |crew| crew.append(log, append_queue, after_append))?;
+        let appends = Arc::new(appends);
+        let (to_log, discards) = (Arc::downgrade(&appends), snapshots.clone());
+        appending = crew
+            .spawn("tessel-log", |crew| crew.append(log, append_queue, discards, after_append))?;
         saving = crew.spawn("tessel-snapshot", |crew| crew.save(snapshot_queue, after_save))?;
-        keeping = crew.spawn("tessel-keeper", |crew| crew.keep(keeper, chore_queue))?;
+        keeping = crew.spawn("tessel-keeper", |crew| crew.keep(keeper, chore_queue, to_log))?;
         let threads = [appending, saving, keeping];
         Ok(Self { appends, snapshots, chores, ledger, _threads: threads, _lock: lock })
     }
@@ -82,10 +95,13 @@ impl Store {
     /// Hands over jobs, without waiting for the disk. The appends among them share one flush.
     pub fn submit(&self, jobs: impl IntoIterator<Item = DiskJob>) {
         // A send fails only if its thread has stopped, and that has been reported.
-        let mut appends = Vec::new();
+        let (mut appends, mut discards) = (Vec::new(), Vec::new());
         for job in jobs {
             match job {
-                DiskJob::Append { host, number, records } => appends.push((host, number, records)),
+                DiskJob::Append { host, number, records } => {
+                    appends.push(Append::Records(host, number, records))
+                }
+                DiskJob::Discard(host) => discards.push(Chore::Discard(host)),
                 DiskJob::Snapshot(host, snapshot) => {
                     self.ledger.lock().begin_saving(host);
                     _ = self.snapshots.send(Bulk::Snapshot(host, Box::new(snapshot)));
@@ -97,6 +113,7 @@ impl Store {
         if !appends.is_empty() {
             _ = self.appends.send(appends);
         }
+        discards.into_iter().for_each(|discard| _ = self.chores.send(discard));
     }
 }
 
@@ -139,23 +156,33 @@ impl Crew {
         &self,
         mut log: Appender,
         queue: Receiver<Vec<Append>>,
+        bulk: Sender<Bulk>,
         chores: Sender<Chore>,
     ) -> Result<()> {
-        let (mut batch, mut numbers) = (Vec::new(), Vec::new());
+        let (mut batch, mut numbers, mut discarded) = (Vec::new(), Vec::new(), Vec::new());
         loop {
             let first = match queue.recv_timeout(IDLE) {
                 Ok(appends) => Some(appends),
                 Err(_) => log.settle().map(|()| queue.recv().ok())?,
             };
             let Some(first) = first.filter(|_| !self.has_failed()) else { return Ok(()) };
-            for (host, number, records) in first.into_iter().chain(queue.try_iter().flatten()) {
-                batch.push((host, records));
-                numbers.retain(|&(other, _)| other != host);
-                numbers.push((host, number));
+            for append in first.into_iter().chain(queue.try_iter().flatten()) {
+                match append {
+                    Append::Records(host, number, records) => {
+                        batch.push((host, records));
+                        numbers.retain(|&(other, _)| other != host);
+                        numbers.push((host, number));
+                    }
+                    Append::Discard(host) => {
+                        batch.push((host, vec![Record::Restart(Point::default())]));
+                        discarded.push(host);
+                    }
+                }
             }
             let needs_keeper = log.append(&batch)?;
             self.report(numbers.drain(..).map(|(host, number)| DiskEvent::Flushed(host, number)));
             batch.clear();
+            discarded.drain(..).for_each(|host| _ = bulk.send(Bulk::Discard(host)));
             if needs_keeper {
                 _ = chores.send(Chore::Look);
             }
@@ -167,6 +194,10 @@ impl Crew {
         for job in queue.iter().take_while(|_| !self.has_failed()) {
             let (host, snapshot) = match job {
                 Bulk::Snapshot(host, snapshot) => (host, *snapshot),
+                Bulk::Discard(host) => {
+                    _ = chores.send(Chore::Delete(host));
+                    continue;
+                }
                 Bulk::Dormant(bundle) => {
                     dormitory.shelve(&bundle)?;
                     continue;
@@ -185,7 +216,12 @@ impl Crew {
         Ok(())
     }
 
-    fn keep(&self, mut keeper: Keeper, queue: Receiver<Chore>) -> Result<()> {
+    fn keep(
+        &self,
+        mut keeper: Keeper,
+        queue: Receiver<Chore>,
+        log: Weak<Sender<Vec<Append>>>,
+    ) -> Result<()> {
         while !self.has_failed() {
             keeper.tidy()?;
             self.report(keeper.wishes(REMIND).into_iter().map(DiskEvent::WantSnapshot));
@@ -196,13 +232,21 @@ impl Crew {
                 Err(RecvTimeoutError::Disconnected) if self.has_failed() => break,
                 Err(RecvTimeoutError::Disconnected) => return keeper.close(),
             };
-            let maps =
-                [first].into_iter().chain(queue.try_iter()).filter_map(|chore| match chore {
-                    Chore::Map(map) => Some(map),
-                    Chore::Look => None,
-                });
-            if let Some(map) = maps.last() {
-                self.shelf.save(MAP, &map)?;
+            let (mut newest, mut discards) = (None, Vec::new());
+            for chore in [first].into_iter().chain(queue.try_iter()) {
+                match chore {
+                    Chore::Look => {}
+                    Chore::Map(map) => newest = Some(map),
+                    Chore::Discard(host) => discards.push(Append::Discard(host)),
+                    Chore::Delete(host) => {
+                        keeper.discard(host)?;
+                        self.report([DiskEvent::Discarded(host)]);
+                    }
+                }
+            }
+            newest.map_or(Ok(()), |map| self.shelf.save(MAP, &map))?;
+            if let Some(log) = log.upgrade().filter(|_| !discards.is_empty()) {
+                _ = log.send(discards);
             }
         }
         Ok(())

@@ -40,6 +40,35 @@ pub enum Edit {
     Wake(Vec<VarId>),
     /// Deletes these, whether live or dormant.
     Free(Vec<VarId>),
+    /// Alone in its entry, and in force as soon as that is in a copy's log.
+    Roster(Box<Roster>),
+}
+
+/// The members of a host's Raft group.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roster {
+    /// The entry that holds it. The default, for a host that has never moved.
+    pub at: Point,
+    /// The [`Move::order`] that it is a step of.
+    pub order: u64,
+    /// Best leader first.
+    pub voters: Vec<NodeId>,
+    /// They are sent the log, and count for nothing yet.
+    pub learners: Vec<NodeId>,
+}
+
+impl Roster {
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.voters.iter().chain(&self.learners).copied()
+    }
+
+    pub fn names(&self, node: NodeId) -> bool {
+        self.nodes().any(|named| named == node)
+    }
+
+    pub fn is_exactly(&self, voters: &[NodeId]) -> bool {
+        self.voters == voters && self.learners.is_empty()
+    }
 }
 
 /// What a host remembers of a transaction.

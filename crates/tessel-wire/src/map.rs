@@ -1,30 +1,65 @@
 //! Who is in the cluster, and where each host's copies are.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use crate::log::Point;
 use crate::{ClusterId, HostId, Key, NodeId, VarId};
 
 /// The directory's one value. It changes by ordinary transactions, and nodes pass it on.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMap {
     pub cluster: ClusterId,
     /// One more with every change.
     pub epoch: u64,
     pub members: BTreeMap<NodeId, Member>,
-    /// Each host's copies. The first is its home.
+    /// Where each host's copies were when they last stopped moving. The first is its home.
     pub hosts: BTreeMap<HostId, Vec<NodeId>>,
     /// The hosts whose root arrays hold the names. Fixed when the cluster is founded.
     pub name_hosts: Vec<HostId>,
+    /// The moves that are under way.
+    pub moves: BTreeMap<HostId, Move>,
+    /// For each host that has moved, the entry in its log that made `hosts` true.
+    pub arrivals: BTreeMap<HostId, Point>,
+    /// What operators have said of members.
+    pub standings: BTreeMap<NodeId, Standing>,
+    /// The members that have long been silent.
+    pub absent: BTreeSet<NodeId>,
+    /// The homes of hosts whose own node was replaced.
+    pub heirs: BTreeMap<HostId, NodeId>,
 }
 
+/// An order for a host's leader to take its copies elsewhere. A later one replaces it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Move {
+    /// The epoch that it was given in.
+    pub order: u64,
+    /// The home comes first.
+    pub to: Vec<NodeId>,
+    /// Every node in this order or in those that it replaced. Any of them may have a vote by now.
+    pub visited: BTreeSet<NodeId>,
+}
+
+/// Why a member is to lead nothing and hold nothing. Each says more than the one before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Standing {
+    /// For a while.
+    Drained,
+    /// It is dropped from the map once its copies have moved.
+    Leaving,
+    /// The same, and no one listens to it meanwhile.
+    Gone,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
     /// `host:port`, or nothing for a lone program that does not listen.
     pub address: String,
     /// The same for nodes that fail together.
     pub machine: String,
+    /// The same for machines that may fail together, or empty.
+    pub zone: String,
     /// Whether it may be given mirrors of other hosts.
     pub permanent: bool,
     /// Drawn at random by the node, so that it can tell whether its joining went through.
@@ -44,8 +79,46 @@ impl ClusterMap {
     /// Where the directory keeps it, encoded. The value is empty until the first change.
     pub const KEY: Key = VarId::root(HostId::DIRECTORY).head();
 
-    /// The hosts that `node` has a copy of.
+    /// The hosts that `node` has a copy of, or is to get one of.
     pub fn copies_on(&self, node: NodeId) -> impl Iterator<Item = HostId> {
-        self.hosts.iter().filter(move |(_, copies)| copies.contains(&node)).map(|(&host, _)| host)
+        self.hosts.keys().copied().filter(move |&host| self.holders(host).any(|it| it == node))
+    }
+
+    /// Every node that may have a copy of `host`, once each.
+    pub fn holders(&self, host: HostId) -> impl Iterator<Item = NodeId> {
+        let settled = self.hosts.get(&host).map_or(&[][..], Vec::as_slice);
+        let visited = self.moves.get(&host).into_iter().flat_map(|under_way| &under_way.visited);
+        settled.iter().chain(visited.filter(|node| !settled.contains(node))).copied()
+    }
+
+    /// Where the copies of `host`, which must be in the map, should be. The first should lead.
+    pub fn wanted(&self, host: HostId) -> &[NodeId] {
+        self.moves.get(&host).map_or_else(|| &self.hosts[&host], |under_way| &under_way.to)
+    }
+
+    /// The member that `host` belongs on whenever it is active, if there is one.
+    pub fn home(&self, host: HostId) -> Option<NodeId> {
+        let home = self.heirs.get(&host).copied().unwrap_or(NodeId(host.0));
+        self.members.contains_key(&home).then_some(home)
+    }
+
+    /// Whether `node` is a member that is neither absent, drained nor leaving.
+    pub fn is_active(&self, node: NodeId) -> bool {
+        self.members.contains_key(&node)
+            && !self.standings.contains_key(&node)
+            && !self.absent.contains(&node)
+    }
+
+    pub fn is_leaving(&self, node: NodeId) -> bool {
+        self.standings.get(&node) >= Some(&Standing::Leaving)
+    }
+
+    /// Whether `node` has been removed or declared gone. That is for ever: its host keeps its number
+    /// from being used again.
+    pub fn has_dismissed(&self, node: NodeId) -> bool {
+        match self.members.contains_key(&node) {
+            true => self.standings.get(&node) == Some(&Standing::Gone),
+            false => self.hosts.contains_key(&HostId(node.0)),
+        }
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::host::{FromHost, ToHost};
+use crate::log::Roster;
 use crate::{ClusterMap, HostId, TxId, reclaim, replica};
 
 /// May be lost, delayed or reordered, but is never delivered twice.
@@ -19,4 +20,8 @@ pub enum PeerMessage {
     /// The sender cannot reach all these participants, so will the receiver find out the outcome?
     Recover(TxId, Vec<HostId>),
     Reclaim(reclaim::Message),
+    /// From the directory's leader. Gets `Present`.
+    RollCall,
+    /// The epoch of the sender's map, and the rosters by which its hosts have finished moving.
+    Present(u64, Vec<(HostId, Roster)>),
 }

@@ -2,22 +2,50 @@
 //!
 //! Raft's messages travel as these types, so its protobuf parser never sees the network.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::Term;
-use crate::log::{Entry, Point};
+use crate::log::{Entry, Point, Roster};
+use crate::{NodeId, Term};
 
 /// One run of a copy, from a start to a crash. Drawn at random, since the disk may be an old one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Life(#[serde(with = "postcard::fixint::le")] pub u64);
+
+/// Who a host's copies are, as far as one of them knows.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Company {
+    /// The newest roster known to be committed.
+    pub since: Point,
+    /// Those that it names, and those that any later one does.
+    pub nodes: BTreeSet<NodeId>,
+}
+
+impl Company {
+    /// Adds what another knows.
+    pub fn merge(&mut self, other: Self) {
+        if other.since > self.since {
+            *self = other;
+        } else if other.since == self.since {
+            self.nodes.extend(other.nodes);
+        }
+    }
+}
+
+impl From<&Roster> for Company {
+    fn from(committed: &Roster) -> Self {
+        Self { since: committed.at, nodes: committed.nodes().collect() }
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message {
     /// Asks for the other's term and the end of its log. Always answered.
     Ask { life: Life, question: u64 },
     /// `end` counts unflushed entries too.
-    Answer { life: Life, question: u64, term: Term, end: Point },
+    Answer { life: Life, question: u64, term: Term, end: Point, company: Company },
     /// Means something only between the two lives that `link` was made from.
     Linked {
         #[serde(with = "postcard::fixint::le")]
@@ -58,7 +86,7 @@ pub enum Body {
         binding: bool,
         granted: bool,
     },
-    /// A stand-in tells the home to call an election now.
+    /// The leader tells its heir to call an election now.
     TakeOver,
     /// The leader has stepped down, because it hears no one or its disk is stuck.
     Resign,
@@ -76,6 +104,8 @@ pub enum Body {
         stream: u64,
         chunks: u64,
     },
+    /// The sender is about to stop, and will not take the lead.
+    Retiring,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -57,6 +57,8 @@ pub struct ReplicaStatus {
     pub leader: Option<NodeId>,
     pub last_index: u64,
     pub applied_index: u64,
+    /// By the last roster in its log.
+    pub voters: Vec<NodeId>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -109,6 +109,6 @@ pub use open::NodeOptions;
 pub use rmpv::Value as Dynamic;
 pub use tessel_tls::{FolderError, use_identity};
 pub use tessel_wire::worker::Reason;
-pub use tessel_wire::{ClusterId, ClusterMap, HostId, NodeId, status};
+pub use tessel_wire::{ClusterId, ClusterMap, HostId, NodeId, Standing, status};
 pub use tx::Tx;
 pub use value::readdress;

@@ -3,6 +3,7 @@
 //! It succeeds whenever a node answers, however unwell the cluster is: that is when it is needed.
 
 mod problems;
+pub mod under_way;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -11,7 +12,7 @@ use anyhow::Result;
 use serde_json::{Value, json};
 use tessel_launch::Survey;
 use tessel_wire::status::Role;
-use tessel_wire::{HostId, NodeId};
+use tessel_wire::{HostId, NodeId, Standing};
 
 use crate::client::Client;
 use crate::output::{counted, listed, say, table};
@@ -32,7 +33,9 @@ impl Status {
 
 fn print_words(survey: &Survey) -> io::Result<()> {
     let problems = problems::find(survey);
+    let under_way = under_way::find(survey);
     let verdict = match (survey.is_served(), problems.is_empty()) {
+        (true, true) if !survey.map.moves.is_empty() => "serves every host, and is moving copies",
         (true, true) => "is healthy",
         (true, false) => "serves every host, but needs attention",
         (false, _) => "is not serving every host",
@@ -55,7 +58,11 @@ fn print_words(survey: &Survey) -> io::Result<()> {
     table(
         [heading].into_iter().chain(survey.map.hosts.keys().map(|&host| host_row(survey, host))),
     )?;
-    problems.iter().chain(&unheard(survey)).try_for_each(|line| say(format_args!("\n{line}")))
+    problems
+        .iter()
+        .chain(&under_way)
+        .chain(&unheard(survey))
+        .try_for_each(|line| say(format_args!("\n{line}")))
 }
 
 /// A paused worker is no fault of the cluster's, so these are not problems.
@@ -76,19 +83,20 @@ fn unheard(survey: &Survey) -> Vec<String> {
 
 fn node_row(survey: &Survey, node: NodeId) -> String {
     let address = &survey.map.members[&node].address;
+    let standing = standing(survey, node).map_or(String::new(), |it| format!(", {it}"));
     match survey.report(node).map(|report| &report.gateway) {
         Some(gateway) => format!(
-            "{node}\t{address}\tup\t{}\t{}\t{}\t{}",
+            "{node}\t{address}\tup{standing}\t{}\t{}\t{}\t{}",
             gateway.workers, gateway.parked, gateway.commits, gateway.conflicts
         ),
-        None => format!("{node}\t{address}\tdown\t-\t-\t-\t-"),
+        None => format!("{node}\t{address}\tdown{standing}\t-\t-\t-\t-"),
     }
 }
 
 fn host_row(survey: &Survey, host: HostId) -> String {
     let suffix = if host == HostId::DIRECTORY { " (directory)" } else { "" };
     let leader = listed("node", survey.leader(host));
-    let copies = survey.map.hosts[&host].iter().map(|&node| match role(survey, host, node) {
+    let copies = survey.map.holders(host).map(|node| match role(survey, host, node) {
         Some(Role::Waiting(on)) => format!("{node} waiting for {}", listed("node", on)),
         role => format!("{node} {}", role_name(role)),
     });
@@ -101,7 +109,7 @@ fn to_json(survey: &Survey) -> Value {
     let problems = problems::find(survey);
     json!({
         "cluster": survey.map.cluster.to_string(),
-        "healthy": problems.is_empty(),
+        "healthy": problems.is_empty() && survey.map.moves.is_empty(),
         "served": survey.is_served(),
         "live_variables": survey.live_variables(),
         "dormant_variables": survey.dormant_variables(),
@@ -113,6 +121,7 @@ fn to_json(survey: &Survey) -> Value {
             "unheard_workers": progress.unheard.iter().map(holder_json).collect::<Value>(),
         })),
         "problems": problems,
+        "under_way": under_way::find(survey),
         "nodes": survey.nodes.keys().map(|&node| node_json(survey, node)).collect::<Value>(),
         "hosts": survey.map.hosts.keys().map(|&host| host_json(survey, host)).collect::<Value>(),
     })
@@ -124,6 +133,8 @@ fn node_json(survey: &Survey, node: NodeId) -> Value {
         "node": node,
         "address": member.address,
         "machine": member.machine,
+        "zone": member.zone,
+        "standing": standing(survey, node),
         "up": report.is_ok(),
         "error": report.err(),
         "gateway": report.ok().map(|report| &report.gateway),
@@ -132,7 +143,7 @@ fn node_json(survey: &Survey, node: NodeId) -> Value {
 
 fn host_json(survey: &Survey, host: HostId) -> Value {
     let nodes = &survey.map.hosts[&host];
-    let copies = nodes.iter().map(|&node| {
+    let copies = survey.map.holders(host).map(|node| {
         let (copy, role) = (survey.copy(host, node), role(survey, host, node));
         json!({
             "node": node,
@@ -147,11 +158,20 @@ fn host_json(survey: &Survey, host: HostId) -> Value {
     json!({
         "host": host,
         "home": nodes[0],
+        "moving_to": survey.map.moves.get(&host).map(|under_way| &under_way.to),
         "leader": survey.leader(host),
         "variables": survey.variables(host),
         "dormant": survey.dormant(host),
         "undecided": undecided(survey, host),
         "copies": copies.collect::<Value>(),
+    })
+}
+
+fn standing(survey: &Survey, node: NodeId) -> Option<&'static str> {
+    survey.map.standings.get(&node).map(|standing| match standing {
+        Standing::Drained => "drained",
+        Standing::Leaving => "leaving",
+        Standing::Gone => "gone",
     })
 }
 

@@ -10,7 +10,8 @@ use crate::output::listed;
 
 /// Empty if the cluster is healthy.
 pub fn find(survey: &Survey) -> Vec<String> {
-    let silent = survey.nodes.iter().filter_map(|(&node, report)| {
+    let missed = survey.nodes.iter().filter(|(node, _)| !is_excused(survey, **node));
+    let silent = missed.filter_map(|(&node, report)| {
         report.as_ref().err().map(|why| silent_node(survey, node, why))
     });
     let returning = survey.nodes.keys().flat_map(|&node| returning_copies(survey, node));
@@ -18,9 +19,21 @@ pub fn find(survey: &Survey) -> Vec<String> {
     silent.chain(returning).chain(hosts).collect()
 }
 
+/// Whether no one expects `node` to be running.
+fn is_excused(survey: &Survey, node: NodeId) -> bool {
+    survey.map.standings.contains_key(&node) && survey.map.copies_on(node).next().is_none()
+}
+
 fn silent_node(survey: &Survey, node: NodeId, why: &str) -> String {
     let map = &survey.map;
-    let folder = if map.copies_on(node).all(|host| map.hosts[&host].len() > 1) {
+    if map.has_dismissed(node) {
+        return format!("Node {node} is gone, and its copies are yet to be rebuilt.");
+    }
+    let folder = if map.copies_on(node).next().is_none() {
+        &format!(
+            "Its copies were rebuilt elsewhere. If it is gone for good, run `tessel remove {node}`."
+        )
+    } else if map.copies_on(node).all(|host| map.hosts[&host] != [node]) {
         "If its folder is lost, start it on an empty one with --peers, and it will be refilled."
     } else {
         "Its folder holds the only copy of its variables."
@@ -35,7 +48,11 @@ fn silent_node(survey: &Survey, node: NodeId, why: &str) -> String {
 fn returning_copies(survey: &Survey, node: NodeId) -> Vec<String> {
     let mut waiting = BTreeMap::<NodeId, Vec<HostId>>::new();
     let mut behind = Vec::new();
-    for copy in survey.report(node).iter().flat_map(|report| &report.copies) {
+    let copies = survey.report(node).into_iter().flat_map(|report| &report.copies);
+    // A newcomer is expected to lag.
+    for copy in
+        copies.filter(|it| survey.map.hosts.get(&it.host).is_some_and(|all| all.contains(&node)))
+    {
         match &copy.replica.role {
             Role::Waiting(on) => {
                 on.iter().for_each(|&other| waiting.entry(other).or_default().push(copy.host));
@@ -67,7 +84,7 @@ fn host_trouble(survey: &Survey, host: HostId) -> Option<String> {
     let copies = &survey.map.hosts[&host];
     let home = copies[0];
     match survey.leader(host) {
-        Some(leader) if leader == home => None,
+        Some(leader) if leader == home || survey.map.moves.contains_key(&host) => None,
         Some(leader) => Some(format!(
             "Node {leader} stands in for node {home} as the leader of host {host}, and will hand \
              back by itself."

@@ -33,6 +33,7 @@ struct Clerk {
     bins: Arc<[TVar<i64>]>,
     tallies: [TVar<i64>; 2],
     acknowledged: AtomicU64,
+    failed: AtomicU64,
 }
 
 impl Ledger {
@@ -55,6 +56,7 @@ impl Ledger {
                 bins: ledger.bins.clone(),
                 tallies,
                 acknowledged: 0.into(),
+                failed: 0.into(),
             });
             let worker =
                 Tessel::connect(addresses[number % addresses.len()].as_str()).await.unwrap();
@@ -98,6 +100,11 @@ impl Ledger {
                 (clerk.acknowledged() >= before + 10).then_some(())
             });
         }
+    }
+
+    /// How many calls have ended in an error so far.
+    pub fn failures(&self) -> u64 {
+        self.clerks.iter().map(|(clerk, _)| clerk.failed.load(Ordering::Relaxed)).sum()
     }
 
     /// Cancels the clerks' calls, wherever they have got to.
@@ -152,7 +159,10 @@ impl Clerk {
                 Err(Failure::InDoubt(doubt)) => return Some(doubt),
                 Err(Failure::NotApplied(
                     Error::Unreachable(_) | Error::Disconnected | Error::Cancelled,
-                )) => tokio::time::sleep(Duration::from_millis(10)).await,
+                )) => {
+                    self.failed.fetch_add(1, Ordering::Relaxed);
+                    tokio::time::sleep(Duration::from_millis(10)).await;
+                }
                 Err(error) => panic!("clerk {}: {error}", self.number),
             }
         }

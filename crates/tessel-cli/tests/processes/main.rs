@@ -4,6 +4,7 @@ mod backup;
 mod bad_input;
 mod commands;
 mod ledger;
+mod membership;
 mod outcomes;
 mod raw;
 mod recovery;

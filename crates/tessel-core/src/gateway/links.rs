@@ -103,6 +103,7 @@ pub struct Links {
     wanted: BTreeSet<HostId>,
     /// Whether some route is counting its leader's silence, which a sweep must stop.
     awaiting: bool,
+    members_asked: usize,
     last_id: RequestId,
     swept: Time,
     events: VecDeque<Event>,
@@ -113,7 +114,18 @@ impl Links {
     pub fn new(map: Arc<ClusterMap>, seed: u64) -> Self {
         let (routes, pending, wanted, events, out) = Default::default();
         let last_id = RequestId(seed >> 8);
-        Self { map, routes, pending, wanted, awaiting: false, last_id, swept: Time(0), events, out }
+        Self {
+            map,
+            routes,
+            pending,
+            wanted,
+            awaiting: false,
+            members_asked: seed as u16 as usize,
+            last_id,
+            swept: Time(0),
+            events,
+            out,
+        }
     }
 
     /// Sends a request, and keeps at it until it is answered or cancelled.
@@ -132,6 +144,16 @@ impl Links {
         self.last_id
     }
 
+    /// A host is not looked for where it no longer has a copy: that node may never answer again.
+    pub fn set_map(&mut self, map: Arc<ClusterMap>) {
+        for (&host, route) in &mut self.routes {
+            if route.leader.take_if(|leader| !map.holders(host).any(|it| it == *leader)).is_some() {
+                self.wanted.insert(host);
+            }
+        }
+        self.map = map;
+    }
+
     pub fn cancel(&mut self, id: RequestId) {
         self.pending.remove(&id);
     }
@@ -145,8 +167,8 @@ impl Links {
 
     /// Sends `message` once to each node that has a copy of `host`.
     pub fn tell_copies(&mut self, host: HostId, message: PeerMessage) {
-        let copy = |&to| Outgoing { to, message: message.clone(), urgent: true };
-        self.out.extend(self.map.hosts.get(&host).into_iter().flatten().map(copy));
+        let copy = |to| Outgoing { to, message: message.clone(), urgent: true };
+        self.out.extend(self.map.holders(host).map(copy));
     }
 
     /// Asks whether `node` leads `host`.
@@ -314,12 +336,17 @@ impl Links {
             return;
         }
         let map = self.map.clone();
-        for &copy in map.hosts.get(&host).into_iter().flatten() {
+        for copy in map.holders(host) {
             self.post(copy, host, RequestId::default(), Request::Probe);
         }
         // It may have joined, or moved, since this node last heard.
         if !map.hosts.contains_key(&host) || self.route(host).is_long_silent(now) {
             self.tell_copies(HostId::DIRECTORY, PeerMessage::Epoch(map.epoch));
+            // So may the directory. Each probe tries another member too.
+            self.members_asked += 1;
+            let place = self.members_asked % map.members.len().max(1);
+            let ask = |&to| Outgoing { to, message: PeerMessage::Epoch(map.epoch), urgent: true };
+            self.out.extend(map.members.keys().nth(place).map(ask));
         }
     }
 

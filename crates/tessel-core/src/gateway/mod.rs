@@ -124,7 +124,7 @@ impl Gateway {
 
     /// Goes by a newer map from now on.
     pub fn set_map(&mut self, map: Arc<ClusterMap>) {
-        self.links.map = map;
+        self.links.set_map(map);
     }
 
     /// Welcomes a worker.
@@ -133,8 +133,9 @@ impl Gateway {
         self.conns.insert(conn, Conn { role, heard: now, answered, ..Conn::default() });
         let map = self.map();
         let after = map.members.range(NodeId(self.node.0 + 1)..);
-        let others = after.chain(map.members.range(..self.node)).map(|(_, member)| member);
-        let fallbacks = others.filter(|member| member.permanent).take(FALLBACKS);
+        let others = after.chain(map.members.range(..self.node));
+        let staying = others.filter(|(node, member)| member.permanent && !map.is_leaving(**node));
+        let fallbacks = staying.map(|(_, member)| member).take(FALLBACKS);
         let welcome = Welcome {
             cluster: map.cluster,
             node: self.node,
@@ -284,6 +285,12 @@ impl Gateway {
     /// Queues a message for a worker.
     pub fn respond(&mut self, conn: ConnId, id: RequestId, response: Response, now: Time) {
         self.responses.push((conn, ToWorker { id, clock: self.clock.read(now), response }));
+    }
+
+    /// Whether every commit that it was given has been answered, decided and released.
+    pub fn is_quiet(&self) -> bool {
+        let mut open = self.conns.values().flat_map(|conn| conn.open.values());
+        self.rounds.is_empty() && !open.any(|open| matches!(open, Open::Commit(_)))
     }
 
     /// A report for an operator.

@@ -76,6 +76,10 @@ impl Rounds {
         self.rounds.len()
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.rounds.is_empty() && self.forgettable.is_empty()
+    }
+
     pub fn next_timer(&self) -> Time {
         let recheck = (!self.held.is_empty()).then(|| self.rechecked + RECHECK_HELD);
         let tidy = !self.forgettable.is_empty() || !self.decided.is_empty();

@@ -34,7 +34,7 @@ use std::collections::BTreeMap;
 use rustc_hash::FxHashMap;
 use tessel_wire::host::{FromHost, Reply, Request, ToHost};
 use tessel_wire::status::LeaderStatus;
-use tessel_wire::{HostId, NodeId, RequestId, Term, TxId, VarId};
+use tessel_wire::{ClusterMap, HostId, NodeId, RequestId, Term, TxId, VarId};
 
 use self::clock::HostClock;
 use self::escrow::History;
@@ -206,6 +206,11 @@ impl Leader {
             let send = if reply == Reply::Done { Output::SendLater } else { Output::Send };
             out.push(send(asker.node, FromHost { host, id: asker.id, term, clock, reply }));
         }
+    }
+
+    /// Stops telling the nodes that `map` has dismissed of changes.
+    pub fn drop_dismissed(&mut self, map: &ClusterMap, step: &mut Step) {
+        self.watches.drop_readers(|node| map.has_dismissed(node), step);
     }
 
     /// Starts a round of the lead check, if a reply is waiting for one.

@@ -117,6 +117,20 @@ impl Watches {
         }
     }
 
+    /// Forgets the readers that will never hear anything again.
+    pub fn drop_readers(&mut self, is_gone: impl Fn(NodeId) -> bool, step: &mut Step) {
+        for node in self.readers.keys().copied().filter(|&it| is_gone(it)).collect::<Vec<_>>() {
+            let watches =
+                self.watchers.iter().flat_map(|(&key, all)| all.iter().map(move |&it| (key, it)));
+            let its = watches.chain(self.offers.all()).filter(|(_, asker)| asker.node == node);
+            self.withdraw(node, its.map(|(key, asker)| (key, asker.id)).collect(), step.now);
+            self.for_disk.retain(|(_, to, _)| *to != node);
+            self.unheard.retain(|(to, _), _| *to != node);
+            self.readers.remove(&node);
+            step.overlay.edit(Edit::Reader(node, false));
+        }
+    }
+
     /// Passes on the items that the nodes they were offered to have not borrowed.
     pub fn offer_again(&mut self, lines: &Lines, step: &Step) {
         while let Some(key) = self.offers.next_review(step.now) {

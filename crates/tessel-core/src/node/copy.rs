@@ -6,7 +6,7 @@ use tessel_wire::backup::{Order, Report};
 use tessel_wire::host::{Reply, ToHost};
 use tessel_wire::log::Outcome;
 use tessel_wire::status::CopyStatus;
-use tessel_wire::{HostId, NodeId};
+use tessel_wire::{ClusterMap, HostId, NodeId};
 
 use super::{ConnId, Effect, bounce};
 use crate::Time;
@@ -27,6 +27,8 @@ pub struct HostCopy {
     pub images: Images,
     /// The last round of the lead check. The numbers go on from one leader to the next.
     round: u64,
+    /// The epoch of the last map that this leader was shown.
+    epoch: u64,
     shrink_at: Time,
 }
 
@@ -38,6 +40,7 @@ impl HostCopy {
             leader: None,
             images: Images::default(),
             round: 0,
+            epoch: 0,
             shrink_at: Time::NEVER,
         }
     }
@@ -75,12 +78,15 @@ impl HostCopy {
         self.images.obey(conn, (self.host, order), self.leader.as_mut(), &step)
     }
 
-    pub fn poll_leader(&mut self, now: Time, out: &mut Vec<Output>) {
+    pub fn poll_leader(&mut self, map: &ClusterMap, now: Time, out: &mut Vec<Output>) {
         self.follow_lead(now, out);
         let Some(leader) = &mut self.leader else { return };
         let (lead, checked) = (self.replica.lead(), self.replica.checked());
         let mut step = Step { overlay: self.replica.overlay_mut(), now };
         if let Lead::Serving(_) = lead {
+            if std::mem::replace(&mut self.epoch, map.epoch) != map.epoch {
+                leader.drop_dismissed(map, &mut step);
+            }
             leader.poll(checked, &mut step, out);
         }
         leader.release(checked, &step, out);
@@ -148,6 +154,7 @@ impl HostCopy {
             deposed.depose(&step, out);
         }
         let (None, Lead::Serving(term)) = (&self.leader, lead) else { return false };
+        self.epoch = 0;
         self.leader = Some(Leader::new(self.host, term, self.round, &mut step));
         true
     }

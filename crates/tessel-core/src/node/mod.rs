@@ -5,9 +5,11 @@
 //! together thus shares one log entry, one flush and one packet.
 
 mod copy;
+mod membership;
 mod post;
+mod steward;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tessel_wire::backup;
@@ -17,16 +19,17 @@ use tessel_wire::peer::PeerMessage;
 use tessel_wire::reclaim::Holder;
 use tessel_wire::status::NodeStatus;
 use tessel_wire::worker::{FromWorker, Request, Response, ToWorker};
-use tessel_wire::{Cell, ClusterMap, Content, HostId, NodeId, Role, SessionId, Stamp, Term, frame};
+use tessel_wire::{ClusterMap, HostId, NodeId, Role, SessionId, Stamp, Term};
 
 pub(crate) use self::copy::HostCopy;
 use self::post::Post;
+use self::steward::Steward;
 use crate::Time;
 use crate::disk::{DiskEvent, DiskJob, Stored};
 use crate::gateway::{Gateway, Outgoing};
 use crate::host::Output;
 use crate::reclaim::{self, Pace, Reclaimer, Site};
-use crate::replica::Replica;
+use crate::rules::Rule;
 use crate::state::Overlay;
 
 /// One connection from a worker. The driver never uses a number twice.
@@ -54,6 +57,8 @@ pub enum Input {
     Map(Arc<ClusterMap>),
     /// The process of an [`Effect::Suspect`] is certain not to exist any more.
     Dead(SessionId),
+    /// The node is about to be stopped, and should hand over. See [`Node::has_retired`].
+    Retire,
 }
 
 /// Something for the driver to do.
@@ -76,6 +81,11 @@ pub struct Node {
     gateway: Gateway,
     copies: BTreeMap<HostId, HostCopy>,
     reclaimer: Reclaimer,
+    /// Copies whose files are being deleted. None starts again until that is done.
+    discarding: BTreeSet<HostId>,
+    /// While this node leads the directory.
+    steward: Option<Steward>,
+    retiring: bool,
     post: Post,
     /// The version of the map that was last read from a copy of the directory here.
     directory_version: Stamp,
@@ -97,12 +107,15 @@ impl Node {
             gateway,
             copies,
             reclaimer,
+            discarding: BTreeSet::new(),
+            steward: None,
+            retiring: false,
             post,
             directory_version,
             from_leaders,
             from_gateway,
         };
-        node.start_copies(stored, now);
+        node.start_stored(stored, now);
         node
     }
 
@@ -124,6 +137,11 @@ impl Node {
                 self.copies.values_mut().for_each(|copy| copy.images.drop_for(conn));
             }
             Input::PeerLinked(peer) => self.post.send(peer, PeerMessage::Epoch(self.map().epoch)),
+            Input::Peer(from, message)
+                if self.map().has_dismissed(from) && Rule::DismissedAreIgnored.kept() =>
+            {
+                self.turn_away(from, &message)
+            }
             Input::Peer(from, message) => {
                 self.reclaimer.note_contact(from);
                 self.handle_peer(from, message, now);
@@ -133,10 +151,16 @@ impl Node {
                 self.gateway.handle_peer_lost(peer, now);
                 self.copies.values_mut().for_each(|copy| copy.replica.handle_peer_lost(peer, now));
             }
-            Input::Disk(event) => {
-                let (DiskEvent::Flushed(host, _)
+            Input::Retire => self.retire(),
+            Input::Disk(DiskEvent::Discarded(host)) => {
+                self.discarding.remove(&host);
+                self.match_copies(now);
+            }
+            Input::Disk(
+                event @ (DiskEvent::Flushed(host, _)
                 | DiskEvent::Saved(host, _)
-                | DiskEvent::WantSnapshot(host)) = event;
+                | DiskEvent::WantSnapshot(host)),
+            ) => {
                 if let Some(copy) = self.copies.get_mut(&host) {
                     copy.replica.handle_disk(event, now);
                 }
@@ -153,11 +177,14 @@ impl Node {
     /// Runs the timers that are due, and appends all that there is to do to `effects`.
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) {
         let first = effects.len();
+        self.poll_steward(now);
         let mut site = Site { gateway: &mut self.gateway, copies: &mut self.copies, now };
         self.reclaimer.poll(&mut site, effects);
         // The gateway and the leaders here finish talking before the edits are cut into an entry.
         loop {
-            self.copies.values_mut().for_each(|copy| copy.poll_leader(now, &mut self.from_leaders));
+            self.copies
+                .values_mut()
+                .for_each(|copy| copy.poll_leader(self.gateway.map(), now, &mut self.from_leaders));
             self.gateway.poll(now);
             if self.pass_on(now) {
                 continue;
@@ -178,8 +205,11 @@ impl Node {
 
     /// When to poll again, if no input comes first.
     pub fn next_timer(&self) -> Time {
-        let copies =
-            self.copies.values().map(HostCopy::next_timer).chain([self.reclaimer.next_timer()]);
+        let copies = self
+            .copies
+            .values()
+            .map(HostCopy::next_timer)
+            .chain([self.reclaimer.next_timer(), self.steward_timer()]);
         copies.fold(self.gateway.next_timer().min(self.post.next_timer()), Time::min)
     }
 
@@ -230,6 +260,8 @@ impl Node {
             Request::Override { host, gone } => {
                 self.copies.entry(host).and_modify(|copy| copy.replica.override_wait(gone, now));
             }
+            // Its worker will ask another node what became of it, and run it again.
+            Request::Commit { .. } if self.is_closed() => return,
             _ => return self.gateway.handle_worker(conn, message, now),
         }
         self.gateway.respond(conn, message.id, Response::Status(Box::new(self.status())), now);
@@ -241,13 +273,13 @@ impl Node {
             PeerMessage::FromHost(message) => self.gateway.handle_host(from, message, now),
             PeerMessage::Replica(host, message) => match self.copies.get_mut(&host) {
                 Some(copy) => copy.replica.handle_message(from, message, now),
-                // The sender's map may be newer, and place a copy here.
-                None => self.post.send(from, PeerMessage::Epoch(self.map().epoch)),
+                None => self.answer_for_no_copy(from, host, &message),
             },
-            PeerMessage::Epoch(epoch) if epoch < self.map().epoch => {
-                self.post.send(from, PeerMessage::Map(self.map().clone()));
+            PeerMessage::Epoch(epoch) => self.compare_epochs(from, epoch),
+            PeerMessage::RollCall => self.answer_roll_call(from),
+            PeerMessage::Present(epoch, arrivals) => {
+                self.handle_present(from, epoch, arrivals, now)
             }
-            PeerMessage::Epoch(_) => {}
             PeerMessage::Map(map) => self.adopt(map, now),
             PeerMessage::Recover(id, hosts) => self.gateway.recover(id, hosts, now),
             PeerMessage::Reclaim(message) => self.reclaimer.handle(from, message),
@@ -257,7 +289,10 @@ impl Node {
     fn handle_request(&mut self, from: NodeId, message: ToHost, now: Time) {
         match self.copies.get_mut(&message.host) {
             Some(copy) => copy.handle(from, message, now, &mut self.from_leaders),
-            None => self.from_leaders.push(bounce(from, &message, Term(0), Reply::NotLeader)),
+            None => {
+                self.from_leaders.push(bounce(from, &message, Term(0), Reply::NotLeader));
+                self.redirect(from);
+            }
         }
     }
 
@@ -288,42 +323,6 @@ impl Node {
         }
         self.from_gateway = messages;
         any_local
-    }
-
-    /// Other nodes turn to the directory's copies for the newest map, so those must not depend on
-    /// being told of it by whoever changed it.
-    fn follow_directory(&mut self, now: Time) {
-        let Some(overlay) = self.state(HostId::DIRECTORY) else { return };
-        if let Some(Cell { version, content: Content::Value(value) }) =
-            overlay.state().cell(ClusterMap::KEY).cloned()
-            && version != self.directory_version
-            && overlay.head() == overlay.durable()
-        {
-            self.directory_version = version;
-            if let Ok(map) = frame::decode(value.bytes()) {
-                self.adopt(Arc::new(map), now);
-            }
-        }
-    }
-
-    fn adopt(&mut self, map: Arc<ClusterMap>, now: Time) {
-        if map.cluster == self.map().cluster && map.epoch > self.map().epoch {
-            self.post.save(map.clone());
-            self.gateway.set_map(map);
-            self.start_copies(Stored::new(), now);
-        }
-    }
-
-    fn start_copies(&mut self, mut stored: Stored, now: Time) {
-        let map = self.map().clone();
-        for host in map.copies_on(self.id) {
-            self.copies.entry(host).or_insert_with(|| {
-                let (copies, stored) =
-                    (map.hosts[&host].clone(), stored.remove(&host).unwrap_or_default());
-                let seed = self.seed.wrapping_add(host.0.into());
-                HostCopy::new(host, Replica::start(host, self.id, copies, stored, seed, now))
-            });
-        }
     }
 }
 

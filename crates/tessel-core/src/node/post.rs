@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tessel_wire::peer::PeerMessage;
-use tessel_wire::{ClusterMap, NodeId};
+use tessel_wire::{ClusterMap, HostId, NodeId};
 
 use super::Effect;
 use crate::Time;
@@ -38,6 +38,10 @@ impl Post {
 
     pub fn save(&mut self, map: Arc<ClusterMap>) {
         self.map = Some(map);
+    }
+
+    pub fn discard(&mut self, host: HostId) {
+        self.ready.push(Effect::Disk(DiskJob::Discard(host)));
     }
 
     /// Adds what is ready to `effects`, of which those from `first` on are about to be carried out.

@@ -3,9 +3,11 @@
 //! Raft panics on input that no honest peer sends, so all of it is checked here first. The wire has
 //! no form for a proposal, so a mirror cannot forward one.
 
+use std::sync::LazyLock;
+
 use raft::eraftpb::{self, MessageType};
 use tessel_wire::frame::{self, FrameError};
-use tessel_wire::log::{Edit, Entry, Point};
+use tessel_wire::log::{Edit, Entry, Point, Roster};
 use tessel_wire::replica::{Body, Race};
 use tessel_wire::{NodeId, Term};
 
@@ -35,6 +37,9 @@ pub fn is_well_formed(term: Term, body: &Body) -> bool {
             is_real(*after)
                 && entries.iter().try_fold(*after, follow).is_some_and(is_real)
                 && entries.iter().all(|entry| edits(&entry.data).is_ok())
+                && entries.iter().all(|entry| {
+                    roster(entry).is_none_or(|it| it.at == entry.point && is_sound(&it))
+                })
         }
         Body::Mismatch { index, hint } => is_sane(*index) && is_sane(hint.index),
         Body::Canvass { end, .. } => is_real(*end),
@@ -47,6 +52,20 @@ pub fn is_well_formed(term: Term, body: &Body) -> bool {
 /// What an entry holds. A copy must never log one that it could not then apply.
 pub fn edits(data: &[u8]) -> Result<Vec<Edit>, FrameError> {
     if data.is_empty() { Ok(Vec::new()) } else { frame::decode(data) }
+}
+
+/// The roster that `entry` holds, if any. Only the first bytes of other entries are looked at.
+pub fn roster(entry: &Entry) -> Option<Roster> {
+    // The number of edits, and the kind of the first.
+    static OPENING: LazyLock<Vec<u8>> =
+        LazyLock::new(|| frame::encode(&vec![Edit::Roster(Box::default())])[..2].to_vec());
+    frame::decode(entry.data.strip_prefix(&OPENING[..])?).ok()
+}
+
+pub fn is_sound(roster: &Roster) -> bool {
+    !roster.voters.is_empty()
+        && !roster.names(NodeId(0))
+        && !roster.learners.iter().any(|learner| roster.voters.contains(learner))
 }
 
 pub fn entry_to_raft(Entry { point, data }: Entry) -> eraftpb::Entry {
@@ -102,6 +121,7 @@ pub fn to_raft(from: NodeId, to: NodeId, term: Term, body: Body) -> Option<eraft
         }
         Body::TakeOver => MessageType::MsgTimeoutNow,
         Body::Resign
+        | Body::Retiring
         | Body::Check { .. }
         | Body::Checked { .. }
         | Body::Chunk(_)

@@ -54,6 +54,9 @@ impl Replica {
         if self.leader().is_some() {
             self.lost_races = 0;
         }
+        if let Some(leader) = self.leader().filter(|_| self.retiring) {
+            self.tell(leader, Body::Retiring);
+        }
         // A candidate's requests leave only once its own vote is flushed.
         if self.raft.state != StateRole::Candidate || self.is_flushed() {
             self.raft.election_elapsed += 1;
@@ -103,9 +106,11 @@ impl Replica {
         }
     }
 
-    /// Raft requires a new leader's log to be flushed.
+    /// Raft requires a new leader's log to be flushed. A learner may stand too, without a vote of its
+    /// own: it may hold the end of the log, and then a restarted copy will back no one else.
     pub(super) fn may_stand(&self) -> bool {
         self.rejoin.may_back(self.end())
+            && self.roster().names(self.me)
             && !self.raft.store().is_blank()
             && !self.is_installing()
             && self.is_flushed()
@@ -129,8 +134,8 @@ impl Replica {
         }
     }
 
-    /// Zero for the home.
+    /// Zero for the home. It goes by the roster, which copies with equal logs agree on.
     fn rank(&self, node: NodeId) -> usize {
-        self.copies.iter().take_while(|&&copy| copy != node).count()
+        self.roster().nodes().take_while(|&copy| copy != node).count()
     }
 }

@@ -1,14 +1,16 @@
-//! A stand-in gives the lead back to the home, where the host's own workers are.
+//! Giving the lead away: back to the home, where the host's own workers are, or to any other copy
+//! when this one is about to stop or to be removed.
 //!
-//! It waits until the home has kept up for a moment, stops taking edits, lets the last ones settle,
-//! and tells the home to call an election. No edit is rolled back, so no transaction is left in
-//! doubt. If that takes too long it serves again, and waits twice as long before the next try.
+//! The leader waits until its heir has kept up for a moment, stops taking edits, lets the last ones
+//! settle, and tells the heir to call an election. No edit is rolled back, so no transaction is left
+//! in doubt. If that takes too long it serves again, and waits twice as long before the next try.
 
+use tessel_wire::NodeId;
 use tessel_wire::replica::Body;
 
 use super::Replica;
 
-/// How long the home must have kept up, at the first try.
+/// How long the heir must have kept up, at the first try.
 const STEADY_TICKS: u32 = 6;
 /// How long the first try may take. Each later one gets a tick more.
 const DRAIN_TICKS: u32 = 3;
@@ -18,18 +20,16 @@ const DOUBLINGS: u32 = 6;
 #[derive(Default)]
 pub struct HandBack {
     phase: Phase,
-    /// Spent draining, or else with the home keeping up.
+    /// Spent draining, or else with an heir keeping up.
     ticks: u32,
     failures: u32,
-    /// Where the log ended at the last tick.
-    last_end: u64,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Phase {
     #[default]
     Watching,
-    Draining,
+    Draining(NodeId),
     Offered,
 }
 
@@ -38,44 +38,65 @@ impl HandBack {
         self.phase != Phase::Watching
     }
 
-    fn tick(&mut self, home_keeps_up: bool) {
+    fn tick(&mut self, heir: Option<NodeId>, hurried: bool) {
         self.ticks += 1;
-        if self.is_draining() {
-            if self.ticks >= DRAIN_TICKS + self.failures {
+        let steady_ticks = if hurried { 1 } else { STEADY_TICKS << self.failures };
+        match heir {
+            _ if self.is_draining() && self.ticks >= DRAIN_TICKS + self.failures => {
                 (self.phase, self.ticks) = (Phase::Watching, 0);
                 self.failures = (self.failures + 1).min(DOUBLINGS);
             }
-        } else if !home_keeps_up {
-            self.ticks = 0;
-        } else if self.ticks >= STEADY_TICKS << self.failures {
-            (self.phase, self.ticks) = (Phase::Draining, 0);
+            _ if self.is_draining() => {}
+            None => self.ticks = 0,
+            Some(heir) if self.ticks >= steady_ticks => {
+                (self.phase, self.ticks) = (Phase::Draining(heir), 0);
+            }
+            Some(_) => {}
         }
     }
 }
 
 impl Replica {
+    /// The node is about to stop. From now on this copy gives the lead away, and declines it.
+    pub fn retire(&mut self) {
+        self.retiring = true;
+    }
+
+    /// Whether this copy leads, and some other could.
+    pub fn has_lead_to_give(&self) -> bool {
+        self.office.as_ref().is_some_and(|office| office.has_successor())
+    }
+
     pub(super) fn tick_hand_back(&mut self) {
-        let (home, end) = (self.copies[0], self.end().index);
-        let matched = self.progress(home).matched;
-        let Some(office) = self.office.as_mut().filter(|office| office.serving) else { return };
-        let Some(mirror) = office.mirrors.get(&home) else { return };
-        // Level with the log as of the last tick, or with what is committed if round trips are long.
-        let last_end = std::mem::replace(&mut office.hand_back.last_end, end);
-        let level = matched >= last_end.min(self.raft.raft_log.committed);
-        office.hand_back.tick(level && mirror.silent_ticks <= 2);
+        let heir = self.heir();
+        if let Some(office) = self.office.as_mut().filter(|office| office.serving) {
+            office.hand_back.tick(heir, self.retiring);
+        }
+    }
+
+    fn heir(&self) -> Option<NodeId> {
+        let (mirrors, wanted) = (&self.office.as_ref()?.mirrors, self.wanted());
+        let is_fit = |node: &NodeId| {
+            mirrors.get(node).is_some_and(|it| it.votes && it.is_level() && !it.retiring)
+        };
+        if self.retiring || !self.raft.promotable() {
+            wanted.iter().chain(&self.roster().voters).copied().find(is_fit)
+        } else if wanted.contains(&self.me) {
+            Some(wanted[0]).filter(is_fit)
+        } else {
+            wanted.iter().copied().find(is_fit)
+        }
     }
 
     pub(super) fn hand_over_if_drained(&mut self) {
-        if self.office.as_ref().is_none_or(|office| office.hand_back.phase != Phase::Draining) {
-            return;
-        }
-        let home = self.copies[0];
+        let phase = self.office.as_ref().map(|office| office.hand_back.phase);
+        let Some(Phase::Draining(heir)) = phase else { return };
         let drained = self.overlay.head() == self.overlay.durable()
             && self.checked() == self.wanted_round
-            && self.progress(home).matched == self.end().index;
+            && self.progress(heir).matched == self.end().index;
         if let Some(office) = self.office.as_mut().filter(|_| drained) {
             office.hand_back.phase = Phase::Offered;
-            self.tell(home, Body::TakeOver);
+            self.tell(heir, Body::TakeOver);
         }
     }
 }

@@ -7,13 +7,18 @@ use std::collections::VecDeque;
 use raft::eraftpb::{self, ConfState, HardState};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 use tessel_wire::NodeId;
-use tessel_wire::log::{Ballot, Entry, Point};
+use tessel_wire::log::{Ballot, Entry, Point, Roster};
+use tessel_wire::replica::Company;
 
 use super::codec;
 
 /// See the [module](self).
 pub struct Log {
-    voters: ConfState,
+    /// Raft is started and restored with this copy alone, and then told the roster.
+    alone: ConfState,
+    /// The newest roster that is known to be committed, and the one after it.
+    settled: Roster,
+    proposed: Option<Roster>,
     ballot_at_start: Ballot,
     base: Point,
     entries: VecDeque<Entry>,
@@ -30,9 +35,17 @@ fn weight(entry: &Entry) -> usize {
 }
 
 impl Log {
-    pub fn new(copies: &[NodeId], ballot: Ballot, base: Point, entries: Vec<Entry>) -> Self {
+    pub fn new(
+        me: NodeId,
+        roster: Roster,
+        ballot: Ballot,
+        base: Point,
+        entries: Vec<Entry>,
+    ) -> Self {
         let mut log = Self {
-            voters: ConfState::from((copies.iter().map(|&copy| codec::id(copy)), [])),
+            alone: ConfState::from(([codec::id(me)], [])),
+            settled: roster,
+            proposed: None,
             ballot_at_start: ballot,
             base,
             entries: VecDeque::new(),
@@ -69,6 +82,27 @@ impl Log {
         if index == self.base.index { self.base } else { self.entry(index).point }
     }
 
+    /// The roster in force.
+    pub fn roster(&self) -> &Roster {
+        self.proposed.as_ref().unwrap_or(&self.settled)
+    }
+
+    pub fn settled_roster(&self) -> &Roster {
+        &self.settled
+    }
+
+    pub fn company(&self) -> Company {
+        let mut company = Company::from(&self.settled);
+        company.nodes.extend(self.roster().nodes());
+        company
+    }
+
+    pub fn note_applied(&mut self, index: u64) {
+        if let Some(roster) = self.proposed.take_if(|roster| roster.at.index <= index) {
+            self.settled = roster;
+        }
+    }
+
     pub fn has_large_entry_after(&self, index: u64) -> bool {
         self.last_large > index
     }
@@ -81,6 +115,11 @@ impl Log {
             self.bytes += weight(entry);
             if entry.data.len() > LARGE_BYTES {
                 self.last_large = entry.point.index;
+            }
+            self.proposed.take_if(|roster| roster.at.index >= entry.point.index);
+            // A leader proposes a roster only once the one before is committed.
+            if let Some(before) = codec::roster(entry).and_then(|it| self.proposed.replace(it)) {
+                self.settled = before;
             }
             self.entries.push_back(entry.clone());
         }
@@ -97,8 +136,10 @@ impl Log {
     }
 
     /// Drops every entry, to go on from a snapshot at `base`.
-    pub fn restart(&mut self, base: Point) {
+    pub fn restart(&mut self, base: Point, roster: Option<&Roster>) {
         self.entries.clear();
+        self.proposed = None;
+        roster.inspect(|roster| self.settled.clone_from(roster));
         (self.base, self.bytes) = (base, 0);
     }
 
@@ -107,7 +148,7 @@ impl Log {
         let mut snapshot = eraftpb::Snapshot::default();
         let metadata = snapshot.mut_metadata();
         (metadata.term, metadata.index) = (point.term.0, point.index);
-        metadata.set_conf_state(self.voters.clone());
+        metadata.set_conf_state(self.alone.clone());
         snapshot
     }
 }
@@ -120,7 +161,7 @@ impl Storage for Log {
             commit: self.base.index,
             ..HardState::default()
         };
-        Ok(RaftState::new(hard_state, self.voters.clone()))
+        Ok(RaftState::new(hard_state, self.alone.clone()))
     }
 
     fn entries(

@@ -5,6 +5,7 @@
 //! - `peers` pins each message to one life of its sender and one of its receiver;
 //! - `rejoin` keeps a restarted copy, whose disk may be old, from doing harm;
 //! - `election` says when to stand, and `hand_back` when to give the lead to the home;
+//! - `roster` moves the copies to where the map wants them;
 //! - `office` proposes a leader's edits, and checks that it still leads;
 //! - `writer` logs and saves, and holds back whatever speaks for the disk until it is flushed;
 //! - `refill` streams a snapshot to a copy that the `log` in memory no longer reaches.
@@ -20,6 +21,7 @@ mod office;
 mod peers;
 mod refill;
 mod rejoin;
+mod roster;
 #[cfg(test)]
 mod tests;
 mod writer;
@@ -38,6 +40,7 @@ use self::office::Office;
 use self::peers::Peers;
 use self::refill::Incoming;
 use self::rejoin::Rejoin;
+pub use self::roster::Wish;
 use self::writer::Writer;
 use crate::Time;
 use crate::disk::{DiskEvent, StoredCopy};
@@ -77,8 +80,10 @@ const SIZES: Sizes =
 pub struct Replica {
     host: HostId,
     me: NodeId,
-    /// The home comes first.
-    copies: Vec<NodeId>,
+    wish: Wish,
+    /// The roster that Raft was last told of.
+    conformed: Option<Point>,
+    retiring: bool,
     sizes: Sizes,
     raft: Raft<Log>,
     overlay: Overlay,
@@ -97,40 +102,38 @@ pub struct Replica {
 }
 
 impl Replica {
-    /// Starts from what was on disk. `copies` are one or three, the home first. `seed` must be
-    /// drawn afresh at every start.
+    /// Starts from what was on disk. `seed` must be drawn afresh at every start.
     pub fn start(
         host: HostId,
         me: NodeId,
-        copies: Vec<NodeId>,
+        wish: Wish,
         stored: StoredCopy,
         seed: u64,
         now: Time,
     ) -> Self {
-        Self::start_with(SIZES, host, me, copies, stored, seed, now)
+        Self::start_with(SIZES, host, me, wish, stored, seed, now)
     }
 
     fn start_with(
         sizes: Sizes,
         host: HostId,
         me: NodeId,
-        copies: Vec<NodeId>,
+        wish: Wish,
         stored: StoredCopy,
         seed: u64,
         now: Time,
     ) -> Self {
-        assert!(matches!(copies.len(), 1 | 3) && copies.contains(&me), "{me} among {copies:?}");
-        let others = || copies.iter().copied().filter(|&copy| copy != me);
         let (base, state) =
             stored.snapshot.map(|saved| (saved.point, saved.state)).unwrap_or_default();
-        let log = Log::new(&copies, stored.ballot, base, stored.entries);
+        let roster = state.roster().unwrap_or(&wish.settled).clone();
+        let log = Log::new(me, roster, stored.ballot, base, stored.entries);
         let mut replica = Self {
             host,
             me,
             sizes,
             overlay: Overlay::new(state),
-            peers: Peers::new(seed, me, others()),
-            rejoin: Rejoin::new(others()),
+            peers: Peers::new(seed, me),
+            rejoin: Rejoin::new(me, log.company()),
             writer: Writer::new(stored.ballot, &log),
             raft: election::member(me, log, sizes),
             office: None,
@@ -139,29 +142,36 @@ impl Replica {
             wanted_round: 0,
             next_tick: now,
             outbox: Vec::new(),
-            copies,
+            wish: wish.clone(),
+            conformed: None,
+            retiring: false,
         };
-        replica.try_to_join();
+        replica.conform();
+        replica.set_wish(wish, now);
         replica
     }
 
     /// Takes in another copy's message. One that makes no sense is dropped.
-    pub fn handle_message(&mut self, from: NodeId, message: Message, _now: Time) {
-        if !self.peers.contains(from) {
+    pub fn handle_message(&mut self, from: NodeId, message: Message, now: Time) {
+        if from == self.me || from == NodeId(0) {
             return;
         }
         match message {
             Message::Ask { life, question } => self.handle_ask(from, life, question),
-            Message::Answer { life, question, term, end } => {
+            Message::Answer { life, question, term, end, company } => {
                 self.meet(from, life);
-                if codec::is_sane(term.0) && self.peers.confirm(from, question) {
-                    self.handle_answer(from, term, end);
+                if codec::is_sane(term.max(company.since.term).0)
+                    && self.peers.confirm(from, question)
+                {
+                    self.handle_answer(from, term, end, company);
                 }
             }
             Message::Linked { link, term, body } => {
                 let heard = self.rejoin.has_joined() && self.peers.accepts(from, link);
                 if heard && codec::is_well_formed(term, &body) {
                     self.handle_linked(from, term, body);
+                } else {
+                    self.call_back(from, now);
                 }
             }
         }
@@ -174,6 +184,7 @@ impl Replica {
             DiskEvent::Flushed(_, number) => self.handle_flushed(number),
             DiskEvent::Saved(_, point) => self.handle_saved(point),
             DiskEvent::WantSnapshot(_) => self.save_own_snapshot(),
+            DiskEvent::Discarded(_) => {}
         }
         self.keep_up();
     }
@@ -199,6 +210,7 @@ impl Replica {
         }
         self.stand_if_due();
         self.keep_up();
+        self.propose_roster();
         self.propose();
         self.ask_for_check();
         self.hand_over_if_drained();
@@ -257,13 +269,16 @@ impl Replica {
             leader: self.leader(),
             last_index: self.end().index,
             applied_index: self.raft.raft_log.applied,
+            voters: self.roster().voters.clone(),
         }
     }
 
     fn tick(&mut self, now: Time) {
         // On a common grid, so that a node's copies wake once and share their packets.
         let period = TICK.as_micros() as u64;
-        let alone = self.copies.len() == 1;
+        let alone = self.roster().is_exactly(&[self.me])
+            && self.wanted() == [self.me]
+            && self.rejoin.has_joined();
         self.next_tick = if alone { Time::NEVER } else { Time(now.0 - now.0 % period) + TICK };
         self.writer.tick();
         self.ask_around();
@@ -278,7 +293,7 @@ impl Replica {
     fn handle_ask(&mut self, from: NodeId, life: Life, question: u64) {
         self.meet(from, life);
         let (life, term, end) = (self.peers.life(), self.term(), self.end());
-        self.send(from, Message::Answer { life, question, term, end });
+        self.send(from, Message::Answer { life, question, term, end, company: self.company() });
     }
 
     fn handle_linked(&mut self, from: NodeId, term: Term, body: Body) {
@@ -287,12 +302,13 @@ impl Replica {
             Body::Canvass { race, end } => self.handle_canvass(from, term, race, end),
             Body::Resign if current => self.doubt(from),
             Body::Check { round } if current => self.tell(from, Body::Checked { round }),
-            Body::Checked { round } if current => self.handle_checked(round),
+            Body::Checked { round } if current => self.handle_checked(from, round),
+            Body::Retiring => self.mirror(from).into_iter().for_each(|it| it.retiring = true),
             Body::Chunk(chunk) if current => self.handle_chunk(from, chunk),
             Body::Received { stream, chunks } if current => {
                 self.handle_received(from, stream, chunks)
             }
-            Body::TakeOver if !self.may_stand() || self.has_backlog() => {}
+            Body::TakeOver if self.retiring || !self.may_stand() || self.has_backlog() => {}
             Body::Append { .. } if self.writer.is_swamped() => {}
             // Raft trusts that these name an entry that it has.
             Body::Heartbeat { commit: index } | Body::Appended { index }
@@ -317,7 +333,7 @@ impl Replica {
         if leads != self.office.as_ref().map(|office| office.term) {
             tracing::info!(host = %self.host, term = self.raft.term, leads = leads.is_some(), "the lead moved");
             self.overlay.roll_back();
-            self.office = leads.map(|term| Office::new(term, self.peers.nodes()));
+            self.office = leads.map(|term| Office::new(term, self.roster(), self.me));
         }
         self.rejoin.observe(self.end());
         if self.has_backlog() {
@@ -339,6 +355,7 @@ impl Replica {
             bytes += self.raft.store().entry(index).data.len();
             self.apply(index);
             self.raft.commit_apply(index);
+            self.raft.mut_store().note_applied(index);
         }
     }
 
@@ -381,7 +398,7 @@ impl Replica {
     }
 
     fn tell_all(&mut self, body: &Body) {
-        for to in self.peers.nodes() {
+        for to in self.mirror_nodes() {
             self.tell(to, body.clone());
         }
     }

@@ -1,13 +1,14 @@
 //! What only a leader does: propose its overlay's edits, prove that it still leads, and watch its
 //! mirrors. All of it is forgotten with the term.
 //!
-//! A leader has proven a round once a mirror has accepted its term after the round was asked for:
-//! the two are a majority, so no later leader existed when it asked. An acknowledged entry shows
+//! A leader has proven a round once a majority has accepted its term after the round was asked
+//! for, since no later leader existed when it asked. A committed entry shows
 //! that as well as anything, so a round rides on the next entry if there is one to come.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use raft::eraftpb;
+use tessel_wire::log::Roster;
 use tessel_wire::replica::Body;
 use tessel_wire::{NodeId, Term};
 
@@ -15,6 +16,7 @@ use super::election::PATIENCE_TICKS;
 use super::hand_back::HandBack;
 use super::refill::Outgoing;
 use super::{Replica, codec};
+use crate::rules::Rule;
 use crate::state::{Overlay, Position};
 
 /// While this many entries are unsettled, the next batch stays open and grows.
@@ -42,6 +44,11 @@ pub struct Office {
     asked_round: u64,
     unsettled: VecDeque<Proposed>,
     pub mirrors: BTreeMap<NodeId, Mirror>,
+    /// How many voters make a majority, and how many of those must be mirrors.
+    quorum: usize,
+    needed: usize,
+    /// Where the log ended at the last tick.
+    last_end: u64,
     /// Snapshots sent so far.
     pub streams: u64,
     pub hand_back: HandBack,
@@ -57,28 +64,70 @@ struct Proposed {
 pub struct Mirror {
     pub silent_ticks: usize,
     pub refill: Option<Outgoing>,
+    /// It is not just a learner.
+    pub votes: bool,
+    pub retiring: bool,
+    /// The last round of the lead check that it has answered.
+    checked_round: u64,
+    /// As of the last tick.
+    kept_up: bool,
+}
+
+impl Mirror {
+    /// Whether it has all that matters, the roster included, and is still answering.
+    pub fn is_level(&self) -> bool {
+        self.kept_up && self.silent_ticks <= 2
+    }
+
+    pub fn is_lost(&self) -> bool {
+        self.silent_ticks >= 2 * PATIENCE_TICKS
+    }
 }
 
 impl Office {
-    pub fn new(term: Term, mirrors: impl Iterator<Item = NodeId>) -> Self {
-        Self {
+    pub fn new(term: Term, roster: &Roster, me: NodeId) -> Self {
+        let mut office = Self {
             term,
             serving: false,
             checked_round: 0,
             sent_round: 0,
             asked_round: 0,
             unsettled: VecDeque::new(),
-            mirrors: mirrors.map(|node| (node, Mirror::default())).collect(),
+            mirrors: BTreeMap::new(),
+            quorum: 0,
+            needed: 0,
+            last_end: 0,
             streams: 0,
             hand_back: HandBack::default(),
+        };
+        office.conform(roster, me);
+        office
+    }
+
+    pub fn conform(&mut self, roster: &Roster, me: NodeId) {
+        self.mirrors.retain(|&node, _| roster.names(node));
+        for node in roster.nodes().filter(|&node| node != me) {
+            let mirror = self.mirrors.entry(node).or_default();
+            (mirror.votes, mirror.kept_up) = (roster.voters.contains(&node), false);
         }
+        self.quorum = roster.voters.len() / 2 + 1;
+        self.needed = self.quorum - usize::from(roster.voters.contains(&me));
+    }
+
+    /// Whether the others could elect a leader without this copy.
+    pub fn has_successor(&self) -> bool {
+        let staying = self.voters().filter(|mirror| !mirror.is_lost() && !mirror.retiring);
+        staying.count() >= self.quorum
+    }
+
+    fn voters(&self) -> impl Iterator<Item = &Mirror> {
+        self.mirrors.values().filter(|mirror| mirror.votes)
     }
 
     fn is_cut_off(&self) -> bool {
         // The first answers take a whole round trip, however long that is.
         let patience = if self.serving { PATIENCE_TICKS } else { 2 * PATIENCE_TICKS };
-        let silence = self.mirrors.values().map(|mirror| mirror.silent_ticks).min();
-        silence.is_some_and(|ticks| ticks >= patience)
+        self.voters().filter(|mirror| mirror.silent_ticks < patience).count() < self.needed
     }
 
     /// This term's entry at `index` is committed, and flushed here.
@@ -93,11 +142,15 @@ impl Office {
 
 impl Replica {
     pub(super) fn propose(&mut self) {
-        let Some(office) = &mut self.office else { return };
+        let Some(office) = &self.office else { return };
         let full = self.overlay.batch_bytes() >= FULL_BATCH_BYTES;
-        if office.unsettled.len() >= if full { FULL_ENTRIES_IN_FLIGHT } else { ENTRIES_IN_FLIGHT } {
-            return;
+        if office.unsettled.len() < if full { FULL_ENTRIES_IN_FLIGHT } else { ENTRIES_IN_FLIGHT } {
+            self.append_batch();
         }
+    }
+
+    pub(super) fn append_batch(&mut self) {
+        let Some(office) = &mut self.office else { return };
         let Some((data, position)) = self.overlay.take_batch() else { return };
         assert!(office.serving, "only a serving leader edits");
         let entry = eraftpb::Entry { data: data.into(), ..Default::default() };
@@ -111,7 +164,7 @@ impl Replica {
     pub(super) fn ask_for_check(&mut self) {
         let Some(office) = self.office.as_mut().filter(|office| office.serving) else { return };
         let round = self.wanted_round;
-        if office.mirrors.is_empty() {
+        if office.needed == 0 {
             office.checked_round = round;
         } else if round > office.sent_round
             && office.asked_round <= office.checked_round
@@ -122,8 +175,14 @@ impl Replica {
         }
     }
 
-    pub(super) fn handle_checked(&mut self, round: u64) {
-        if let Some(office) = self.office.as_mut().filter(|office| round <= office.asked_round) {
+    pub(super) fn handle_checked(&mut self, from: NodeId, round: u64) {
+        let Some(office) = self.office.as_mut().filter(|it| round <= it.asked_round) else {
+            return;
+        };
+        let Some(mirror) = office.mirrors.get_mut(&from) else { return };
+        mirror.checked_round = mirror.checked_round.max(round);
+        let backers = office.voters().filter(|mirror| mirror.checked_round >= round).count();
+        if backers >= office.needed || !Rule::CheckNeedsMajority.kept() {
             office.checked_round = office.checked_round.max(round);
         }
     }
@@ -142,13 +201,30 @@ impl Replica {
             self.tell_all(&Body::Check { round });
         }
         self.raft.ping();
-        for node in self.peers.nodes() {
+        for node in self.mirror_nodes() {
             if self.mirror(node).is_some_and(|mirror| mirror.silent_ticks == ABSENCE_TICKS) {
                 self.forget_mirror(node);
             }
             self.tick_refill(node);
         }
+        self.note_who_keeps_up();
         self.tick_hand_back();
+    }
+
+    fn note_who_keeps_up(&mut self) {
+        let (end, roster) = (self.end().index, self.roster().at.index);
+        let Some(office) = &mut self.office else { return };
+        // Level with the log as of the last tick, or with what is committed if round trips are long.
+        let last_end = std::mem::replace(&mut office.last_end, end);
+        let level = last_end.min(self.raft.raft_log.committed).max(roster).max(1);
+        for (&node, mirror) in &mut office.mirrors {
+            let progress = self.raft.prs().get(codec::id(node));
+            mirror.kept_up = progress.is_some_and(|progress| progress.matched >= level);
+        }
+    }
+
+    pub(super) fn mirror_nodes(&self) -> Vec<NodeId> {
+        self.office.iter().flat_map(|office| office.mirrors.keys().copied()).collect()
     }
 
     pub(super) fn heard_from_mirror(&mut self, node: NodeId) {
@@ -163,7 +239,7 @@ impl Replica {
     /// Goes back to knowing nothing of `node`'s log, as at the start of the term.
     pub(super) fn forget_mirror(&mut self, node: NodeId) {
         let Some(mirror) = self.mirror(node) else { return };
-        mirror.refill = None;
+        (mirror.refill, mirror.retiring, mirror.kept_up) = (None, false, false);
         let next = self.end().index + 1;
         *self.progress_mut(node) = raft::Progress::new(next, APPENDS_IN_FLIGHT);
     }

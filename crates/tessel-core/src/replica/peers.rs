@@ -9,6 +9,7 @@
 //! different life therefore only takes the link down. It comes up when that life answers a question
 //! drawn afterwards, which no earlier life can do.
 
+use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 
 use rustc_hash::FxBuildHasher;
@@ -17,26 +18,24 @@ use tessel_wire::{NodeId, Term};
 
 use crate::rules::Rule;
 
-/// See the [module](self).
+/// See the [module](self). Any node may become a peer, since it may be in a roster that this copy
+/// has yet to hear of.
 pub struct Peers {
     life: Life,
-    peers: Vec<Peer>,
+    peers: BTreeMap<NodeId, Peer>,
 }
 
 struct Peer {
-    node: NodeId,
     /// The last one heard of.
-    life: Option<Life>,
+    life: Life,
     question: u64,
     /// Whether that life has answered that question.
     linked: bool,
 }
 
 impl Peers {
-    pub fn new(seed: u64, me: NodeId, others: impl Iterator<Item = NodeId>) -> Self {
-        let life = FxBuildHasher.hash_one((seed, me));
-        let peers = others.map(|node| Peer { node, life: None, question: life, linked: false });
-        Self { life: Life(life), peers: peers.collect() }
+    pub fn new(seed: u64, me: NodeId) -> Self {
+        Self { life: Life(FxBuildHasher.hash_one((seed, me))), peers: BTreeMap::new() }
     }
 
     /// This copy's own.
@@ -44,38 +43,30 @@ impl Peers {
         self.life
     }
 
-    pub fn nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
-        let nodes = [self.peers.first(), self.peers.get(1)].map(|peer| Some(peer?.node));
-        nodes.into_iter().flatten()
-    }
-
-    pub fn contains(&self, node: NodeId) -> bool {
-        self.peers.iter().any(|peer| peer.node == node)
-    }
-
     pub fn is_linked(&self, node: NodeId) -> bool {
-        self.peer(node).linked
+        self.link(node).is_some()
     }
 
     /// Notes that `node` has or had this life. Returns whether that is news.
     pub fn meet(&mut self, node: NodeId, life: Life) -> bool {
-        let peer = self.peer_mut(node);
-        let known = peer.life.replace(life);
-        if known.is_some_and(|known| known != life) {
-            (peer.question, peer.linked) = (peer.question.wrapping_add(1), false);
-        }
-        known != Some(life)
+        let question = match self.peers.get(&node) {
+            Some(peer) if peer.life == life => return false,
+            Some(peer) => peer.question.wrapping_add(1),
+            None => self.life.0,
+        };
+        self.peers.insert(node, Peer { life, question, linked: false });
+        true
     }
 
     pub fn question(&self, node: NodeId) -> Message {
-        Message::Ask { life: self.life, question: self.peer(node).question }
+        let question = self.peers.get(&node).map_or(self.life.0, |peer| peer.question);
+        Message::Ask { life: self.life, question }
     }
 
     /// Brings the link up, if `question` is the current one. Returns whether it is.
     pub fn confirm(&mut self, node: NodeId, question: u64) -> bool {
-        let peer = self.peer_mut(node);
-        peer.linked |= peer.question == question;
-        peer.question == question
+        let peer = self.peers.get_mut(&node).filter(|peer| peer.question == question);
+        peer.map(|peer| peer.linked = true).is_some()
     }
 
     pub fn accepts(&self, from: NodeId, link: u64) -> bool {
@@ -88,15 +79,6 @@ impl Peers {
     }
 
     fn link(&self, node: NodeId) -> Option<u64> {
-        let peer = self.peer(node);
-        peer.life.filter(|_| peer.linked).map(|theirs| theirs.0 ^ self.life.0)
-    }
-
-    fn peer(&self, node: NodeId) -> &Peer {
-        self.peers.iter().find(|peer| peer.node == node).expect("strangers are turned away")
-    }
-
-    fn peer_mut(&mut self, node: NodeId) -> &mut Peer {
-        self.peers.iter_mut().find(|peer| peer.node == node).expect("strangers are turned away")
+        self.peers.get(&node).filter(|peer| peer.linked).map(|peer| peer.life.0 ^ self.life.0)
     }
 }

@@ -223,7 +223,9 @@ impl Replica {
         let (leader, (term, stream), chunks) = (incoming.leader, incoming.id, incoming.chunks);
         // Raft declines if the log has reached `point` by other means.
         if self.raft.restore(self.raft.store().describe(point)) {
-            self.raft.mut_store().restart(point);
+            self.raft.mut_store().restart(point, state.roster().filter(|it| codec::is_sound(it)));
+            self.conformed = None;
+            self.conform();
             self.raft.raft_log.stable_snap(point.index);
             self.raft.on_persist_snap(point.index);
             self.raft.commit_apply(point.index);

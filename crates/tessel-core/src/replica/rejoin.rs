@@ -11,22 +11,37 @@
 //! The floor may be an entry that was never flushed and is now lost, which no one can ever reach. So
 //! the copy keeps asking. Any answer given since its start covers all that it forgot, and it keeps
 //! each peer's lowest: the floor can fall, and never runs away under load.
+//!
+//! An old disk remembers old copies too. So each answer says who they are now, and the copy waits
+//! for the newest [`Company`] that it hears of. That is the true one: a newer roster that mattered
+//! would be in the log of someone named in this one, who would have said so.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_wire::log::Point;
-use tessel_wire::replica::Life;
+use tessel_wire::replica::{Company, Life};
 use tessel_wire::status::Role;
 use tessel_wire::{NodeId, Term};
 
-use super::{Replica, codec};
+use super::{Replica, TICK, codec};
+use crate::Time;
 use crate::rules::Rule;
+
+/// Where a founded log starts.
+const FIRST: Point = Point { term: Term(1), index: 1 };
 
 /// See the [module](self).
 pub struct Rejoin {
     phase: Phase,
+    me: NodeId,
+    /// It stands still once this copy has joined.
+    company: Company,
+    /// From all the company but this copy.
     answers: BTreeMap<NodeId, Answer>,
+    waived: BTreeSet<NodeId>,
     term: Term,
+    /// Nodes that have written to this copy without a link.
+    callers: BTreeSet<NodeId>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -51,9 +66,30 @@ impl Answer {
 }
 
 impl Rejoin {
-    pub fn new(others: impl Iterator<Item = NodeId>) -> Self {
-        let answers = others.map(|node| (node, Answer::Awaited)).collect();
-        Self { phase: Phase::Asking, answers, term: Term(1) }
+    pub fn new(me: NodeId, company: Company) -> Self {
+        let answers = company.nodes.iter().filter(|&&node| node != me);
+        let answers = answers.map(|&node| (node, Answer::Awaited)).collect();
+        Self {
+            phase: Phase::Asking,
+            me,
+            company,
+            answers,
+            waived: BTreeSet::new(),
+            term: Term(1),
+            callers: BTreeSet::new(),
+        }
+    }
+
+    pub fn hear_of(&mut self, company: Company) {
+        if self.has_joined() || !Rule::AskCurrentCopies.kept() {
+            return;
+        }
+        self.company.merge(company);
+        self.answers.retain(|node, _| self.company.nodes.contains(node));
+        for &node in self.company.nodes.iter().filter(|&&node| node != self.me) {
+            let answer = if self.waived.contains(&node) { Answer::Waived } else { Answer::Awaited };
+            self.answers.entry(node).or_insert(answer);
+        }
     }
 
     pub fn has_joined(&self) -> bool {
@@ -77,10 +113,18 @@ impl Rejoin {
     }
 
     pub fn waive(&mut self, gone: NodeId) {
+        self.waived.insert(gone);
         self.answers.entry(gone).and_modify(|answer| *answer = Answer::Waived);
     }
 
     fn floor(&self) -> Point {
+        // The roster itself may be among what only a waived copy had, or what a lone one has lost.
+        let is_waived = |&answer: &Answer| answer == Answer::Waived;
+        let may_be_lost = self.answers.is_empty() || self.answers.values().any(is_waived);
+        self.furthest_end().max(if may_be_lost { Point::default() } else { self.company.since })
+    }
+
+    fn furthest_end(&self) -> Point {
         self.answers.values().map(|answer| answer.end()).max().unwrap_or_default()
     }
 
@@ -91,12 +135,30 @@ impl Rejoin {
 
 impl Replica {
     pub(super) fn ask_around(&mut self) {
-        let curious = self.rejoin.phase == Phase::Behind;
-        for node in self.peers.nodes() {
-            if curious || !self.peers.is_linked(node) {
-                self.send(node, self.peers.question(node));
-            }
+        let mut nodes = std::mem::take(&mut self.rejoin.callers);
+        let acquainted = self.roster().nodes().chain(self.wanted().iter().copied());
+        nodes.extend(acquainted.filter(|&node| node != self.me && !self.peers.is_linked(node)));
+        if self.rejoin.phase != Phase::CaughtUp {
+            nodes.extend(self.rejoin.answers.keys());
         }
+        for node in nodes {
+            self.send(node, self.peers.question(node));
+        }
+    }
+
+    /// `node` may be a leader that this copy has never heard of, and know an earlier life of it.
+    pub(super) fn call_back(&mut self, node: NodeId, now: Time) {
+        if !self.peers.is_linked(node) {
+            self.rejoin.callers.insert(node);
+            self.next_tick = self.next_tick.min(now + TICK);
+        }
+    }
+
+    /// Who the copies are, by this one's log and its map.
+    pub(super) fn company(&self) -> Company {
+        let mut company = self.raft.store().company();
+        company.merge((&self.wish.settled).into());
+        company
     }
 
     /// If `life` is news, `node` may have restarted, and what it said before no longer counts.
@@ -111,8 +173,9 @@ impl Replica {
         }
     }
 
-    pub(super) fn handle_answer(&mut self, from: NodeId, term: Term, end: Point) {
-        let Some(answer) = self.rejoin.answers.get_mut(&from) else { return };
+    pub(super) fn handle_answer(&mut self, from: NodeId, term: Term, end: Point, company: Company) {
+        self.rejoin.hear_of(company);
+        let Some(answer) = self.rejoin.answers.get_mut(&from) else { return self.try_to_join() };
         *answer = Answer::End(match *answer {
             Answer::Awaited | Answer::Waived => end,
             Answer::End(old) if Rule::AskUntilCaughtUp.kept() => old.min(end),
@@ -128,13 +191,16 @@ impl Replica {
             return;
         }
         if Rule::NoVoteInLearntTerm.kept() {
-            self.raft.become_follower(self.rejoin.term.max(self.term()).0, raft::INVALID_ID);
+            self.raft.become_follower(
+                self.rejoin.term.max(self.rejoin.company.since.term).max(self.term()).0,
+                raft::INVALID_ID,
+            );
             // A vote for itself, in a race that it is not running, can elect no one.
             self.raft.vote = self.raft.id;
         }
         self.rejoin.phase = Phase::Behind;
         self.rejoin.observe(self.end());
-        if self.me == self.copies[0] {
+        if self.me == self.roster().voters[0] {
             self.lose_patience();
         }
     }
@@ -143,9 +209,14 @@ impl Replica {
         let end = self.end();
         match self.rejoin.phase {
             Phase::Asking => Role::Waiting(self.rejoin.those(|answer| answer == Answer::Awaited)),
-            Phase::CaughtUp => Role::Mirror,
+            Phase::CaughtUp if self.raft.promotable() => Role::Mirror,
+            Phase::CaughtUp => Role::CatchingUp,
             Phase::Behind if self.leader().is_some() => Role::CatchingUp,
-            Phase::Behind if self.rejoin.floor().index == 0 => Role::Blank,
+            Phase::Behind
+                if self.rejoin.furthest_end().max(end) < self.rejoin.floor().max(FIRST) =>
+            {
+                Role::Blank
+            }
             Phase::Behind => Role::Waiting(self.rejoin.those(|answer| answer.end() > end)),
         }
     }

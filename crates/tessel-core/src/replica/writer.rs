@@ -104,6 +104,7 @@ impl Replica {
             self.writer.unflushed.push_back((number, log.store.end()));
             self.outbox.push(Effect::Disk(DiskJob::Append { host: self.host, number, records }));
         }
+        self.conform();
     }
 
     /// Sends or holds Raft's messages. What they speak of must have been written first.

@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 
 use imbl::OrdMap;
 use rustc_hash::FxHashMap;
-use tessel_wire::log::{Edit, Outcome};
+use tessel_wire::log::{Edit, Outcome, Roster};
 use tessel_wire::reclaim::{Holder, TraceId};
 use tessel_wire::{
     Cell, Content, HostId, Key, NodeId, SessionId, Shape, Stamp, TxId, Value, VarId,
@@ -36,6 +36,7 @@ pub struct State {
     led_ms: u64,
     holders: OrdMap<SessionId, Holder>,
     exports: OrdMap<VarId, u64>,
+    roster: Box<Roster>,
 }
 
 /// Takes back one edit.
@@ -127,6 +128,11 @@ impl State {
         &self.exports
     }
 
+    /// Nothing if the host's copies have never moved.
+    pub fn roster(&self) -> Option<&Roster> {
+        Some(&*self.roster).filter(|roster| !roster.voters.is_empty())
+    }
+
     /// Applies an edit for good. One that names no existing key does nothing.
     pub fn apply(&mut self, edit: Edit) {
         self.exchange(edit);
@@ -135,7 +141,7 @@ impl State {
     /// The edits that build this state from the default one. None is much larger than a transaction.
     pub fn into_edits(self) -> impl Iterator<Item = Edit> + Send {
         let outcomes = self.outcomes.into_iter().map(|(id, kept)| Edit::Outcome(id, Some(kept)));
-        [Edit::Ceiling(self.ceiling), Edit::Watermark(self.watermark)]
+        [Edit::Ceiling(self.ceiling), Edit::Watermark(self.watermark), Edit::Roster(self.roster)]
             .into_iter()
             .chain([Edit::Trace(self.trace, self.led_ms)])
             .chain(self.holders.into_iter().map(|(id, holder)| Edit::Holder(id, Some(holder))))
@@ -181,6 +187,7 @@ impl State {
             Edit::Sleep(vars) => return Undo::Places(self.variables.sleep(vars)),
             Edit::Wake(vars) => return Undo::Places(self.variables.wake(vars)),
             Edit::Free(vars) => return Undo::Places(self.variables.free(vars)),
+            Edit::Roster(new) => Some(Edit::Roster(replace(&mut self.roster, new))),
         };
         inverse.map_or(Undo::Nothing, Undo::Edit)
     }

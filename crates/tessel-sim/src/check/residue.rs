@@ -22,6 +22,12 @@ pub fn check(world: &World, fences: Fences) -> Verdict {
     for id in world.nodes() {
         is_idle(&node(id).status())?;
     }
+    for id in world.nodes() {
+        let mut copies = node(id).status().copies.into_iter();
+        if let Some(stray) = copies.find(|copy| !world.map().hosts[&copy.host].contains(&id)) {
+            return Promise::Tidy.broken(format!("node {id} still has host {}", stray.host));
+        }
+    }
     for (&host, copies) in &world.map().hosts {
         let states: Vec<_> = copies.iter().map(|&id| Some(node(id).state(host)?.state())).collect();
         let Some(state) = states[0].filter(|_| states.iter().all(|state| *state == states[0]))
@@ -53,7 +59,8 @@ fn is_idle(status: &NodeStatus) -> Verdict {
 /// Whether, for all that the cluster knows, someone has yet to learn this commit's outcome.
 fn may_be_asked_about(world: &World, id: TxId) -> bool {
     let history = world.history();
-    let call = &history.calls[history.commits[&id].attempt.0];
+    let Some(commit) = history.commits.get(&id) else { return false };
+    let call = &history.calls[commit.attempt.0];
     let unanswered = matches!(call.end, Some((_, End::InDoubt(_) | End::Abandoned)));
     !world.holds_release(id) && (unanswered || world.was_disconnected(call.worker))
 }

@@ -61,7 +61,9 @@ impl World {
         if self.hardware.encodes {
             message = frame::decode(&frame::encode(&message)).expect("a response decodes");
         }
-        let Connection { node, broken, .. } = *self.connection(conn);
+        let Some(&Connection { node, broken, .. }) = self.connections.get(conn.0 as usize) else {
+            return;
+        };
         if let Response::Committed(_) = message.response {
             self.sight("sent: commit acknowledged", node, node);
         }

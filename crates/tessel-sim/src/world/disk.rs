@@ -4,16 +4,21 @@
 //! that it covers, so recovery cannot lean on them.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use tessel_core::disk::{DiskEvent, Snapshot, Stored, StoredCopy};
 use tessel_core::state::State;
 use tessel_wire::log::{Point, Record};
-use tessel_wire::{HostId, frame};
+use tessel_wire::{ClusterMap, HostId, frame};
 
 use crate::dice::Dice;
 
 /// What survives a crash.
-pub type Platter = BTreeMap<HostId, Files>;
+#[derive(Clone, Default)]
+pub struct Platter {
+    pub map: Arc<ClusterMap>,
+    pub copies: BTreeMap<HostId, Files>,
+}
 
 #[derive(Clone, Default)]
 pub struct Files {
@@ -34,16 +39,36 @@ pub struct Disk {
     /// How many of `unflushed` the running flush covers.
     flushing: usize,
     unsaved: VecDeque<(HostId, Snapshot)>,
+    /// Chores, which a crash may find undone.
+    pub next_map: Option<Arc<ClusterMap>>,
+    pub discards: Vec<HostId>,
 }
 
 impl Disk {
-    pub fn founding(hosts: impl Iterator<Item = HostId>) -> Self {
+    pub fn founding(map: &Arc<ClusterMap>, hosts: impl Iterator<Item = HostId>) -> Self {
         let files = |host| Files { snapshot: Some(Snapshot::founding(host)), records: Vec::new() };
-        Self { platter: hosts.map(|host| (host, files(host))).collect(), ..Self::default() }
+        let copies = hosts.map(|host| (host, files(host))).collect();
+        Self { platter: Platter { map: map.clone(), copies }, ..Self::default() }
+    }
+
+    pub fn has_snapshot(&self, host: HostId) -> bool {
+        self.platter.copies.get(&host).is_some_and(|files| files.snapshot.is_some())
     }
 
     pub fn is_idle(&self) -> bool {
         self.unflushed.is_empty() && self.unsaved.is_empty()
+    }
+
+    /// Saves the map, and deletes the copies that have no other work left.
+    pub fn finish_chores(&mut self) -> Vec<DiskEvent> {
+        self.platter.map = self.next_map.take().unwrap_or(self.platter.map.clone());
+        let is_done = |host: &mut HostId| {
+            self.unflushed.iter().all(|append| append.host != *host)
+                && self.unsaved.iter().all(|(other, _)| other != host)
+        };
+        let done: Vec<_> = self.discards.extract_if(.., is_done).collect();
+        self.platter.copies.retain(|host, _| !done.contains(host));
+        done.into_iter().map(DiskEvent::Discarded).collect()
     }
 
     pub fn append(&mut self, host: HostId, number: u64, records: Vec<Record>) {
@@ -62,13 +87,13 @@ impl Disk {
     pub fn finish_flush(&mut self, log_limit: usize) -> Vec<DiskEvent> {
         let mut reached = BTreeMap::new();
         for append in self.unflushed.drain(..std::mem::take(&mut self.flushing)) {
-            self.platter.entry(append.host).or_default().records.extend(append.records);
+            self.platter.copies.entry(append.host).or_default().records.extend(append.records);
             reached.insert(append.host, append.number);
         }
         let mut events = Vec::new();
         for (host, number) in reached {
             events.push(DiskEvent::Flushed(host, number));
-            if self.platter[&host].records.len() > log_limit {
+            if self.platter.copies[&host].records.len() > log_limit {
                 events.push(DiskEvent::WantSnapshot(host));
             }
         }
@@ -88,7 +113,7 @@ impl Disk {
 
     pub fn finish_save(&mut self) -> Option<DiskEvent> {
         let (host, snapshot) = self.unsaved.pop_front()?;
-        let (files, point) = (self.platter.entry(host).or_default(), snapshot.point);
+        let (files, point) = (self.platter.copies.entry(host).or_default(), snapshot.point);
         files.snapshot = Some(snapshot);
         files.drop_covered(point);
         Some(DiskEvent::Saved(host, point))
@@ -102,18 +127,29 @@ impl Disk {
         let kept = if written_none || dice.chance(0.3) { 0 } else { dice.below(written.len() + 1) };
         let lost = written.len() - kept;
         for (host, record) in written.into_iter().take(kept) {
-            self.platter.entry(host).or_default().records.push(record);
+            self.platter.copies.entry(host).or_default().records.push(record);
         }
         for _ in 0..dice.below(self.unsaved.len() + 1) {
             self.finish_save();
         }
         self.unsaved.clear();
+        let next_map = self.next_map.take();
+        // The real store saves the map, then drops the entries, and last deletes the snapshot.
+        for host in std::mem::take(&mut self.discards).into_iter().filter(|_| dice.chance(0.5)) {
+            self.platter.map = next_map.clone().unwrap_or(self.platter.map.clone());
+            self.platter
+                .copies
+                .entry(host)
+                .or_default()
+                .records
+                .push(Record::Restart(Point::default()));
+        }
         self.flushing = 0;
         lost
     }
 
     pub fn recover(&mut self) -> Stored {
-        self.platter.iter_mut().map(|(&host, files)| (host, files.recover())).collect()
+        self.platter.copies.iter_mut().map(|(&host, files)| (host, files.recover())).collect()
     }
 }
 

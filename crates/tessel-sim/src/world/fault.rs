@@ -6,9 +6,10 @@
 use std::time::Duration;
 
 use tessel_core::node::{ConnId, Input};
-use tessel_wire::NodeId;
+use tessel_wire::{ClusterMap, NodeId};
 
-use super::{Event, Weather, World};
+use super::disk::Platter;
+use super::{Event, Order, Weather, World};
 use crate::dice::{ms, us};
 
 /// A fault, or the end of one.
@@ -18,6 +19,10 @@ pub enum Fault {
     Kill(NodeId),
     /// The node's machine dies, and no one is told. If its disk was stalled, all since is lost.
     PowerOff(NodeId),
+    /// The node is told to hand over and stop.
+    Retire(NodeId),
+    /// An operator's order goes to the directory's leader. It is lost if there is none.
+    Order(Order),
     /// A dead node starts again.
     Restart(NodeId, Comeback),
     /// Notes what the node's disk holds now, for [`Comeback::Old`].
@@ -61,6 +66,8 @@ pub enum Comeback {
     Intact,
     /// What it held at its last [`Fault::BackUp`].
     Old,
+    /// The same, even if that was when it had the only copy of a host. No promise covers that.
+    Ancient,
     /// Nothing.
     Empty,
     /// One of its copies is unreadable, and so blank.
@@ -80,6 +87,8 @@ impl World {
         match fault {
             Fault::Kill(node) => self.crash(node, true),
             Fault::PowerOff(node) => self.crash(node, false),
+            Fault::Retire(node) => self.feed(node, Input::Retire),
+            Fault::Order(order) => self.give(order),
             Fault::Restart(node, comeback) => self.restart(node, comeback),
             Fault::BackUp(node) => {
                 let machine = self.machine(node);
@@ -89,8 +98,8 @@ impl World {
             Fault::Resume(node) => self.set_paused(node, false),
             Fault::Cut(senders, hearers) => self.cut(&senders, &hearers),
             Fault::Isolate(node) => {
-                self.cut(&[node], &self.nodes());
-                self.cut(&self.nodes(), &[node]);
+                self.cut(&[node], &self.all_nodes());
+                self.cut(&self.all_nodes(), &[node]);
             }
             Fault::Heal => self.network.cuts.clear(),
             Fault::Weather(weather) => self.network.weather = weather,
@@ -136,7 +145,7 @@ impl World {
         self.trace.note(self.now(), format_args!("MEND"));
         self.network.cuts.clear();
         self.network.weather = Weather::default();
-        for node in self.nodes() {
+        for node in self.all_nodes() {
             match self.process(node) {
                 None => self.inflict(Fault::Restart(node, Comeback::Intact)),
                 Some(process) if process.schedule.paused => self.inflict(Fault::Resume(node)),
@@ -146,6 +155,7 @@ impl World {
                 self.inflict(Fault::Skew(node, Duration::ZERO, 1000));
             }
         }
+        self.mended = true;
         for worker in self.workers() {
             if self.clients[worker].schedule.paused {
                 self.inflict(Fault::ResumeWorker(worker));
@@ -154,7 +164,7 @@ impl World {
         self.review_health();
     }
 
-    fn crash(&mut self, node: NodeId, noticed: bool) {
+    pub(super) fn crash(&mut self, node: NodeId, noticed: bool) {
         self.note_shown_commits(node);
         let machine = &mut self.machines[node.0 as usize - 1];
         if machine.process.take().is_none() {
@@ -178,7 +188,7 @@ impl World {
                 self.sever(conn, reset, unnoticed);
             }
         }
-        for peer in self.nodes() {
+        for peer in self.all_nodes() {
             if self.process(peer).is_some_and(|process| process.linked.remove(&node)) && noticed {
                 let takes = self.latency();
                 self.agenda.after(takes, Event::Lost { node: peer, peer: node });
@@ -197,14 +207,15 @@ impl World {
         if self.process(node).is_some() {
             return;
         }
-        if comeback != Comeback::Intact && self.may_lose_disk(node) {
+        if comeback != Comeback::Intact && self.may_lose_disk(node, comeback) {
             let damaged = self.dice.pick(&self.map.copies_on(node).collect::<Vec<_>>());
+            let map = self.map.clone();
             let machine = self.machine(node);
             machine.suspect = true;
             match comeback {
-                Comeback::Old => machine.disk.platter = machine.backup.clone(),
-                Comeback::Damaged => drop(machine.disk.platter.remove(&damaged)),
-                _ => machine.disk.platter.clear(),
+                Comeback::Old | Comeback::Ancient => machine.disk.platter = machine.backup.clone(),
+                Comeback::Damaged => drop(machine.disk.platter.copies.remove(&damaged)),
+                _ => machine.disk.platter = Platter { map, ..Platter::default() },
             }
             self.probes.hit("node came back with an old, empty or damaged disk");
         }
@@ -212,10 +223,21 @@ impl World {
         self.sight("node restarted", node, node);
     }
 
-    fn may_lose_disk(&self, node: NodeId) -> bool {
-        let sound = |copy: &NodeId| *copy == node || !self.machines[copy.0 as usize - 1].suspect;
-        let mut shared = self.map.copies_on(node).map(|host| &self.map.hosts[&host]);
-        shared.all(|copies| copies.len() > 1 && copies.iter().all(sound))
+    fn may_lose_disk(&self, node: NodeId, comeback: Comeback) -> bool {
+        let machine = |node: NodeId| &self.machines[node.0 as usize - 1];
+        let sound = |copy: NodeId| copy == node || !(machine(copy).suspect || self.is_dying(copy));
+        let is_alone = |map: &ClusterMap| map.copies_on(node).any(|it| map.hosts[&it].len() == 1);
+        // Once copies move, any two nodes may share a host, or once have.
+        let mut company = match self.ordered {
+            true => self.all_nodes(),
+            false => self.map.copies_on(node).flat_map(|host| self.map.holders(host)).collect(),
+        }
+        .into_iter();
+        company.all(sound)
+            && self.map.copies_on(node).next().is_some()
+            && !is_alone(&self.map)
+            && !self.is_newborn(node)
+            && !(comeback == Comeback::Old && is_alone(&machine(node).backup.map))
     }
 
     fn set_paused(&mut self, node: NodeId, paused: bool) {

@@ -35,6 +35,9 @@ impl World {
 
     pub(super) fn review_health_as_booked(&mut self) {
         self.health.review_booked = false;
+        if self.mended {
+            self.stop_waiting_for_the_gone();
+        }
         self.review_health();
     }
 
@@ -47,13 +50,16 @@ impl World {
                 self.note_jolt(None);
             }
         }
-        let short = |copies: &Vec<NodeId>| {
-            2 * copies.iter().filter(|copy| ailing.contains(copy)).count() >= copies.len()
-        };
-        let troubled = self.is_stormy() || self.map.hosts.values().any(short);
+        let is_lost = |copy: &&NodeId| ailing.contains(copy) || self.map.has_dismissed(**copy);
+        let short = |copies: &[NodeId]| 2 * copies.iter().filter(is_lost).count() >= copies.len();
+        let troubled = self.is_stormy()
+            || self.map.hosts.values().any(|copies| short(copies))
+            || self.moving_voters().any(|voters| short(&voters));
         self.health.ailing = ailing;
 
-        let mut all_well = self.is_healthy() && !self.machines.iter().any(|m| m.suspect);
+        let mut all_well = self.is_healthy()
+            && self.map.moves.is_empty()
+            && !self.machines.iter().any(|m| m.suspect);
         self.history.borrow_mut().troubles.set(None, troubled, now);
         for worker in self.workers() {
             let cut_off = self.is_cut_off(worker);
@@ -73,16 +79,21 @@ impl World {
     fn ails(&mut self, id: NodeId) -> bool {
         let caught_up = self.node(id).is_some_and(|node| {
             let copies = node.status().copies;
-            copies.iter().all(|copy| matches!(copy.replica.role, Role::Mirror | Role::Leader))
+            // A newcomer, or a copy that has been left out, takes nothing from its host by lagging.
+            let mut voting = copies.iter().filter(|copy| self.has_vote(copy.host, id));
+            voting.all(|copy| matches!(copy.replica.role, Role::Mirror | Role::Leader))
         });
+        let epoch = self.map.epoch;
         let machine = self.machine(id);
-        machine.suspect &= !(caught_up && machine.disk.is_idle());
+        let is_informed = machine.disk.platter.map.epoch == epoch;
+        machine.suspect &= !(caught_up && is_informed && machine.disk.is_idle());
         !caught_up || self.is_out(id)
     }
 
     fn is_out(&self, id: NodeId) -> bool {
         let process = &self.machines[id.0 as usize - 1].process;
-        process.as_ref().is_none_or(|process| process.schedule.paused) || self.is_isolated(id)
+        process.as_ref().is_none_or(|it| it.schedule.paused || it.node.is_retiring())
+            || self.is_isolated(id)
     }
 
     fn is_isolated(&self, id: NodeId) -> bool {
@@ -108,5 +119,6 @@ impl World {
             || connection.broken
             || connection.stalled_until > self.now()
             || self.is_out(connection.node)
+            || self.map.has_dismissed(connection.node)
     }
 }

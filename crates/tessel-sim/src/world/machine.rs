@@ -24,6 +24,8 @@ pub struct Machine {
     pub backup: Platter,
     /// It has lost part of its disk, and has not yet caught up.
     pub suspect: bool,
+    /// An order to declare it gone has been given, and may have taken effect.
+    pub condemned: bool,
 }
 
 pub struct Process {
@@ -38,7 +40,15 @@ pub struct Process {
 impl Machine {
     pub fn new(disk: Disk) -> Self {
         let backup = disk.platter.clone();
-        Self { process: None, life: 0, disk, disk_stalled_until: Time(0), backup, suspect: false }
+        Self {
+            process: None,
+            life: 0,
+            disk,
+            disk_stalled_until: Time(0),
+            backup,
+            suspect: false,
+            condemned: false,
+        }
     }
 }
 
@@ -52,7 +62,11 @@ impl World {
     }
 
     pub(super) fn boot(&mut self, id: NodeId) {
-        let (now, map, seed) = (self.now(), self.map.clone(), self.dice.seed());
+        let (now, map, seed) =
+            (self.now(), self.machine(id).disk.platter.map.clone(), self.dice.seed());
+        if map.has_dismissed(id) {
+            return;
+        }
         let clock = LocalClock::start(now, &mut self.dice);
         let (pace, name) = (self.pace(), map.members[&id].machine.clone());
         let machine = self.machine(id);
@@ -104,6 +118,7 @@ impl World {
         }
         self.start_flush(id);
         self.run_node_at(id, timer.max(now + us(1)));
+        self.stop_if_retired(id);
     }
 
     fn carry_out(&mut self, id: NodeId, effect: Effect) {
@@ -122,8 +137,30 @@ impl World {
             }
             Effect::Disk(DiskJob::Shelve(bundle)) => self.shelve(&bundle),
             Effect::Suspect(holder) => self.look_for(id, &holder),
-            // The members never change in a run, so every node has the founding map.
-            Effect::Disk(DiskJob::Map(_)) => {}
+            Effect::Disk(DiskJob::Map(map)) => {
+                self.machine(id).disk.next_map = Some(map.clone());
+                self.start_chores(id);
+                self.note_map(id, map);
+            }
+            Effect::Disk(DiskJob::Discard(host)) => {
+                self.sight("copy discarded", id, id);
+                self.machine(id).disk.discards.push(host);
+                self.start_chores(id);
+            }
+        }
+    }
+
+    fn start_chores(&mut self, id: NodeId) {
+        let takes = self.dice.span(us(200), ms(30));
+        self.after_disk(id, takes, Event::Chores);
+    }
+
+    pub(super) fn finish_chores(&mut self, id: NodeId) {
+        for event in self.machine(id).disk.finish_chores() {
+            self.feed(id, Input::Disk(event));
+        }
+        if !self.machine(id).disk.discards.is_empty() {
+            self.start_chores(id);
         }
     }
 

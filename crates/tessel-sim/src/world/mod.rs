@@ -11,6 +11,7 @@ mod dormant;
 mod fault;
 mod health;
 mod machine;
+mod membership;
 mod network;
 
 use std::cell::{Ref, RefCell};
@@ -23,7 +24,7 @@ use tessel_core::node::{ConnId, Input, Node};
 use tessel_core::reclaim::Pace;
 use tessel_core::worker::InDoubt;
 use tessel_core::{Time, placement};
-use tessel_wire::{ClusterId, ClusterMap, HostId, Member, NodeId, TxId};
+use tessel_wire::{ClusterId, ClusterMap, HostId, NodeId, TxId};
 
 use self::agenda::Agenda;
 use self::client::{Arrival, Client};
@@ -32,6 +33,7 @@ use self::disk::Disk;
 pub use self::fault::{Comeback, Fault};
 use self::health::Health;
 use self::machine::Machine;
+pub use self::membership::Order;
 use self::network::Network;
 pub use self::network::{Packet, Weather};
 use crate::dice::Dice;
@@ -49,6 +51,7 @@ enum Event {
     /// For this life of the node only.
     Flushed(NodeId, u32),
     Saved(NodeId, u32),
+    Chores(NodeId, u32),
     Lost {
         node: NodeId,
         peer: NodeId,
@@ -67,7 +70,12 @@ pub(crate) struct Sighting {
 /// See the [module](self).
 pub struct World {
     hardware: Hardware,
+    /// The newest that any node has seen.
     map: Arc<ClusterMap>,
+    /// Whether an operator has ever given an order.
+    ordered: bool,
+    /// Whether the faults have been ended since the last order.
+    mended: bool,
     dice: Dice,
     agenda: Agenda<Event>,
     machines: Vec<Machine>,
@@ -87,17 +95,17 @@ pub struct World {
 impl World {
     /// Founds a cluster and starts its nodes and workers. No time has passed yet.
     pub fn new(hardware: Hardware, seed: u64) -> Self {
-        let member = |n| Member {
-            address: format!("node{n}:7400"),
-            machine: format!("machine{n}"),
-            permanent: true,
-            token: n as u64,
-        };
-        let map = placement::found(ClusterId(seed), (1..=hardware.nodes).map(member).collect());
-        let machine = |&node| Machine::new(Disk::founding(map.copies_on(node)));
+        let map = placement::found(
+            ClusterId(seed),
+            (1..=hardware.nodes).map(membership::member).collect(),
+        );
+        let map = Arc::new(map);
+        let machine = |&node| Machine::new(Disk::founding(&map, map.copies_on(node)));
         let mut world = Self {
             machines: map.members.keys().map(machine).collect(),
-            map: Arc::new(map),
+            map,
+            ordered: false,
+            mended: false,
             hardware,
             dice: Dice::new(seed),
             agenda: Agenda::new(),
@@ -135,9 +143,9 @@ impl World {
         &self.map
     }
 
-    /// Every node, up or down.
+    /// Every node, up or down, that has not been dismissed.
     pub fn nodes(&self) -> Vec<NodeId> {
-        self.map.members.keys().copied().collect()
+        self.map.members.keys().copied().filter(|&node| !self.map.has_dismissed(node)).collect()
     }
 
     /// A node, if it is up.
@@ -147,7 +155,7 @@ impl World {
 
     /// The copy that leads `host` in the latest term that any copy does.
     pub fn leader(&self, host: HostId) -> Option<NodeId> {
-        let reigns = self.map.hosts[&host].iter().filter_map(|&id| {
+        let reigns = self.map.holders(host).filter_map(|id| {
             let copy = self.node(id)?.status().copies.into_iter().find(|c| c.host == host)?;
             copy.leader.map(|_| (copy.replica.term, id))
         });
@@ -211,7 +219,10 @@ impl World {
                 self.finish_flush(node);
             }
             Event::Saved(node, life) if self.machine(node).life == life => self.finish_save(node),
-            Event::Flushed(..) | Event::Saved(..) => {}
+            Event::Chores(node, life) if self.machine(node).life == life => {
+                self.finish_chores(node)
+            }
+            Event::Flushed(..) | Event::Saved(..) | Event::Chores(..) => {}
             Event::Lost { node, peer } => self.tell_lost(node, peer),
             Event::Fault(fault) => self.inflict(fault),
             Event::ReviewHealth => self.review_health_as_booked(),

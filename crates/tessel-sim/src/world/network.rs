@@ -7,8 +7,10 @@ use rustc_hash::FxHashMap;
 use tessel_core::Time;
 use tessel_core::node::Input;
 use tessel_wire::host::{Reply, Request, Vote};
+use tessel_wire::log::{Edit, Entry};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::reclaim::{Body, Order};
+use tessel_wire::replica;
 use tessel_wire::{NodeId, Stamp, frame};
 
 use super::{Event, World};
@@ -73,6 +75,17 @@ impl Packet {
                 Body::Errand { .. } => Some("sent: marks"),
                 _ => None,
             };
+        }
+        if let PeerMessage::Replica(_, replica::Message::Linked { body, .. }) = &self.message {
+            let is_roster = |entry: &Entry| {
+                entry.data.len() < 32
+                    && matches!(
+                        frame::decode::<Vec<Edit>>(&entry.data).as_deref(),
+                        Ok([Edit::Roster(_)])
+                    )
+            };
+            let holds_roster = matches!(body, replica::Body::Append { entries, .. } if entries.iter().any(is_roster));
+            return holds_roster.then_some("sent: roster");
         }
         Some(match (self.request(), self.reply()) {
             (Some(Request::Commit(proposal)), _) if proposal.hosts.len() > 1 => "sent: prepare",

@@ -10,7 +10,8 @@ use tessel_wire::HostId;
 use super::ledger::{Ledger, SharedLedger};
 use super::manifest::{SMALLEST_SEGMENT, Segment};
 use crate::error::{Doing, Result};
-use crate::file::Shelf;
+use crate::file::{self, Shelf};
+use crate::snapshot::{self, Saved};
 
 const LARGEST_SEGMENT: u64 = 8 << 20;
 /// Files kept for reuse beyond those that the limit fills, since the log grows during a snapshot.
@@ -59,6 +60,17 @@ impl Keeper {
     /// Records where the log ends, so that the loss of any of it will be noticed.
     pub fn close(self) -> Result<()> {
         self.save_manifest()
+    }
+
+    /// Deletes the snapshot of a host whose entries are dropped, once the manifest no longer asks for it.
+    pub fn discard(&self, host: HostId) -> Result<()> {
+        self.ledger.lock().note_saved(host, Saved::default());
+        self.save_manifest()?;
+        let path = self.shelf.path.join(snapshot::name(host));
+        if path.exists() {
+            fs::remove_file(&path).doing("remove", &path)?;
+        }
+        file::sync_folder(&self.shelf.path)
     }
 
     pub fn is_over_limit(&self) -> bool {

@@ -24,6 +24,7 @@ fn map(nodes: u64) -> ClusterMap {
     let member = |token| Member {
         address: String::new(),
         machine: format!("m{token}"),
+        zone: String::new(),
         permanent: true,
         token,
     };

@@ -113,3 +113,25 @@ fn a_member_that_lost_its_store_cannot_show_its_token() {
     fs::remove_dir_all(stored_file(&root, "")).unwrap();
     assert_ne!(Folder::open(root.path()).unwrap().token().unwrap(), token);
 }
+
+#[test]
+fn a_discarded_copy_leaves_nothing_and_can_be_refilled() {
+    let root = enrolled(&map(3));
+    let mut running = Running::start(&root);
+    (2..6).for_each(|index| running.append(BUSY, index, 100));
+    running.append(QUIET, 2, 100);
+    running.save(BUSY, snapshot_at(BUSY, 4));
+    running.run(DiskJob::Discard(BUSY), DiskEvent::Discarded(BUSY));
+    drop(running);
+    let stored = read_back(&root).unwrap();
+    assert!(stored[&BUSY].snapshot.is_none() && stored[&BUSY].entries.is_empty());
+    assert_eq!(stored[&QUIET].entries.len(), 1);
+    assert!(!stored_file(&root, "snapshot-1").exists() && !stored_file(&root, "damaged").exists());
+
+    let mut running = Running::start(&root);
+    running.save(BUSY, snapshot_at(BUSY, 3));
+    running.log(BUSY, Record::Restart(snapshot_at(BUSY, 3).point));
+    running.append(BUSY, 4, 7);
+    drop(running);
+    assert_eq!(read_back(&root).unwrap()[&BUSY].entries, [entry(4, 7)]);
+}

@@ -8,11 +8,17 @@
 //! 2. The folder is enrolled, with its home host founded if the member is still an applicant.
 //! 3. [`record`] puts the true token in the map. Only then does the node start.
 
+use std::time::Duration;
+
 use tessel_core::placement;
+use tessel_node::fetch_map;
 use tessel_store::Identity;
 use tessel_wire::{ClusterMap, HostId, Member, NodeId, Value, frame};
+use tokio::task::spawn_blocking;
 
 use crate::{Abort, Attempt, Result, Tessel};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) fn is_applicant(map: &ClusterMap, me: Identity) -> bool {
     map.members.get(&me.node).is_some_and(|member| member.token == !me.token)
@@ -24,17 +30,37 @@ pub(super) async fn apply(
     me: &Member,
     fixed_address: bool,
 ) -> Result<(Identity, ClusterMap, Option<HostId>)> {
-    let ((identity, unborn), map) = change(tessel, |map| place(map, me, fixed_address)).await?;
+    let (known, applicant) = (tessel.map().await?, me.clone());
+    let silent =
+        spawn_blocking(move || silent_mirrors(&known, &applicant)).await.unwrap_or_default();
+    let ((identity, unborn), map) =
+        change(tessel, |map| place(map, me, fixed_address, &silent)).await?;
     Ok((identity, map, unborn))
+}
+
+/// Calls the nodes that would mirror a new host, and others in place of those that do not answer.
+/// A node often joins because another has just died, which the map is yet to say.
+fn silent_mirrors(map: &ClusterMap, me: &Member) -> Vec<NodeId> {
+    let mut silent = Vec::new();
+    loop {
+        let mut trial = map.clone();
+        let node = placement::join_avoiding(&mut trial, me.clone(), &silent);
+        let is_silent = |it: &&NodeId| fetch_map(&map.members[it].address, CALL_TIMEOUT).is_err();
+        match trial.hosts[&placement::home_host(node)][1..].iter().find(is_silent) {
+            Some(&mirror) => silent.push(mirror),
+            None => return silent,
+        }
+    }
 }
 
 fn place(
     map: &mut ClusterMap,
     me: &Member,
     fixed_address: bool,
+    silent: &[NodeId],
 ) -> Attempt<(Identity, Option<HostId>)> {
     let find = |test: &dyn Fn(&Member) -> bool| {
-        let mut members = map.members.iter();
+        let mut members = map.members.iter().filter(|(node, _)| !map.has_dismissed(**node));
         members.rfind(|(_, it)| test(it)).map(|(&node, it)| Identity { node, token: it.token })
     };
     let applicant = find(&|member| member.token == !me.token);
@@ -45,7 +71,9 @@ fn place(
         (None, Some(veteran)) => {
             return check_refillable(map, veteran.node).map(|()| (veteran, None));
         }
-        (None, None) => placement::join(map, Member { token: !me.token, ..me.clone() }),
+        (None, None) => {
+            placement::join_avoiding(map, Member { token: !me.token, ..me.clone() }, silent)
+        }
     };
     Ok((Identity { node, token: me.token }, Some(placement::home_host(node))))
 }
@@ -63,6 +91,9 @@ fn check_refillable(map: &ClusterMap, node: NodeId) -> Attempt<()> {
 /// Makes the map say `member` of `node`, and returns it.
 pub(super) async fn record(tessel: &Tessel, node: NodeId, member: &Member) -> Result<ClusterMap> {
     let update = |map: &mut ClusterMap| {
+        if map.has_dismissed(node) {
+            return Err(Abort::new(tessel_node::NodeError::Dismissed(node).to_string()));
+        }
         let entry = (map.members.get_mut(&node))
             .filter(|entry| entry.token == member.token || entry.token == !member.token)
             .ok_or_else(|| Abort::new(format!("it is not this cluster's node {node}")))?;
@@ -73,6 +104,23 @@ pub(super) async fn record(tessel: &Tessel, node: NodeId, member: &Member) -> Re
         Ok(())
     };
     Ok(change(tessel, update).await?.1)
+}
+
+impl Tessel {
+    /// For operators: changes the map, and returns it. The cluster then moves copies to suit.
+    /// `edit` may run more than once, and gives up with a sentence that says why.
+    pub async fn amend_map(
+        &self,
+        edit: impl Fn(&mut ClusterMap) -> Result<(), String>,
+    ) -> Result<ClusterMap> {
+        let amend = |map: &mut ClusterMap| {
+            let before = map.clone();
+            edit(map).map_err(Abort::new)?;
+            map.epoch += u64::from(*map != before);
+            Ok(())
+        };
+        Ok(change(self, amend).await?.1)
+    }
 }
 
 async fn change<T>(

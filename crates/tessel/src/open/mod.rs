@@ -50,13 +50,14 @@ pub struct NodeOptions {
     permanent: Option<bool>,
     machine: Option<String>,
     pace: Pace,
+    zone: Option<String>,
 }
 
 impl NodeOptions {
     /// The node keeps its data in `folder`, which is created if need be. Its address, machine
     /// and permanence stay as they were when the folder was last opened, unless they are set here.
     pub fn new(folder: impl Into<PathBuf>) -> Self {
-        let (listen, advertise, permanent, machine, pace) = Default::default();
+        let (listen, advertise, permanent, machine, zone, pace) = Default::default();
         Self {
             folder: folder.into(),
             listen,
@@ -65,6 +66,7 @@ impl NodeOptions {
             insecure: false,
             permanent,
             machine,
+            zone,
             pace,
         }
     }
@@ -114,6 +116,20 @@ impl NodeOptions {
         Self { machine: Some(machine.into()), ..self }
     }
 
+    /// A name shared by machines that may fail together. A host's copies go to different zones
+    /// where they can.
+    pub fn zone(self, zone: impl Into<String>) -> Self {
+        Self { zone: Some(zone.into()), ..self }
+    }
+
+    /// Makes the folder a member of the cluster given to [`join`](Self::join), unless it is one
+    /// already, and starts nothing. Any failure is an [`Error::Open`].
+    pub async fn enrol(self) -> Result<()> {
+        let folder = self.folder.display().to_string();
+        let enrolled = Box::pin(self.make_member()).await.map(drop);
+        enrolled.map_err(|why| Error::Open { folder, reason: why.to_string() })
+    }
+
     /// Starts the node, and connects to it. Any failure is an [`Error::Open`].
     pub async fn open(self) -> Result<Tessel> {
         let folder = self.folder.display().to_string();
@@ -121,11 +137,12 @@ impl NodeOptions {
     }
 
     async fn start(self) -> Step<Tessel> {
-        let mut start = unblock(move || Start::prepare(self)).await?;
-        if start.must_join() {
-            start = start.join().await?;
-        }
-        start.serve().await
+        self.make_member().await?.serve().await
+    }
+
+    async fn make_member(self) -> Step<Start> {
+        let start = unblock(move || Start::prepare(self)).await?;
+        if start.must_join() { start.join().await } else { Ok(start) }
     }
 
     fn bind(&self, before: Option<&Member>) -> Step<Option<Listener>> {
@@ -181,10 +198,12 @@ impl Start {
         let before = membership.as_ref().and_then(|(me, map)| map.members.get(&me.node));
         let listener = options.bind(before)?;
         let machine = options.machine.as_ref().or(before.map(|before| &before.machine));
+        let zone = options.zone.as_ref().or(before.map(|before| &before.zone));
         let permanent = options.permanent.or(before.map(|before| before.permanent));
         let member = Member {
             address: listener.as_ref().map_or("", Listener::address).into(),
             machine: machine.cloned().unwrap_or_else(tessel_node::machine_identity),
+            zone: zone.cloned().unwrap_or_default(),
             permanent: permanent.unwrap_or(options.seeds.is_empty()),
             token: folder.token()?,
         };
@@ -235,6 +254,7 @@ impl Start {
         let config = Config {
             listener,
             machine: Some(member.machine.clone()),
+            zone: member.zone.clone(),
             seeds: options.seeds,
             pace: options.pace,
         };

@@ -12,12 +12,12 @@ use crate::Time;
 use crate::rules::Rule;
 
 #[track_caller]
-fn needs(rule: Rule, story: fn()) {
+pub fn needs(rule: Rule, story: fn()) {
     story();
     assert!(catch_unwind(|| rule.broken_in(story)).is_err(), "{rule:?} made no difference");
 }
 
-fn settle(group: &mut Group, leader: usize) {
+pub fn settle(group: &mut Group, leader: usize) {
     let number = group.write(leader);
     group.run_until(|group| group.history.len() == number);
 }

@@ -6,13 +6,13 @@ use fastrand::Rng;
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::replica::Message;
 use tessel_wire::status::Role;
-use tessel_wire::{HostId, NodeId, Term};
+use tessel_wire::{ClusterMap, HostId, NodeId, Term};
 
 use super::disk::{Disk, Image};
 use super::history::{History, Link};
 use crate::Time;
 use crate::node::Effect;
-use crate::replica::{Lead, Replica, Sizes};
+use crate::replica::{Lead, Replica, Sizes, Wish};
 use crate::state::Position;
 
 pub const HOST: HostId = HostId(1);
@@ -47,6 +47,7 @@ pub struct Machine {
     pub replica: Option<Replica>,
     pub disk: Disk,
     pub paused: bool,
+    pub map: ClusterMap,
     /// How far its clock is from the others'.
     skew: u64,
     inbox: VecDeque<Packet>,
@@ -101,6 +102,8 @@ impl Group {
             machine.disk.image = image;
             group.machines.push(machine);
         }
+        let hosts = BTreeMap::from([(HOST, (0..group.machines.len()).map(node).collect())]);
+        group.machines.iter_mut().for_each(|machine| machine.map.hosts = hosts.clone());
         (0..group.machines.len()).for_each(|copy| group.restart(copy));
         group
     }
@@ -128,15 +131,15 @@ impl Group {
         let machine = &mut self.machines[copy];
         machine.disk.crash(lucky_records);
         let (skew, disk) = (machine.skew, std::mem::take(&mut machine.disk));
-        *machine = Machine { skew, disk, ..Machine::default() };
+        *machine = Machine { skew, disk, map: machine.map.clone(), ..Machine::default() };
     }
 
     pub fn restart(&mut self, copy: usize) {
         self.crash(copy, 0);
-        let copies = (0..self.machines.len()).map(node).collect();
+        let wish = Wish::of(&self.machines[copy].map, HOST);
         let (seed, now) = (self.rng.u64(..), self.time(copy));
         let stored = self.machines[copy].disk.image.read();
-        let replica = Replica::start_with(SIZES, HOST, node(copy), copies, stored, seed, now);
+        let replica = Replica::start_with(SIZES, HOST, node(copy), wish, stored, seed, now);
         self.machines[copy].replica = Some(replica);
     }
 

@@ -6,6 +6,7 @@ mod garbled;
 mod group;
 mod history;
 mod leading;
+mod moving;
 mod seeded;
 
 /// The home, and its two mirrors.

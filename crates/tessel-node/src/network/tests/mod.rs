@@ -34,6 +34,7 @@ fn map_of(addresses: &[&str]) -> Arc<ClusterMap> {
     let member = |address: &&str| Member {
         address: address.to_string(),
         machine: String::new(),
+        zone: String::new(),
         permanent: true,
         token: 0,
     };

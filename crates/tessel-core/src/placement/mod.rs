@@ -1,54 +1,66 @@
 //! Where copies go.
 
+mod plan;
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeMap;
 
 use tessel_wire::{ClusterId, ClusterMap, HostId, Member, NodeId};
 
+pub use self::plan::{arrive, plan};
+
 const MIRRORS: usize = 2;
+const COPIES: usize = MIRRORS + 1;
 
 /// The map of a new cluster. Its members are numbered from 1, in the order given.
 pub fn found(cluster: ClusterId, members: Vec<Member>) -> ClusterMap {
     let members: BTreeMap<_, _> = (1..).map(NodeId).zip(members).collect();
     let name_hosts: Vec<_> = members.keys().map(|&node| home_host(node)).collect();
-    let mut map = ClusterMap { cluster, epoch: 1, members, hosts: BTreeMap::new(), name_hosts };
+    let mut map = ClusterMap { cluster, epoch: 1, members, name_hosts, ..ClusterMap::default() };
     for host in map.name_hosts.clone() {
-        place(&mut map, host, NodeId(host.0));
+        place(&mut map, host, NodeId(host.0), &[]);
     }
-    place(&mut map, HostId::DIRECTORY, NodeId(1));
+    place(&mut map, HostId::DIRECTORY, NodeId(1), &[]);
     map
 }
 
 /// Adds a node, and a host for it to be the home of.
 pub fn join(map: &mut ClusterMap, member: Member) -> NodeId {
+    join_avoiding(map, member, &[])
+}
+
+/// As [`join`], with no mirror on the `silent` nodes. A new host would wait for them.
+pub fn join_avoiding(map: &mut ClusterMap, member: Member, silent: &[NodeId]) -> NodeId {
     let node = NodeId(map.hosts.last_key_value().map_or(1, |(host, _)| host.0 + 1));
     map.members.insert(node, member);
-    place(map, home_host(node), node);
+    place(map, home_host(node), node, silent);
     map.epoch += 1;
     node
 }
 
-/// The host that was made for `node`.
+/// The host that was made for `node`, where its workers create variables. The map says where it is.
 pub fn home_host(node: NodeId) -> HostId {
     HostId(node.0)
 }
 
 /// Gives `host` three copies, or one where three cannot be had: two would tolerate no failure.
-fn place(map: &mut ClusterMap, host: HostId, home: NodeId) {
+fn place(map: &mut ClusterMap, host: HostId, home: NodeId, avoided: &[NodeId]) {
     let mut load = BTreeMap::<NodeId, usize>::new();
     for &mirror in map.hosts.values().flat_map(|copies| &copies[1..]) {
         *load.entry(mirror).or_default() += 1;
     }
     let mut copies = vec![home];
     for _ in 0..MIRRORS {
-        let crowded = |member: &Member| {
-            copies.iter().filter(|copy| map.members[copy].machine == member.machine).count()
-        };
         let best = (map.members.iter())
-            .filter(|(node, member)| member.permanent && !copies.contains(node))
-            .min_by_key(|(node, member)| {
+            .filter(|(node, member)| {
+                member.permanent && map.is_active(**node) && !copies.contains(node)
+            })
+            .filter(|(node, _)| !avoided.contains(node))
+            .min_by_key(|(node, _)| {
                 // Among equals, the next nodes round the ring.
                 (
-                    crowded(member),
+                    crowding(map, **node, &copies),
                     load.get(node).map_or(0, |n| n / MIRRORS),
                     node.0.wrapping_sub(home.0),
                 )
@@ -59,4 +71,12 @@ fn place(map: &mut ClusterMap, host: HostId, home: NodeId) {
         copies.truncate(1);
     }
     map.hosts.insert(host, copies);
+}
+
+/// How many of the other `copies` share a machine with `node`, and how many a zone.
+fn crowding(map: &ClusterMap, node: NodeId, copies: &[NodeId]) -> (usize, usize) {
+    let Member { machine, zone, .. } = &map.members[&node];
+    let others = || copies.iter().filter(|&&copy| copy != node).map(|copy| &map.members[copy]);
+    let on_machine = others().filter(|other| other.machine == *machine).count();
+    (on_machine, others().filter(|other| !zone.is_empty() && other.zone == *zone).count())
 }

@@ -1,0 +1,203 @@
+//! `tessel drain`, `undrain`, `remove` and `replace`.
+//!
+//! Each is one transaction on the map, and is safe to repeat. The cluster does the moving, so the
+//! command only watches, and interrupting it undoes nothing.
+
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use tessel_core::placement;
+use tessel_launch::Survey;
+use tessel_wire::{ClusterMap, NodeId, Standing};
+
+use crate::client::Client;
+use crate::output::{listed, note, say};
+use crate::status::under_way;
+
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+
+#[derive(clap::Args)]
+struct Subject {
+    /// The node's number, as `tessel status` shows it
+    node: u32,
+    /// Give the order, and do not wait for the copies to move
+    #[arg(long)]
+    no_wait: bool,
+    #[command(flatten)]
+    client: Client,
+}
+
+#[derive(clap::Args)]
+pub struct Drain {
+    #[command(flatten)]
+    subject: Subject,
+}
+
+#[derive(clap::Args)]
+pub struct Undrain {
+    #[command(flatten)]
+    subject: Subject,
+}
+
+#[derive(clap::Args)]
+pub struct Remove {
+    #[command(flatten)]
+    subject: Subject,
+    /// It is dead for good: from now on no node listens to it, even before its copies are rebuilt
+    #[arg(long)]
+    gone: bool,
+}
+
+#[derive(clap::Args)]
+pub struct Replace {
+    #[command(flatten)]
+    removal: Remove,
+    /// The node that takes its place, which must have joined
+    #[arg(long, value_name = "NODE")]
+    with: u32,
+}
+
+impl Drain {
+    pub fn run(self) -> Result<()> {
+        self.subject.order(|map, node| {
+            map.standings.entry(node).or_insert(Standing::Drained);
+            Ok(())
+        })
+    }
+}
+
+impl Undrain {
+    pub fn run(self) -> Result<()> {
+        self.subject.order(|map, node| match map.standings.remove(&node) {
+            Some(Standing::Gone) => Err(format!(
+                "node {node} was declared gone, which cannot be undone; join as a new node instead"
+            )),
+            _ => {
+                map.heirs.remove(&placement::home_host(node));
+                Ok(())
+            }
+        })
+    }
+}
+
+impl Remove {
+    pub fn run(self) -> Result<()> {
+        self.run_with(None)
+    }
+
+    fn run_with(self, heir: Option<NodeId>) -> Result<()> {
+        let standing = if self.gone { Standing::Gone } else { Standing::Leaving };
+        self.check_hosts(self.subject.client.survey()?)?;
+        self.subject.order(|map, node| {
+            check_room(map, node).or_else(|why| if self.gone { Ok(()) } else { Err(why) })?;
+            let before = map.standings.entry(node).or_insert(standing);
+            *before = standing.max(*before);
+            heir.map_or(Ok(()), |heir| bequeath(map, node, heir))
+        })
+    }
+
+    /// A host that is not served cannot be moved, and one that needs a gone node never will be.
+    fn check_hosts(&self, mut survey: Survey) -> Result<()> {
+        let node = NodeId(self.subject.node);
+        if self.gone {
+            survey.nodes.remove(&node);
+        }
+        let stuck: Vec<_> =
+            survey.map.copies_on(node).filter(|&host| survey.leader(host).is_none()).collect();
+        ensure!(
+            stuck.is_empty(),
+            "nothing was changed, since {} would not be served without node {node}; if it is \
+             running, remove it without --gone, and otherwise see `tessel status`",
+            listed("host", stuck)
+        );
+        Ok(())
+    }
+}
+
+impl Replace {
+    pub fn run(self) -> Result<()> {
+        self.removal.run_with(Some(NodeId(self.with)))
+    }
+}
+
+fn check_room(map: &ClusterMap, node: NodeId) -> Result<(), String> {
+    let stays = |other: NodeId| other != node && !map.is_leaving(other);
+    let permanent = map.members.iter().filter(|(other, it)| it.permanent && stays(**other)).count();
+    let needed = map.copies_on(node).map(|host| {
+        let is_guest = |&&copy: &&NodeId| stays(copy) && !map.members[&copy].permanent;
+        map.wanted(host).len() - map.wanted(host).iter().filter(is_guest).count()
+    });
+    match needed.max().filter(|&needed| needed > permanent) {
+        None => Ok(()),
+        Some(needed) => Err(format!(
+            "node {node}'s hosts need {needed} permanent nodes, and {permanent} would be left; \
+             add one first, with `tessel node --join`"
+        )),
+    }
+}
+
+fn bequeath(map: &mut ClusterMap, node: NodeId, heir: NodeId) -> Result<(), String> {
+    if !map.is_active(heir) || !map.members[&heir].permanent {
+        return Err(format!("node {heir} is not a permanent member that is in service"));
+    }
+    let hosts = map.hosts.keys().filter(|&&host| map.home(host) == Some(node));
+    let heirs: Vec<_> = hosts.map(|&host| (host, heir)).collect();
+    map.heirs.extend(heirs);
+    Ok(())
+}
+
+impl Subject {
+    fn order(&self, edit: impl Fn(&mut ClusterMap, NodeId) -> Result<(), String>) -> Result<()> {
+        let node = NodeId(self.node);
+        let edit = |map: &mut ClusterMap| match map.members.contains_key(&node) {
+            true => edit(map, node),
+            false if map.has_dismissed(node) => Ok(()),
+            false => Err(format!("the cluster has no node {node}")),
+        };
+        let mut map = self.client.with_cluster(async |tessel| {
+            let amended = tokio::time::timeout(self.client.timeout, tessel.amend_map(edit)).await;
+            Ok(amended.context("the directory did not answer; it is safe to repeat this")??)
+        })?;
+        if !self.no_wait {
+            map = self.watch(map);
+        }
+        let outcome = match map.standings.get(&node) {
+            Some(&standing) => under_way::describe_node(&map, node, standing),
+            None if map.has_dismissed(node) => format!("Node {node} has been removed."),
+            None => format!("Node {node} is in service."),
+        };
+        match self.client.json {
+            true => say(json!({ "node": node, "done": is_still(&map), "outcome": outcome })),
+            false => say(outcome),
+        }?;
+        Ok(())
+    }
+
+    /// Returns the map once nothing more will move.
+    fn watch(&self, mut map: ClusterMap) -> ClusterMap {
+        let mut said = Vec::new();
+        while !is_still(&map) {
+            thread::sleep(LOOK_EVERY);
+            // The node that we were pointed at may be the one that is leaving.
+            let staying = map.members.iter().filter(|(node, _)| map.is_active(**node));
+            let addresses: Vec<_> = staying.map(|(_, it)| it.address.clone()).take(3).collect();
+            let survey = Survey::take(&addresses, self.client.probe_timeout());
+            let Ok(survey) = survey.or_else(|_| self.client.survey()) else { continue };
+            if survey.map.epoch >= map.epoch {
+                map = ClusterMap::clone(&survey.map);
+                let news = under_way::find(&survey);
+                news.iter().filter(|it| !said.contains(*it) && !is_still(&map)).for_each(note);
+                said = news;
+            }
+        }
+        map
+    }
+}
+
+fn is_still(map: &ClusterMap) -> bool {
+    let mut planned = map.clone();
+    placement::plan(&mut planned);
+    map.moves.is_empty() && planned == *map
+}

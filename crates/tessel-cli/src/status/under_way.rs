@@ -1,0 +1,51 @@
+//! What the cluster is doing about its members, and what it is waiting for.
+
+use tessel_launch::Survey;
+use tessel_wire::{ClusterMap, HostId, Move, NodeId, Standing};
+
+use crate::output::listed;
+
+/// Empty if no copy is moving, and no node is drained or leaving.
+pub fn find(survey: &Survey) -> Vec<String> {
+    let map = &survey.map;
+    let nodes = map.standings.iter().map(|(&node, &standing)| describe_node(map, node, standing));
+    nodes.chain(map.moves.iter().map(|(&host, order)| describe_move(survey, host, order))).collect()
+}
+
+pub fn describe_node(map: &ClusterMap, node: NodeId, standing: Standing) -> String {
+    let (staying, moving): (Vec<_>, Vec<_>) =
+        map.copies_on(node).partition(|&host| map.wanted(host).contains(&node));
+    let is_busy = map.copies_on(node).any(|host| map.moves.contains_key(&host));
+    let opening = match standing {
+        Standing::Drained if is_busy => format!("Node {node} is being drained."),
+        Standing::Drained => format!("Node {node} is drained; `tessel undrain {node}` ends that."),
+        Standing::Leaving => format!("Node {node} is leaving, and will then stop by itself."),
+        Standing::Gone => format!("Node {node} was declared gone."),
+    };
+    let moving = (!moving.is_empty())
+        .then(|| format!(" Its copies of {} are moving.", listed("host", moving)));
+    let staying = (!staying.is_empty()).then(|| {
+        format!(
+            " It keeps {} for now: a host can move only while it is served, and to a machine that \
+             has no copy of it. `tessel node --join` adds one.",
+            listed("host", staying)
+        )
+    });
+    [opening].into_iter().chain(moving).chain(staying).collect()
+}
+
+fn describe_move(survey: &Survey, host: HostId, Move { to, .. }: &Move) -> String {
+    let leader = survey.leader(host).and_then(|node| survey.copy(host, node));
+    let voters = leader.map(|copy| &copy.replica.voters);
+    let newcomers = to.iter().filter(|node| voters.is_some_and(|voters| !voters.contains(node)));
+    let (filling, silent): (Vec<NodeId>, Vec<_>) =
+        newcomers.partition(|&&node| survey.report(node).is_some());
+    let step = match (voters, &silent[..], &filling[..]) {
+        (None, ..) => "it waits for a leader".to_owned(),
+        (_, [_, ..], _) => format!("it waits for {} to answer", listed("node", silent)),
+        (.., [_, ..]) => format!("it is being copied to {}", listed("node", filling)),
+        _ => "it is nearly done".to_owned(),
+    };
+    let from = listed("node", &survey.map.hosts[&host]);
+    format!("Host {host} is moving from {from} to {}; {step}.", listed("node", to))
+}

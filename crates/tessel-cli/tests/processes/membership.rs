@@ -1,0 +1,152 @@
+//! Growing, draining, replacing and removing, under load.
+
+use std::time::Duration;
+use std::{fs, thread};
+
+use serde_json::Value;
+use tessel::{HostId, NodeId};
+
+use crate::ledger::Ledger;
+use crate::rig::{PATIENCE, Process, Rig, command, eventually};
+
+fn add(rig: &mut Rig, flags: &[&str]) {
+    rig.add_node(flags).unwrap();
+    rest(rig);
+}
+
+/// Waits until nothing is wrong, and nothing has moved for a moment.
+fn rest(rig: &mut Rig) {
+    eventually("the copies stop moving", || {
+        let before = rig.settle().map.epoch;
+        thread::sleep(Duration::from_millis(300));
+        (rig.settle().map.epoch == before).then_some(())
+    });
+}
+
+fn roll(rig: &mut Rig, index: usize) {
+    rig.node_mut(index).stop();
+    assert!(rig.node_mut(index).exit_status().unwrap().success());
+    rig.node_mut(index).restart().unwrap();
+    rig.settle();
+}
+
+fn snapshots(rig: &Rig, index: usize) -> usize {
+    let files = fs::read_dir(rig.node(index).dir().join("store")).unwrap().flatten();
+    files.filter(|file| file.file_name().to_string_lossy().starts_with("snapshot-")).count()
+}
+
+#[test]
+fn dispatch_passes_while_the_cluster_grows_replaces_a_node_and_restarts() {
+    let mut rig = Rig::new(3);
+    // However slow the machine, the load outlasts the changes: a run that ends is followed by another.
+    let mut changes = (0..10).peekable();
+    while changes.peek().is_some() {
+        let running = rig.nodes().iter().filter(|node| node.pid().is_some());
+        let addresses = running.map(|node| node.address()).collect::<Vec<_>>().join(",");
+        let flags =
+            "bench dispatch --bins 20000 --workers 12 --rate 300 --warm-up 0 --seconds 20 --json";
+        let before = commits(&rig);
+        let mut run =
+            Process::start(command(&[]).args(flags.split(' ')).args(["--address", &addresses]));
+        eventually("the load begins", || (commits(&rig) > before + 200).then_some(()));
+        while let Some(change) = changes.next_if(|_| run.is_running()) {
+            match change {
+                0..3 => add(&mut rig, &[]),
+                3 => {
+                    rig.node_mut(1).kill();
+                    rig.wait_until_served(PATIENCE).unwrap();
+                    rig.add_node(&[]).unwrap();
+                    let said = rig.tessel(&["replace", "2", "--with", "7", "--gone"]).ok();
+                    assert_eq!(said, "Node 2 has been removed.");
+                }
+                _ => roll(&mut rig, [0, 2, 3, 4, 5, 6][change - 4]),
+            }
+        }
+        let result: Value = serde_json::from_str(run.ok().lines().last().unwrap()).unwrap();
+        assert_eq!(result["ok"], true, "{result}");
+    }
+    let survey = rig.settle();
+    assert_eq!(survey.map.members.len(), 6);
+    assert_eq!(survey.leader(HostId(2)), Some(NodeId(7)));
+}
+
+fn commits(rig: &Rig) -> u64 {
+    rig.survey().unwrap().nodes.values().flatten().map(|report| report.gateway.commits).sum()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_node_grows_to_three_and_is_then_done_without() {
+    let mut rig = Rig::new(1);
+    let ledger = Ledger::start(&rig.addresses()).await;
+    add(&mut rig, &["--zone", "north"]);
+    rig.tessel(&["remove", "2", "--gone"]).fails_with("host 2 would not be served");
+    add(&mut rig, &["--zone", "south"]);
+    assert!(rig.settle().map.hosts.values().all(|copies| copies.len() == 3));
+    rig.tessel(&["remove", "1"]).fails_with("add one first");
+    ledger.expect_progress();
+    assert_eq!(ledger.failures(), 0);
+
+    // These workers have only ever been told of node 1.
+    ledger.stop();
+    rig.node_mut(0).kill();
+    let auditor = rig.worker(1).await;
+    ledger.audit(&auditor).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn draining_restarting_and_removing_fail_no_call() {
+    let mut rig = Rig::new(4);
+    let ledger = Ledger::start(&rig.addresses()).await;
+    (0..4).for_each(|index| roll(&mut rig, index));
+    ledger.expect_progress();
+
+    assert!(rig.tessel(&["drain", "1"]).ok().starts_with("Node 1 is drained"));
+    eventually("its files are deleted", || (snapshots(&rig, 0) == 0).then_some(()));
+    assert!(rig.tessel(&["status"]).ok().contains("up, drained"));
+    roll(&mut rig, 0);
+    assert_eq!(rig.tessel(&["undrain", "1"]).ok(), "Node 1 is in service.");
+    assert_eq!(rig.settle().leader(HostId(1)), Some(NodeId(1)));
+    ledger.expect_progress();
+
+    assert_eq!(rig.tessel(&["remove", "1"]).ok(), "Node 1 has been removed.");
+    assert!(eventually("it stops", || rig.node_mut(0).exit_status()).success());
+    let again: Vec<_> = rig.node(0).command()[1..].iter().map(String::as_str).collect();
+    Process::start(&mut command(&again)).fails_with("was removed from its cluster");
+    ledger.expect_progress();
+    assert_eq!(ledger.failures(), 0);
+    ledger.audit(&rig.worker(1).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_majority_comes_back_from_the_last_copy() {
+    let mut rig = Rig::new(3);
+    let ledger = Ledger::start(&rig.addresses()).await;
+    ledger.expect_progress();
+    ledger.stop();
+    eventually("node 1 has everything", || {
+        let survey = rig.survey().unwrap();
+        let is_level = |&host: &HostId| {
+            let ends: Vec<_> = survey.copies(host).map(|(_, it)| it.replica.last_index).collect();
+            ends == [ends[0]; 3]
+        };
+        survey.map.hosts.keys().all(is_level).then_some(())
+    });
+    rig.node_mut(1).kill();
+    rig.node_mut(2).kill();
+    fs::remove_dir_all(rig.node(1).dir()).unwrap();
+    rig.node_mut(1).restart().unwrap();
+    eventually("it waits", || {
+        rig.tessel(&["status"]).ok().contains("waits for node 3").then_some(())
+    });
+    rig.tessel(&["override", "--gone", "3", "--accept-data-loss"]).ok();
+    rig.settle();
+    rig.tessel(&["remove", "3", "--gone"]).ok();
+    rig.add_node(&[]).unwrap();
+    eventually("node 3 is dropped", || {
+        (rig.survey().unwrap().map.members.len() == 3).then_some(())
+    });
+
+    rig.node_mut(2).restart().unwrap();
+    eventually("its old disk is turned away", || rig.node_mut(2).exit_status());
+    ledger.audit(&rig.worker(3).await).await;
+}

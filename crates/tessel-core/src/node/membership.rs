@@ -1,0 +1,228 @@
+//! Keeping up with the map: learning of new ones, and starting and discarding copies to match.
+//!
+//! A node holds a copy from the order that names it until the map records a roster without it. By
+//! then no leader can count on it, unless by a later order, which the copy's own log would show.
+
+use std::sync::Arc;
+
+use tessel_wire::host::{Request, ToHost};
+use tessel_wire::log::{Point, Roster};
+use tessel_wire::peer::PeerMessage;
+use tessel_wire::replica::{Life, Message};
+use tessel_wire::{Cell, ClusterMap, Content, HostId, NodeId, RequestId, Stamp, Term, frame};
+
+use super::{HostCopy, Node, steward};
+use crate::Time;
+use crate::disk::{Stored, StoredCopy};
+use crate::replica::{Lead, Replica, Wish};
+
+impl Node {
+    /// Starts to hand over, so that the node can stop without anyone noticing. First the leads go.
+    /// Then the gateway takes no new work, which workers bring to their next node.
+    pub(super) fn retire(&mut self) {
+        self.retiring = true;
+        self.copies.values_mut().for_each(|copy| copy.replica.retire());
+    }
+
+    /// Whether it was told to retire, or has learnt that it is no longer a member.
+    pub fn is_retiring(&self) -> bool {
+        self.retiring
+    }
+
+    /// Whether [`Input::Retire`](super::Input::Retire) has run its course. No one would listen to a dismissed node.
+    pub fn has_retired(&self) -> bool {
+        self.map().has_dismissed(self.id) || (self.is_closed() && self.gateway.is_quiet())
+    }
+
+    pub(super) fn is_closed(&self) -> bool {
+        self.retiring && !self.copies.values().any(|copy| copy.replica.has_lead_to_give())
+    }
+
+    /// Tries to change the map, if this node leads the directory. Only the map shows whether it did.
+    pub fn amend_map(&mut self, next: &ClusterMap, now: Time) {
+        if let Some(directory) = self.state(HostId::DIRECTORY) {
+            let commit = steward::replace_map(next, self.directory_version, directory.state());
+            self.ask_directory(commit, now);
+        }
+    }
+
+    pub(super) fn poll_steward(&mut self, now: Time) {
+        if !self.leads_directory() {
+            return self.steward = None;
+        }
+        if now < self.steward.get_or_insert_default().next_timer() {
+            return;
+        }
+        let (arrivals, map) = (self.arrivals(), self.gateway.map());
+        let steward = self.steward.get_or_insert_default();
+        steward.hear(self.id, arrivals, map);
+        let next = steward.review(map);
+        for node in steward.call_roll(map, now).into_iter().filter(|&node| node != self.id) {
+            self.post.send(node, PeerMessage::RollCall);
+        }
+        let release = self.state(HostId::DIRECTORY).and_then(|it| steward::release(it.state()));
+        release.into_iter().for_each(|request| self.ask_directory(request, now));
+        next.into_iter().for_each(|next| self.amend_map(&next, now));
+    }
+
+    pub(super) fn steward_timer(&self) -> Time {
+        match &self.steward {
+            Some(steward) => steward.next_timer(),
+            None if self.leads_directory() => Time::default(),
+            None => Time::NEVER,
+        }
+    }
+
+    /// All that a dismissed node can get is the map that says so.
+    pub(super) fn turn_away(&mut self, from: NodeId, message: &PeerMessage) {
+        match *message {
+            PeerMessage::Epoch(epoch) => self.compare_epochs(from, epoch),
+            PeerMessage::Map(_) => {}
+            _ => self.redirect(from),
+        }
+    }
+
+    pub(super) fn answer_roll_call(&mut self, from: NodeId) {
+        self.post.send(from, PeerMessage::Present(self.map().epoch, self.arrivals()));
+    }
+
+    pub(super) fn handle_present(
+        &mut self,
+        from: NodeId,
+        epoch: u64,
+        arrivals: Vec<(HostId, Roster)>,
+        now: Time,
+    ) {
+        self.compare_epochs(from, epoch);
+        if let Some(steward) = &mut self.steward {
+            steward.hear(from, arrivals, self.gateway.map());
+            if self.gateway.map().absent.contains(&from) {
+                steward.stir(now);
+            }
+        }
+    }
+
+    /// Whoever has the newer map ends up sending it.
+    pub(super) fn compare_epochs(&mut self, peer: NodeId, theirs: u64) {
+        if theirs < self.map().epoch {
+            self.post.send(peer, PeerMessage::Map(self.map().clone()));
+        } else if theirs > self.map().epoch {
+            self.redirect(peer);
+        }
+    }
+
+    /// `peer` expects something of this node that the map here does not. One of the two is behind.
+    pub(super) fn redirect(&mut self, peer: NodeId) {
+        if peer != self.id {
+            self.post.send(peer, PeerMessage::Epoch(self.map().epoch));
+        }
+    }
+
+    /// A restarted copy waits for everyone in its roster, and the map that would put a copy here may
+    /// be locked in the very host that is waiting. So this node answers as a blank copy would.
+    pub(super) fn answer_for_no_copy(&mut self, from: NodeId, host: HostId, message: &Message) {
+        self.redirect(from);
+        if let Message::Ask { question, .. } = *message
+            && self.map().hosts.contains_key(&host)
+        {
+            let company = (&Wish::of(self.map(), host).settled).into();
+            let (life, term, end) = (Life(0), Term(0), Point::default());
+            let answer = Message::Answer { life, question, term, end, company };
+            self.post.send(from, PeerMessage::Replica(host, answer));
+        }
+    }
+
+    /// Other nodes turn to the directory's copies for the newest map, so those must not depend on
+    /// being told of it by whoever changed it.
+    pub(super) fn follow_directory(&mut self, now: Time) {
+        let Some(overlay) = self.state(HostId::DIRECTORY) else { return };
+        if overlay.state().version(ClusterMap::KEY) != self.directory_version
+            && overlay.head() == overlay.durable()
+            && let Some(Cell { version, content: Content::Value(value) }) =
+                overlay.state().cell(ClusterMap::KEY).cloned()
+        {
+            self.directory_version = version;
+            if let Ok(map) = frame::decode(value.bytes()) {
+                self.adopt(Arc::new(map), now);
+            }
+        }
+    }
+
+    pub(super) fn adopt(&mut self, map: Arc<ClusterMap>, now: Time) {
+        let before = self.map().clone();
+        if map.cluster != before.cluster || map.epoch <= before.epoch {
+            return;
+        }
+        self.post.save(map.clone());
+        self.gateway.set_map(map.clone());
+        for (&host, copy) in &mut self.copies {
+            if map.hosts.contains_key(&host) {
+                copy.replica.set_wish(Wish::of(&map, host), now);
+            }
+        }
+        if let Some(steward) = &mut self.steward {
+            steward.stir(now);
+            let leavers = before.members.keys().filter(|node| !map.members.contains_key(node));
+            for &peer in map.members.keys().chain(leavers).filter(|&&peer| peer != self.id) {
+                self.post.send(peer, PeerMessage::Map(map.clone()));
+            }
+        }
+        self.retiring |= map.has_dismissed(self.id);
+        self.match_copies(now);
+    }
+
+    /// The map on disk may be older than the log beside it, so it has no say in what is started.
+    pub(super) fn start_stored(&mut self, stored: Stored, now: Time) {
+        let map = self.map().clone();
+        for (host, copy) in stored.into_iter().filter(|(host, _)| map.hosts.contains_key(host)) {
+            if copy.snapshot.is_some() || map.holders(host).any(|node| node == self.id) {
+                self.start_copy(host, copy, now);
+            }
+        }
+        self.match_copies(now);
+    }
+
+    pub(super) fn match_copies(&mut self, now: Time) {
+        let map = self.map().clone();
+        let is_surplus = |&host: &HostId, copy: &mut HostCopy| {
+            let is_held = map.holders(host).any(|node| node == self.id);
+            !(is_held || copy.replica.is_ahead_of_map()) || copy.replica.is_usurper()
+        };
+        for (host, _) in self.copies.extract_if(.., is_surplus) {
+            tracing::info!(%host, "discarding this node's copy");
+            self.discarding.insert(host);
+            self.post.discard(host);
+        }
+        for host in map.copies_on(self.id) {
+            if !self.copies.contains_key(&host) && !self.discarding.contains(&host) {
+                self.start_copy(host, StoredCopy::default(), now);
+            }
+        }
+    }
+
+    fn start_copy(&mut self, host: HostId, stored: StoredCopy, now: Time) {
+        // A copy that is discarded and started again has a new life.
+        self.seed = self.seed.wrapping_add(1);
+        let wish = Wish::of(self.map(), host);
+        let mut replica = Replica::start(host, self.id, wish, stored, self.seed, now);
+        if self.retiring {
+            replica.retire();
+        }
+        self.copies.insert(host, HostCopy::new(host, replica));
+    }
+
+    fn arrivals(&self) -> Vec<(HostId, Roster)> {
+        let arrival = |(&host, copy): (_, &HostCopy)| Some((host, copy.replica.arrival()?.clone()));
+        self.copies.iter().filter_map(arrival).collect()
+    }
+
+    fn leads_directory(&self) -> bool {
+        let directory = self.copies.get(&HostId::DIRECTORY);
+        directory.is_some_and(|copy| matches!(copy.replica.lead(), Lead::Serving(_)))
+    }
+
+    fn ask_directory(&mut self, request: Request, now: Time) {
+        let (host, id, clock) = (HostId::DIRECTORY, RequestId::default(), Stamp::NEVER);
+        self.handle_request(self.id, ToHost { host, id, clock, request }, now);
+    }
+}

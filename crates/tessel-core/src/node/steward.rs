@@ -1,0 +1,132 @@
+//! The steward keeps the map true. It runs wherever the directory is led, and logs nothing itself.
+//!
+//! It calls the roll, notes who is absent and which moves are done, and has the planner say what
+//! should move next. It changes the map by an ordinary commit and never waits for the answer: if the
+//! map turns out not to have changed, it comes to the same conclusion again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tessel_wire::host::{Proposal, Request};
+use tessel_wire::log::Roster;
+use tessel_wire::*;
+
+use crate::rules::Rule;
+use crate::state::State;
+use crate::{Time, placement};
+
+const ROLL_EVERY: Duration = Duration::from_secs(3);
+/// A node is absent once it has missed this many calls: after 45 seconds. Calls are counted rather
+/// than time, so the steward never takes its own pause for another's silence.
+const MISSED_CALLS: u32 = 15;
+/// While something is under way.
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// No worker draws this.
+const SESSION: SessionId = SessionId(0);
+
+/// See the [module](self).
+#[derive(Default)]
+pub struct Steward {
+    /// Calls since each node last answered.
+    missed: BTreeMap<NodeId, u32>,
+    /// Absent nodes that have answered.
+    returned: BTreeSet<NodeId>,
+    arrivals: BTreeMap<HostId, Roster>,
+    /// The epoch of a map that was found to need no change.
+    approved: u64,
+    next_roll: Time,
+    next_look: Time,
+}
+
+impl Steward {
+    /// Takes in an answer to a roll call.
+    pub fn hear(&mut self, from: NodeId, arrivals: Vec<(HostId, Roster)>, map: &ClusterMap) {
+        self.missed.remove(&from);
+        self.returned.extend(map.absent.get(&from));
+        self.arrivals.extend(arrivals);
+    }
+
+    /// There is news, so it should not sleep until the next roll call.
+    pub fn stir(&mut self, now: Time) {
+        self.next_look = self.next_look.min(now + LOOK_EVERY);
+    }
+
+    pub fn next_timer(&self) -> Time {
+        self.next_look
+    }
+
+    /// Whom to call now: everyone if it is time, and otherwise those who may have finished a move.
+    pub fn call_roll(&mut self, map: &ClusterMap, now: Time) -> BTreeSet<NodeId> {
+        let is_busy = !map.moves.is_empty() || self.approved != map.epoch;
+        let is_alone = map.members.len() == 1;
+        if now < self.next_roll || is_alone {
+            let idle_until = if is_alone { Time::NEVER } else { self.next_roll };
+            self.next_look = if is_busy { now + LOOK_EVERY } else { idle_until };
+            return map.moves.values().map(|under_way| under_way.to[0]).collect();
+        }
+        self.next_roll = now + ROLL_EVERY;
+        self.next_look = now + LOOK_EVERY;
+        let missed = |node: &NodeId| (*node, self.missed.get(node).map_or(1, |calls| calls + 1));
+        self.missed = map.members.keys().map(missed).collect();
+        map.members.keys().copied().collect()
+    }
+
+    /// What the map should become, if it should change.
+    pub fn review(&mut self, map: &ClusterMap) -> Option<ClusterMap> {
+        let absent = self.absent(map);
+        self.arrivals.retain(|host, _| map.moves.contains_key(host));
+        if self.approved == map.epoch && absent == map.absent && self.arrivals.is_empty() {
+            return None;
+        }
+        let mut next = ClusterMap { epoch: map.epoch + 1, absent, ..map.clone() };
+        for (host, roster) in std::mem::take(&mut self.arrivals) {
+            placement::arrive(&mut next, host, &roster);
+        }
+        placement::plan(&mut next);
+        let changed = ClusterMap { epoch: map.epoch, ..next.clone() } != *map;
+        self.approved = if changed { 0 } else { map.epoch };
+        changed.then_some(next)
+    }
+
+    fn absent(&mut self, map: &ClusterMap) -> BTreeSet<NodeId> {
+        self.returned.retain(|node| map.absent.contains(node));
+        let mut absent = &map.absent - &self.returned;
+        // Everyone has just missed the call that is still out.
+        let silent = |calls| self.missed.iter().filter(move |(_, missed)| **missed > calls);
+        let counts = |node: &NodeId| map.members.get(node).is_some_and(|member| member.permanent);
+        let unheard = silent(2).filter(|(node, _)| counts(node)).count();
+        let is_cut_off = 2 * unheard >= map.members.keys().filter(|node| counts(node)).count();
+        if !is_cut_off || !Rule::MinorityMovesNothing.kept() {
+            let lost = silent(MISSED_CALLS).map(|(&node, _)| node);
+            absent.extend(lost.filter(|node| map.members.contains_key(node)));
+        }
+        absent
+    }
+}
+
+/// Has the directory, whose state is `state`, take `next` if its map is still at `version`.
+pub fn replace_map(next: &ClusterMap, version: Stamp, state: &State) -> Request {
+    let share = Share {
+        facts: vec![Fact::Version(ClusterMap::KEY, version)],
+        writes: vec![Write::Set(ClusterMap::KEY, Value::from(&frame::encode(next)[..]))],
+        ..Share::default()
+    };
+    let id = TxId { born: version.max(state.watermark()).next(), session: SESSION };
+    let (ticket, hosts) = (Ticket::default(), vec![HostId::DIRECTORY]);
+    Request::Commit(Arc::new(Proposal {
+        id,
+        ticket,
+        hosts,
+        share,
+        trace: state.trace(),
+        keeps_turns: false,
+    }))
+}
+
+/// No one ever asks after a steward's commits.
+pub fn release(state: &State) -> Option<Request> {
+    let ids: Vec<_> =
+        state.outcomes().map(|(id, _)| id).filter(|id| id.session == SESSION).collect();
+    (!ids.is_empty()).then_some(Request::Forget(ids))
+}

@@ -1,0 +1,183 @@
+//! Where copies should go next, given who is there. It is a function of the map alone.
+//!
+//! - A host never gets fewer copies. One stays on an unwanted node until there is a better place.
+//! - Only mending is urgent. Load is evened out one copy at a time, when nothing else is moving.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tessel_wire::log::Roster;
+use tessel_wire::{ClusterMap, HostId, Move, NodeId, Standing};
+
+use super::{COPIES, crowding};
+
+/// Notes that `host` has logged `roster`, which ends its move if it is the one last ordered.
+pub fn arrive(map: &mut ClusterMap, host: HostId, roster: &Roster) {
+    let is_done = |it: &Move| it.order == roster.order && roster.is_exactly(&it.to);
+    if map.moves.get(&host).is_some_and(is_done)
+        && let Some(done) = map.moves.remove(&host)
+    {
+        map.hosts.insert(host, done.to);
+        map.arrivals.insert(host, roster.at);
+    }
+}
+
+/// Orders the moves that are needed, and drops the leavers that hold nothing more. The orders carry
+/// the map's epoch, so raise that first.
+pub fn plan(map: &mut ClusterMap) {
+    drop_leavers(map);
+    let mut planner = Planner::new(map);
+    let hosts = || map.hosts.keys().copied().filter(|&host| can_move(map, host));
+    let mut orders: Vec<_> = hosts().filter_map(|host| planner.mend(host)).collect();
+    if orders.is_empty() && map.moves.is_empty() {
+        orders.extend(planner.balance(hosts()));
+    }
+    for (host, to) in orders {
+        let mut visited = map.moves.remove(&host).map(|old| old.visited).unwrap_or_default();
+        visited.extend(&to);
+        map.moves.insert(host, Move { order: map.epoch, to, visited });
+    }
+}
+
+fn drop_leavers(map: &mut ClusterMap) {
+    let leavers = map.standings.iter().filter(|(_, it)| **it != Standing::Drained);
+    let done = leavers.map(|(&node, _)| node).filter(|&it| map.copies_on(it).next().is_none());
+    for node in done.collect::<Vec<_>>() {
+        map.members.remove(&node);
+        map.standings.remove(&node);
+        map.absent.remove(&node);
+        map.heirs.retain(|_, heir| *heir != node);
+    }
+}
+
+/// Only a leader can move a host.
+fn can_move(map: &ClusterMap, host: HostId) -> bool {
+    let copies = &map.hosts[&host];
+    let running = copies.iter().filter(|&&node| is_there(map, node)).count();
+    map.moves.contains_key(&host) || 2 * running > copies.len()
+}
+
+fn is_there(map: &ClusterMap, node: NodeId) -> bool {
+    !map.absent.contains(&node) && !map.has_dismissed(node)
+}
+
+struct Planner<'a> {
+    map: &'a ClusterMap,
+    /// The nodes that may be given copies, and how many each is to have. The directory weighs nothing.
+    load: BTreeMap<NodeId, usize>,
+    /// Counting absent ones, so that an outage does not pile copies onto the rest.
+    machines: usize,
+}
+
+impl<'a> Planner<'a> {
+    fn new(map: &'a ClusterMap) -> Self {
+        let permanent = || map.members.iter().filter(|(_, member)| member.permanent);
+        let staying = permanent().filter(|(node, _)| !map.is_leaving(**node));
+        let machines = staying.map(|(_, member)| &member.machine).collect::<BTreeSet<_>>().len();
+        let active = permanent().filter(|(node, _)| map.is_active(**node));
+        let load = active.map(|(&node, _)| (node, 0)).collect();
+        let mut planner = Self { map, load, machines };
+        map.hosts.keys().for_each(|&host| planner.shift(host, &[], map.wanted(host)));
+        planner
+    }
+
+    /// A better place for `host`, if it has one.
+    fn mend(&mut self, host: HostId) -> Option<(HostId, Vec<NodeId>)> {
+        let (map, before) = (self.map, self.map.wanted(host));
+        let mut copies = Vec::from_iter(map.home(host).filter(|&home| map.is_active(home)));
+        let mut others: Vec<_> = before.iter().filter(|it| !copies.contains(it)).collect();
+        others.sort_by_key(|it| {
+            (!map.is_active(**it), map.absent.contains(it), map.standings.get(it))
+        });
+        let (sound, unwanted) = others.split_at(others.partition_point(|it| map.is_active(**it)));
+        copies.extend(sound.iter().copied());
+        if copies.len() > COPIES {
+            let surplus = (1..copies.len())
+                .max_by_key(|&at| (crowding(map, copies[at], &copies), self.load.get(&copies[at])));
+            copies.remove(surplus?);
+        }
+        while copies.len() < COPIES
+            && let Some(node) = self.best_beside(&copies)
+        {
+            copies.push(node);
+        }
+        if copies.len() < COPIES {
+            self.make_do(&mut copies, unwanted);
+            copies.truncate(before.len());
+        }
+        self.spread(&mut copies);
+        // A mirror stands in for an absent home without being told.
+        let is_same = copies.len() == before.len() && copies.iter().all(|it| before.contains(it));
+        if is_same && (copies[0] == before[0] || self.awaits(before[0], copies[0])) {
+            return None;
+        }
+        self.shift(host, before, &copies);
+        Some((host, copies))
+    }
+
+    /// With no good place left, an unwanted node that runs is better than one that does not.
+    fn make_do(&self, copies: &mut Vec<NodeId>, unwanted: &[&NodeId]) {
+        let map = self.map;
+        let (running, lost): (Vec<NodeId>, Vec<_>) =
+            unwanted.iter().copied().partition(|&&node| is_there(map, node));
+        copies.extend(running);
+        for (&node, &standing) in &map.standings {
+            let is_spare = standing == Standing::Drained && map.members[&node].permanent;
+            let is_apart = crowding(map, node, copies).0 == 0 || self.machines < COPIES;
+            if is_spare && is_apart && is_there(map, node) && !copies.contains(&node) {
+                copies.push(node);
+            }
+        }
+        copies.extend(lost);
+    }
+
+    /// Whether `home` stays the home, rather than `other`.
+    fn awaits(&self, home: NodeId, other: NodeId) -> bool {
+        let is_only_absent = !self.map.is_active(home) && !self.map.standings.contains_key(&home);
+        is_only_absent || !self.map.is_active(other)
+    }
+
+    /// Takes each mirror off a machine or zone that it shares, if there is room elsewhere.
+    fn spread(&self, copies: &mut [NodeId]) {
+        for at in (1..copies.len()).filter(|_| self.machines > 1) {
+            let here = crowding(self.map, copies[at], copies);
+            let others = [&copies[..at], &copies[at + 1..]].concat();
+            if here != (0, 0)
+                && let Some(best) = self.best_beside(&others)
+                && crowding(self.map, best, &others) < here
+            {
+                copies[at] = best;
+            }
+        }
+    }
+
+    fn balance(&self, hosts: impl Iterator<Item = HostId>) -> Option<(HostId, Vec<NodeId>)> {
+        let least = self.load.values().min()?;
+        let mirrors = (hosts.filter(|&host| host != HostId::DIRECTORY))
+            .flat_map(|host| (1..self.map.hosts[&host].len()).map(move |at| (host, at)));
+        let shifts = mirrors.filter_map(|(host, at)| {
+            let mut copies = self.map.hosts[&host].clone();
+            let from = copies.remove(at);
+            let load = *self.load.get(&from).filter(|&&load| load > least + 1)?;
+            let to = self.best_beside(&copies).filter(|to| self.load[to] + 1 < load)?;
+            let is_as_safe = crowding(self.map, to, &copies) <= crowding(self.map, from, &copies);
+            copies.insert(at, to);
+            is_as_safe.then_some((load, host, copies))
+        });
+        shifts.max().map(|(_, host, copies)| (host, copies))
+    }
+
+    /// The best node for one more copy.
+    fn best_beside(&self, copies: &[NodeId]) -> Option<NodeId> {
+        let others = self.load.iter().filter(|(node, _)| !copies.contains(node));
+        let costs = others.map(|(&node, &load)| (crowding(self.map, node, copies), load, node));
+        let ((on_machine, _), _, node) = costs.min()?;
+        (on_machine == 0 || self.machines < COPIES).then_some(node)
+    }
+
+    fn shift(&mut self, host: HostId, from: &[NodeId], to: &[NodeId]) {
+        if host != HostId::DIRECTORY {
+            to.iter().for_each(|&node| _ = self.load.entry(node).and_modify(|load| *load += 1));
+            from.iter().for_each(|&node| _ = self.load.entry(node).and_modify(|load| *load -= 1));
+        }
+    }
+}

@@ -1,0 +1,137 @@
+use std::collections::BTreeSet;
+
+use tessel_wire::log::Roster;
+use tessel_wire::{Move, Standing};
+
+use super::*;
+
+/// A word for each node: its machine's letter, and then perhaps its zone's digit.
+fn members(words: &str) -> Vec<Member> {
+    let member = |word: &str| {
+        let (machine, zone) = (word[..1].into(), word[1..].into());
+        Member { machine, zone, permanent: true, ..Member::default() }
+    };
+    words.split(' ').map(member).collect()
+}
+
+fn cluster(words: &str) -> ClusterMap {
+    found(ClusterId(1), members(words))
+}
+
+/// Carries out every order until there are none. Returns how many there were.
+fn settle(map: &mut ClusterMap) -> usize {
+    let mut orders = 0;
+    loop {
+        map.epoch += 1;
+        plan(map);
+        if map.moves.is_empty() {
+            return orders;
+        }
+        for (host, Move { order, to, .. }) in map.moves.clone() {
+            assert!(to.len() >= map.hosts[&host].len() && to.len() != 2);
+            arrive(map, host, &Roster { order, voters: to, ..Roster::default() });
+            orders += 1;
+        }
+        assert!(orders < 1000, "the planner never rests");
+    }
+}
+
+fn is_spread(map: &ClusterMap, over: fn(&Member) -> &String) -> bool {
+    map.hosts.values().all(|copies| {
+        copies.iter().map(|copy| over(&map.members[copy])).collect::<BTreeSet<_>>().len() == COPIES
+    })
+}
+
+#[test]
+fn a_new_cluster_needs_no_move() {
+    for words in ["a", "a b", "a a a", "a b c d", "a a a a a a a a", "a1 b2 c3 d1 e2 f3"] {
+        assert_eq!(settle(&mut cluster(words)), 0, "{words}");
+    }
+}
+
+#[test]
+fn the_third_permanent_node_brings_three_copies() {
+    let mut map = cluster("a b");
+    join(&mut map, Member { permanent: false, ..members("c").remove(0) });
+    assert_eq!(settle(&mut map), 0);
+    join(&mut map, members("d").remove(0));
+    settle(&mut map);
+    assert!(is_spread(&map, |member| &member.machine));
+    assert_eq!(map.copies_on(NodeId(3)).collect::<Vec<_>>(), [HostId(3)]);
+}
+
+#[test]
+fn newcomers_take_their_share_and_spread_the_zones() {
+    let mut map = cluster("a1 b1 c2");
+    members("d2 e3 f3").into_iter().for_each(|member| _ = join(&mut map, member));
+    settle(&mut map);
+    assert!(is_spread(&map, |member| &member.zone));
+    for &node in map.members.keys() {
+        assert_eq!(map.copies_on(node).filter(|&host| host != HostId::DIRECTORY).count(), COPIES);
+    }
+}
+
+#[test]
+fn an_absent_node_is_done_without_and_gets_its_host_back() {
+    let mut map = cluster("a b c d e");
+    map.absent.insert(NodeId(1));
+    settle(&mut map);
+    assert_eq!(map.copies_on(NodeId(1)).count(), 0);
+    assert!(is_spread(&map, |member| &member.machine));
+    map.absent.clear();
+    settle(&mut map);
+    assert_eq!(map.hosts[&HostId(1)][0], NodeId(1));
+}
+
+#[test]
+fn an_outage_does_not_put_two_copies_on_one_machine() {
+    let mut map = cluster("a b c a b c");
+    map.absent.extend([NodeId(3), NodeId(6)]);
+    assert_eq!(settle(&mut map), 0);
+}
+
+#[test]
+fn a_drained_node_with_nowhere_to_send_its_copies_only_stops_leading() {
+    let mut map = cluster("a b c");
+    map.standings.insert(NodeId(1), Standing::Drained);
+    settle(&mut map);
+    assert!(map.hosts.values().all(|copies| copies[1..].contains(&NodeId(1))));
+}
+
+#[test]
+fn a_leaver_stays_until_there_is_room_and_its_number_is_never_used_again() {
+    let mut map = cluster("a b c");
+    map.standings.insert(NodeId(3), Standing::Leaving);
+    settle(&mut map);
+    assert!(!map.has_dismissed(NodeId(3)));
+    let heir = join(&mut map, members("d").remove(0));
+    map.heirs.insert(HostId(3), heir);
+    settle(&mut map);
+    assert!(map.has_dismissed(NodeId(3)));
+    assert_eq!(map.hosts[&HostId(3)][0], heir);
+    assert_eq!(join(&mut map, members("c").remove(0)), NodeId(5));
+}
+
+#[test]
+fn the_planner_comes_to_rest_whatever_happens() {
+    for seed in 0..500 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let word = |rng: &mut fastrand::Rng| {
+            let machine = rng.u8(..6);
+            format!("{}{}", char::from(b'a' + machine), machine % 3)
+        };
+        let mut map = cluster(&word(&mut rng));
+        for _ in 0..20 {
+            let node = *rng.choice(map.members.keys()).unwrap();
+            match rng.u8(..6) {
+                0 | 1 => _ = join(&mut map, members(&word(&mut rng)).remove(0)),
+                2 => _ = map.absent.insert(node) || map.absent.remove(&node),
+                3 => _ = map.standings.insert(node, Standing::Drained),
+                4 => _ = map.standings.insert(node, Standing::Leaving),
+                _ => _ = map.standings.remove(&node),
+            }
+            settle(&mut map);
+            assert!(map.hosts.values().flatten().all(|copy| map.members.contains_key(copy)));
+        }
+    }
+}

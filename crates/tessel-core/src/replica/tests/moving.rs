@@ -1,0 +1,182 @@
+//! Moving copies, and one story for each rule of it.
+
+use std::collections::BTreeSet;
+
+use tessel_wire::status::Role;
+use tessel_wire::{ClusterMap, Move, NodeId};
+
+use super::coming_back::{needs, settle};
+use super::disk::Image;
+use super::group::{Group, HOST, Machine, Packet, node};
+use super::{A, B, C};
+use crate::replica::Wish;
+use crate::rules::Rule;
+use crate::{Time, placement};
+
+/// Two more machines, which start blank.
+const D: usize = 3;
+const E: usize = 4;
+
+fn nodes(copies: &[usize]) -> Vec<NodeId> {
+    copies.iter().map(|&copy| node(copy)).collect()
+}
+
+fn voters(group: &Group, copy: usize) -> Vec<NodeId> {
+    group.machines[copy].replica.as_ref().map_or(Vec::new(), |it| it.status().voters)
+}
+
+fn tell(group: &mut Group, copy: usize, map: &ClusterMap) {
+    let is_new = copy == group.machines.len();
+    group.machines.extend(is_new.then(Machine::default));
+    group.machines[copy].map = map.clone();
+    match &mut group.machines[copy].replica {
+        Some(replica) => replica.set_wish(Wish::of(map, HOST), Time::default()),
+        None if is_new => group.restart(copy),
+        None => {}
+    }
+}
+
+/// Tells the copies that are to have the host, and those that have it, of a new order.
+fn order(group: &mut Group, to: &[usize]) -> ClusterMap {
+    let mut map = group.machines[A].map.clone();
+    map.epoch += 1;
+    let visited = BTreeSet::from_iter(nodes(to));
+    map.moves.insert(HOST, Move { order: map.epoch, to: nodes(to), visited });
+    for copy in 0..group.machines.len().max(to.iter().max().unwrap() + 1) {
+        tell(group, copy, &map);
+    }
+    map
+}
+
+fn finish(group: &mut Group, mut map: ClusterMap, copy: usize) -> ClusterMap {
+    let arrival = |group: &Group| group.machines[copy].replica.as_ref()?.arrival().cloned();
+    group.run_until(|group| arrival(group).is_some());
+    placement::arrive(&mut map, HOST, &arrival(group).unwrap());
+    map.epoch += 1;
+    map
+}
+
+fn move_to(group: &mut Group, to: &[usize]) {
+    let map = order(group, to);
+    let map = finish(group, map, to[0]);
+    (0..group.machines.len()).for_each(|copy| tell(group, copy, &map));
+}
+
+fn crosses(packet: &Packet, side: &[usize]) -> bool {
+    side.contains(&packet.from) != side.contains(&packet.to)
+}
+
+#[test]
+fn every_copy_moves_under_load() {
+    for seed in 0..20 {
+        let mut group = Group::new(seed, [Image::founded()]);
+        group.load = 0.3;
+        for to in [&[A, B, C][..], &[D, E, A], &[C, B, D], &[E]] {
+            move_to(&mut group, to);
+            group.run_until(|group| group.serves(to[0]));
+            group.load = 0.0;
+            group.run(50);
+            settle(&mut group, to[0]);
+            group.load = 0.3;
+        }
+    }
+}
+
+#[test]
+fn a_dead_copy_is_replaced_and_no_one_waits_for_it_again() {
+    let mut group = Group::running(1);
+    group.crash(C, 0);
+    move_to(&mut group, &[A, B, D]);
+    group.crash(A, 0);
+    group.restart(B);
+    group.run(1000);
+    assert_eq!(group.role(B), Some(Role::Waiting(nodes(&[A]))));
+    group.restart(A);
+    group.run_until(|group| group.serves(A));
+}
+
+#[test]
+fn a_copy_keeps_its_vote_while_its_replacement_cannot_be_reached() {
+    let mut group = Group::running(1);
+    group.block(|packet| packet.touches(C) || packet.touches(D));
+    order(&mut group, &[A, B, D]);
+    group.run(5000);
+    assert_eq!(voters(&group, A), nodes(&[A, B, C]));
+}
+
+#[test]
+fn a_retiring_leader_hands_over_and_is_not_handed_back_to() {
+    let mut group = Group::running(1);
+    group.load = 0.3;
+    group.replica(A).retire();
+    assert!(group.run_until(|group| group.serves(B)) < 200);
+    for _ in 0..2000 {
+        group.run(1);
+        assert!(group.serves(B));
+    }
+}
+
+#[test]
+fn an_old_disk_asks_the_copies_that_there_are_now() {
+    needs(Rule::AskCurrentCopies, || {
+        let mut group = Group::running(1);
+        let (old, old_map) = (group.image(B), group.machines[B].map.clone());
+        move_to(&mut group, &[A, B, D]);
+        group.block(|packet| packet.touches(A));
+        group.run_until(|group| group.serves(B));
+        settle(&mut group, B);
+
+        group.block(|packet| packet.touches(D));
+        group.machines[B].map = old_map;
+        group.restart_from(B, old);
+        group.run(3000);
+        group.block(|_| false);
+        group.run_until(|group| group.serves(A));
+    });
+}
+
+#[test]
+fn a_leader_takes_one_step_at_a_time() {
+    needs(Rule::OneStepAtATime, || {
+        let mut group = Group::running(1);
+        group.load = 0.1;
+        group.block(|packet| packet.is_linked() && crosses(packet, &[B, C]));
+        let old_map = group.machines[B].map.clone();
+        order(&mut group, &[A, D, E]);
+        [B, C].into_iter().for_each(|copy| tell(&mut group, copy, &old_map));
+        group.run(3000);
+        assert!(group.serves(B) || group.serves(C));
+    });
+}
+
+#[test]
+fn a_learner_does_not_vouch_for_its_leader() {
+    needs(Rule::CheckNeedsMajority, || {
+        let mut group = Group::running(1);
+        // Neither learner gets a vote until both have caught up.
+        group.block(|packet| packet.is_linked() && packet.touches(E));
+        order(&mut group, &[A, D, E]);
+        group.run(1000);
+        group.block(|packet| packet.touches(E) || crosses(packet, &[B, C]));
+        group.machines[A].paused = true;
+        group.run_until(|group| group.serves(B) || group.serves(C));
+        group.machines[A].paused = false;
+        group.check_lead(A);
+        group.run(100);
+    });
+}
+
+#[test]
+fn a_leader_with_an_old_map_does_not_undo_a_move() {
+    needs(Rule::OldMapsAreIgnored, || {
+        let mut group = Group::running(1);
+        let old_map = order(&mut group, &[A, B, D]);
+        let map = finish(&mut group, old_map.clone(), A);
+        tell(&mut group, A, &map);
+        move_to(&mut group, &[A, B, C]);
+        group.machines[A].map = old_map;
+        group.restart(A);
+        group.run(3000);
+        assert_eq!(voters(&group, B), nodes(&[A, B, C]));
+    });
+}

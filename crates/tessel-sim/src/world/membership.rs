@@ -1,0 +1,197 @@
+//! The operator, who adds, drains and removes nodes.
+//!
+//! An order that the command line would refuse does nothing here: one that leaves too few nodes, or
+//! gives up on a node while a host cannot do without it.
+
+use std::sync::Arc;
+
+use tessel_core::node::{ConnId, Input};
+use tessel_core::placement;
+use tessel_wire::worker::{FromWorker, Request};
+use tessel_wire::{ClusterMap, HostId, Member, NodeId, RequestId, Role, Standing};
+
+use super::disk::Disk;
+use super::machine::Machine;
+use super::{Comeback, Fault, World};
+use crate::dice::ms;
+
+const MOST_NODES: usize = 8;
+/// No one reads the answers on it.
+const OPERATOR: ConnId = ConnId(u64::MAX);
+
+/// A change to the map.
+#[derive(Clone, Copy, Debug)]
+pub enum Order {
+    /// A new machine joins.
+    Join,
+    /// The node is drained, removed or declared gone.
+    Stand(NodeId, Standing),
+    /// It is no longer drained.
+    Undrain(NodeId),
+    /// It is noted as absent, as the steward would after 45 seconds.
+    Miss(NodeId),
+}
+
+pub(super) fn member(n: usize) -> Member {
+    let (address, machine) = (format!("node{n}:7400"), format!("machine{n}"));
+    Member { address, machine, zone: String::new(), permanent: true, token: n as u64 }
+}
+
+impl World {
+    /// Every node that there has ever been.
+    pub(super) fn all_nodes(&self) -> Vec<NodeId> {
+        (1..=self.machines.len() as u32).map(NodeId).collect()
+    }
+
+    /// Whether every node knows that nothing is moving, and no one has cause to move anything.
+    pub fn is_in_shape(&self) -> bool {
+        let mut next = ClusterMap::clone(&self.map);
+        placement::plan(&mut next);
+        let is_informed = |id| self.node(id).is_some_and(|node| *node.map() == self.map);
+        next == *self.map
+            && next.moves.is_empty()
+            && next.absent.iter().all(|&node| next.has_dismissed(node))
+            && self.nodes().into_iter().all(is_informed)
+    }
+
+    pub(super) fn give(&mut self, order: Order) {
+        let Some(leader) = self.leader(HostId::DIRECTORY) else { return };
+        let Some(mut map) = self.node(leader).map(|node| ClusterMap::clone(node.map())) else {
+            return;
+        };
+        if map.epoch < self.map.epoch || !self.carry_out_order(order, &mut map) {
+            return;
+        }
+        (self.ordered, self.mended) = (true, false);
+        let now = self.now();
+        if let Some(process) = self.process(leader).filter(|process| !process.schedule.paused) {
+            process.node.amend_map(&map, process.clock.read(now));
+            self.run_node_at(leader, now);
+        }
+    }
+
+    fn carry_out_order(&mut self, order: Order, map: &mut ClusterMap) -> bool {
+        let is_staying = |node: &NodeId| map.members.contains_key(node) && !map.is_leaving(*node);
+        let staying = map.members.keys().filter(|node| is_staying(node)).count();
+        match order {
+            Order::Join if self.machines.len() < MOST_NODES => {
+                placement::join(map, member(self.machines.len() + 1));
+                return true;
+            }
+            Order::Stand(node, Standing::Gone) if !self.may_condemn(node) => return false,
+            Order::Stand(node, standing) if is_staying(&node) => {
+                let needed = map.hosts.keys().map(|&host| map.wanted(host).len()).max();
+                if standing != Standing::Drained && Some(staying) <= needed {
+                    return false;
+                }
+                map.standings.insert(node, standing);
+            }
+            Order::Undrain(node) if is_staying(&node) => drop(map.standings.remove(&node)),
+            Order::Miss(node) if is_staying(&node) => drop(map.absent.insert(node)),
+            _ => return false,
+        }
+        map.epoch += 1;
+        true
+    }
+
+    fn may_condemn(&mut self, node: NodeId) -> bool {
+        let is_whole = |other: NodeId| {
+            let is_short = self.machines[other.0 as usize - 1].suspect || self.is_dying(other);
+            !is_short && !self.is_newborn(other)
+        };
+        let may = self.map.moves.is_empty()
+            && self.map.hosts.values().all(|copies| copies.len() > 1)
+            && self.all_nodes().into_iter().all(is_whole);
+        self.machine(node).condemned |= may;
+        may
+    }
+
+    /// Whether it may have been declared gone, and its copies are yet to be rebuilt.
+    pub(super) fn is_dying(&self, node: NodeId) -> bool {
+        self.machines[node.0 as usize - 1].condemned && self.map.members.contains_key(&node)
+    }
+
+    /// Whether its host, which was born on its disk alone, is yet to reach any other.
+    pub(super) fn is_newborn(&self, node: NodeId) -> bool {
+        let host = placement::home_host(node);
+        let has_it = |other: NodeId| self.machines[other.0 as usize - 1].disk.has_snapshot(host);
+        self.map.hosts[&host].len() > 1
+            && !self.map.hosts[&host].iter().copied().all(has_it)
+            && !self.machines[node.0 as usize - 1].suspect
+            && node.0 as usize > self.hardware.nodes
+    }
+
+    /// A node has adopted `map`. The machines that it adds start at once.
+    pub(super) fn note_map(&mut self, id: NodeId, map: Arc<ClusterMap>) {
+        if map.epoch <= self.map.epoch {
+            return;
+        }
+        self.trace.note(self.now(), format_args!("MAP {map:?}"));
+        self.sight("map changed", id, id);
+        self.map = map.clone();
+        for &node in map.members.keys() {
+            if node.0 as usize > self.machines.len() {
+                let disk = Disk::founding(&map, [placement::home_host(node)].into_iter());
+                self.machines.push(Machine::new(disk));
+                self.boot(node);
+                self.probes.hit("node joined");
+            }
+        }
+        self.review_health();
+    }
+
+    pub(super) fn stop_if_retired(&mut self, id: NodeId) {
+        if self.node(id).is_some_and(|node| node.is_retiring() && node.has_retired()) {
+            self.probes.hit(if self.map.has_dismissed(id) {
+                "node removed"
+            } else {
+                "node retired"
+            });
+            self.crash(id, true);
+            self.inflict_after(ms(1000), Fault::Restart(id, Comeback::Intact));
+            self.review_health();
+        }
+    }
+
+    /// A copy that restarts before a gone node is replaced waits for it, until an operator says not to.
+    pub(super) fn stop_waiting_for_the_gone(&mut self) {
+        let map = self.map.clone();
+        for &gone in map.members.keys().filter(|&&node| map.has_dismissed(node)) {
+            map.copies_on(gone).for_each(|host| self.tell_nodes(&Request::Override { host, gone }));
+        }
+    }
+
+    /// Where a node was removed, none is left to find out that a worker has died.
+    pub(crate) fn give_up_on_removed_machines(&mut self) {
+        let map = self.map.clone();
+        for node in self.all_nodes().into_iter().filter(|&node| map.has_dismissed(node)) {
+            self.tell_nodes(&Request::Condemn(member(node.0 as usize).machine));
+        }
+    }
+
+    fn tell_nodes(&mut self, request: &Request) {
+        for node in self.nodes() {
+            let message = FromWorker { id: RequestId::default(), request: request.clone() };
+            self.feed(node, Input::WorkerJoined(OPERATOR, Role::Operator));
+            self.feed(node, Input::Worker(OPERATOR, message));
+            self.feed(node, Input::WorkerLeft(OPERATOR));
+        }
+    }
+
+    /// The voters of each host that is moving, by the log of each of its copies.
+    pub(super) fn moving_voters(&self) -> impl Iterator<Item = Vec<NodeId>> {
+        self.map.moves.keys().flat_map(|&host| self.voters(host))
+    }
+
+    pub(super) fn has_vote(&self, host: HostId, node: NodeId) -> bool {
+        self.map.hosts[&host].contains(&node)
+            || (self.map.moves.contains_key(&host)
+                && self.voters(host).any(|it| it.contains(&node)))
+    }
+
+    fn voters(&self, host: HostId) -> impl Iterator<Item = Vec<NodeId>> {
+        let reports = self.map.holders(host).filter_map(|node| Some(self.node(node)?.status()));
+        let copies = reports.flat_map(|report| report.copies).filter(move |copy| copy.host == host);
+        copies.map(|copy| copy.replica.voters)
+    }
+}

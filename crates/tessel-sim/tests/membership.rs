@@ -1,0 +1,127 @@
+//! Stories of nodes that come and go, most of them longer than a seed.
+
+use std::time::Duration;
+
+use tessel_core::rules::Rule;
+use tessel_sim::Step::*;
+use tessel_sim::check::Verdict;
+use tessel_sim::check::residue::Fences;
+use tessel_sim::history::End;
+use tessel_sim::{Comeback, Fault, Order, World, catching, ms};
+use tessel_wire::peer::PeerMessage;
+use tessel_wire::{HostId, Key, NodeId, Standing, VarId};
+
+const A: Key = VarId::root(HostId(1)).at(0);
+const B: Key = VarId::root(HostId(2)).at(0);
+const ONE: NodeId = NodeId(1);
+const MINUTE: Duration = Duration::from_secs(60);
+
+/// Worker `i` starts on node `i + 1`.
+fn tell(nodes: usize, story: impl Fn(&mut World) -> Verdict) -> Verdict {
+    catching(|| {
+        let mut world = World::ready(nodes, 3, 1)?;
+        story(&mut world)?;
+        world.judge(Fences::MayStay)
+    })
+}
+
+fn story_needs(rule: Rule, nodes: usize, story: impl Fn(&mut World) -> Verdict) {
+    tell(nodes, &story).unwrap();
+    assert!(rule.broken_in(|| tell(nodes, &story)).is_err(), "{rule:?} made no difference");
+}
+
+fn order(world: &mut World, order: Order) -> Verdict {
+    let epoch = world.map().epoch;
+    world.inflict(Fault::Order(order));
+    world.run_until("the order to be taken", |world| world.map().epoch > epoch)
+}
+
+#[test]
+fn a_lost_machine_is_done_without_within_a_minute() {
+    tell(5, |world| {
+        world.complete(1, [Append(A), Append(B)])?;
+        world.inflict(Fault::PowerOff(ONE));
+        world.run_for(MINUTE * 2 / 3);
+        assert_eq!(world.map().epoch, 1, "a short outage moves nothing");
+        world.run_for(MINUTE / 3);
+        assert_eq!(world.map().copies_on(ONE).count(), 0);
+
+        // Host 1 and the directory have now lost two of their first three copies.
+        world.inflict(Fault::PowerOff(NodeId(2)));
+        let call = world.complete(2, [Append(A), Append(B)])?;
+        assert!(matches!(world.history().calls[call].end, Some((_, End::Done))));
+        world.settle()?;
+        world.run_until("its host to go home", |world| world.leader(HostId(1)) == Some(ONE))
+    })
+    .unwrap();
+}
+
+#[test]
+fn a_gateway_that_slept_finds_a_host_whose_copies_all_moved() {
+    tell(7, |world| {
+        let sleeper = world.start_worker(NodeId(7));
+        world.complete(sleeper, [Append(A)])?;
+        world.inflict(Fault::Isolate(NodeId(7)));
+        order(world, Order::Miss(NodeId(7)))?;
+        for node in (1..=3).map(NodeId) {
+            world.run_until("the moves to end", |world| world.map().moves.is_empty())?;
+            world.run_for(ms(1000));
+            order(world, Order::Stand(node, Standing::Leaving))?;
+            world.run_until("it to leave", |world| world.map().has_dismissed(node))?;
+        }
+        world.inflict(Fault::Heal);
+        let call = world.complete(sleeper, [Append(A)])?;
+        assert!(matches!(world.history().calls[call].end, Some((_, End::Done))));
+        Ok(())
+    })
+    .unwrap();
+}
+
+#[test]
+fn a_disk_from_when_it_was_the_only_copy_is_discarded() {
+    story_needs(Rule::LoneCopyGivesWay, 1, |world| {
+        world.complete(0, [Append(A)])?;
+        world.inflict(Fault::BackUp(ONE));
+        for _ in 0..2 {
+            order(world, Order::Join)?;
+            world.settle()?;
+        }
+        world.inflict(Fault::Kill(ONE));
+        world.complete(0, [Append(A)])?;
+        world.run_for(ms(500));
+        world.inflict(Fault::Isolate(ONE));
+        world.inflict(Fault::Restart(ONE, Comeback::Ancient));
+        world.run_for(ms(500));
+        world.settle()?;
+        world.complete(0, [Append(A)]).map(drop)
+    });
+}
+
+#[test]
+fn a_node_declared_gone_is_not_listened_to() {
+    story_needs(Rule::DismissedAreIgnored, 5, |world| {
+        let (gone, worker) = (NodeId(4), world.start_worker(NodeId(4)));
+        world.complete(worker, [Append(A)])?;
+        world
+            .hold(move |packet| packet.to == gone && matches!(packet.message, PeerMessage::Map(_)));
+        order(world, Order::Stand(gone, Standing::Gone))?;
+        world.run_for(ms(100));
+        let call = world.call(worker, [Set(A)]);
+        world.run_for(ms(2000));
+        assert!(world.history().calls[call].end.is_none());
+        Ok(())
+    });
+}
+
+#[test]
+fn a_steward_on_the_small_side_moves_nothing() {
+    story_needs(Rule::MinorityMovesNothing, 6, |world| {
+        let nodes = world.nodes();
+        let (few, most) = nodes.split_at(2);
+        world.inflict(Fault::Cut(few.into(), most.into()));
+        world.inflict(Fault::Cut(most.into(), few.into()));
+        world.run_for(MINUTE);
+        assert_eq!(world.map().epoch, 1);
+        Ok(())
+    });
+}

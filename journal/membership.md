@@ -1,0 +1,56 @@
+# Moving copies
+
+Raft can change its members. The trouble is that our copies may come back with an old disk, and the
+cure for that (ask all the others, [replication.md](replication.md)) assumed that the others are known.
+
+## Two records
+
+The map holds orders, and each host's log holds a roster. Either alone fails. With only the map, two
+nodes with different maps count different majorities. With only rosters, a gateway cannot find a host
+and an empty disk has no one to ask. So a move is an order in the map, a few rosters in the log, and then
+a note in the map that it has arrived. A copy is deleted only after that note.
+
+A roster is an ordinary edit, so snapshots and refills carry it with no new code. It is in force once it
+is in the log, as in Ongaro's thesis, and is handed to the `raft` crate then. The crate's own habit is to
+wait until an entry is applied, but we do not log what is committed, so a restarted copy would not know
+which roster it had been going by.
+
+## Whom an old disk asks
+
+Each answer carries the newest roster that its sender knows to be committed, and the names in any later
+one. The asker waits for everyone in the newest of these, and backs no log shorter than that roster's
+entry. This ends at the true members because every voter was first a learner in a committed roster: a
+newer roster that mattered is in the log of someone who is being asked.
+
+A newcomer cannot tell that it is new rather than forgetful, so it asks everyone too, and would wait for
+ever for the dead copy that it replaces. We could have argued that a learner needs only a majority.
+Instead a silent copy leaves *first*, once the newcomer has answered, which needs no new argument. The
+price: during the refill, the silent copy's return would be of no use if a second then failed. A healthy
+copy leaves last, so a planned move has four voters for a moment and tolerates a failure throughout.
+
+**Not covered:** a disk from when its copy was the only one has no one to ask. It asks its `--peers` for
+a newer map before it starts, and is discarded as soon as it sees one. If it reaches no one, it serves.
+
+## The planner
+
+It is a function of the map, so the commands run it too, to know when to stop waiting. Absence is 15
+missed roll calls, 3 seconds apart, and is not believed unless most permanent nodes answer. A wrong
+verdict costs only copying: whether a voter may go is decided by the host's leader, from what it hears.
+
+## What testing found
+
+`tessel-sim --reshape` adds joins, drains, removals, absences and gentle stops to a seed's faults, and
+aims faults at the messages that carry rosters. Each of these failed about one seed in 2,000 or fewer:
+
+- **A former only copy served stale data.** Discarding it dropped its entries before the new map was
+  saved, and a crash between left the old snapshot beside the old map. The map now goes first.
+- **A host stayed down with every copy running.** A learner held an entry that the leader had not
+  flushed, so restarted voters would back no one else. We had assumed that learners never stand. They now
+  may, and hand over at once.
+- **The directory waited for itself.** Its copies asked a learner whose node had lost the map that made
+  it one. A node with no copy now answers as a blank one.
+- **A mark stayed for ever.** A stand-in's own gateway still sent decisions to the dead home. This needs
+  no move, but a home had always come back before.
+
+On real processes, a node that joined just after another died was given the dead one as a mirror, and
+its host never started. Joining now calls its mirrors first.
