@@ -15,6 +15,8 @@ use crate::Time;
 const WAIT: Duration = Duration::from_secs(1);
 /// If the node is still heard from this long after a commit, it has passed the release on.
 const KEPT: Duration = Duration::from_secs(3);
+/// Beyond this many, sent ones go sooner, so that a worker's memory does not grow with its speed.
+const MOST_KEPT: usize = 8_000;
 
 #[derive(Default)]
 pub struct Releases {
@@ -41,7 +43,7 @@ impl Releases {
 
     /// The node has been heard from.
     pub fn heard(&mut self, now: Time) {
-        while self.sent > 0 && self.recent[0].0 + KEPT < now {
+        while self.sent > 0 && (self.recent[0].0 + KEPT < now || self.recent.len() > MOST_KEPT) {
             self.recent.pop_front();
             self.sent -= 1;
         }
