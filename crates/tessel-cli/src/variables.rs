@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use serde_json::{Value, json};
 use tessel::{
     Abort, AnyHandle, Attempt, DoubtId, Dynamic, Error, Id, Kind, Outcome, TArray, TBag, TCounter,
-    TQueue, TVar, Tessel, Tx,
+    TMVar, TMap, TQueue, TSem, TVar, Tessel, Tx,
 };
 
 use crate::client::Client;
@@ -83,6 +83,16 @@ async fn content(tx: &Tx, handle: &AnyHandle) -> Attempt<Value> {
                 tx.read_many(&array.iter().take(SHOWN_ELEMENTS).collect::<Vec<_>>()).await?;
             json!({ "length": array.len(), "first": first })
         }
+        Kind::Map => json!({ "length": handle.cast::<TMap<Dynamic, Dynamic>>()?.len(tx).await? }),
+        Kind::MVar => {
+            let mvar = handle.cast::<TMVar<Dynamic>>()?;
+            match mvar.is_empty(tx).await? {
+                true => json!({ "full": false }),
+                false => json!({ "full": true, "value": to_json(&mvar.read(tx).await?) }),
+            }
+        }
+        Kind::Chan => json!({}),
+        Kind::Sem => json!(handle.cast::<TSem>()?.available(tx).await?),
         _ => to_json(&handle.cast::<TVar<Dynamic>>()?.read(tx).await?),
     })
 }

@@ -88,6 +88,7 @@ impl Thing {
             Shape::Array { len, fill } => (*len, holding(fill)),
             Shape::Bag => (1, Self::Bag(Vec::new())),
             Shape::Queue { capacity } => (1, Self::Queue(VecDeque::new(), *capacity)),
+            Shape::Table => unreachable!("no workload makes a table"),
         }
     }
 

@@ -79,6 +79,8 @@ pub enum Want {
     Guess,
     /// Only a turn, with this access, for a key that the attempt changes without reading it.
     Turn(Access),
+    /// Which values are not empty in the table whose head this is, from this index on.
+    Listing(u64),
 }
 
 /// How firmly a read keeps younger transactions from spoiling its answer.
@@ -128,6 +130,15 @@ pub enum Found {
         value: Value,
         by: TxId,
     },
+    Listing(Box<Listing>),
+}
+
+/// The indexes of a table's values that are not empty, in order, up to but not including `next`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listing {
+    pub indexes: Vec<u64>,
+    /// Where to go on from, unless that was all.
+    pub next: Option<u64>,
 }
 
 /// Something an attempt saw, and that must still be true when it commits.

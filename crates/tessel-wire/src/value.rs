@@ -143,13 +143,21 @@ pub enum Shape {
     Queue {
         capacity: Option<i64>,
     },
+    /// An array with an element at every index: first some counters at zero, then empty values.
+    ///
+    /// Whoever fills or empties a value also adds to the head. So a [`Listing`](crate::Listing) is
+    /// true for as long as the head keeps its version.
+    Table,
 }
 
 impl Shape {
+    /// How many of a [table](Self::Table)'s elements are counters.
+    pub const TABLE_COUNTERS: u64 = 2;
+
     pub fn refs(&self) -> &[VarId] {
         match self {
             Self::One(content) | Self::Array { fill: content, .. } => content.refs(),
-            Self::Bag | Self::Queue { .. } => &[],
+            Self::Bag | Self::Queue { .. } | Self::Table => &[],
         }
     }
 }

@@ -39,7 +39,7 @@ use tokio::sync::Notify;
 use crate::link::Link;
 use crate::{
     Addresses, AnyHandle, Attempt, DoubtId, Error, Failure, Handle, Id, NodeOptions, Outcome,
-    Result, TArray, TBag, TCounter, TQueue, TVar,
+    Result, TArray, TBag, TChan, TCounter, TMVar, TMap, TQueue, TSem, TVar,
 };
 
 thread_local! {
@@ -57,11 +57,11 @@ pub struct Tessel {
 /// Repeats methods of [`crate::Tessel`], waiting for each if it is `async`.
 macro_rules! forward {
     ($how:ident: $(
-        fn $name:ident $(<$T:ident $(: $bound:ident $(+ $more:ident)?)?>)?
+        fn $name:ident $(<$($T:ident $(: $bound:ident $(+ $more:ident)?)?),+>)?
             ($($arg:ident: $type:ty),*) -> $result:ty;
     )*) => {$(
         #[doc = concat!("See [`crate::Tessel::", stringify!($name), "`].")]
-        pub fn $name $(<$T $(: $bound $(+ $more)?)?>)? (&self, $($arg: $type),*) -> $result {
+        pub fn $name $(<$($T $(: $bound $(+ $more)?)?),+>)? (&self, $($arg: $type),*) -> $result {
             forward!(@$how self, self.inner.$name($($arg),*))
         }
     )*};
@@ -116,6 +116,16 @@ impl Tessel {
         self.engine.run(self.inner.atomically_within(limit, async move |tx| body(&Tx(tx))))
     }
 
+    /// The same connection, in the form that async code takes.
+    pub fn as_async(&self) -> &crate::Tessel {
+        &self.inner
+    }
+
+    /// Blocks on a future that uses [`as_async`](Self::as_async), doing its I/O meanwhile.
+    pub fn block_on<T>(&self, future: impl Future<Output = T>) -> T {
+        self.engine.run(future)
+    }
+
     /// See [`crate::Tessel::on`].
     pub fn on(&self, host: HostId) -> Self {
         Self { inner: self.inner.on(host), engine: self.engine.clone() }
@@ -130,6 +140,11 @@ impl Tessel {
         fn bounded_queue<T>(capacity: u64) -> Result<TQueue<T>>;
         fn array<T: Serialize + DeserializeOwned>(len: u64, fill: T) -> Result<TArray<TVar<T>>>;
         fn counters(len: u64, fill: i64) -> Result<TArray<TCounter>>;
+        fn tmap<K, V>() -> Result<TMap<K, V>>;
+        fn mvar<T: Serialize>(value: Option<T>) -> Result<TMVar<T>>;
+        fn chan<T>() -> Result<TChan<T>>;
+        fn broadcast_chan<T>() -> Result<TChan<T>>;
+        fn sem(units: i64) -> Result<TSem>;
         fn register(name: &str, handle: &impl Handle) -> Result<()>;
         fn replace(name: &str, handle: &impl Handle) -> Result<Option<AnyHandle>>;
         fn unregister(name: &str) -> Result<AnyHandle>;

@@ -1,22 +1,27 @@
 //! A program's way into a cluster, and the transactions that it runs there.
 
 use std::fmt;
-use std::future::pending;
+use std::future::{pending, poll_fn};
+use std::mem;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tessel_core::worker::{self, Worker};
 use tessel_node::Node;
 use tessel_wire::status::NodeStatus;
-use tessel_wire::worker::{Request, Response, Welcome};
+use tessel_wire::worker::{Reason, Request, Response, Welcome};
 use tessel_wire::{ClusterId, ClusterMap, HostId, NodeId};
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
+use crate::delay::Alarm;
 use crate::handle::holding::Listed;
 use crate::link::{self, Link, Routes};
+use crate::tx::Notes;
 use crate::{
     Addresses, AnyHandle, Attempt, DoubtId, Error, Failure, Id, NodeOptions, Outcome, Result, Tx,
 };
@@ -195,13 +200,38 @@ impl Tessel {
         stop: impl Future<Output = ()>,
         stopped: fn() -> Error,
     ) -> Result<T, Failure> {
-        let attempts = &AtomicU32::new(1);
+        let (attempts, notes) = (&AtomicU32::new(1), &Arc::<Mutex<Notes>>::default());
+        let alarm = &Alarm::default();
         let typed_body = async move |core: &worker::Tx| {
-            let (welcome, attempt) =
-                (self.session.welcome.clone(), attempts.fetch_add(1, Ordering::Relaxed));
-            body(&Tx { core: core.clone(), welcome, home: self.home, attempt }).await
+            let attempt = attempts.fetch_add(1, Ordering::Relaxed);
+            let reason = if alarm.reset() { Reason::Woken } else { core.reason() };
+            *notes.lock() = Notes::default();
+            let (welcome, notes) = (self.session.welcome.clone(), notes.clone());
+            let tx = Tx { core: core.clone(), welcome, home: self.home, attempt, reason, notes };
+            let result = body(&tx).await;
+            alarm.set_by(&tx);
+            result
         };
-        let result = self.worker().atomically(typed_body, stop).await.result;
+        let mut stop = pin!(stop);
+        let result = loop {
+            let stop_or_ring = poll_fn(|cx| alarm.poll_after(stop.as_mut(), cx));
+            let result = self.worker().atomically(typed_body.clone(), stop_or_ring).await.result;
+            match result {
+                // It has only its delays to wait for.
+                Err(worker::Failure::Error(worker::Error::EmptyRetry)) if alarm.is_set() => {
+                    poll_fn(|cx| alarm.poll_after(stop.as_mut(), cx)).await;
+                }
+                Err(worker::Failure::Error(worker::Error::Timeout)) => {}
+                result => break result,
+            }
+            if !alarm.has_rung() {
+                break Err(worker::Error::Timeout.into());
+            }
+        };
+        if result.is_ok() {
+            let actions = mem::take(&mut notes.lock().actions);
+            actions.into_iter().for_each(|action| action());
+        }
         if let Err(worker::Failure::Error(worker::Error::Closed)) = result {
             // This error comes at once, so a loop that retries would never let its runtime stop.
             tokio::task::coop::consume_budget().await;

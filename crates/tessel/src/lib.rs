@@ -69,6 +69,13 @@
 //! | [`TBag`] | put, take, len | almost never |
 //! | [`TQueue`] | push, pop, peek, len | both pop |
 //! | [`TArray`] | millions of variables or counters | as for the element |
+//! | [`TMap`] | get, wait for, insert, remove, iterate | they use the same key |
+//! | [`TMVar`] | put, take, read: a box that is full or empty | either changes it |
+//! | [`TChan`] | write, read, duplicate: every reader gets every item | both write, or share a reader |
+//! | [`TSem`] | wait, signal | the last units are at stake |
+//!
+//! A [`Delay`] gives a branch of [`Tx::or_else`] a timeout, and [`Tx::after_commit`] has an effect
+//! happen once.
 //!
 //! # How long a variable lasts
 //!
@@ -86,8 +93,10 @@
 //! applied. While a commit's outcome is unknown the call waits, unless its caller set a deadline:
 //! see [`Tessel::atomically_within`].
 
+pub mod binding;
 pub mod blocking;
 mod client;
+mod delay;
 mod error;
 mod export;
 mod handle;
@@ -99,9 +108,10 @@ mod tx;
 mod value;
 
 pub use client::Tessel;
+pub use delay::Delay;
 pub use error::{Abort, Attempt, DoubtId, Error, Failure, Outcome, Result};
 pub use handle::{AnyHandle, Handle, Id, Kind};
-pub use kinds::{Element, TArray, TBag, TCounter, TQueue, TVar};
+pub use kinds::{Cursor, Element, TArray, TBag, TChan, TCounter, TMVar, TMap, TQueue, TSem, TVar};
 pub use link::Addresses;
 pub use open::NodeOptions;
 /// Any value at all: a `TVar<Dynamic>` can read whatever a variable holds. For the handles inside

@@ -5,7 +5,10 @@ use std::fmt;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
+use std::time::Instant;
 
+use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tessel_core::worker;
@@ -25,6 +28,26 @@ pub struct Tx {
     pub(crate) welcome: Arc<Welcome>,
     pub(crate) home: HostId,
     pub(crate) attempt: u32,
+    pub(crate) reason: Reason,
+    pub(crate) notes: Arc<Mutex<Notes>>,
+}
+
+/// What an attempt leaves for its call to do, besides commit it.
+#[derive(Default)]
+pub(crate) struct Notes {
+    pub(crate) actions: Vec<Action>,
+    /// When the attempt first looked at a [`Delay`](crate::Delay).
+    pub(crate) now: Option<Instant>,
+    /// When the first of the delays that it found running ends.
+    pub(crate) alarm: Option<Instant>,
+}
+
+type Action = Box<dyn FnOnce() + Send>;
+
+/// A part of a body that may be abandoned, and the actions that go with it if it is.
+struct Branch {
+    core: worker::Branch,
+    actions: Vec<Action>,
 }
 
 impl Tx {
@@ -54,12 +77,13 @@ impl Tx {
     ) -> Attempt<T> {
         // Each async layer here would count towards the compiler's recursion limit once for every
         // nested branch in a program, so the core's branch is stepped by hand.
-        let mut branch = self.core.branch();
+        let mut branch = self.branch();
         let result = {
             let mut first = pin!(first(self));
-            poll_fn(|cx| self.core.step(&mut branch, || first.as_mut().poll(cx))).await
+            poll_fn(|cx| self.step(&mut branch, || first.as_mut().poll(cx))).await
         };
-        if !self.core.abandon_if_retried(branch) {
+        if !self.core.abandon_if_retried(branch.core) {
+            self.notes.lock().actions.append(&mut branch.actions);
             return result;
         }
         drop(result);
@@ -102,17 +126,43 @@ impl Tx {
         &self,
         body: impl AsyncFnOnce(&Tx) -> Attempt<T>,
     ) -> Attempt<Result<T, E>> {
-        let mut branch = self.core.branch();
+        let mut branch = self.branch();
         let result = {
             let mut body = pin!(body(self));
-            poll_fn(|cx| self.core.step(&mut branch, || body.as_mut().poll(cx))).await
+            poll_fn(|cx| self.step(&mut branch, || body.as_mut().poll(cx))).await
         };
         match result {
-            Err(abort) if abort.is::<E>() && self.core.abandon_failed(branch) => {
+            Err(abort) if abort.is::<E>() && self.core.abandon_failed(branch.core) => {
                 abort.downcast().map(Err)
             }
-            other => other.map(Ok),
+            other => {
+                self.notes.lock().actions.append(&mut branch.actions);
+                other.map(Ok)
+            }
         }
+    }
+
+    /// Has `action` run once, after the transaction has committed and before its call returns.
+    ///
+    /// Actions run in order. Like a write, one is dropped with an attempt or a branch that is
+    /// abandoned. None runs if the call ends in doubt, or if the process dies first: what must
+    /// follow a commit come what may should be a job that the commit puts in a bag.
+    ///
+    /// ```
+    /// # #[tokio::main(flavor = "current_thread")]
+    /// # async fn main() -> Result<(), Box<dyn std::error::Error>> {
+    /// # let folder = tempfile::tempdir()?;
+    /// # let tessel = tessel::Tessel::open(folder.path()).await?;
+    /// let seats = tessel.counter(2).await?;
+    /// let book = async |tx: &tessel::Tx| {
+    ///     tx.after_commit(|| println!("booked"));
+    ///     seats.take(tx, 1).await
+    /// };
+    /// tessel.atomically(book).await?;
+    /// # Ok(()) }
+    /// ```
+    pub fn after_commit(&self, action: impl FnOnce() + Send + 'static) {
+        self.notes.lock().actions.push(Box::new(action));
     }
 
     /// Reads many variables, or many counters, in one round, whichever hosts they are on.
@@ -126,7 +176,7 @@ impl Tx {
 
     /// Why this attempt runs.
     pub fn reason(&self) -> Reason {
-        self.core.reason()
+        self.reason
     }
 
     /// How many times the body has been run in this call, this time included.
@@ -141,7 +191,20 @@ impl Tx {
 
     /// The same attempt, but creating its variables on `host`: `tx.on(host).var(0)`.
     pub fn on(&self, host: HostId) -> Self {
-        Self { core: self.core.clone(), welcome: self.welcome.clone(), home: host, ..*self }
+        let (core, welcome, notes) = (self.core.clone(), self.welcome.clone(), self.notes.clone());
+        Self { core, welcome, notes, home: host, ..*self }
+    }
+
+    fn branch(&self) -> Branch {
+        Branch { core: self.core.branch(), actions: Vec::new() }
+    }
+
+    /// Polls a branch's body once. Its actions are kept apart from those of futures joined with it.
+    fn step<T>(&self, branch: &mut Branch, poll: impl FnOnce() -> Poll<T>) -> Poll<T> {
+        let others = self.notes.lock().actions.len();
+        let poll = self.core.step(&mut branch.core, poll);
+        branch.actions.extend(self.notes.lock().actions.drain(others..));
+        poll
     }
 
     /// The handle's id, if it belongs to this cluster.

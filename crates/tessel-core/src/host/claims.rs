@@ -142,7 +142,7 @@ pub fn is_well_formed(host: HostId, share: &Share) -> bool {
             && match shape {
                 Shape::One(content) => holdable(content),
                 Shape::Array { len, fill } => *len <= limits::ARRAY_LEN && holdable(fill),
-                Shape::Bag => true,
+                Shape::Bag | Shape::Table => true,
                 Shape::Queue { capacity } => capacity.is_none_or(|capacity| capacity >= 0),
             }
     };

@@ -13,7 +13,7 @@ use super::lines::Wait;
 use super::{Asker, Leader, Step};
 use crate::Time;
 use crate::rules::Rule;
-use crate::state::Position;
+use crate::state::{Position, Variable};
 
 /// A query without a turn that has waited this long, and still meets new marks, is told to get one.
 const PATIENCE: Duration = Duration::from_millis(250);
@@ -123,9 +123,11 @@ impl Leader {
             };
             has_item |= matches!(seen.found, Found::Item { .. });
             weight += size_of::<Seen>();
-            if let Found::Value(value) | Found::Item { value, .. } = &seen.found {
-                weight += value.weight();
-            }
+            weight += match &seen.found {
+                Found::Value(value) | Found::Item { value, .. } => value.weight(),
+                Found::Listing(listing) => size_of_val(&listing.indexes[..]),
+                _ => 0,
+            };
             if weight > limits::TRANSACTION_BYTES {
                 break;
             }
@@ -151,7 +153,7 @@ impl Leader {
                 self.lines.take_turn(ask.key, access, ticket, step.now)?;
                 return seen(Found::Turn, Stamp::NEVER);
             }
-            (Want::Exact, _) => {}
+            (Want::Exact | Want::Listing(_), _) => {}
             (_, Content::Value(_)) => return seen(Found::WrongKind, Stamp::NEVER),
             (&Want::Within(bounds), _) => {
                 if let Some(since) = self.within_since(ask.key, bounds, step) {
@@ -173,7 +175,7 @@ impl Leader {
         // "Short" and "empty" are exact answers too: they conflict with whatever would end them.
         self.enter(ticket, ask, Access::READ, step.now)?;
         let is_marked = match (&ask.want, &cell.content) {
-            (Want::Exact, Content::Count(_)) => self.has_voted_change(ask.key),
+            (Want::Exact | Want::Listing(_), Content::Count(_)) => self.has_voted_change(ask.key),
             (&Want::Within(bounds), &Content::Count(count))
                 if !bounds.covers(Bounds::exactly(count)) =>
             {
@@ -183,10 +185,15 @@ impl Leader {
             _ => self.lines.is_marked_against(ask.key, Access::READ),
         };
         wait_if(is_marked, ask.key)?;
-        match &cell.content {
-            Content::Value(value) => seen(Found::Value(value.clone()), cell.version),
-            Content::Count(count) => seen(Found::Count(*count), cell.version),
-        }
+        let found = match (&ask.want, &cell.content) {
+            (&Want::Listing(from), _) => match step.state().variable(ask.key.var) {
+                Some(Variable::Table(table, _)) => Found::Listing(table.list(from).into()),
+                _ => Found::WrongKind,
+            },
+            (_, Content::Value(value)) => Found::Value(value.clone()),
+            (_, Content::Count(count)) => Found::Count(*count),
+        };
+        seen(found, cell.version)
     }
 
     /// Takes the turn that `ask` wants, if any, for an answer that uses the key with `access`.
@@ -212,6 +219,7 @@ fn wait_if(is_marked: bool, key: Key) -> Result<(), Wait> {
 /// The keys whose marks a query may have to wait out.
 fn awaited_keys(query: &Query) -> Vec<Key> {
     let Query::Read { asks, .. } = query else { return Vec::new() };
-    let may_be_exact = |ask: &&Ask| matches!(ask.want, Want::Exact | Want::Within(_));
+    let may_be_exact =
+        |ask: &&Ask| matches!(ask.want, Want::Exact | Want::Within(_) | Want::Listing(_));
     asks.iter().filter(may_be_exact).map(|ask| ask.key).collect()
 }

@@ -6,6 +6,7 @@
 mod dormant;
 mod heap;
 mod overlay;
+mod table;
 mod variable;
 
 use std::collections::BTreeSet;
@@ -22,6 +23,7 @@ pub use dormant::{Bundle, Shelved};
 use heap::Place;
 pub use heap::{Chores, Heap, Scan};
 pub use overlay::{Overlay, Position};
+pub use table::Table;
 pub use variable::{Items, Variable};
 
 /// See the [module](self). The default is what a snapshot's edits are applied to.

@@ -1,4 +1,4 @@
-//! The layout in memory of one variable, array, bag or queue.
+//! The layout in memory of one variable, array, bag, queue or table.
 
 use std::iter::once;
 use std::sync::Arc;
@@ -6,6 +6,8 @@ use std::sync::Arc;
 use imbl::OrdMap;
 use tessel_wire::log::Edit;
 use tessel_wire::{Cell, Content, Shape, Stamp, Value, VarId, limits};
+
+use super::Table;
 
 /// Small, because a write to a page that a snapshot shares copies the page.
 const PAGE_CELLS: usize = 128;
@@ -19,6 +21,8 @@ pub enum Variable {
     Array(Arc<Array>),
     /// A bag or a queue.
     Items(Arc<Items>),
+    /// What a map is kept in.
+    Table(Arc<Table>, Refers),
 }
 
 #[derive(Clone, Debug)]
@@ -44,7 +48,7 @@ pub struct Items {
 
 /// Whether a reference has ever been written here. If not, a trace need not look inside.
 #[derive(Clone, Copy, Debug, Default)]
-struct Refers(bool);
+pub struct Refers(bool);
 
 /// It is only a hint, on which copies may differ.
 impl PartialEq for Refers {
@@ -70,6 +74,7 @@ impl Variable {
                 let fill = Cell { version, content: fill };
                 Self::Array(Arc::new(Array { len, fill, pages: Vec::new(), refers: Refers(false) }))
             }
+            Shape::Table => Self::Table(Arc::new(Table::new(version)), Refers(false)),
             Shape::Bag | Shape::Queue { .. } => {
                 let head = Cell { version, content: Content::Count(0) };
                 Self::Items(Arc::new(Items {
@@ -88,6 +93,7 @@ impl Variable {
             Self::One(cell) => (index == 0).then_some(cell),
             Self::Items(items) => (index == 0).then_some(&items.head),
             Self::Array(array) => (index < array.len).then(|| array.get(index as usize)),
+            Self::Table(table, _) => Some(table.get(index)),
         }
     }
 
@@ -124,7 +130,12 @@ impl Variable {
                 rest.by_ref().take(PAGE_CELLS).for_each(|(_, value)| found(value.refs()));
                 return rest.next().map(|(&index, _)| index);
             }
-            Self::Items(_) => {}
+            Self::Table(table, Refers(true)) => {
+                let mut rest = table.written.range(first..);
+                rest.by_ref().take(PAGE_CELLS).for_each(|(_, cell)| found(cell.content.refs()));
+                return rest.next().map(|(&index, _)| index);
+            }
+            Self::Items(_) | Self::Table(..) => {}
         }
         None
     }
@@ -134,6 +145,9 @@ impl Variable {
         match self {
             Self::One(cell) => size_of::<Cell>() + cell.content.weight(),
             Self::Array(array) => array.pages.len() * PAGE_CELLS * size_of::<Cell>(),
+            Self::Table(table, _) => table.written.get_max().map_or(0, |(_, last)| {
+                table.written.len() * (size_of::<Cell>() + last.content.weight())
+            }),
             Self::Items(items) => items
                 .items
                 .get_min()
@@ -150,6 +164,11 @@ impl Variable {
                 let array = Arc::make_mut(array);
                 array.refers.0 |= !new.content.refs().is_empty();
                 array.get_mut(index as usize)
+            }
+            Self::Table(table, refers) => {
+                refers.0 |= !new.content.refs().is_empty();
+                *new = Arc::make_mut(table).replace(index, new.clone());
+                return Some(());
             }
         };
         std::mem::swap(old, new);
@@ -184,6 +203,7 @@ impl Variable {
                     written.filter_map(move |(first, page)| Some(page_edits(var, first, &page?)));
                 Box::new(once(create).chain(runs.flatten()))
             }
+            Self::Table(table, _) => Box::new(Arc::unwrap_or_clone(table).into_edits(var)),
             Self::Items(items) => {
                 let Items { shape, head, items, .. } = Arc::unwrap_or_clone(items);
                 let start = [Edit::Create(var, shape, head.version), Edit::Cell(var.head(), head)];

@@ -3,9 +3,10 @@
 //! An operation either completes, or changes nothing and says what it must learn first. It is then
 //! simply run again, so operations that are joined cannot disturb each other halfway.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::LazyLock;
 
-use tessel_wire::{Bounds, Content, Key, Shape, Value, VarId, Want, limits};
+use tessel_wire::{Bounds, Content, Key, Listing, Shape, Value, VarId, Want, limits};
 
 use super::changes::{Change, Changes};
 use super::error::check_size;
@@ -61,7 +62,7 @@ impl Attempt {
                 Content::Count(count) => check_amount(*count)?,
             },
             Shape::Queue { capacity: Some(capacity) } => check_amount(*capacity)?,
-            Shape::Queue { capacity: None } | Shape::Bag => {}
+            Shape::Queue { capacity: None } | Shape::Bag | Shape::Table => {}
         }
         self.changes.create(var, shape);
         Ok(())
@@ -92,12 +93,17 @@ impl Attempt {
 
     /// What the key held before this attempt's changes, if that is known exactly.
     fn stored(&self, key: Key) -> Result<Option<&Content>, Error> {
+        static EMPTY: LazyLock<Content> = LazyLock::new(|| Content::Value(Value::default()));
         let content = match self.changes.created(key.var) {
             Some(Shape::One(content)) => (key.index == 0).then_some(content),
             Some(Shape::Array { len, fill }) => (key.index < *len).then_some(fill),
             Some(Shape::Bag | Shape::Queue { .. }) => {
                 (key.index == 0).then_some(const { &Content::Count(0) })
             }
+            Some(Shape::Table) if key.index < Shape::TABLE_COUNTERS => {
+                Some(const { &Content::Count(0) })
+            }
+            Some(Shape::Table) => Some(&*EMPTY),
             None => match self.view.known(key).and_then(|known| known.exact.as_ref()) {
                 Some(content) => content.as_ref(),
                 None => return Ok(None),
@@ -234,6 +240,30 @@ impl Attempt {
 
     pub fn stored_items(&self, items: Items) -> &[(u64, Value)] {
         self.view.known(items.var().head()).map_or(&[], |known| &known.items)
+    }
+}
+
+/// Tables.
+impl Attempt {
+    pub fn list(&self, table: VarId, from: u64) -> Result<Listing, Halt> {
+        let head = table.head();
+        self.stored_count(head)?;
+        let Listing { indexes, next } = match self.changes.created(table) {
+            Some(_) => Listing::default(),
+            None => match self.view.known(head).and_then(|known| known.listings.get(&from)) {
+                Some(stored) => stored.clone(),
+                None => return ask(head, Want::Listing(from)),
+            },
+        };
+        let mut indexes = BTreeSet::from_iter(indexes);
+        let is_covered = |(index, _): &(u64, _)| next.is_none_or(|next| *index < next);
+        for (index, value) in self.changes.sets_from(table.at(from)).take_while(is_covered) {
+            match value.bytes() {
+                [] => indexes.remove(&index),
+                _ => indexes.insert(index),
+            };
+        }
+        Ok(Listing { indexes: indexes.into_iter().collect(), next })
     }
 }
 

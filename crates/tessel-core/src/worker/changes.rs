@@ -65,6 +65,15 @@ impl Changes {
         self.cells.get(&key)
     }
 
+    /// The values written to `first` and to the later elements of its variable, by index.
+    pub fn sets_from(&self, first: Key) -> impl Iterator<Item = (u64, &Value)> {
+        let cells = self.cells.range(first..=first.var.at(u64::MAX));
+        cells.filter_map(|(key, change)| match change {
+            Change::Set(value) => Some((key.index, value)),
+            Change::Add(_) => None,
+        })
+    }
+
     pub fn traffic(&self, items: Items) -> &Traffic {
         static NONE: Traffic = Traffic { puts: Vec::new(), stored_taken: 0, own_taken: 0 };
         self.traffic.get(&items).unwrap_or(&NONE)

@@ -108,7 +108,7 @@ fn access_of(ask: &Ask) -> Access {
         (&Want::Turn(access), _) => access,
         (_, Turn::Sole | Turn::Chained) => Access::WRITE,
         (Want::Item { .. } | Want::Guess, _) | (_, Turn::None) => Access::empty(),
-        (Want::Exact, Turn::Shared) => Access::READ,
+        (Want::Exact | Want::Listing(_), Turn::Shared) => Access::READ,
         (Want::Within(_), Turn::Shared) => Access::CHANGE,
     }
 }

@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex};
 use futures_util::lock::Mutex as AsyncMutex;
 use rustc_hash::FxHashMap;
 use tessel_wire::worker::Reason;
-use tessel_wire::{HostId, Key, Shape, Ticket, Value, VarId};
+use tessel_wire::{HostId, Key, Listing, Shape, Ticket, Value, VarId};
 
 use super::attempt::{Attempt, Halt, each};
 use super::forecast::Forecast;
@@ -157,6 +157,11 @@ impl Tx {
     /// The exact number of items.
     pub async fn len(&self, items: Items) -> Result<i64, Stop> {
         self.run(|attempt| attempt.len(items)).await
+    }
+
+    /// Which of a table's values are not empty, for some way from the index `from` on.
+    pub async fn list(&self, table: VarId, from: u64) -> Result<Listing, Stop> {
+        self.run(|attempt| attempt.list(table, from)).await
     }
 }
 

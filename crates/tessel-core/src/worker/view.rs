@@ -11,7 +11,8 @@ use std::collections::BTreeMap;
 use rustc_hash::FxHashMap;
 use tessel_wire::worker::Parked;
 use tessel_wire::{
-    Answer, Bounds, Content, Fact, Found, HostId, Key, Query, Seen, Stamp, Term, Value, Want,
+    Answer, Bounds, Content, Fact, Found, HostId, Key, Listing, Query, Seen, Stamp, Term, Value,
+    Want,
 };
 
 use super::Stop;
@@ -36,6 +37,7 @@ impl Sighting {
             (&self.want, &self.seen.found),
             (_, Found::Count(_) | Found::Missing)
                 | (Want::Exact, Found::Value(_) | Found::Draft { .. })
+                | (Want::Listing(_), Found::Listing(_))
                 | (Want::Within(_), Found::Within)
                 | (Want::Item { .. }, Found::Item { .. })
                 | (_, Found::WrongKind)
@@ -44,7 +46,7 @@ impl Sighting {
 
     fn fact(&self) -> Option<Fact> {
         match (&self.seen.found, &self.want) {
-            (Found::Value(_) | Found::Count(_), _) => {
+            (Found::Value(_) | Found::Count(_) | Found::Listing(_), _) => {
                 Some(Fact::Version(self.key, self.seen.version))
             }
             (&Found::Draft { by, .. }, _) => Some(Fact::LeftBy(self.key, by)),
@@ -71,6 +73,8 @@ pub struct Known {
     pub bounds: Bounds,
     /// If it is a head, the stored items seen so far, by index and in the order they came.
     pub items: Vec<(u64, Value)>,
+    /// If it is a table's head, the listings seen so far, by where they start.
+    pub listings: BTreeMap<u64, Listing>,
 }
 
 struct HostView {
@@ -186,6 +190,7 @@ impl View {
             exact: None,
             bounds: Bounds::ANY,
             items: Vec::new(),
+            listings: BTreeMap::new(),
         };
         let is_news = self.keys.entry(new.key).or_insert_with(blank).learn(new.want, new.seen)?;
         if let Some(fact) = fact.filter(|_| is_news) {
@@ -246,6 +251,9 @@ impl Known {
             (Found::Item { index, value }, _) => {
                 self.items.push((index, value));
                 return Ok(true);
+            }
+            (Found::Listing(listing), Want::Listing(from)) => {
+                return Ok(self.listings.insert(from, *listing).is_none());
             }
             _ => return Ok(false),
         };

@@ -23,11 +23,29 @@ pub enum Kind {
     VarArray = 4,
     /// A [`TArray`](crate::TArray) of counters.
     CounterArray = 5,
+    /// A [`TMap`](crate::TMap).
+    Map = 6,
+    /// A [`TMVar`](crate::TMVar).
+    MVar = 7,
+    /// A [`TChan`](crate::TChan).
+    Chan = 8,
+    /// A [`TSem`](crate::TSem).
+    Sem = 9,
 }
 
 impl Kind {
-    pub(super) const ALL: [Self; 6] =
-        [Self::Var, Self::Counter, Self::Bag, Self::Queue, Self::VarArray, Self::CounterArray];
+    pub(super) const ALL: [Self; 10] = [
+        Self::Var,
+        Self::Counter,
+        Self::Bag,
+        Self::Queue,
+        Self::VarArray,
+        Self::CounterArray,
+        Self::Map,
+        Self::MVar,
+        Self::Chan,
+        Self::Sem,
+    ];
 
     fn word(self) -> &'static str {
         match self {
@@ -37,6 +55,10 @@ impl Kind {
             Self::Queue => "queue",
             Self::VarArray => "var-array",
             Self::CounterArray => "counter-array",
+            Self::Map => "map",
+            Self::MVar => "mvar",
+            Self::Chan => "chan",
+            Self::Sem => "sem",
         }
     }
 }

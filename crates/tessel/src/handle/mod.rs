@@ -22,8 +22,7 @@ use crate::{Dynamic, Error, Result};
 pub(crate) const EXTENSION: i8 = 84;
 const PACKED_BYTES: usize = 33;
 
-/// A [`TVar`](crate::TVar), [`TCounter`](crate::TCounter), [`TBag`](crate::TBag),
-/// [`TQueue`](crate::TQueue), [`TArray`](crate::TArray) or [`AnyHandle`].
+/// A reference to a variable of one [`Kind`], such as a [`TVar`](crate::TVar), or an [`AnyHandle`].
 pub trait Handle:
     Clone + Send + Sync + Eq + Hash + fmt::Debug + Serialize + DeserializeOwned + sealed::Wrap
 {

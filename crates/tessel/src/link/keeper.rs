@@ -6,9 +6,9 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::sync::{LazyLock, Weak};
-use std::thread;
+use std::sync::{LazyLock, OnceLock, Weak};
 use std::time::{Duration, Instant};
+use std::{process, thread};
 
 use tessel_core::Time;
 
@@ -26,9 +26,15 @@ pub(super) enum Errand {
 
 type Job = (Errand, Weak<Link>);
 
-/// The first call starts the thread.
-pub(super) fn ask(errand: Errand, link: Weak<Link>) {
-    static KEEPER: LazyLock<Sender<Job>> = LazyLock::new(|| {
+/// A process's keeper. A forked child inherits this but not the thread, so it appends its own.
+struct Keeper {
+    process: u32,
+    jobs: Sender<Job>,
+    child: OnceLock<Box<Keeper>>,
+}
+
+impl Keeper {
+    fn start() -> Self {
         let (sender, jobs) = mpsc::channel();
         let builder = thread::Builder::new().name("tessel-keeper".into()).stack_size(STACK_BYTES);
         if let Err(error) = builder.spawn(move || run(&jobs)) {
@@ -36,9 +42,18 @@ pub(super) fn ask(errand: Errand, link: Weak<Link>) {
                 "could not start a thread, so slow bodies may lose their turns: {error}"
             );
         }
-        sender
-    });
-    _ = KEEPER.send((errand, link));
+        Self { process: process::id(), jobs: sender, child: OnceLock::new() }
+    }
+}
+
+/// The first call starts the thread.
+pub(super) fn ask(errand: Errand, link: Weak<Link>) {
+    static FIRST: LazyLock<Keeper> = LazyLock::new(Keeper::start);
+    let mut keeper = &*FIRST;
+    while keeper.child.get().is_some() || keeper.process != process::id() {
+        keeper = keeper.child.get_or_init(|| Box::new(Keeper::start()));
+    }
+    _ = keeper.jobs.send((errand, link));
 }
 
 fn run(jobs: &Receiver<Job>) {

@@ -1,0 +1,63 @@
+//! What a binding for another language needs, and a Rust program does not.
+//!
+//! Such a language runs bodies and branches on its own stack, and its values are [`Dynamic`].
+
+use std::sync::Arc;
+
+use tessel_core::worker::{self, Stop};
+
+use crate::handle::EXTENSION;
+use crate::link::Link;
+use crate::{Abort, AnyHandle, ClusterId, Dynamic, Error, Tessel, Tx};
+
+/// A part of a body that may be abandoned. Dropping it keeps its writes.
+///
+/// Nothing outside it may use the attempt while it is open. It does not cover
+/// [`Tx::after_commit`].
+pub struct Branch(worker::Tx, worker::Branch);
+
+impl Branch {
+    /// Starts one here.
+    pub fn open(tx: &Tx) -> Self {
+        Self(tx.core.clone(), tx.core.branch())
+    }
+
+    /// Ends the first branch of an `or_else`. Returns whether the second is to run.
+    pub fn abandon_if_retried(self) -> bool {
+        self.0.abandon_if_retried(self.1)
+    }
+
+    /// Ends the body of a `catch`, which has failed. Returns whether the handler is to run.
+    pub fn abandon_failed(self) -> bool {
+        self.0.abandon_failed(self.1)
+    }
+}
+
+/// The error that stopped an operation, or none if it was a retry or a conflict.
+pub fn error_of(abort: Abort) -> Option<Error> {
+    (!abort.is::<Stop>()).then(|| abort.into_error())
+}
+
+/// The handle that `value` is, if it is one. It keeps nothing from being reclaimed.
+pub fn unheld(value: &Dynamic) -> Option<AnyHandle> {
+    let (_, data) = value.as_ext().filter(|&(tag, _)| tag == EXTENSION)?;
+    AnyHandle::unpack(data)
+}
+
+/// A connection's means of holding variables. Unlike a clone of it, this does not keep it open.
+pub struct Holder(ClusterId, Arc<Link>);
+
+impl Holder {
+    /// That of `tessel`.
+    pub fn of(tessel: &Tessel) -> Self {
+        Self(tessel.cluster(), tessel.link().clone())
+    }
+
+    /// The same handle, held by this connection, unless it is of another cluster.
+    pub fn hold(&self, handle: &AnyHandle) -> Option<AnyHandle> {
+        let held = AnyHandle::new(self.0, handle.id_in(self.0).ok()?, &self.1.worker);
+        // The node must hear of it even if the program makes no call.
+        self.1.leave_unattended();
+        Some(held)
+    }
+}

@@ -1,0 +1,184 @@
+//! Maps.
+//!
+//! A map is a [table](Shape::Table), and a key's entry is the element at the key's 64-bit hash. A
+//! missing key thus has a cell of its own to conflict and park on. Two counters, which are only
+//! ever added to, give the length and tell a listing that it is stale. `docs/values.md` specifies
+//! the layout.
+
+use std::borrow::Borrow;
+use std::marker::PhantomData;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tessel_wire::{Key, Shape, Value};
+use twox_hash::XxHash64;
+
+use crate::handle::typed_handle;
+use crate::{AnyHandle, Attempt, Dynamic, Kind, Result, Tessel, Tx};
+
+/// The index of the count of the keys that have been added or removed, which is the head.
+const TURNOVER: u64 = 0;
+/// The index of the count of those that have been removed.
+const REMOVALS: u64 = 1;
+
+/// Millions of entries on one host, under one reference.
+///
+/// Transactions conflict only if they use the same key, and one that parks on a missing key is
+/// woken by no other. Two keys are the same if they are encoded alike, so a key should not hold a
+/// `HashMap` or a `HashSet`. A removed key keeps a few dozen bytes until the map is reclaimed.
+///
+/// ```
+/// # #[tokio::main(flavor = "current_thread")]
+/// # async fn main() -> Result<(), Box<dyn std::error::Error>> {
+/// # let folder = tempfile::tempdir()?;
+/// # let tessel = tessel::Tessel::open(folder.path()).await?;
+/// let replies = tessel.tmap::<u64, String>().await?;
+/// let (reply, _) = tokio::try_join!(
+///     tessel.atomically(async |tx| replies.wait_for(tx, 7).await), // Parks until it is there.
+///     tessel.atomically(async |tx| replies.insert(tx, 7, "done".to_owned()).await),
+/// )?;
+/// assert_eq!(tessel.atomically(async |tx| replies.entries(tx).await).await?, [(7, reply)]);
+/// # Ok(()) }
+/// ```
+pub struct TMap<K, V> {
+    any: AnyHandle,
+    holds: PhantomData<fn(&mut (K, V))>,
+}
+
+typed_handle!([K, V] TMap<K, V>, Kind::Map);
+
+/// Where a [page](TMap::page) of a map starts. The default is the first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor(u64);
+
+/// The cell that a key hashes to, as read, with the key's own entry taken out.
+struct Slot<V> {
+    cell: Key,
+    key: Dynamic,
+    value: Option<V>,
+    others: Vec<(Dynamic, V)>,
+}
+
+impl<K: Serialize, V: DeserializeOwned> TMap<K, V> {
+    /// The value for `key`, if there is one. Takes a `K` or a `&K`, as the others do.
+    pub async fn get(&self, tx: &Tx, key: impl Borrow<K>) -> Attempt<Option<V>> {
+        Ok(self.slot(tx, key.borrow()).await?.value)
+    }
+
+    /// As [`get`](Self::get), but [retries](Tx::retry) while there is none.
+    pub async fn wait_for(&self, tx: &Tx, key: impl Borrow<K>) -> Attempt<V> {
+        self.get(tx, key).await?.map_or_else(|| tx.retry(), Ok)
+    }
+
+    /// Sets the value for `key`, and returns the one that it replaces.
+    pub async fn insert(
+        &self,
+        tx: &Tx,
+        key: impl Borrow<K>,
+        value: impl Borrow<V>,
+    ) -> Attempt<Option<V>>
+    where
+        V: Serialize,
+    {
+        let slot = self.slot(tx, key.borrow()).await?;
+        slot.store(tx, Some(value.borrow()))?;
+        if slot.value.is_none() {
+            tx.core.add(slot.cell.var.at(TURNOVER), 1)?;
+        }
+        Ok(slot.value)
+    }
+
+    /// Removes `key`, and returns the value that it had.
+    pub async fn remove(&self, tx: &Tx, key: impl Borrow<K>) -> Attempt<Option<V>>
+    where
+        V: Serialize,
+    {
+        let slot = self.slot(tx, key.borrow()).await?;
+        if slot.value.is_some() {
+            slot.store(tx, None)?;
+            tx.core.add(slot.cell.var.at(TURNOVER), 1)?;
+            tx.core.add(slot.cell.var.at(REMOVALS), 1)?;
+        }
+        Ok(slot.value)
+    }
+
+    async fn slot(&self, tx: &Tx, key: &K) -> Attempt<Slot<V>> {
+        let (id, encoded) = (tx.admit(self)?, tx.encode(key)?);
+        let cell = id.var.at(XxHash64::oneshot(0, encoded.bytes()).max(Shape::TABLE_COUNTERS));
+        let key: Dynamic = tx.decode(&encoded, id)?;
+        let mut others: Vec<(Dynamic, V)> = self.entries_in(tx, &tx.core.read(cell).await?)?;
+        let at =
+            others.iter().position(|(other, _)| tx.encode(other).is_ok_and(|it| it == encoded));
+        Ok(Slot { cell, key, value: at.map(|at| others.remove(at).1), others })
+    }
+}
+
+impl<K, V: DeserializeOwned> TMap<K, V> {
+    /// How many entries it has. This conflicts with the adding and removing of any key.
+    pub async fn len(&self, tx: &Tx) -> Attempt<u64> {
+        let table = tx.admit(self)?.var;
+        let counts = tx.core.count_many(&[table.at(TURNOVER), table.at(REMOVALS)]).await?;
+        Ok((counts[0] - 2 * counts[1]).cast_unsigned())
+    }
+
+    /// Every entry, in an order that means nothing. This conflicts with every change.
+    ///
+    /// One transaction can read about 200,000 entries. Go through more by [`page`](Self::page).
+    pub async fn entries(&self, tx: &Tx) -> Attempt<Vec<(K, V)>>
+    where
+        K: DeserializeOwned,
+    {
+        let (mut entries, mut next) = (Vec::new(), Some(Cursor::default()));
+        while let Some(cursor) = next {
+            let mut page;
+            (page, next) = self.page(tx, cursor).await?;
+            entries.append(&mut page);
+        }
+        Ok(entries)
+    }
+
+    /// Up to about a thousand entries, and where the next page starts unless this is the last.
+    ///
+    /// Each page may be read in a transaction of its own. A key that is there throughout is then
+    /// seen exactly once.
+    pub async fn page(&self, tx: &Tx, from: Cursor) -> Attempt<(Vec<(K, V)>, Option<Cursor>)>
+    where
+        K: DeserializeOwned,
+    {
+        let table = tx.admit(self)?.var;
+        let listing = tx.core.list(table, from.0).await?;
+        let cells: Vec<_> = listing.indexes.iter().map(|&index| table.at(index)).collect();
+        let mut entries = Vec::with_capacity(cells.len());
+        for stored in tx.core.read_many(&cells).await? {
+            entries.append(&mut self.entries_in(tx, &stored)?);
+        }
+        Ok((entries, listing.next.map(Cursor)))
+    }
+
+    fn entries_in<Q: DeserializeOwned>(&self, tx: &Tx, stored: &Value) -> Result<Vec<(Q, V)>> {
+        if stored.bytes().is_empty() { Ok(Vec::new()) } else { tx.decode(stored, self.id()) }
+    }
+}
+
+impl<V: Serialize> Slot<V> {
+    fn store(&self, tx: &Tx, value: Option<&V>) -> Attempt<()> {
+        let others = self.others.iter().map(|(key, value)| (key, value));
+        let entries: Vec<_> = others.chain(value.map(|value| (&self.key, value))).collect();
+        let stored = if entries.is_empty() { Value::default() } else { tx.encode(&entries)? };
+        Ok(tx.core.write(self.cell, stored)?)
+    }
+}
+
+impl Tx {
+    /// Creates an empty map on [`home`](Self::home). It comes to exist if the transaction commits.
+    pub fn tmap<K, V>(&self) -> Attempt<TMap<K, V>> {
+        self.create(Kind::Map, 0, Shape::Table)
+    }
+}
+
+impl Tessel {
+    /// Creates an empty map on [`home`](Self::home), in a transaction of its own.
+    pub async fn tmap<K, V>(&self) -> Result<TMap<K, V>> {
+        self.atomically(async |tx| tx.tmap()).await
+    }
+}

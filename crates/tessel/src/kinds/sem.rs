@@ -1,0 +1,62 @@
+//! Semaphores. One is a counter of the units that are free.
+
+use std::marker::PhantomData;
+
+use tessel_wire::Shape;
+
+use super::counter::starting_at;
+use crate::handle::typed_handle;
+use crate::{AnyHandle, Attempt, Kind, Result, Tessel, Tx};
+
+/// Units of something, which transactions wait for and give back. They conflict only over the last.
+///
+/// A unit belongs to no one, so one that a process takes and then dies with is lost.
+///
+/// ```
+/// # #[tokio::main(flavor = "current_thread")]
+/// # async fn main() -> Result<(), Box<dyn std::error::Error>> {
+/// # let folder = tempfile::tempdir()?;
+/// # let tessel = tessel::Tessel::open(folder.path()).await?;
+/// let doors = tessel.sem(2).await?;
+/// tessel.atomically(async |tx| doors.wait(tx, 1).await).await?; // Parks while none is free.
+/// assert_eq!(tessel.atomically(async |tx| doors.available(tx).await).await?, 1);
+/// tessel.atomically(async |tx| doors.signal(tx, 1)).await?;
+/// # Ok(()) }
+/// ```
+pub struct TSem {
+    any: AnyHandle,
+    holds: PhantomData<i64>,
+}
+
+typed_handle!([] TSem, Kind::Sem);
+
+impl TSem {
+    /// Takes `units`, or [retries](Tx::retry) if fewer are free.
+    pub async fn wait(&self, tx: &Tx, units: i64) -> Attempt<()> {
+        Ok(tx.core.take(tx.admit(self)?.key(), units).await?)
+    }
+
+    /// Frees `units`.
+    pub fn signal(&self, tx: &Tx, units: i64) -> Attempt<()> {
+        Ok(tx.core.add(tx.admit(self)?.key(), units)?)
+    }
+
+    /// How many units are free. This conflicts with every wait and signal.
+    pub async fn available(&self, tx: &Tx) -> Attempt<i64> {
+        Ok(tx.core.count(tx.admit(self)?.key()).await?)
+    }
+}
+
+impl Tx {
+    /// Creates a semaphore on [`home`](Self::home). It comes to exist if the transaction commits.
+    pub fn sem(&self, units: i64) -> Attempt<TSem> {
+        self.create(Kind::Sem, 0, Shape::One(starting_at(units)?))
+    }
+}
+
+impl Tessel {
+    /// Creates a semaphore on [`home`](Self::home), in a transaction of its own.
+    pub async fn sem(&self, units: i64) -> Result<TSem> {
+        self.atomically(async |tx| tx.sem(units)).await
+    }
+}
