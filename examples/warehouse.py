@@ -1,0 +1,116 @@
+"""A warehouse. Pickers in Python and Rust take jobs from the same bags, and move the same stock.
+
+Claiming a job, moving its stock and writing its receipt are one transaction. So when a picker is
+killed, as one is here, no job is lost or done twice.
+"""
+
+import collections
+import multiprocessing
+import os
+import random
+import subprocess
+from dataclasses import dataclass
+
+import tessel
+from tessel import TBag, TCounter, TVar
+
+JOBS, BINS_PER_HOST, STOCK = 600, 10, 20
+RUST_PICKER = os.environ.get("PICKER") or "cargo run -q --release -p tessel-examples --bin picker"
+
+
+@dataclass
+class Job:
+    number: int
+    source: TCounter
+    target: TCounter
+    count: int
+
+
+@dataclass
+class Receipt:
+    job: Job
+    picker: str
+    filled: bool
+
+
+@dataclass
+class Dock:
+    rush: TBag[Job]
+    routine: TBag[Job]
+    receipts: TBag[Receipt]
+    present: TCounter
+    open: TVar[bool]
+
+
+def claim(tx, dock):
+    """A rush job, or else a routine one. Parks while there is neither, unless the dock closes."""
+    return tx.or_else(
+        dock.rush.take, dock.routine.take, lambda tx: tx.check(not tx.read(dock.open))
+    )
+
+
+def fill(tx, job):
+    job.source.take(tx, job.count)  # Retries if the bin is short.
+    job.target.add(tx, job.count)
+    return True
+
+
+def pick(tx, dock):
+    """Returns whether there may be more to do."""
+    job = claim(tx, dock)
+    if job:
+        filled = tx.or_else(lambda tx: fill(tx, job), lambda tx: False)
+        dock.receipts.put(tx, Receipt(job, "Python", filled))
+    return bool(job)
+
+
+def picker():
+    t = tessel.connect()
+    dock = t.atomically(t.wait_for("warehouse/dock", Dock).read)
+    t.atomically(dock.present.add)
+    while t.atomically(pick, dock):
+        pass
+
+
+def main():
+    t = tessel.connect()
+    bins = [bin for host in t.hosts() for bin in t.counters(BINS_PER_HOST, STOCK, host=host)]
+    dock = Dock(t.bag(of=Job), t.bag(of=Job), t.bag(of=Receipt), t.counter(), t.var(True))
+    t.replace("warehouse/dock", t.var(dock))
+
+    python = [multiprocessing.Process(target=picker, daemon=True) for _ in range(3)]
+    for process in python:
+        process.start()
+    rust = [subprocess.Popen(f"exec {RUST_PICKER}", shell=True) for _ in range(2)]
+    try:
+        t.atomically(dock.present.take, len(python) + len(rust))  # Parks until all have come.
+        for number in range(JOBS):
+            job = Job(number, *random.sample(bins, 2), count=random.randint(1, 8))
+            t.atomically((dock.rush if number % 5 == 0 else dock.routine).put, job)
+            if number == JOBS // 2:
+                python[0].kill()
+        receipts = [t.atomically(dock.receipts.take) for _ in range(JOBS)]
+    finally:
+        t.atomically(dock.open.write, False)
+        t.unregister("warehouse/dock")
+    for process in python:
+        process.join()
+    assert [process.wait() for process in rust] == [0, 0]
+    audit(t, bins, receipts)
+
+
+def audit(t, bins, receipts):
+    assert sorted(receipt.job.number for receipt in receipts) == list(range(JOBS))
+    expected = dict.fromkeys(bins, STOCK)
+    for job in (receipt.job for receipt in receipts if receipt.filled):
+        expected[job.source] -= job.count
+        expected[job.target] += job.count
+    assert t.atomically(lambda tx: tx.read_many(bins)) == list(expected.values())
+
+    for language, jobs in collections.Counter(receipt.picker for receipt in receipts).items():
+        print(f"{language} pickers did {jobs} jobs")
+    print(f"each of {JOBS} jobs was done once, and every bin holds what the receipts say")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,157 @@
+//! A connection, and what can be asked of it outside a transaction.
+
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use pyo3::prelude::*;
+use tessel::binding::Holder;
+use tessel::blocking::Tessel;
+use tessel::{AnyHandle, DoubtId, Dynamic, Error, NodeOptions, Outcome};
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use crate::call::Call;
+use crate::errors::{exception, raise};
+use crate::local::Local;
+use crate::reference::Reference;
+use crate::task::{Limit, Reply, Task, span};
+use crate::{holds, lock};
+
+/// What a connection's tasks share.
+pub struct Session {
+    tessel: Mutex<Option<Tessel>>,
+    pub closed: CancellationToken,
+}
+
+impl Session {
+    pub fn tessel(&self) -> PyResult<Tessel> {
+        let tessel = lock(&self.tessel).clone();
+        tessel.ok_or_else(|| exception(Error::Closed))
+    }
+}
+
+#[pyclass(frozen, module = "tessel._native")]
+pub struct Connection(Local<Open>);
+
+struct Open {
+    session: Arc<Session>,
+    holder: Mutex<Option<Arc<Holder>>>,
+    background: Mutex<Option<JoinHandle<()>>>,
+    _close_on_drop: DropGuard,
+}
+
+#[pymethods]
+impl Connection {
+    #[staticmethod]
+    fn connect(py: Python, addresses: Vec<String>) -> PyResult<Self> {
+        py.detach(|| Tessel::connect(addresses)).map(Self::new).map_err(exception)
+    }
+
+    #[staticmethod]
+    fn open(
+        py: Python,
+        folder: PathBuf,
+        listen: Option<String>,
+        advertise: Option<String>,
+        join: Vec<String>,
+        permanent: Option<bool>,
+        machine: Option<String>,
+    ) -> PyResult<Self> {
+        let options = NodeOptions::new(folder).join(join);
+        let options = listen.into_iter().fold(options, NodeOptions::listen);
+        let options = advertise.into_iter().fold(options, NodeOptions::advertise);
+        let options = permanent.into_iter().fold(options, NodeOptions::permanent);
+        let options = machine.into_iter().fold(options, NodeOptions::machine);
+        py.detach(|| Tessel::open_with(options)).map(Self::new).map_err(exception)
+    }
+
+    /// Starts a thread that does the I/O, for callers that poll their tasks and never block.
+    fn serve_in_background(&self) -> PyResult<()> {
+        let Open { session, background, .. } = self.0.get()?;
+        let (tessel, closed) = (session.tessel()?, session.closed.clone());
+        let serve = move || tessel.block_on(closed.cancelled());
+        *lock(background) = Some(thread::Builder::new().name("tessel-io".into()).spawn(serve)?);
+        Ok(())
+    }
+
+    /// Ends every wait, and then the connection.
+    fn close(&self, py: Python) -> PyResult<()> {
+        let Open { session, holder, background, .. } = self.0.get()?;
+        *lock(holder) = None;
+        let (tessel, background) = (lock(&session.tessel).take(), lock(background).take());
+        py.detach(|| {
+            session.closed.cancel();
+            background.map(JoinHandle::join);
+            tessel.into_iter().for_each(Tessel::close);
+        });
+        Ok(())
+    }
+
+    #[getter]
+    fn home(&self) -> PyResult<u32> {
+        Ok(self.session()?.tessel()?.home().0)
+    }
+
+    #[getter]
+    fn address(&self) -> PyResult<Option<String>> {
+        Ok(self.session()?.tessel()?.address())
+    }
+
+    fn call(&self, timeout: Option<f64>) -> PyResult<Call> {
+        Call::new(Limit::new(self.session()?, timeout)?)
+    }
+
+    fn hosts(&self) -> PyResult<Task> {
+        self.ask(None, |tessel| async move {
+            let hosts = tessel.hosts().await?;
+            Ok(Reply::Value(hosts.iter().map(|host| Dynamic::from(host.0)).collect()))
+        })
+    }
+
+    fn resolve(&self, id: &str, timeout: Option<f64>) -> PyResult<Task> {
+        let id: DoubtId = id.parse().map_err(exception)?;
+        self.ask(timeout, |tessel| async move {
+            Ok(Reply::Value((tessel.resolve(&id).await? == Outcome::Committed).into()))
+        })
+    }
+
+    fn export(&self, reference: &Reference, seconds: f64) -> PyResult<Task> {
+        let (handle, life) = (reference.handle.clone(), span(seconds)?);
+        if life == Duration::ZERO {
+            return Err(raise("Misuse", "an export must last for some time"));
+        }
+        self.ask(None, |tessel| async move {
+            Ok(Reply::Value(tessel.export(&handle, life).await?.into()))
+        })
+    }
+
+    fn import_(&self, text: String) -> PyResult<Task> {
+        self.ask(None, |tessel| async move {
+            Ok(Reply::Handle(tessel.import::<AnyHandle>(&text).await?))
+        })
+    }
+}
+
+impl Connection {
+    fn new(tessel: Tessel) -> Self {
+        let holder = Mutex::new(Some(holds::enlist(Holder::of(tessel.as_async()))));
+        let closed = CancellationToken::new();
+        let _close_on_drop = closed.clone().drop_guard();
+        let session = Arc::new(Session { tessel: Mutex::new(Some(tessel)), closed });
+        Self(Local::new(Open { session, holder, background: Mutex::default(), _close_on_drop }))
+    }
+
+    fn session(&self) -> PyResult<&Arc<Session>> {
+        Ok(&self.0.get()?.session)
+    }
+
+    fn ask<F>(&self, timeout: Option<f64>, ask: impl FnOnce(tessel::Tessel) -> F) -> PyResult<Task>
+    where
+        F: Future<Output = tessel::Result<Reply>> + Send + 'static,
+    {
+        let session = self.session()?;
+        let asking = ask(session.tessel()?.as_async().clone());
+        Ok(Task::within(Limit::new(session, timeout)?, async { Ok(asking.await?) }))
+    }
+}

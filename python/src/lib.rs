@@ -1,0 +1,39 @@
+//! The native half of the Python package, `tessel._native`.
+//!
+//! The protocol and every kind of variable are the Rust library's. This crate turns its futures
+//! into [`Task`](task::Task)s, which Python either blocks on or polls from an event loop.
+//!
+//! - Python code is only ever run by the thread that called in, so no thread of ours takes the GIL.
+//! - The GIL is released for every wait.
+//! - A forked child neither uses nor drops anything that it inherited: see [`local`].
+
+mod bell;
+mod call;
+mod connection;
+mod errors;
+mod holds;
+mod local;
+mod operations;
+mod reference;
+mod task;
+mod tx;
+mod values;
+
+#[pyo3::pymodule]
+mod _native {
+    #[pymodule_export]
+    use super::{
+        bell::Bell,
+        call::Call,
+        connection::Connection,
+        local::forked,
+        reference::Reference,
+        task::Task,
+        tx::{Branch, Delay, Tx},
+    };
+}
+
+/// A panic reaches Python as an exception, and leaves nothing half done under these locks.
+fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
+}

@@ -1,0 +1,88 @@
+//! What a Python handle is made of.
+
+use std::sync::Arc;
+
+use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
+use tessel::{AnyHandle, Dynamic, Kind, TArray, TCounter, TQueue, TVar, binding};
+
+use crate::errors::{exception, raise};
+use crate::holds::Hold;
+
+/// The MessagePack extension type of a handle.
+const EXTENSION: i8 = 84;
+
+#[pyclass(frozen, eq, hash, module = "tessel._native")]
+pub struct Reference {
+    pub handle: AnyHandle,
+    /// An array's elements share this.
+    hold: Arc<Hold>,
+}
+
+#[pymethods]
+impl Reference {
+    #[new]
+    fn unpack(packed: Vec<u8>) -> PyResult<Self> {
+        let handle = binding::unheld(&Dynamic::Ext(EXTENSION, packed));
+        handle.map(Self::new).ok_or_else(|| raise("BadValue", "these bytes are not a handle"))
+    }
+
+    fn __getnewargs__(&self) -> (Vec<u8>,) {
+        (self.handle.to_dynamic().as_ext().expect("a handle is an extension").1.to_vec(),)
+    }
+
+    #[getter]
+    fn id(&self) -> String {
+        self.handle.id().to_string()
+    }
+
+    #[getter]
+    fn host(&self) -> u32 {
+        self.handle.host().0
+    }
+
+    /// An array's length or a queue's capacity.
+    #[getter]
+    fn size(&self) -> PyResult<Option<u64>> {
+        let size = match self.handle.kind() {
+            Kind::Queue => self.handle.cast::<TQueue<Dynamic>>().map(|it| it.capacity()),
+            Kind::CounterArray => self.handle.cast::<TArray<TCounter>>().map(|it| Some(it.len())),
+            _ => self.handle.cast::<TArray<TVar<Dynamic>>>().map(|it| Some(it.len())),
+        };
+        size.map_err(exception)
+    }
+
+    /// The Python handle on an element of this array.
+    fn element<'py>(&self, py: Python<'py>, index: u64) -> PyResult<Bound<'py, PyAny>> {
+        let element = || match self.handle.kind() {
+            Kind::CounterArray => Ok(self.handle.cast::<TArray<TCounter>>()?.at(index)?.erase()),
+            _ => Ok(self.handle.cast::<TArray<TVar<Dynamic>>>()?.at(index)?.erase()),
+        };
+        Self { handle: element().map_err(exception)?, hold: self.hold.clone() }.into_handle(py)
+    }
+}
+
+impl Reference {
+    pub fn new(handle: AnyHandle) -> Self {
+        Self { hold: Hold::new(handle.clone()), handle }
+    }
+
+    /// Wraps it in the Python class of its kind.
+    pub fn into_handle(self, py: Python) -> PyResult<Bound<PyAny>> {
+        static CLASSES: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+        let classes = CLASSES.import(py, "tessel._kinds", "CLASSES")?;
+        classes.get_item(self.handle.kind() as u8)?.call1((self,))
+    }
+}
+
+impl PartialEq for Reference {
+    fn eq(&self, other: &Self) -> bool {
+        self.handle == other.handle
+    }
+}
+
+impl std::hash::Hash for Reference {
+    fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
+        self.handle.hash(state);
+    }
+}

@@ -1,0 +1,118 @@
+//! One attempt.
+
+use std::sync::{Arc, Mutex};
+
+use pyo3::prelude::*;
+use tessel::{Attempt, Dynamic, HostId, Reason, binding};
+
+use crate::errors::Fault;
+use crate::local::Local;
+use crate::reference::Reference;
+use crate::task::{Limit, Reply, Task, span};
+use crate::{lock, operations, values};
+
+#[pyclass(frozen, module = "tessel._native")]
+pub struct Tx(Local<(Arc<tessel::Tx>, Limit)>);
+
+#[pymethods]
+impl Tx {
+    #[getter]
+    fn reason(&self) -> PyResult<&'static str> {
+        Ok(match self.tx()?.reason() {
+            Reason::First => "first",
+            Reason::Conflict => "conflict",
+            Reason::Woken => "woken",
+        })
+    }
+
+    #[getter]
+    fn attempt(&self) -> PyResult<u32> {
+        Ok(self.tx()?.attempt())
+    }
+
+    fn retry(&self) -> PyResult<()> {
+        Ok(self.tx()?.retry().map_err(Fault::from)?)
+    }
+
+    fn branch(&self) -> PyResult<Branch> {
+        Ok(Branch(Local::new(Mutex::new(Some(binding::Branch::open(self.tx()?))))))
+    }
+
+    /// See [`operations::create`].
+    fn create(&self, kind: &str, host: Option<u32>, args: Vec<Bound<PyAny>>) -> PyResult<Task> {
+        let (tx, args) = (self.tx()?, arguments(&args)?);
+        let made = operations::create(&tx.on(host.map_or(tx.home(), HostId)), kind, args);
+        self.task(|_| async { Ok(made?.to_dynamic()) })
+    }
+
+    /// See [`operations::apply`].
+    fn apply(&self, target: &Reference, verb: String, args: Vec<Bound<PyAny>>) -> PyResult<Task> {
+        let (target, args) = (target.handle.clone(), arguments(&args)?);
+        self.task(|tx| async move { operations::apply(&tx, &target, &verb, args).await })
+    }
+
+    /// See [`operations::name`].
+    fn name(&self, verb: String, name: String, target: Option<&Reference>) -> PyResult<Task> {
+        let target = target.map(|target| target.handle.clone());
+        self.task(|tx| async move { operations::name(&tx, &verb, &name, target).await })
+    }
+
+    fn read_many(&self, cells: Vec<PyRef<Reference>>) -> PyResult<Task> {
+        let cells: Vec<_> = cells.iter().map(|cell| cell.handle.clone()).collect();
+        self.task(|tx| async move { operations::read_many(&tx, &cells).await })
+    }
+}
+
+impl Tx {
+    pub fn new(tx: tessel::Tx, limit: Limit) -> Self {
+        Self(Local::new((Arc::new(tx), limit)))
+    }
+
+    fn tx(&self) -> PyResult<&tessel::Tx> {
+        Ok(&self.0.get()?.0)
+    }
+
+    fn task<F>(&self, work: impl FnOnce(Arc<tessel::Tx>) -> F) -> PyResult<Task>
+    where
+        F: Future<Output = Attempt<Dynamic>> + Send + 'static,
+    {
+        let (tx, limit) = self.0.get()?.clone();
+        let work = work(tx);
+        Ok(Task::within(limit, async { Ok(Reply::Value(work.await?)) }))
+    }
+}
+
+fn arguments(args: &[Bound<PyAny>]) -> PyResult<operations::Arguments> {
+    args.iter().map(values::from_python).collect()
+}
+
+/// See [`binding::Branch`].
+#[pyclass(frozen, module = "tessel._native")]
+pub struct Branch(Local<Mutex<Option<binding::Branch>>>);
+
+#[pymethods]
+impl Branch {
+    fn abandon_if_retried(&self) -> PyResult<bool> {
+        Ok(lock(self.0.get()?).take().is_some_and(binding::Branch::abandon_if_retried))
+    }
+
+    fn abandon_failed(&self) -> PyResult<bool> {
+        Ok(lock(self.0.get()?).take().is_some_and(binding::Branch::abandon_failed))
+    }
+}
+
+/// See [`tessel::Delay`].
+#[pyclass(frozen, module = "tessel._native")]
+pub struct Delay(tessel::Delay);
+
+#[pymethods]
+impl Delay {
+    #[new]
+    fn new(seconds: f64) -> PyResult<Self> {
+        Ok(Self(tessel::Delay::new(span(seconds)?)))
+    }
+
+    fn is_over(&self, tx: &Tx) -> PyResult<bool> {
+        Ok(self.0.is_over(tx.tx()?))
+    }
+}

@@ -1,0 +1,128 @@
+//! Between Python's objects and MessagePack's. What has no direct match there is first simplified
+//! by `tessel._values`.
+
+use pyo3::IntoPyObjectExt;
+use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
+use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple};
+use tessel::{Dynamic, binding};
+
+use crate::errors::raise;
+use crate::reference::Reference;
+
+/// Both are past the library's limits, which it checks exactly. They only stop a value that holds
+/// itself, or the same part over and over, from using up the stack or the memory before then.
+const DEPTH: usize = 300;
+const BYTES: usize = 8 << 20;
+
+pub fn from_python(object: &Bound<PyAny>) -> PyResult<Dynamic> {
+    Encoder { bytes: 0 }.encode(object, 0)
+}
+
+struct Encoder {
+    /// No more than the value will take.
+    bytes: usize,
+}
+
+impl Encoder {
+    fn encode(&mut self, object: &Bound<PyAny>, depth: usize) -> PyResult<Dynamic> {
+        static SIMPLIFY: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+        if depth > DEPTH {
+            return Err(raise("BadValue", "the value holds itself, or is nested too deeply"));
+        }
+        self.spend(1)?;
+        Ok(if object.is_none() {
+            Dynamic::Nil
+        } else if let Ok(truth) = object.cast::<PyBool>() {
+            truth.is_true().into()
+        } else if object.is_instance_of::<PyInt>() {
+            integer(object)?
+        } else if let Ok(number) = object.cast::<PyFloat>() {
+            number.value().into()
+        } else if let Ok(text) = object.cast::<PyString>() {
+            let text = text.to_str().map_err(|error| raise("BadValue", error))?;
+            self.spend(text.len()).map(|()| text.into())?
+        } else if let Ok(bytes) = object.cast::<PyBytes>() {
+            self.spend(bytes.as_bytes().len()).map(|()| bytes.as_bytes().into())?
+        } else if object.is_instance_of::<PyList>() || object.is_instance_of::<PyTuple>() {
+            object
+                .try_iter()?
+                .map(|item| self.encode(&item?, depth + 1))
+                .collect::<PyResult<_>>()?
+        } else if let Ok(dict) = object.cast::<PyDict>() {
+            self.entries(dict, depth + 1)?
+        } else if let Ok(reference) = object.cast::<Reference>() {
+            reference.get().handle.to_dynamic()
+        } else {
+            let simplify = SIMPLIFY.import(object.py(), "tessel._values", "simplify")?;
+            self.encode(&simplify.call1((object,))?, depth + 1)?
+        })
+    }
+
+    fn entries(&mut self, dict: &Bound<PyDict>, depth: usize) -> PyResult<Dynamic> {
+        let mut entries = Vec::with_capacity(dict.len());
+        // A copy, since simplifying runs Python code, and so lets other threads at the original.
+        for (key, value) in dict.copy()? {
+            entries.push((self.encode(&key, depth)?, self.encode(&value, depth)?));
+        }
+        Ok(Dynamic::Map(entries))
+    }
+
+    fn spend(&mut self, bytes: usize) -> PyResult<()> {
+        self.bytes += bytes;
+        match self.bytes > BYTES {
+            true => Err(raise("TooLarge", "the value is far over the limit of 1 MiB; split it")),
+            false => Ok(()),
+        }
+    }
+}
+
+fn integer(object: &Bound<PyAny>) -> PyResult<Dynamic> {
+    let fitted = object
+        .extract::<i64>()
+        .map(Into::into)
+        .or_else(|_| object.extract::<u64>().map(Into::into));
+    fitted.map_err(|_| raise("BadValue", "an int must fit in 64 bits; store a larger one as text"))
+}
+
+/// Something must hold the handles in `value` until this returns.
+pub fn to_python(py: Python<'_>, value: Dynamic) -> PyResult<Bound<'_, PyAny>> {
+    match value {
+        Dynamic::Nil => Ok(py.None().into_bound(py)),
+        Dynamic::Boolean(truth) => truth.into_bound_py_any(py),
+        Dynamic::Integer(number) => match number.as_i64() {
+            Some(number) => number.into_bound_py_any(py),
+            None => number.as_u64().into_bound_py_any(py),
+        },
+        Dynamic::F32(number) => number.into_bound_py_any(py),
+        Dynamic::F64(number) => number.into_bound_py_any(py),
+        Dynamic::String(text) => String::from_utf8_lossy(text.as_bytes()).into_bound_py_any(py),
+        Dynamic::Binary(bytes) => Ok(PyBytes::new(py, &bytes).into_any()),
+        Dynamic::Array(items) => {
+            let items = items.into_iter().map(|item| to_python(py, item));
+            items.collect::<PyResult<Vec<_>>>()?.into_bound_py_any(py)
+        }
+        Dynamic::Map(entries) => {
+            let dict = PyDict::new(py);
+            for (key, value) in entries {
+                dict.set_item(to_key(py, key)?, to_python(py, value)?)?;
+            }
+            Ok(dict.into_any())
+        }
+        Dynamic::Ext(..) => {
+            let foreign = || raise("WrongType", "the value uses an unknown MessagePack extension");
+            Reference::new(binding::unheld(&value).ok_or_else(foreign)?).into_handle(py)
+        }
+    }
+}
+
+/// A key must be hashable, so an array becomes a tuple, and a map a tuple of pairs.
+fn to_key(py: Python<'_>, value: Dynamic) -> PyResult<Bound<'_, PyAny>> {
+    let items: Vec<_> = match value {
+        Dynamic::Array(items) => items,
+        Dynamic::Map(entries) => entries.into_iter().map(|(k, v)| vec![k, v].into()).collect(),
+        other => return to_python(py, other),
+    };
+    let items = items.into_iter().map(|item| to_key(py, item));
+    Ok(PyTuple::new(py, items.collect::<PyResult<Vec<_>>>()?)?.into_any())
+}

@@ -1,0 +1,83 @@
+"""Distributed, durable software transactional memory.
+
+Programs on many machines share variables, and change them in transactions that are atomic,
+strictly serializable, and on disk when they return. There are no locks to take. A transaction that
+cannot go on *retries*, which parks it until something that it read has changed.
+
+    t = tessel.connect("127.0.0.1:7400")
+    a, b = t.var(10), t.var(0)
+
+    def move(tx, source, target, count):
+        stock = tx.read(source)
+        tx.check(stock >= count)
+        tx.write(source, stock - count)
+        tx.write(target, tx.read(target) + count)
+
+    t.atomically(move, a, b, 3)
+
+A body may run many times, and only its use of `tx` is undone. Keep other effects outside it, or
+hand them to `tx.after_commit`. `tessel.aio` is the same for asyncio.
+"""
+
+from __future__ import annotations
+
+from ._blocking import Tessel, Tx, connect, open
+from ._client import transactional
+from ._errors import (
+    BadValue,
+    Closed,
+    Error,
+    InDoubt,
+    Misuse,
+    NameTaken,
+    NotFound,
+    Overflow,
+    Retry,
+    Timeout,
+    TooLarge,
+    Unreachable,
+    WrongType,
+)
+from ._handle import Handle
+from ._kinds import Delay, TArray, TBag, TChan, TCounter, TMap, TMVar, TQueue, TSem, TVar
+
+__all__ = [
+    "BadValue",
+    "Closed",
+    "Delay",
+    "Error",
+    "Handle",
+    "InDoubt",
+    "Misuse",
+    "NameTaken",
+    "NotFound",
+    "Overflow",
+    "Retry",
+    "TArray",
+    "TBag",
+    "TChan",
+    "TCounter",
+    "TMVar",
+    "TMap",
+    "TQueue",
+    "TSem",
+    "TVar",
+    "Tessel",
+    "Timeout",
+    "TooLarge",
+    "Tx",
+    "Unreachable",
+    "WrongType",
+    "connect",
+    "open",
+    "transactional",
+]
+
+
+def __getattr__(name: str) -> object:
+    # Importing asyncio would add half as much again to a blocking worker's memory.
+    if name == "aio":
+        import importlib
+
+        return importlib.import_module("tessel.aio")
+    raise AttributeError(f"module 'tessel' has no attribute {name!r}")

@@ -1,0 +1,142 @@
+"""What a body is given, apart from how it waits."""
+
+from __future__ import annotations
+
+from abc import abstractmethod
+from collections.abc import Callable, Iterable
+from contextvars import ContextVar
+
+from . import _native
+from ._errors import WrongType
+from ._handle import Handle, reference_of
+from ._typing import Any, Literal, NoReturn
+from ._values import revive
+from ._variables import Variables
+
+Then = Callable[[Any], Any] | None
+
+#: The attempt whose body this thread or task is in, or was started from.
+running: ContextVar[Attempt | None] = ContextVar("running", default=None)
+
+
+def _forward(verb: str) -> Callable[..., Any]:
+    def operation(tx: Attempt, target: Any, /, *args: Any, **options: Any) -> Any:
+        try:
+            method = getattr(target, verb)
+        except AttributeError:
+            raise WrongType(f"{target!r} is not a variable with the operation `{verb}`") from None
+        return method(tx, *args, **options)
+
+    operation.__name__ = operation.__qualname__ = verb
+    operation.__doc__ = f"The same as `target.{verb}(tx, ...)`."
+    return operation
+
+
+class Attempt(Variables):
+    """One attempt at a transaction.
+
+    All that is read through it comes from one state of the whole cluster, even in an attempt that
+    will be thrown away. Writes are kept here until the commit. Any function that takes a `tx`
+    composes with any other.
+    """
+
+    __slots__ = ("_actions", "_ended", "_native")
+
+    #: What an operation returns that has nothing to return and no need to wait.
+    _DONE: Any = None
+
+    def __init__(self, native: _native.Tx) -> None:
+        self._native = native
+        self._actions: list[Callable[[], object]] = []
+        self._ended = False
+
+    @property
+    def reason(self) -> Literal["first", "conflict", "woken"]:
+        """Why this attempt runs."""
+        return self._native.reason
+
+    @property
+    def attempt(self) -> int:
+        """How many times the body has been run in this call, this time included."""
+        return self._native.attempt
+
+    def retry(self) -> NoReturn:
+        """Abandons this attempt, and parks until a commit changes something that it read.
+
+        Inside `or_else` it abandons only the branch. It is noted here as well as raised, so a body
+        that swallows the exception still cannot commit.
+        """
+        self._admit()
+        self._native.retry()
+
+    def check(self, condition: object) -> Any:
+        """Retries unless `condition` holds."""
+        return self._DONE if condition else self.retry()
+
+    def after_commit(self, action: Callable[..., object], /, *args: Any, **kwargs: Any) -> Any:
+        """Has `action` called once, after the commit and before `atomically` returns.
+
+        Actions run in order. Like a write, one is dropped with an attempt or a branch that is
+        abandoned. None runs if the call ends in doubt, or if the process dies first. If one raises,
+        that is logged and goes no further, as the caller would take it that nothing was applied.
+        """
+        self._admit()
+        self._actions.append(lambda: action(*args, **kwargs))
+        return self._DONE
+
+    write = _forward("write")
+    modify = _forward("modify")
+    add = _forward("add")
+    take = _forward("take")
+    get = _forward("get")
+    put = _forward("put")
+    push = _forward("push")
+    pop = _forward("pop")
+    peek = _forward("peek")
+    len = _forward("len")
+    insert = _forward("insert")
+    remove = _forward("remove")
+    items = _forward("items")
+    wait = _forward("wait")
+    signal = _forward("signal")
+    _read = _forward("read")
+
+    def _read_many(self, cells: Iterable[Handle]) -> Any:
+        cells = list(cells)
+
+        def revive_all(values: list[Any]) -> list[Any]:
+            return [revive(value, cell._type()) for value, cell in zip(values, cells, strict=True)]
+
+        return self._wait(self._native.read_many(list(map(reference_of, cells))), revive_all)
+
+    def _do(self, handle: Handle, verb: str, *args: Any) -> Any:
+        """An operation that sends no message."""
+        self._admit()
+        self._native.apply(handle._reference, verb, args).now()
+        return self._DONE
+
+    def _ask(self, handle: Handle, verb: str, *args: Any, then: Then = None) -> Any:
+        """An operation that may have to wait."""
+        return self._wait(self._native.apply(handle._reference, verb, args), then)
+
+    def _create(self, kind: str, host: int | None, args: list[Any], *types: Any) -> Any:
+        self._admit()
+        handle = self._native.create(kind, host, args).now()
+        return handle.of(*types) if any(types) else handle
+
+    def _name(self, verb: str, name: str, handle: Handle | None = None, then: Then = None) -> Any:
+        target = reference_of(handle) if verb in ("register", "replace") else None
+        return self._wait(self._native.name(verb, name, target), then)
+
+    @staticmethod
+    def _report_failed_action() -> None:
+        import logging  # Few programs get here, and the others should not pay for it.
+
+        logging.getLogger("tessel").exception("an action failed after its transaction committed")
+
+    def _admit(self) -> None:
+        """Raises if the caller may not use the attempt just now."""
+
+    @abstractmethod
+    def _wait(self, task: _native.Task, then: Then) -> Any:
+        """Runs `task`, and gives what `then` makes of its result."""

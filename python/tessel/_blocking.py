@@ -1,0 +1,177 @@
+"""The blocking form. A thread that waits does the connection's I/O itself, without the GIL."""
+
+from __future__ import annotations
+
+import threading
+from collections.abc import Callable, Coroutine, Iterable
+
+from . import _native
+from ._attempt import Attempt, Then, running
+from ._client import COMMITTED, Addresses, Client, Folder, raise_doubt, routes
+from ._errors import Misuse
+from ._kinds import TChan, TCounter, TMVar, TVar
+from ._typing import Any, TypeVar, overload
+
+T = TypeVar("T")
+
+
+def connect(address: Addresses | None = None) -> Tessel:
+    """Connects as a worker, to one address or the first of several that answers.
+
+    With none it uses $TESSEL_ADDRESS. A node on this machine is reached through its Unix socket.
+    """
+    addresses = routes(address)
+    return Tessel(addresses, _native.Connection.connect(addresses))
+
+
+def open(
+    folder: Folder,
+    *,
+    listen: str | None = None,
+    advertise: str | None = None,
+    join: Addresses = (),
+    permanent: bool | None = None,
+    machine: str | None = None,
+) -> Tessel:
+    """Makes this program a node, which keeps its variables in `folder`.
+
+    A new folder becomes a cluster of one, or else `join`s that of the given nodes. Other processes
+    can connect if it is told a `host:port` to `listen` on; they dial `advertise` if that differs.
+    A `permanent` node may be given mirrors of other hosts, apart from those on the same `machine`.
+    """
+    node = _native.Connection.open(folder, listen, advertise, routes(join), permanent, machine)
+    return Tessel([node.address] if node.address else [], node)
+
+
+def _block(task: _native.Task) -> Any:
+    # Only the main thread is sent signals, so no other need wake to look for them.
+    return task.wait(threading.get_ident() == threading.main_thread().ident)
+
+
+class Tx(Attempt):
+    """One attempt at a transaction, lent to its body by `Tessel.atomically`."""
+
+    __slots__ = ()
+
+    @overload
+    def read(self, cell: TVar[T] | TMVar[T] | TChan[T]) -> T: ...
+    @overload
+    def read(self, cell: TCounter) -> int: ...
+    def read(self, cell: Any) -> Any:
+        """The same as `cell.read(tx)`."""
+        return self._read(cell)
+
+    def read_many(self, cells: Iterable[TVar[Any] | TCounter]) -> list[Any]:
+        """Reads variables and counters in one round, whichever hosts they are on."""
+        return self._read_many(cells)
+
+    def or_else(self, first: Callable[[Tx], T], *others: Callable[[Tx], T]) -> T:
+        """Runs `first`, and if that retries, undoes its writes and runs the next, and so on.
+
+        What a branch read still counts: if all retry, a change to what any read wakes the
+        transaction.
+        """
+        if not others:
+            return first(self)
+        branch, kept = self._native.branch(), len(self._actions)
+        try:
+            result = first(self)
+        except Exception:
+            if not branch.abandon_if_retried():
+                raise
+        else:
+            if not branch.abandon_if_retried():
+                return result
+        del self._actions[kept:]
+        return self.or_else(*others)
+
+    def catch(
+        self,
+        body: Callable[[Tx], T],
+        handler: Callable[[Tx, Any], T],
+        errors: type[Exception] | tuple[type[Exception], ...] = Exception,
+    ) -> T:
+        """Runs `body`, and if that raises one of `errors`, undoes its writes and runs `handler`.
+
+        A plain `try` would keep those writes. Retries and conflicts pass through.
+        """
+        branch, kept = self._native.branch(), len(self._actions)
+        try:
+            return body(self)
+        except errors as error:
+            if not branch.abandon_failed():
+                raise
+            del self._actions[kept:]
+            return handler(self, error)
+
+    def _wait(self, task: _native.Task, then: Then) -> Any:
+        result = _block(task)
+        return then(result) if then else result
+
+
+class Tessel(Client):
+    """A connection to a cluster, which any number of threads may use at once."""
+
+    def atomically(
+        self, body: Callable[..., T], /, *args: Any, timeout: float | None = None, **kwargs: Any
+    ) -> T:
+        """Runs `body(tx, *args, **kwargs)` as one transaction, and returns once that is on disk.
+
+        The body may run many times, so it should do nothing but use `tx`. If it raises, nothing is
+        applied. After `timeout` seconds this raises `Timeout`, or `InDoubt` if a commit was on its
+        way. Without one it waits for as long as the outcome is unknown.
+        """
+        call = self._call(timeout)
+        try:
+            attempt = _block(call.advance(None))
+            while attempt is not None:
+                tx = Tx(attempt)
+                result, error = _run(body, tx, args, kwargs)
+                attempt = _block(call.advance(error is None))
+        except BaseException as stop:
+            doubt, committed = call.give_up()
+            raise_doubt(COMMITTED if committed else doubt, stop)
+            raise
+        if error is not None:
+            try:
+                raise error
+            finally:
+                del error  # Its traceback holds this frame, and so the handles in it.
+        for action in tx._actions:
+            try:
+                action()
+            except Exception:
+                tx._report_failed_action()
+        return result
+
+    def resolve(self, id: str, *, timeout: float | None = None) -> bool:
+        """Whether a commit that was left `InDoubt` was applied. Any process may ask, and often."""
+        return id == COMMITTED or _block(self._connection().resolve(id, timeout))
+
+    def close(self) -> None:
+        """Ends the connection, and this program's node if it has one. Waits raise `Closed`."""
+        self._close()
+
+    def __enter__(self) -> Tessel:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _wait(self, task: _native.Task) -> Any:
+        return _block(task)
+
+
+def _run(body: Callable[..., Any], tx: Tx, args: Any, kwargs: Any) -> tuple[Any, Exception | None]:
+    token = running.set(tx)
+    try:
+        result = body(tx, *args, **kwargs)
+        if isinstance(result, Coroutine):
+            result.close()
+            raise Misuse("an async body needs a connection from `tessel.aio`")
+        return result, None
+    except Exception as error:
+        return None, error
+    finally:
+        tx._ended = True
+        running.reset(token)

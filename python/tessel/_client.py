@@ -1,0 +1,189 @@
+"""A connection, apart from how it waits.
+
+A forked child, or a process that is sent one by `multiprocessing`, makes a connection of its own in
+its place. So no two processes ever share a session.
+"""
+
+from __future__ import annotations
+
+import atexit
+import functools
+import os
+import threading
+import weakref
+from abc import abstractmethod
+from collections.abc import Callable, Iterable
+
+from . import _native
+from ._attempt import Attempt, Then, running
+from ._errors import Closed, Error, InDoubt, Interrupted, Misuse
+from ._handle import Handle, reference_of
+from ._kinds import Delay
+from ._typing import Any, Concatenate, ParamSpec, TypeVar
+from ._variables import Variables
+
+P = ParamSpec("P")
+R = TypeVar("R")
+
+Addresses = str | Iterable[str]
+Folder = str | os.PathLike[str]
+
+#: The id of a commit that succeeded just as its caller stopped waiting. No host remembers it.
+COMMITTED = "committed"
+
+#: A child that has not used its connection by then makes it anyway, to hold its handles. Those that
+#: fork only to exec, or to fork again, are gone before.
+_CHILD_CONNECTS_SECONDS = 1.0
+
+_clients: weakref.WeakSet[Client] = weakref.WeakSet()
+_arrived: dict[object, Client] = {}
+
+
+class Client(Variables):
+    """A connection to a cluster. If its node goes away it reconnects, to another if need be."""
+
+    def __init__(self, routes: list[str], connection: _native.Connection | None = None) -> None:
+        self._routes = routes
+        self._open = [self._adopt(connection)] if connection else []
+        self._closed = False
+        _clients.add(self)
+
+    @property
+    def home(self) -> int:
+        """The host on which it makes variables unless told otherwise."""
+        return self._connection().home
+
+    @property
+    def address(self) -> str | None:
+        """Its node's address, unless that does not listen or the connection is down."""
+        return self._connection().address
+
+    def hosts(self) -> Any:
+        """A list of the hosts that variables can be made on."""
+        return self._wait(self._connection().hosts())
+
+    def delay(self, seconds: float) -> Delay:
+        """The same as `Delay(seconds)`."""
+        return Delay(seconds)
+
+    def export(self, handle: Handle, seconds: float = 3600.0) -> Any:
+        """A reference as text, which keeps its variable for `seconds` whoever else holds it."""
+        return self._wait(self._connection().export(reference_of(handle), seconds))
+
+    def import_(self, text: str) -> Any:
+        """The handle that was exported as `text`. Raises `NotFound` once that has expired."""
+        return self._wait(self._connection().import_(text))
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _arrive, (type(self), self._routes)
+
+    def _connection(self) -> _native.Connection:
+        if self._closed:
+            raise Closed("the connection has been closed")
+        if not self._open:
+            if not self._routes:
+                raise Misuse("another process opened this node; have it pass `listen=` to `open`")
+            # Threads may race to here. All use the first, and the others are merely idle.
+            self._open.append(self._adopt(_native.Connection.connect(self._routes)))
+        return self._open[0]
+
+    def _close(self) -> None:
+        self._closed = True
+        while self._open:
+            self._open.pop().close()
+
+    def _call(self, timeout: float | None) -> _native.Call:
+        outer = running.get()
+        if outer is not None and not outer._ended:
+            raise Misuse("`atomically` was called inside a transaction; use its `tx` instead")
+        return self._connection().call(timeout)
+
+    def _create(self, kind: str, host: int | None, args: list[Any], *types: Any) -> Any:
+        return self.atomically(Attempt._create, kind, host, args, *types)
+
+    def _name(self, verb: str, name: str, handle: Handle | None = None, then: Then = None) -> Any:
+        return self.atomically(Attempt._name, verb, name, handle, then)
+
+    def _adopt(self, connection: _native.Connection) -> _native.Connection:
+        """Readies a new connection for use."""
+        return connection
+
+    @abstractmethod
+    def _wait(self, task: _native.Task) -> Any: ...
+
+    @abstractmethod
+    def atomically(
+        self, body: Callable[..., Any], /, *args: Any, timeout: float | None = None, **kwargs: Any
+    ) -> Any:
+        """Runs `body` as one transaction."""
+
+
+def transactional(body: Callable[Concatenate[Any, P], R]) -> Callable[Concatenate[Any, P], R]:
+    """Lets a function that takes `tx` first be given a connection there instead.
+
+    With a connection it is a transaction of its own, and takes `timeout=`. With a `tx` it is part
+    of that transaction. So such functions can call each other. It suits `async def` too.
+    """
+
+    @functools.wraps(body)
+    def run(where: Any, /, *args: Any, **kwargs: Any) -> Any:
+        if isinstance(where, Client):
+            return where.atomically(body, *args, **kwargs)
+        if isinstance(where, Attempt):
+            return body(where, *args, **kwargs)
+        raise Misuse(f"the first argument of {body.__name__} must be a connection or a `tx`")
+
+    return run
+
+
+def routes(addresses: Addresses | None) -> list[str]:
+    if addresses is None:
+        addresses = os.environ.get("TESSEL_ADDRESS", "")
+    return [addresses] if isinstance(addresses, str) else list(addresses)
+
+
+def raise_doubt(id: str | None, stop: BaseException) -> None:
+    """If `stop` has left a commit in doubt, says so in a way that still stops the program."""
+    if id is not None and isinstance(stop, (Exception, KeyboardInterrupt)):
+        raise (InDoubt if isinstance(stop, Exception) else Interrupted)(id) from stop
+
+
+def _arrive(kind: type[Client], routes: list[str]) -> Client:
+    """A connection that has come in a pickle. However often it comes, there is one."""
+    key = (kind, tuple(routes))
+    if key not in _arrived or _arrived[key]._closed:
+        _arrived[key] = kind(routes)
+        _connect_soon()
+    return _arrived[key]
+
+
+def _disown() -> None:
+    _native.forked()
+    running.set(None)
+    for client in _clients:
+        client._open = []
+    _connect_soon()
+
+
+def _connect_soon() -> None:
+    if any(not client._closed for client in _clients):
+        timer = threading.Timer(_CHILD_CONNECTS_SECONDS, _connect_all)
+        timer.daemon = True
+        timer.start()
+
+
+def _connect_all() -> None:
+    for client in list(_clients):
+        try:
+            client._connection()
+        except Error:
+            pass  # Its first call will try again, and say what is wrong.
+
+
+@atexit.register
+def _close_all() -> None:
+    for client in list(_clients):
+        client._close()
+
+
+os.register_at_fork(after_in_child=_disown)

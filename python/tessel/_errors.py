@@ -1,0 +1,67 @@
+"""How calls fail."""
+
+
+class Error(Exception):
+    """The call applied nothing, and never will. It is always safe to make it again."""
+
+
+class Unreachable(Error):
+    """No node answers, or a host that the transaction needs has no leader."""
+
+
+class Timeout(Error):
+    """The time ran out before a commit was sent."""
+
+
+class Closed(Error):
+    """The connection has been closed."""
+
+
+class NotFound(Error, LookupError):
+    """There is no such name, export or variable."""
+
+
+class NameTaken(Error):
+    """Something else is registered under the name."""
+
+
+class TooLarge(Error, ValueError):
+    """A value is over 1 MiB, or a transaction is over 8 MiB."""
+
+
+class BadValue(Error, TypeError, ValueError):
+    """A value is of a type that cannot be stored."""
+
+
+class WrongType(Error, TypeError):
+    """A variable is of another kind, or holds another type, than it was used as."""
+
+
+class Overflow(Error, OverflowError):
+    """A counter would pass 2**63 - 1."""
+
+
+class Misuse(Error, ValueError):
+    """A mistake in the program, such as a nested `atomically` or a retry that read nothing."""
+
+
+class InDoubt(Exception):
+    """The caller stopped waiting while its commit was on the way.
+
+    Do not simply run it again: `t.resolve(doubt.id)` says whether it was applied.
+    """
+
+    def __init__(self, id: str) -> None:
+        super().__init__(id)
+        self.id = id
+
+    def __str__(self) -> str:
+        return f"the transaction may or may not have committed; resolve {self.id} to find out"
+
+
+class Interrupted(InDoubt, KeyboardInterrupt):
+    """Ctrl-C came while a commit was on the way. A handler for either base catches it."""
+
+
+class Retry(Exception):
+    """Unwinds a body that has retried or met a conflict. To catch it changes nothing."""

@@ -1,0 +1,294 @@
+"""The kinds of variable. What each operation does is the Rust library's."""
+
+from __future__ import annotations
+
+import operator
+from collections.abc import Callable, Iterator
+
+from . import _native
+from ._handle import Handle
+from ._typing import TYPE_CHECKING, Any, Generic, TypeVar
+from ._values import frozen, revive
+
+if TYPE_CHECKING:
+    from ._attempt import Attempt
+
+T = TypeVar("T")
+K = TypeVar("K")
+E = TypeVar("E", bound=Handle)
+
+
+class _Holder(Handle):
+    __slots__ = ()
+
+    def _fetch(self, tx: Attempt, verb: str) -> Any:
+        return tx._ask(self, verb, then=self._revive if self._types else None)
+
+    def _revive(self, value: Any) -> Any:
+        return revive(value, self._type())
+
+
+class TVar(_Holder, Generic[T]):
+    """A variable that holds any value of up to 1 MiB. A write conflicts with a read."""
+
+    __slots__ = ()
+
+    def read(self, tx: Attempt) -> Any:
+        """A copy of its value: to change the variable, write it."""
+        return self._fetch(tx, "read")
+
+    def write(self, tx: Attempt, value: T) -> Any:
+        """Sets it, if the transaction commits."""
+        return tx._do(self, "write", value)
+
+    def modify(self, tx: Attempt, change: Callable[[T], T]) -> Any:
+        """Writes what `change` makes of its value, and returns that."""
+
+        def write(stored: Any) -> T:
+            self.write(tx, value := change(self._revive(stored)))
+            return value
+
+        return tx._ask(self, "read", then=write)
+
+
+class TCounter(Handle):
+    """A count that is never negative, and that many transactions can change at once."""
+
+    __slots__ = ()
+
+    def add(self, tx: Attempt, amount: int = 1) -> Any:
+        """Raises the count."""
+        return tx._do(self, "add", amount)
+
+    def take(self, tx: Attempt, amount: int = 1) -> Any:
+        """Lowers the count, or retries if it is less than `amount`."""
+        return tx._ask(self, "take", amount)
+
+    def get(self, tx: Attempt) -> Any:
+        """The exact count. This conflicts with every change to it."""
+        return tx._ask(self, "get")
+
+    read = get
+
+
+class TBag(_Holder, Generic[T]):
+    """Items that many transactions can put and take at once: the job queue to reach for."""
+
+    __slots__ = ()
+
+    def put(self, tx: Attempt, item: T) -> Any:
+        """Adds an item."""
+        return tx._do(self, "put", item)
+
+    def take(self, tx: Attempt) -> Any:
+        """Removes the oldest free item, or retries if there is none."""
+        return self._fetch(tx, "take")
+
+    def len(self, tx: Attempt) -> Any:
+        """How many items it holds. This conflicts with every put and take."""
+        return tx._ask(self, "len")
+
+
+class TQueue(_Holder, Generic[T]):
+    """Items in a strict order, first in and first out. Two that both pop conflict."""
+
+    __slots__ = ()
+
+    @property
+    def capacity(self) -> int | None:
+        """The most items that it can hold, if it is bounded."""
+        return self._reference.size
+
+    def push(self, tx: Attempt, item: T) -> Any:
+        """Adds an item at the back, or retries if it is full."""
+        return (tx._ask if self.capacity else tx._do)(self, "push", item)
+
+    def pop(self, tx: Attempt) -> Any:
+        """Removes the item at the front, or retries if there is none."""
+        return self._fetch(tx, "pop")
+
+    def peek(self, tx: Attempt) -> Any:
+        """As `pop`, but leaves the item there."""
+        return self._fetch(tx, "peek")
+
+    def len(self, tx: Attempt) -> Any:
+        """How many items it holds. This conflicts with every push and pop."""
+        return tx._ask(self, "len")
+
+
+class TArray(Handle, Generic[E]):
+    """Millions of variables or counters under one reference. `array[i]` is a handle on one."""
+
+    __slots__ = ()
+
+    def __len__(self) -> int:
+        return self._reference.size or 0
+
+    def __getitem__(self, index: int) -> E:
+        index, size = operator.index(index), len(self)
+        if not -size <= index < size:
+            raise IndexError(f"there is no element {index} in an array of {size}")
+        element = self._reference.element(index % size)
+        return element if self._type() is None else revive(element, self._type())
+
+    def __iter__(self) -> Iterator[E]:
+        return map(self.__getitem__, range(len(self)))
+
+
+class TMap(Handle, Generic[K, T]):
+    """Millions of entries. Transactions conflict, and wake each other, only over the same key.
+
+    A key is any value. Two are the same if they are stored alike, so 1 is not 1.0 or True.
+    """
+
+    __slots__ = ()
+
+    def get(self, tx: Attempt, key: K, default: Any = None) -> Any:
+        """The value for `key`, or else `default`."""
+        return tx._ask(self, "get", key, then=self._or(default))
+
+    def contains(self, tx: Attempt, key: K) -> Any:
+        """Whether it has `key`."""
+        return tx._ask(self, "get", key, then=bool)
+
+    def wait_for(self, tx: Attempt, key: K) -> Any:
+        """The value for `key`, or retries if there is none."""
+        return tx._ask(self, "wait_for", key, then=lambda value: revive(value, self._type(1)))
+
+    def insert(self, tx: Attempt, key: K, value: T) -> Any:
+        """Sets the value for `key`, and returns the one that it replaces, or None."""
+        return tx._ask(self, "insert", key, value, then=self._or(None))
+
+    def remove(self, tx: Attempt, key: K, default: Any = None) -> Any:
+        """Removes `key`, and returns the value that it had, or else `default`."""
+        return tx._ask(self, "remove", key, then=self._or(default))
+
+    def len(self, tx: Attempt) -> Any:
+        """How many entries it has. This conflicts with the adding and removing of any key."""
+        return tx._ask(self, "len")
+
+    def items(self, tx: Attempt) -> Any:
+        """A list of each key with its value, in no order. This conflicts with every change.
+
+        One transaction can read about 200,000 entries. Go through more by `page`.
+        """
+        return tx._ask(self, "entries", then=self._pairs)
+
+    def page(self, tx: Attempt, cursor: Any = None) -> Any:
+        """Up to about a thousand items, and the cursor of the next page, or None after the last.
+
+        Each page may be read in a transaction of its own. A key that is there throughout is then
+        seen exactly once.
+        """
+        return tx._ask(self, "page", cursor, then=lambda page: (self._pairs(page[0]), page[1]))
+
+    def _or(self, default: Any) -> Callable[[list[Any]], Any]:
+        return lambda found: revive(found[0], self._type(1)) if found else default
+
+    def _pairs(self, pairs: list[Any]) -> list[tuple[K, T]]:
+        keys, values = self._type(0), self._type(1)
+        return [(frozen(revive(key, keys)), revive(value, values)) for key, value in pairs]
+
+
+class TMVar(_Holder, Generic[T]):
+    """A box that holds one value or none: a reply slot, a mailbox, or a token to pass around."""
+
+    __slots__ = ()
+
+    def put(self, tx: Attempt, value: T) -> Any:
+        """Fills it, or retries if it is full."""
+        return tx._ask(self, "put", value)
+
+    def take(self, tx: Attempt) -> Any:
+        """Empties it and returns what it held, or retries if it is empty."""
+        return self._fetch(tx, "take")
+
+    def read(self, tx: Attempt) -> Any:
+        """As `take`, but leaves it full."""
+        return self._fetch(tx, "read")
+
+    def write(self, tx: Attempt, value: T) -> Any:
+        """Fills it, in place of whatever it holds."""
+        return tx._do(self, "write", value)
+
+    def is_empty(self, tx: Attempt) -> Any:
+        """Whether it holds nothing."""
+        return tx._ask(self, "is_empty")
+
+
+class TChan(_Holder, Generic[T]):
+    """A stream of items in a strict order, of which each reader gets every one.
+
+    A reader is made by `dup`. Those who use the same handle are one reader, and share its items.
+    """
+
+    __slots__ = ()
+
+    def write(self, tx: Attempt, item: T) -> Any:
+        """Adds an item for every reader."""
+        return tx._ask(self, "write", item)
+
+    def read(self, tx: Attempt) -> Any:
+        """This reader's next item, or retries if it has read them all."""
+        return self._fetch(tx, "read")
+
+    def peek(self, tx: Attempt) -> Any:
+        """As `read`, but leaves the item to be read again."""
+        return self._fetch(tx, "peek")
+
+    def is_empty(self, tx: Attempt) -> Any:
+        """Whether this reader has nothing to read."""
+        return tx._ask(self, "is_empty")
+
+    def dup(self, tx: Attempt) -> Any:
+        """A new reader, which gets what is written from now on."""
+        return tx._ask(self, "dup", then=lambda reader: reader.of(*self._types))
+
+    def fork(self, tx: Attempt) -> Any:
+        """As `dup`, but the new reader also gets what this one has yet to read."""
+        return tx._ask(self, "fork", then=lambda reader: reader.of(*self._types))
+
+
+class TSem(Handle):
+    """Units that transactions wait for and give back. One whose taker dies is lost."""
+
+    __slots__ = ()
+
+    def wait(self, tx: Attempt, units: int = 1) -> Any:
+        """Takes `units`, or retries if fewer are free."""
+        return tx._ask(self, "wait", units)
+
+    def signal(self, tx: Attempt, units: int = 1) -> Any:
+        """Frees `units`."""
+        return tx._do(self, "signal", units)
+
+    def available(self, tx: Attempt) -> Any:
+        """How many units are free. This conflicts with every wait and signal."""
+        return tx._ask(self, "available")
+
+    acquire, release = wait, signal
+
+
+class Delay:
+    """A span of time that starts now, and that a branch of `or_else` can wait for.
+
+    Make it outside the body, or each rerun would start it afresh. It is kept by this process, so it
+    costs no commit and cannot be stored.
+    """
+
+    __slots__ = ("_native",)
+
+    def __init__(self, seconds: float) -> None:
+        self._native = _native.Delay(seconds)
+
+    def is_over(self, tx: Attempt) -> bool:
+        """Whether it has ended. If not, and the attempt retries, its end wakes the transaction."""
+        return self._native.is_over(tx._native)
+
+    def wait(self, tx: Attempt) -> Any:
+        """Retries until it has ended."""
+        return tx.check(self.is_over(tx))
+
+
+#: By the number that a stored handle has for its kind.
+CLASSES = (TVar, TCounter, TBag, TQueue, TArray, TArray, TMap, TMVar, TChan, TSem)

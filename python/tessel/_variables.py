@@ -1,0 +1,108 @@
+"""Making and naming variables, which is done alike inside a transaction and outside one."""
+
+from __future__ import annotations
+
+from abc import ABC, abstractmethod
+from collections.abc import Callable
+
+from ._handle import Handle
+from ._kinds import TArray, TBag, TChan, TCounter, TMap, TMVar, TQueue, TSem, TVar
+from ._typing import Any, TypeVar
+from ._values import type_of
+
+T = TypeVar("T")
+
+_EMPTY: Any = object()
+
+
+class Variables(ABC):
+    """On a connection each of these is a transaction of its own. On a `tx` it is part of that one.
+
+    A variable lives on `host`, which is one of `t.hosts()` and by default that of the connection's
+    node. `of` is the type to read its values as: see `Handle.of`.
+    """
+
+    __slots__ = ()
+
+    def var(self, value: T, *, of: Any = None, host: int | None = None) -> TVar[T]:
+        """Makes a variable. One made from a dataclass, enum, tuple or set reads as that type."""
+        return self._create("var", host, [value], of or type_of(value))
+
+    def counter(self, count: int = 0, *, host: int | None = None) -> TCounter:
+        """Makes a counter."""
+        return self._create("counter", host, [count])
+
+    def bag(self, *, of: Any = None, host: int | None = None) -> TBag[Any]:
+        """Makes an empty bag."""
+        return self._create("bag", host, [], of)
+
+    def queue(
+        self, capacity: int | None = None, *, of: Any = None, host: int | None = None
+    ) -> TQueue[Any]:
+        """Makes an empty queue, which is bounded if it is given a capacity."""
+        return self._create("queue" if capacity is None else "bounded_queue", host, [capacity], of)
+
+    def array(
+        self, length: int, fill: Any = None, *, of: Any = None, host: int | None = None
+    ) -> TArray[TVar[Any]]:
+        """Makes `length` variables that each hold `fill`, in the time that it takes to make one."""
+        of = of or type_of(fill)
+        return self._create("array", host, [length, fill], of and TVar[of])
+
+    def counters(self, length: int, fill: int = 0, *, host: int | None = None) -> TArray[TCounter]:
+        """As `array`, but of counters."""
+        return self._create("counters", host, [length, fill])
+
+    def map(self, *, of: tuple[Any, ...] = (), host: int | None = None) -> TMap[Any, Any]:
+        """Makes an empty map. `of` is the type of its keys and that of its values."""
+        return self._create("map", host, [], *of)
+
+    def mvar(self, value: Any = _EMPTY, *, of: Any = None, host: int | None = None) -> TMVar[Any]:
+        """Makes a box, which is empty unless it is given a value."""
+        return self._create("mvar", host, [] if value is _EMPTY else [value], of or type_of(value))
+
+    def chan(
+        self, *, broadcast: bool = False, of: Any = None, host: int | None = None
+    ) -> TChan[Any]:
+        """Makes a channel. It is also its own first reader, unless it is for `broadcast`."""
+        return self._create("broadcast_chan" if broadcast else "chan", host, [], of)
+
+    def sem(self, units: int = 1, *, host: int | None = None) -> TSem:
+        """Makes a semaphore."""
+        return self._create("sem", host, [units])
+
+    def register(self, name: str, handle: Handle) -> Any:
+        """Gives `handle` a name, which keeps it. Raises `NameTaken` if another has that name."""
+        return self._name("register", name, handle)
+
+    def replace(self, name: str, handle: Handle) -> Any:
+        """Gives `handle` a name, and returns whatever had that name before, or None."""
+        return self._name("replace", name, handle)
+
+    def unregister(self, name: str) -> Any:
+        """Frees a name and returns what had it, or raises `NotFound`."""
+        return self._name("unregister", name)
+
+    def lookup(self, name: str, *of: Any) -> Any:
+        """What has this name, reading its values as the type `of`. Raises `NotFound`."""
+        return self._name("lookup", name, then=lambda handle: handle.of(*of))
+
+    def wait_for(self, name: str, *of: Any) -> Any:
+        """As `lookup`, but parks until something has the name."""
+        return self._name("wait_for", name, then=lambda handle: handle.of(*of))
+
+    def names(self, prefix: str = "") -> Any:
+        """A dict of the names that start with `prefix`. This conflicts with all naming."""
+        return self._name("names", prefix)
+
+    @abstractmethod
+    def _create(self, kind: str, host: int | None, args: list[Any], *types: Any) -> Any: ...
+
+    @abstractmethod
+    def _name(
+        self,
+        verb: str,
+        name: str,
+        handle: Handle | None = None,
+        then: Callable[[Any], Any] | None = None,
+    ) -> Any: ...

@@ -1,0 +1,218 @@
+"""Tessel for asyncio. It has the same names and the same handles, and its calls are awaited.
+
+    t = await tessel.aio.connect("127.0.0.1:7400")
+    a, b = await t.var(10), await t.var(0)
+
+    async def swap(tx):
+        x, y = await asyncio.gather(tx.read(a), tx.read(b))
+        tx.write(a, y)
+        tx.write(b, x)
+
+    await t.atomically(swap)
+
+An operation that never waits, such as `write`, `add`, `put` or `check`, takes effect when it is
+called, and may be awaited or not.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import inspect
+from collections.abc import Awaitable, Callable, Coroutine, Generator, Iterable
+from typing import Any, TypeVar, overload
+
+from . import _native
+from ._attempt import Attempt, Then, running
+from ._bell import complete
+from ._client import COMMITTED, Addresses, Client, Folder, raise_doubt, routes, transactional
+from ._errors import InDoubt
+from ._kinds import TChan, TCounter, TMVar, TVar
+from ._scope import Scopes
+
+__all__ = ["Cancelled", "Tessel", "Tx", "connect", "open", "transactional"]
+
+T = TypeVar("T")
+Branch = Callable[["Tx"], Awaitable[T] | T]
+
+
+class Cancelled(InDoubt, asyncio.CancelledError):
+    """The task was cancelled while a commit was on the way. A handler for either catches it."""
+
+
+async def connect(address: Addresses | None = None) -> Tessel:
+    """See `tessel.connect`."""
+    addresses = routes(address)
+    return Tessel(addresses, await asyncio.to_thread(_native.Connection.connect, addresses))
+
+
+async def open(
+    folder: Folder,
+    *,
+    listen: str | None = None,
+    advertise: str | None = None,
+    join: Addresses = (),
+    permanent: bool | None = None,
+    machine: str | None = None,
+) -> Tessel:
+    """See `tessel.open`."""
+    node = await asyncio.to_thread(
+        _native.Connection.open, folder, listen, advertise, routes(join), permanent, machine
+    )
+    return Tessel([node.address] if node.address else [], node)
+
+
+class _Done:
+    def __await__(self) -> Generator[Any, None, None]:
+        yield from ()
+
+
+async def _settle(result: Any) -> Any:
+    """A body or a branch may be a plain function."""
+    return await result if inspect.isawaitable(result) else result
+
+
+class Tx(Attempt):
+    """One attempt at a transaction. Its operations may be gathered, and then wait together."""
+
+    __slots__ = ("_scopes",)
+
+    _DONE = _Done()
+
+    def __init__(self, native: _native.Tx) -> None:
+        super().__init__(native)
+        self._scopes = Scopes()
+
+    @overload
+    def read(self, cell: TVar[T] | TMVar[T] | TChan[T]) -> Coroutine[Any, Any, T]: ...
+    @overload
+    def read(self, cell: TCounter) -> Coroutine[Any, Any, int]: ...
+    def read(self, cell: Any) -> Any:
+        """The same as `cell.read(tx)`."""
+        return self._read(cell)
+
+    async def read_many(self, cells: Iterable[TVar[Any] | TCounter]) -> list[Any]:
+        """See `tessel.Tx.read_many`."""
+        return await self._read_many(cells)
+
+    async def or_else(self, first: Branch[T], *others: Branch[T]) -> T:
+        """See `tessel.Tx.or_else`."""
+        if not others:
+            return await _settle(first(self))
+        result, error, branch, kept = await self._in_branch(first)
+        if branch.abandon_if_retried():
+            del self._actions[kept:]
+            return await self.or_else(*others)
+        if error is not None:
+            raise error
+        return result
+
+    async def catch(
+        self,
+        body: Branch[T],
+        handler: Callable[[Tx, Any], Awaitable[T] | T],
+        errors: type[Exception] | tuple[type[Exception], ...] = Exception,
+    ) -> T:
+        """See `tessel.Tx.catch`."""
+        result, error, branch, kept = await self._in_branch(body)
+        if error is None:
+            return result
+        if not (isinstance(error, errors) and branch.abandon_failed()):
+            raise error
+        del self._actions[kept:]
+        return await _settle(handler(self, error))
+
+    async def _in_branch(self, body: Branch[T]) -> tuple[Any, Exception | None, Any, int]:
+        async with self._scopes.branch():
+            branch, kept = self._native.branch(), len(self._actions)
+            try:
+                return await _settle(body(self)), None, branch, kept
+            except Exception as error:
+                return None, error, branch, kept
+
+    def _admit(self) -> None:
+        self._scopes.admit()
+
+    async def _wait(self, task: _native.Task, then: Then) -> Any:
+        scope = await self._scopes.enter()
+        try:
+            result = await complete(task)
+            return then(result) if then else result
+        finally:
+            self._scopes.leave(scope)
+
+
+class Tessel(Client):
+    """A connection to a cluster, which any number of tasks may use at once."""
+
+    async def atomically(
+        self,
+        body: Callable[..., Awaitable[T] | T],
+        /,
+        *args: Any,
+        timeout: float | None = None,
+        **kwargs: Any,
+    ) -> T:
+        """See `tessel.Tessel.atomically`. Actions for after the commit may be async too.
+
+        If it is cancelled nothing is applied, unless it raises `Cancelled`, which is an `InDoubt`.
+        `asyncio.wait_for` hides that, so prefer `timeout=`.
+        """
+        call = self._call(timeout)
+        try:
+            attempt = await complete(call.advance(None))
+            while attempt is not None:
+                tx = Tx(attempt)
+                result, error = await _run(body, tx, args, kwargs)
+                attempt = await complete(call.advance(error is None))
+        except BaseException as stop:
+            doubt, committed = call.give_up()
+            doubt = COMMITTED if committed else doubt
+            if doubt is not None and isinstance(stop, asyncio.CancelledError):
+                raise Cancelled(doubt) from None
+            raise_doubt(doubt, stop)
+            raise
+        if error is not None:
+            try:
+                raise error
+            finally:
+                del error  # Its traceback holds this frame, and so the handles in it.
+        for action in tx._actions:
+            try:
+                await _settle(action())
+            except Exception:
+                tx._report_failed_action()
+        return result
+
+    async def resolve(self, id: str, *, timeout: float | None = None) -> bool:
+        """See `tessel.Tessel.resolve`."""
+        return id == COMMITTED or await complete(self._connection().resolve(id, timeout))
+
+    async def close(self) -> None:
+        """See `tessel.Tessel.close`."""
+        await asyncio.to_thread(self._close)
+
+    async def __aenter__(self) -> Tessel:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    def _adopt(self, connection: _native.Connection) -> _native.Connection:
+        connection.serve_in_background()
+        return connection
+
+    def _wait(self, task: _native.Task) -> Any:
+        return complete(task)
+
+
+async def _run(
+    body: Callable[..., Any], tx: Tx, args: Any, kwargs: Any
+) -> tuple[Any, Exception | None]:
+    token = running.set(tx)
+    try:
+        return await _settle(body(tx, *args, **kwargs)), None
+    except Exception as error:
+        return None, error
+    finally:
+        tx._ended = True
+        running.reset(token)

@@ -1,0 +1,88 @@
+"""Real clusters for the tests, started by the `tessel` command."""
+
+import json
+import os
+import signal
+import subprocess
+import time
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+
+import tessel
+
+ROOT = Path(__file__).parents[2]
+BUILD = Path(os.environ.get("TESSEL_BUILD", ROOT / "target/debug"))
+
+#: Only a hang takes this long.
+PATIENCE = 90
+
+
+class Cluster:
+    def __init__(self, nodes):
+        self.nodes = nodes
+        self.addresses = [node["address"] for node in nodes]
+        self.address = self.addresses[0]
+
+    def ask(self, *words):
+        """What the `tessel` command says."""
+        command = [BUILD / "tessel", *words, "--json", "--address", ",".join(self.addresses)]
+        return json.loads(subprocess.check_output(command))
+
+    @contextmanager
+    def paused(self):
+        """Commits are sent meanwhile, and not answered."""
+        for node in self.nodes:
+            os.kill(node["pid"], signal.SIGSTOP)
+            stat = Path(f"/proc/{node['pid']}/task")
+            eventually(lambda it=stat: all(map(is_stopped, it.iterdir())))
+        try:
+            yield
+        finally:
+            for node in self.nodes:
+                os.kill(node["pid"], signal.SIGCONT)
+
+
+def is_stopped(thread):
+    return (thread / "stat").read_text().rpartition(") ")[2].startswith("T")
+
+
+@contextmanager
+def cluster_of(nodes, folder, **settings):
+    command = [BUILD / "tessel", "up", "--nodes", str(nodes), "--dir", folder, "--json"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, env=os.environ | settings) as up:
+        try:
+            cluster = Cluster(json.loads(up.stdout.readline())["nodes"])
+            eventually(lambda: cluster.ask("status")["healthy"])
+            yield cluster
+        finally:
+            up.terminate()
+
+
+def eventually(holds):
+    deadline = time.monotonic() + PATIENCE
+    while not holds():
+        assert time.monotonic() < deadline, "it never happened"
+        time.sleep(0.01)
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory):
+    """Three nodes, which the tests share and so must leave running."""
+    with cluster_of(3, tmp_path_factory.mktemp("cluster")) as cluster:
+        os.environ["TESSEL_ADDRESS"] = cluster.address
+        yield cluster
+
+
+@pytest.fixture
+def t(cluster):
+    with tessel.connect(cluster.address) as t:
+        yield t
+
+
+@pytest.fixture
+def lone(tmp_path):
+    """One node for one test, which reclaims ten times a second."""
+    with cluster_of(1, tmp_path, TESSEL_RECLAIM_EVERY="0.1") as cluster:
+        yield cluster

@@ -1,0 +1,72 @@
+"""The examples, as the processes that they are, and the Python in the README and the guide."""
+
+import os
+import re
+import subprocess
+import sys
+
+import pytest
+from conftest import BUILD, ROOT, eventually
+
+
+def run(*arguments, **settings):
+    environment = os.environ | settings
+    return subprocess.check_output([sys.executable, *arguments], env=environment, text=True)
+
+
+def python_in(page):
+    blocks = re.findall(r"```python\n(.*?)```", (ROOT / page).read_text(), re.DOTALL)
+    assert blocks
+    return "\n".join(blocks)
+
+
+@pytest.mark.parametrize(
+    ("example", "verdicts"),
+    [
+        ("warehouse", ["Rust pickers did", "Python pickers did", "done once"]),
+        ("philosophers", ["Kant has had 20 meals", "no fork was ever in two hands"]),
+        ("grid", ["picked up once"]),
+    ],
+)
+def test_an_example_passes_its_own_checks(cluster, example, verdicts):
+    output = run(ROOT / f"examples/{example}.py", PICKER=str(BUILD / "picker"))
+    assert [verdict for verdict in verdicts if verdict not in output] == []
+
+
+def test_the_chat_room_clears_up_after_a_member_who_is_killed(lone):
+    def enter(name):
+        command, pipe = [sys.executable, ROOT / "examples/chat.py", name], subprocess.PIPE
+        environment = os.environ | {"TESSEL_ADDRESS": lone.address}
+        member = subprocess.Popen(command, stdin=pipe, stdout=pipe, text=True, env=environment)
+        assert f"* {name} is here\n" in member.stdout
+        return member
+
+    def live():
+        return lone.ask("status")["live_variables"]
+
+    before = live()
+    with enter("ada") as ada, enter("bob") as bob:
+        print("hello", file=bob.stdin, flush=True)
+        assert "<bob> hello\n" in ada.stdout
+        bob.kill()
+        bob.wait()
+        print(*range(20), sep="\n", file=ada.stdin, flush=True)
+        assert "* bob has gone silent\n" in ada.stdout
+        # The room, its map, its channel's three variables, and Ada's reader and pulse.
+        eventually(lambda: live() == before + 7)
+        ada.communicate()
+    assert ada.returncode == 0
+
+
+def test_the_guide_runs_and_runs_again(cluster):
+    for _ in range(2):
+        assert "nothing was moved" in run("-c", python_in("docs/guide.md"))
+
+
+def test_the_readme_claims_a_job_and_moves_its_stock(t, cluster):
+    source, target, routine = t.counter(10), t.counter(), t.bag()
+    t.register("dock-7/rush", t.bag())
+    t.register("dock-7/routine", routine)
+    t.atomically(routine.put, {"from": source, "to": target, "count": 3})
+    run("-c", "import tessel\n" + python_in("README.md").replace("127.0.0.1:7400", cluster.address))
+    assert t.atomically(lambda tx: tx.read_many([source, target])) == [7, 3]

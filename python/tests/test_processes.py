@@ -1,0 +1,153 @@
+"""Forks, signals, and nodes that stop answering."""
+
+import multiprocessing
+import os
+import signal
+import subprocess
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+from conftest import cluster_of, eventually
+
+import tessel
+
+
+def count(t, total, times):
+    for _ in range(times):
+        t.atomically(total.modify, lambda total: total + 1)
+    return t.var(os.getpid()).id
+
+
+@pytest.mark.parametrize("method", ["fork", "spawn", "forkserver"])
+def test_children_use_their_parents_connection_and_handles(t, method):
+    total = t.var(0)
+    with multiprocessing.get_context(method).Pool(3) as pool:
+        children = pool.starmap_async(count, [(t, total, 20)] * 6)
+        made = [count(t, total, 20), *children.get()]
+    assert (t.atomically(total.read), len(set(made))) == (140, 7)
+
+
+def test_a_fork_leaves_the_parents_parked_call_alone_and_gets_its_own_keeper(t):
+    bag, running = t.bag(), threading.Event()
+
+    def run_child():
+        t.atomically(bag.put, t.var(7))
+        names = Path("/proc/self/task").glob
+        eventually(lambda: "tessel-keeper\n" in map(Path.read_text, names("*/comm")))
+        t.close()
+
+    with ThreadPoolExecutor(1) as threads:
+        parked = threads.submit(t.atomically, lambda tx: (running.set(), bag.take(tx))[1])
+        running.wait()
+        child = multiprocessing.get_context("fork").Process(target=run_child)
+        child.start()
+        child.join()
+        assert (child.exitcode, t.atomically(parked.result().read)) == (0, 7)
+
+
+def test_a_child_that_exits_does_not_stop_its_parents_node(tmp_path):
+    script = f"""if True:
+        import os, sys, tessel
+        t = tessel.open({str(tmp_path)!r}, listen="127.0.0.1:0")
+        total = t.counter()
+        if os.fork() == 0:
+            t.atomically(total.add, 1)
+            sys.exit()
+        assert os.wait()[1] == 0
+        t.atomically(total.add, 1)
+        assert t.atomically(total.get) == 2
+    """
+    subprocess.run([sys.executable, "-c", script], check=True)
+
+
+@pytest.mark.parametrize("method", ["fork", "spawn"])
+def test_a_child_keeps_a_variable_that_it_has_yet_to_use(lone, method):
+    context = multiprocessing.get_context(method)
+    with tessel.connect(lone.address) as t:
+        before, go = lone.ask("status")["live_variables"], context.Event()
+        var = t.var("kept")
+        child = context.Process(target=read_later, args=(t, var, go))
+        child.start()
+        eventually(lambda: str(child.pid) in str(lone.ask("why", var.id)))
+        t.var("garbage, whose going shows that a trace has run")
+    eventually(lambda: lone.ask("status")["live_variables"] == before + 1)
+    go.set()
+    child.join()
+    assert child.exitcode == 0
+
+
+def read_later(t, var, go):
+    go.wait()
+    assert t.atomically(var.read) == "kept"
+
+
+def test_ctrl_c_interrupts_a_parked_call(t):
+    bag = t.bag()
+
+    def body(tx):
+        threading.Timer(0.3, os.kill, (os.getpid(), signal.SIGINT)).start()
+        bag.take(tx)
+
+    with pytest.raises(KeyboardInterrupt) as raised:
+        t.atomically(body)
+    assert not isinstance(raised.value, tessel.InDoubt)
+    t.atomically(bag.put, 1)
+    assert t.atomically(bag.take) == 1
+
+
+@pytest.mark.parametrize("ending", ["timeout", "ctrl-c"])
+def test_giving_up_on_a_commit_leaves_a_doubt_that_resolves(lone, ending):
+    with tessel.connect(lone.address) as t:
+        total = t.counter()
+
+        def interrupt_once_sent(tx):
+            total.add(tx, 1)
+            threading.Timer(1, os.kill, (os.getpid(), signal.SIGINT)).start()
+
+        with lone.paused(), pytest.raises(tessel.InDoubt) as raised:
+            if ending == "timeout":
+                t.atomically(total.add, 1, timeout=1)
+            t.atomically(interrupt_once_sent)
+        assert not isinstance(raised.value, tessel.Error)
+        assert isinstance(raised.value, KeyboardInterrupt) == (ending == "ctrl-c")
+        assert t.resolve(raised.value.id) == t.atomically(total.get)
+
+
+def test_a_deadline_ends_a_read_that_is_not_answered(lone):
+    with tessel.connect(lone.address) as t:
+        var = t.var(0)
+        with lone.paused(), pytest.raises(tessel.Timeout):
+            t.atomically(var.read, timeout=0.3)
+
+
+def test_every_acknowledged_insert_is_there_once_though_the_node_is_killed(tmp_path):
+    with ExitStack() as stack:
+        cluster = stack.enter_context(cluster_of(3, tmp_path))
+        t = stack.enter_context(tessel.connect(cluster.address))
+        map, total, acknowledged = t.map(), t.counter(host=t.hosts()[1]), []
+
+        def work(keys):
+            for key in keys:
+                before, _ = t.atomically(
+                    lambda tx, key: (map.insert(tx, key, 1), total.add(tx)), key
+                )
+                acknowledged.append(before)
+
+        threads = stack.enter_context(ThreadPoolExecutor(4))
+        calls = [threads.submit(work, range(first, 800, 4)) for first in range(4)]
+        eventually(lambda: len(acknowledged) > 100)
+        os.kill(cluster.nodes[0]["pid"], signal.SIGKILL)
+        for call in calls:
+            call.result()
+        assert acknowledged == [None] * 800
+        assert sorted(t.atomically(map.items)) == [(key, 1) for key in range(800)]
+        assert t.atomically(lambda tx: (map.len(tx), total.get(tx))) == (800, 800)
+
+
+def test_a_blocking_worker_imports_nothing_heavy():
+    script = "import sys, tessel; assert not {'asyncio', 'typing', 'pickle'} & {*sys.modules}"
+    subprocess.run([sys.executable, "-c", script], check=True)
