@@ -5,6 +5,7 @@
 //! their records into figures and a ledger, and at the end holds the ledger against what the cluster
 //! says. `docs/benchmarks.md` describes each scenario.
 
+pub mod churn;
 pub mod dispatch;
 pub mod hot;
 pub mod long;
@@ -46,6 +47,11 @@ pub enum Command {
     Long(long::Options),
     /// Wakes many workers that are parked on one variable
     Storm(storm::Options),
+    /// Makes, passes on and drops a million references a minute, while their holders fail
+    Churn(churn::Options),
+    /// One of churn's processes. Its conductor is on its standard input
+    #[command(hide = true)]
+    Holder,
     /// One worker process. Its conductor is on its standard input
     #[command(hide = true)]
     Worker,
@@ -62,6 +68,8 @@ pub fn run(command: Command) -> Result<ExitCode> {
         Command::Hot(options) => conduct(&options.common, hot::run(options, show)),
         Command::Long(options) => conduct(&options.common, long::run(options, show)),
         Command::Storm(options) => conduct(&options.common, storm::run(options, show)),
+        Command::Churn(options) => conduct(&options.common, churn::run(options, show)),
+        Command::Holder => churn::holder::main().map(|()| ExitCode::SUCCESS),
         Command::Worker => worker::main().map(|()| ExitCode::SUCCESS),
     }
 }

@@ -91,9 +91,14 @@ pub struct Cores(pub Vec<usize>);
 impl Cores {
     /// Confines this thread, and those it starts, to these cores.
     pub(crate) fn pin(&self) -> Result<()> {
+        self.pin_process(None)
+    }
+
+    /// The same for another process, before it starts any.
+    pub(crate) fn pin_process(&self, pid: Option<rustix::process::Pid>) -> Result<()> {
         let mut set = CpuSet::new();
         self.0.iter().for_each(|&core| set.set(core));
-        Ok(rustix::thread::sched_setaffinity(None, &set)?)
+        Ok(rustix::thread::sched_setaffinity(pid, &set)?)
     }
 }
 

@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 use tessel::{ClusterMap, HostId, NodeId, Tessel};
 use tessel_launch::{Cluster, Plan, Survey};
+use tessel_torture::proxy::{Door, Network};
+use tokio::net::TcpListener;
+use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
@@ -49,12 +52,29 @@ pub struct Site {
 /// The nodes are dropped, and so killed, before their folder is deleted.
 struct Local {
     cluster: Cluster,
-    _folder: TempDir,
+    folder: TempDir,
 }
 
 impl Site {
     /// Starts a local cluster, unless there is an `--address`.
     pub async fn open(common: &Common, observer: Observer<'_>) -> Result<Self> {
+        Self::open_behind(None, common, observer).await
+    }
+
+    /// The same, but the nodes of a local cluster talk through proxies that can be made to fail.
+    pub async fn open_with_proxies(
+        common: &Common,
+        observer: Observer<'_>,
+    ) -> Result<(Self, Option<Network>)> {
+        let network = common.address.is_empty().then(Network::default);
+        Ok((Self::open_behind(network.clone(), common, observer).await?, network))
+    }
+
+    async fn open_behind(
+        network: Option<Network>,
+        common: &Common,
+        observer: Observer<'_>,
+    ) -> Result<Self> {
         // Short enough to pass through any reader of JSON unharmed.
         let seed = common.seed.unwrap_or_else(|| rand::random::<u32>().into());
         observer(Event::Stage(format!("seed {seed}")));
@@ -66,7 +86,7 @@ impl Site {
         if addresses.is_empty() {
             observer(Event::Stage(format!("starting {} nodes", common.nodes)));
             let common = common.clone();
-            let started = spawn_blocking(move || Local::start(&common)).await??;
+            let started = spawn_blocking(move || Local::start(&common, network)).await??;
             addresses = local.insert(started).cluster.addresses();
         } else {
             wait_until_settled(&addresses).await?;
@@ -80,6 +100,16 @@ impl Site {
     /// Whether the run started the cluster, and so can kill its nodes.
     pub fn is_local(&self) -> bool {
         self.local.is_some()
+    }
+
+    /// Where each host's home is reached.
+    pub fn addresses(&self) -> Vec<String> {
+        self.hosts.iter().map(|host| host.home.address.clone()).collect()
+    }
+
+    /// What the named files of a local cluster take.
+    pub fn disk_bytes(&self) -> Option<u64> {
+        self.local.as_ref().map(|local| size_of_folder(local.folder.path()))
     }
 
     /// Kills the home of the first host, as `kill -9` does.
@@ -120,14 +150,26 @@ impl Site {
 }
 
 impl Local {
-    fn start(common: &Common) -> Result<Self> {
+    fn start(common: &Common, network: Option<Network>) -> Result<Self> {
         let folder =
             tempfile::Builder::new().prefix("tessel-bench-").tempdir_in(common.parent_dir())?;
         let mut plan = Plan::new(std::env::current_exe()?, folder.path(), common.nodes);
         plan.cpus = common.node_cores.clone().unwrap_or_default().0;
-        let mut cluster = plan.start()?;
+        let runtime = Handle::current();
+        let listen = |_| runtime.block_on(TcpListener::bind("127.0.0.1:0"));
+        let proxies = network.iter().flat_map(|_| 0..common.nodes).map(listen);
+        let proxies = proxies.collect::<Result<Vec<_>, _>>()?;
+        for proxy in &proxies {
+            plan.advertise.push(proxy.local_addr()?.to_string());
+        }
+        let mut cluster = plan.lay_out()?;
+        for ((node, listener), target) in proxies.into_iter().enumerate().zip(cluster.addresses()) {
+            let door = Door { listener, node, target, guest: None };
+            runtime.spawn(network.clone().unwrap_or_default().serve(door));
+        }
+        cluster.start()?;
         cluster.wait_until_settled(SETTLING)?;
-        Ok(Self { cluster, _folder: folder })
+        Ok(Self { cluster, folder })
     }
 }
 
@@ -158,6 +200,15 @@ fn hosts_of(map: &ClusterMap) -> Vec<Host> {
     let mut hosts: Vec<_> = map.hosts.iter().filter_map(host).collect();
     hosts.sort_by_key(|host| Reverse(host.id));
     hosts
+}
+
+/// Files come and go meanwhile, and one that has gone counts for nothing.
+fn size_of_folder(folder: &Path) -> u64 {
+    let size = |entry: std::fs::DirEntry| match entry.metadata() {
+        Ok(file) if file.is_dir() => size_of_folder(&entry.path()),
+        file => file.map_or(0, |file| file.len()),
+    };
+    folder.read_dir().into_iter().flatten().flatten().map(size).sum()
 }
 
 /// The median time to overwrite a page of a file in `dir` and flush it.

@@ -58,6 +58,18 @@ fn under_way(run: &mut Child) -> BufReader<ChildStderr> {
 }
 
 #[test]
+fn churn() {
+    let dir = tempfile::tempdir().unwrap();
+    let flags = format!("churn --seconds 8 --hold 2 --rate 600 --dir {}", dir.path().display());
+    let run = start(Command::new(BINARY).arg("bench").env("TESSEL_RECLAIM_EVERY", "1"), &flags);
+    let result = passes(run, "refs_per_minute freed_in_use leaked reclaim_max_s");
+    assert!(
+        result["refs_per_minute"].as_u64() > Some(0) && result["holders_killed"] != 0,
+        "{result}"
+    );
+}
+
+#[test]
 fn dispatch() {
     for flags in ["--skew host", "--plain --skew global", "--rate 300 --workers-per-process 4"] {
         passes_alone(&format!("dispatch --bins 5000 --seconds 2 {flags}"), DISPATCH);

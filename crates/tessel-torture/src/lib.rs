@@ -17,6 +17,8 @@ mod stalls;
 mod worker;
 mod world;
 
+pub use self::faults::proxy;
+
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;

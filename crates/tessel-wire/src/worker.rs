@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::reclaim::{Holder, TraceId, Why};
+use crate::reclaim::{Holder, Standing, TraceId, Why};
 use crate::status::NodeStatus;
 use crate::*;
 
@@ -63,6 +63,8 @@ pub enum Request {
     Goodbye,
     /// Gets `Why`, and takes no hold.
     Why(VarId),
+    /// Gets `Standings`. It takes no hold either, and searches nothing.
+    Standings(Vec<VarId>),
     /// An operator's word that the unheard workers of this machine will never be back.
     /// Gets `Status`.
     Condemn(String),
@@ -130,6 +132,8 @@ pub enum Response {
     /// Unprompted: the gateway has missed a trace, and asks whether the worker is still here.
     RollCall(TraceId),
     Why(Box<Why>),
+    /// Nothing for a variable whose host this node does not lead.
+    Standings(Vec<Option<Standing>>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

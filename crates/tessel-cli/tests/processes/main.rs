@@ -7,6 +7,7 @@ mod ledger;
 mod membership;
 mod outcomes;
 mod raw;
+mod reclaiming;
 mod recovery;
 mod rig;
 mod starting;

@@ -218,6 +218,7 @@ impl Gateway {
             | Request::Backup(..)
             | Request::Override { .. }
             | Request::Why(_)
+            | Request::Standings(_)
             | Request::Condemn(_) => {}
         }
     }

@@ -28,7 +28,7 @@ use crate::Time;
 use crate::disk::{DiskEvent, DiskJob, Stored};
 use crate::gateway::{Gateway, Outgoing};
 use crate::host::Output;
-use crate::reclaim::{self, Pace, Reclaimer, Site};
+use crate::reclaim::{Pace, Reclaimer, Site};
 use crate::rules::Rule;
 use crate::state::Overlay;
 
@@ -237,6 +237,10 @@ impl Node {
         NodeStatus { node: self.id, gateway, copies, reclaiming, ..Default::default() }
     }
 
+    fn site(&mut self, now: Time) -> Site<'_> {
+        Site { gateway: &mut self.gateway, copies: &mut self.copies, now }
+    }
+
     fn handle_worker(&mut self, conn: ConnId, message: FromWorker, now: Time) {
         let needed = message.request.needs();
         if needed > Role::Worker && self.gateway.role(conn) < needed {
@@ -253,9 +257,12 @@ impl Node {
             }
             Request::Condemn(machine) => self.reclaimer.condemn(machine),
             Request::Why(var) => {
-                let mut site = Site { gateway: &mut self.gateway, copies: &mut self.copies, now };
-                let why = Response::Why(Box::new(reclaim::why(var, &mut site)));
-                return self.gateway.respond(conn, message.id, why, now);
+                let why = Box::new(self.site(now).why(var));
+                return self.gateway.respond(conn, message.id, Response::Why(why), now);
+            }
+            Request::Standings(vars) => {
+                let found = vars.into_iter().map(|var| self.site(now).standing(var)).collect();
+                return self.gateway.respond(conn, message.id, Response::Standings(found), now);
             }
             Request::Override { host, gone } => {
                 self.copies.entry(host).and_modify(|copy| copy.replica.override_wait(gone, now));

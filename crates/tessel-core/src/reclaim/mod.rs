@@ -37,7 +37,6 @@ use tessel_wire::{HostId, NodeId, SessionId};
 use self::conductor::Conductor;
 pub(crate) use self::holds::{Holds, Statement};
 use self::tracer::Tracer;
-pub(crate) use self::why::why;
 use crate::Time;
 use crate::gateway::Gateway;
 use crate::host::{Leader, Step};

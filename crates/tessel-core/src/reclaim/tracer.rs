@@ -15,6 +15,7 @@ use super::marker::Marker;
 use super::sweeper::Sweeper;
 use super::{Outbox, Site, leader_in};
 use crate::Time;
+use crate::node::HostCopy;
 use crate::state::Position;
 
 /// How many machines one node passes on an operator's word about, in one trace.
@@ -48,9 +49,12 @@ struct Part {
     told: usize,
 }
 
+/// Where an edit was made at each host.
+type Edits = Vec<(HostId, Term, Position)>;
+
 enum Task {
     /// Answer once these edits are durable.
-    Log(Vec<(HostId, Term, Position)>, Answer),
+    Log(Edits, Answer),
     Mark,
     Sweep(Sweeper),
     Answered(Answer),
@@ -152,7 +156,7 @@ impl Tracer {
     }
 
     fn present(&self, site: &mut Site) -> Answer {
-        let led = |(&host, copy): (_, &mut crate::node::HostCopy)| {
+        let led = |(&host, copy): (_, &mut HostCopy)| {
             Some((host, copy.reign(site.now)?.0.term()))
         };
         let leads = site.copies.iter_mut().filter_map(led).collect();
@@ -246,7 +250,7 @@ impl Part {
         &self,
         trace: TraceId,
         site: &mut Site,
-    ) -> Option<(Vec<(HostId, Term, Position)>, Stamp)> {
+    ) -> Option<(Edits, Stamp)> {
         let (mut edits, mut clock) = (Vec::new(), Stamp::NEVER);
         for &host in &self.hosts {
             let (leader, mut step) = site.reign(host)?;

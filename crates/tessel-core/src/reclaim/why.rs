@@ -1,6 +1,6 @@
 //! Telling an operator what keeps a variable, as far as one node knows.
 
-use tessel_wire::reclaim::Why;
+use tessel_wire::reclaim::{Standing, Why};
 use tessel_wire::{Content, HostId, VarId};
 
 use super::Site;
@@ -11,18 +11,21 @@ use crate::state::State;
 const SEARCH: usize = 50_000;
 const SHOWN: usize = 20;
 
-pub fn why(var: VarId, site: &mut Site) -> Why {
-    let mut why = site.gateway.why(var, site.now);
-    for (&host, copy) in site.copies.iter_mut() {
-        let Some((_, step)) = copy.reign(site.now) else { continue };
-        let state = step.overlay.state();
-        if host == var.host {
-            why.state = Some(state.heap().standing(var));
-        }
-        find_names(var, host, state, &mut why);
-        why.partial |= find_referrers(var, host, state, &mut why).is_none();
+impl Site<'_> {
+    /// Where a variable is, if its host is led here.
+    pub fn standing(&mut self, var: VarId) -> Option<Standing> {
+        Some(self.reign(var.host)?.1.overlay.state().heap().standing(var))
     }
-    why
+
+    pub fn why(&mut self, var: VarId) -> Why {
+        let mut why = Why { state: self.standing(var), ..self.gateway.why(var, self.now) };
+        for (&host, copy) in self.copies.iter_mut() {
+            let Some((_, step)) = copy.reign(self.now) else { continue };
+            find_names(var, host, step.overlay.state(), &mut why);
+            why.partial |= find_referrers(var, host, step.overlay.state(), &mut why).is_none();
+        }
+        why
+    }
 }
 
 fn find_names(var: VarId, host: HostId, state: &State, why: &mut Why) {

@@ -266,7 +266,8 @@ impl Call {
     }
 
     async fn enrol(&mut self, attempt: &Attempt, host: Option<HostId>) -> Result<(), Error> {
-        let Some(host) = host.filter(|_| attempt.is_holding()) else { return Ok(()) };
+        let is_needed = attempt.is_holding() || self.worker.session().holds.are_unlogged();
+        let Some(host) = host.filter(|_| is_needed) else { return Ok(()) };
         let &mut Turns { ticket, attempt, .. } = self.turns();
         self.worker.enrol(host, ticket, attempt).await
     }

@@ -6,6 +6,7 @@
 
 mod disks;
 mod nodes;
+#[allow(missing_docs, reason = "it is public only for the benchmarks to borrow")]
 pub mod proxy;
 pub mod shim;
 mod workers;

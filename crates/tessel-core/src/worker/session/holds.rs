@@ -67,6 +67,11 @@ impl Holds {
         self.enrolled == self.holder.connection
     }
 
+    /// Whether it has holds that came of no attempt, and no host has yet heard of it.
+    pub fn are_unlogged(&self) -> bool {
+        self.has_held && self.enrolled == 0
+    }
+
     pub fn welcomed(&mut self, welcome: &Welcome) {
         (self.holder.connection, self.holder.node) = (self.holder.connection + 1, welcome.node);
         (self.attached, self.heartbeat) =

@@ -1,0 +1,160 @@
+//! `tessel bench churn`: references are made, passed on and dropped, while their holders fail.
+//!
+//! Holders are killed and paused, so they are processes of this scenario's own, outside the crew
+//! that the others share. At the end every one is killed, and all that they made must go.
+
+mod faults;
+mod footprint;
+pub(crate) mod holder;
+mod ledger;
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use tessel::TBag;
+use tessel_launch::Survey;
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+
+use self::faults::{Faults, Holders};
+use self::footprint::Footprint;
+use self::holder::{Brief, Note, PARCEL, Parcel};
+use self::ledger::Ledger;
+use crate::clock::{Micros, SECOND, now, until};
+use crate::site::{Site, survey};
+use crate::{Check, Common, Event, Observer, Report, Second};
+
+/// A fifth over a million a minute, since paused and cut-off holders make none.
+const RATE: f64 = 20_000.0;
+/// P5's five minutes.
+const PROMISED: Micros = 300 * SECOND;
+/// How long holders have to check what they still hold, once the load has ended.
+const PATIENCE: Micros = 120 * SECOND;
+
+/// The flags of `tessel bench churn`. Its `--rate` is in references a second [default: 20000].
+#[derive(Clone, Debug, clap::Args)]
+#[group(id = "churn")]
+pub struct Options {
+    /// Each holder keeps a reference for 1 to this many seconds
+    #[arg(long, default_value_t = 60, value_name = "SECONDS")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    pub hold: u32,
+    /// Kill and pause no holder, lose no message and cut off no node
+    #[arg(long)]
+    pub no_faults: bool,
+    /// The flags that every scenario takes.
+    #[command(flatten)]
+    pub common: Common,
+}
+
+struct Run<'a> {
+    // The holders are dropped, and so killed, before the nodes.
+    holders: Holders,
+    site: Site,
+    notes: mpsc::UnboundedReceiver<(u32, Note)>,
+    ledger: Ledger,
+    footprint: Footprint,
+    survey: Survey,
+    observer: Observer<'a>,
+}
+
+/// Runs the scenario. Dropping the future ends its processes.
+pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
+    let common = &options.common;
+    ensure!(common.machines == 1, "churn runs its holders on one machine");
+    let (site, network) = Site::open_with_proxies(common, observer).await?;
+    ensure!(site.hosts.len() >= 3, "it takes three nodes for a cycle to be remote from its holder");
+    ensure!(common.workers as usize >= site.hosts.len(), "every node needs a worker");
+    let mut inboxes: Vec<TBag<Parcel>> = Vec::new();
+    for host in &site.hosts {
+        inboxes.push(site.tessel.on(host.id).bag().await?);
+    }
+    let start = now() + Micros::from(1 + common.warm_up) * SECOND;
+    let window = start..start + Micros::from(common.seconds) * SECOND;
+    let brief = Brief {
+        inboxes: inboxes.iter().map(|inbox| inbox.id().to_string()).collect(),
+        addresses: site.addresses(),
+        parcels_per_second: common.rate.unwrap_or(RATE) / PARCEL as f64 / f64::from(common.workers),
+        longest_hold: Duration::from_secs(options.hold.into()),
+        end: window.end,
+        seed: site.seed,
+        number: 0,
+        seat: 0,
+    };
+    let (holders, notes) = Holders::start(common, brief).await?;
+    let mut faults = Faults::new(network, site.hosts.len(), site.seed, window.start);
+    let (ledger, footprint) = (Ledger::new(window.clone()), Footprint::new(window.clone()));
+    let survey = survey(&site.addresses()).await?;
+    let mut run = Run { holders, site, notes, ledger, footprint, survey, observer };
+
+    for second in 1..=common.seconds {
+        run.pass(window.start + Micros::from(second) * SECOND).await?;
+        let (tps, p99_ms) = run.ledger.last_second();
+        (run.observer)(Event::Second(Second { second, tps, jobs: 0, p99_ms, backlog: 0 }));
+        if !options.no_faults && second < common.seconds {
+            let events = faults.strike(&mut run.holders, &mut run.ledger).await?;
+            events.into_iter().for_each(|event| run.stage(event));
+        }
+    }
+    faults.end(&mut run.holders)?;
+    run.finish_holders().await?;
+    drop(inboxes);
+    let leaked = run.await_reclaiming().await?;
+    run.report(common, leaked, &faults)
+}
+
+impl Run<'_> {
+    fn stage(&mut self, stage: impl Into<String>) {
+        (self.observer)(Event::Stage(stage.into()));
+    }
+
+    /// Takes in the holders' notes until `moment`, and then looks at the cluster.
+    async fn pass(&mut self, moment: Micros) -> Result<()> {
+        while let Ok(Some((holder, note))) = timeout(until(moment), self.notes.recv()).await {
+            self.ledger.enter(holder, note)?;
+        }
+        self.survey = survey(&self.site.addresses()).await?;
+        self.footprint.enter(&self.survey, self.site.disk_bytes());
+        self.ledger.look(&self.survey).await
+    }
+
+    async fn finish_holders(&mut self) -> Result<()> {
+        self.stage("the holders are checking what they still hold");
+        let deadline = now() + PATIENCE;
+        while !self.holders.numbers().all(|holder| self.ledger.has_finished(holder)) {
+            ensure!(now() < deadline, "some holders never finished");
+            self.pass(now() + SECOND).await?;
+        }
+        self.holders.kill_all().into_iter().for_each(|holder| self.ledger.killed(holder));
+        Ok(())
+    }
+
+    /// Returns how many variables are left when the time is up. On a cluster that others may be
+    /// using, only the one that is watched in each parcel can be counted.
+    async fn await_reclaiming(&mut self) -> Result<u64> {
+        self.stage("every holder is killed; waiting for all that they made to go");
+        let deadline = now() + PROMISED;
+        loop {
+            self.pass(now() + SECOND).await?;
+            let all = self.survey.live_variables() + self.survey.dormant_variables();
+            let left = self.ledger.watched().max(if self.site.is_local() { all } else { 0 });
+            if left == 0 && self.survey.is_served() || now() > deadline {
+                return Ok(left);
+            }
+        }
+    }
+
+    fn report(&self, common: &Common, leaked: u64, faults: &Faults) -> Result<Report> {
+        let mut report = self.site.describe("churn", common)?;
+        self.ledger.report(&mut report);
+        report.set("leaked", leaked);
+        let leak =
+            (leaked > 0).then(|| format!("{leaked} variables were still there after 5 minutes"));
+        report
+            .checks
+            .push(Check::none_of("everything was deleted once its holders had gone", leak));
+        self.footprint.report(&mut report, self.ledger.commits());
+        faults.report(&mut report);
+        Ok(report)
+    }
+}

@@ -1,0 +1,162 @@
+//! P5 on real processes, with a trace every half second. `tessel watch` is the holder that fails.
+
+use std::time::Duration;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use tessel::blocking::{Tessel, Wait};
+use tessel::{Error, HostId, Id, TArray, TVar};
+use tessel_wire::reclaim::Standing::{self, Dormant, Gone, Live};
+
+use crate::rig::{PATIENCE, Process, Rig, eventually, freeze, signal};
+
+fn start(nodes: usize) -> (Rig, Tessel) {
+    let rig = Rig::with_flags(nodes, &["--reclaim-every", "0.5"]);
+    let tessel = Tessel::connect(rig.addresses()).unwrap();
+    (rig, tessel)
+}
+
+fn why(rig: &Rig, id: Id) -> Value {
+    rig.tessel(&["why", "--json", &id.to_string()]).json()
+}
+
+/// Unlike the command, this takes a failover for one more reason to look again.
+#[track_caller]
+fn becomes(rig: &Rig, id: Id, state: Standing) {
+    eventually(&format!("{id} is {state:?}"), || {
+        let answers = rig.survey().ok()?.why(id.variable(), PATIENCE);
+        answers.into_iter().find_map(|(_, why)| why.ok()?.state.filter(|found| *found == state))
+    });
+}
+
+/// Waits until a variable that is dropped now has gone, which takes whole traces.
+fn outlast_garbage(rig: &Rig, tessel: &Tessel) {
+    let id = tessel.var(0).unwrap().id();
+    becomes(rig, id, Gone);
+}
+
+/// A process that is parked on a variable, and is all that holds it.
+fn sole_holder(rig: &Rig, tessel: &Tessel, node: usize, text: &str) -> (Process, Id) {
+    let var = tessel.var(text).unwrap();
+    let (id, address) = (var.id(), rig.node(node).address());
+    let mut holder = rig.tessel(&["watch", &id.to_string(), "--address", address]);
+    assert_eq!(holder.line(), json!(text).to_string());
+    (holder, id)
+}
+
+#[test]
+fn what_names_and_handles_reach_stays_across_a_restart_and_the_rest_goes() {
+    let (mut rig, tessel) = start(3);
+    let (held, inner) = (tessel.var(1).unwrap(), tessel.on(HostId(2)).var(2).unwrap());
+    let array = tessel.on(HostId(3)).array(1_000_000, None::<TVar<u32>>).unwrap();
+    let bag = tessel.bag::<TArray<TVar<Option<TVar<u32>>>>>().unwrap();
+    tessel
+        .atomically(|tx| {
+            array.at(999_999)?.write(tx, Some(inner.clone()))?;
+            bag.put(tx, &array)
+        })
+        .unwrap();
+    tessel.register("bag", &bag).unwrap();
+    let cycle = [1, 2].map(|host| tessel.on(HostId(host)).bag::<tessel::AnyHandle>().unwrap());
+    tessel
+        .atomically(|tx| cycle[0].put(tx, cycle[1].erase()).and(cycle[1].put(tx, cycle[0].erase())))
+        .unwrap();
+    let (ids, cycle_ids) = ([bag.id(), array.id(), inner.id()], cycle.map(|bag| bag.id()));
+    drop((bag, array, inner));
+
+    rig.kill_all();
+    rig.start().unwrap();
+    cycle_ids.into_iter().for_each(|id| becomes(&rig, id, Gone));
+    outlast_garbage(&rig, &tessel);
+    ids.into_iter().for_each(|id| becomes(&rig, id, Live));
+    rig.settle();
+    assert_eq!(why(&rig, ids[0])["names"], json!(["bag"]));
+    assert_eq!(why(&rig, ids[2])["referrers"], json!([ids[1].variable().to_string()]));
+    assert_eq!(why(&rig, held.id())["holders"][0]["pid"], std::process::id());
+    assert_eq!(tessel.atomically(|tx| held.read(tx).wait()).unwrap(), 1);
+
+    tessel.unregister("bag").unwrap();
+    ids.into_iter().for_each(|id| becomes(&rig, id, Gone));
+    eventually("one is left", || {
+        (rig.tessel(&["status", "--json"]).json()["live_variables"] == 1).then_some(())
+    });
+}
+
+#[test]
+fn a_paused_holder_keeps_its_variable_on_disk_and_a_killed_one_does_not() {
+    let (mut rig, tessel) = start(3);
+    let (paused, kept) = sole_holder(&rig, &tessel, 1, "kept");
+    let (killed, lost) = sole_holder(&rig, &tessel, 1, "lost");
+    eventually("it is parked", || {
+        (why(&rig, kept)["parked"][0]["pid"] == paused.pid()).then_some(())
+    });
+    freeze(paused.pid());
+    drop(killed);
+    becomes(&rig, lost, Gone);
+    becomes(&rig, kept, Dormant);
+    eventually("status counts it", || {
+        let status = rig.tessel(&["status", "--json"]).json();
+        (status["live_variables"] == 0 && status["dormant_variables"] == 1).then_some(())
+    });
+
+    // Now no gateway knows what it holds, and the variable has to come back from the log.
+    rig.kill_all();
+    rig.start().unwrap();
+    eventually("a trace has missed it", || {
+        rig.survey().ok()?.reclaiming()?.unheard.first().map(drop)
+    });
+    outlast_garbage(&rig, &tessel);
+    becomes(&rig, kept, Dormant);
+    signal(paused.pid(), Signal::CONT);
+    becomes(&rig, kept, Live);
+    assert_eq!(rig.tessel(&["get", &kept.to_string()]).ok(), "\"kept\"");
+}
+
+#[test]
+fn a_holder_that_dies_while_its_node_is_down_is_proven_gone() {
+    let (mut rig, tessel) = start(3);
+    let (holder, id) = sole_holder(&rig, &tessel, 2, "held");
+    freeze(holder.pid());
+    rig.node_mut(2).kill();
+    becomes(&rig, id, Dormant);
+    drop(holder);
+    becomes(&rig, id, Gone);
+}
+
+#[test]
+fn an_operator_can_give_up_a_silent_machine() {
+    let (rig, tessel) = start(1);
+    let (holder, id) = sole_holder(&rig, &tessel, 0, "held");
+    freeze(holder.pid());
+    becomes(&rig, id, Dormant);
+    let machine = tessel_node::machine_identity();
+    eventually("status advises it", || rig.tessel(&["status"]).ok().find("tessel gone"));
+    rig.tessel(&["gone", &machine]).fails_with("--for-good");
+    rig.tessel(&["gone", "elsewhere", "--for-good"]).fails_with("no worker of elsewhere");
+    assert_eq!(why(&rig, id)["state"], "dormant");
+    rig.tessel(&["gone", &machine, "--for-good"]).ok();
+    becomes(&rig, id, Gone);
+    assert_eq!(why(&rig, id)["state"], "gone");
+}
+
+#[test]
+fn an_export_keeps_its_variable_for_its_time_and_no_other_text_leads_anywhere() {
+    let (rig, tessel) = start(3);
+    let exporter = Tessel::connect(rig.addresses()).unwrap();
+    let (lasting, brief) = (exporter.var(7).unwrap(), exporter.var(8).unwrap());
+    let text = exporter.export(&lasting, Duration::from_secs(3600)).unwrap();
+    let expired = exporter.export(&brief, Duration::from_secs(1)).unwrap();
+    exporter.close();
+    becomes(&rig, brief.id(), Gone);
+    outlast_garbage(&rig, &tessel);
+    let imported: TVar<u32> = tessel.import(&text).unwrap();
+    assert_eq!(tessel.atomically(|tx| imported.read(tx).wait()).unwrap(), 7);
+
+    let (voucher, secret) = text.rsplit_once(':').unwrap();
+    let not_a_voucher = format!("export:{}:{secret}", lasting.id().variable());
+    for wrong in
+        [expired, format!("{voucher}:1"), not_a_voucher, "export:1.1.1:1".into(), "x".into()]
+    {
+        assert!(matches!(tessel.import::<TVar<u32>>(&wrong), Err(Error::NotFound(_))), "{wrong}");
+    }
+}
