@@ -177,6 +177,7 @@ pub struct Watch {
 impl Watch {
     pub fn run(self) -> Result<()> {
         self.client.with_cluster(async |tessel| {
+            let _held = self.target.name.parse().ok().map(|id| tessel.handle(id));
             let look = async |tx: &Tx| self.target.look(tessel, tx).await;
             let mut last = tessel.atomically_within(self.client.timeout, look).await?;
             self.target.print(&last, self.client.json)?;

@@ -94,6 +94,8 @@ impl Tessel {
         let runtime = (runtime::Builder::new_current_thread().enable_all().build())
             .map_err(|error| Error::Invalid(format!("could not set up for I/O: {error}")))?;
         let inner = runtime.block_on(connecting)?;
+        let runtime = Arc::new(runtime);
+        inner.link().idle_runtime.get_or_init(|| Arc::downgrade(&runtime));
         Ok(Self { engine: Arc::new(Engine { runtime, link: inner.link().clone() }), inner })
     }
 
@@ -215,7 +217,7 @@ impl<F: Future> Wait for F {}
 
 /// Runs futures on the calling thread, and the link's task in between.
 struct Engine {
-    runtime: Runtime,
+    runtime: Arc<Runtime>,
     link: Arc<Link>,
 }
 

@@ -54,7 +54,7 @@ impl Tessel {
         let voucher: TVar<Voucher> = AnyHandle::unheld(self.cluster(), id).cast()?;
         match self.atomically(async |tx| voucher.read(tx).await).await {
             Ok(it) if it.secret == secret && wall_ms() <= it.expires => it.handle.cast(),
-            Ok(_) | Err(Error::NotFound(_) | Error::WrongKind { .. } | Error::WrongType { .. }) => {
+            Ok(_) | Err(Error::Missing(_) | Error::Mislabelled(_) | Error::WrongType { .. }) => {
                 Err(not_found())
             }
             Err(Error::Unreachable(host)) if !self.map().await?.hosts.contains_key(&host) => {

@@ -192,7 +192,7 @@ impl Holder {
         match self.call(Some(now()), async |tx| parcel.is_intact(tx).await).await {
             Ok(true) => {}
             Ok(false) => self.note(Note::Lost(format!("the parcel of {name} has other contents"))),
-            Err(error @ Error::NotFound(_)) => self.note(Note::Lost(error.to_string())),
+            Err(error @ Error::Missing(_)) => self.note(Note::Lost(error.to_string())),
             Err(error) => return Err(error.into()),
         }
         if now() < self.brief.end && self.draw(|rng| rng.random_bool(PASSED_ON)) {

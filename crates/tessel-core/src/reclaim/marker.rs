@@ -142,10 +142,10 @@ impl Marker {
         if let Some(var) = self.found.pop() {
             self.mark(var);
         } else if let Some(scan) = self.scans.pop() {
-            self.scans.extend(scan.advance(|refs| self.found.extend(refs)));
+            self.follow(scan);
         } else {
             match self.roots.last_mut().map(Iterator::next) {
-                Some(Some(root)) => self.found.extend(root),
+                Some(Some(root)) => root.into_iter().for_each(|var| self.mark(var)),
                 Some(None) => drop(self.roots.pop()),
                 None => return false,
             }
@@ -166,7 +166,11 @@ impl Marker {
             (Shade::Dim(_), false) => marked.dim.push(var),
             _ => {}
         }
-        self.scans.push(scan);
+        self.follow(scan);
+    }
+
+    fn follow(&mut self, scan: Scan) {
+        self.scans.extend(scan.advance(|refs| self.found.extend(refs)));
     }
 }
 

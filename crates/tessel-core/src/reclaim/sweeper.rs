@@ -1,10 +1,10 @@
 //! Acting on a finished marking, by logged edits.
 //!
-//! A host makes one slice of edits at a time, and waits until that is durable. So a sweep takes a
-//! bounded share of each flush, however much there is to delete. One that is cut short is no loss:
-//! the next trace finds the rest.
+//! A host makes one slice of edits at a time, and only a few may be waiting for the disk. So a
+//! sweep takes a bounded share of each flush, however much there is to delete. One that is cut
+//! short is no loss: the next trace finds the rest.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use tessel_wire::log::Edit;
 use tessel_wire::reclaim::{Standing, Sweep};
@@ -20,6 +20,7 @@ use crate::state::Position;
 const FREE: usize = 500;
 const SLEEP: usize = 256;
 const WAKE: usize = 64;
+const UNFLUSHED_SLICES: usize = 16;
 
 type Vars = Box<dyn Iterator<Item = VarId> + Send>;
 
@@ -36,7 +37,7 @@ struct Left {
     sleep: Vars,
     exports: Vars,
     retired: bool,
-    last_slice: Position,
+    unflushed: VecDeque<Position>,
 }
 
 impl Sweeper {
@@ -48,7 +49,7 @@ impl Sweeper {
                 sleep: Box::new(if order.sleep { marked.dim } else { Vec::new() }.into_iter()),
                 exports: Box::new(marked.exports.into_iter().map(|(var, _)| var)),
                 retired: false,
-                last_slice: Position::default(),
+                unflushed: VecDeque::new(),
             };
             (host, left)
         };
@@ -65,12 +66,15 @@ impl Sweeper {
             self.rests_until = site.now + REST;
             self.hosts.retain(|&host, left| {
                 let Some((leader, mut step)) = site.reign(host) else { return false };
-                if step.overlay.durable() < left.last_slice.min(step.overlay.head()) {
+                // One that is past the head was taken back by a failover.
+                let (durable, head) = (step.overlay.durable(), step.overlay.head());
+                left.unflushed.retain(|&slice| durable < slice && slice <= head);
+                if left.unflushed.len() >= UNFLUSHED_SLICES {
                     return true;
                 }
                 let more = left.retire(&self.order, &mut step)
                     || left.slice(self.order.clock, leader, &mut step);
-                left.last_slice = step.overlay.head();
+                left.unflushed.push_back(step.overlay.head());
                 more
             });
         }

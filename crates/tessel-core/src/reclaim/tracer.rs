@@ -156,9 +156,7 @@ impl Tracer {
     }
 
     fn present(&self, site: &mut Site) -> Answer {
-        let led = |(&host, copy): (_, &mut HostCopy)| {
-            Some((host, copy.reign(site.now)?.0.term()))
-        };
+        let led = |(&host, copy): (_, &mut HostCopy)| Some((host, copy.reign(site.now)?.0.term()));
         let leads = site.copies.iter_mut().filter_map(led).collect();
         Answer::Present { life: self.life, machine: self.machine.clone(), leads }
     }
@@ -246,11 +244,7 @@ impl Tracer {
 
 impl Part {
     /// Makes an edit at each host. Returns those, and the highest of the hosts' clocks.
-    fn log(
-        &self,
-        trace: TraceId,
-        site: &mut Site,
-    ) -> Option<(Edits, Stamp)> {
+    fn log(&self, trace: TraceId, site: &mut Site) -> Option<(Edits, Stamp)> {
         let (mut edits, mut clock) = (Vec::new(), Stamp::NEVER);
         for &host in &self.hosts {
             let (leader, mut step) = site.reign(host)?;

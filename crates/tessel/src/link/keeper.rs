@@ -1,7 +1,8 @@
 //! The library's one thread, which speaks for workers whose own threads are busy.
 //!
 //! A body that computes for a second blocks its runtime, and a blocking program does not run its
-//! runtime between calls. The first should keep its turns, and the second release its commits.
+//! runtime between calls. The first should keep its turns, and the second release its commits,
+//! say what it has dropped, and reconnect.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
@@ -15,6 +16,7 @@ use tessel_core::Time;
 use super::Link;
 
 const STACK_BYTES: usize = 256 << 10;
+const TEND_EVERY: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Errand {
@@ -102,6 +104,17 @@ impl Agenda {
 fn run_timers(link: &Link) -> Option<Time> {
     // Cleared first, so that a call that ends during the flush asks again.
     link.minded.store(false, Ordering::SeqCst);
-    let timer = link.flush();
+    let timer = tend(link).min(link.flush());
     (timer != Time::NEVER && !link.minded.swap(true, Ordering::SeqCst)).then_some(timer)
+}
+
+/// Gives the task a turn if it needs one. A program that is idle when its node restarts would
+/// otherwise not come back, and everything that it might hold would be kept for it.
+fn tend(link: &Link) -> Time {
+    let Some(runtime) = link.idle_runtime.get().and_then(Weak::upgrade) else { return Time::NEVER };
+    if !link.needs_task() {
+        return Time::NEVER;
+    }
+    runtime.block_on(tokio::task::yield_now());
+    Time(link.started.elapsed().as_micros() as u64) + TEND_EVERY
 }

@@ -18,7 +18,7 @@ use std::mem::{self, MaybeUninit};
 use std::net::Shutdown;
 use std::ptr;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 pub use dial::Addresses;
@@ -32,6 +32,7 @@ use tessel_core::worker::{Driver, Worker};
 use tessel_wire::frame;
 use tessel_wire::reclaim::Process;
 use tessel_wire::worker::FromWorker;
+use tokio::runtime::Runtime;
 use tokio::sync::Notify;
 
 /// A buffer that one large message has stretched beyond this is freed once it is empty.
@@ -53,6 +54,8 @@ pub(crate) struct Link {
     clogged: Notify,
     /// Whether the keeper has been asked to run the timers.
     minded: AtomicBool,
+    /// The task's runtime, if that runs only when someone asks it to.
+    pub(crate) idle_runtime: OnceLock<Weak<Runtime>>,
 }
 
 #[derive(Default)]
@@ -81,6 +84,7 @@ impl Link {
             stirred: Notify::new(),
             clogged: Notify::new(),
             minded: AtomicBool::new(false),
+            idle_runtime: OnceLock::new(),
         })
     }
 
@@ -103,6 +107,17 @@ impl Link {
         if !self.minded.swap(true, Ordering::SeqCst) {
             keeper::ask(Errand::RunTimers, Arc::downgrade(self));
         }
+    }
+
+    /// Whether the task has something to read, or a connection to make.
+    fn needs_task(&self) -> bool {
+        let outbox = self.outbox.lock();
+        let is_quiet = |socket: &Arc<Socket>| {
+            socket
+                .peek(&mut [MaybeUninit::uninit()])
+                .is_err_and(|it| it.kind() == ErrorKind::WouldBlock)
+        };
+        !outbox.closing && !outbox.socket.as_ref().is_some_and(is_quiet)
     }
 
     /// Ends the session. The task sends its last words, and ends when the node has read them.
