@@ -31,6 +31,9 @@ pub struct Common {
     /// Print the result as one JSON object, last
     #[arg(long)]
     pub json: bool,
+    /// Have the nodes serve the live page, and print its address
+    #[arg(long)]
+    pub page: bool,
 
     /// Put several workers in each process
     #[arg(long, default_value_t = 1, value_name = "N", help_heading = "This machine")]

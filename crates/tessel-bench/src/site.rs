@@ -87,6 +87,9 @@ impl Site {
             observer(Event::Stage(format!("starting {} nodes", common.nodes)));
             let common = common.clone();
             let started = spawn_blocking(move || Local::start(&common, network)).await??;
+            if let Some(page) = started.cluster.node(0).page() {
+                observer(Event::Stage(format!("watch it live at {page}")));
+            }
             addresses = local.insert(started).cluster.addresses();
         } else {
             wait_until_settled(&addresses).await?;
@@ -155,6 +158,7 @@ impl Local {
             tempfile::Builder::new().prefix("tessel-bench-").tempdir_in(common.parent_dir())?;
         let mut plan = Plan::new(std::env::current_exe()?, folder.path(), common.nodes);
         plan.cpus = common.node_cores.clone().unwrap_or_default().0;
+        plan.pages = common.page;
         let runtime = Handle::current();
         let listen = |_| runtime.block_on(TcpListener::bind("127.0.0.1:0"));
         let proxies = network.iter().flat_map(|_| 0..common.nodes).map(listen);

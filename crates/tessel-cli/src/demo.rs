@@ -35,6 +35,7 @@ fn options() -> dispatch::Options {
     options.common.seconds = SECONDS;
     options.common.warm_up = 1;
     options.common.rate = Some(RATE);
+    options.common.page = true;
     options.bins = BINS;
     options.kill_at = Some(5.0);
     options.restart_at = Some(10.0);

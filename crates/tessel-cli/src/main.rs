@@ -6,6 +6,7 @@
 mod backup;
 mod certs;
 mod client;
+mod console;
 mod demo;
 mod gone;
 mod init;

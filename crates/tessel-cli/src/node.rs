@@ -21,8 +21,9 @@ use tessel_tls::FOLDER_VARIABLE;
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
 
+use crate::console::Console;
 use crate::output::note;
-use crate::settings::{DEFAULT_ADDRESS, Settings};
+use crate::settings::{DEFAULT_ADDRESS, LogFormat, Settings};
 
 #[derive(clap::Args)]
 #[command(
@@ -46,13 +47,14 @@ impl Node {
         {
             tessel_tls::use_identity(folder)?;
         }
-        start_logging()?;
+        start_logging(settings.log_format.unwrap_or_default())?;
         if env::var_os(LIFELINE_VARIABLE).is_some() {
             thread::spawn(exit_with_stdin);
         }
         tessel_node::raise_file_limit();
 
-        let node = Arc::new(start(settings)?);
+        let (node, console) = start(settings)?;
+        let node = Arc::new(node);
         let (mut signals, stopper) = (Signals::new([SIGINT, SIGTERM])?, node.clone());
         thread::spawn(move || {
             signals.forever().next();
@@ -61,6 +63,9 @@ impl Node {
             signals.forever().next();
             stopper.stop();
         });
+        if let (Some(console), Ok((cluster, id))) = (console, node.wait_serving()) {
+            console.note_serving(cluster, id);
+        }
         match node.wait() {
             // It is what the operator asked for, so a supervisor should not start it again.
             Err(removed @ NodeError::Dismissed(_)) => note(removed),
@@ -70,7 +75,7 @@ impl Node {
     }
 }
 
-fn start(settings: Settings) -> Result<tessel_node::Node> {
+fn start(settings: Settings) -> Result<(tessel_node::Node, Option<Arc<Console>>)> {
     let dir = settings.dir.clone().context("a node needs a data folder; name one with --dir")?;
     if let Some(seeds) = &settings.join {
         join(&dir, seeds, &settings)?;
@@ -85,13 +90,15 @@ fn start(settings: Settings) -> Result<tessel_node::Node> {
         listener = listener.advertise(address);
     }
     check_address(&folder, listener.address())?;
+    let serve = |http: String| Console::start(&http, settings.insecure, listener.local_addr().to_string());
+    let console = settings.http.map(serve).transpose()?;
     let seeds = settings.peers.into_iter().chain(settings.join).flatten().collect();
     let zone = settings.zone.unwrap_or_default();
     let pace = settings
         .reclaim_every
         .map_or(Pace::default(), |seconds| Pace(Duration::from_secs_f64(seconds)));
     let config = Config { listener: Some(listener), machine: settings.machine, zone, seeds, pace };
-    Ok(tessel_node::Node::start(folder, config)?)
+    Ok((tessel_node::Node::start(folder, config)?, console))
 }
 
 fn join(dir: &Path, seeds: &[String], settings: &Settings) -> Result<()> {
@@ -124,15 +131,17 @@ fn check_address(folder: &Folder, address: &str) -> Result<()> {
     Ok(())
 }
 
-fn start_logging() -> Result<()> {
+fn start_logging(format: LogFormat) -> Result<()> {
     let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into());
     let filter = filter.with_env_var("TESSEL_LOG").from_env().context("TESSEL_LOG is not valid")?;
-    tracing_subscriber::fmt()
+    let logger = tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_writer(io::stderr)
-        .with_ansi(io::stderr().is_terminal())
-        .log_internal_errors(false)
-        .init();
+        .log_internal_errors(false);
+    match format {
+        LogFormat::Text => logger.with_ansi(io::stderr().is_terminal()).init(),
+        LogFormat::Json => logger.json().flatten_event(true).init(),
+    }
     Ok(())
 }
 

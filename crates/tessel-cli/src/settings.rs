@@ -48,12 +48,27 @@ pub struct Settings {
     #[arg(skip)]
     #[serde(rename = "tls")]
     pub tls_folder: Option<PathBuf>,
+    /// Where to serve the live page, /metrics, /health and /ready
+    #[arg(long, env = "TESSEL_HTTP", value_name = "HOST:PORT")]
+    pub http: Option<String>,
+    /// How to write the log on standard error [default: text]
+    #[arg(long, env = "TESSEL_LOG_FORMAT", value_name = "FORMAT")]
+    pub log_format: Option<LogFormat>,
     /// How large the log may grow before snapshots shrink it, such as 64MiB
     #[arg(long, env = "TESSEL_LOG_LIMIT", value_name = "SIZE", value_parser = log_limit)]
     pub log_limit: Option<ByteSize>,
     /// How often to look for variables that no one can reach. The same on every node [default: 20]
     #[arg(long, env = "TESSEL_RECLAIM_EVERY", value_name = "SECONDS", value_parser = period)]
     pub reclaim_every: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, clap::ValueEnum, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum LogFormat {
+    #[default]
+    Text,
+    /// One object a line
+    Json,
 }
 
 impl Settings {
@@ -86,6 +101,8 @@ impl Settings {
             machine: self.machine.or(fallback.machine),
             insecure: self.insecure || fallback.insecure,
             tls_folder: self.tls_folder.or(fallback.tls_folder),
+            http: self.http.or(fallback.http),
+            log_format: self.log_format.or(fallback.log_format),
             log_limit: self.log_limit.or(fallback.log_limit),
             reclaim_every: self.reclaim_every.or(fallback.reclaim_every),
         }

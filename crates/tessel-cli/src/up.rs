@@ -41,7 +41,7 @@ impl Up {
         tessel_node::raise_file_limit();
         let binary = std::env::current_exe().context("could not find the `tessel` program")?;
         let mut plan = Plan::new(binary, &self.dir, self.nodes.into());
-        plan.first_port = self.port;
+        (plan.first_port, plan.pages) = (self.port, true);
         if let Some(limit) = self.log_limit {
             plan.args = vec!["--log-limit".to_owned(), limit.as_u64().to_string()];
         }
@@ -68,6 +68,7 @@ fn print_json(cluster: &Cluster) -> io::Result<()> {
         json!({
             "node": node.id(),
             "address": node.address(),
+            "page": node.page(),
             "pid": node.pid(),
             "dir": node.dir().to_string_lossy(),
             "log": node.log().to_string_lossy(),
@@ -79,10 +80,10 @@ fn print_json(cluster: &Cluster) -> io::Result<()> {
 
 fn print_words(cluster: &Cluster) -> io::Result<()> {
     let rows = cluster.nodes().iter().map(|node| {
-        let pid = node.pid().unwrap_or_default();
-        format!("{}\t{}\t{pid}\t{}", node.id(), node.address(), node.log().display())
+        let (pid, page) = (node.pid().unwrap_or_default(), node.page().unwrap_or_default());
+        format!("{}\t{}\t{page}\t{pid}\t{}", node.id(), node.address(), node.log().display())
     });
-    table(["node\taddress\tpid\tlog".to_owned()].into_iter().chain(rows))?;
+    table(["node\taddress\tlive page\tpid\tlog".to_owned()].into_iter().chain(rows))?;
     let some: Vec<_> = cluster.addresses().into_iter().take(3).collect();
     say("\nThe cluster is ready, and Ctrl-C stops it. To use it from another terminal:\n")?;
     say(format_args!("    export TESSEL_ADDRESS={}", some.join(",")))

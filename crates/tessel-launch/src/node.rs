@@ -98,6 +98,12 @@ impl Node {
         &self.address
     }
 
+    /// The URL of its live page, if it serves one.
+    pub fn page(&self) -> Option<String> {
+        let address = self.command.iter().skip_while(|word| *word != "--http").nth(1)?;
+        Some(format!("http://{address}/"))
+    }
+
     /// Its data folder.
     pub fn dir(&self) -> &Path {
         &self.dir

@@ -25,6 +25,8 @@ pub struct Plan {
     pub first_port: Option<u16>,
     /// Empty, or the address at which the others reach each node, such as a proxy's.
     pub advertise: Vec<String>,
+    /// Whether each node serves the live page and its metrics, on a free port.
+    pub pages: bool,
     /// More flags for every `tessel node`.
     pub args: Vec<String>,
     /// More of every node's environment.
@@ -44,6 +46,7 @@ impl Plan {
             nodes,
             first_port: None,
             advertise: Vec::new(),
+            pages: false,
             args: Vec::new(),
             env: Vec::new(),
             cpus: Vec::new(),
@@ -68,7 +71,7 @@ impl Plan {
             self.args.extend(["--tls".to_owned(), identity.folder().display().to_string()]);
         }
         let folder = Folder::open(&self.dir)?;
-        let (layout, claims) = match folder.load()? {
+        let (layout, mut claims) = match folder.load()? {
             Some(layout) => self.reclaim(layout, &folder)?,
             None => self.claim()?,
         };
@@ -76,13 +79,19 @@ impl Plan {
 
         let listen: Vec<_> = claims.iter().map(Claim::address).collect();
         let public = if layout.advertise.is_empty() { &listen } else { &layout.advertise };
+        let pages = Claim::any(if self.pages { self.nodes } else { 0 })?;
         let timeout = self.timeout;
         let launcher = Launcher::new(self)?;
         let nodes = listen.iter().enumerate().map(|(index, address)| {
-            let flags = flags(index, &layout.advertise, public);
+            let mut flags = flags(index, &layout.advertise, public);
+            flags.extend(
+                pages.get(index).into_iter().flat_map(|it| ["--http".into(), it.address()]),
+            );
             Node::new(NodeId(index as u32 + 1), address.clone(), flags, &folder, launcher.clone())
         });
-        Ok(Cluster { nodes: nodes.collect(), layout, timeout, folder, claims })
+        let nodes = nodes.collect();
+        claims.extend(pages);
+        Ok(Cluster { nodes, layout, timeout, folder, claims })
     }
 
     fn check(&self) -> Result<(), Error> {

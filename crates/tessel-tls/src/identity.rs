@@ -121,6 +121,11 @@ impl Identity {
         Session::new(connection.expect("the configuration is sound").into())
     }
 
+    /// For a server of another protocol, which must ask [`role_of`] what its callers are.
+    pub fn server_config(&self) -> Arc<ServerConfig> {
+        self.server.clone()
+    }
+
     /// The session of a connection that this process has accepted.
     pub fn accept(&self) -> Session {
         let connection = ServerConnection::new(self.server.clone());
@@ -135,7 +140,7 @@ impl fmt::Debug for Identity {
 }
 
 /// The least role that a certificate states.
-pub(crate) fn role_of(certificate: &CertificateDer) -> Option<Role> {
+pub fn role_of(certificate: &CertificateDer) -> Option<Role> {
     let parsed = ParsedCertificate::try_from(certificate).ok()?;
     Role::ALL.into_iter().find(|&role| verify_server_name(&parsed, &server_name(role)).is_ok())
 }

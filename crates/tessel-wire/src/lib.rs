@@ -15,6 +15,7 @@
 // A field is documented when its name and its type's comment leave something unsaid.
 #![allow(missing_docs)]
 
+pub mod activity;
 pub mod backup;
 pub mod frame;
 pub mod handshake;

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::activity::Activity;
 use crate::reclaim::Progress;
 use crate::{HostId, NodeId, Term};
 
@@ -10,6 +11,7 @@ pub struct NodeStatus {
     pub node: NodeId,
     pub gateway: GatewayStatus,
     pub copies: Vec<CopyStatus>,
+    pub activity: Activity,
     /// Only from the directory's leader.
     pub reclaiming: Option<Progress>,
     /// The core leaves this at zero, for whoever runs it to fill in.

@@ -84,6 +84,18 @@ pub(crate) struct Books {
     jobs: Jobs,
 }
 
+/// Gives the live page something better than ids to show.
+async fn name_all(site: &Site, bins: &Bins, queues: &[Vec<Queue>]) -> Result<()> {
+    for ((host, bins), queues) in site.hosts.iter().zip(bins.ids()).zip(queues) {
+        let queues = queues.iter().enumerate().map(|(at, it)| (format!("jobs/{at}"), it.id()));
+        for (name, id) in queues.chain([("bins".to_owned(), bins)]) {
+            let handle = site.tessel.handle(id.parse()?)?;
+            site.tessel.register(&format!("hall-{}/{name}", host.id), &handle).await?;
+        }
+    }
+    Ok(())
+}
+
 impl<'a> Dispatch<'a> {
     pub async fn start(options: &'a Options, observer: Observer<'a>) -> Result<Self> {
         let site = Site::open(&options.common, observer).await?;
@@ -93,6 +105,9 @@ impl<'a> Dispatch<'a> {
         let bins = Bins::create(&site, shape, options.plain, START).await?;
         let queues = Queue::create_all(&site, options.plain).await?;
         let loading = now() - began;
+        if options.common.page && site.is_local() {
+            name_all(&site, &bins, &queues).await?;
+        }
 
         let picker = Picker { shape, skew: options.skew, seed: site.seed };
         let work = worker::Work::Dispatch(Work::new(picker, &bins, options.ask_first, &queues));

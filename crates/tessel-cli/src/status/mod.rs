@@ -2,6 +2,8 @@
 //!
 //! It succeeds whenever a node answers, however unwell the cluster is: that is when it is needed.
 
+mod activity;
+mod names;
 mod problems;
 pub mod under_way;
 
@@ -14,6 +16,8 @@ use tessel_launch::Survey;
 use tessel_wire::status::Role;
 use tessel_wire::{HostId, NodeId, Standing};
 
+pub use self::activity::Activity;
+pub use self::names::Names;
 use crate::client::Client;
 use crate::output::{counted, listed, say, table};
 use crate::why::holder_json;
@@ -27,11 +31,19 @@ pub struct Status {
 impl Status {
     pub fn run(self) -> Result<()> {
         let survey = self.client.survey()?;
-        Ok(if self.client.json { say(to_json(&survey)) } else { print_words(&survey) }?)
+        let activity = Activity::of(&survey);
+        let read_names = || Names::read(&survey, self.client.probe_timeout());
+        let names = activity.needs_names().then(read_names).unwrap_or_default();
+        if !self.client.json {
+            return Ok(print_words(&survey, &activity, &names)?);
+        }
+        let mut status = to_json(&survey);
+        activity.add_to(&mut status, &names);
+        Ok(say(status)?)
     }
 }
 
-fn print_words(survey: &Survey) -> io::Result<()> {
+fn print_words(survey: &Survey, activity: &Activity, names: &Names) -> io::Result<()> {
     let problems = problems::find(survey);
     let under_way = under_way::find(survey);
     let verdict = match (survey.is_served(), problems.is_empty()) {
@@ -58,6 +70,7 @@ fn print_words(survey: &Survey) -> io::Result<()> {
     table(
         [heading].into_iter().chain(survey.map.hosts.keys().map(|&host| host_row(survey, host))),
     )?;
+    activity.print(names)?;
     problems
         .iter()
         .chain(&under_way)
@@ -105,7 +118,7 @@ fn host_row(survey: &Survey, host: HostId) -> String {
     format!("{host}{suffix}\t{leader}\t{variables}\t{undecided}\t{copies}")
 }
 
-fn to_json(survey: &Survey) -> Value {
+pub fn to_json(survey: &Survey) -> Value {
     let problems = problems::find(survey);
     json!({
         "cluster": survey.map.cluster.to_string(),

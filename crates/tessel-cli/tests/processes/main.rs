@@ -2,7 +2,9 @@
 
 mod backup;
 mod bad_input;
+mod browser;
 mod commands;
+mod inside;
 mod ledger;
 mod membership;
 mod outcomes;

@@ -7,6 +7,7 @@
 //! A gateway logs nothing. Whatever it was doing when it died, the hosts and workers can finish
 //! through another.
 
+mod activity;
 mod chains;
 mod check;
 mod holds;
@@ -23,6 +24,7 @@ mod waves;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
+use tessel_wire::activity::Histogram;
 use tessel_wire::host::{self, FromHost, Reply};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::reclaim::TraceId;
@@ -93,6 +95,7 @@ pub struct Gateway {
     responses: Vec<(ConnId, ToWorker)>,
     commits: u64,
     conflicts: u64,
+    latency: Histogram,
 }
 
 impl Gateway {
@@ -114,6 +117,7 @@ impl Gateway {
             responses: Vec::new(),
             commits: 0,
             conflicts: 0,
+            latency: Histogram::default(),
         }
     }
 

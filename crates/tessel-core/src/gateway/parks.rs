@@ -66,6 +66,15 @@ impl Parks {
         self.parks.values().filter(is_on).map(|park| park.caller.conn)
     }
 
+    /// Each one's connection, next ticket, start and keys.
+    pub fn all(
+        &self,
+    ) -> impl Iterator<Item = (ConnId, Ticket, Option<Time>, impl Iterator<Item = Key>)> {
+        self.parks.values().map(|park| {
+            (park.caller.conn, park.next, park.since, park.crowds.iter().map(|crowd| crowd.key))
+        })
+    }
+
     pub fn next_timer(&self) -> Time {
         self.deadlines.first().map_or(Time::NEVER, |&(at, _)| at)
     }

@@ -14,10 +14,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use tessel_wire::activity::Stage;
 use tessel_wire::host::{Decision, Proposal, Request, Vote};
 use tessel_wire::worker::{Receipt, Response};
 use tessel_wire::*;
 
+use super::activity::Glimpse;
 use super::links::{LAST_CHANCE, Purpose};
 use super::waves::Ending;
 use super::{Caller, Gateway};
@@ -34,8 +36,8 @@ struct Round {
     hosts: Vec<HostId>,
     phase: Phase,
     callers: Vec<Caller>,
-    /// If this gateway was sent the commit itself: its ticket.
-    call: Option<Ticket>,
+    /// If this gateway was sent the commit itself: its ticket, and when.
+    call: Option<(Ticket, Time)>,
     /// What it has asked of the hosts in this phase.
     requests: Vec<RequestId>,
 }
@@ -80,6 +82,13 @@ impl Rounds {
         self.rounds.is_empty() && self.forgettable.is_empty()
     }
 
+    pub fn glimpses(&self) -> impl Iterator<Item = Glimpse<'_>> {
+        self.rounds.values().filter_map(|Round { hosts, callers, call, .. }| {
+            let ((ticket, since), conn) = ((*call)?, callers.first().map(|caller| caller.conn));
+            Some(Glimpse { ticket, conn, since, attempt: 1, stage: Stage::Committing, hosts })
+        })
+    }
+
     pub fn next_timer(&self) -> Time {
         let recheck = (!self.held.is_empty()).then(|| self.rechecked + RECHECK_HELD);
         let tidy = !self.forgettable.is_empty() || !self.decided.is_empty();
@@ -109,7 +118,7 @@ impl Gateway {
             // It was slow to arrive, and its worker has already asked after it on another connection.
             return self.resolve(Some(caller), id, hosts, now);
         }
-        let call = Some(ticket);
+        let call = Some((ticket, now));
         let trace = self.holds.vouch(self.conns[&caller.conn].answered);
         let link = self.chains.link(ticket, &shares, now);
         if link.is_none() {
@@ -268,8 +277,9 @@ impl Gateway {
             .callers
             .drain(..)
             .for_each(|caller| self.answer(caller, Response::Committed(stamp), now));
-        if let Some(ticket) = round.call.take() {
+        if let Some((ticket, since)) = round.call.take() {
             self.commits += 1;
+            self.latency.record((now - since).as_micros() as u64);
             self.end_turns(ticket, &round.hosts, now);
             self.end_rerun(ticket, Ending::Finished, now);
         }

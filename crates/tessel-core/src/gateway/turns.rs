@@ -9,10 +9,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use tessel_wire::activity::Stage;
 use tessel_wire::host::Request;
 use tessel_wire::worker::Response;
 use tessel_wire::{HostId, Query, Ticket, Turn, Want};
 
+use super::activity::Glimpse;
 use super::{Caller, Gateway, Open};
 use crate::Time;
 use crate::node::ConnId;
@@ -87,6 +89,17 @@ impl Turns {
 
     pub fn of(&self, conn: ConnId) -> Vec<Ticket> {
         self.calls.iter().filter(|(_, call)| call.conn == conn).map(|(&ticket, _)| ticket).collect()
+    }
+
+    pub fn glimpses(&self) -> impl Iterator<Item = Glimpse<'_>> {
+        self.calls.iter().map(|(&ticket, call)| Glimpse {
+            ticket,
+            conn: Some(call.conn),
+            since: call.began,
+            attempt: call.attempt,
+            stage: if call.open == 0 { Stage::Body } else { Stage::Reading },
+            hosts: &call.needs,
+        })
     }
 
     pub fn next_timer(&self) -> Time {

@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
+use tessel_wire::activity::Hot;
 use tessel_wire::backup::{Order, Report};
-use tessel_wire::host::{Reply, ToHost};
+use tessel_wire::host::{Reply, Request, ToHost};
 use tessel_wire::log::Outcome;
 use tessel_wire::status::CopyStatus;
 use tessel_wire::{ClusterMap, HostId, NodeId};
 
+use super::heat::Heat;
 use super::{ConnId, Effect, bounce};
 use crate::Time;
 use crate::backup::Images;
@@ -25,6 +27,7 @@ pub struct HostCopy {
     pub replica: Replica,
     leader: Option<Leader>,
     pub images: Images,
+    heat: Heat,
     /// The last round of the lead check. The numbers go on from one leader to the next.
     round: u64,
     /// The epoch of the last map that this leader was shown.
@@ -39,6 +42,7 @@ impl HostCopy {
             replica,
             leader: None,
             images: Images::default(),
+            heat: Heat::default(),
             round: 0,
             epoch: 0,
             shrink_at: Time::NEVER,
@@ -56,6 +60,9 @@ impl HostCopy {
         self.follow_lead(now, out);
         match (&mut self.leader, self.replica.lead()) {
             (Some(leader), Lead::Serving(_)) => {
+                if let Request::Commit(proposal) = &message.request {
+                    self.heat.note(&proposal.share, self.replica.overlay().state(), now);
+                }
                 leader.handle(
                     from,
                     message,
@@ -119,6 +126,10 @@ impl HostCopy {
             (Some(leader), Lead::Serving(_)) => leader.next_timer().min(timer),
             _ => timer,
         }
+    }
+
+    pub fn hot(&self, now: Time) -> impl Iterator<Item = Hot> {
+        self.leader.iter().flat_map(move |_| self.heat.hot(now))
     }
 
     pub fn status(&self) -> CopyStatus {

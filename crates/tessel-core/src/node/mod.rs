@@ -6,12 +6,14 @@
 
 mod copy;
 mod membership;
+mod heat;
 mod post;
 mod steward;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use tessel_wire::activity::{self, Activity};
 use tessel_wire::backup;
 use tessel_wire::handshake::Rejection;
 use tessel_wire::host::{FromHost, Reply, ToHost};
@@ -271,7 +273,15 @@ impl Node {
             Request::Commit { .. } if self.is_closed() => return,
             _ => return self.gateway.handle_worker(conn, message, now),
         }
-        self.gateway.respond(conn, message.id, Response::Status(Box::new(self.status())), now);
+        let status = NodeStatus { activity: self.activity(now), ..self.status() };
+        self.gateway.respond(conn, message.id, Response::Status(Box::new(status)), now);
+    }
+
+    fn activity(&self, now: Time) -> Activity {
+        let mut hot: Vec<_> = self.copies.values().flat_map(|copy| copy.hot(now)).collect();
+        hot.sort_by(|a, b| b.heat().total_cmp(&a.heat()).then(a.key.cmp(&b.key)));
+        hot.truncate(activity::LINES);
+        Activity { hot, ..self.gateway.activity(now) }
     }
 
     fn handle_peer(&mut self, from: NodeId, message: PeerMessage, now: Time) {

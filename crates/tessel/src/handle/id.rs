@@ -106,7 +106,7 @@ impl Id {
     }
 
     /// The cell of a variable or counter.
-    pub(crate) fn key(self) -> Key {
+    pub fn key(self) -> Key {
         self.var.at(self.extent)
     }
 

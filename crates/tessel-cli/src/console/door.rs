@@ -1,0 +1,143 @@
+//! Who may visit. On loopback, anyone on the machine. Beyond it, whoever shows an operator's
+//! certificate, or with `--insecure` and no certificates, anyone at all.
+
+use std::convert::Infallible;
+use std::net::{IpAddr, TcpListener, ToSocketAddrs};
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use hyper::body::Incoming;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{Method, Request, Response, StatusCode, header};
+use hyper_util::rt::TokioIo;
+use tessel_wire::Role;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+
+use super::{Answer, Console, TEXT};
+
+/// More visitors than this wait to be accepted, so they cannot use up the node's open files.
+const VISITORS: usize = 64;
+/// For a whole visit, which is one request.
+const VISIT: Duration = Duration::from_secs(10);
+/// The page can load nothing from elsewhere, whatever a variable is named.
+const POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'";
+
+#[derive(Clone)]
+enum Access {
+    Loopback,
+    Tls(TlsAcceptor),
+    Anyone,
+}
+
+pub fn open(address: &str, insecure: bool, console: Arc<Console>) -> Result<()> {
+    let failed = || format!("could not serve HTTP at {address}");
+    let place = address.to_socket_addrs().with_context(failed)?.next().with_context(failed)?;
+    let access = match tessel_tls::identity()? {
+        _ if place.ip().to_canonical().is_loopback() => Access::Loopback,
+        Some(identity) => Access::Tls(identity.server_config().into()),
+        None => Access::Anyone,
+    };
+    ensure!(
+        insecure || !matches!(access, Access::Anyone),
+        "--http {address} would show the cluster to anyone who can reach it; \
+         serve it on loopback, give the node certificates with --tls, or accept that with --insecure"
+    );
+    let listener = TcpListener::bind(place).with_context(failed)?;
+    listener.set_nonblocking(true)?;
+    let scheme = if let Access::Tls(_) = access { "https" } else { "http" };
+    tracing::info!(url = format!("{scheme}://{}/", listener.local_addr()?), "serving the page");
+
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
+    let serve = move || runtime.block_on(accept(listener, access, console));
+    thread::Builder::new().name("tessel-http".into()).spawn(serve)?;
+    Ok(())
+}
+
+async fn accept(listener: tokio::net::TcpListener, access: Access, console: Arc<Console>) {
+    let room = Arc::new(Semaphore::new(VISITORS));
+    while let Ok(place) = room.clone().acquire_owned().await {
+        let Ok((socket, _)) = listener.accept().await else {
+            // Most likely the node is out of files, and trying again at once would spin.
+            sleep(Duration::from_millis(100)).await;
+            continue;
+        };
+        let visit = timeout(VISIT, visit(socket, access.clone(), console.clone()));
+        tokio::spawn(async move { drop((visit.await, place)) });
+    }
+}
+
+async fn visit(socket: TcpStream, access: Access, console: Arc<Console>) -> Result<()> {
+    match access {
+        Access::Loopback => serve(socket, console, names_this_machine).await,
+        Access::Anyone => serve(socket, console, |_| Ok(())).await,
+        Access::Tls(acceptor) => {
+            let stream = acceptor.accept(socket).await?;
+            let shown = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+            let verdict = match shown.and_then(tessel_tls::role_of) >= Some(Role::Operator) {
+                true => Ok(()),
+                false => Err("this needs a certificate with the role of operator"),
+            };
+            serve(stream, console, move |_| verdict).await
+        }
+    }
+}
+
+/// A web site can point its own name at 127.0.0.1, and have a visitor's browser read the answer.
+fn names_this_machine(request: &Request<Incoming>) -> Result<(), &'static str> {
+    let authority = request.headers().get(header::HOST).and_then(|host| host.to_str().ok());
+    let authority = authority.unwrap_or("localhost").parse::<hyper::http::uri::Authority>();
+    let is_local =
+        |host: &str| host == "localhost" || host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok();
+    match authority {
+        Ok(authority) if is_local(authority.host()) => Ok(()),
+        _ => Err("on loopback, this is served only by address or as localhost"),
+    }
+}
+
+async fn serve(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    console: Arc<Console>,
+    admit: impl Fn(&Request<Incoming>) -> Result<(), &'static str>,
+) -> Result<()> {
+    let service = service_fn(|request| {
+        let refusal = match (admit(&request), request.method()) {
+            (Err(why), _) => Some((StatusCode::FORBIDDEN, why)),
+            (_, &Method::GET | &Method::HEAD) => None,
+            _ => Some((StatusCode::METHOD_NOT_ALLOWED, "nothing can be changed here")),
+        };
+        let (console, path) = (console.clone(), request.uri().path().to_owned());
+        async move {
+            let answer = match refusal {
+                Some((status, why)) => (status, TEXT, format!("{why}\n")),
+                None => (tokio::task::spawn_blocking(move || console.answer(&path)).await)
+                    .expect("answering does not panic"),
+            };
+            Ok::<_, Infallible>(response(answer))
+        }
+    });
+    // A visitor who hangs up keeps its place until it has been answered, so work cannot pile up.
+    let mut server = http1::Builder::new();
+    Ok(server
+        .keep_alive(false)
+        .half_close(true)
+        .serve_connection(TokioIo::new(stream), service)
+        .await?)
+}
+
+fn response((status, kind, body): Answer) -> Response<String> {
+    let response = Response::builder()
+        .status(status)
+        .header(header::CONTENT_TYPE, kind)
+        .header(header::CACHE_CONTROL, "no-store")
+        .header(header::CONTENT_SECURITY_POLICY, POLICY)
+        .header(header::X_CONTENT_TYPE_OPTIONS, "nosniff");
+    response.body(body).expect("the headers are valid")
+}

@@ -1,0 +1,101 @@
+//! One node's status, as Prometheus reads it. `docs/operating.md` says what to alert on.
+
+use std::fmt;
+
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::registry::Registry;
+use tessel_wire::activity::Histogram;
+use tessel_wire::status::{CopyStatus, NodeStatus, Role};
+
+pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// A name, its help, and how to find its value.
+type Metric<T> = (&'static str, &'static str, fn(&T) -> u64);
+
+const COUNTERS: [Metric<NodeStatus>; 2] = [
+    ("tessel_commits", "Transactions that wrote, through this node", |it| it.gateway.commits),
+    ("tessel_conflicts", "Commits that a host refused", |it| it.gateway.conflicts),
+];
+
+const GAUGES: [Metric<NodeStatus>; 6] = [
+    ("tessel_node", "This node's number", |it| it.node.0.into()),
+    ("tessel_ready", "Whether /ready succeeds", |it| super::check_ready(it).is_ok().into()),
+    ("tessel_workers", "Connected workers", |it| it.gateway.workers),
+    ("tessel_parked", "Parked transactions", |it| it.gateway.parked),
+    ("tessel_watches", "Keys that transactions here are parked on", |it| it.gateway.watches),
+    ("process_resident_memory_bytes", "Resident memory", |it| it.process.rss_bytes),
+];
+
+const COPY_GAUGES: [Metric<CopyStatus>; 9] = [
+    ("tessel_copy_leads", "Whether this copy leads its host", |it| it.leader.is_some().into()),
+    ("tessel_copy_takes_part", "Whether it counts towards a majority", |it| {
+        matches!(it.replica.role, Role::Leader | Role::Mirror).into()
+    }),
+    ("tessel_copy_term", "Its Raft term, which rises with each election", |it| it.replica.term.0),
+    ("tessel_copy_applied_index", "The last entry it applied", |it| it.replica.applied_index),
+    ("tessel_copy_live_variables", "Variables in memory; an array is one", |it| it.variables),
+    ("tessel_copy_dormant_variables", "Variables kept only on disk", |it| it.dormant),
+    ("tessel_copy_undecided", "Prepared transactions that await a decision", |it| it.undecided),
+    ("tessel_copy_outcomes", "Outcomes and fences remembered", |it| it.outcomes),
+    ("tessel_copy_waiting", "Requests waiting in a line", |it| {
+        it.leader.as_ref().map_or(0, |leader| leader.waiting)
+    }),
+];
+
+pub fn encode(status: NodeStatus) -> String {
+    let (mut registry, mut out) = (Registry::default(), String::new());
+    registry.register_collector(Box::new(Report(status)));
+    text::encode(&mut out, &registry).expect("a string takes every write");
+    out
+}
+
+#[derive(Debug)]
+struct Report(NodeStatus);
+
+impl Collector for Report {
+    fn encode(&self, mut out: DescriptorEncoder) -> fmt::Result {
+        let Self(status) = self;
+        for (name, help, value) in COUNTERS {
+            count(&mut out, name, help, value(status) as f64)?;
+        }
+        let cpu = status.process.cpu_us as f64 / 1e6;
+        count(&mut out, "process_cpu_seconds", "User and system time", cpu)?;
+        if let Some(progress) = &status.reclaiming {
+            let (finished, failed) = (progress.finished as f64, progress.failed as f64);
+            count(&mut out, "tessel_traces_finished", "Traces for reclaiming", finished)?;
+            count(&mut out, "tessel_traces_failed", "Traces that were given up", failed)?;
+        }
+        for (name, help, value) in GAUGES {
+            let mut gauge = out.encode_descriptor(name, help, None, MetricType::Gauge)?;
+            gauge.encode_gauge(&(value(status) as i64))?;
+        }
+        for (name, help, value) in COPY_GAUGES {
+            let mut family = out.encode_descriptor(name, help, None, MetricType::Gauge)?;
+            for copy in &status.copies {
+                let labels = [("host", copy.host.0)];
+                family.encode_family(&labels)?.encode_gauge(&(value(copy) as i64))?;
+            }
+        }
+        let oldest = status.activity.oldest.first().map_or(0.0, |it| it.age_us as f64 / 1e6);
+        let help = "The age of the oldest transaction that is committing or has turns";
+        out.encode_descriptor("tessel_oldest_transaction_seconds", help, None, MetricType::Gauge)?
+            .encode_gauge(&oldest)?;
+        latency(&mut out, &status.activity.latency)
+    }
+}
+
+fn count(out: &mut DescriptorEncoder, name: &str, help: &str, value: f64) -> fmt::Result {
+    out.encode_descriptor(name, help, None, MetricType::Counter)?
+        .encode_counter::<NoLabelSet, _, f64>(&value, None)
+}
+
+fn latency(out: &mut DescriptorEncoder, Histogram { counts, sum_us }: &Histogram) -> fmt::Result {
+    let bounds = (0..Histogram::BOUNDS).map(|bucket| Histogram::bound_us(bucket) as f64 / 1e6);
+    let padded = counts.iter().copied().chain(std::iter::repeat(0));
+    let buckets: Vec<_> = bounds.chain([f64::MAX]).zip(padded).collect();
+    let help = "From a commit's arrival at this node to its success";
+    out.encode_descriptor("tessel_commit_seconds", help, None, MetricType::Histogram)?
+        .encode_histogram::<NoLabelSet>(*sum_us as f64 / 1e6, counts.iter().sum(), &buckets, None)
+}

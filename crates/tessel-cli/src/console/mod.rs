@@ -1,0 +1,145 @@
+//! A node's HTTP side: the live page, metrics, health and readiness.
+//!
+//! It runs on a thread of its own and asks nodes for their status as any operator would, so no
+//! visitor can hold up the event loop. It keeps no history and has no timer: with no visitor it
+//! does nothing. It changes nothing, either.
+
+mod door;
+mod metrics;
+
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use hyper::StatusCode;
+use serde_json::json;
+use tessel_launch::{Probe, Survey};
+use tessel_wire::activity::Histogram;
+use tessel_wire::status::{NodeStatus, Role};
+use tessel_wire::{ClusterId, NodeId};
+
+use crate::output::listed;
+use crate::status::{self, Activity, Names};
+
+/// How long this node has to report, before it counts as stuck.
+const OWN_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long the others have. The page moves no faster than this while one of them is paused.
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
+/// However many pages are open, the cluster is surveyed and its names are read this seldom.
+const SURVEY_EVERY: Duration = Duration::from_millis(500);
+const NAMES_EVERY: Duration = Duration::from_secs(5);
+
+const TEXT: &str = "text/plain; charset=utf-8";
+const FILES: [(&str, &str, &str); 3] = [
+    ("/", "text/html; charset=utf-8", include_str!("page/index.html")),
+    ("/page.css", "text/css", include_str!("page/page.css")),
+    ("/page.js", "text/javascript", include_str!("page/page.js")),
+];
+
+/// A status, a content type and a body.
+type Answer = (StatusCode, &'static str, String);
+
+pub struct Console {
+    /// Where the node listens.
+    address: String,
+    member: OnceLock<(ClusterId, NodeId)>,
+    started: Instant,
+    cache: Mutex<Cache>,
+}
+
+#[derive(Default)]
+struct Cache {
+    state: Option<(Instant, String)>,
+    names: Option<(Instant, Names)>,
+}
+
+impl Console {
+    /// Serves at `http`, for the node that listens at `address`, until the process ends.
+    pub fn start(http: &str, insecure: bool, address: String) -> Result<Arc<Self>> {
+        let (member, cache) = Default::default();
+        let console = Arc::new(Self { address, member, started: Instant::now(), cache });
+        door::open(http, insecure, console.clone())?;
+        Ok(console)
+    }
+
+    /// The node has read its folder, and is a member.
+    pub fn note_serving(&self, cluster: ClusterId, node: NodeId) {
+        self.member.get_or_init(|| (cluster, node));
+    }
+
+    /// May block for a few seconds.
+    fn answer(&self, path: &str) -> Answer {
+        let ok = |()| (TEXT, "ok\n".to_owned());
+        let answer = match path {
+            // Killing a node that is reading a large folder would only make it start again.
+            "/health" if self.member.get().is_none() => Ok((TEXT, "starting\n".to_owned())),
+            "/health" => self.own_status().map(drop).map(ok),
+            "/ready" => self.own_status().and_then(|status| check_ready(&status)).map(ok),
+            "/metrics" => self.own_status().map(|it| (metrics::CONTENT_TYPE, metrics::encode(it))),
+            "/state" => self.state().map(|state| ("application/json", state)),
+            _ => match FILES.iter().find(|(name, ..)| *name == path) {
+                Some(&(_, kind, text)) => Ok((kind, text.to_owned())),
+                None => return (StatusCode::NOT_FOUND, TEXT, "there is no such page\n".to_owned()),
+            },
+        };
+        match answer {
+            Ok((kind, body)) => (StatusCode::OK, kind, body),
+            Err(why) => (StatusCode::SERVICE_UNAVAILABLE, TEXT, why + "\n"),
+        }
+    }
+
+    fn member(&self) -> Result<(ClusterId, NodeId), String> {
+        let why = "the node is reading its folder, or waiting to be made part of a cluster";
+        self.member.get().copied().ok_or_else(|| why.to_owned())
+    }
+
+    fn own_status(&self) -> Result<NodeStatus, String> {
+        let (cluster, node) = self.member()?;
+        let probe = Probe { address: &self.address, cluster, node, timeout: OWN_TIMEOUT };
+        probe.status().map_err(|why| format!("the node does not report: {why}"))
+    }
+
+    /// What `tessel status --json` prints, and the counters that the page draws its plots from.
+    fn state(&self) -> Result<String, String> {
+        let (_, node) = self.member()?;
+        let mut cache = self.cache.lock().expect("surveying does not panic");
+        if let Some((_, state)) = cache.state.as_ref().filter(|it| it.0.elapsed() < SURVEY_EVERY) {
+            return Ok(state.clone());
+        }
+        let at = self.started.elapsed();
+        let survey = Survey::take(std::slice::from_ref(&self.address), SURVEY_TIMEOUT)
+            .map_err(|error| error.to_string())?;
+        let activity = Activity::of(&survey);
+        cache.names.take_if(|(read, _)| read.elapsed() > NAMES_EVERY);
+        if cache.names.is_none() && activity.needs_names() {
+            cache.names = Some((Instant::now(), Names::read(&survey, SURVEY_TIMEOUT)));
+        }
+
+        let mut state = status::to_json(&survey);
+        activity.add_to(&mut state, cache.names.as_ref().map_or(&Names::default(), |it| &it.1));
+        state["seen_from"] = json!(node);
+        state["at_ms"] = json!(at.as_millis());
+        state["bounds_us"] = (0..Histogram::BOUNDS).map(Histogram::bound_us).collect();
+        for report in survey.nodes.values().flatten() {
+            state["counters"][report.node.to_string()] = json!({
+                "commits": report.gateway.commits,
+                "conflicts": report.gateway.conflicts,
+                "latency": report.activity.latency.counts,
+                "cpu_us": report.process.cpu_us,
+                "rss_bytes": report.process.rss_bytes,
+            });
+        }
+        Ok(cache.state.insert((Instant::now(), state.to_string())).1.clone())
+    }
+}
+
+/// A ready node counts towards the majority of each of its hosts, so another may be restarted.
+fn check_ready(status: &NodeStatus) -> Result<(), String> {
+    let behind = status.copies.iter().filter(|copy| {
+        !matches!(copy.replica.role, Role::Leader | Role::Mirror) || copy.replica.leader.is_none()
+    });
+    match behind.map(|copy| copy.host).collect::<Vec<_>>()[..] {
+        [] => Ok(()),
+        ref hosts => Err(format!("the node is not serving with {}", listed("host", hosts))),
+    }
+}

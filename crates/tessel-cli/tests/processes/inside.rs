@@ -1,0 +1,214 @@
+//! Seeing inside: what `status`, the metrics and the live page say of a cluster whose doings are known.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::time::Duration;
+use std::{env, fs};
+
+use serde_json::Value;
+use tessel::{HostId, Tessel};
+use tessel_launch::{Claim, Node, Plan};
+use tessel_tls::{Identity, Stream};
+use tokio::task::JoinSet;
+
+use crate::browser::Browser;
+use crate::rig::{BINARY, PATIENCE, Rig, eventually, tessel, text};
+
+/// Markup in a name must reach the page as text.
+const QUEUE: &str = "<b>jobs</b>";
+
+fn http_address(node: &Node) -> String {
+    node.page().unwrap().trim_start_matches("http://").trim_end_matches('/').to_owned()
+}
+
+/// The status and the body, or nothing if there was no answer.
+fn fetch(address: &str, head: &str, identity: Option<&Identity>) -> Option<(u16, String)> {
+    let mut stream = Stream::new(TcpStream::connect(address).ok()?, identity);
+    stream.write_all(format!("{head}\r\n\r\n").as_bytes()).ok()?;
+    let mut answer = Vec::new();
+    _ = stream.read_to_end(&mut answer);
+    let answer = String::from_utf8(answer).ok()?;
+    let (head, body) = answer.strip_prefix("HTTP/1.1 ")?.split_once("\r\n\r\n")?;
+    Some((head[..3].parse().unwrap(), body.to_owned()))
+}
+
+fn get(node: &Node, path: &str) -> (u16, String) {
+    let head = format!("GET {path} HTTP/1.1\r\nHost: localhost");
+    eventually("the node answers HTTP", || fetch(&http_address(node), &head, None))
+}
+
+/// Heats one counter, parks five takers on a queue, and keeps one body running with a lent item.
+async fn keep_busy(worker: Tessel) -> JoinSet<()> {
+    let mut tasks = JoinSet::new();
+    let stock = worker.on(HostId(2)).counters(100, 0).await.unwrap();
+    let (jobs, tools) = (worker.queue::<u8>().await.unwrap(), worker.bag::<u8>().await.unwrap());
+    worker.register("stock", &stock).await.unwrap();
+    worker.register(QUEUE, &jobs).await.unwrap();
+    worker.atomically(async |tx| tools.put(tx, 1)).await.unwrap();
+    for _ in 0..5 {
+        let (worker, jobs) = (worker.clone(), jobs.clone());
+        tasks.spawn(async move { _ = worker.atomically(async |tx| jobs.pop(tx).await).await });
+    }
+    let dawdler = worker.clone();
+    tasks.spawn(async move {
+        loop {
+            let dawdle = dawdler.atomically(async |tx| {
+                let tool = tools.take(tx).await?;
+                tokio::time::sleep(Duration::from_millis(900)).await;
+                tools.put(tx, tool)
+            });
+            _ = dawdle.await;
+        }
+    });
+    tasks.spawn(async move {
+        loop {
+            _ = worker.atomically(async |tx| stock.at(7)?.add(tx, 1)).await;
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    });
+    tasks
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn status_names_the_hot_variable_the_oldest_transaction_and_what_is_parked_on() {
+    let rig = Rig::new(3);
+    let _load = keep_busy(rig.worker(2).await).await;
+    let status = eventually("the load shows", || {
+        let it = rig.tessel(&["status", "--json"]).json();
+        let is_busy = it["hottest"][0]["variable"] == "stock[7]"
+            && it["parked"][0]["transactions"] == 5
+            && it["oldest"][0]["age_ms"].as_f64() > Some(300.0)
+            && it["oldest"][0]["doing"] == "running its body";
+        is_busy.then_some(it)
+    });
+    assert_eq!(status["hottest"][0]["host"], 2);
+    assert_eq!(status["parked"][0]["variable"], QUEUE);
+    for list in ["oldest", "parked"] {
+        let worker = status[list][0]["worker"].as_str().unwrap();
+        assert!(worker.starts_with(&format!("pid {} ", std::process::id())), "{worker}");
+    }
+    eventually("it is put in words", || {
+        let words = rig.tessel(&["status"]).ok();
+        ["stock[7]", QUEUE, "running its body"].iter().all(|it| words.contains(it)).then_some(())
+    });
+}
+
+#[test]
+fn health_readiness_metrics_and_logs_follow_a_node() {
+    let dir = tempfile::tempdir().unwrap();
+    let args = vec!["--log-format".into(), "json".into()];
+    let plan = Plan { pages: true, args, ..Plan::new(BINARY, dir.path(), 3) };
+    let mut cluster = plan.lay_out().unwrap();
+    cluster.node_mut(0).restart().unwrap();
+    assert_eq!(["/health", "/ready"].map(|path| get(cluster.node(0), path).0), [200, 503]);
+
+    cluster.start().unwrap();
+    eventually("it is ready", || (get(cluster.node(0), "/ready").0 == 200).then_some(()));
+    // Visitors who never finish their requests hold up neither the node nor other visitors.
+    let _idlers = [(); 20].map(|()| TcpStream::connect(http_address(cluster.node(0))).unwrap());
+    for value in ["1", "2", "3"] {
+        tessel(&["set", "dock", value, "--address", cluster.node(0).address()]).ok();
+    }
+    let (_, metrics) = get(cluster.node(0), "/metrics");
+    for line in [
+        "tessel_commits_total 3.0",
+        "tessel_commit_seconds_count 3",
+        "tessel_commit_seconds_bucket{le=\"+Inf\"} 3",
+        "tessel_copy_takes_part{host=\"1\"} 1",
+        "tessel_copy_live_variables{host=\"1\"} 1",
+        "# EOF",
+    ] {
+        assert!(metrics.lines().any(|it| it == line), "no {line:?} in:\n{metrics}");
+    }
+
+    // A restarted copy waits for all the others, and one of them is down.
+    cluster.node_mut(1).kill();
+    cluster.node_mut(0).restart().unwrap();
+    eventually("it serves", || (get(cluster.node(0), "/health").1 == "ok\n").then_some(()));
+    let (status, why) = get(cluster.node(0), "/ready");
+    assert!(status == 503 && why.contains("hosts 0, 1, 2 and 3"), "{status} {why}");
+
+    let log = fs::read_to_string(cluster.node(1).log()).unwrap();
+    let events: Vec<Value> = log.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    assert!(events.iter().any(|event| event["message"] == "serving" && event["node"] == "2"));
+}
+
+#[test]
+fn beyond_loopback_the_page_needs_an_operators_certificate_or_a_flag() {
+    let (dir, ports) = (tempfile::tempdir().unwrap(), Claim::any(2).unwrap());
+    let (data, listen, page) = (dir.path().join("data"), ports[0].address(), ports[1].address());
+    let everywhere = format!("0.0.0.0:{}", ports[1].port());
+    let node = |http: &str, flags: &[&str]| {
+        tessel(
+            &[&["node", "--dir", text(&data), "--listen", &listen, "--http", http], flags].concat(),
+        )
+    };
+    let status = |head: &str, identity| fetch(&page, head, identity).map(|(status, _)| status);
+    let by_name = "GET / HTTP/1.1\r\nHost: elsewhere.example";
+
+    node(&everywhere, &[]).fails_with("--insecure");
+    let open = node(&everywhere, &["--insecure"]);
+    assert_eq!(eventually("it answers", || status(by_name, None)), 200);
+    drop(open);
+
+    let local = node(&page, &[]);
+    assert_eq!(eventually("it answers", || status(by_name, None)), 403);
+    assert_eq!(status("GET / HTTP/1.1\r\nHost: [::1]:80", None), Some(200));
+    assert_eq!(status("POST / HTTP/1.1\r\nHost: localhost", None), Some(405));
+    drop(local);
+
+    let [ours, theirs] = ["ours", "theirs"].map(|name| dir.path().join(name));
+    [&ours, &theirs].iter().for_each(|certs| _ = tessel(&["certs", text(certs)]).ok());
+    // The stranger trusts the node, so that it is the node that refuses.
+    fs::copy(ours.join("operator/ca.pem"), theirs.join("operator/ca.pem")).unwrap();
+    let [operator, worker, stranger] =
+        [ours.join("operator"), ours.join("worker"), theirs.join("operator")]
+            .map(|folder| Identity::read(&folder).unwrap());
+    let _guarded = node(&everywhere, &["--tls", text(&ours.join("node"))]);
+    assert_eq!(eventually("it answers", || status(by_name, Some(&operator))), 200);
+    assert_eq!(status(by_name, Some(&worker)), Some(403));
+    assert_eq!(status(by_name, Some(&stranger)), None);
+    assert_eq!(status(by_name, None), None);
+
+    tessel(&["init", &listen, "--tls", text(&ours.join("operator"))]).ok();
+    let state = || status("GET /state HTTP/1.1", Some(&operator));
+    eventually("it surveys over TLS", || (state() == Some(200)).then_some(()));
+}
+
+#[track_caller]
+fn expect_text(page: &mut Browser, selector: &str, words: &str) {
+    let what = format!("{selector} has {words:?}");
+    eventually(&what, || page.text(selector).filter(|text| text.contains(words)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_page_shows_the_whole_cluster_in_a_real_browser() {
+    let Ok(browser) = env::var("TESSEL_BROWSER") else {
+        // Unlike `eprintln!`, this is not captured.
+        return writeln!(std::io::stderr(), "SKIPPED: $TESSEL_BROWSER names no Chromium.").unwrap();
+    };
+    let dir = tempfile::tempdir().unwrap();
+    let plan = Plan { pages: true, timeout: PATIENCE, ..Plan::new(BINARY, dir.path(), 3) };
+    let mut cluster = plan.start().unwrap();
+    let _load = keep_busy(Tessel::connect(cluster.node(2).address()).await.unwrap()).await;
+    let page = &mut Browser::open(&browser, &cluster.node(0).page().unwrap());
+    expect_text(page, "#verdict.good", "healthy");
+    expect_text(page, "#figures", "nodes up3 of 3");
+    expect_text(page, "#nodes tr:nth-child(3) .leader", "host 2");
+    expect_text(page, "#hottest code", "stock[7]");
+    expect_text(page, "#oldest", "running its body");
+    expect_text(page, "#parked", &format!("{QUEUE}5"));
+    expect_text(page, "#hosts tr:nth-child(4)", "host 2node 210");
+    for plot in ["#throughput", "#latency"] {
+        expect_text(page, &format!("{plot} .line.first[d*='L']:not([d*='NaN'])"), "");
+    }
+
+    cluster.node_mut(1).kill();
+    expect_text(page, "#verdict.warn", "needs attention");
+    expect_text(page, "#problems", "Node 2 ");
+    expect_text(page, "#hosts", ", for node 2");
+    cluster.node_mut(0).kill();
+    expect_text(page, "#verdict.bad", "does not answer");
+    cluster.start().unwrap();
+    expect_text(page, "#verdict.good", "healthy");
+}

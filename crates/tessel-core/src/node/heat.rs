@@ -1,0 +1,139 @@
+//! Which of a host's keys are the busiest.
+//!
+//! The more commits a window has seen, the fewer are sampled and the more each counts for. So a
+//! quiet host counts exactly, and a busy one spends a few nanoseconds on most commits. Windows turn
+//! when they are next used, so an idle host needs no timer.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use tessel_wire::activity::Hot;
+use tessel_wire::{Fact, Key, Share, Write};
+
+use crate::Time;
+use crate::state::State;
+
+const WINDOW: Duration = Duration::from_secs(5);
+/// Between two samples, one more commit is skipped for each this many that the window has seen.
+const THIN_EVERY: u32 = 256;
+/// At this many keys, the colder half is dropped.
+const KEYS: usize = 1024;
+/// Of one share, so that a huge one costs little and crowds nothing out.
+const KEYS_PER_SHARE: usize = 16;
+/// A key that was sampled less often than this may only have been lucky.
+const LEAST_SAMPLES: u32 = 4;
+
+#[derive(Clone, Copy, Default)]
+struct Tally {
+    samples: u32,
+    writes: u32,
+    conflicts: u32,
+}
+
+#[derive(Default)]
+struct Window {
+    start: Time,
+    seen: u32,
+    tallies: FxHashMap<Key, Tally>,
+}
+
+#[derive(Default)]
+pub struct Heat {
+    last: Window,
+    current: Window,
+    skipped: u32,
+}
+
+impl Heat {
+    /// Notes a share that is about to be judged against `state`.
+    pub fn note(&mut self, share: &Share, state: &State, now: Time) {
+        self.skipped += 1;
+        if self.skipped <= self.current.seen / THIN_EVERY && now < self.current.start + WINDOW {
+            return;
+        }
+        if now >= self.current.start + WINDOW {
+            self.last = std::mem::take(&mut self.current);
+            (self.current.start, self.skipped) = (now, 1);
+        }
+        self.current.sample(share, state, std::mem::take(&mut self.skipped));
+    }
+
+    /// Rates over the last five to ten seconds, in no order.
+    pub fn hot(&self, now: Time) -> impl Iterator<Item = Hot> {
+        let (mut sums, mut start) = (FxHashMap::<Key, Tally>::default(), now);
+        for window in [&self.last, &self.current] {
+            if window.seen > 0 && now < window.start + WINDOW * 2 {
+                start = start.min(window.start);
+                window.tallies.iter().for_each(|(&key, &it)| sums.entry(key).or_default().add(it));
+            }
+        }
+        let seconds = (now - start).as_secs_f32().max(1.0);
+        sums.into_iter().filter(|(_, sum)| sum.samples >= LEAST_SAMPLES).map(move |(key, sum)| {
+            Hot {
+                key,
+                writes_per_s: sum.writes as f32 / seconds,
+                conflicts_per_s: sum.conflicts as f32 / seconds,
+            }
+        })
+    }
+}
+
+impl Window {
+    fn sample(&mut self, share: &Share, state: &State, weight: u32) {
+        self.seen += weight;
+        for write in share.writes.iter().take(KEYS_PER_SHARE) {
+            let key = match *write {
+                Write::Set(key, _) | Write::Add(key, _) => key,
+                Write::Put(var, _) | Write::Take(Key { var, .. }) => var.head(),
+            };
+            self.tallies.entry(key).or_default().add(Tally {
+                samples: 1,
+                writes: weight,
+                conflicts: 0,
+            });
+        }
+        for fact in share.facts.iter().take(KEYS_PER_SHARE) {
+            if let Fact::Version(key, version) = *fact
+                && state.cell(key).is_some_and(|cell| cell.version != version)
+            {
+                self.tallies.entry(key).or_default().add(Tally {
+                    samples: 1,
+                    writes: 0,
+                    conflicts: weight,
+                });
+            }
+        }
+        if self.tallies.len() >= KEYS {
+            let mut samples: Vec<_> = self.tallies.values().map(|tally| tally.samples).collect();
+            let median = *samples.select_nth_unstable(KEYS / 2).1;
+            self.tallies.retain(|_, tally| tally.samples > median);
+        }
+    }
+}
+
+impl Tally {
+    fn add(&mut self, other: Self) {
+        self.samples += other.samples;
+        self.writes += other.writes;
+        self.conflicts += other.conflicts;
+    }
+}
+
+#[test]
+fn one_hot_key_stands_out_among_a_million_cold_ones_and_then_cools() {
+    use tessel_wire::{HostId, VarId};
+    let (mut heat, mut rng) = (Heat::default(), fastrand::Rng::with_seed(1));
+    let (array, state) = (VarId::root(HostId(1)), State::default());
+    // For twelve seconds, 50,000 commits a second, of which a tenth change one key.
+    let end = Time(12_000_000);
+    for now in (0..end.0).step_by(20).map(Time) {
+        let index = if rng.u8(..10) == 0 { 0 } else { rng.u64(1..1_000_000) };
+        let share = Share { writes: vec![Write::Add(array.at(index), 1)], ..Share::default() };
+        heat.note(&share, &state, now);
+        assert!(heat.current.tallies.len() < KEYS);
+    }
+    let [hot] = heat.hot(end).collect::<Vec<_>>()[..] else { panic!("cold keys were named") };
+    assert_eq!(hot.key, array.at(0));
+    assert!((3500.0..6500.0).contains(&hot.writes_per_s), "{hot:?}");
+    assert_eq!(heat.hot(end + WINDOW * 2).count(), 0);
+}

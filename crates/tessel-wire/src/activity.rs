@@ -1,0 +1,113 @@
+//! What a node is busy with, for an operator. It is sampled, and cut to a few lines.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::reclaim::Process;
+use crate::{HostId, Key, SessionId};
+
+/// The most lines in each of a node's lists.
+pub const LINES: usize = 10;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Activity {
+    /// From when the gateway is sent a commit until it knows that it succeeded.
+    pub latency: Histogram,
+    /// Of the hosts led here, hottest first.
+    pub hot: Vec<Hot>,
+    /// Of the gateway's workers, oldest first.
+    pub oldest: Vec<Running>,
+    /// The most crowded first.
+    pub parked: Vec<Parking>,
+}
+
+/// Durations since the node started.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Histogram {
+    /// How many were up to each [bound](Self::bound_us) and over the one before.
+    pub counts: Vec<u64>,
+    pub sum_us: u64,
+}
+
+impl Histogram {
+    /// The bounds run from 64 microseconds to 16 seconds, two to each doubling. One more bucket
+    /// takes the rest.
+    pub const BOUNDS: usize = 37;
+
+    pub const fn bound_us(bucket: usize) -> u64 {
+        (64 + 32 * (bucket as u64 % 2)) << (bucket / 2)
+    }
+
+    pub fn record(&mut self, us: u64) {
+        let doublings = (us.saturating_sub(1) / 64).max(1).ilog2() as usize;
+        let bucket = (2 * doublings..Self::BOUNDS).find(|&bucket| us <= Self::bound_us(bucket));
+        self.counts.resize(Self::BOUNDS + 1, 0);
+        self.counts[bucket.unwrap_or(Self::BOUNDS)] += 1;
+        self.sum_us += us;
+    }
+}
+
+/// How often commits have lately tried to change a key, and how often they came with an outdated
+/// read of it. A bag or queue goes by its head.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hot {
+    pub key: Key,
+    pub writes_per_s: f32,
+    pub conflicts_per_s: f32,
+}
+
+impl Hot {
+    /// What they are ranked by.
+    pub fn heat(&self) -> f32 {
+        self.writes_per_s + self.conflicts_per_s
+    }
+}
+
+/// A transaction that is committing, or has taken turns or loans.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Running {
+    pub worker: Worker,
+    /// Since its first turn or loan, or else since its commit was sent.
+    pub age_us: u64,
+    pub attempt: u32,
+    pub stage: Stage,
+    pub hosts: Vec<HostId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stage {
+    Body,
+    /// It is waiting for an answer, perhaps in line.
+    Reading,
+    Committing,
+}
+
+/// The transactions that are parked on one key.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Parking {
+    pub key: Key,
+    /// An estimate, if the node has thousands of parks.
+    pub count: u64,
+    /// Whose has been parked the longest, and for how long on its present connection.
+    pub first: Worker,
+    pub longest_us: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Worker {
+    pub session: SessionId,
+    /// Known once it has held a reference.
+    pub process: Option<Arc<Process>>,
+}
+
+#[test]
+fn a_duration_is_counted_under_the_least_bound_that_covers_it() {
+    let edges = (0..Histogram::BOUNDS).map(Histogram::bound_us).flat_map(|us| [us - 1, us, us + 1]);
+    for us in edges.chain([0, u64::MAX]) {
+        let mut histogram = Histogram::default();
+        histogram.record(us);
+        let below = (0..Histogram::BOUNDS).filter(|&it| Histogram::bound_us(it) < us).count();
+        assert_eq!(histogram.counts[below], 1, "{us}");
+    }
+}
