@@ -47,7 +47,9 @@ impl Names {
         let (id, name) = (handle.id(), name.escape_debug().to_string());
         match id.kind() {
             Kind::Var | Kind::Counter => self.cells.insert(id.key(), name),
-            Kind::VarArray | Kind::CounterArray | Kind::Map => self.arrays.insert(id.variable(), name),
+            Kind::VarArray | Kind::CounterArray | Kind::Map => {
+                self.arrays.insert(id.variable(), name)
+            }
             _ => self.cells.insert(id.variable().head(), name),
         };
     }

@@ -5,8 +5,8 @@
 //! together thus shares one log entry, one flush and one packet.
 
 mod copy;
-mod membership;
 mod heat;
+mod membership;
 mod post;
 mod steward;
 
