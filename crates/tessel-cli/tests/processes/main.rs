@@ -8,6 +8,7 @@ mod inside;
 mod ledger;
 mod membership;
 mod outcomes;
+mod parking;
 mod raw;
 mod reclaiming;
 mod recovery;

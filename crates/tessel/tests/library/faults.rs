@@ -88,6 +88,25 @@ async fn a_parked_worker_outlives_its_node_and_is_woken_only_by_the_change() {
 }
 
 #[tokio::test]
+async fn a_worker_parked_through_a_remote_node_that_falls_silent_is_woken_through_another() {
+    let cluster = Cluster::start();
+    cluster.settle().await;
+    let cable = Cable::to(cluster.address(0)).await;
+    let (waiter, waker) = (Tessel::connect(&cable.address).await.unwrap(), cluster.worker(1).await);
+    let flag = waker.var(false).await.unwrap();
+    let wait = waiter.atomically(async |tx| {
+        tx.check(flag.read(tx).await?)?;
+        Ok(tx.reason())
+    });
+    let disturb = async {
+        parked(&waiter, 1).await;
+        cable.allow(Flow::Nothing);
+        set(&waker, &flag, true).await;
+    };
+    assert_eq!(in_time(async { join!(wait, disturb) }).await.0.unwrap(), Reason::Woken);
+}
+
+#[tokio::test]
 async fn a_worker_that_had_to_move_goes_back_to_its_node() {
     let mut cluster = Cluster::start();
     cluster.settle().await;
