@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use tessel::{Error, HostId, TArray, TBag, TCounter, TQueue, TVar, Tessel};
+use tessel::{Error, HostId, TArray, TBag, TCounter, TMap, TQueue, TVar, Tessel};
 use tessel_launch::{Cluster, Plan};
 
 use crate::ledger::Ledger;
@@ -55,11 +55,14 @@ async fn every_kind_and_every_reference_comes_back_in_a_smaller_cluster_of_its_o
     let (queue, bag) =
         (old.bounded_queue::<TVar<i64>>(3).await.unwrap(), old.bag::<TCounter>().await.unwrap());
     let counter = old.counter(41).await.unwrap();
+    let map = old.tmap::<TVar<i64>, u8>().await.unwrap();
     let fill = old.atomically(async |tx| {
         (0..200_000).step_by(100).try_for_each(|at| array.at(at + 1)?.write(tx, &far))?;
         queue.push(tx, &far).await?;
         queue.push(tx, &near).await?;
         bag.put(tx, &counter)?;
+        map.insert(tx, &near, 9).await?;
+        tx.register("map", &map).await?;
         tx.register("array", &array).await?;
         tx.register("queue", &queue).await?;
         tx.register("bag", &bag).await
@@ -90,7 +93,10 @@ async fn every_kind_and_every_reference_comes_back_in_a_smaller_cluster_of_its_o
         Ok((tx.read_many(&vars).await?, bag.take(tx).await?.get(tx).await?))
     });
     assert_eq!(in_time(found).await.unwrap(), (vec![8, 8, 7, 7], 41));
-    assert_eq!(new.names("").await.unwrap().len(), 3);
+    let map: TMap<TVar<i64>, u8> = new.lookup("map").await.unwrap();
+    let by_handle = new.atomically(async |tx| map.get(tx, array.at(0)?.read(tx).await?).await);
+    assert_eq!(by_handle.await.unwrap(), Some(9));
+    assert_eq!(new.names("").await.unwrap().len(), 4);
 
     let foreign = new.atomically(async |tx| near.read(tx).await).await;
     assert!(matches!(foreign, Err(Error::WrongCluster { .. })), "{foreign:?}");

@@ -10,11 +10,11 @@ use std::marker::PhantomData;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tessel_wire::{Key, Shape, Value};
+use tessel_wire::{ClusterId, HostId, Key, Shape, Value};
 use twox_hash::XxHash64;
 
 use crate::handle::typed_handle;
-use crate::{AnyHandle, Attempt, Dynamic, Kind, Result, Tessel, Tx};
+use crate::{AnyHandle, Attempt, Dynamic, Kind, Result, Tessel, Tx, readdress};
 
 /// The index of the count of the keys that have been added or removed, which is the head.
 const TURNOVER: u64 = 0;
@@ -104,13 +104,19 @@ impl<K: Serialize, V: DeserializeOwned> TMap<K, V> {
 
     async fn slot(&self, tx: &Tx, key: &K) -> Attempt<Slot<V>> {
         let (id, encoded) = (tx.admit(self)?, tx.encode(key)?);
-        let cell = id.var.at(XxHash64::oneshot(0, encoded.bytes()).max(Shape::TABLE_COUNTERS));
+        let cell = id.var.at(index_of(encoded.clone()));
         let key: Dynamic = tx.decode(&encoded, id)?;
         let mut others: Vec<(Dynamic, V)> = self.entries_in(tx, &tx.core.read(cell).await?)?;
         let at =
             others.iter().position(|(other, _)| tx.encode(other).is_ok_and(|it| it == encoded));
         Ok(Slot { cell, key, value: at.map(|at| others.remove(at).1), others })
     }
+}
+
+/// Restoring a backup changes the cluster and host of a handle, so the hash leaves them out.
+fn index_of(key: Value) -> u64 {
+    let key = readdress(key, ClusterId(0), |_| HostId(0));
+    XxHash64::oneshot(0, key.bytes()).max(Shape::TABLE_COUNTERS)
 }
 
 impl<K, V: DeserializeOwned> TMap<K, V> {
