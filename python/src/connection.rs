@@ -44,11 +44,18 @@ struct Open {
 #[pymethods]
 impl Connection {
     #[staticmethod]
+    fn use_identity(folder: PathBuf) -> PyResult<()> {
+        tessel::use_identity(&folder)
+            .map_err(|error| pyo3::exceptions::PyOSError::new_err(error.to_string()))
+    }
+
+    #[staticmethod]
     fn connect(py: Python, addresses: Vec<String>) -> PyResult<Self> {
         py.detach(|| Tessel::connect(addresses)).map(Self::new).map_err(exception)
     }
 
     #[staticmethod]
+    #[allow(clippy::too_many_arguments)]
     fn open(
         py: Python,
         folder: PathBuf,
@@ -57,8 +64,9 @@ impl Connection {
         join: Vec<String>,
         permanent: Option<bool>,
         machine: Option<String>,
+        insecure: bool,
     ) -> PyResult<Self> {
-        let options = NodeOptions::new(folder).join(join);
+        let options = NodeOptions::new(folder).join(join).insecure(insecure);
         let options = listen.into_iter().fold(options, NodeOptions::listen);
         let options = advertise.into_iter().fold(options, NodeOptions::advertise);
         let options = permanent.into_iter().fold(options, NodeOptions::permanent);

@@ -21,7 +21,7 @@ hand them to `tx.after_commit`. `tessel.aio` is the same for asyncio.
 
 from __future__ import annotations
 
-from ._blocking import Tessel, Tx, connect, open
+from ._blocking import Tessel, Tx, connect, open, use_identity
 from ._client import transactional
 from ._errors import (
     BadValue,

@@ -15,6 +15,14 @@ from ._typing import Any, TypeVar, overload
 T = TypeVar("T")
 
 
+def use_identity(folder: Folder) -> None:
+    """Has this process use TLS, with a folder from `tessel certs`, in place of $TESSEL_TLS.
+
+    Call it before the first connection. It raises `OSError` if the folder will not do.
+    """
+    _native.Connection.use_identity(folder)
+
+
 def connect(address: Addresses | None = None) -> Tessel:
     """Connects as a worker, to one address or the first of several that answers.
 
@@ -32,14 +40,18 @@ def open(
     join: Addresses = (),
     permanent: bool | None = None,
     machine: str | None = None,
+    insecure: bool = False,
 ) -> Tessel:
     """Makes this program a node, which keeps its variables in `folder`.
 
     A new folder becomes a cluster of one, or else `join`s that of the given nodes. Other processes
     can connect if it is told a `host:port` to `listen` on; they dial `advertise` if that differs.
     A `permanent` node may be given mirrors of other hosts, apart from those on the same `machine`.
+    It listens beyond loopback only with TLS (see `use_identity`), or if it is `insecure`.
     """
-    node = _native.Connection.open(folder, listen, advertise, routes(join), permanent, machine)
+    node = _native.Connection.open(
+        folder, listen, advertise, routes(join), permanent, machine, insecure
+    )
     return Tessel([node.address] if node.address else [], node)
 
 

@@ -8,6 +8,8 @@ class Connection:
     home: int
     address: str | None
     @staticmethod
+    def use_identity(folder: str | PathLike[str]) -> None: ...
+    @staticmethod
     def connect(addresses: list[str]) -> Connection: ...
     @staticmethod
     def open(
@@ -17,6 +19,7 @@ class Connection:
         join: list[str],
         permanent: bool | None,
         machine: str | None,
+        insecure: bool,
     ) -> Connection: ...
     def serve_in_background(self) -> None: ...
     def close(self) -> None: ...

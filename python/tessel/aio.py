@@ -53,11 +53,11 @@ async def open(
     join: Addresses = (),
     permanent: bool | None = None,
     machine: str | None = None,
+    insecure: bool = False,
 ) -> Tessel:
     """See `tessel.open`."""
-    node = await asyncio.to_thread(
-        _native.Connection.open, folder, listen, advertise, routes(join), permanent, machine
-    )
+    options = (folder, listen, advertise, routes(join), permanent, machine, insecure)
+    node = await asyncio.to_thread(_native.Connection.open, *options)
     return Tessel([node.address] if node.address else [], node)
 
 

@@ -78,7 +78,7 @@ fn is_atomic(worker: &Worker, world: &World) -> bool {
     worker.script.hosts().all(|host| {
         let state = &world.latest(host).log.state;
         let tally = &state.cell(script::tally(host, worker.tx)).expect("it is never freed").content;
-        match state.outcome(script::id(worker.tx)) {
+        match state.outcome(script::id(worker.tx, worker.script)) {
             Some(Outcome::Prepared(..)) => *tally == Content::Count(0),
             Some(Outcome::Committed(at)) if !is_its_stamp(Some(*at), worker, world) => false,
             _ => {

@@ -44,16 +44,20 @@ impl Script {
     }
 }
 
-pub fn id(tx: usize) -> TxId {
-    TxId { born: FIRST.next(), session: SessionId(tx as u64) }
+pub fn secret(tx: usize) -> Secret {
+    Secret(tx as u64)
+}
+
+pub fn id(tx: usize, script: Script) -> TxId {
+    TxId::new(FIRST.next(), secret(tx).session(), script.hosts())
 }
 
 pub fn number(id: TxId) -> usize {
-    id.session.0 as usize
+    (0..TRANSACTIONS).find(|&tx| secret(tx).session() == id.session).expect("it is of a script")
 }
 
 pub fn ticket(tx: usize) -> Ticket {
-    Ticket { drawn: FIRST, session: id(tx).session }
+    Ticket { drawn: FIRST, session: secret(tx).session() }
 }
 
 pub fn tally(host: HostId, tx: usize) -> Key {

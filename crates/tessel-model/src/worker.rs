@@ -52,14 +52,19 @@ impl Machine for Worker {
             Input::Move => self.moves += usize::from(self.told != Some(None)),
             Input::Told(outcome) => assert_eq!(self.told.replace(outcome), None, "answered twice"),
         }
-        let (id, hosts) = (script::id(self.tx), self.script.hosts());
+        let (id, hosts) = (script::id(self.tx, self.script), self.script.hosts());
         let request = match self.told {
             None if input == Input::Commit => {
                 let shares = hosts.map(|host| (host, self.script.share(self.tx, host))).collect();
                 Request::Commit { id, ticket: script::ticket(self.tx), shares }
             }
             None => Request::Resolve { id, hosts: hosts.collect() },
-            Some(Some(stamp)) => Request::Release(Receipt { id, hosts: hosts.collect(), stamp }),
+            Some(Some(stamp)) => Request::Release(Receipt {
+                id,
+                hosts: hosts.collect(),
+                stamp,
+                secret: script::secret(self.tx),
+            }),
             Some(None) => return Vec::new(),
         };
         vec![Known::new(Message::FromWorker(self.gateway(), self.conn(), request))]

@@ -68,7 +68,7 @@ impl Story {
             shown: None,
             writes_only: None,
         };
-        self.0.commits.entry(TxId { born: Stamp(stamp), session: SessionId(0) }).or_insert(commit)
+        self.0.commits.entry(TxId::new(Stamp(stamp), SessionId(0), [])).or_insert(commit)
     }
 
     /// A call that parks on `X` at 10 ms, and is woken.
@@ -111,7 +111,7 @@ fn after_a_draft(story: &mut Story, saw: &[Op], writes_only: Option<Key>) {
     let lost = story.commit(2, 6, &[read(X, ""), write(X, "a")]);
     (lost.verdicts[0].1, lost.writes_only) = (None, writes_only);
     story.0.calls[1].end = Some((Time(3000), End::Abandoned));
-    let draft = TxId { born: Stamp(6), session: SessionId(0) };
+    let draft = TxId::new(Stamp(6), SessionId(0), []);
     story.call(2, saw, End::Abandoned).attempts[0].draft = Some(draft);
 }
 

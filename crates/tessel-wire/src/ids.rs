@@ -121,6 +121,9 @@ pub struct TxId {
     /// Later than every stamp the session has seen or used.
     pub born: Stamp,
     pub session: SessionId,
+    /// A digest of the rest, and of the participants.
+    #[serde(with = "postcard::fixint::le")]
+    pub seal: u64,
 }
 
 /// A transaction's place in every line, kept until it commits or parks. The smaller is the older.

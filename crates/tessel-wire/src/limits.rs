@@ -10,6 +10,18 @@ pub const FRAME_BYTES: usize = 32 << 20;
 pub const ARRAY_LEN: u64 = 1 << 28;
 /// The requests that one connection may have unanswered, parks aside.
 pub const OPEN_REQUESTS: usize = 8192;
+/// The keys that one request reads, relies on, writes or parks on.
+pub const KEYS: usize = 1 << 18;
+/// The hosts of one request.
+pub const HOSTS: usize = 1024;
+/// What a node holds for one connection's open requests, counting only those that are not small.
+pub const CONNECTION_BYTES: usize = 256 << 20;
+/// The turns that one connection's calls have taken.
+pub const TURNS: usize = 1 << 20;
+/// The variables that one connection holds references to.
+pub const HOLDS: usize = 1 << 23;
+/// The keys or commits in one message between nodes, which keeps it well within a frame.
+pub const BATCH: usize = 1 << 16;
 /// The workers that one node takes.
 pub const CONNECTIONS: usize = 1 << 16;
 /// The transactions that one connection may have parked.

@@ -110,6 +110,16 @@ pub struct Seen {
     pub durable: bool,
 }
 
+impl Seen {
+    /// About what it takes in memory, which is more than on the wire.
+    pub fn weight(&self) -> usize {
+        match &self.found {
+            Found::Value(value) | Found::Item { value, .. } => size_of::<Self>() + value.weight(),
+            _ => size_of::<Self>(),
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Found {
     Value(Value),

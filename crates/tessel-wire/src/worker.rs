@@ -100,6 +100,8 @@ pub struct Receipt {
     pub id: TxId,
     pub hosts: Vec<HostId>,
     pub stamp: Stamp,
+    /// That of the session that made it.
+    pub secret: Secret,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -116,7 +118,8 @@ pub enum Response {
     Welcome(Box<Welcome>),
     /// In the order of the queries.
     Answers(Vec<Answer>),
-    /// The query left its line because this worker seemed paused. Send it again.
+    /// The query left its line because this worker seemed paused, or the gateway has yet to catch up
+    /// with what the worker knows. Send it again, as on a new connection.
     Again,
     Committed(Stamp),
     Refused(Refusal),

@@ -4,11 +4,11 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::net::TcpStream;
 
 use tessel_tls::{Identity, Stream};
-use tessel_wire::RequestId;
 use tessel_wire::frame::{self, FrameError};
 use tessel_wire::handshake::{self, Greeting, Hello};
 use tessel_wire::limits::FRAME_BYTES;
 use tessel_wire::worker::{FromWorker, Request, Response, ToWorker};
+use tessel_wire::{RequestId, Stamp};
 
 use crate::rig::PATIENCE;
 
@@ -16,6 +16,8 @@ pub struct Raw {
     stream: Stream,
     input: Vec<u8>,
     sent: u64,
+    /// The gateway's, as of its last message.
+    pub clock: Stamp,
 }
 
 impl Raw {
@@ -23,7 +25,12 @@ impl Raw {
     pub fn hail(address: &str, identity: Option<&Identity>, hello: Hello) -> io::Result<Self> {
         let socket = TcpStream::connect(address)?;
         socket.set_read_timeout(Some(PATIENCE))?;
-        let mut raw = Self { stream: Stream::new(socket, identity), input: Vec::new(), sent: 0 };
+        let mut raw = Self {
+            stream: Stream::new(socket, identity),
+            input: Vec::new(),
+            sent: 0,
+            clock: Stamp::NEVER,
+        };
         let mut bytes = Vec::new();
         handshake::put(&hello, &mut bytes);
         raw.stream.write_all(&bytes)?;
@@ -41,14 +48,20 @@ impl Raw {
 
     pub fn send(&mut self, request: Request) -> RequestId {
         self.sent += 1;
-        let (id, mut bytes) = (RequestId(self.sent), Vec::new());
+        self.send_as(RequestId(self.sent), request)
+    }
+
+    pub fn send_as(&mut self, id: RequestId, request: Request) -> RequestId {
+        let mut bytes = Vec::new();
         frame::put(&FromWorker { id, request }, &mut bytes);
         self.stream.write_all(&bytes).unwrap();
         id
     }
 
     pub fn next(&mut self) -> ToWorker {
-        self.receive(frame::take).unwrap()
+        let message: ToWorker = self.receive(frame::take).unwrap();
+        self.clock = message.clock;
+        message
     }
 
     /// Passes over the responses to earlier requests.

@@ -133,7 +133,7 @@ fn a_certificate_can_do_no_more_than_its_role() {
     raw.is_refused(order.clone(), "role of operator");
     let vandalism = Write::Set(ClusterMap::KEY, Value::from(&b"no map"[..]));
     let shares = vec![(HostId::DIRECTORY, Share { writes: vec![vandalism], ..Share::default() })];
-    let id = TxId { born: Stamp(1), session: SessionId(1) };
+    let id = TxId::new(Stamp(1), SessionId(1), [HostId::DIRECTORY]);
     raw.is_refused(Request::Commit { id, ticket: Ticket::default(), shares }, "role of operator");
     let obeyed = Raw::worker(cluster.address(), Some(&operator)).ask(order);
     assert!(matches!(obeyed, Response::Status(_)), "{obeyed:?}");

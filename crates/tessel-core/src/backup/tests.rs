@@ -59,7 +59,7 @@ fn counter(host: HostId, number: usize) -> Key {
 }
 
 fn id(number: usize) -> TxId {
-    TxId { born: Stamp(2), session: SessionId(number as u64) }
+    TxId::new(Stamp(2), SessionId(number as u64), [])
 }
 
 impl World {

@@ -1,55 +1,213 @@
 //! What a gateway makes sure of before it acts on a worker's request.
+//!
+//! Nothing in a request is taken on trust: not its size, its hosts, its stamps or its ids. A request
+//! that is turned away leaves nothing behind.
 
-use tessel_wire::worker::{FromWorker, Park, Request};
-use tessel_wire::{HostId, Query, Stamp, limits};
+use tessel_wire::worker::{FromWorker, Park, Request, Response};
+use tessel_wire::*;
 
-use super::Conn;
+use super::{Conn, Gateway};
+use crate::Time;
+use crate::node::ConnId;
 
-type Verdict = Result<(), &'static str>;
+/// About what a gateway and a host keep for one key, or one host, of an open request.
+const PART_BYTES: usize = 128;
+/// Hosts are numbered in order, so only this many can have joined without a node knowing.
+const UNHEARD_HOSTS: u32 = 256;
+/// A request this light is bounded well enough by the limits on how many may be open.
+pub const LIGHT_BYTES: usize = 2048;
 
-/// Says what is wrong with a request, if anything.
-pub fn request(conn: &Conn, message: &FromWorker) -> Verdict {
-    let has_room = conn.open.len() - conn.parked < limits::OPEN_REQUESTS;
-    let has_room = match &message.request {
-        Request::Query { ticket, queries, .. } => {
-            stamp(ticket.drawn)?;
-            queries.iter().try_for_each(|(_, query)| stamp(query.at()))?;
-            require(!queries.is_empty(), "a query must name a host").map(|()| has_room)?
+type Verdict = Result<(), String>;
+
+/// How much a request asks for.
+#[derive(Default)]
+struct Demand {
+    keys: usize,
+    hosts: usize,
+    /// Beyond what those take.
+    bytes: usize,
+    last_host: HostId,
+    last_stamp: Stamp,
+}
+
+impl Demand {
+    /// Also checks what can be told from the request alone.
+    fn of(request: &Request) -> Result<Self, String> {
+        let mut demand = Self::default();
+        match request {
+            Request::Query { ticket, queries, .. } => {
+                require(!queries.is_empty(), "a query must name a host")?;
+                demand.add_queries(*ticket, queries)?;
+            }
+            Request::Commit { id, shares, .. } => {
+                demand.add_commit(*id, shares.iter().map(|(host, _)| *host))?;
+                shares.iter().for_each(|(_, share)| demand.add_share(share));
+            }
+            Request::Resolve { id, hosts } => demand.add_commit(*id, hosts.iter().copied())?,
+            Request::Park(park) => demand.add_park(park)?,
+            Request::Release(receipt) => {
+                let is_own = receipt.secret.session() == receipt.id.session;
+                require(is_own, "only the session that made a commit may release it")?;
+                demand.add_commit(receipt.id, receipt.hosts.iter().copied())?;
+                demand.last_stamp = demand.last_stamp.max(receipt.stamp);
+            }
+            Request::Attach(holder) => check_holder(holder)?,
+            Request::Return(_, key) => demand.last_host = key.host(),
+            _ => {}
         }
-        Request::Commit { id, shares, .. } => {
-            stamp(id.born).and(hosts(shares.iter().map(|(host, _)| *host))).map(|()| has_room)?
+        at_most(demand.keys, limits::KEYS, "keys in one request")?;
+        require(demand.last_stamp < Stamp::LIMIT, "a stamp is out of range")?;
+        Ok(demand)
+    }
+
+    fn add_hosts(&mut self, hosts: impl ExactSizeIterator<Item = HostId> + Clone) -> Verdict {
+        self.hosts = hosts.len();
+        at_most(self.hosts, limits::HOSTS, "hosts in one request")?;
+        self.last_host = hosts.clone().fold(self.last_host, HostId::max);
+        if hosts.clone().is_sorted_by(|a, b| a < b) {
+            return Ok(());
         }
-        Request::Resolve { id, hosts: all } => {
-            stamp(id.born).and(hosts(all.iter().copied())).map(|()| has_room)?
+        let mut hosts: Vec<_> = hosts.collect();
+        hosts.sort();
+        require(hosts.is_sorted_by(|a, b| a < b), "a request must name each of its hosts once")
+    }
+
+    fn add_commit(
+        &mut self,
+        id: TxId,
+        hosts: impl ExactSizeIterator<Item = HostId> + Clone,
+    ) -> Verdict {
+        self.last_stamp = id.born;
+        self.add_hosts(hosts.clone())?;
+        // Each participant is sent the list of all.
+        self.bytes += self.hosts * self.hosts * size_of::<HostId>();
+        require(self.hosts > 0 && id.is_sealed_to(hosts), "those are not that commit's hosts")
+    }
+
+    fn add_share(&mut self, share: &Share) {
+        self.keys += share.facts.len() + share.creates.len() + share.writes.len();
+        for (_, shape) in &share.creates {
+            if let Shape::One(content) | Shape::Array { fill: content, .. } = shape {
+                self.bytes += content.weight();
+            }
         }
-        Request::Park(Park { reads, next, forecast, .. }) => {
-            stamp(next.drawn)?;
-            let only_reads =
-                |(_, query): &(_, Query)| matches!(query, Query::Read { at: Stamp::NEVER, .. });
-            require(forecast.iter().all(only_reads), "a forecast must be of first reads")?;
-            require(!reads.is_empty(), "a park must name a variable")?;
-            conn.parked < limits::PARKS
+        for write in &share.writes {
+            if let Write::Set(_, value) | Write::Put(_, value) = write {
+                self.bytes += value.weight();
+            }
         }
-        Request::Release(receipt) => {
-            return stamp(receipt.stamp).and(hosts(receipt.hosts.iter().copied()));
+    }
+
+    fn add_queries(&mut self, ticket: Ticket, queries: &[(HostId, Query)]) -> Verdict {
+        self.last_stamp = queries.iter().map(|(_, it)| it.at()).fold(ticket.drawn, Stamp::max);
+        for (_, query) in queries {
+            match query {
+                Query::Read { asks, .. } => asks.iter().for_each(|ask| self.add_ask(ask)),
+                Query::Extend { facts, .. } | Query::Confirm { facts, .. } => {
+                    self.keys += facts.len();
+                }
+                Query::Enrol(holder) => check_holder(holder)?,
+                Query::Export(..) => {}
+            }
+        }
+        self.add_hosts(queries.iter().map(|(host, _)| *host))
+    }
+
+    fn add_ask(&mut self, ask: &Ask) {
+        self.keys += 1;
+        if let Want::Item { taken } = &ask.want {
+            self.bytes += size_of_val(&taken[..]);
+        }
+    }
+
+    fn add_park(&mut self, Park { reads, next, forecast, .. }: &Park) -> Verdict {
+        let only_reads =
+            |(_, query): &(_, Query)| matches!(query, Query::Read { at: Stamp::NEVER, .. });
+        require(forecast.iter().all(only_reads), "a forecast must be of first reads")?;
+        require(!reads.is_empty(), "a park must name a variable")?;
+        self.keys += reads.len();
+        self.last_host = reads.iter().map(|read| read.key.host()).max().unwrap_or_default();
+        self.add_queries(*next, forecast)
+    }
+
+    fn weight(&self) -> usize {
+        (self.keys + self.hosts) * PART_BYTES + self.bytes
+    }
+}
+
+impl Gateway {
+    /// What a request will weigh while it is open, or the response that turns it away.
+    pub(super) fn check(
+        &mut self,
+        conn: ConnId,
+        message: &FromWorker,
+        now: Time,
+    ) -> Result<usize, Response> {
+        let demand = Demand::of(&message.request).map_err(Response::Invalid)?;
+        let newest = self.map().hosts.keys().next_back().map_or(0, |host| host.0);
+        if demand.last_host.0.saturating_sub(newest) > UNHEARD_HOSTS {
+            return Err(Response::Invalid(format!("there is no host {}", demand.last_host)));
+        }
+        if let Some(state) = self.conns.get(&conn) {
+            has_room(state, message, demand.weight()).map_err(Response::Invalid)?;
+        }
+        self.check_holds(conn, &message.request).map_err(Response::Invalid)?;
+
+        // A watch is asked for until it is set, so one on a host that never comes would never end.
+        if matches!(message.request, Request::Park(_)) && demand.last_host.0 > newest {
+            self.links.is_sound(demand.last_host, now);
+            return Err(Response::Again);
+        }
+        if !self.follow_worker(demand.last_stamp, now) {
+            return Err(Response::Again);
+        }
+        Ok(demand.weight())
+    }
+
+    /// A hold that went unrecorded could lose a variable, so a worker that has too many is refused
+    /// its calls, and takes no more. Only one that ignores that has its holds refused.
+    fn check_holds(&self, conn: ConnId, request: &Request) -> Verdict {
+        let what = "references held by one connection";
+        match request {
+            Request::Holds { taken, .. } if !taken.is_empty() => {
+                at_most(self.holds.count(conn) + taken.len(), 2 * limits::HOLDS, what)
+            }
+            Request::Commit { .. } | Request::Query { .. } if self.holds.is_crowded() => {
+                at_most(self.holds.count(conn), limits::HOLDS, what)
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+fn has_room(conn: &Conn, message: &FromWorker, weight: usize) -> Verdict {
+    match message.request {
+        Request::Park(_) => at_most(conn.parked + 1, limits::PARKS, "parks on one connection")?,
+        Request::Query { .. } | Request::Commit { .. } | Request::Resolve { .. } => {
+            let open = conn.open.len() - conn.parked + 1;
+            at_most(open, limits::OPEN_REQUESTS, "requests open on one connection")?;
         }
         _ => return Ok(()),
-    };
-    require(has_room, "this connection has too many requests open")?;
+    }
+    if weight > LIGHT_BYTES {
+        let what = "bytes of requests open on one connection";
+        at_most(conn.weight + weight, limits::CONNECTION_BYTES, what)?;
+    }
     require(!conn.open.contains_key(&message.id), "this request's id is in use")
 }
 
-fn stamp(stamp: Stamp) -> Verdict {
-    require(stamp < Stamp::LIMIT, "a stamp is out of range")
+fn check_holder(holder: &reclaim::Holder) -> Verdict {
+    at_most(holder.process.machine.len(), u8::MAX.into(), "bytes in a machine's name")
 }
 
-fn hosts(hosts: impl Iterator<Item = HostId>) -> Verdict {
-    let mut hosts: Vec<_> = hosts.collect();
-    hosts.sort();
-    let distinct = hosts.array_windows().all(|[a, b]| a != b);
-    require(distinct && !hosts.is_empty(), "a transaction must name each of its hosts once")
+fn at_most(count: usize, limit: usize, what: &str) -> Verdict {
+    if count <= limit {
+        Ok(())
+    } else {
+        Err(format!("{count} {what} is over the limit of {limit}"))
+    }
 }
 
-fn require(condition: bool, complaint: &'static str) -> Verdict {
-    if condition { Ok(()) } else { Err(complaint) }
+fn require(condition: bool, complaint: &str) -> Verdict {
+    if condition { Ok(()) } else { Err(complaint.into()) }
 }

@@ -4,7 +4,7 @@ use tessel_wire::reclaim::{TraceId, Why};
 use tessel_wire::worker::{FromWorker, Request, Response};
 use tessel_wire::{RequestId, SessionId, VarId};
 
-use super::{Conn, Gateway, check};
+use super::Gateway;
 use crate::Time;
 use crate::reclaim::Statement;
 
@@ -31,9 +31,7 @@ impl Gateway {
 
     /// Only a release is still good, whoever it comes from.
     pub(super) fn handle_forgotten(&mut self, message: FromWorker, now: Time) {
-        if check::request(&Conn::default(), &message).is_ok()
-            && let Request::Release(receipt) = message.request
-        {
+        if let Request::Release(receipt) = message.request {
             self.release(receipt, now);
         }
     }

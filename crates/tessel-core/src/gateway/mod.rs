@@ -11,6 +11,7 @@ mod activity;
 mod chains;
 mod check;
 mod holds;
+mod leash;
 mod links;
 mod parks;
 mod pool;
@@ -33,6 +34,7 @@ use tessel_wire::worker::{FromWorker, Reason, Request, Response, ToWorker, Welco
 use tessel_wire::*;
 
 use self::chains::Chains;
+use self::leash::Leash;
 pub use self::links::Outgoing;
 use self::links::{Event, Links, Purpose};
 use self::parks::Parks;
@@ -63,15 +65,27 @@ struct Conn {
     /// Its requests that await a response.
     open: FxHashMap<RequestId, Open>,
     parked: usize,
+    /// What those that are not light weigh, each and together.
+    heavy: FxHashMap<RequestId, usize>,
+    weight: usize,
     /// The last roll call that it answered, or that came before it.
     answered: TraceId,
+}
+
+impl Conn {
+    fn charge(&mut self, message: &FromWorker, weight: usize) {
+        if weight > check::LIGHT_BYTES && !matches!(message.request, Request::Release(_)) {
+            self.heavy.insert(message.id, weight);
+            self.weight += weight;
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
 enum Open {
     Query(Ticket),
-    Commit(Ticket),
-    Resolve,
+    Commit(Ticket, TxId),
+    Resolve(TxId),
     Park(parks::ParkId),
     /// A park that is over, but for fetching what its rerun will ask.
     Waking(Ticket, Reason),
@@ -82,6 +96,7 @@ enum Open {
 pub struct Gateway {
     node: NodeId,
     clock: Clock,
+    leash: Leash,
     conns: FxHashMap<ConnId, Conn>,
     links: Links,
     queries: Queries,
@@ -104,6 +119,7 @@ impl Gateway {
         Self {
             node,
             clock: Clock::default(),
+            leash: Leash::default(),
             conns: FxHashMap::default(),
             links: Links::new(map, seed),
             queries: Queries::default(),
@@ -176,12 +192,14 @@ impl Gateway {
     /// Takes in a worker's request. Those about the node itself are the node's to answer.
     pub fn handle_worker(&mut self, conn: ConnId, message: FromWorker, now: Time) {
         let caller = Caller { conn, id: message.id };
+        let verdict = self.check(conn, &message, now);
         let Some(state) = self.conns.get_mut(&conn) else {
-            return self.handle_forgotten(message, now);
+            return verdict.map_or((), |_| self.handle_forgotten(message, now));
         };
         state.heard = now;
-        if let Err(complaint) = check::request(state, &message) {
-            return self.respond(conn, message.id, Response::Invalid(complaint.into()), now);
+        match verdict {
+            Ok(weight) => state.charge(&message, weight),
+            Err(response) => return self.respond(conn, message.id, response, now),
         }
         match message.request {
             Request::Query { ticket, attempt, queries } => {
@@ -192,13 +210,13 @@ impl Gateway {
                 self.chain_or_scatter(caller, (ticket, attempt), queries, now);
             }
             Request::Commit { id, ticket, shares } => {
-                self.open(caller, Open::Commit(ticket));
+                self.open(caller, Open::Commit(ticket, id));
                 self.turns.note_request(ticket, &shares);
                 self.waves.note_commit(ticket, &shares);
                 self.commit(caller, id, ticket, shares, now);
             }
             Request::Resolve { id, hosts } => {
-                self.open(caller, Open::Resolve);
+                self.open(caller, Open::Resolve(id));
                 self.resolve(Some(caller), id, hosts, now);
             }
             Request::Park(park) => self.park(caller, park, now),
@@ -295,7 +313,7 @@ impl Gateway {
     /// Whether every commit that it was given has been answered, decided and released.
     pub fn is_quiet(&self) -> bool {
         let mut open = self.conns.values().flat_map(|conn| conn.open.values());
-        self.rounds.is_empty() && !open.any(|open| matches!(open, Open::Commit(_)))
+        self.rounds.is_empty() && !open.any(|open| matches!(open, Open::Commit(..)))
     }
 
     /// A report for an operator.
@@ -349,14 +367,15 @@ impl Gateway {
     fn close(&mut self, caller: Caller, now: Time) -> Option<Open> {
         let conn = self.conns.get_mut(&caller.conn)?;
         let open = conn.open.remove(&caller.id)?;
+        conn.weight -= conn.heavy.remove(&caller.id).unwrap_or(0);
         match open {
-            Open::Query(ticket) | Open::Commit(ticket) => self.turns.note_response(ticket, now),
+            Open::Query(ticket) | Open::Commit(ticket, _) => self.turns.note_response(ticket, now),
             Open::Park(_) => conn.parked -= 1,
             Open::Waking(ticket, _) => {
                 conn.parked -= 1;
                 self.turns.note_response(ticket, now);
             }
-            Open::Resolve => {}
+            Open::Resolve(_) => {}
         }
         Some(open)
     }
@@ -373,7 +392,8 @@ impl Gateway {
                 self.queries.abandon(caller, &mut self.links)
             }
             Some(Open::Park(park)) => self.cancel_park(park),
-            Some(Open::Commit(_) | Open::Resolve) | None => {}
+            Some(Open::Commit(_, id) | Open::Resolve(id)) => self.leave_round(caller, id, now),
+            None => {}
         }
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use tessel_wire::host::Request;
 use tessel_wire::worker::Response;
-use tessel_wire::{Answer, HostId, Query, RequestId, Ticket};
+use tessel_wire::{Answer, HostId, Query, RequestId, Seen, Ticket, limits};
 
 use super::links::{Links, Purpose};
 use super::pool::{self, Shared};
@@ -155,7 +155,8 @@ impl Gateway {
         }
         let Gather { ticket, confirms, parts } =
             self.queries.gathers.remove(&caller).expect("it is there");
-        let answers: Vec<_> = parts.into_iter().filter_map(|(_, answer)| answer).collect();
+        let mut answers: Vec<_> = parts.into_iter().filter_map(|(_, answer)| answer).collect();
+        fit_in_frame(&mut answers);
         let confirmed = confirms && !answers.contains(&Answer::Conflict);
         self.deliver(caller, Ok(answers), now);
         if confirmed {
@@ -172,5 +173,15 @@ impl Gateway {
             (_, Err(host)) => Response::Unreachable(host),
         };
         self.answer(caller, response, now);
+    }
+}
+
+/// Each host keeps its own answer small, but there may be many. The worker asks again for the rest.
+fn fit_in_frame(answers: &mut [Answer]) {
+    let mut room = limits::FRAME_BYTES / 2;
+    for answer in answers {
+        let Answer::Read { seen, .. } = answer else { continue };
+        let fits = |seen: &&Seen| room.checked_sub(seen.weight()).map(|left| room = left).is_some();
+        seen.truncate(seen.iter().take_while(fits).count());
     }
 }

@@ -30,6 +30,8 @@ const RECHECK_HELD: Duration = Duration::from_millis(10);
 const FORGET_EVERY: Duration = Duration::from_millis(50);
 /// How long a decided round waits for its release. A later one only costs deciding it again.
 const AWAIT_RELEASE: Duration = Duration::from_secs(2);
+/// With this many rounds, a release begins no more. A host then only remembers that commit.
+const CROWDED: usize = 1 << 18;
 
 #[derive(Clone, Debug)]
 struct Round {
@@ -206,7 +208,27 @@ impl Gateway {
         }
     }
 
-    pub(super) fn release(&mut self, Receipt { id, hosts, stamp }: Receipt, now: Time) {
+    /// A round that has sent no prepare, and that no one waits for, has no reason to go on. The hosts
+    /// start another if they need one.
+    pub(super) fn leave_round(&mut self, caller: Caller, id: TxId, now: Time) {
+        let Some(round) = self.rounds.rounds.get_mut(&id) else { return };
+        round.callers.retain(|&other| other != caller);
+        let is_idle = match round.phase {
+            Phase::Held { .. } => true,
+            Phase::Voting { .. } => round.call.is_none(),
+            Phase::Deciding { .. } | Phase::Decided { .. } => false,
+        };
+        if is_idle && round.callers.is_empty() {
+            self.fail(id, None, Response::Again, now);
+        }
+    }
+
+    pub(super) fn release(&mut self, Receipt { id, hosts, stamp, .. }: Receipt, now: Time) {
+        // No one waits for a release, so nothing else would end one that cannot be delivered.
+        let is_known = hosts.iter().all(|host| self.map().hosts.contains_key(host));
+        if (!is_known || self.rounds.len() >= CROWDED) && !self.rounds.rounds.contains_key(&id) {
+            return;
+        }
         if hosts.len() == 1 || !Rule::RememberForHosts.kept() {
             return self.rounds.forget(id, &hosts);
         }
@@ -232,7 +254,9 @@ impl Gateway {
         }
         self.rounds.forgot = now;
         for (host, ids) in std::mem::take(&mut self.rounds.forgettable) {
-            self.links.ask(host, Request::Forget(ids), Purpose::Tidy, now);
+            for few in ids.chunks(limits::BATCH) {
+                self.links.ask(host, Request::Forget(few.into()), Purpose::Tidy, now);
+            }
         }
         while let Some((_, id)) = self.rounds.decided.pop_front_if(|(at, _)| *at <= now) {
             if let Some(Round { phase: Phase::Decided { .. }, .. }) = self.rounds.rounds.get(&id) {

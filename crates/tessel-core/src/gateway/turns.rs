@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 use tessel_wire::activity::Stage;
 use tessel_wire::host::Request;
 use tessel_wire::worker::Response;
-use tessel_wire::{HostId, Query, Ticket, Turn, Want};
+use tessel_wire::{HostId, Query, Ticket, Turn, Want, limits};
 
 use super::activity::Glimpse;
 use super::{Caller, Gateway, Open};
@@ -36,6 +36,8 @@ struct Call {
     attempt: u32,
     /// How long this attempt's body has run.
     ran: Duration,
+    /// How many turns it has asked for.
+    asked: usize,
     open: u32,
     answered: Time,
 }
@@ -61,6 +63,7 @@ impl Turns {
                 let takes = matches!(ask.want, Want::Item { .. } | Want::Guess);
                 if takes || ask.turn != Turn::None || matches!(ask.want, Want::Turn(_)) {
                     let call = self.calls.entry(ticket).or_insert_with(|| Call::new(conn, now));
+                    call.asked += 1;
                     add_once(&mut call.hosts, *host);
                 }
             }
@@ -102,6 +105,20 @@ impl Turns {
         })
     }
 
+    /// The connections that have more than their share.
+    fn greedy(&self) -> Vec<ConnId> {
+        if self.calls.values().map(|call| call.asked).sum::<usize>() <= limits::TURNS {
+            return Vec::new();
+        }
+        let mut asked = BTreeMap::<ConnId, usize>::new();
+        self.calls.values().for_each(|call| *asked.entry(call.conn).or_default() += call.asked);
+        asked
+            .into_iter()
+            .filter(|&(_, count)| count > limits::TURNS)
+            .map(|(conn, _)| conn)
+            .collect()
+    }
+
     pub fn next_timer(&self) -> Time {
         if self.calls.is_empty() { Time::NEVER } else { self.swept + RENEW_EVERY }
     }
@@ -117,6 +134,7 @@ impl Call {
             began: now,
             attempt: 0,
             ran: Duration::ZERO,
+            asked: 0,
             open: 0,
             answered: now,
         }
@@ -171,6 +189,7 @@ impl Gateway {
             .into_iter()
             .for_each(|(host, tickets)| self.links.tell(host, Request::Renew(tickets)));
         hung.into_iter().for_each(|ticket| self.end_turns(ticket, &[], now));
+        silent.extend(self.turns.greedy());
         silent.into_iter().for_each(|conn| self.bounce(conn, now));
     }
 

@@ -14,7 +14,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use tessel_wire::host::{Change, Request};
 use tessel_wire::worker::{Parked, Reason};
-use tessel_wire::{HostId, Key, RequestId, Stamp, Term};
+use tessel_wire::{HostId, Key, RequestId, Stamp, Term, limits};
 
 use super::links::{Links, Purpose};
 use super::parks::ParkId;
@@ -245,18 +245,18 @@ impl Watches {
     /// Sends each host what has come up since the last poll.
     pub fn poll(&mut self, links: &mut Links, now: Time) {
         for (host, Errands { watch, stand_by }) in self.review(now) {
-            if !watch.is_empty() {
-                let id = links.ask(host, Request::Watch(watch.clone()), Purpose::Watch, now);
+            for watch in watch.chunks(limits::BATCH) {
+                let id = links.ask(host, Request::Watch(watch.into()), Purpose::Watch, now);
                 watch.iter().for_each(|key| self.watch(key).set_by = Some(id));
             }
-            if !stand_by.is_empty() {
-                let id = links.ask(host, Request::StandBy(stand_by.clone()), Purpose::Watch, now);
+            for stand_by in stand_by.chunks(limits::BATCH) {
+                let id = links.ask(host, Request::StandBy(stand_by.into()), Purpose::Watch, now);
                 stand_by.iter().for_each(|key| self.watch(key).standby = Some(id));
             }
         }
         for (host, ended) in std::mem::take(&mut self.withdrawn) {
-            if !ended.is_empty() {
-                links.ask(host, Request::Unwatch(ended), Purpose::Tidy, now);
+            for ended in ended.chunks(limits::BATCH) {
+                links.ask(host, Request::Unwatch(ended.into()), Purpose::Tidy, now);
             }
         }
     }

@@ -16,7 +16,7 @@ fn reads_that_were_given_up_do_not_pile_up_behind_a_mark() {
     let mut step = Step { overlay: &mut overlay, now: Time(0) };
     let mut leader = Leader::new(HOST, Term(1), 0, &mut step);
 
-    let (id, ticket) = (TxId { born: Stamp(2), session: SessionId(1) }, Ticket::default());
+    let (id, ticket) = (TxId::new(Stamp(2), SessionId(1), [HOST]), Ticket::default());
     let share = Share { writes: vec![Write::Set(KEY, Value::default())], ..Share::default() };
     let prepare = Proposal {
         id,

@@ -13,7 +13,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use tessel_wire::host::{Change, News, Reply};
 use tessel_wire::log::Edit;
-use tessel_wire::{Key, NodeId, RequestId};
+use tessel_wire::{Key, NodeId, RequestId, limits};
 
 use super::lines::Lines;
 use super::offers::Offers;
@@ -260,6 +260,9 @@ impl Watches {
     }
 
     fn post(&mut self, node: NodeId, changes: Vec<Fired>, now: Time) {
+        if changes.len() > limits::BATCH {
+            return changes.chunks(limits::BATCH).for_each(|few| self.post(node, few.into(), now));
+        }
         self.numbered += 1;
         self.unheard.insert((node, self.numbered), Unheard { changes, send_at: now, sent: 0 });
         self.send_at = Some(now);

@@ -112,7 +112,7 @@ pub fn replace_map(next: &ClusterMap, version: Stamp, state: &State) -> Request 
         writes: vec![Write::Set(ClusterMap::KEY, Value::from(&frame::encode(next)[..]))],
         ..Share::default()
     };
-    let id = TxId { born: version.max(state.watermark()).next(), session: SESSION };
+    let id = TxId::new(version.max(state.watermark()).next(), SESSION, [HostId::DIRECTORY]);
     let (ticket, hosts) = (Ticket::default(), vec![HostId::DIRECTORY]);
     Request::Commit(Arc::new(Proposal {
         id,

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use tessel_wire::reclaim::{Attached, Holder, Presence, TraceId};
-use tessel_wire::{HostId, SessionId, Share, VarId};
+use tessel_wire::{HostId, SessionId, Share, VarId, limits};
 
 use super::Pace;
 use crate::Time;
@@ -34,6 +34,8 @@ struct Held {
 pub struct Holds {
     pub pace: Pace,
     conns: BTreeMap<ConnId, Held>,
+    /// The most that one of them has held.
+    most: usize,
     /// The holds dropped since the trace began, while it is yet to be reported to.
     dropped: Option<Vec<VarId>>,
     /// The last trace that it has heard of, begun, reported to, and called the roll for.
@@ -59,10 +61,20 @@ impl Holds {
         let held = self.conns.entry(conn).or_default();
         held.vars.extend(taken);
         dropped.iter().for_each(|var| _ = held.vars.remove(var));
+        self.most = self.most.max(held.vars.len());
         if held.vars.capacity() > 8 * held.vars.len() {
             held.vars.shrink_to_fit();
         }
         self.remember(dropped);
+    }
+
+    /// Whether any connection has ever held more than its limit.
+    pub fn is_crowded(&self) -> bool {
+        self.most > limits::HOLDS
+    }
+
+    pub fn count(&self, conn: ConnId) -> usize {
+        self.conns.get(&conn).map_or(0, |held| held.vars.len())
     }
 
     pub fn attach(&mut self, conn: ConnId, holder: Holder) {

@@ -223,7 +223,8 @@ impl Call {
         for (&key, &bounds) in &attempt.presumed {
             shares.entry(key.host()).or_default().facts.push(Fact::Within(key, bounds));
         }
-        let id = self.worker.drive(|session, now| session.names.commit(attempt.view.start(), now));
+        let (after, hosts) = (attempt.view.start(), shares.keys().copied());
+        let id = self.worker.drive(|session, now| session.names.commit(after, hosts, now));
         let (ticket, shares) = (self.turns().ticket, shares.into_iter().collect());
         let pending =
             self.worker.submit(Request::Commit { id, ticket, shares }, attempt.is_holding())?;

@@ -9,7 +9,8 @@ use super::Error;
 
 /// All that [`Worker::resolve`](super::Worker::resolve) needs, in any process and at any time.
 ///
-/// As text it is `cluster-session-born-host.host`.
+/// As text it is `cluster-session-born-host.host-seal`. The seal covers all but the cluster, so
+/// a mistyped id is refused rather than answered wrongly.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct InDoubt {
     /// Any other cluster would say, wrongly, that it never committed.
@@ -25,7 +26,8 @@ impl std::error::Error for InDoubt {}
 impl fmt::Display for InDoubt {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let hosts: Vec<_> = self.hosts.iter().map(HostId::to_string).collect();
-        write!(f, "{}-{}-{}-{}", self.cluster, self.id.session, self.id.born, hosts.join("."))
+        let TxId { born, session, seal } = self.id;
+        write!(f, "{}-{session}-{born}-{}-{seal:016x}", self.cluster, hosts.join("."))
     }
 }
 
@@ -38,11 +40,17 @@ impl FromStr for InDoubt {
 }
 
 fn parse(text: &str) -> Option<InDoubt> {
-    let [cluster, session, born, hosts] = text.split('-').collect::<Vec<_>>().try_into().ok()?;
+    let [cluster, session, born, hosts, seal] =
+        text.split('-').collect::<Vec<_>>().try_into().ok()?;
     let hex = |digits| u64::from_str_radix(digits, 16).ok();
-    Some(InDoubt {
+    let doubt = InDoubt {
         cluster: ClusterId(hex(cluster)?),
-        id: TxId { born: Stamp(born.parse().ok()?), session: SessionId(hex(session)?) },
+        id: TxId {
+            born: Stamp(born.parse().ok()?),
+            session: SessionId(hex(session)?),
+            seal: hex(seal)?,
+        },
         hosts: hosts.split('.').map(|host| host.parse().ok().map(HostId)).collect::<Option<_>>()?,
-    })
+    };
+    doubt.id.is_sealed_to(doubt.hosts.iter().copied()).then_some(doubt)
 }

@@ -191,11 +191,8 @@ impl State {
 
     fn receive(&mut self, asks: Vec<Ask>, answer: Answer, out: &mut Fetched) -> Result<(), Error> {
         let inapt = || Error::Invalid("a host's answer does not fit the question".into());
-        let is_guess = asks[0].want == Want::Guess;
         let (seen, until, term) = match answer {
-            Answer::Read { seen, clock, term } if is_guess || !seen.is_empty() => {
-                (seen, clock, term)
-            }
+            Answer::Read { seen, clock, term } => (seen, clock, term),
             Answer::Conflict => {
                 out.conflict = true;
                 return Ok(());

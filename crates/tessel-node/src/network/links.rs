@@ -241,8 +241,14 @@ impl Links {
                 (held.len(), held)
             }
         };
+        let start = out.len();
         if backlog < BACKLOG_BYTES {
             frame::put(message, out);
+        }
+        // The peer would hang up on it, and lose every other message too.
+        if out.len() - start > limits::FRAME_BYTES {
+            tracing::error!(%peer, "dropped a message of {} bytes", out.len() - start);
+            out.truncate(start);
         }
     }
 

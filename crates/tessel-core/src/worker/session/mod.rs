@@ -186,7 +186,7 @@ impl Session {
             unreachable!("only a request that has ended is retired");
         };
         if let (Some((id, hosts)), &Ok(Response::Committed(stamp))) = (left, &result) {
-            self.releases.push(Receipt { id, hosts, stamp }, now);
+            self.releases.push(Receipt { id, hosts, stamp, secret: self.names.secret }, now);
         }
         result
     }

@@ -1,11 +1,12 @@
 //! The ids that a worker makes up. None needs a message, and none is ever made twice.
 
-use tessel_wire::{HostId, SessionId, Stamp, Ticket, TxId, VarId};
+use tessel_wire::{HostId, Secret, SessionId, Stamp, Ticket, TxId, VarId};
 
 use crate::{Clock, Time};
 
 pub struct Names {
     pub session: SessionId,
+    pub secret: Secret,
     maker: u64,
     variables_made: u64,
     /// Follows every stamp that the session hears of.
@@ -14,17 +15,19 @@ pub struct Names {
 
 impl Names {
     pub fn new(seed: u64) -> Self {
-        let (session, maker) = (SessionId(scramble(seed)), scramble(scramble(seed)));
-        Self { session, maker, variables_made: 0, clock: Clock::default() }
+        // Everyone sees the session and the maker, so neither may lead back to the secret.
+        let secret = Secret(seed);
+        let (session, maker) = (secret.session(), scramble(secret.session().0));
+        Self { session, secret, maker, variables_made: 0, clock: Clock::default() }
     }
 
     pub fn ticket(&mut self, now: Time) -> Ticket {
         Ticket { drawn: self.clock.draw(now), session: self.session }
     }
 
-    pub fn commit(&mut self, after: Stamp, now: Time) -> TxId {
+    pub fn commit(&mut self, after: Stamp, hosts: impl Iterator<Item = HostId>, now: Time) -> TxId {
         self.clock.observe(after, now);
-        TxId { born: self.clock.draw(now), session: self.session }
+        TxId::new(self.clock.draw(now), self.session, hosts)
     }
 
     pub fn variable(&mut self, host: HostId) -> VarId {
@@ -35,7 +38,7 @@ impl Names {
     }
 }
 
-/// A one-to-one mix of the bits (SplitMix64's), so that seeds close together give unrelated ids.
+/// A one-to-one mix of the bits (SplitMix64's).
 fn scramble(seed: u64) -> u64 {
     let mixed = seed.wrapping_add(0x9e37_79b9_7f4a_7c15);
     let mixed = (mixed ^ (mixed >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);

@@ -94,7 +94,10 @@ impl Open {
             (Request::Park(park), Response::Rerun(_, answers)) => {
                 answers.is_empty() || answers.len() == park.forecast.len()
             }
-            (Request::Query { .. }, Response::Again)
+            (
+                Request::Query { .. } | Request::Park(_) | Request::Resolve { .. },
+                Response::Again,
+            )
             | (Request::Ping, Response::Pong)
             | (Request::Map, Response::Map(_))
             | (Request::Why(_), Response::Why(_))

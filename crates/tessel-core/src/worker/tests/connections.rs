@@ -26,7 +26,7 @@ fn resolve(id: TxId) -> Request {
 }
 
 fn release(id: TxId) -> Request {
-    Request::Release(Receipt { id, hosts: vec![A, B], stamp: Stamp(5000) })
+    Request::Release(Receipt { id, hosts: vec![A, B], stamp: Stamp(5000), secret: Secret(7) })
 }
 
 #[test]

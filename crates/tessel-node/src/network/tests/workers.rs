@@ -86,7 +86,7 @@ fn a_bad_frame_ends_only_its_own_connection() {
 
 #[test]
 fn requests_arrive_whole_however_they_are_cut() {
-    let id = TxId { born: Stamp(1), session: SessionId(1) };
+    let id = TxId::new(Stamp(1), SessionId(1), []);
     let request = Request::Resolve { id, hosts: vec![HostId(1); 100_000] };
     let requests = [ping(1), FromWorker { id: RequestId(2), request }, ping(3)];
     let mut bytes = Vec::new();

@@ -1,0 +1,222 @@
+//! A client that lies, floods or stalls, beside one that does not.
+
+use std::net::TcpStream;
+
+use tessel_wire::worker::{Park, Parked, Receipt, Request, Response};
+use tessel_wire::*;
+
+use crate::raw::Raw;
+use crate::rig::{Rig, eventually, freeze, in_time, signal};
+
+const SECRET: Secret = Secret(7);
+const A: HostId = HostId(1);
+const B: HostId = HostId(2);
+
+fn id(born: u64, hosts: &[HostId]) -> TxId {
+    TxId::new(Stamp(born), SECRET.session(), hosts.iter().copied())
+}
+
+fn resolve(born: u64, hosts: &[HostId]) -> Request {
+    Request::Resolve { id: id(born, hosts), hosts: hosts.into() }
+}
+
+fn commit(born: u64, shares: Vec<(HostId, Share)>) -> Request {
+    let hosts: Vec<_> = shares.iter().map(|(host, _)| *host).collect();
+    Request::Commit { id: id(born, &hosts), ticket: Ticket::default(), shares }
+}
+
+fn spare(host: HostId) -> Key {
+    VarId::root(host).at(VarId::ROOT_LEN - 1)
+}
+
+fn set(host: HostId, bytes: usize) -> (HostId, Share) {
+    let writes = vec![Write::Set(spare(host), Value::from(&vec![1; bytes][..]))];
+    (host, Share { writes, ..Share::default() })
+}
+
+fn read(host: HostId, times: usize) -> (HostId, Query) {
+    let ask = Ask { key: spare(host), want: Want::Exact, turn: Turn::None };
+    (host, Query::Read { asks: vec![ask; times], at: Stamp::NEVER })
+}
+
+fn query(queries: Vec<(HostId, Query)>) -> Request {
+    Request::Query { ticket: Ticket::default(), attempt: 1, queries }
+}
+
+fn park(keys: impl Iterator<Item = Key>) -> Request {
+    let version = Stamp(Stamp::LIMIT.0 - 1);
+    let reads = keys.map(|key| Parked { key, version, unsure_in: None, wants_item: false });
+    let (ticket, next, forecast) = (Ticket::default(), Ticket::default(), vec![read(A, 1)]);
+    Request::Park(Park { ticket, reads: reads.collect(), next, forecast, repeated: false })
+}
+
+fn attack(rig: &Rig) -> Raw {
+    Raw::worker(rig.node(0).address(), None)
+}
+
+fn rounds(raw: &mut Raw) -> u64 {
+    let Response::Status(status) = raw.ask(Request::Status) else { panic!("no status") };
+    status.gateway.rounds
+}
+
+/// An honest worker of each node commits on all the hosts.
+pub fn is_unharmed(rig: &mut Rig) {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    rig.settle();
+    for index in 0..rig.nodes().len() {
+        assert_eq!(rig.node_mut(index).exit_status(), None);
+        runtime.block_on(in_time(async {
+            let (worker, mut counters) = (rig.worker(index).await, Vec::new());
+            for host in worker.hosts().await.unwrap() {
+                counters.push(worker.on(host).counter(0).await.unwrap());
+            }
+            let add = async |tx: &_| counters.iter().try_for_each(|counter| counter.add(tx, 1));
+            worker.atomically(add).await.unwrap();
+            assert_eq!(worker.atomically(async |tx| counters[0].get(tx).await).await.unwrap(), 1);
+        }));
+    }
+}
+
+#[test]
+fn no_stamp_drags_the_clocks_to_their_end() {
+    let mut rig = Rig::new(3);
+    let mut raw = attack(&rig);
+    raw.is_refused(resolve(u64::MAX, &[A]), "out of range");
+    let last = Stamp::LIMIT.0 - 1;
+    let ticket = Ticket { drawn: Stamp(last), session: SECRET.session() };
+    let lies = [
+        resolve(last, &[A]),
+        commit(last, vec![set(A, 1), set(B, 1)]),
+        query(vec![(A, Query::Extend { facts: Vec::new(), at: Stamp(last) })]),
+        Request::Query { ticket, attempt: 1, queries: vec![read(A, 1)] },
+        Request::Release(Receipt {
+            id: id(1, &[A, B]),
+            hosts: vec![A, B],
+            stamp: Stamp(last),
+            secret: SECRET,
+        }),
+    ];
+    for lie in lies.iter().cycle().take(1000) {
+        assert_eq!(raw.ask(lie.clone()), Response::Again);
+    }
+    assert!(raw.clock.0 < Stamp::LIMIT.0 / 1000);
+    is_unharmed(&mut rig);
+    // Gateways that start at zero must still come to believe honest workers.
+    rig.kill_all();
+    rig.start().unwrap();
+    is_unharmed(&mut rig);
+}
+
+#[test]
+fn a_commit_is_decided_only_by_its_own_hosts_and_released_only_by_its_own_session() {
+    let rig = Rig::new(3);
+    let mut raw = attack(&rig);
+    let Response::Committed(stamp) = raw.ask(commit(1, vec![set(A, 1), set(B, 1)])) else {
+        panic!("it did not commit")
+    };
+    let id = id(1, &[A, B]);
+    for hosts in [vec![A], vec![A, B, HostId(3)], vec![A, HostId(3)]] {
+        raw.is_refused(Request::Resolve { id, hosts: hosts.clone() }, "not that commit's hosts");
+        let receipt = Receipt { id, hosts, stamp, secret: SECRET };
+        raw.is_refused(Request::Release(receipt), "not that commit's hosts");
+    }
+    let forged = Receipt { id, hosts: vec![A, B], stamp, secret: Secret(id.session.0) };
+    raw.is_refused(Request::Release(forged), "only the session");
+
+    let cluster = rig.survey().unwrap().map.cluster;
+    let text = |hosts| format!("{cluster}-{}-1-{hosts}-{:016x}", id.session, id.seal);
+    assert!(rig.tessel(&["resolve", &text("1.2")]).ok().to_lowercase().contains("committed"));
+    rig.tessel(&["resolve", &text("1.3")]).fails_with("not the id of a commit");
+}
+
+#[test]
+fn hosts_that_do_not_exist_leave_nothing_behind() {
+    let mut rig = Rig::new(1);
+    let (mut raw, ghosts) = (attack(&rig), [HostId(8), HostId(9)]);
+    raw.is_refused(resolve(1, &[HostId(u32::MAX)]), "there is no host");
+    assert_eq!(raw.ask(park([spare(ghosts[1])].into_iter())), Response::Again);
+    for born in 1..100 {
+        let receipt = Receipt {
+            id: id(born, &ghosts),
+            hosts: ghosts.into(),
+            stamp: Stamp(1),
+            secret: SECRET,
+        };
+        raw.send(Request::Release(receipt));
+        let asked = raw.send(resolve(born, &ghosts));
+        raw.send_as(asked, Request::Cancel);
+    }
+    assert_eq!(rounds(&mut raw), 0);
+    raw.send(resolve(1, &ghosts));
+    assert_eq!(rounds(&mut raw), 1);
+    raw = attack(&rig);
+    eventually("the round has left with its caller", || (rounds(&mut raw) == 0).then_some(()));
+    is_unharmed(&mut rig);
+}
+
+#[test]
+fn a_cancelled_commit_does_not_answer_the_next_request_with_its_id() {
+    let mut rig = Rig::new(3);
+    let mut raw = attack(&rig);
+    // All three are read before the other host can vote.
+    let other = rig.node(1).pid().unwrap();
+    freeze(other);
+    let reused = raw.send(commit(1, vec![set(A, 1), set(B, 1)]));
+    raw.send_as(reused, Request::Cancel);
+    raw.send_as(reused, park([spare(A)].into_iter()));
+    raw.ask(Request::Ping);
+    signal(other, rustix::process::Signal::CONT);
+    raw.ask(resolve(1, &[A, B]));
+    drop(raw);
+    eventually("the park has left with its worker", || {
+        let status = rig.survey().ok()?.report(NodeId(1))?.gateway.clone();
+        (status.parked == 0).then_some(())
+    });
+    is_unharmed(&mut rig);
+}
+
+#[test]
+fn each_limit_is_named_when_it_is_met() {
+    let mut rig = Rig::new(1);
+    let mut raw = attack(&rig);
+    raw.is_refused(query(vec![read(A, limits::KEYS + 1)]), "keys in one request");
+    raw.is_refused(query(vec![read(A, 1), read(A, 1)]), "each of its hosts once");
+    let many: Vec<_> = (0..=limits::HOSTS as u32).map(HostId).collect();
+    raw.is_refused(resolve(1, &many), "hosts in one request");
+    let large = commit(1, vec![set(A, limits::VALUE_BYTES + 1)]);
+    assert_eq!(raw.ask(large), Response::Refused(Refusal::Malformed));
+
+    for born in 0..limits::OPEN_REQUESTS {
+        raw.send(resolve(born as u64, &[HostId(9)]));
+    }
+    raw.is_refused(query(vec![read(A, 1)]), "requests open on one connection");
+
+    raw = attack(&rig);
+    let heavy = || park(std::iter::repeat_n(spare(A), limits::KEYS / 2));
+    (0..15).for_each(|_| _ = raw.send(heavy()));
+    raw.is_refused(heavy(), "bytes of requests open");
+    is_unharmed(&mut rig);
+}
+
+#[test]
+fn answers_from_many_hosts_still_fit_in_a_frame() {
+    let rig = Rig::new(5);
+    let (mut raw, hosts) = (attack(&rig), (1..=5).map(HostId));
+    for host in hosts.clone() {
+        let stored = raw.ask(commit(1, vec![set(host, limits::VALUE_BYTES)]));
+        assert!(matches!(stored, Response::Committed(_)), "{stored:?}");
+    }
+    let answers = raw.ask(query(hosts.map(|host| read(host, 7)).collect()));
+    assert!(matches!(answers, Response::Answers(answers) if answers.len() == 5));
+}
+
+#[test]
+fn callers_that_say_nothing_or_read_nothing_keep_no_one_out() {
+    let mut rig = Rig::new(1);
+    let silent = (0..300).map(|_| TcpStream::connect(rig.node(0).address()).unwrap());
+    let _silent: Vec<_> = silent.collect();
+    let mut deaf = attack(&rig);
+    deaf.ask(commit(1, vec![set(A, limits::VALUE_BYTES)]));
+    (0..50).for_each(|_| _ = deaf.send(query(vec![read(A, 1)])));
+    is_unharmed(&mut rig);
+}

@@ -1,0 +1,209 @@
+//! Requests that are well formed and make no sense. They draw on so few ids, tickets and keys that
+//! they keep meeting each other.
+
+use std::sync::Arc;
+
+use fastrand::Rng;
+use tessel_wire::reclaim::{Holder, TraceId};
+use tessel_wire::worker::{Park, Parked, Receipt, Request};
+use tessel_wire::*;
+
+use crate::hostile::is_unharmed;
+use crate::raw::Raw;
+use crate::rig::Rig;
+
+const SECRET: Secret = Secret(7);
+
+struct Babbler {
+    rng: Rng,
+    /// The latest of any gateway.
+    clock: Stamp,
+}
+
+impl Babbler {
+    fn pick<T: Clone>(&mut self, choices: &[T]) -> T {
+        choices[self.rng.usize(..choices.len())].clone()
+    }
+
+    fn some<T>(&mut self, most: usize, mut make: impl FnMut(&mut Self) -> T) -> Vec<T> {
+        (0..self.rng.usize(..=most)).map(|_| make(self)).collect()
+    }
+
+    fn number(&mut self) -> i64 {
+        self.pick(&[0, 1, 1, 1, 2, -1, i64::MIN, i64::MAX])
+    }
+
+    fn stamp(&mut self) -> Stamp {
+        let near = self.clock.0 + self.rng.u64(..20);
+        Stamp(self.pick(&[0, 1, near, near, near, near, near + 1000]))
+    }
+
+    fn hosts(&mut self) -> Vec<HostId> {
+        let hosts = self.pick(&[&[1][..], &[1], &[2], &[1, 2], &[2, 1], &[1, 2, 3]]);
+        hosts.iter().copied().map(HostId).collect()
+    }
+
+    /// Now and then it is another host's.
+    fn var(&mut self, host: HostId) -> VarId {
+        let host = if self.rng.u8(..30) == 0 { HostId(3) } else { host };
+        VarId { host, maker: 9, serial: self.rng.u32(..8) }
+    }
+
+    fn key(&mut self, host: HostId) -> Key {
+        let recent = self.clock.0;
+        self.var(host).at(self.pick(&[0, 0, 0, 0, 0, 1, recent, u64::MAX]))
+    }
+
+    fn ticket(&mut self) -> Ticket {
+        Ticket { drawn: Stamp(self.rng.u64(..5)), session: SECRET.session() }
+    }
+
+    fn bounds(&mut self) -> Bounds {
+        Bounds { min: self.number(), max: self.number() }
+    }
+
+    fn value(&mut self) -> Value {
+        Value::from(&[self.rng.u8(..3)][..])
+    }
+
+    fn fact(&mut self, host: HostId) -> Fact {
+        let key = self.key(host);
+        let earlier = TxId::new(self.stamp(), SECRET.session(), [host]);
+        let facts = [
+            Fact::Version(key, self.stamp()),
+            Fact::Within(key, self.bounds()),
+            Fact::LeftBy(key, earlier),
+        ];
+        self.pick(&facts)
+    }
+
+    fn shape(&mut self) -> Shape {
+        let contents = [Content::Value(self.value()), Content::Count(self.number())];
+        let fill = self.pick(&contents);
+        let shapes = [
+            Shape::One(fill.clone()),
+            Shape::Array { len: self.number() as u64, fill },
+            Shape::Bag,
+            Shape::Queue { capacity: self.rng.bool().then(|| self.number()) },
+        ];
+        self.pick(&shapes)
+    }
+
+    fn write(&mut self, host: HostId) -> Write {
+        let (key, value, amount) = (self.key(host), self.value(), self.number());
+        let put = Write::Put(key.var, value.clone());
+        self.pick(&[Write::Set(key, value), Write::Add(key, amount), put, Write::Take(key)])
+    }
+
+    fn share(&mut self, host: HostId) -> Share {
+        let creates = (self.rng.u8(..8) == 0).then(|| (self.var(host), self.shape()));
+        Share {
+            facts: self.some(1, |it| it.fact(host)),
+            creates: creates.into_iter().collect(),
+            writes: self.some(2, |it| it.write(host)),
+        }
+    }
+
+    fn ask(&mut self, host: HostId) -> Ask {
+        let wants = [
+            Want::Exact,
+            Want::Exact,
+            Want::Guess,
+            Want::Within(self.bounds()),
+            Want::Item { taken: self.some(1, |it| it.number() as u64) },
+            Want::Turn(Access::from_bits_retain(self.rng.u8(..32))),
+        ];
+        let turn = self.pick(&[Turn::None, Turn::Shared, Turn::Sole, Turn::Chained]);
+        Ask { key: self.key(host), want: self.pick(&wants), turn }
+    }
+
+    fn read(&mut self, host: HostId) -> Query {
+        Query::Read { asks: self.some(2, |it| it.ask(host)), at: Stamp::NEVER }
+    }
+
+    fn query(&mut self, host: HostId) -> Query {
+        let (facts, at) = (self.some(2, |it| it.fact(host)), self.stamp());
+        match self.rng.u8(..12) {
+            0 => Query::Extend { facts, at },
+            1 => Query::Confirm { facts, at },
+            2 => Query::Export(self.var(host), self.number() as u64),
+            3 => Query::Enrol(self.holder()),
+            _ => self.read(host),
+        }
+    }
+
+    fn holder(&mut self) -> Holder {
+        let (connection, node) = (self.number() as u32, NodeId(self.number() as u32));
+        Holder { session: SECRET.session(), connection, node, process: Arc::default() }
+    }
+
+    fn park(&mut self, hosts: &[HostId]) -> Park {
+        let reads = self.some(3, |it| Parked {
+            key: it.key(hosts[0]),
+            version: it.stamp(),
+            unsure_in: it.rng.bool().then(|| Term(it.number() as u64)),
+            wants_item: it.rng.bool(),
+        });
+        let forecast = hosts.iter().map(|&host| (host, self.read(host))).collect();
+        let (ticket, next, repeated) = (self.ticket(), self.ticket(), self.rng.bool());
+        Park { ticket, reads, next, forecast, repeated }
+    }
+
+    fn request(&mut self) -> Request {
+        let (hosts, ticket) = (self.hosts(), self.ticket());
+        let id = TxId::new(self.stamp(), SECRET.session(), hosts.iter().copied());
+        match self.rng.u8(..24) {
+            0..6 => {
+                let queries = hosts.iter().map(|&host| (host, self.query(host))).collect();
+                Request::Query { ticket, attempt: self.number() as u32, queries }
+            }
+            6..12 => {
+                let shares = hosts.iter().map(|&host| (host, self.share(host))).collect();
+                Request::Commit { id, ticket, shares }
+            }
+            12 | 13 => Request::Park(self.park(&hosts)),
+            14 => Request::Resolve { id, hosts },
+            15 => Request::Release(Receipt { id, hosts, stamp: self.stamp(), secret: SECRET }),
+            16 => Request::Leave(ticket),
+            17 => Request::Return(ticket, self.key(hosts[0])),
+            18 => {
+                let [taken, dropped] = [(); 2].map(|()| self.some(2, |it| it.var(hosts[0])));
+                Request::Holds { taken, dropped }
+            }
+            19 => {
+                let others = [
+                    Request::Attach(self.holder()),
+                    Request::Here(TraceId(self.number() as u64)),
+                    Request::Why(self.var(hosts[0])),
+                    Request::Goodbye,
+                ];
+                self.pick(&others)
+            }
+            _ => Request::Cancel,
+        }
+    }
+}
+
+#[test]
+fn no_nonsense_stops_a_node() {
+    let mut rig = Rig::new(3);
+    let seed = fastrand::u64(..);
+    println!("seed {seed}");
+    let mut babbler = Babbler { rng: Rng::with_seed(seed), clock: Stamp::NEVER };
+    let connect = |index: usize| Raw::worker(rig.node(index / 2).address(), None);
+    let mut workers: Vec<_> = (0..4).map(connect).collect();
+    for _ in 0..1000 {
+        let index = babbler.rng.usize(..workers.len());
+        for _ in 0..20 {
+            let id = RequestId(babbler.rng.u64(u64::MAX - 40..));
+            workers[index].send_as(id, babbler.request());
+        }
+        // A connection that has said goodbye may get no pong, but always gets this.
+        workers[index].ask(Request::Status);
+        babbler.clock = babbler.clock.max(workers[index].clock);
+        if babbler.rng.u8(..20) == 0 {
+            workers[index] = connect(index);
+        }
+    }
+    is_unharmed(&mut rig);
+}

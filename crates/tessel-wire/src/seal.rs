@@ -1,0 +1,37 @@
+//! Ids that cannot be mistyped or borrowed.
+//!
+//! - A commit's id is **sealed** to its participants. With any other list it is no id at all, so no
+//!   one can have a commit decided by some of its hosts, or by a stranger.
+//! - A session's id is a one-way digest of its **secret**, which only its receipts carry. Knowing a
+//!   commit's id lets anyone ask after it, and no one else have it forgotten.
+
+use std::hash::Hasher;
+
+use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
+
+use crate::{HostId, SessionId, Stamp, TxId};
+
+/// What a worker shows to prove which session it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Secret(#[serde(with = "postcard::fixint::le")] pub u64);
+
+impl Secret {
+    pub fn session(self) -> SessionId {
+        SessionId(SipHasher13::new_with_keys(self.0, 0).finish())
+    }
+}
+
+impl TxId {
+    /// The id of a commit on `hosts`, in that order.
+    pub fn new(born: Stamp, session: SessionId, hosts: impl IntoIterator<Item = HostId>) -> Self {
+        let mut seal = SipHasher13::new_with_keys(session.0, born.0);
+        hosts.into_iter().for_each(|host| seal.write(&host.0.to_le_bytes()));
+        Self { born, session, seal: seal.finish() }
+    }
+
+    /// Whether these are its participants.
+    pub fn is_sealed_to(self, hosts: impl IntoIterator<Item = HostId>) -> bool {
+        self == Self::new(self.born, self.session, hosts)
+    }
+}
