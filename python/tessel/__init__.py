@@ -71,6 +71,7 @@ __all__ = [
     "connect",
     "open",
     "transactional",
+    "use_identity",
 ]
 
 

@@ -1,0 +1,57 @@
+# Trusting a caller as little as we can
+
+## TLS
+
+A certificate states a role and no address. Nodes move and have many names, and the hello already
+checks the cluster and the node. A caller asks for the name `node.tessel.internal`, so a worker's
+certificate cannot answer a call, and the roles need no parser of our own.
+
+The identity belongs to the process. Passing it along would have touched every function that dials,
+in five crates, and one that was missed would have spoken plaintext. The price: one process cannot be
+in two clusters that have different authorities.
+
+`ring` is the provider because it needs only a C compiler. It has no post-quantum key exchange.
+
+`dispatch`, 3 nodes and 64 workers, five alternating runs of 3 s each. The machine had 32 cores and a
+load of about 90, so these show no large cost and cannot resolve a small one.
+
+| | commits a second: median (range) | node CPU a commit | a worker's private memory |
+| --- | --- | --- | --- |
+| before TLS was written | 6,259 (5,155 to 7,855) | 116 µs | 728 KiB |
+| plaintext | 6,059 (4,717 to 7,362) | 110 µs | 816 KiB |
+| TLS between nodes | 5,967 (4,795 to 7,520) | 115 µs | 820 KiB |
+| plaintext, workers on TCP | 6,859 (5,100 to 8,127) | 105 µs | 816 KiB |
+| TLS, workers on TCP | 6,451 (1,373 to 13,326) | 117 µs | 820 KiB |
+
+## Forged ids
+
+`Resolve` took the asker's list of hosts on trust, so a wrong list could split a commit. Having each yes
+carry the logged list is not enough: a host that is *added* has no record, says so, and aborts the
+commit before any yes is heard. Instead the id holds a digest of the list, so a wrong list names no
+commit. No message between nodes changed its meaning, and the printed id got its checksum for free.
+It costs 8 bytes an id.
+
+A session's id is public, so a release now carries the secret of which that id is a digest. Both digests
+are 64 bits of SipHash. A worker can still release *its own* commit early, and so spoil it.
+
+## Forged stamps
+
+"The gateway's clock plus a margin" fails both ways. A small margin refuses honest workers after a
+restart or an outage. A large one can be applied again and again: a margin of a year reaches the limit
+in 146,000 requests. So stamps are free up to 2^52, which no honest clock reaches, and beyond that
+workers may pull a gateway along at ten times the speed of time. See `gateway/leash.rs`.
+
+## Found by reading, while writing the hostile client
+
+- A cancelled commit stayed among its round's callers, and its answer closed whichever request had
+  reused its id. If that was a park, the park outlived its connection, and waking it would panic.
+- Every host number that a worker named got a route for good.
+- Five hosts' answers of 7 MiB each made one frame that the worker would refuse, on every retry.
+- A worker moved to whoever listened under the node's Unix name. It now checks the user.
+
+## Not solved
+
+A forged old ticket goes first in every line. A limit on a ticket's age does not help: a forger stays
+just under it, and an honest ticket is the oldest within moments anyway. Nor can a hog be told from a
+slow body, which P6 says must get its turn. It would take rights on variables, or quotas on
+certificates. Until then a worker can deny a variable to others, just as it can overwrite it.
