@@ -74,8 +74,12 @@ impl Run<'_> {
         let (of_nodes, of_workers) = thread::scope(|scope| {
             let workers = WorkerFaults { stage, crew: &mut crew, seats: sleeper, nodes };
             let workers = scope.spawn(move || workers.run(seed));
-            let nodes =
-                NodeFaults { stage, cluster: &mut cluster, ring: &|place| conductor.ring(place) };
+            let nodes = NodeFaults {
+                stage,
+                cluster: &mut cluster,
+                nodes,
+                ring: &|place| conductor.ring(place),
+            };
             (nodes.run(seed), workers.join().expect("it does not panic"))
         });
         of_workers?;

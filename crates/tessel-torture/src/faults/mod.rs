@@ -5,6 +5,7 @@
 //! own, so the schedule does not depend on how long anything took.
 
 mod disks;
+mod members;
 mod nodes;
 #[allow(missing_docs, reason = "it is public only for the benchmarks to borrow")]
 pub mod proxy;
@@ -55,6 +56,13 @@ pub enum Fault {
     DamagedDisk,
     /// Kills, pauses, cuts, losses and jumps in quick succession, with no time to recover.
     PileUp,
+    /// SIGTERM, and a restart.
+    StopNode,
+    DrainNode,
+    /// A node joins, is given copies, and is removed.
+    AddNode,
+    /// The same, but it dies and is replaced.
+    ReplaceNode,
     KillWorker,
     PauseWorker,
     CutWorker,

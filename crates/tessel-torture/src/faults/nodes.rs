@@ -27,7 +27,7 @@ use Fault::*;
 
 const ALWAYS: [Fault; 4] = [KillAll, PauseAll, JumpClock, FullDisk];
 /// Below three nodes a host has one copy.
-const WITH_MIRRORS: [Fault; 13] = [
+const WITH_MIRRORS: [Fault; 17] = [
     KillNode,
     KillSeveral,
     PauseNode,
@@ -41,6 +41,10 @@ const WITH_MIRRORS: [Fault; 13] = [
     OldDisk,
     DamagedDisk,
     PileUp,
+    StopNode,
+    DrainNode,
+    AddNode,
+    ReplaceNode,
 ];
 
 /// Longer than any limit that is checked, so that nothing is on time only because the fault ended.
@@ -50,20 +54,22 @@ const ANY_MS: std::ops::Range<u64> = 100..1_500;
 pub struct NodeFaults<'a> {
     pub stage: &'a Stage,
     pub cluster: &'a mut Cluster,
+    /// How many it was founded with. Those that join later do not stay.
+    pub nodes: usize,
     /// Commits a change that parked transactions wait for, on the host of the node at this index.
     pub ring: &'a dyn Fn(usize),
 }
 
 impl NodeFaults<'_> {
     pub fn run(mut self, seed: u64) -> Result<()> {
-        (0..self.count()).try_for_each(|node| self.back_up(node))?;
-        let mirrored = WITH_MIRRORS.iter().filter(|_| self.count() >= 3);
+        (0..self.nodes).try_for_each(|node| self.back_up(node))?;
+        let mirrored = WITH_MIRRORS.iter().filter(|_| self.nodes >= 3);
         let deck = ALWAYS.iter().chain(mirrored).copied().collect();
         self.stage.deal(deck, seed, |fault, rng| self.strike(fault, rng))
     }
 
     fn strike(&mut self, fault: Fault, rng: &mut StdRng) -> Result<bool> {
-        let mut nodes: Vec<_> = (0..self.count()).collect();
+        let mut nodes: Vec<_> = (0..self.nodes).collect();
         nodes.shuffle(rng);
         let struck = match fault {
             KillAll | PauseAll | LoseMessages | PileUp => nodes.len(),
@@ -87,7 +93,7 @@ impl NodeFaults<'_> {
         let fired = self.inflict(fault, victims, others, rng)?;
         self.heal()?;
 
-        let spares_majority = (struck == 1 || fault == CutLink) && self.count() >= 3;
+        let spares_majority = (struck == 1 || fault == CutLink) && self.nodes >= 3;
         if !spares_majority {
             self.wait_for_answers();
             self.stage.trouble(Scope::Cluster, start);
@@ -121,6 +127,11 @@ impl NodeFaults<'_> {
             CutOneWay => self.cut(others, victims),
             CutLink => self.sever(&victims[..1], &victims[1..]),
             LoseMessages => self.lose(rng),
+            StopNode => self.cluster.node_mut(first).stop(),
+            DrainNode => return self.drain(first, rng).map(|()| true),
+            AddNode | ReplaceNode => {
+                return self.host_a_guest(first, fault == ReplaceNode, rng).map(|()| true);
+            }
             JumpClock => return Ok(self.jump(first, rng)),
             FullDisk => return self.fill(first, rng),
             PileUp => (0..12).try_for_each(|_| self.pile_on(rng))?,
@@ -172,12 +183,12 @@ impl NodeFaults<'_> {
     }
 
     fn pile_on(&mut self, rng: &mut StdRng) -> Result<()> {
-        let [node, other] = [(); 2].map(|()| rng.random_range(0..self.count()));
+        let [node, other] = [(); 2].map(|()| rng.random_range(0..self.nodes));
         match rng.random_range(0..8) {
             0 => self.kill(node),
             1 => self.cluster.node(node).pause(),
             2 => self.cut(&[node], &[other]),
-            3 => self.sever(&[node], &(0..self.count()).collect::<Vec<_>>()),
+            3 => self.sever(&[node], &(0..self.nodes).collect::<Vec<_>>()),
             4 => self.lose(rng),
             5 => _ = self.jump(node, rng),
             _ => self.heal()?,
@@ -186,7 +197,7 @@ impl NodeFaults<'_> {
         Ok(())
     }
 
-    fn kill(&mut self, node: usize) {
+    pub(super) fn kill(&mut self, node: usize) {
         self.check_alive(node);
         self.cluster.node_mut(node).kill();
     }
@@ -219,7 +230,7 @@ impl NodeFaults<'_> {
 
     fn heal(&mut self) -> Result<()> {
         self.mend_network();
-        for node in 0..self.count() {
+        for node in 0..self.nodes {
             self.check_alive(node);
             match self.cluster.node_mut(node) {
                 node if node.pid().is_some() => node.resume(),
@@ -283,9 +294,5 @@ impl NodeFaults<'_> {
         let last_words = lines[lines.len().saturating_sub(4)..].join(" / ");
         let what = format!("node {} stopped by itself ({status}): {last_words}", node + 1);
         self.stage.log().violations.push(Violation::new(Promise::P6, what));
-    }
-
-    fn count(&self) -> usize {
-        self.cluster.nodes().len()
     }
 }

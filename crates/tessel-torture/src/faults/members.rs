@@ -1,0 +1,80 @@
+//! Changes of membership, made with the operator's own commands.
+//!
+//! Each leaves the cluster with the nodes that it had, though not with its copies where they were.
+//! So the old disks of later faults remember other members than there are.
+
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+use std::{env, thread};
+
+use anyhow::{Result, ensure};
+use rand::Rng;
+use rand::rngs::StdRng;
+
+use super::{NodeFaults, nap};
+use crate::PATIENCE;
+
+impl NodeFaults<'_> {
+    /// Drains `node` and brings it back. Some node dies while the copies are moving.
+    pub(super) fn drain(&mut self, node: usize, rng: &mut StdRng) -> Result<()> {
+        self.order("drain", node, &[])?;
+        nap(rng, 0..500);
+        let victim = rng.random_range(0..self.nodes);
+        self.kill(victim);
+        nap(rng, 100..1_000);
+        self.cluster.node_mut(victim).restart()?;
+        self.carry_out("drain", node, &[])?;
+        self.carry_out("undrain", node, &[])
+    }
+
+    /// A new node takes copies from `node`. It then leaves, or dies and is replaced.
+    pub(super) fn host_a_guest(&mut self, node: usize, dies: bool, rng: &mut StdRng) -> Result<()> {
+        let guest = self.cluster.add_node(&[])?;
+        self.cluster.wait_until_settled(PATIENCE)?;
+        self.drain(node, rng)?;
+        self.cluster.wait_until_settled(PATIENCE)?;
+        if dies {
+            self.kill(guest);
+            self.carry_out("replace", guest, &["--gone", "--with", &(node + 1).to_string()])?;
+            // It must be turned away, and say so.
+            self.cluster.node_mut(guest).restart()?;
+        } else {
+            self.carry_out("remove", guest, &[])?;
+        }
+        within_patience("the removed node did not stop", || {
+            Ok(self.cluster.node_mut(guest).exit_status().is_some())
+        })
+    }
+
+    /// Repeats an order until it is done.
+    fn carry_out(&self, verb: &str, node: usize, flags: &[&str]) -> Result<()> {
+        let what = format!("`tessel {verb} {}` did not finish", node + 1);
+        within_patience(&what, || self.order(verb, node, flags))
+    }
+
+    /// Says whether nothing is left to do.
+    fn order(&self, verb: &str, node: usize, flags: &[&str]) -> Result<bool> {
+        let addresses = self.cluster.addresses()[..self.nodes].join(",");
+        let mut command = Command::new(env::current_exe()?);
+        command.args([
+            verb,
+            &(node + 1).to_string(),
+            "--no-wait",
+            "--json",
+            "--address",
+            &addresses,
+        ]);
+        let output = command.args(flags).stderr(Stdio::null()).output()?;
+        let answer = serde_json::from_slice::<serde_json::Value>(&output.stdout);
+        Ok(answer.is_ok_and(|answer| answer["done"] == true))
+    }
+}
+
+fn within_patience(failure: &str, mut is_done: impl FnMut() -> Result<bool>) -> Result<()> {
+    let deadline = Instant::now() + PATIENCE;
+    while !is_done()? {
+        ensure!(Instant::now() < deadline, "{failure}");
+        thread::sleep(Duration::from_millis(100));
+    }
+    Ok(())
+}
