@@ -54,3 +54,6 @@ aims faults at the messages that carry rosters. Each of these failed about one s
 
 On real processes, a node that joined just after another died was given the dead one as a mirror, and
 its host never started. Joining now calls its mirrors first.
+Under `tessel torture`, SIGTERM stalled a node's workers for 2 to 5 seconds. The gateway had stopped taking
+commits, and was waiting to have no round at all, even one that lacked only its release. It now waits for
+decisions alone, and for 250 ms at most.

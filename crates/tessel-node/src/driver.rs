@@ -23,6 +23,8 @@ use crate::{NodeError, Pace, process, system};
 
 /// The longest that a node spends on handing over before it stops anyway.
 const RETIRING: Duration = Duration::from_secs(5);
+/// And on finishing commits, since its workers wait meanwhile. They resolve the rest elsewhere.
+const CLOSING: Duration = Duration::from_millis(250);
 
 pub struct Driver {
     /// First to be dropped, so that peers learn of a stop without waiting for the rest.
@@ -93,7 +95,9 @@ impl Driver {
         if !self.core.is_retiring() {
             return Ok(None);
         }
-        let deadline = *self.deadline.get_or_insert(now + RETIRING);
+        let limit = now + if self.core.is_closed() { CLOSING } else { RETIRING };
+        let deadline =
+            *self.deadline.insert(self.deadline.map_or(limit, |earlier| earlier.min(limit)));
         match (now < deadline && !self.core.has_retired(), self.core.map().has_dismissed(self.id)) {
             (true, _) => Ok(Some(deadline)),
             (false, true) => Err(NodeError::Dismissed(self.id)),

@@ -310,10 +310,10 @@ impl Gateway {
         self.responses.push((conn, ToWorker { id, clock: self.clock.read(now), response }));
     }
 
-    /// Whether every commit that it was given has been answered, decided and released.
+    /// Whether every commit that it was given has been answered and decided.
     pub fn is_quiet(&self) -> bool {
         let mut open = self.conns.values().flat_map(|conn| conn.open.values());
-        self.rounds.is_empty() && !open.any(|open| matches!(open, Open::Commit(..)))
+        self.rounds.are_done() && !open.any(|open| matches!(open, Open::Commit(..)))
     }
 
     /// A report for an operator.

@@ -80,8 +80,10 @@ impl Rounds {
         self.rounds.len()
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.rounds.is_empty() && self.forgettable.is_empty()
+    /// Whether the hosts are owed nothing. A release that is yet to come can go to any gateway.
+    pub fn are_done(&self) -> bool {
+        let mut phases = self.rounds.values().map(|round| &round.phase);
+        phases.all(|phase| matches!(phase, Phase::Decided { .. })) && self.forgettable.is_empty()
     }
 
     pub fn glimpses(&self) -> impl Iterator<Item = Glimpse<'_>> {

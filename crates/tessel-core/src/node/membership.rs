@@ -18,7 +18,7 @@ use crate::replica::{Lead, Replica, Wish};
 
 impl Node {
     /// Starts to hand over, so that the node can stop without anyone noticing. First the leads go.
-    /// Then the gateway takes no new work, which workers bring to their next node.
+    /// Then the gateway takes no new commits, which workers bring to their next node.
     pub(super) fn retire(&mut self) {
         self.retiring = true;
         self.copies.values_mut().for_each(|copy| copy.replica.retire());
@@ -34,7 +34,8 @@ impl Node {
         self.map().has_dismissed(self.id) || (self.is_closed() && self.gateway.is_quiet())
     }
 
-    pub(super) fn is_closed(&self) -> bool {
+    /// Whether it has handed over its leads, and is leaving its workers' new commits unanswered.
+    pub fn is_closed(&self) -> bool {
         self.retiring && !self.copies.values().any(|copy| copy.replica.has_lead_to_give())
     }
 
