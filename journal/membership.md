@@ -57,3 +57,5 @@ its host never started. Joining now calls its mirrors first.
 Under `tessel torture`, SIGTERM stalled a node's workers for 2 to 5 seconds. The gateway had stopped taking
 commits, and was waiting to have no round at all, even one that lacked only its release. It now waits for
 decisions alone, and for 250 ms at most.
+
+With four idle processes on one machine, a killed node's copies were all rebuilt 45.5 s after the kill.

@@ -10,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tessel_core::placement;
 use tessel_launch::Survey;
+use tessel_wire::status::Role;
 use tessel_wire::{ClusterMap, NodeId, Standing};
 
 use crate::client::Client;
@@ -175,10 +176,10 @@ impl Subject {
         Ok(())
     }
 
-    /// Returns the map once nothing more will move.
+    /// Returns the map once nothing more will move, leads included.
     fn watch(&self, mut map: ClusterMap) -> ClusterMap {
-        let mut said = Vec::new();
-        while !is_still(&map) {
+        let (mut said, mut handing_over) = (Vec::new(), true);
+        while handing_over || !is_still(&map) {
             thread::sleep(LOOK_EVERY);
             // The node that we were pointed at may be the one that is leaving.
             let staying = map.members.iter().filter(|(node, _)| map.is_active(**node));
@@ -189,7 +190,7 @@ impl Subject {
                 map = ClusterMap::clone(&survey.map);
                 let news = under_way::find(&survey);
                 news.iter().filter(|it| !said.contains(*it) && !is_still(&map)).for_each(note);
-                said = news;
+                (said, handing_over) = (news, is_handing_over(&survey));
             }
         }
         map
@@ -200,4 +201,13 @@ fn is_still(map: &ClusterMap) -> bool {
     let mut planned = map.clone();
     placement::plan(&mut planned);
     map.moves.is_empty() && planned == *map
+}
+
+/// Whether some host's home is ready for the lead, and does not have it yet.
+fn is_handing_over(survey: &Survey) -> bool {
+    survey.map.hosts.iter().any(|(&host, copies)| {
+        let is_ready =
+            survey.copy(host, copies[0]).is_some_and(|it| it.replica.role == Role::Mirror);
+        is_ready && survey.leader(host).is_some()
+    })
 }

@@ -86,7 +86,18 @@ async fn one_node_grows_to_three_and_is_then_done_without() {
     ledger.expect_progress();
     assert_eq!(ledger.failures(), 0);
 
-    // These workers have only ever been told of node 1.
+    // With nowhere else for its copies, a drained node only stops leading.
+    rig.tessel(&["drain", "1"]).ok();
+    assert!(
+        rig.survey()
+            .unwrap()
+            .report(NodeId(1))
+            .unwrap()
+            .copies
+            .iter()
+            .all(|it| it.leader.is_none())
+    );
+
     ledger.stop();
     rig.node_mut(0).kill();
     let auditor = rig.worker(1).await;
