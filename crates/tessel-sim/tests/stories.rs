@@ -104,6 +104,25 @@ fn a_call_that_does_otherwise_with_a_draft_runs_again() {
 }
 
 #[test]
+fn a_call_that_waits_for_one_host_does_not_hold_up_another() {
+    tell(|world| {
+        world.call(1, [Read(A), Sleep(ms(200)), Append(A)]);
+        world.run_for(ms(150));
+        let both = world.call(2, [Append(A), Append(B), Sleep(ms(60))]);
+        world.run_for(ms(10));
+        world.complete(0, [Set(A)])?;
+        world.run_for(ms(90));
+        let other = world.complete(0, [Append(B)])?;
+        let other = the_call(world, other);
+        assert!(other.ended() - other.began < ms(20), "{other:?}");
+        world.run_for(ms(400));
+        let both = the_call(world, both);
+        assert!(both.end.is_some() && both.attempts.len() == 2, "{both:?}");
+        Ok(())
+    });
+}
+
+#[test]
 fn pushes_slow_down_for_a_long_line_of_takers() {
     tell(|world| {
         let shape = Shape::Queue { capacity: None };

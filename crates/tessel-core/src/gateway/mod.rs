@@ -18,6 +18,7 @@ mod pool;
 mod queries;
 mod rounds;
 mod route;
+mod straddle;
 mod turns;
 mod watches;
 mod waves;
@@ -281,6 +282,7 @@ impl Gateway {
         self.handle_events(now);
         self.poll_turns(now);
         self.poll_chains(now);
+        self.poll_straddles(now);
         self.poll_rounds(now);
         self.poll_parks(now);
     }
@@ -348,6 +350,7 @@ impl Gateway {
                     self.note_changes(term, &changes, now);
                 }
                 Event::NewTerm(host) => self.watches.start_over(host),
+                Event::Next(id) => self.get_ready(id, now),
                 Event::Unreachable(id, host) => self.gather(id, Err(host), now),
             }
         }

@@ -2,15 +2,17 @@
 //!
 //! One query to one host is a **fetch**. Workers that were woken together may [share](super::pool) one.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use tessel_wire::host::Request;
 use tessel_wire::worker::Response;
-use tessel_wire::{Answer, HostId, Query, RequestId, Seen, Ticket, limits};
+use tessel_wire::{Answer, HostId, Key, Query, RequestId, Seen, Stamp, Ticket, limits};
 
 use super::links::{Links, Purpose};
 use super::pool::{self, Shared};
+use super::straddle::{self, Straddle};
 use super::waves::{Ending, WaveId};
 use super::{Caller, Gateway, Open};
 use crate::Time;
@@ -35,7 +37,9 @@ struct Fetch {
 struct Gather {
     ticket: Ticket,
     confirms: bool,
-    parts: Vec<(FetchId, Option<Answer>)>,
+    fetches: Vec<FetchId>,
+    answers: Vec<Option<Answer>>,
+    straddle: Option<Straddle>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -43,6 +47,8 @@ pub struct Queries {
     gathers: FxHashMap<Caller, Gather>,
     fetches: FxHashMap<FetchId, Fetch>,
     last: FetchId,
+    /// When each straddle runs out of patience. While one is out, the links' timer is often due.
+    straddles: VecDeque<(Time, Caller)>,
 }
 
 impl Queries {
@@ -55,7 +61,7 @@ impl Queries {
     }
 
     pub fn abandon(&mut self, caller: Caller, links: &mut Links) {
-        for (id, _) in self.gathers.remove(&caller).into_iter().flat_map(|gather| gather.parts) {
+        for id in self.gathers.remove(&caller).into_iter().flat_map(|gather| gather.fetches) {
             let Some(fetch) = self.fetches.get_mut(&id) else { continue };
             fetch.askers.retain(|(asker, _)| *asker != caller);
             if fetch.wave.is_none() {
@@ -64,6 +70,10 @@ impl Queries {
             }
         }
     }
+}
+
+fn give_back(ticket: Ticket, keys: impl IntoIterator<Item = Key>, links: &mut Links) {
+    keys.into_iter().for_each(|key| links.tell(key.host(), Request::Return(ticket, key)));
 }
 
 impl Gateway {
@@ -76,17 +86,24 @@ impl Gateway {
     ) {
         let company = self.waves.company(ticket, caller.conn);
         let confirms = matches!(queries[0].1, Query::Confirm { .. });
-        let mut parts = Vec::with_capacity(queries.len());
+        let straddle = Straddle::of(&queries);
+        if straddle.is_some() {
+            self.queries.straddles.push_back((now + straddle::PATIENCE, caller));
+        }
+        let mut parts = (Vec::with_capacity(queries.len()), Vec::with_capacity(queries.len()));
         for (slot, (host, query)) in queries.into_iter().enumerate() {
             let company = company.filter(|_| pool::is_impersonal(&query));
             let shared =
                 company.and_then(|it| self.share((caller, slot), ticket, host, &query, it));
-            parts.push(shared.unwrap_or_else(|| {
+            parts.extend([shared.unwrap_or_else(|| {
                 let wave = company.map(|(wave, _)| wave);
                 (self.fetch((caller, slot), ticket, host, Arc::new(query), wave, now), None)
-            }));
+            })]);
         }
-        self.queries.gathers.insert(caller, Gather { ticket, confirms, parts });
+        let (fetches, answers) = parts;
+        self.queries
+            .gathers
+            .insert(caller, Gather { ticket, confirms, fetches, answers, straddle });
         self.deliver_if_whole(caller, now);
     }
 
@@ -102,8 +119,9 @@ impl Gateway {
             let Some(gather) = self.queries.gathers.get_mut(&caller) else { continue };
             match answer {
                 Ok(answer) => {
-                    gather.parts[slot].1 = Some(answer);
+                    gather.answers[slot] = Some(answer);
                     self.waves.note_answer(gather.ticket, last);
+                    self.steer_straddle((caller, slot), Stamp::NEVER, now);
                     self.deliver_if_whole(caller, now);
                 }
                 Err(host) => {
@@ -111,6 +129,41 @@ impl Gateway {
                     self.deliver(caller, Err(host), now);
                 }
             }
+        }
+    }
+
+    /// This fetch is next in its line, behind a commit whose stamp is about the present one.
+    pub(super) fn get_ready(&mut self, id: FetchId, now: Time) {
+        if let Some(&asker) = self.queries.fetches.get(&id).and_then(|it| it.askers.first()) {
+            self.steer_straddle(asker, self.clock.read(now), now);
+        }
+    }
+
+    pub(super) fn poll_straddles(&mut self, now: Time) {
+        while let Some((_, caller)) = self.queries.straddles.pop_front_if(|(at, _)| *at <= now) {
+            if let Some(Gather { ticket, answers, straddle: Some(straddle), .. }) =
+                self.queries.gathers.get_mut(&caller)
+            {
+                give_back(*ticket, straddle.lose_patience(answers), &mut self.links);
+            }
+        }
+    }
+
+    /// One part of a request has been answered, or is about to be with a span from `soon`.
+    fn steer_straddle(&mut self, (caller, slot): Asker, soon: Stamp, now: Time) {
+        let Some(Gather { ticket, answers, straddle: Some(straddle), .. }) =
+            self.queries.gathers.get_mut(&caller)
+        else {
+            return;
+        };
+        let (ticket, again) = (*ticket, straddle.freshen(answers, slot, soon));
+        if answers[slot].is_some() {
+            give_back(ticket, straddle.to_give_back(slot), &mut self.links);
+        }
+        for (slot, host, query) in again {
+            let id = self.fetch((caller, slot), ticket, host, Arc::new(query), None, now);
+            let gather = self.queries.gathers.get_mut(&caller).expect("it is there");
+            (gather.fetches[slot], gather.answers[slot]) = (id, None);
         }
     }
 
@@ -150,12 +203,12 @@ impl Gateway {
     }
 
     fn deliver_if_whole(&mut self, caller: Caller, now: Time) {
-        if self.queries.gathers[&caller].parts.iter().any(|(_, answer)| answer.is_none()) {
+        if self.queries.gathers[&caller].answers.iter().any(Option::is_none) {
             return;
         }
-        let Gather { ticket, confirms, parts } =
+        let Gather { ticket, confirms, answers, .. } =
             self.queries.gathers.remove(&caller).expect("it is there");
-        let mut answers: Vec<_> = parts.into_iter().filter_map(|(_, answer)| answer).collect();
+        let mut answers: Vec<_> = answers.into_iter().flatten().collect();
         fit_in_frame(&mut answers);
         let confirmed = confirms && !answers.contains(&Answer::Conflict);
         self.deliver(caller, Ok(answers), now);

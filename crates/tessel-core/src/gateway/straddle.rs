@@ -1,0 +1,95 @@
+//! A rerun's first read, when it stands in lines on several hosts at once.
+//!
+//! Left alone it would be granted its quiet keys at once, and keep them while it waits for a busy
+//! one. Others would queue behind it there, and its own answers would be stale when its turn came.
+//! So after a moment it *yields*: it gives back what it is granted, until it is next in its last
+//! line. It then asks for the rest afresh, while the call before it is still committing.
+//!
+//! It yields only once and keeps its ticket, so it loses no place. Only speed rests on any of this.
+
+use std::time::Duration;
+
+use tessel_wire::{Answer, Ask, HostId, Key, Query, Stamp, Turn, Want};
+
+/// How long it keeps its turns before it yields, at least.
+pub const PATIENCE: Duration = Duration::from_millis(4);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stage {
+    Holding,
+    Yielding,
+    /// It holds again, and for good.
+    Claiming,
+    /// It has had all its answers once. Freshening them again could go on for ever.
+    Ending,
+}
+
+#[derive(Clone, Debug)]
+pub struct Straddle {
+    parts: Vec<(HostId, Vec<Ask>)>,
+    stage: Stage,
+}
+
+/// The answer to each part, if it has come.
+type Answers<'a> = &'a [Option<Answer>];
+
+impl Straddle {
+    /// Nothing for any other request. One that has read already may rely on the turns that it has.
+    pub fn of(queries: &[(HostId, Query)]) -> Option<Self> {
+        let stands = |ask: &Ask| ask.turn != Turn::None && !matches!(ask.want, Want::Item { .. });
+        let part = |(host, query): &(HostId, Query)| match query {
+            Query::Read { asks, at: Stamp::NEVER } if asks.iter().all(stands) => {
+                Some((*host, asks.clone()))
+            }
+            _ => None,
+        };
+        let parts = (queries.len() > 1).then(|| queries.iter().map(part).collect()).flatten()?;
+        Some(Self { parts, stage: Stage::Holding })
+    }
+
+    /// It has waited long. Returns the keys to give back.
+    pub fn lose_patience(&mut self, answers: Answers) -> Vec<Key> {
+        if self.stage != Stage::Holding {
+            return Vec::new();
+        }
+        self.stage = Stage::Yielding;
+        let granted = (0..answers.len()).filter(|&slot| answers[slot].is_some());
+        granted.flat_map(|slot| self.to_give_back(slot)).collect()
+    }
+
+    /// The keys to give back, now that this part has been answered and some other has not.
+    pub fn to_give_back(&self, slot: usize) -> impl Iterator<Item = Key> {
+        self.parts[slot].1.iter().map(|ask| ask.key).filter(|_| self.stage == Stage::Yielding)
+    }
+
+    /// The part at `last` is answered, or is about to be with a span from `soon`. If it is the last,
+    /// returns the other parts that are to be asked again, each with its place.
+    pub fn freshen(
+        &mut self,
+        answers: Answers,
+        last: usize,
+        soon: Stamp,
+    ) -> Vec<(usize, HostId, Query)> {
+        let others = (0..answers.len()).filter(|&slot| slot != last);
+        if self.stage == Stage::Ending || others.clone().any(|slot| answers[slot].is_none()) {
+            return Vec::new();
+        }
+        let yielded = self.stage == Stage::Yielding;
+        self.stage = if answers[last].is_some() { Stage::Ending } else { Stage::Claiming };
+        let at = answers.iter().flatten().map(start).fold(soon, Stamp::max);
+        let is_stale =
+            |slot| matches!(answers[slot], Some(Answer::Read { clock, .. }) if clock < at);
+        let again = (0..answers.len()).filter(|&slot| is_stale(slot) || (yielded && slot != last));
+        let ask = |slot: usize| {
+            let (host, asks) = self.parts[slot].clone();
+            (slot, host, Query::Read { asks, at })
+        };
+        again.map(ask).collect()
+    }
+}
+
+/// Where the latest of an answer's spans starts.
+fn start(answer: &Answer) -> Stamp {
+    let Answer::Read { seen, .. } = answer else { return Stamp::NEVER };
+    seen.iter().map(|seen| seen.since).fold(Stamp::NEVER, Stamp::max)
+}
