@@ -123,6 +123,21 @@ fn a_call_that_waits_for_one_host_does_not_hold_up_another() {
 }
 
 #[test]
+fn readers_of_a_variable_do_not_hold_up_the_vote_of_its_writer() {
+    tell(|world| {
+        for _ in 0..4 {
+            world.repeat(0, [Read(A)], ms(200));
+        }
+        for _ in 0..10 {
+            let call = world.complete(2, [Set(A), Set(B)])?;
+            let call = the_call(world, call);
+            assert!(call.ended() - call.began < ms(15), "{call:?}");
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn pushes_slow_down_for_a_long_line_of_takers() {
     tell(|world| {
         let shape = Shape::Queue { capacity: None };

@@ -30,7 +30,14 @@ impl Leader {
         let answer = match self.answer(ticket, query, step) {
             Err(Wait::Aside(key)) if self.is_overtaken(key, arrived, step.now) => Answer::Conflict,
             Err(Wait::Aside(key)) => {
-                self.open_gap(asker, key, awaited_keys(query), step.now);
+                // Only a count is read past marks that have not voted. Anyone else who waits for
+                // such a mark would be waiting for the very vote that its gap holds.
+                let mut counts = awaited_keys(query);
+                counts.retain(|&key| is_count(key, step));
+                match counts.contains(&key) {
+                    true => self.open_gap(asker, key, counts, step.now),
+                    false => self.votes.close_gap(asker),
+                }
                 return Err(Wait::Aside(key));
             }
             answer => answer?,
@@ -210,6 +217,10 @@ impl Leader {
             Turn::Sole | Turn::Chained => self.lines.take_turn(ask.key, Access::WRITE, ticket, now),
         }
     }
+}
+
+fn is_count(key: Key, step: &Step) -> bool {
+    matches!(step.state().cell(key), Some(Cell { content: Content::Count(_), .. }))
 }
 
 fn wait_if(is_marked: bool, key: Key) -> Result<(), Wait> {
