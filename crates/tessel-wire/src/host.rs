@@ -80,8 +80,6 @@ pub struct FromHost {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Reply {
     Answer(Answer),
-    /// A hint ahead of the answer: the query is next in line, behind a commit that has been voted for.
-    Next,
     Vote(Vote),
     Versions(Vec<Change>),
     Done,

@@ -51,8 +51,6 @@ pub enum Event {
     /// Whatever the last leader held in memory is gone.
     NewTerm(HostId),
     Unreachable(FetchId, HostId),
-    /// The fetch will be answered soon.
-    Next(FetchId),
 }
 
 /// A gateway's message for a node, which may be its own.
@@ -209,11 +207,6 @@ impl Links {
                 self.events.push_back(Event::News(term, news.changes));
             }
             Reply::NotLeader | Reply::Busy | Reply::Unknown => self.take_back(id, from, &reply),
-            Reply::Next => {
-                if let Some(Purpose::Query(fetch)) = self.pending.get(&id).map(|it| it.purpose) {
-                    self.events.push_back(Event::Next(fetch));
-                }
-            }
             // A watch is only as good as the leader that holds it.
             Reply::Versions(_) if !is_current => {}
             reply => {

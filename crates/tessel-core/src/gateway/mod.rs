@@ -350,7 +350,6 @@ impl Gateway {
                     self.note_changes(term, &changes, now);
                 }
                 Event::NewTerm(host) => self.watches.start_over(host),
-                Event::Next(id) => self.get_ready(id, now),
                 Event::Unreachable(id, host) => self.gather(id, Err(host), now),
             }
         }

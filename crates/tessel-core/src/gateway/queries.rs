@@ -8,7 +8,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use tessel_wire::host::Request;
 use tessel_wire::worker::Response;
-use tessel_wire::{Answer, HostId, Key, Query, RequestId, Seen, Stamp, Ticket, limits};
+use tessel_wire::{Answer, HostId, Key, Query, RequestId, Seen, Ticket, limits};
 
 use super::links::{Links, Purpose};
 use super::pool::{self, Shared};
@@ -121,7 +121,7 @@ impl Gateway {
                 Ok(answer) => {
                     gather.answers[slot] = Some(answer);
                     self.waves.note_answer(gather.ticket, last);
-                    self.steer_straddle((caller, slot), Stamp::NEVER, now);
+                    self.steer_straddle((caller, slot), now);
                     self.deliver_if_whole(caller, now);
                 }
                 Err(host) => {
@@ -129,13 +129,6 @@ impl Gateway {
                     self.deliver(caller, Err(host), now);
                 }
             }
-        }
-    }
-
-    /// This fetch is next in its line, behind a commit whose stamp is about the present one.
-    pub(super) fn get_ready(&mut self, id: FetchId, now: Time) {
-        if let Some(&asker) = self.queries.fetches.get(&id).and_then(|it| it.askers.first()) {
-            self.steer_straddle(asker, self.clock.read(now), now);
         }
     }
 
@@ -149,17 +142,15 @@ impl Gateway {
         }
     }
 
-    /// One part of a request has been answered, or is about to be with a span from `soon`.
-    fn steer_straddle(&mut self, (caller, slot): Asker, soon: Stamp, now: Time) {
+    /// One part of a request has been answered.
+    fn steer_straddle(&mut self, (caller, slot): Asker, now: Time) {
         let Some(Gather { ticket, answers, straddle: Some(straddle), .. }) =
             self.queries.gathers.get_mut(&caller)
         else {
             return;
         };
-        let (ticket, again) = (*ticket, straddle.freshen(answers, slot, soon));
-        if answers[slot].is_some() {
-            give_back(ticket, straddle.to_give_back(slot), &mut self.links);
-        }
+        let (ticket, again) = (*ticket, straddle.freshen(answers, slot));
+        give_back(ticket, straddle.to_give_back(slot), &mut self.links);
         for (slot, host, query) in again {
             let id = self.fetch((caller, slot), ticket, host, Arc::new(query), None, now);
             let gather = self.queries.gathers.get_mut(&caller).expect("it is there");

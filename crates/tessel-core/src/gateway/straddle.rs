@@ -2,8 +2,8 @@
 //!
 //! Left alone it would be granted its quiet keys at once, and keep them while it waits for a busy
 //! one. Others would queue behind it there, and its own answers would be stale when its turn came.
-//! So after a moment it *yields*: it gives back what it is granted, until it is next in its last
-//! line. It then asks for the rest afresh, while the call before it is still committing.
+//! So after a moment it *yields*: it gives back what it is granted, until it is through its last
+//! line. It keeps that turn, and asks for the rest afresh.
 //!
 //! It yields only once and keeps its ticket, so it loses no place. Only speed rests on any of this.
 
@@ -18,8 +18,6 @@ pub const PATIENCE: Duration = Duration::from_millis(4);
 enum Stage {
     Holding,
     Yielding,
-    /// It holds again, and for good.
-    Claiming,
     /// It has had all its answers once. Freshening them again could go on for ever.
     Ending,
 }
@@ -62,21 +60,14 @@ impl Straddle {
         self.parts[slot].1.iter().map(|ask| ask.key).filter(|_| self.stage == Stage::Yielding)
     }
 
-    /// The part at `last` is answered, or is about to be with a span from `soon`. If it is the last,
-    /// returns the other parts that are to be asked again, each with its place.
-    pub fn freshen(
-        &mut self,
-        answers: Answers,
-        last: usize,
-        soon: Stamp,
-    ) -> Vec<(usize, HostId, Query)> {
-        let others = (0..answers.len()).filter(|&slot| slot != last);
-        if self.stage == Stage::Ending || others.clone().any(|slot| answers[slot].is_none()) {
+    /// The part at `last` has been answered. If all now have, returns those that are to be asked
+    /// again, each with its place.
+    pub fn freshen(&mut self, answers: Answers, last: usize) -> Vec<(usize, HostId, Query)> {
+        if self.stage == Stage::Ending || answers.iter().any(Option::is_none) {
             return Vec::new();
         }
-        let yielded = self.stage == Stage::Yielding;
-        self.stage = if answers[last].is_some() { Stage::Ending } else { Stage::Claiming };
-        let at = answers.iter().flatten().map(start).fold(soon, Stamp::max);
+        let yielded = std::mem::replace(&mut self.stage, Stage::Ending) == Stage::Yielding;
+        let at = answers.iter().flatten().map(start).fold(Stamp::NEVER, Stamp::max);
         let is_stale =
             |slot| matches!(answers[slot], Some(Answer::Read { clock, .. }) if clock < at);
         let again = (0..answers.len()).filter(|&slot| is_stale(slot) || (yielded && slot != last));

@@ -135,7 +135,6 @@ impl Leader {
             _ => {
                 let stamp = self.cast_vote(id, now);
                 self.outbox.now(asker, Reply::Vote(Vote::Yes(stamp)));
-                self.alert_next(id);
             }
         }
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tessel_wire::host::{Proposal, Reply};
-use tessel_wire::{Access, Key, Query, Share, Ticket, TxId, Write};
+use tessel_wire::{Access, Key, Query, Share, Ticket, Write};
 
 use super::lines::Wait;
 use super::{Asker, Leader, Step, commit, reclaim};
@@ -146,14 +146,6 @@ impl Leader {
     pub(super) fn leave(&mut self, ticket: Ticket) {
         for asker in self.lines.end_lease(ticket) {
             self.dismiss(asker);
-        }
-    }
-
-    /// Tells those who will have the keys after this transaction, so that they can get ready.
-    pub(super) fn alert_next(&mut self, id: TxId) {
-        let written = self.undecided[&id].claims.iter().filter(|it| it.access == Access::WRITE);
-        for (_, asker) in written.filter_map(|claim| self.lines.front(claim.key, &[])) {
-            self.outbox.now(asker, Reply::Next);
         }
     }
 
