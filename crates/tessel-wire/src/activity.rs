@@ -8,7 +8,7 @@ use crate::reclaim::Process;
 use crate::{HostId, Key, SessionId};
 
 /// The most lines in each of a node's lists.
-pub const LINES: usize = 10;
+pub const LINES: usize = 8;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Activity {

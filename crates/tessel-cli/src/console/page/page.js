@@ -2,7 +2,7 @@
 // history, so rates and plots are worked out here. What it sends is only ever inserted as text.
 
 const EVERY_MS = 1000;
-const SHORTEST_PLOT_S = 30;
+const SHORTEST_PLOT_S = 15;
 const LONGEST_PLOT_S = 300;
 
 const points = [];
@@ -145,7 +145,8 @@ function drawSummary(state, now) {
   else if (state.served) say("warn", "serving, but needs attention");
   else say("bad", "not serving every host");
   byId("where").textContent = `cluster ${state.cluster}, seen from node ${state.seen_from}`;
-  byId("problems").replaceChildren(...state.problems.map((text) => element("li", "", text)));
+  const notes = [...state.problems, ...state.under_way];
+  byId("problems").replaceChildren(...notes.map((text) => element("li", "", text)));
   const up = state.nodes.filter((node) => node.up);
   const figures = {
     "commits a second": whole(now?.commits),
