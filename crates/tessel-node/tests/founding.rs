@@ -94,8 +94,13 @@ fn is_waiting(address: &str) -> bool {
 
 /// Holds every site, gives only the first its charter, and goes away.
 fn interrupt_founding(sites: &[Site]) -> Arc<ClusterMap> {
+    interrupt(sites, Member::clone)
+}
+
+/// The same, with the members listed as `listed` has them.
+fn interrupt(sites: &[Site], listed: fn(&Member) -> Member) -> Arc<ClusterMap> {
     let (mut streams, members): (Vec<_>, Vec<_>) = sites.iter().map(Site::hold).unzip();
-    let map = Arc::new(placement::found(ClusterId(7), members));
+    let map = Arc::new(placement::found(ClusterId(7), members.iter().map(listed).collect()));
     grant(&mut streams[0], NodeId(1), &map).unwrap();
     for mut stream in streams {
         stream.shutdown(std::net::Shutdown::Write).unwrap();
@@ -204,4 +209,16 @@ fn a_folder_from_another_cluster_stops_its_node_and_no_other() {
     let error = sites[3].start(&addresses).wait().unwrap_err();
     assert!(matches!(error, NodeError::OtherCluster { .. }), "{error}");
     fetch_map(&addresses[0], PATIENCE).unwrap();
+}
+
+#[test]
+fn a_node_that_missed_the_end_of_a_restore_is_never_founded_empty() {
+    let (mut sites, addresses) = sites(3);
+    let map = interrupt(&sites, Member::restored);
+    assert!(matches!(found_cluster(&addresses, PATIENCE), Err(FoundError::AlreadyFounded { .. })));
+    // Stopped, so that nothing refills the second node before it is looked at.
+    sites[2].node = None;
+    assert_eq!(sites[1].start(&addresses).wait_serving().unwrap(), (map.cluster, NodeId(2)));
+    assert_eq!(sites[1].founded_copies(), 0);
+    assert_eq!(sites[0].founded_copies(), 4);
 }

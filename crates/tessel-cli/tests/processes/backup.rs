@@ -1,13 +1,15 @@
 //! Backups of a cluster under load, and the clusters that they are restored into.
 
-use std::fs;
 use std::path::Path;
+use std::process::Stdio;
+use std::time::Duration;
+use std::{fs, thread};
 
 use tessel::{Error, HostId, TArray, TBag, TCounter, TMap, TQueue, TVar, Tessel};
 use tessel_launch::{Cluster, Plan};
 
 use crate::ledger::Ledger;
-use crate::rig::{BINARY, PATIENCE, Rig, Up, in_time, read, tessel, text};
+use crate::rig::{BINARY, PATIENCE, Rig, Up, command, in_time, read, tessel, text};
 
 fn back_up(rig: &Rig, file: &Path) {
     rig.tessel(&["backup", text(file), "--timeout", "50"]).ok();
@@ -135,4 +137,34 @@ fn a_damaged_backup_restores_nothing_and_a_whole_one_replaces_nothing() {
     let none = rig.dir.path().join("none");
     rig.tessel(&["backup", text(&none), "--timeout", "1"]).fails_with("is not served");
     assert!(!none.exists());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_that_meets_a_dying_leader_is_right_or_leaves_no_file() {
+    let mut rig = Rig::new(4);
+    let ledger = Ledger::start(&rig.addresses()).await;
+    ledger.register(&rig.worker(0).await).await;
+    let (dir, mut backups) = (tempfile::tempdir().unwrap(), Vec::new());
+    for round in 0..8 {
+        ledger.expect_progress();
+        let (file, before) = (dir.path().join(round.to_string()), ledger.acknowledged());
+        let mut backup = command(&["backup", text(&file), "-a", &rig.addresses().join(",")]);
+        let mut backup = backup.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+        // Later each time, so as to meet its survey, its cut and its reading.
+        thread::sleep(Duration::from_millis(3 * round as u64));
+        rig.node_mut(round % 4).restart().unwrap();
+        assert_eq!(backup.wait().unwrap().success(), file.exists());
+        backups.extend(file.exists().then(|| (file, before, ledger.acknowledged())));
+        rig.settle();
+    }
+    ledger.audit(&rig.worker(0).await).await;
+    assert!(!backups.is_empty());
+    assert_eq!(fs::read_dir(dir.path()).unwrap().count(), backups.len(), "a draft was left");
+
+    for (file, before, after) in backups {
+        let dir = tempfile::tempdir().unwrap();
+        let up = Up::with_flags(dir.path(), 1, &["--restore", text(&file)]);
+        let auditor = Tessel::connect(up.addresses()).await.unwrap();
+        Ledger::audit_restored(&auditor, &before, &after).await;
+    }
 }

@@ -14,7 +14,7 @@ use tessel_wire::worker::{Request, Response};
 use tessel_wire::*;
 
 use crate::raw::Raw;
-use crate::rig::{Process, Rig, UpNode, command, eventually, signal, tessel, text};
+use crate::rig::{Process, Rig, Up, UpNode, command, eventually, signal, tessel, text};
 
 /// What `tessel certs` made.
 struct Certs(TempDir);
@@ -171,4 +171,19 @@ fn a_node_starts_only_with_a_sound_certificate_or_on_loopback_or_when_told_to() 
         assert_eq!(mode & 0o077, 0, "{private}");
     }
     tessel(&["certs", text(certs.0.path())]).fails_with("already");
+}
+
+#[test]
+fn an_operator_can_back_up_and_restore_and_a_worker_cannot() {
+    let (cluster, dir) = (Guarded::new(), tempfile::tempdir().unwrap());
+    let (file, new) = (dir.path().join("backup"), dir.path().join("new"));
+    cluster.run("worker", &["set", "dock", "7"]).ok();
+    let backup = |timeout| ["backup", text(&file), "--timeout", timeout];
+    cluster.run("worker", &backup("2")).fails_with("the role of operator");
+    cluster.run("operator", &backup("50")).ok();
+
+    let tls = cluster.certs.folder("node");
+    let up = Up::with_flags(&new, 3, &["--restore", text(&file), "--tls", text(&tls)]);
+    let get = ["get", "dock", "--address", &up.addresses()[0]];
+    assert_eq!(cluster.certs.run("worker", &get).ok(), "7");
 }

@@ -7,6 +7,7 @@ use tessel_wire::backup::{Order, Report};
 use tessel_wire::log::{Edit, Outcome};
 use tessel_wire::{HostId, TxId, frame};
 
+use crate::Time;
 use crate::host::{Leader, Step};
 use crate::node::ConnId;
 use crate::state::State;
@@ -55,7 +56,9 @@ impl Images {
         report
     }
 
-    pub fn drop_for(&mut self, conn: ConnId) {
+    /// The next try need not wait for this one's pauses to lapse.
+    pub fn abandon(&mut self, conn: ConnId, leader: Option<&mut Leader>, now: Time) {
+        leader.map(|leader| leader.pause().release(conn, now));
         self.0.remove(&conn);
     }
 }

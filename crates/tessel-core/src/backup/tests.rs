@@ -8,6 +8,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use tessel_wire::host::{Decision, Proposal, Reply, Request, ToHost, Vote};
 use tessel_wire::log::Edit;
+use tessel_wire::reclaim::Holder;
 use tessel_wire::*;
 
 use super::*;
@@ -249,4 +250,34 @@ fn commits_go_on_when_a_backup_is_abandoned() {
     world.now = world.now + Duration::from_millis(300);
     (0..10).for_each(|_| world.run_a_while());
     assert!(world.transactions[number].acknowledged.is_some());
+}
+
+#[test]
+fn a_second_backup_waits_for_the_first_to_end() {
+    let mut world = World::new(0, Mishap::None);
+    let first = ConnId(2);
+    assert!(world.hosts.get_mut(&HOSTS[1]).unwrap().leader.pause().remember(first, world.now));
+    assert_eq!(cut(&HOSTS, &mut world), Err(Spoilt::Lapsed(HOSTS[1])));
+    let Host { leader, images, .. } = world.hosts.get_mut(&HOSTS[1]).unwrap();
+    images.abandon(first, Some(leader), world.now);
+    assert_eq!(cut(&HOSTS, &mut world), Ok(()));
+}
+
+#[test]
+fn an_image_has_dormant_variables_and_nothing_of_the_old_workers_or_nodes() {
+    let (mut world, host) = (World::new(0, Mishap::None), HOSTS[0]);
+    let (var, session) = (VarId { host, maker: 2, serial: 1 }, SessionId(9));
+    let holder = Holder { session, connection: 1, node: NodeId(1), process: Default::default() };
+    for edit in [
+        Edit::Create(var, Shape::One(Content::Count(7)), Stamp(1)),
+        Edit::Sleep(vec![var]),
+        Edit::Holder(session, Some(holder)),
+        Edit::Reader(NodeId(5), true),
+    ] {
+        world.hosts.get_mut(&host).unwrap().overlay.edit(edit);
+    }
+    cut(&HOSTS, &mut world).unwrap();
+    let image = world.read_image(host);
+    assert_eq!(image.cell(var.head()).unwrap().content, Content::Count(7));
+    assert_eq!((image.holders().len(), image.readers().len(), image.outcomes().len()), (0, 0, 0));
 }

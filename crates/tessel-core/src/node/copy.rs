@@ -26,7 +26,7 @@ pub struct HostCopy {
     host: HostId,
     pub replica: Replica,
     leader: Option<Leader>,
-    pub images: Images,
+    images: Images,
     heat: Heat,
     /// The last round of the lead check. The numbers go on from one leader to the next.
     round: u64,
@@ -83,6 +83,10 @@ impl HostCopy {
         self.follow_lead(now, out);
         let step = Step { overlay: self.replica.overlay_mut(), now };
         self.images.obey(conn, (self.host, order), self.leader.as_mut(), &step)
+    }
+
+    pub fn end_backup(&mut self, conn: ConnId, now: Time) {
+        self.images.abandon(conn, self.leader.as_mut(), now);
     }
 
     pub fn poll_leader(&mut self, map: &ClusterMap, now: Time, out: &mut Vec<Output>) {

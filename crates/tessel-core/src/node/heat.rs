@@ -1,7 +1,7 @@
 //! Which of a host's keys are the busiest.
 //!
 //! The more commits a window has seen, the fewer are sampled and the more each counts for. So a
-//! quiet host counts exactly, and a busy one spends a few nanoseconds on most commits. Windows turn
+//! quiet host counts exactly, and a busy one only counts most commits. Windows turn
 //! when they are next used, so an idle host needs no timer.
 
 use std::time::Duration;

@@ -136,7 +136,7 @@ impl Node {
             Input::Worker(conn, message) => self.handle_worker(conn, message, now),
             Input::WorkerLeft(conn) => {
                 self.gateway.handle_left(conn, now);
-                self.copies.values_mut().for_each(|copy| copy.images.drop_for(conn));
+                self.copies.values_mut().for_each(|copy| copy.end_backup(conn, now));
             }
             Input::PeerLinked(peer) => self.post.send(peer, PeerMessage::Epoch(self.map().epoch)),
             Input::Peer(from, message)
