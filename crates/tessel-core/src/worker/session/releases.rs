@@ -16,7 +16,7 @@ const WAIT: Duration = Duration::from_secs(1);
 /// If the node is still heard from this long after a commit, it has passed the release on.
 const KEPT: Duration = Duration::from_secs(3);
 /// Beyond this many, sent ones go sooner, so that a worker's memory does not grow with its speed.
-const MOST_KEPT: usize = 8_000;
+const MOST_KEPT: usize = 4_000;
 
 #[derive(Default)]
 pub struct Releases {
