@@ -31,6 +31,9 @@ copy leaves last, so a planned move has four voters for a moment and tolerates a
 **Not covered:** a disk from when its copy was the only one has no one to ask. It asks its `--peers` for
 a newer map before it starts, and is discarded as soon as it sees one. If it reaches no one, it serves.
 
+Nor is availability in one narrow case: if a removed node exits, and every remaining copy loses power before
+saving either the new map or a snapshot, they wait for it until an operator overrides that.
+
 ## The planner
 
 It is a function of the map, so the commands run it too, to know when to stop waiting. Absence is 15

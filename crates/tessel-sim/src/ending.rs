@@ -144,6 +144,7 @@ impl World {
     }
 
     fn idle_until_reclaimed(&mut self) -> Verdict {
+        self.scrap_removed_machines();
         let history = self.history();
         let reachable =
             reclaimed::reachable(&history, &Serial::replay(&history)?, Time::NEVER, Stamp::LIMIT);

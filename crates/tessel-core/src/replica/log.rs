@@ -56,6 +56,10 @@ impl Log {
         if !log.is_blank() && entries.first().is_some_and(|first| first.point.term >= base.term) {
             log.append(&entries);
         }
+        // A sole voter's disk is a majority. The copy that it replaced may be gone by now.
+        if log.roster().voters == [me] {
+            log.note_applied(log.end().index);
+        }
         log
     }
 

@@ -29,6 +29,8 @@ pub struct Client {
     pub context: Context,
     pub clock: LocalClock,
     pub schedule: Schedule,
+    /// The node whose machine it runs on.
+    pub seat: NodeId,
     pub conn: Option<ConnId>,
     /// Whether the node has spoken on that connection.
     pub welcomed: bool,
@@ -101,6 +103,7 @@ impl World {
             context: Context::new(number, worker, self.history.clone()),
             clock,
             schedule: Schedule::new(),
+            seat: node,
             conn: None,
             welcomed: false,
             tasks: Some(LocalPool::new()),

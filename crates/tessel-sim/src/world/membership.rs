@@ -161,7 +161,16 @@ impl World {
         }
     }
 
-    /// Where a node was removed, none is left to find out that a worker has died.
+    /// Switches off the machines whose nodes were removed, with the workers that they still have.
+    pub(crate) fn scrap_removed_machines(&mut self) {
+        for worker in self.workers() {
+            if self.map.has_dismissed(self.clients[worker].seat) {
+                self.inflict(Fault::KillWorker(worker));
+            }
+        }
+    }
+
+    /// No node is left on a scrapped machine to find out that its workers have died.
     pub(crate) fn give_up_on_removed_machines(&mut self) {
         let map = self.map.clone();
         for node in self.all_nodes().into_iter().filter(|&node| map.has_dismissed(node)) {

@@ -180,3 +180,13 @@ fn a_leader_with_an_old_map_does_not_undo_a_move() {
         assert_eq!(voters(&group, B), nodes(&[A, B, C]));
     });
 }
+
+#[test]
+fn a_sole_copy_does_not_wait_for_the_one_it_replaced() {
+    let mut group = Group::new(1, [Image::founded()]);
+    let map = order(&mut group, &[B]);
+    finish(&mut group, map, B);
+    group.crash(A, 0);
+    group.restart(B);
+    group.run_until(|group| group.serves(B));
+}
