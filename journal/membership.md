@@ -34,6 +34,10 @@ a newer map before it starts, and is discarded as soon as it sees one. If it rea
 Nor is availability in one narrow case: if a removed node exits, and every remaining copy loses power before
 saving either the new map or a snapshot, they wait for it until an operator overrides that.
 
+And a removed node learns so only from a member. If it is started again when every node that it knew has
+been removed too, it runs as if cut off: it commits nothing, but takes workers, and the releases that they
+give it are lost. That is the one failure in 20,000 seeds of `--reshape` (a commit's record stays).
+
 ## The planner
 
 It is a function of the map, so the commands run it too, to know when to stop waiting. Absence is 15
