@@ -51,7 +51,8 @@ fn main() -> ExitCode {
         hours: arguments.hours,
         reshapes: arguments.reshape,
     };
-    std::thread::spawn(stop_runaways);
+    let limit = if options.hours { 10 * RUNAWAY } else { RUNAWAY };
+    std::thread::spawn(move || stop_runaways(limit));
     let passed = match arguments.seed {
         Some(seed) => run_one(seed, options),
         None => run_many(arguments.start, arguments.seeds, options),
@@ -72,12 +73,12 @@ fn run_watched(seed: u64, options: Options) -> Report {
 }
 
 /// Made-up time stands still inside one step, so only real time can show that a step never ends.
-fn stop_runaways() {
+fn stop_runaways(limit: Duration) {
     loop {
         std::thread::sleep(RUNAWAY / 20);
         let running = RUNNING.lock().unwrap();
-        if let Some((seed, _)) = running.iter().find(|(_, began)| began.elapsed() > RUNAWAY) {
-            println!("seed {seed} failed: it is still running after {RUNAWAY:?}");
+        if let Some((seed, _)) = running.iter().find(|(_, began)| began.elapsed() > limit) {
+            println!("seed {seed} failed: it is still running after {limit:?}");
             std::process::exit(1);
         }
     }

@@ -113,6 +113,10 @@ impl Run<'_> {
         while let Ok(Some((holder, note))) = timeout(until(moment), self.notes.recv()).await {
             self.ledger.enter(holder, note)?;
         }
+        // If the last look overran, these would otherwise wait until it had caught up.
+        while let Ok((holder, note)) = self.notes.try_recv() {
+            self.ledger.enter(holder, note)?;
+        }
         self.survey = survey(&self.site.addresses()).await?;
         self.footprint.enter(&self.survey, self.site.disk_bytes());
         self.ledger.look(&self.survey).await

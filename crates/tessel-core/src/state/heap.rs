@@ -6,14 +6,14 @@
 use std::iter::{from_fn, once};
 use std::sync::Arc;
 
-use rustc_hash::FxBuildHasher;
 use tessel_wire::VarId;
 use tessel_wire::log::Edit;
 use tessel_wire::reclaim::{Standing, TraceId};
 
 use super::{Bundle, Variable};
 
-type Map<V> = imbl::GenericHashMap<VarId, V, FxBuildHasher, imbl::shared_ptr::DefaultSharedPtr>;
+/// Under churn a hash trie took over half as much memory again.
+type Map<V> = imbl::OrdMap<VarId, V>;
 
 /// How many dormant variables of a snapshot share a bundle when it is read back.
 const BUNDLE_LEN: usize = 256;

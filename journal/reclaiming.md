@@ -1,0 +1,61 @@
+# Reclaiming
+
+**The problem.** A million remote references are made and dropped each minute, holders crash, and a
+paused one must find everything an hour later. Cycles cross hosts.
+
+## Tracing alone, not holder lists and a trace
+
+Cycles need a trace whatever else is done. Holder lists would free most garbage sooner, but they are a
+second mechanism with races of its own, and a logged edit in every commit that first stores a reference.
+Five minutes are allowed, and a trace every 20 s takes half a minute. So only the trace was built; the
+lists were never tried.
+
+That has a price. Lists would say what an absent host or a lost gateway held. Without them, *all* garbage
+older than the silence is kept, dormant, until it ends. Garbage also stays in memory for longer.
+
+## What the first design got wrong
+
+These were found by working through the proof. Where a rule is named, a story fails without it.
+
+- *A gateway knows exactly what its paused worker holds.* Not if the worker has since moved to another
+  gateway that died. So each connection is enrolled, not each session.
+- *Enrol at one fixed host.* Its outage would stop transactions that do not use it. Any host that the
+  transaction needs anyway will do (`EnrolFirst`).
+- *A gateway pins a commit's references until it is decided.* A dead gateway pins nothing, and its
+  commit may still arrive. Hosts refuse it instead (`LateRefsAreRefused`), and a gateway that has been
+  away must not vouch for what lay unread (`RollCall`).
+- *An absent node is silent.* Then one dead node would keep all older garbage for good. A gateway holds
+  nothing of its own, so only its unaccounted workers count.
+- *The gateway records the references in each answer, and drops race with those.* A worker that declares
+  its own holds, ahead of the request that confirms them, has no such race.
+- *Each host keeps a horizon in its own clock.* With births counted in traces, one number serves all.
+
+## What tests found
+
+- The simulator: a node that had answered a step, and then restarted or gave the trace up, left another
+  sending it marks for ever. In a long step every node is now asked again.
+- Real processes: a blocking program that was idle when its node restarted never reconnected, so it
+  counted as silent and older garbage stayed. The library's thread now reconnects for it.
+
+## Figures
+
+One 32-core machine that other work kept at a load of 80 to 120, so times are poor and counts are not.
+`tessel bench churn --nodes 8 --seconds 150`, with 21 holders killed, 6 paused and one node cut off:
+
+| | references a minute | freed in use | leaked | longest to reclaim | peak variables | peak memory |
+| --- | --- | --- | --- | --- | --- | --- |
+| first run | 949,868 | 0 | 0 | 145 s | 2.0 million | 3,467 MiB |
+| as shipped | 1,156,768 | 0 | 0 | 126 s | 2.2 million | 2,232 MiB |
+
+Between the two, a host's variables went from a hash trie to a B-tree, and a sweep was allowed 16 slices
+ahead of the disk instead of one. Memory is of all eight nodes, so of three copies. With no faults the
+median time to reclaim was 30 s and the longest 53 s.
+
+With 30 million bins under `dispatch`, a trace took 32 to 87 ms: an array that has never held a reference
+is one step. With nothing to mark, a trace is nine small orders to each node and two log entries a host.
+
+## Known costs
+
+- A dormant variable leaves its id and its references in memory, so a tiny one saves little.
+- Waking reads the disk on the node's own thread. For a huge array that stalls the node.
+- Every snapshot rewrites the dormant variables, and a restart reads them all in before shelving them.
