@@ -25,7 +25,7 @@ pub enum DiskJob {
     },
     /// Replaces the host's snapshot, all or nothing, without holding up appends. One host's
     /// snapshots are saved in order. The entries that it covers need not be kept afterwards.
-    Snapshot(HostId, Snapshot),
+    Snapshot(HostId, Box<Snapshot>),
     /// Replaces the node's copy of the map, all or nothing.
     Map(Arc<ClusterMap>),
     /// Moves dormant variables out of memory, with [`Bundle::shelve`]. It need not be durable.

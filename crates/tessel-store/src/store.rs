@@ -104,7 +104,7 @@ impl Store {
                 DiskJob::Discard(host) => discards.push(Chore::Discard(host)),
                 DiskJob::Snapshot(host, snapshot) => {
                     self.ledger.lock().begin_saving(host);
-                    _ = self.snapshots.send(Bulk::Snapshot(host, Box::new(snapshot)));
+                    _ = self.snapshots.send(Bulk::Snapshot(host, snapshot));
                 }
                 DiskJob::Shelve(bundle) => _ = self.snapshots.send(Bulk::Dormant(bundle)),
                 DiskJob::Map(map) => _ = self.chores.send(Chore::Map(map)),

@@ -149,7 +149,7 @@ impl Replica {
     pub(super) fn save(&mut self, snapshot: Snapshot) {
         assert!(snapshot.point.index > self.writer.saving.index, "snapshots only move forward");
         self.writer.saving = snapshot.point;
-        self.outbox.push(Effect::Disk(DiskJob::Snapshot(self.host, snapshot)));
+        self.outbox.push(Effect::Disk(DiskJob::Snapshot(self.host, snapshot.into())));
     }
 
     pub(super) fn handle_saved(&mut self, point: Point) {

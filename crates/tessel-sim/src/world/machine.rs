@@ -132,7 +132,7 @@ impl World {
             Effect::Disk(DiskJob::Snapshot(host, snapshot)) => {
                 self.probes.hit("snapshot saved");
                 let (encodes, takes) = (self.hardware.encodes, self.dice.span(us(200), ms(30)));
-                self.machine(id).disk.start_save(host, snapshot, encodes);
+                self.machine(id).disk.start_save(host, *snapshot, encodes);
                 self.after_disk(id, takes, Event::Saved);
             }
             Effect::Disk(DiskJob::Shelve(bundle)) => self.shelve(&bundle),

@@ -123,7 +123,7 @@ impl Story {
 
     fn settle(&mut self, host: HostId, point: Point) -> DiskJob {
         self.settled = point;
-        DiskJob::Snapshot(host, snapshot(host, point))
+        DiskJob::Snapshot(host, snapshot(host, point).into())
     }
 
     fn next_term(&mut self) -> Term {

@@ -106,6 +106,6 @@ impl Running {
 
     fn save(&mut self, host: HostId, snapshot: Snapshot) {
         let done = DiskEvent::Saved(host, snapshot.point);
-        self.run(DiskJob::Snapshot(host, snapshot), done);
+        self.run(DiskJob::Snapshot(host, snapshot.into()), done);
     }
 }

@@ -107,7 +107,7 @@ fn a_full_disk_stops_the_store() {
     let mut running = Running::start(&root);
     running.append(BUSY, 2, 10);
     std::os::unix::fs::symlink("/dev/full", stored_file(&root, "snapshot-1.new")).unwrap();
-    running.store.submit([DiskJob::Snapshot(BUSY, snapshot_at(BUSY, 2))]);
+    running.store.submit([DiskJob::Snapshot(BUSY, snapshot_at(BUSY, 2).into())]);
     let error = running.next().unwrap_err();
     assert!(error.to_string().contains("No space left"), "{error}");
 

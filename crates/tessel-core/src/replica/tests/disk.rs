@@ -40,7 +40,7 @@ impl Disk {
                 self.appends.push_back((now + takes, number, records))
             }
             DiskJob::Snapshot(_, snapshot) => {
-                self.snapshots.push_back((now + 10 * takes, snapshot))
+                self.snapshots.push_back((now + 10 * takes, *snapshot))
             }
             DiskJob::Map(_) | DiskJob::Shelve(_) | DiskJob::Discard(_) => {
                 unreachable!("only a node asks for this")
