@@ -23,6 +23,12 @@ load of about 90, so these show no large cost and cannot resolve a small one.
 | plaintext, workers on TCP | 6,859 (5,100 to 8,127) | 105 µs | 816 KiB |
 | TLS, workers on TCP | 6,451 (1,373 to 13,326) | 117 µs | 820 KiB |
 
+Held to 4,000 commits a second, a node's median CPU a commit was 198 µs in plaintext and 190 with TLS
+(11 runs each). With workers on TCP, three batches of 8 runs gave 185, 182 and 200 µs in plaintext, and
+188, 191 and 192 with TLS. In other batches one run with TLS failed a check, and one with workers on
+TCP gave no result. Neither's reason was kept, and neither happened again in those 70 runs. The cost
+at full speed on a quiet machine is yet to be measured.
+
 ## Forged ids
 
 `Resolve` took the asker's list of hosts on trust, so a wrong list could split a commit. Having each yes
