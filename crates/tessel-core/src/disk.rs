@@ -83,7 +83,7 @@ pub struct StoredCopy {
 /// The log does not join up with the snapshot, so part of one of them is lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the snapshot reaches entry {snapshot}, but the log needs it to reach {needed}")]
-pub struct Gap {
+pub struct Disjoint {
     snapshot: u64,
     needed: u64,
 }
@@ -94,7 +94,7 @@ impl StoredCopy {
     pub fn replay(
         snapshot: Option<Snapshot>,
         records: impl IntoIterator<Item = Record>,
-    ) -> Result<Self, Gap> {
+    ) -> Result<Self, Disjoint> {
         let base = snapshot.as_ref().map_or(Point::default(), |snapshot| snapshot.point);
         let (mut ballot, mut entries, mut needed) = (Ballot::default(), Vec::<Entry>::new(), 0);
         for record in records {
@@ -112,7 +112,7 @@ impl StoredCopy {
             }
         }
         if base.index < needed {
-            return Err(Gap { snapshot: base.index, needed });
+            return Err(Disjoint { snapshot: base.index, needed });
         }
         // A crash between saving a leader's snapshot and logging the restart leaves a log that
         // disagrees with the snapshot, and so was never committed.

@@ -21,8 +21,8 @@ pub enum Edit {
     /// Adds or removes an item of a bag or queue.
     Item(Key, Option<Value>),
     Outcome(TxId, Option<Outcome>),
-    /// Enrols or drops a node that a new leader must announce itself to.
-    Reader(NodeId, bool),
+    /// Adds or drops a node that has watches here, and that a new leader must announce itself to.
+    Subscriber(NodeId, bool),
     /// No leader so far has shown a stamp above this.
     Ceiling(Stamp),
     /// Transactions born before this are refused, so their fences can go.

@@ -70,7 +70,7 @@ pub enum Order {
     /// Who is there? Gets `Present`.
     Muster,
     /// Stop forgetting the holds that workers drop. Gets `Done`.
-    Begin(Arc<Roster>),
+    Begin(Arc<Cast>),
     /// Take a copy of each host's variables. Gets `Frozen`.
     Freeze,
     /// Say who the holders are, and start marking from their holds. Gets `Report`.
@@ -83,7 +83,7 @@ pub enum Order {
 
 /// Who takes part in a trace.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Roster {
+pub struct Cast {
     /// The hosts that are not led by the node that they were made for, or by anyone that is present.
     pub moved: Vec<(HostId, Option<NodeId>)>,
     /// The newest host that takes part. One that joins meanwhile does not.

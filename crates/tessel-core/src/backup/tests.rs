@@ -272,12 +272,15 @@ fn an_image_has_dormant_variables_and_nothing_of_the_old_workers_or_nodes() {
         Edit::Create(var, Shape::One(Content::Count(7)), Stamp(1)),
         Edit::Sleep(vec![var]),
         Edit::Holder(session, Some(holder)),
-        Edit::Reader(NodeId(5), true),
+        Edit::Subscriber(NodeId(5), true),
     ] {
         world.hosts.get_mut(&host).unwrap().overlay.edit(edit);
     }
     cut(&HOSTS, &mut world).unwrap();
     let image = world.read_image(host);
     assert_eq!(image.cell(var.head()).unwrap().content, Content::Count(7));
-    assert_eq!((image.holders().len(), image.readers().len(), image.outcomes().len()), (0, 0, 0));
+    assert_eq!(
+        (image.holders().len(), image.subscribers().len(), image.outcomes().len()),
+        (0, 0, 0)
+    );
 }

@@ -23,12 +23,12 @@ impl Claim {
 }
 
 /// A state, with the variables that a share creates.
-pub struct View<'a> {
+pub struct Preview<'a> {
     state: &'a State,
     created: Vec<(VarId, Variable)>,
 }
 
-impl<'a> View<'a> {
+impl<'a> Preview<'a> {
     pub fn new(state: &'a State, share: &Share) -> Self {
         let create =
             |(var, shape): &(VarId, Shape)| (*var, Variable::new(shape.clone(), Stamp::NEVER));

@@ -11,7 +11,7 @@ use tessel_wire::host::{Proposal, Reply, Vote};
 use tessel_wire::log::{Edit, Outcome};
 use tessel_wire::*;
 
-use super::claims::{self, Claim, View};
+use super::claims::{self, Claim, Preview};
 use super::escrow::{self, Verdict};
 use super::lines::Wait;
 use super::{Asker, Leader, Step, reclaim};
@@ -84,13 +84,13 @@ impl Leader {
         {
             return Err(Refusal::Conflict.into());
         }
-        let view = View::new(state, share);
-        let claims = view.claims(share).map_err(|refusal| self.unless_being_created(refusal))?;
+        let preview = Preview::new(state, share);
+        let claims = preview.claims(share).map_err(|refusal| self.unless_being_created(refusal))?;
         if !claims::keeps_order(state, &claims) {
             return Err(Refusal::Conflict.into());
         }
         for claim in &claims {
-            match self.make_way(claim, proposal.ticket, &view) {
+            match self.make_way(claim, proposal.ticket, &preview) {
                 Err(Obstacle::Wait(_)) if !patient => Err(Refusal::Conflict)?,
                 other => other?,
             }
@@ -108,7 +108,7 @@ impl Leader {
     }
 
     /// Checks one claim against the others who are using its key.
-    fn make_way(&self, claim: &Claim, ticket: Ticket, view: &View) -> Result<(), Obstacle> {
+    fn make_way(&self, claim: &Claim, ticket: Ticket, preview: &Preview) -> Result<(), Obstacle> {
         let Claim { key, access, .. } = *claim;
         let wait = |access| Err(Obstacle::Wait(Wait::InLine(key, access)));
         if self.lines.has_older(key, access, ticket) {
@@ -125,7 +125,7 @@ impl Leader {
         if claim.bounds == Bounds::ANY {
             return Ok(());
         }
-        match escrow::judge(claim, view.count(key)?, self.lines.marks(key)) {
+        match escrow::judge(claim, preview.count(key)?, self.lines.marks(key)) {
             Verdict::Fits => Ok(()),
             Verdict::Unsure => wait(Access::WRITE),
             Verdict::Outside => Err(Refusal::Conflict.into()),

@@ -210,7 +210,7 @@ impl Leader {
 
     /// Stops telling the nodes that `map` has dismissed of changes.
     pub fn drop_dismissed(&mut self, map: &ClusterMap, step: &mut Step) {
-        self.watches.drop_readers(|node| map.has_dismissed(node), step);
+        self.watches.drop_subscribers(|node| map.has_dismissed(node), step);
     }
 
     /// Starts a round of the lead check, if a reply is waiting for one.

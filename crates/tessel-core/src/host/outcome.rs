@@ -14,7 +14,7 @@ use tessel_wire::host::{Decision, Proposal, Reply, Vote};
 use tessel_wire::log::{Edit, Outcome};
 use tessel_wire::{Access, Stamp, TxId};
 
-use super::claims::{Claim, View};
+use super::claims::{Claim, Preview};
 use super::{Asker, Leader, Output, Step};
 use crate::Time;
 use crate::rules::Rule;
@@ -40,7 +40,7 @@ impl Leader {
     pub(super) fn inherit(&mut self, step: &Step) {
         for (_, outcome) in step.state().outcomes() {
             if let Outcome::Prepared(proposal) = outcome {
-                let claims = View::new(step.state(), &proposal.share).claims(&proposal.share);
+                let claims = Preview::new(step.state(), &proposal.share).claims(&proposal.share);
                 let claims = claims.expect("a prepared share stays valid");
                 self.hold_undecided(proposal, claims, None, step.now);
                 // The last leader's yes may have left.

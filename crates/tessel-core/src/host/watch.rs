@@ -1,10 +1,13 @@
 //! Telling gateways that keys have changed.
 //!
 //! A watch fires once, when the key's next change is durable, and the news is repeated until the
-//! gateway has heard it. Watches die with the leader. The log says only which nodes are *readers*,
-//! so that the next leader can announce itself to them and they can watch again.
+//! gateway has heard it. Watches die with the leader. The log says only which nodes are
+//! *subscribers*, so that the next leader can announce itself to them and they can watch again.
 //!
-//! News also carries [offers](super::offers) of items. A reader that has gone deaf is made none,
+//! - A node is told that its watch is set only once it is durably a subscriber.
+//! - No version is reported before it is durable.
+//!
+//! News also carries [offers](super::offers) of items. A subscriber that has gone deaf is made none,
 //! and is sent only its oldest news, slowly. It gets the rest as soon as it hears that.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -24,19 +27,19 @@ use crate::rules::Rule;
 use crate::state::{Items, Position};
 
 const REPEAT_AFTER: Duration = Duration::from_millis(100);
-/// After this many repeats a reader counts as deaf. It must still hear soon after it recovers.
+/// After this many repeats a subscriber counts as deaf. It must still hear soon after it recovers.
 const DEAF_AFTER: u32 = 3;
 const REPEAT_WHEN_DEAF: Duration = Duration::from_millis(400);
 /// The most items that a second round of offers is made for.
 const REVIEWED: usize = 1024;
-/// How long a node stays a reader with nothing watched.
-const READER_LIFE: Duration = Duration::from_secs(60);
+/// How long a node stays a subscriber with nothing watched.
+const SUBSCRIBER_LIFE: Duration = Duration::from_secs(60);
 
 /// A change, and the earliest that it may have been committed.
 type Fired = (Change, Option<Time>);
 
 #[derive(Clone, Debug, Default)]
-struct Reader {
+struct Subscriber {
     watches: usize,
     last_used: Time,
     deaf: bool,
@@ -54,7 +57,7 @@ pub struct Watches {
     /// Oldest first.
     watchers: FxHashMap<Key, Vec<Asker>>,
     offers: Offers,
-    readers: BTreeMap<NodeId, Reader>,
+    subscribers: BTreeMap<NodeId, Subscriber>,
     for_disk: VecDeque<(Position, NodeId, Fired)>,
     unheard: BTreeMap<(NodeId, u64), Unheard>,
     numbered: u64,
@@ -66,25 +69,27 @@ pub struct Watches {
 impl Watches {
     pub fn new(step: &Step) -> Self {
         let mut watches = Self { swept: step.now, ..Self::default() };
-        for &node in step.state().readers() {
-            watches.readers.insert(node, Reader { last_used: step.now, ..Reader::default() });
+        for &node in step.state().subscribers() {
+            watches
+                .subscribers
+                .insert(node, Subscriber { last_used: step.now, ..Subscriber::default() });
             watches.post(node, Vec::new(), step.now);
         }
         watches
     }
 
     pub fn len(&self) -> usize {
-        self.readers.values().map(|reader| reader.watches).sum()
+        self.subscribers.values().map(|subscriber| subscriber.watches).sum()
     }
 
     /// Returns the keys' versions now, which the gateway compares with what its workers saw.
     pub fn set(&mut self, asker: Asker, keys: Vec<Key>, step: &mut Step) -> Vec<Change> {
-        self.enrol(asker.node, step);
+        self.subscribe(asker.node, step);
         for &key in &keys {
             let watchers = self.watchers.entry(key).or_default();
             if !watchers.contains(&asker) {
                 watchers.push(asker);
-                self.reader(asker.node).watches += 1;
+                self.subscriber(asker.node).watches += 1;
             }
         }
         keys.into_iter().map(|key| current(key, asker, step)).collect()
@@ -92,10 +97,10 @@ impl Watches {
 
     /// As [`Self::set`], for a node that wants offers of these keys' items.
     pub fn stand_by(&mut self, asker: Asker, keys: Vec<Key>, step: &mut Step) -> Vec<Change> {
-        self.enrol(asker.node, step);
+        self.subscribe(asker.node, step);
         for &key in &keys {
             if self.offers.join(key, asker, length(key, step), step.now) {
-                self.reader(asker.node).watches += 1;
+                self.subscriber(asker.node).watches += 1;
             }
         }
         keys.into_iter().map(|key| Change { stands: true, ..current(key, asker, step) }).collect()
@@ -117,17 +122,17 @@ impl Watches {
         }
     }
 
-    /// Forgets the readers that will never hear anything again.
-    pub fn drop_readers(&mut self, is_gone: impl Fn(NodeId) -> bool, step: &mut Step) {
-        for node in self.readers.keys().copied().filter(|&it| is_gone(it)).collect::<Vec<_>>() {
+    /// Forgets the subscribers that will never hear anything again.
+    pub fn drop_subscribers(&mut self, is_gone: impl Fn(NodeId) -> bool, step: &mut Step) {
+        for node in self.subscribers.keys().copied().filter(|&it| is_gone(it)).collect::<Vec<_>>() {
             let watches =
                 self.watchers.iter().flat_map(|(&key, all)| all.iter().map(move |&it| (key, it)));
             let its = watches.chain(self.offers.all()).filter(|(_, asker)| asker.node == node);
             self.withdraw(node, its.map(|(key, asker)| (key, asker.id)).collect(), step.now);
             self.for_disk.retain(|(_, to, _)| *to != node);
             self.unheard.retain(|(to, _), _| *to != node);
-            self.readers.remove(&node);
-            step.overlay.edit(Edit::Reader(node, false));
+            self.subscribers.remove(&node);
+            step.overlay.edit(Edit::Subscriber(node, false));
         }
     }
 
@@ -144,7 +149,11 @@ impl Watches {
 
     pub fn heard(&mut self, node: NodeId, number: u64, now: Time) {
         self.unheard.remove(&(node, number));
-        if self.readers.get_mut(&node).is_some_and(|reader| std::mem::take(&mut reader.deaf)) {
+        if self
+            .subscribers
+            .get_mut(&node)
+            .is_some_and(|subscriber| std::mem::take(&mut subscriber.deaf))
+        {
             for (_, unheard) in self.unheard.range_mut((node, 0)..=(node, u64::MAX)) {
                 (unheard.send_at, unheard.sent) = (now, 0);
             }
@@ -171,14 +180,14 @@ impl Watches {
             if now < unheard.send_at {
                 continue;
             }
-            let reader = self.readers.get_mut(&node).expect("news is for a reader");
-            reader.deaf |= is_oldest && unheard.sent > DEAF_AFTER;
-            if reader.deaf && !is_oldest {
+            let subscriber = self.subscribers.get_mut(&node).expect("news is for a subscriber");
+            subscriber.deaf |= is_oldest && unheard.sent > DEAF_AFTER;
+            if subscriber.deaf && !is_oldest {
                 unheard.send_at = Time::NEVER;
                 continue;
             }
             unheard.sent = unheard.sent.saturating_add(1);
-            unheard.send_at = now + if reader.deaf { REPEAT_WHEN_DEAF } else { REPEAT_AFTER };
+            unheard.send_at = now + if subscriber.deaf { REPEAT_WHEN_DEAF } else { REPEAT_AFTER };
             let age = |began: Time| (now - began).as_micros() as u64;
             let changes = unheard
                 .changes
@@ -190,9 +199,9 @@ impl Watches {
         self.send_at = self.unheard.values().map(|unheard| unheard.send_at).min();
     }
 
-    /// Drops the readers that have long been idle, and the watches that no one wants any more.
+    /// Drops the subscribers that have long been idle, and the watches that no one wants any more.
     pub fn sweep(&mut self, step: &mut Step) {
-        if step.now < self.swept + READER_LIFE {
+        if step.now < self.swept + SUBSCRIBER_LIFE {
             return;
         }
         self.swept = step.now;
@@ -202,31 +211,32 @@ impl Watches {
             self.end_watches(key, None, step);
         }
         // An offer of nothing has it withdraw the standbys that it does not want.
-        let standbys = self.offers.all().filter(|(_, asker)| !self.readers[&asker.node].deaf);
+        let standbys = self.offers.all().filter(|(_, asker)| !self.subscribers[&asker.node].deaf);
         for (key, asker) in standbys.collect::<Vec<_>>() {
             self.announce(asker, Change { stands: true, ..current(key, asker, step) }, None, step);
         }
-        let is_idle = |&node: &NodeId, reader: &mut Reader| {
-            reader.watches == 0
-                && step.now - reader.last_used >= READER_LIFE
+        let is_idle = |&node: &NodeId, subscriber: &mut Subscriber| {
+            subscriber.watches == 0
+                && step.now - subscriber.last_used >= SUBSCRIBER_LIFE
                 && self.for_disk.is_empty()
                 && self.unheard.range((node, 0)..=(node, u64::MAX)).next().is_none()
         };
-        for (node, _) in self.readers.extract_if(.., is_idle).collect::<Vec<_>>() {
-            step.overlay.edit(Edit::Reader(node, false));
+        for (node, _) in self.subscribers.extract_if(.., is_idle).collect::<Vec<_>>() {
+            step.overlay.edit(Edit::Subscriber(node, false));
         }
     }
 
     pub fn next_timer(&self) -> Time {
-        let sweep_at = if self.readers.is_empty() { Time::NEVER } else { self.swept + READER_LIFE };
+        let sweep_at =
+            if self.subscribers.is_empty() { Time::NEVER } else { self.swept + SUBSCRIBER_LIFE };
         sweep_at.min(self.offers.next_timer()).min(self.send_at.unwrap_or(Time::NEVER))
     }
 
-    fn enrol(&mut self, node: NodeId, step: &mut Step) {
-        if !step.state().readers().contains(&node) {
-            step.overlay.edit(Edit::Reader(node, true));
+    fn subscribe(&mut self, node: NodeId, step: &mut Step) {
+        if !step.state().subscribers().contains(&node) {
+            step.overlay.edit(Edit::Subscriber(node, true));
         }
-        self.readers.entry(node).or_default().last_used = step.now;
+        self.subscribers.entry(node).or_default().last_used = step.now;
     }
 
     fn unwatch(&mut self, key: Key, asker: Asker) -> bool {
@@ -246,7 +256,7 @@ impl Watches {
     }
 
     fn offer(&mut self, key: Key, items: usize, step: &Step) {
-        let listens = |node| !self.readers[&node].deaf;
+        let listens = |node| !self.subscribers[&node].deaf;
         for (asker, offer) in self.offers.deal(key, items, listens, step.now) {
             let change = Change { stands: true, offer, ..current(key, asker, step) };
             self.announce(asker, change, None, step);
@@ -269,12 +279,12 @@ impl Watches {
     }
 
     fn note_ended(&mut self, node: NodeId, now: Time) {
-        let reader = self.reader(node);
-        (reader.watches, reader.last_used) = (reader.watches - 1, now);
+        let subscriber = self.subscriber(node);
+        (subscriber.watches, subscriber.last_used) = (subscriber.watches - 1, now);
     }
 
-    fn reader(&mut self, node: NodeId) -> &mut Reader {
-        self.readers.get_mut(&node).expect("a watcher is a reader")
+    fn subscriber(&mut self, node: NodeId) -> &mut Subscriber {
+        self.subscribers.get_mut(&node).expect("a watcher is a subscriber")
     }
 }
 

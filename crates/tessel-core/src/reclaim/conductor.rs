@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tessel_wire::reclaim::{Answer, Body, Order, Progress, Report, Roster, Shade, TraceId};
+use tessel_wire::reclaim::{Answer, Body, Cast, Order, Progress, Report, Shade, TraceId};
 use tessel_wire::{ClusterMap, Content, HostId, NodeId, Stamp, Term, frame};
 
 use super::census::{Attendance, Census, Findings};
@@ -207,7 +207,7 @@ impl Trace {
         })
     }
 
-    fn muster(&mut self, answers: BTreeMap<NodeId, Answer>) -> Result<Roster, Ending> {
+    fn muster(&mut self, answers: BTreeMap<NodeId, Answer>) -> Result<Cast, Ending> {
         let mut leaders = BTreeMap::new();
         for (node, answer) in answers {
             let Answer::Present { life, machine, leads } = answer else {
@@ -231,7 +231,7 @@ impl Trace {
         let last_host = hosts.max().unwrap_or_default();
         let led =
             (0..=last_host.0).map(HostId).map(|host| (host, leaders.get(&host).map(|it| it.1)));
-        Ok(Roster {
+        Ok(Cast {
             moved: led.filter(|(host, leader)| *leader != Some(NodeId(host.0))).collect(),
             last_host,
             absent_nodes: members.filter(|node| !self.present.nodes.contains_key(node)).collect(),

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use imbl::OrdMap;
-use tessel_wire::reclaim::{Roster, Shade, TraceId};
+use tessel_wire::reclaim::{Cast, Shade, TraceId};
 use tessel_wire::{HostId, NodeId, VarId};
 
 use super::courier::Courier;
@@ -39,7 +39,7 @@ pub struct Marked {
 
 pub struct Marker {
     me: NodeId,
-    roster: Arc<Roster>,
+    cast: Arc<Cast>,
     hosts: BTreeMap<HostId, Marked>,
     shade: Shade,
     /// Work, from the most urgent. Following references first keeps the first list short.
@@ -55,10 +55,10 @@ pub struct Marker {
 }
 
 impl Marker {
-    pub fn new(me: NodeId, conductor: NodeId, trace: TraceId, roster: Arc<Roster>) -> Self {
+    pub fn new(me: NodeId, conductor: NodeId, trace: TraceId, cast: Arc<Cast>) -> Self {
         Self {
             me,
-            roster,
+            cast,
             hosts: BTreeMap::new(),
             shade: Shade::Bright,
             found: Vec::new(),
@@ -155,7 +155,7 @@ impl Marker {
 
     fn mark(&mut self, var: VarId) {
         let Some(marked) = self.hosts.get_mut(&var.host) else {
-            if let Some(node) = leader_in(&self.roster, var.host).filter(|&node| node != self.me) {
+            if let Some(node) = leader_in(&self.cast, var.host).filter(|&node| node != self.me) {
                 self.courier.add(node, self.shade, var);
             }
             return;

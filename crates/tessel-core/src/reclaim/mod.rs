@@ -31,7 +31,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tessel_wire::peer::PeerMessage;
-use tessel_wire::reclaim::{Body, Message, Progress, Roster, TraceId};
+use tessel_wire::reclaim::{Body, Cast, Message, Progress, TraceId};
 use tessel_wire::{HostId, NodeId, SessionId};
 
 use self::conductor::Conductor;
@@ -110,10 +110,10 @@ impl Outbox {
 }
 
 /// The node that has frozen `host`, if any has.
-fn leader_in(roster: &Roster, host: HostId) -> Option<NodeId> {
-    match roster.moved.binary_search_by_key(&host, |(host, _)| *host) {
-        Ok(at) => roster.moved[at].1,
-        Err(_) => (host <= roster.last_host).then_some(NodeId(host.0)),
+fn leader_in(cast: &Cast, host: HostId) -> Option<NodeId> {
+    match cast.moved.binary_search_by_key(&host, |(host, _)| *host) {
+        Ok(at) => cast.moved[at].1,
+        Err(_) => (host <= cast.last_host).then_some(NodeId(host.0)),
     }
 }
 

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use tessel_wire::reclaim::{Answer, Body, Errand, Holder, Order, Report, Roster, Sweep, TraceId};
+use tessel_wire::reclaim::{Answer, Body, Cast, Errand, Holder, Order, Report, Sweep, TraceId};
 use tessel_wire::{HostId, NodeId, SessionId, Stamp, Term};
 
 use super::marker::Marker;
@@ -37,7 +37,7 @@ pub struct Tracer {
 
 struct Part {
     conductor: NodeId,
-    roster: Arc<Roster>,
+    cast: Arc<Cast>,
     hosts: Vec<HostId>,
     /// When to give up, if the conductor has said no more.
     lapses: Time,
@@ -88,8 +88,8 @@ impl Tracer {
         let mut answer = |answer| out.send(conductor, trace, Body::Answer { step, answer });
         match &order {
             Order::Muster => answer(self.present(site)),
-            Order::Begin(roster) if trace > self.begun && life == self.life => {
-                self.begin(conductor, trace, roster.clone(), site);
+            Order::Begin(cast) if trace > self.begun && life == self.life => {
+                self.begin(conductor, trace, cast.clone(), site);
             }
             _ => {}
         }
@@ -161,17 +161,17 @@ impl Tracer {
         Answer::Present { life: self.life, machine: self.machine.clone(), leads }
     }
 
-    fn begin(&mut self, conductor: NodeId, trace: TraceId, roster: Arc<Roster>, site: &mut Site) {
+    fn begin(&mut self, conductor: NodeId, trace: TraceId, cast: Arc<Cast>, site: &mut Site) {
         self.begun = trace;
         site.gateway.holds.begin(trace);
         site.gateway.catch_up(trace, site.now);
-        let candidates = roster.moved.iter().map(|(host, _)| *host).chain([HostId(self.me.0)]);
+        let candidates = cast.moved.iter().map(|(host, _)| *host).chain([HostId(self.me.0)]);
         let hosts: BTreeSet<_> =
-            candidates.filter(|&host| leader_in(&roster, host) == Some(self.me)).collect();
+            candidates.filter(|&host| leader_in(&cast, host) == Some(self.me)).collect();
         self.part = Some(Part {
             conductor,
-            marker: Marker::new(self.me, conductor, trace, roster.clone()),
-            roster,
+            marker: Marker::new(self.me, conductor, trace, cast.clone()),
+            cast,
             hosts: hosts.into_iter().collect(),
             lapses: site.now,
             step: 0,
@@ -224,13 +224,13 @@ impl Tracer {
         // If it did not take part in the trace before this one, the conductor assumes contact.
         let before = TraceId(self.begun.0 - 1);
         let was_heard = |node| self.contacts.get(node).is_some_and(|&last| last >= before);
-        let is_absent = |host| leader_in(&part.roster, host).is_none();
+        let is_absent = |host| leader_in(&part.cast, host).is_none();
         Some(Report {
             attached: statement.attached,
             enrolled,
             dead: std::mem::take(&mut self.dead).into_iter().collect(),
             condemned: self.condemned.clone(),
-            contact: part.roster.absent_nodes.iter().any(was_heard)
+            contact: part.cast.absent_nodes.iter().any(was_heard)
                 || site.gateway.holds.sent_since(before).any(is_absent),
         })
     }

@@ -31,7 +31,7 @@ pub use variable::{Items, Variable};
 pub struct State {
     variables: Heap,
     outcomes: FxHashMap<TxId, Outcome>,
-    readers: BTreeSet<NodeId>,
+    subscribers: BTreeSet<NodeId>,
     ceiling: Stamp,
     watermark: Stamp,
     trace: TraceId,
@@ -96,8 +96,8 @@ impl State {
     }
 
     /// The nodes that a new leader announces itself to.
-    pub fn readers(&self) -> &BTreeSet<NodeId> {
-        &self.readers
+    pub fn subscribers(&self) -> &BTreeSet<NodeId> {
+        &self.subscribers
     }
 
     /// See [`Edit::Ceiling`].
@@ -148,7 +148,7 @@ impl State {
             .chain([Edit::Trace(self.trace, self.led_ms)])
             .chain(self.holders.into_iter().map(|(id, holder)| Edit::Holder(id, Some(holder))))
             .chain(self.exports.into_iter().map(|(var, until)| Edit::Export(var, Some(until))))
-            .chain(self.readers.into_iter().map(|node| Edit::Reader(node, true)))
+            .chain(self.subscribers.into_iter().map(|node| Edit::Subscriber(node, true)))
             .chain(outcomes)
             .chain(self.variables.into_edits())
     }
@@ -171,8 +171,12 @@ impl State {
                 .map(|variable| Edit::Item(key, variable.set_item(key.index, value))),
             Edit::Outcome(id, Some(new)) => Some(Edit::Outcome(id, self.outcomes.insert(id, new))),
             Edit::Outcome(id, None) => Some(Edit::Outcome(id, self.outcomes.remove(&id))),
-            Edit::Reader(node, true) => Some(Edit::Reader(node, !self.readers.insert(node))),
-            Edit::Reader(node, false) => Some(Edit::Reader(node, self.readers.remove(&node))),
+            Edit::Subscriber(node, true) => {
+                Some(Edit::Subscriber(node, !self.subscribers.insert(node)))
+            }
+            Edit::Subscriber(node, false) => {
+                Some(Edit::Subscriber(node, self.subscribers.remove(&node)))
+            }
             Edit::Ceiling(new) => Some(Edit::Ceiling(replace(&mut self.ceiling, new))),
             Edit::Watermark(new) => Some(Edit::Watermark(replace(&mut self.watermark, new))),
             Edit::Trace(trace, led_ms) => Some(Edit::Trace(
