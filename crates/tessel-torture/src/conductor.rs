@@ -39,7 +39,7 @@ impl<'a> Conductor<'a> {
             let tessel = Tessel::connect(addresses).await?;
             let hosts = tessel.hosts().await?;
             let create = async |tx: &tessel::Tx| {
-                let world = World::create(tx, &hosts, now(), seconds, processes)?;
+                let world = World::create(tx, &name, &hosts, now(), seconds, processes)?;
                 tx.register(&name, &tx.var(world.clone())?).await?;
                 Ok(world)
             };
@@ -88,6 +88,9 @@ impl<'a> Conductor<'a> {
         for era in 0..client.world.eras {
             let reads = client.world.keys(era).map(|key| Step { key, append: None });
             client.insist(0, &Job::Lists(reads.collect())).await;
+        }
+        for hook in &client.world.hooks {
+            client.clear(hook).await?;
         }
         client.tessel.unregister(&self.orders.world).await?;
         Ok(closing)

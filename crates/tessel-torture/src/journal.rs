@@ -11,6 +11,8 @@ use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use tessel::{NodeId, Reason};
 
+use crate::wreath::Deed;
+
 /// Nanoseconds, on the clock of [`now`] if it is an instant.
 pub type Nanos = u64;
 pub const MILLISECOND: Nanos = 1_000_000;
@@ -142,6 +144,11 @@ pub enum Event {
     /// The process stops itself, holding the turn on the hot variable.
     Halted {
         at: Nanos,
+    },
+    Wreath {
+        at: Nanos,
+        id: String,
+        deed: Deed,
     },
 }
 

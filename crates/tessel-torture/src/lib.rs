@@ -8,6 +8,7 @@ mod check;
 mod conductor;
 mod crew;
 mod faults;
+mod inquest;
 mod journal;
 mod record;
 mod report;
@@ -16,6 +17,7 @@ mod run;
 mod stalls;
 mod worker;
 mod world;
+mod wreath;
 
 pub use self::faults::proxy;
 

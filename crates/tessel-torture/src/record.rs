@@ -6,7 +6,9 @@ use std::ops::Range;
 use serde::Serialize;
 use tessel::NodeId;
 
+use crate::inquest::Inquest;
 use crate::journal::{Attempt, Ending, Event, Job, Nanos, Saw};
+use crate::wreath::Deed;
 
 #[derive(Default)]
 pub struct Record {
@@ -18,11 +20,21 @@ pub struct Record {
     pub attachments: HashMap<usize, Vec<(Nanos, NodeId)>>,
     /// When a process stopped while it held the hot variable's turn.
     pub halts: Vec<Nanos>,
+    pub deeds: Vec<Done>,
+    pub inquests: Vec<Inquest>,
     /// Nothing if the faults came from outside, in which case nothing can be called late.
     pub troubles: Option<Vec<Trouble>>,
     pub stalls: Vec<Range<Nanos>>,
     /// Nothing if the run did not get as far as its last reading.
     pub closing: Option<Closing>,
+}
+
+/// What a process did with a wreath.
+pub struct Done {
+    pub process: usize,
+    pub at: Nanos,
+    pub id: String,
+    pub deed: Deed,
 }
 
 /// The last reading, made after every worker has gone.
@@ -93,6 +105,7 @@ impl Record {
                     self.attachments.entry(process).or_default().push((at, node));
                 }
                 Event::Halted { at } => self.halts.push(at),
+                Event::Wreath { at, id, deed } => self.deeds.push(Done { process, at, id, deed }),
             }
         }
     }

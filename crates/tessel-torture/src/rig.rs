@@ -10,9 +10,13 @@ use tokio::runtime::Runtime;
 
 use crate::faults::proxy::{Door, Guest, Network};
 use crate::faults::shim::Shim;
+use crate::journal::{MILLISECOND, Nanos, SECOND};
 
 /// Small enough that snapshots are taken, and sent to copies that lag, all through a run.
 const LOG_LIMIT: &str = "1MiB";
+
+/// Short enough that traces finish between faults, and that a paused worker's variables go dormant.
+pub const TRACE_EVERY: Nanos = 250 * MILLISECOND;
 
 pub struct Rig {
     pub cluster: Cluster,
@@ -28,7 +32,8 @@ impl Rig {
         let (listeners, public) = listen(runtime, nodes)?;
         let mut plan = Plan::new(std::env::current_exe()?, run.join("cluster"), nodes);
         plan.advertise.clone_from(&public);
-        plan.args = vec!["--log-limit".into(), LOG_LIMIT.into()];
+        let pace = (TRACE_EVERY as f64 / SECOND as f64).to_string();
+        plan.args = ["--log-limit", LOG_LIMIT, "--reclaim-every", &pace].map(Into::into).into();
         plan.env = shim.env();
         let mut cluster = plan.lay_out()?;
 

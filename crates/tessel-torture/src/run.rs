@@ -10,10 +10,11 @@ use rustix::process::Signal;
 use tessel_launch::Cluster;
 use tokio::runtime::Runtime;
 
-use crate::check::{self, Findings, Promise, fates, history, outside};
+use crate::check::{self, Findings, Promise, fates, history, outside, wreaths};
 use crate::conductor::Conductor;
 use crate::crew::Crew;
 use crate::faults::{Fault, NodeFaults, Stage, WorkerFaults};
+use crate::inquest::{Aim, Inquest};
 use crate::journal::{Journal, SECOND, now};
 use crate::record::{Record, Scope};
 use crate::report::Report;
@@ -94,6 +95,7 @@ impl Run<'_> {
         }
 
         stage.say(format_args!("healed"));
+        self.await_eviction(&cluster, &crew, sleeper)?;
         crew.dismiss(0..sleeper, PATIENCE)?;
         self.check_forgetting(&cluster)?;
         crew.seats[sleeper].signal(Signal::CONT);
@@ -102,6 +104,10 @@ impl Run<'_> {
         thread::sleep(Duration::from_millis(1_500));
         crew.dismiss(sleeper..sleeper + 1, PATIENCE)?;
         self.close(&conductor, &mut crew)?;
+        if self.record.closing.is_some() {
+            let inquest = Inquest::hold(&cluster, &wreaths::all_knots(&self.record), Aim::Deleted)?;
+            self.record.inquests.push(inquest);
+        }
         self.record.stalls = meter.stop();
         let troubles = std::mem::take(&mut stage.log().troubles);
         fs::write(
@@ -124,6 +130,18 @@ impl Run<'_> {
         eprintln!("the load has ended; every host must be served for the last reading");
         crew.dismiss(0..workers, 5 * PATIENCE)?;
         self.close(&conductor, &mut crew)
+    }
+
+    /// While the load goes on and the sleeper sleeps, waits for what no running process owns.
+    fn await_eviction(&mut self, cluster: &Cluster, crew: &Crew, sleeper: usize) -> Result<()> {
+        let mut so_far = Record::default();
+        for process in 0..crew.processes() {
+            so_far.add(process, Journal::read(self.folder, process)?);
+        }
+        let running: Vec<_> = crew.seats[..sleeper].iter().map(|seat| seat.process).collect();
+        let knots = wreaths::unattended(&so_far, &running);
+        self.record.inquests.push(Inquest::hold(cluster, &knots, Aim::OutOfMemory)?);
+        Ok(())
     }
 
     fn check_forgetting(&mut self, cluster: &Cluster) -> Result<()> {

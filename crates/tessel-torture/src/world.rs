@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use tessel::{Attempt, HostId, TArray, TBag, TCounter, TQueue, TVar, Tx};
 
 use crate::journal::{Nanos, SECOND};
+use crate::wreath::Hook;
 
 /// Lists are used for one era and then left, which keeps them short and their history easy to judge.
 pub const ERA: Nanos = SECOND / 2;
@@ -47,6 +48,7 @@ pub struct World {
     pub hot: Cell,
     /// On each host, a counter for each task, which counts its commits.
     pub tallies: Vec<TArray<TCounter>>,
+    pub hooks: Vec<Hook>,
 }
 
 /// A variable of any kind, seen as a number: its value, or how many items it holds.
@@ -62,6 +64,7 @@ impl World {
     /// Makes room for `seconds` of load by `processes` processes.
     pub fn create(
         tx: &Tx,
+        name: &str,
         hosts: &[HostId],
         born: Nanos,
         seconds: u64,
@@ -94,6 +97,7 @@ impl World {
             bells: each(hosts.len() * BELLS_PER_HOST, bell)?,
             hot: Cell::Var(on(0).var(0)?),
             tallies: each(hosts.len(), |place| on(place).counters((processes * TASKS) as u64, 0))?,
+            hooks: Hook::create_all(tx, hosts, name)?,
         })
     }
 

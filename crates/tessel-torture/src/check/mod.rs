@@ -12,6 +12,7 @@ mod progress;
 #[cfg(test)]
 mod tests;
 mod wakes;
+pub mod wreaths;
 
 use std::collections::BTreeMap;
 
@@ -27,6 +28,7 @@ pub enum Promise {
     P2,
     P3,
     P4,
+    P5,
     P6,
     /// The run itself proved too little.
     Run,
@@ -80,8 +82,10 @@ pub fn judge(record: &mut Record, findings: &mut Findings) -> Vec<Entry> {
     chests::check(record, findings);
     hot::check(record, findings);
     wakes::check_causes(record, findings);
+    wreaths::check_walks(record, findings);
     if let Some(health) = Health::of(record) {
         wakes::check_delays(record, &health, findings);
+        wreaths::check_inquests(record, &health, findings);
         progress::check(record, &health, findings);
     }
     history

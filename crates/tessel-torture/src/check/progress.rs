@@ -12,6 +12,9 @@ use crate::record::{Call, Record};
 /// room for one failover.
 const CALL: Limit =
     Limit { promise: Promise::P6, most: 2 * SECOND, figure: "longest_standstill_ms" };
+/// The whole of that wait may be longer by this much for each commit ahead of it. So a line that
+/// crawls fails, as well as one that stands still.
+const A_PLACE_IN_LINE: Nanos = 200 * MILLISECOND;
 /// From the halt of a turn's holder to the next commit of that variable. The turn is lost within
 /// 100 ms, and the next in line, which may be a long transaction, must then run and commit.
 const HANDOVER: Limit =
@@ -36,13 +39,14 @@ pub fn check(record: &Record, health: &Health, findings: &mut Findings) {
     }
 }
 
-/// All commits, in order. A call may wait for the older ones in its line, so long as they keep
+/// The commits that their callers were told of, in order. A call may wait for the older ones in its line, so long as they keep
 /// committing. A younger one's commit is no excuse, and nor is a stranger's.
 struct Line<'a>(Vec<&'a Call>);
 
 impl<'a> Line<'a> {
     fn of(record: &'a Record) -> Self {
-        let mut commits: Vec<_> = record.committed().collect();
+        let mut commits: Vec<_> =
+            record.committed().filter(|call| call.doubt().is_none()).collect();
         commits.sort_by_key(|call| call.known);
         Self(commits)
     }
@@ -74,7 +78,14 @@ fn contend(one: &Job, other: &Job) -> bool {
 fn check_call(call: &Call, line: &Line, health: &Health, findings: &mut Findings) {
     let excuses = health.excuses(call.process);
     let time = |wait: Range<Nanos>, findings: &mut Findings| {
-        for wait in line.split(call, wait) {
+        let places = line.split(call, wait.clone());
+        let ahead = places.len() as u64 - 1;
+        if ahead > 0 {
+            let most = CALL.most + ahead * A_PLACE_IN_LINE;
+            let whole = Limit { most, figure: "longest_wait_in_line_ms", ..CALL };
+            health.time(wait, excuses, &whole, findings, || format!("{call} stood behind {ahead}"));
+        }
+        for wait in places {
             health.time(wait, excuses, &CALL, findings, || format!("{call} made no progress"));
         }
     };

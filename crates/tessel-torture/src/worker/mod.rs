@@ -5,6 +5,7 @@
 
 mod bodies;
 mod client;
+mod florist;
 mod roles;
 
 use std::fs::File;
@@ -16,13 +17,14 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures_util::future::try_join_all;
+use futures_util::future::{try_join, try_join_all};
 use tessel::{Error, TVar, Tessel};
 use tokio::select;
 use tokio::sync::{mpsc, watch};
 use tokio::time::sleep;
 
 pub use self::client::Client;
+use self::florist::Florist;
 use self::roles::Script;
 use crate::journal::{Ending, Event, Job, Journal, now};
 use crate::world::{TASKS, World};
@@ -71,8 +73,9 @@ impl Worker {
         };
         let client = Client::new(tessel, world, journal, self.process);
         let tasks = (0..TASKS).map(|task| self.task(&client, task, finish));
+        let florist = Florist::new(self, &client).run(finish);
         select! {
-            ended = try_join_all(tasks) => ended.map(drop)?,
+            ended = try_join(try_join_all(tasks), florist) => ended.map(drop)?,
             failed = self.resolve_for_others(&client) => failed?,
             () = attend(&client, halts) => {}
         }
@@ -89,7 +92,7 @@ impl Worker {
         Ok((tessel.clone(), world.await?))
     }
 
-    async fn task(&self, client: &Client, task: usize, finish: &Finish) -> io::Result<()> {
+    async fn task(&self, client: &Client, task: usize, finish: &Finish) -> Result<()> {
         let mut script = Script::new(&client.world, self.seed, self.process, task);
         while !finish.is_ordered() {
             let (job, deadline) = (script.job(), script.deadline());
@@ -103,11 +106,15 @@ impl Worker {
                 }
             };
             if let (Ending::InDoubt(doubt), _) = client.call(task, &job, stop).await {
-                doubts(&self.run)?.write_all(format!("{} {doubt}\n", self.process).as_bytes())?;
+                self.share_doubt(&doubt)?;
             }
             sleep(script.rest()).await;
         }
         Ok(())
+    }
+
+    fn share_doubt(&self, doubt: &str) -> io::Result<()> {
+        doubts(&self.run)?.write_all(format!("{} {doubt}\n", self.process).as_bytes())
     }
 
     /// Follows the shared list of doubts, and resolves some of those that other processes left.

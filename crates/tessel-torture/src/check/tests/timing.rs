@@ -79,11 +79,13 @@ fn bump(ms: Range<u64>) -> Call {
 fn no_call_starves() {
     assert_eq!(timed(&record([bump(0..2_000)])).0, []);
     assert_eq!(timed(&record([bump(0..2_001)])).0, [P6]);
-    assert_eq!(timed(&record([bump(0..1_500), bump(1..3_000)])).0, [], "behind an older one");
-    assert_eq!(timed(&record([bump(2..1_500), bump(1..3_000)])).0, [P6], "overtaken");
+    assert_eq!(timed(&record([bump(0..1_500), bump(1..2_201)])).0, [], "behind an older one");
+    assert_eq!(timed(&record([bump(0..1_500), bump(1..2_202)])).0, [P6], "a line that crawls");
+    assert_eq!(timed(&record([bump(0..50), bump(1..2_100)])).0, [P6], "stuck at its front");
+    assert_eq!(timed(&record([bump(2..1_500), bump(1..2_201)])).0, [P6], "overtaken");
     let read = |ms, key| ok(ms, Job::Lists(vec![Step { key, append: None }]), Saw::default());
-    assert_eq!(timed(&record([read(0..1_500, 7), read(1..3_000, 7)])).0, []);
-    assert_eq!(timed(&record([read(0..1_500, 8), read(1..3_000, 7)])).0, [P6], "a stranger");
+    assert_eq!(timed(&record([read(0..1_500, 7), read(1..2_201, 7)])).0, []);
+    assert_eq!(timed(&record([read(0..1_500, 8), read(1..2_201, 7)])).0, [P6], "a stranger");
     let after = |attempts| {
         let mut call = bump(0..100);
         call.attempts

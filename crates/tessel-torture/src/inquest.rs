@@ -1,0 +1,78 @@
+//! Asking the hosts, as an operator would, what has become of knots. Asking keeps none alive.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::Result;
+use tessel::Id;
+use tessel_launch::{Cluster, Probe};
+use tessel_wire::VarId;
+use tessel_wire::reclaim::Standing;
+
+use crate::PATIENCE;
+use crate::journal::{Nanos, now};
+
+const ASKED_AT_ONCE: usize = 1_000;
+
+/// A wait for knots to be reclaimed.
+#[derive(Clone, Debug)]
+pub struct Inquest {
+    pub aim: Aim,
+    /// Until the last look that found one left.
+    pub span: Range<Nanos>,
+    /// How many were asked about, and how many had been deleted before the wait began.
+    pub knots: usize,
+    pub deleted_before: usize,
+    /// Those that were still there when it gave up.
+    pub left: Vec<VarId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Aim {
+    /// All that is owed while some process is silent.
+    OutOfMemory,
+    Deleted,
+}
+
+impl Inquest {
+    pub fn hold(cluster: &Cluster, knots: &[&str], aim: Aim) -> Result<Self> {
+        let left =
+            knots.iter().map(|id| Ok(id.parse::<Id>()?.variable())).collect::<Result<_>>()?;
+        let start = now();
+        let mut inquest =
+            Self { aim, span: start..start, knots: knots.len(), deleted_before: 0, left };
+        for look in 0.. {
+            let (at, found) = (now(), standings(cluster, &inquest.left)?);
+            if look == 0 {
+                inquest.deleted_before = found.values().filter(|it| **it == Standing::Gone).count();
+            }
+            inquest.left.retain(|var| match found.get(var) {
+                Some(Standing::Gone) => false,
+                Some(Standing::Dormant) => aim == Aim::Deleted,
+                Some(Standing::Live) | None => true,
+            });
+            if inquest.left.is_empty() || Duration::from_nanos(at - start) > PATIENCE {
+                break;
+            }
+            inquest.span.end = at;
+            thread::sleep(Duration::from_millis(50));
+        }
+        Ok(inquest)
+    }
+}
+
+/// Without those whose leaders did not answer.
+fn standings(cluster: &Cluster, vars: &[VarId]) -> Result<BTreeMap<VarId, Standing>> {
+    let (map, mut found) = (cluster.survey()?.map, BTreeMap::new());
+    for (&node, member) in &map.members {
+        let probe =
+            Probe { address: &member.address, cluster: map.cluster, node, timeout: PATIENCE };
+        for vars in vars.chunks(ASKED_AT_ONCE) {
+            let answers = vars.iter().zip(probe.standings(vars).unwrap_or_default());
+            found.extend(answers.filter_map(|(&var, standing)| Some((var, standing?))));
+        }
+    }
+    Ok(found)
+}
