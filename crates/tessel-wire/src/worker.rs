@@ -123,6 +123,7 @@ pub enum Response {
     Again,
     Committed(Stamp),
     Refused(Refusal),
+    /// Also in place of a `Pong`, to a `Ping` with no id, while other requests are open.
     Unreachable(HostId),
     /// With the answers to the park's forecast, or none if they were slow to come.
     Rerun(Reason, Vec<Answer>),

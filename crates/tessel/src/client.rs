@@ -32,8 +32,9 @@ const FAREWELL: Duration = Duration::from_secs(1);
 /// A connection to a cluster. Clones share it, and any number of tasks may use it at once.
 ///
 /// If its node goes away it reconnects, to another if need be, and its transactions carry on; it
-/// moves back once that node returns. Its I/O runs on the Tokio runtime that made it, which must
-/// have I/O and time enabled, and must outlive it.
+/// moves back once that node returns. It also leaves a node that for five seconds cannot reach a
+/// host that another node can. Its I/O runs on the Tokio runtime that made it, which must have I/O
+/// and time enabled, and must outlive it.
 #[derive(Clone)]
 pub struct Tessel {
     session: Arc<Session>,

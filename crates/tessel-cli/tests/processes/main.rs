@@ -16,4 +16,5 @@ mod reclaiming;
 mod recovery;
 mod rig;
 mod starting;
+mod stranded;
 mod tls;

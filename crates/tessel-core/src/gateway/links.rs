@@ -189,6 +189,10 @@ impl Links {
         self.route(host).is_unreachable(now)
     }
 
+    pub fn any_unreachable(&self, now: Time) -> Option<HostId> {
+        self.routes.iter().find(|(_, route)| route.is_unreachable(now)).map(|(&host, _)| host)
+    }
+
     pub fn handle(&mut self, from: NodeId, message: FromHost, now: Time) {
         let FromHost { host, id, term, reply, .. } = message;
         let route = self.route(host);

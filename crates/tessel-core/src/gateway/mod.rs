@@ -230,7 +230,7 @@ impl Gateway {
                 self.links.tell(key.host(), host::Request::Return(ticket, key))
             }
             Request::Release(receipt) => self.release(receipt, now),
-            Request::Ping => self.respond(conn, message.id, Response::Pong, now),
+            Request::Ping => self.answer_ping(caller, now),
             Request::Map => self.respond(conn, message.id, Response::Map(self.map().clone()), now),
             Request::Holds { taken, dropped } => self.holds.change(conn, taken, dropped),
             Request::Attach(holder) => self.holds.attach(conn, holder),
@@ -328,6 +328,15 @@ impl Gateway {
             commits: self.commits,
             conflicts: self.conflicts,
         }
+    }
+
+    /// A worker that pings because it is kept waiting is told of a host that cannot be reached from
+    /// here. A commit that has left cannot fail, so it would not otherwise know to look elsewhere.
+    fn answer_ping(&mut self, Caller { conn, id }: Caller, now: Time) {
+        let Conn { open, parked, .. } = &self.conns[&conn];
+        let is_kept_waiting = id == RequestId::default() && open.len() > *parked;
+        let lost = is_kept_waiting.then(|| self.links.any_unreachable(now)).flatten();
+        self.respond(conn, id, lost.map_or(Response::Pong, Response::Unreachable), now);
     }
 
     fn handle_events(&mut self, now: Time) {

@@ -12,9 +12,11 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tessel_node::Node;
+use tessel_wire::HostId;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::random;
+use super::scout::dial_reaching;
 use super::socket::Connection;
 use crate::{Error, Result};
 
@@ -118,11 +120,7 @@ impl Routes {
         lost: Option<String>,
         suspect: bool,
     ) -> Dialled {
-        // A node's workers spread over its fallbacks, rather than all fall on the first.
-        let (later, sooner) = fallbacks.split_at(random() as usize % fallbacks.len().max(1));
-        let mut addresses = [lost.as_slice(), &self.given, sooner, later].concat();
-        let mut seen = HashSet::new();
-        addresses.retain(|address| !address.is_empty() && seen.insert(address.clone()));
+        let mut addresses = self.all(lost.clone(), fallbacks);
         addresses.sort_by_key(|address| suspect && Some(address) == lost.as_ref());
         loop {
             if let Some(dialled) = self.attach().await {
@@ -135,17 +133,31 @@ impl Routes {
         }
     }
 
+    /// Each known address once, in order of preference.
+    pub(super) fn all(&self, first: Option<String>, fallbacks: &[String]) -> Vec<String> {
+        // A node's workers spread over its fallbacks, rather than all fall on the first.
+        let (later, sooner) = fallbacks.split_at(random() as usize % fallbacks.len().max(1));
+        let mut addresses = [first.as_slice(), &self.given, sooner, later].concat();
+        let mut seen = HashSet::new();
+        addresses.retain(|address| !address.is_empty() && seen.insert(address.clone()));
+        addresses
+    }
+
     async fn attach(&self) -> Option<Dialled> {
         let socket = self.own.upgrade()?.attach().ok()?;
         Some((Connection::over(socket.into()).await.ok()?, self.own_address.clone()))
     }
 }
 
-/// Waits until the node at `address` takes workers again.
-pub(super) async fn await_return(address: &str) -> Connection {
+/// Waits until the node at `address` takes workers again, and reaches the host it had `lost`.
+pub(super) async fn await_return(address: &str, lost: Option<HostId>) -> Connection {
     loop {
         sleep(jittered(2 * RETURN_EVERY)).await;
-        if let Ok(connection) = dial_after(0, address).await {
+        let dialled = match lost {
+            Some(host) => dial_reaching(address, host).await,
+            None => dial_after(0, address).await,
+        };
+        if let Ok(connection) = dialled {
             return connection;
         }
     }
@@ -195,6 +207,6 @@ pub(super) fn backoff(failures: u32) -> Duration {
 }
 
 /// From half of `most` to all of it, so that workers that lost the same node do not move in step.
-fn jittered(most: Duration) -> Duration {
+pub(super) fn jittered(most: Duration) -> Duration {
     most / 2 + most * (random() % 1_000) as u32 / 2_000
 }

@@ -9,6 +9,7 @@
 
 mod dial;
 mod keeper;
+mod scout;
 mod socket;
 pub(crate) mod task;
 
@@ -29,11 +30,11 @@ use socket::{Connection, SharedSession};
 use socket2::Socket;
 use tessel_core::Time;
 use tessel_core::worker::{Driver, Worker};
-use tessel_wire::frame;
 use tessel_wire::reclaim::Process;
 use tessel_wire::worker::FromWorker;
+use tessel_wire::{HostId, frame};
 use tokio::runtime::Runtime;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 
 /// A buffer that one large message has stretched beyond this is freed once it is empty.
 const KEPT_BYTES: usize = 64 << 10;
@@ -52,6 +53,8 @@ pub(crate) struct Link {
     stirred: Notify,
     /// The socket would not take all there was to send.
     clogged: Notify,
+    /// The host that a node last said it could not reach.
+    unreachable: watch::Sender<HostId>,
     /// Whether the keeper has been asked to run the timers.
     minded: AtomicBool,
     /// The task's runtime, if that runs only when someone asks it to.
@@ -83,6 +86,7 @@ impl Link {
             outbox: Mutex::default(),
             stirred: Notify::new(),
             clogged: Notify::new(),
+            unreachable: watch::Sender::default(),
             minded: AtomicBool::new(false),
             idle_runtime: OnceLock::new(),
         })
@@ -90,6 +94,11 @@ impl Link {
 
     pub(crate) fn address(&self) -> Option<String> {
         self.outbox.lock().address.clone()
+    }
+
+    /// The other nodes that the latest one named.
+    fn fallbacks(&self) -> Vec<String> {
+        self.worker.welcome().map(|welcome| welcome.fallbacks.clone()).unwrap_or_default()
     }
 
     /// Runs `work`, and then sends from this thread whatever that gave the worker to say.

@@ -98,7 +98,7 @@ impl Connection {
     }
 
     /// A new socket has room for all of it.
-    fn write_opening(&self, plain: &[u8]) -> io::Result<()> {
+    pub(super) fn write_opening(&self, plain: &[u8]) -> io::Result<()> {
         let Some(session) = &self.session else { return (&**self.socket()).write_all(plain) };
         let mut sealed = Vec::new();
         session.lock().seal(plain, &mut sealed);

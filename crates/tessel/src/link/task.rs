@@ -9,12 +9,14 @@ use std::time::{Duration, Instant};
 use futures_util::future::OptionFuture;
 use socket2::Socket;
 use tessel_core::Time;
+use tessel_wire::worker::{Response, ToWorker};
 use tokio::io::Interest;
 use tokio::select;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
 use super::dial::{Dialled, await_return, backoff};
+use super::scout::await_detour;
 use super::socket::{Connection, watch};
 use super::{Link, Routes};
 use crate::Result;
@@ -64,18 +66,27 @@ async fn flush_when_due(link: &Link) -> Infallible {
 /// it was put next to.
 async fn stay_connected(link: &Link, routes: &Routes, first: Dialled) {
     let home = first.1.clone().filter(|_| !routes.is_inside());
-    let (mut dialled, mut failures) = (first, 0);
+    let (mut dialled, mut failures, mut lost_at_home) = (first, 0, None);
     loop {
         let (began, (connection, address)) = (Instant::now(), dialled);
         let away_from = home.as_deref().filter(|_| address != home);
-        let returned = select! {
+        let way_back = away_from.map(|home| Box::pin(await_return(home, lost_at_home)));
+        let current = address.as_deref().filter(|_| !routes.is_inside());
+        let detour = current.map(|current| await_detour(link, routes, current));
+        let moved = select! {
             biased;
             error = converse(link, connection, address.clone()) => {
                 tracing::debug!(address, "lost the connection to a node: {error}");
                 None
             }
-            Some(back) = OptionFuture::from(away_from.map(|it| Box::pin(await_return(it)))) => {
+            Some(back) = OptionFuture::from(way_back) => {
+                lost_at_home = None;
                 Some((back, home.clone()))
+            }
+            Some((other, host)) = OptionFuture::from(detour) => {
+                tracing::info!(address, %host, "leaving a node that cannot reach a host");
+                lost_at_home.get_or_insert(host);
+                Some(other)
             }
         };
         let stalled = link.then_flush(|| link.disconnected());
@@ -83,7 +94,7 @@ async fn stay_connected(link: &Link, routes: &Routes, first: Dialled) {
             return;
         }
         failures = if began.elapsed() < SETTLED { failures + 1 } else { 0 };
-        dialled = match returned {
+        dialled = match moved {
             Some(dialled) => dialled,
             // Boxed, so that a task that never needs to dial stays small.
             None => Box::pin(reconnect(link, routes, address, stalled, failures)).await,
@@ -101,9 +112,7 @@ async fn reconnect(
     if failures > 1 {
         sleep(backoff(failures)).await;
     }
-    let welcome = link.worker.welcome();
-    let fallbacks = welcome.as_ref().map_or(&[][..], |welcome| &welcome.fallbacks);
-    routes.redial(fallbacks, lost, stalled || failures > 0).await
+    routes.redial(&link.fallbacks(), lost, stalled || failures > 0).await
 }
 
 /// Returns why the connection ended.
@@ -121,7 +130,10 @@ async fn converse(link: &Link, mut connection: Connection, address: Option<Strin
 async fn listen(link: &Link, connection: &mut Connection) -> io::Result<Infallible> {
     loop {
         link.then_flush(|| {
-            while let Some(message) = connection.take()? {
+            while let Some(message) = connection.take::<ToWorker>()? {
+                if let Response::Unreachable(host) = message.response {
+                    link.unreachable.send_replace(host);
+                }
                 link.worker.handle(message).map_err(io::Error::other)?;
             }
             io::Result::Ok(())

@@ -1,0 +1,55 @@
+//! A worker whose node is alive, but cut off from the others.
+
+use tessel::blocking::{Tessel, Wait};
+use tessel::{Error, HostId, NodeId, TVar};
+use tessel_launch::Plan;
+use tessel_torture::proxy::{Door, End, Network};
+use tokio::net::TcpListener;
+use tokio::runtime::Runtime;
+
+use crate::rig::{PATIENCE, eventually};
+
+/// Cuts node 1 off while `call` runs on a worker of that node, with a variable of host 2.
+fn while_cut_off(call: impl FnOnce(&Tessel, &TVar<u32>)) {
+    let (runtime, network) = (Runtime::new().unwrap(), Network::default());
+    let listeners = [(); 3].map(|()| runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap());
+    let folder = tempfile::tempdir().unwrap();
+    let mut plan = Plan::new(env!("CARGO_BIN_EXE_tessel"), folder.path(), 3);
+    plan.advertise = listeners.iter().map(|it| it.local_addr().unwrap().to_string()).collect();
+    let mut cluster = plan.lay_out().unwrap();
+    for (node, (listener, target)) in listeners.into_iter().zip(cluster.addresses()).enumerate() {
+        runtime.spawn(network.clone().serve(Door { listener, node, target, guest: None }));
+    }
+    cluster.start().unwrap();
+    cluster.wait_until_settled(PATIENCE).unwrap();
+    let tessel = Tessel::connect(cluster.node(0).address()).unwrap();
+    let var = tessel.on(HostId(2)).var(0).unwrap();
+
+    let links = [(0, 1), (1, 0), (0, 2), (2, 0)].map(|(a, b)| (End::Node(a), End::Node(b)));
+    network.change(|weather| weather.cuts.extend(links));
+    call(&tessel, &var);
+    assert_eq!(tessel.atomically(|tx| var.read(tx).wait()).unwrap(), 1);
+
+    network.change(|weather| weather.cuts.clear());
+    eventually("it is back", || {
+        tessel.atomically(|tx| var.read(tx).wait()).ok().filter(|_| tessel.node() == NodeId(1))
+    });
+}
+
+#[test]
+fn a_worker_that_is_told_unreachable_finds_a_node_that_can_serve_it() {
+    while_cut_off(|tessel, var| {
+        eventually("it commits", || {
+            let result = tessel.atomically(|tx| var.modify(tx, |count| count + 1).wait());
+            assert!(matches!(result, Ok(()) | Err(Error::Unreachable(_))), "{result:?}");
+            result.ok()
+        });
+    });
+}
+
+#[test]
+fn so_does_one_whose_only_call_is_a_commit_that_has_left() {
+    while_cut_off(|tessel, var| {
+        tessel.atomically_within(PATIENCE, |tx| var.write(tx, 1)).unwrap();
+    });
+}

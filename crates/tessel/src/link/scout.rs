@@ -1,0 +1,65 @@
+//! Leaving a node that answers, but cannot reach a host.
+//!
+//! Most often the host is down, and moving would only upset the worker's other calls. So it stays
+//! until the host has answered through some other node, on a connection made just to ask.
+
+use std::io;
+use std::time::Duration;
+
+use tessel_wire::worker::{FromWorker, Request, Response, ToWorker};
+use tessel_wire::{HostId, Query, RequestId, Stamp, Ticket, frame};
+use tokio::time::{sleep, timeout};
+
+use super::dial::{Dialled, jittered};
+use super::socket::Connection;
+use super::{Link, Routes};
+
+const PATIENCE: Duration = Duration::from_secs(2);
+/// The rest after a search that finds nothing. It doubles, since every worker may be searching.
+const LEAST_REST: Duration = Duration::from_secs(2);
+const MOST_REST: Duration = Duration::from_secs(60);
+
+/// Waits until the node at `current` says that it cannot reach a host, and another node can.
+pub(super) async fn await_detour(link: &Link, routes: &Routes, current: &str) -> (Dialled, HostId) {
+    let mut rest = LEAST_REST;
+    loop {
+        let mut reports = link.unreachable.subscribe();
+        reports.changed().await.expect("the link keeps the sender");
+        let host = *reports.borrow();
+        let others = routes.all(None, &link.fallbacks()).into_iter().filter(|it| it != current);
+        for address in others {
+            // Boxed, so that a task that never needs to search stays small.
+            if let Ok(connection) = Box::pin(dial_reaching(&address, host)).await {
+                return ((connection, Some(address)), host);
+            }
+        }
+        sleep(jittered(rest)).await;
+        rest = MOST_REST.min(2 * rest);
+    }
+}
+
+/// Connects to the node at `address`, if `host` answers through it.
+pub(super) async fn dial_reaching(address: &str, host: HostId) -> io::Result<Connection> {
+    let dial = async {
+        confirm_nothing(Connection::to(address).await?, host).await?;
+        Connection::to(address).await
+    };
+    timeout(PATIENCE, dial).await?
+}
+
+/// Only a leader that a majority follows answers this.
+async fn confirm_nothing(mut scout: Connection, host: HostId) -> io::Result<()> {
+    let queries = vec![(host, Query::Confirm { facts: Vec::new(), at: Stamp::NEVER })];
+    let request = Request::Query { ticket: Ticket::default(), attempt: 1, queries };
+    let (id, mut bytes) = (RequestId(1), Vec::new());
+    frame::put(&FromWorker { id, request }, &mut bytes);
+    scout.write_opening(&bytes)?;
+    loop {
+        match scout.take::<ToWorker>()? {
+            None => scout.read().await?,
+            Some(other) if other.id != id => {}
+            Some(ToWorker { response: Response::Answers(_), .. }) => return Ok(()),
+            Some(_) => return Err(io::ErrorKind::HostUnreachable.into()),
+        }
+    }
+}
