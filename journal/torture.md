@@ -12,6 +12,8 @@ The simulator runs the protocol code, but not the sockets, files, threads and li
 - **Tallies.** Each task adds to a counter of its own in most commits. That settles the call that a killed
   worker had open, so balances, items and the hot variable are checked exactly, with no "maybe".
 - **Lists live for half a second.** Porcupine then sees many small independent histories, not one long one.
+- **A wreath has one owner at a time.** So the journals say when it became garbage, with no graph to trace.
+  Faults come too close together for reclaiming to be timed between them, so it is timed once they stop.
 - **The machine is measured too.** Lateness is put down to it only for as long as a thread that never
   touches Tessel was itself held up, and is still listed.
 
@@ -32,6 +34,7 @@ Both were late answers, not wrong ones, and both needed a node that is half reac
   queued up took over 2 s to drain, strictly oldest first. It now restarts when an older one commits.
   With 22 runs at once the same happened on two contended lists, 25 calls deep at about 90 ms each. The
   probes miss such steady slowness, since they catch only stalls.
+  Restarting alone would pass a line that moved one place every 1.9 s, so the whole wait is bounded too.
 - With three nodes a partition leaves one alone, and its workers were timed as if they were not cut off.
 
 ## Can it fail?
@@ -41,6 +44,10 @@ nodes. Seven were caught: `SpansOverlap`, `ReadWaitsForMarks`, `Escrow`, `FenceB
 `RememberForWorker` and `VoteWaitsForDisk`. Bad disks were then aimed at the three copies of one host, and a
 third of the list calls at write skew. In two more runs each, `AskBeforeVoting` was caught twice,
 `ReadsAreMarked` once (by both `adya` and Porcupine) and `ConfirmChecksLead` never. Only the simulator guards that one.
+
+For P5, four flaws were planted, for one run each, and each was caught by `wreaths`. Without
+`SilentKeepsHorizon` or `QuietKeepsHolds`, owners found knots missing. A gateway that ignored dropped handles
+left 67 knots in memory, and a conductor that ignored deaths left 2,148 undeleted.
 
 ## A busy machine
 
