@@ -4,11 +4,11 @@ use tessel_core::Time;
 use tessel_core::worker::Error;
 use tessel_sim::check::residue::{self, Fences};
 use tessel_sim::check::{self, Promise, Serial, saved};
-use tessel_sim::history::{Attempt, Call, Commit, End, History};
+use tessel_sim::history::{Attempt, Call, Commit, Draw, End, History};
 use tessel_sim::model::{Act, Op, Thing};
 use tessel_sim::{Fault, Hardware, Step, World, ms};
 use tessel_wire::worker::{Parked, Reason};
-use tessel_wire::{HostId, Key, NodeId, SessionId, Stamp, TxId, VarId};
+use tessel_wire::{HostId, Key, NodeId, SessionId, Stamp, Ticket, TxId, VarId};
 
 const X: Key = VarId::root(HostId(1)).at(0);
 const Y: Key = VarId::root(HostId(1)).at(1);
@@ -267,6 +267,31 @@ fn endless_conflicts_are_noticed() {
         let call = story.call(0, &[], End::Done);
         call.attempts.extend(reruns);
         call.end = None;
+    });
+}
+
+#[test]
+fn later_calls_are_rivals_only_until_their_workers_have_heard() {
+    tells_apart(Promise::Progress, |story, flawed| {
+        let call = story.call(10, &[], End::Done);
+        call.attempts.extend((11..30).map(|at| attempt(at, Reason::Conflict, &[])));
+        call.end = None;
+        let ticket = |drawn| Ticket { drawn: Stamp(drawn), ..Ticket::default() };
+        story.0.draws.insert(ticket(100), Draw { attempt: (0, 0), heard: Time(0) });
+        for rival in 1..=6 {
+            story.call(12, &[], End::Abandoned);
+            let heard = Time(if flawed { 11_000 } else { 9_000 });
+            story.0.draws.insert(ticket(rival as u64), Draw { attempt: (rival, 0), heard });
+        }
+    });
+}
+
+#[test]
+fn an_error_that_came_of_an_unchecked_deduction_is_noticed() {
+    tells_apart(Promise::InOrder, |story, flawed| {
+        story.commit(0, 5, &[Op::On(THING, Act::Create(Thing::Count(3)))]);
+        let deduct = Op::On(THING, Act::Deduct(if flawed { 4 } else { 3 }));
+        story.call(10, &[deduct], End::Failed);
     });
 }
 

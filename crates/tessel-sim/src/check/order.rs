@@ -159,7 +159,9 @@ impl Search<'_> {
     /// What `next` would change, if it can come next.
     fn outcome(&mut self, next: &Transaction) -> Option<Vec<(Key, Thing)>> {
         let mut changed = Vec::new();
-        for key in model::keys(next.ops, |act| next.effect != Effect::Dropped || act.observes()) {
+        // A caller's error must not come of going past a deduction that would have retried.
+        let decides = |act: &Act| act.observes() || matches!(act, Act::Deduct(1..));
+        for key in model::keys(next.ops, |act| next.effect != Effect::Dropped || decides(act)) {
             let before = self.state.entry(key).or_insert_with(|| Thing::at_first(key));
             let after = before.after(key, next.ops)?;
             match next.effect {
