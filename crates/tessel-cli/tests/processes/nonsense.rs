@@ -192,17 +192,20 @@ fn no_nonsense_stops_a_node() {
     let mut babbler = Babbler { rng: Rng::with_seed(seed), clock: Stamp::NEVER };
     let connect = |index: usize| Raw::worker(rig.node(index / 2).address(), None);
     let mut workers: Vec<_> = (0..4).map(connect).collect();
-    for _ in 0..1000 {
+    let mut is_holder = [false; 4];
+    for _ in 0..3000 {
         let index = babbler.rng.usize(..workers.len());
         for _ in 0..20 {
             let id = RequestId(babbler.rng.u64(u64::MAX - 40..));
-            workers[index].send_as(id, babbler.request());
+            let request = babbler.request();
+            is_holder[index] |= matches!(request, Request::Attach(_));
+            workers[index].send_as(id, request);
         }
-        // A connection that has said goodbye may get no pong, but always gets this.
-        workers[index].ask(Request::Status);
+        // A trace may have a gateway forget a holder's connection, which then gets no pong.
+        workers[index].ask(if is_holder[index] { Request::Status } else { Request::Ping });
         babbler.clock = babbler.clock.max(workers[index].clock);
         if babbler.rng.u8(..20) == 0 {
-            workers[index] = connect(index);
+            (workers[index], is_holder[index]) = (connect(index), false);
         }
     }
     is_unharmed(&mut rig);
