@@ -1,0 +1,250 @@
+"""The processes of a run, and what is done to them.
+
+Faults stay within what the promises allow: one disk is bad at a time, and the cluster is healthy
+again before the next. Each is recorded with whom it excuses from the limits on time.
+"""
+
+import json
+import os
+import random
+import select
+import shutil
+import signal
+import subprocess
+import sys
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from time import monotonic, sleep
+
+#: Only what is stuck takes this long.
+PATIENCE = 120
+
+
+class Stuck(Exception):
+    """The run cannot go on."""
+
+
+def until(holds, what, patience=PATIENCE):
+    deadline = monotonic() + patience
+    while not holds():
+        if monotonic() > deadline:
+            raise Stuck(f"{what} took over {patience} s")
+        sleep(0.1)
+
+
+def line_from(process):
+    ready = select.select([process.stdout], [], [], PATIENCE)[0]
+    if line := ready and process.stdout.readline():
+        return line
+    raise Stuck(f"{process.args} did not start")
+
+
+def holding(worker):
+    """The id of the cycle that a worker holds, once it does."""
+    while not worker.holds:
+        worker.holds = line_from(worker).decode().partition("holding ")[2].strip()
+    return worker.holds
+
+
+def ask(binary, addresses, *words):
+    """What the `tessel` command says, or nothing if no node answers."""
+    command = [binary, *words, "--json", "--address", ",".join(addresses)]
+    return json.loads(subprocess.run(command, capture_output=True).stdout or "{}")
+
+
+def is_running(pid):
+    with suppress(OSError):
+        # A thread that has yet to die still holds the folder's lock.
+        threads = list(Path(f"/proc/{pid}/task").iterdir())
+        return len(threads) > 1 or ") Z " not in (threads[0] / "stat").read_text()
+    return False
+
+
+class Faults:
+    """A deck of faults, shuffled and dealt until time is up and each has had its turn."""
+
+    def __init__(self, journal, seed):
+        self.journal, self.rng = journal, random.Random(seed)
+
+    def deal(self, end, deck):
+        owed = len(deck)
+        while True:
+            for fault in self.rng.sample(deck, len(deck)):
+                sleep(self.rng.uniform(1, 2))
+                if monotonic() > end and owed <= 0:
+                    return
+                began = monotonic()
+                excuses = fault()
+                self.journal.note("fault", kind=fault.__name__, began=began, excuses=excuses)
+                owed -= 1
+
+    def linger(self):
+        """Longer than a wake may take, so that it is not the fault's end that saves one."""
+        sleep(self.rng.uniform(1.5, 3))
+
+
+class Nodes(Faults):
+    def __init__(self, journal, seed, binary, folder, count):
+        super().__init__(journal, seed)
+        self.binary, self.children = binary, []
+        command = [binary, "up", "--json", "--nodes", str(count), "--dir", folder / "cluster"]
+        # Frequent traces and snapshots, so that faults land in the middle of them.
+        os.environ.update(TESSEL_RECLAIM_EVERY="2", TESSEL_LOG_LIMIT="16MiB")
+        with (folder / "up.log").open("w") as log:
+            self.up = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log)
+        self.nodes = json.loads(line_from(self.up))["nodes"]
+        self.addresses = [node["address"] for node in self.nodes]
+        self.deck = [self.kill_node, self.pause_node, self.stop_node, self.empty_disk]
+        self.deck += [self.old_disk, self.kill_two, self.pause_two, self.kill_all]
+
+    def heal(self):
+        def healthy():
+            for node in self.nodes:
+                if not is_running(node["pid"]):
+                    raise Stuck(f"a node stopped by itself: see {node['log']}")
+            return ask(self.binary, self.addresses, "status").get("healthy")
+
+        until(healthy, "becoming healthy")
+
+    def save_folders(self):
+        """Kills each node in turn, to copy what its old disk will hold."""
+        for node in self.nodes:
+            with self.down([node], signal.SIGKILL):
+                shutil.copytree(node["dir"], node["dir"] + ".old")
+        return []
+
+    @contextmanager
+    def down(self, nodes, how):
+        for node in nodes:
+            os.kill(node["pid"], how)
+        until(lambda: not any(is_running(node["pid"]) for node in nodes), "stopping a node")
+        yield
+        for node in nodes:
+            with open(node["log"], "a") as log:
+                self.children.append(subprocess.Popen(node["command"], stdout=log, stderr=log))
+            node["pid"] = self.children[-1].pid
+        self.heal()
+
+    def restart(self, count, how=signal.SIGKILL):
+        with self.down(self.rng.sample(self.nodes, count), how):
+            self.linger()
+        return ["all"] if count > 1 else []
+
+    def pause(self, count):
+        nodes = self.rng.sample(self.nodes, count)
+        for node in nodes:
+            os.kill(node["pid"], signal.SIGSTOP)
+        self.linger()
+        for node in nodes:
+            os.kill(node["pid"], signal.SIGCONT)
+        self.heal()
+        return ["all"] if count > 1 else [nodes[0]["address"]]
+
+    def swap_disk(self, old):
+        node = self.rng.choice(self.nodes)
+        with self.down([node], signal.SIGKILL):
+            shutil.rmtree(node["dir"])
+            if old:
+                shutil.copytree(node["dir"] + ".old", node["dir"])
+            self.linger()
+        return []
+
+    def kill_node(self):
+        return self.restart(1)
+
+    def stop_node(self):
+        return self.restart(1, signal.SIGTERM)
+
+    def kill_two(self):
+        return self.restart(2)
+
+    def kill_all(self):
+        return self.restart(len(self.nodes))
+
+    def pause_node(self):
+        return self.pause(1)
+
+    def pause_two(self):
+        return self.pause(2)
+
+    def empty_disk(self):
+        return self.swap_disk(old=False)
+
+    def old_disk(self):
+        return self.swap_disk(old=True)
+
+    def close(self):
+        for node in self.nodes:
+            if is_running(node["pid"]):
+                os.kill(node["pid"], signal.SIGKILL)
+        for process in [self.up, *self.children]:
+            process.kill()
+            process.wait()
+
+
+class Workers(Faults):
+    def __init__(self, journal, seed, folder, addresses, name):
+        super().__init__(journal, seed)
+        self.folder, self.addresses, self.name = folder, addresses, name
+        self.started, self.live = 0, []
+        self.deck = [self.kill_worker, self.pause_worker]
+
+    def start(self, role, node=None):
+        """Every other one stays on TCP. With `node`, it is a program that opens a folder."""
+        number, self.started = self.started, self.started + 1
+        addresses = self.rng.sample(self.addresses, len(self.addresses))
+        settings = {"folder": str(self.folder), "number": number, "addresses": addresses}
+        settings |= {"name": self.name, "node": node}
+        command = [sys.executable, "-m", "outside.worker", role, json.dumps(settings)]
+        env = os.environ | ({"TESSEL_TCP": "1"} if number % 2 else {})
+        with (self.folder / f"worker-{number}.log").open("w") as log:
+            worker = subprocess.Popen(command, 0, stdout=subprocess.PIPE, stderr=log, env=env)
+        worker.number, worker.role, worker.node, worker.holds = number, role, node, None
+        self.live.append(worker)
+        return worker
+
+    def victim(self):
+        return self.rng.choice([it for it in self.live if it.role == "work" and not it.node])
+
+    def kill(self, worker):
+        if worker.poll() is not None:
+            raise Stuck(f"worker {worker.number} stopped by itself: see its log")
+        worker.kill()
+        worker.wait()
+        self.live.remove(worker)
+        self.journal.note("killed", worker=worker.number)
+
+    def kill_worker(self):
+        self.kill(self.victim())
+        self.start("work")
+        return []
+
+    def pause_worker(self):
+        worker = self.victim()
+        worker.send_signal(signal.SIGSTOP)
+        sleep(self.rng.uniform(1, 7))
+        worker.send_signal(signal.SIGCONT)
+        return [worker.number]
+
+    def kill_program_node(self):
+        """Its host may have no other copy, so all that needs that host waits for it."""
+        (program,) = (it for it in self.live if it.node)
+        self.kill(program)
+        self.linger()
+        line_from(self.start("work", program.node))
+        return ["all"]
+
+    def finish(self, workers, patience):
+        for worker in workers:
+            holding(worker)  # Until then it may not be listening for SIGTERM.
+            worker.terminate()
+        for worker in workers:
+            what = f"ending the calls of worker {worker.number}"
+            until(lambda it=worker: it.poll() is not None, what, patience)
+            if worker.returncode:
+                raise Stuck(f"worker {worker.number} failed: see its log")
+
+    def close(self):
+        for worker in self.live:
+            worker.kill()
+            worker.wait()

@@ -1,0 +1,206 @@
+"""Each check passes a small true record, and fails one with a single flaw planted in it."""
+
+import pytest
+
+from . import safety, timing
+from .load import CHESTS
+from .record import RECEIPT, Record
+
+
+def call(id, load, began, ended, outcome="ok", attempts=1, **seen):
+    events = [{"what": "call", "id": id, "load": load, "worker": 0, "via": "a:1", "at": began}]
+    for n in range(1, attempts + 1):
+        events.append({"what": "attempt", "id": f"{id}.{n}", "call": id, **seen})
+    return events + [{"what": "end", "id": id, "outcome": outcome, "at": ended}] * bool(outcome)
+
+
+def note(what, **facts):
+    return [{"what": what, **facts}]
+
+
+def record(*parts, **final):
+    nothing = {"registers": {}, "receipts": {}, "balances": [], "at": 1000}
+    left = {chest: [] for chest in CHESTS} | final.pop("left", {})
+    return Record(sum(parts, note("final", **nothing | final, chests=left)))
+
+
+def signed(outcome, *parts, times=1):
+    events = call("a", "flood", 0, 1, outcome, receipt=0)
+    return record(events, *parts, receipts={"a": times * (RECEIPT + 1)})
+
+
+def write(id, began, ended, wrote, outcome="ok", **read):
+    return call(id, "registers", began, ended, outcome, read=read, wrote=list(wrote))
+
+
+def both(*parts, y="a.1"):
+    """After a call that wrote x and y."""
+    return record(write("a", 0, 1, "xy", x=None, y=None), *parts, registers={"x": "a.1", "y": y})
+
+
+def skewed(y):
+    first, second = write("a", 0, 1, "x", x=None, y=None), write("b", 0, 1, "y", x=y, y=None)
+    return record(first, second, registers={"x": "a.1", "y": "b.1"})
+
+
+def stepped(put, ask, got, undone=False):
+    first = call("a", "kinds", 0, 1, read={"turn": None}, steps=[[put, None, undone]])
+    second = call("b", "kinds", 2, 3, read={"turn": "a.1"}, steps=[[ask, got, False]])
+    return record(first, second, registers={"turn": "a.1"})
+
+
+def moved(balances):
+    events = call("a", "bank", 0, 1, credits=[[0, -5], [1, 5]])
+    return record(events, receipts={"a": RECEIPT + 1}, balances=balances)
+
+
+def filled(chest, *taken, left=()):
+    """Two items are put in turn, and then each of `taken` is got."""
+    calls = [
+        call(id, "chests", n, n + 0.5, took=["", None], put=[chest]) for n, id in enumerate("ab")
+    ]
+    for n, item in enumerate(taken, 2):
+        calls.append(call(str(n), "chests", n, n + 0.5, took=[chest, item]))
+    receipts = {events[0]["id"]: RECEIPT + 1 for events in calls}
+    return record(*calls, receipts=receipts, left={chest: list(left)})
+
+
+def woken(at, *parts, probes=()):
+    """A call parks at 0, and is rung for at 10."""
+    runs = [[0, "first"], [at, "woken"]]
+    facts = {"kind": "map", "worker": 0, "via": "a:1", "rang": 10, "acked": 10.1}
+    return record(note("wake", runs=runs, parks=[0.1], probes=probes, **facts), *parts)
+
+
+def fault(began, ended, *excuses):
+    return note("fault", began=began, at=ended, excuses=excuses)
+
+
+def noted(what, key, right, wrong, **facts):
+    return [record(note(what, **facts, **{key: value})) for value in (right, wrong)]
+
+
+def resolved(applied):
+    return signed("doubt", note("resolved", call="a", applied=applied))
+
+
+def lasting(ended, *parts, **facts):
+    return record(call("a", "hot", 0, ended, **facts), *parts)
+
+
+QUICK = [10.2 + n / 10 for n in range(20)]
+IN_ORDER = filled("queue", "a.1", "b.1", None)
+PLANTED = {
+    "a lost commit": (safety.fates, signed("ok"), signed("ok", times=0)),
+    "a commit applied twice": (safety.fates, signed("ok"), signed("ok", times=2)),
+    "an error that applied": (safety.fates, signed("Timeout", times=0), signed("Timeout")),
+    "a partial commit": (safety.fates, both(), both(y=None)),
+    "a wrong resolution": (safety.fates, resolved(True), resolved(False)),
+    "a lost update": (
+        safety.fates,
+        both(write("b", 0, 1, "x", "Timeout", x=None)),
+        both(write("b", 0, 1, "x", x=None)),
+    ),
+    "an unexplained error": (safety.errors, signed("Unreachable"), signed("NotFound")),
+    "a call that never ends": (safety.errors, signed(None, note("killed", worker=0)), signed(None)),
+    "a limit that is ignored": (
+        safety.errors,
+        lasting(1, outcome="TooLarge", too_large=True),
+        lasting(1, too_large=True),
+    ),
+    "a stale read": (
+        safety.order,
+        both(write("b", 0.5, 3, "", x=None)),
+        both(write("b", 2, 3, "", x=None)),
+    ),
+    "a read of the future": (
+        safety.order,
+        both(write("b", -2, 0.5, "", x="a.1")),
+        both(write("b", -2, -1, "", x="a.1")),
+    ),
+    "a dirty read": (safety.order, both(), both(write("b", 2, 3, "", x="c.1"))),
+    "write skew": (safety.order, skewed("a.1"), skewed(None)),
+    "half a commit, seen by a doomed attempt": (
+        safety.snapshots,
+        both(write("b", 0, 1, "", "Timeout", x="a.1", y="a.1")),
+        both(write("b", 0, 1, "", "Timeout", x="a.1", y=None)),
+    ),
+    "a wrong total": (
+        safety.snapshots,
+        lasting(1, balances=[95, 105]),
+        lasting(1, balances=[95, 100]),
+    ),
+    "a map that forgets": (
+        safety.kinds,
+        *(stepped(["map", "insert", "k", "v"], ["map", "len"], n) for n in (1, 0)),
+    ),
+    "a name given twice": (
+        safety.kinds,
+        *(
+            stepped(["name", "register", "k", "v"], ["name", "register", "k", "w"], got)
+            for got in ("NameTaken", None)
+        ),
+    ),
+    "a branch that is not undone": (
+        safety.kinds,
+        *(stepped(["chan", "write", "v"], ["chan", "read"], got, True) for got in ("retry", "v")),
+    ),
+    "wrong balances": (safety.bank, moved([95, 105]), moved([100, 100])),
+    "an item taken twice": (safety.chests, IN_ORDER, filled("queue", "a.1", "a.1", "b.1")),
+    "a lost item": (safety.chests, filled("bag", "a.1", left=["b.1"]), filled("bag", "a.1")),
+    "a jumped queue": (safety.chests, filled("bag", "b.1", "a.1"), filled("queue", "b.1", "a.1")),
+    "a queue left out of order": (safety.chests, IN_ORDER, filled("queue", left=["b.1", "a.1"])),
+    "a false empty": (safety.chests, IN_ORDER, filled("bag", "a.1", None, "b.1")),
+    "an overfull box": (safety.chests, IN_ORDER, filled("mvar", "a.1", "b.1")),
+    "a held variable reclaimed": (safety.reclaiming, *noted("kept", "whole", True, False, how="")),
+    "an export that outlives its time": (
+        safety.reclaiming,
+        *noted("expired", "refused", True, False),
+    ),
+    "garbage that stays": (
+        safety.reclaiming,
+        *noted("state", "state", "gone", "live", id="v", due=["gone"]),
+    ),
+    "a wake by nothing": (timing.needless_wakes, woken(10.05), woken(9)),
+    "a late wake": (timing.late_wakes, woken(11), woken(11.2)),
+    "a late wake after its excuse": (
+        timing.late_wakes,
+        woken(13.9, fault(9, 13, "all")),
+        woken(14.1, fault(9, 13, "all")),
+    ),
+    "a late wake with another's excuse": (
+        timing.late_wakes,
+        woken(13, fault(9, 13, "a:1")),
+        woken(13, fault(9, 13, "b:1", 1)),
+    ),
+    "a late wake that only probes show": (
+        timing.late_wakes,
+        woken(13, fault(0, 99, "all"), probes=QUICK[::5]),
+        woken(13, fault(0, 99, "all"), probes=QUICK),
+    ),
+    "a slow call": (timing.progress, lasting(9, fault(1, 8, 0)), lasting(9, fault(1, 8, 1))),
+    "starvation": (timing.progress, lasting(1, attempts=50), lasting(1, attempts=51)),
+    "giving up without cause": (
+        timing.progress,
+        lasting(1, fault(0, 1, "all"), outcome="Unreachable"),
+        lasting(1, outcome="Unreachable"),
+    ),
+}
+
+
+@pytest.mark.parametrize("flaw", PLANTED)
+def test_a_planted_flaw_is_found(flaw):
+    check, sound, flawed = PLANTED[flaw]
+    assert list(check(sound)) == []
+    assert [type(finding) for finding in check(flawed)][:1] == [str]
+
+
+def test_every_check_has_a_planted_flaw():
+    checks = {*safety.CHECKS, *timing.TIMED, timing.needless_wakes}
+    assert {check for check, *_ in PLANTED.values()} == checks
+
+
+@pytest.mark.parametrize(("until", "verdict"), [(11.3, timing.Starved), (10.6, str)])
+def test_a_stall_explains_only_as_much_as_it_lasted(until, verdict):
+    stall = note("stall", began=10.5, at=until, worker=None)
+    assert [type(finding) for finding in timing.late_wakes(woken(11.6, stall))] == [verdict]
