@@ -113,10 +113,12 @@ pub struct Seen {
 impl Seen {
     /// About what it takes in memory, which is more than on the wire.
     pub fn weight(&self) -> usize {
-        match &self.found {
-            Found::Value(value) | Found::Item { value, .. } => size_of::<Self>() + value.weight(),
-            _ => size_of::<Self>(),
-        }
+        let behind = match &self.found {
+            Found::Value(value) | Found::Item { value, .. } => value.weight(),
+            Found::Listing(listing) => size_of_val(&listing.indexes[..]),
+            _ => 0,
+        };
+        size_of::<Self>() + behind
     }
 }
 

@@ -229,3 +229,15 @@ fn fit_in_frame(answers: &mut [Answer]) {
         seen.truncate(seen.iter().take_while(fits).count());
     }
 }
+
+#[test]
+fn listings_from_many_hosts_are_cut_to_fit_a_frame() {
+    use tessel_wire::{Found, Listing, Stamp, Term, frame};
+    let found = Found::Listing(Listing { indexes: vec![u64::MAX; 1024], next: None }.into());
+    let seen = Seen { found, version: Stamp(1), since: Stamp(1), durable: true };
+    // Each host's answer is within its own limit.
+    let answer = Answer::Read { seen: vec![seen; 1000], clock: Stamp(1), term: Term(1) };
+    let mut answers = vec![answer; 5];
+    fit_in_frame(&mut answers);
+    assert!(frame::encoded_len(&answers) < limits::FRAME_BYTES);
+}

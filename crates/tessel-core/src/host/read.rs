@@ -129,12 +129,7 @@ impl Leader {
                 seen => seen?,
             };
             has_item |= matches!(seen.found, Found::Item { .. });
-            weight += size_of::<Seen>();
-            weight += match &seen.found {
-                Found::Value(value) | Found::Item { value, .. } => value.weight(),
-                Found::Listing(listing) => size_of_val(&listing.indexes[..]),
-                _ => 0,
-            };
+            weight += seen.weight();
             if weight > limits::TRANSACTION_BYTES {
                 break;
             }
