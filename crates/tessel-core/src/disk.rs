@@ -13,7 +13,6 @@ use crate::state::{Bundle, State};
 
 /// Work for the disk.
 #[derive(Debug)]
-#[allow(clippy::large_enum_variant, reason = "jobs are few, and short-lived")]
 pub enum DiskJob {
     /// Logs the records after those of every earlier `Append`, and flushes them.
     Append {

@@ -20,7 +20,7 @@ pub const CONNECTION_BYTES: usize = 256 << 20;
 pub const TURNS: usize = 1 << 20;
 /// The variables that one connection holds references to.
 pub const HOLDS: usize = 1 << 23;
-/// The keys or commits in one message between nodes, which keeps it well within a frame.
+/// The keys, commits or holds in one message, which keeps it well within a frame.
 pub const BATCH: usize = 1 << 16;
 /// The workers that one node takes.
 pub const CONNECTIONS: usize = 1 << 16;

@@ -180,6 +180,16 @@ pub enum Write {
     Take(Key),
 }
 
+impl Write {
+    /// The cell whose version it changes: for an item, the head of its bag or queue.
+    pub fn cell(&self) -> Key {
+        match *self {
+            Self::Set(key, _) | Self::Add(key, _) => key,
+            Self::Put(var, _) | Self::Take(Key { var, .. }) => var.head(),
+        }
+    }
+}
+
 /// One host's part of a transaction. Its variables are created first, then its writes are applied
 /// in order. A key has at most one `Set`, `Add` or `Take`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -203,10 +213,7 @@ impl Share {
 
     /// The variables that it relies on or writes to.
     pub fn touched(&self) -> impl Iterator<Item = VarId> {
-        let written = self.writes.iter().map(|write| match write {
-            Write::Set(key, _) | Write::Add(key, _) | Write::Take(key) => key.var,
-            Write::Put(var, _) => *var,
-        });
+        let written = self.writes.iter().map(|write| write.cell().var);
         self.facts.iter().map(|fact| fact.key().var).chain(written)
     }
 }

@@ -151,11 +151,11 @@ impl Leader {
             self.votes.push(step.overlay.head(), proposal.id, asker);
         } else {
             self.apply(proposal, stamp, Some(step.now), step);
-            self.vote(asker, Vote::Committed(stamp), step);
+            self.reply_with_vote(asker, Vote::Committed(stamp), step);
         }
     }
 
-    pub(super) fn vote(&mut self, asker: Asker, vote: Vote, step: &Step) {
+    pub(super) fn reply_with_vote(&mut self, asker: Asker, vote: Vote, step: &Step) {
         match Rule::VoteWaitsForDisk.kept() {
             true => self.outbox.when_durable(asker, Reply::Vote(vote), step),
             false => self.outbox.now(asker, Reply::Vote(vote)),
@@ -184,9 +184,8 @@ impl Leader {
         }
         step.overlay.edit(Edit::Outcome(proposal.id, Some(Outcome::Committed(stamp))));
         self.clock.note_unflushed(version, step);
-        for key in
-            changed.into_iter().chain(proposal.share.creates.iter().map(|(var, _)| var.head()))
-        {
+        let created = proposal.share.creates.iter().map(|(var, _)| var.head());
+        for key in changed.into_iter().chain(created) {
             self.watches.fire(key, began, step);
             self.lines.stir(key);
         }
@@ -197,11 +196,12 @@ impl Leader {
 
     /// Returns the key whose version it changed. Writing what is already there changes none.
     fn write(&mut self, write: &Write, stamp: Stamp, step: &mut Step) -> Option<Key> {
-        let (key, delta) = match *write {
-            Write::Set(key, _) => (key, 0),
-            Write::Add(key, delta) => (key, delta),
-            Write::Put(var, _) => (var.head(), 1),
-            Write::Take(item) => (item.var.head(), -1),
+        let key = write.cell();
+        let delta = match *write {
+            Write::Set(..) => 0,
+            Write::Add(_, delta) => delta,
+            Write::Put(..) => 1,
+            Write::Take(_) => -1,
         };
         let old = step.state().cell(key).expect("an admitted share writes to cells that exist");
         let content = match (write, &old.content) {

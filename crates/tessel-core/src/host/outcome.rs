@@ -83,7 +83,7 @@ impl Leader {
                 Vote::Absent
             }
         };
-        self.vote(asker, vote, step);
+        self.reply_with_vote(asker, vote, step);
     }
 
     pub(super) fn decide(&mut self, asker: Asker, id: TxId, decision: Decision, step: &mut Step) {

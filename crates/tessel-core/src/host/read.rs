@@ -30,14 +30,7 @@ impl Leader {
         let answer = match self.answer(ticket, query, step) {
             Err(Wait::Aside(key)) if self.is_overtaken(key, arrived, step.now) => Answer::Conflict,
             Err(Wait::Aside(key)) => {
-                // Only a count is read past marks that have not voted. Anyone else who waits for
-                // such a mark would be waiting for the very vote that its gap holds.
-                let mut counts = awaited_keys(query);
-                counts.retain(|&key| is_count(key, step));
-                match counts.contains(&key) {
-                    true => self.open_gap(asker, key, counts, step.now),
-                    false => self.votes.close_gap(asker),
-                }
+                self.adjust_gap(asker, key, query, step);
                 return Err(Wait::Aside(key));
             }
             answer => answer?,
@@ -53,6 +46,17 @@ impl Leader {
             _ => self.outbox.when_durable(asker, Reply::Answer(answer), step),
         }
         Ok(())
+    }
+
+    /// Only a count is read past marks that have not voted. Anyone else who waits for such a mark
+    /// would be waiting for the very vote that its gap holds.
+    fn adjust_gap(&mut self, asker: Asker, blocked: Key, query: &Query, step: &Step) {
+        let mut counts = awaited_keys(query);
+        counts.retain(|&key| is_count(key, step));
+        match counts.contains(&blocked) {
+            true => self.open_gap(asker, blocked, counts, step.now),
+            false => self.votes.close_gap(asker),
+        }
     }
 
     fn is_overtaken(&self, key: Key, arrived: Time, now: Time) -> bool {
@@ -88,11 +92,10 @@ impl Leader {
                     return Ok(Answer::Conflict);
                 }
                 for &fact in facts.iter().filter(|_| Rule::ConfirmWaitsForMarks.kept()) {
-                    match fact {
-                        Fact::Version(key, _) if self.has_voted_change(key) => {
-                            Err(Wait::Aside(key))?
-                        }
-                        _ => {}
+                    if let Fact::Version(key, _) = fact
+                        && self.has_voted_change(key)
+                    {
+                        return Err(Wait::Aside(key));
                     }
                 }
                 if Rule::ConfirmRaisesClock.kept() {
@@ -139,63 +142,79 @@ impl Leader {
     }
 
     fn read(&mut self, ticket: Ticket, ask: &Ask, step: &Step) -> Result<Seen, Wait> {
-        let Some(cell) = step.state().cell(ask.key) else {
-            // The commit that creates it may be undecided here, though its maker has been answered.
-            let head = ask.key.var.head();
-            wait_if(self.lines.is_marked_against(head, Access::READ), head)?;
-            // It may have been there until the last sweep, which the clock is past.
-            let since =
-                if Rule::MissingSinceSweep.kept() { self.clock.last() } else { Stamp::NEVER };
-            return Ok(Seen { found: Found::Missing, version: Stamp::NEVER, since, durable: true });
+        let Some(cell) = step.state().cell(ask.key) else { return self.read_missing(ask.key) };
+        let (found, since) = match self.read_inexactly(ticket, ask, cell, step)? {
+            Some(answer) => answer,
+            None => (self.read_exactly(ticket, ask, cell, step)?, cell.version),
         };
         let durable = self.clock.is_durable(cell.version);
-        let seen = |found, since| Ok(Seen { found, version: cell.version, since, durable });
+        Ok(Seen { found, version: cell.version, since, durable })
+    }
+
+    fn read_missing(&self, key: Key) -> Result<Seen, Wait> {
+        // The commit that creates it may be undecided here, though its maker has been answered.
+        let head = key.var.head();
+        wait_if(self.lines.is_marked_against(head, Access::READ), head)?;
+        // It may have been there until the last sweep, which the clock is past.
+        let since = if Rule::MissingSinceSweep.kept() { self.clock.last() } else { Stamp::NEVER };
+        Ok(Seen { found: Found::Missing, version: Stamp::NEVER, since, durable: true })
+    }
+
+    /// An answer that does not give away the cell's content, and the start of its span, if the ask
+    /// has one. It stays true while others change the cell.
+    fn read_inexactly(
+        &mut self,
+        ticket: Ticket,
+        ask: &Ask,
+        cell: &Cell,
+        step: &Step,
+    ) -> Result<Option<(Found, Stamp)>, Wait> {
+        let wrong_kind = Ok(Some((Found::WrongKind, Stamp::NEVER)));
         match (&ask.want, &cell.content) {
             (&Want::Turn(access), _) => {
                 self.lines.take_turn(ask.key, access, ticket, step.now)?;
-                return seen(Found::Turn, Stamp::NEVER);
+                Ok(Some((Found::Turn, Stamp::NEVER)))
             }
-            (Want::Exact | Want::Listing(_), _) => {}
-            (_, Content::Value(_)) => return seen(Found::WrongKind, Stamp::NEVER),
+            (Want::Exact | Want::Listing(_), _) => Ok(None),
+            (_, Content::Value(_)) => wrong_kind,
             (&Want::Within(bounds), _) => {
-                if let Some(since) = self.within_since(ask.key, bounds, step) {
-                    self.enter(ticket, ask, Access::CHANGE, step.now)?;
-                    return seen(Found::Within, since);
-                }
+                let Some(since) = self.within_since(ask.key, bounds, step) else { return Ok(None) };
+                self.enter(ticket, ask, Access::CHANGE, step.now)?;
+                Ok(Some((Found::Within, since)))
             }
             (Want::Item { .. } | Want::Guess, _) => {
                 let taken = if let Want::Item { taken } = &ask.want { &taken[..] } else { &[] };
-                let Some(items) = step.state().variable(ask.key.var).and_then(|var| var.items())
-                else {
-                    return seen(Found::WrongKind, Stamp::NEVER);
-                };
-                if let Some((index, since)) = self.lend(ticket, ask, items, taken, step.now)? {
-                    return seen(Found::Item { index, value: items.items[&index].clone() }, since);
-                }
+                let items = step.state().variable(ask.key.var).and_then(Variable::items);
+                let Some(items) = items else { return wrong_kind };
+                let item = |index| Found::Item { index, value: items.items[&index].clone() };
+                let lent = self.lend(ticket, ask, items, taken, step.now)?;
+                Ok(lent.map(|(index, since)| (item(index), since)))
             }
         }
-        // "Short" and "empty" are exact answers too: they conflict with whatever would end them.
+    }
+
+    /// "Short" and "empty" are exact answers too: they conflict with whatever would end them.
+    fn read_exactly(
+        &mut self,
+        ticket: Ticket,
+        ask: &Ask,
+        cell: &Cell,
+        step: &Step,
+    ) -> Result<Found, Wait> {
         self.enter(ticket, ask, Access::READ, step.now)?;
-        let is_marked = match (&ask.want, &cell.content) {
-            (Want::Exact | Want::Listing(_), Content::Count(_)) => self.has_voted_change(ask.key),
-            (&Want::Within(bounds), &Content::Count(count))
-                if !bounds.covers(Bounds::exactly(count)) =>
-            {
-                self.has_voted_change(ask.key)
-            }
-            // These could come first too, but would most likely lead to a rerun.
-            _ => self.lines.is_marked_against(ask.key, Access::READ),
+        let is_marked = match passes_unvoted(&ask.want, &cell.content) {
+            true => self.has_voted_change(ask.key),
+            false => self.lines.is_marked_against(ask.key, Access::READ),
         };
         wait_if(is_marked, ask.key)?;
-        let found = match (&ask.want, &cell.content) {
+        Ok(match (&ask.want, &cell.content) {
             (&Want::Listing(from), _) => match step.state().variable(ask.key.var) {
                 Some(Variable::Table(table, _)) => Found::Listing(table.list(from).into()),
                 _ => Found::WrongKind,
             },
             (_, Content::Value(value)) => Found::Value(value.clone()),
             (_, Content::Count(count)) => Found::Count(*count),
-        };
-        seen(found, cell.version)
+        })
     }
 
     /// Takes the turn that `ask` wants, if any, for an answer that uses the key with `access`.
@@ -211,6 +230,16 @@ impl Leader {
             Turn::Shared => self.lines.take_turn(ask.key, access, ticket, now),
             Turn::Sole | Turn::Chained => self.lines.take_turn(ask.key, Access::WRITE, ticket, now),
         }
+    }
+}
+
+/// Whether an exact answer goes ahead of the prepares that have not voted. Any could, but for the
+/// others that would most likely lead to a rerun.
+fn passes_unvoted(want: &Want, content: &Content) -> bool {
+    match (want, content) {
+        (Want::Exact | Want::Listing(_), Content::Count(_)) => true,
+        (Want::Within(bounds), &Content::Count(count)) => !bounds.covers(Bounds::exactly(count)),
+        _ => false,
     }
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tessel_wire::activity::Hot;
 use tessel_wire::backup::{Order, Report};
-use tessel_wire::host::{Reply, Request, ToHost};
+use tessel_wire::host::{Request, ToHost};
 use tessel_wire::log::Outcome;
 use tessel_wire::status::CopyStatus;
 use tessel_wire::{ClusterMap, HostId, NodeId};
@@ -69,7 +69,7 @@ impl HostCopy {
                     &mut Step { overlay: self.replica.overlay_mut(), now },
                 );
             }
-            _ => out.push(bounce(from, &message, self.replica.term(), Reply::NotLeader)),
+            _ => out.push(bounce(from, &message, self.replica.term())),
         }
     }
 

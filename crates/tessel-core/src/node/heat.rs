@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tessel_wire::activity::Hot;
-use tessel_wire::{Fact, Key, Share, Write};
+use tessel_wire::{Fact, Key, Share};
 
 use crate::Time;
 use crate::state::State;
@@ -82,25 +82,15 @@ impl Window {
     fn sample(&mut self, share: &Share, state: &State, weight: u32) {
         self.seen += weight;
         for write in share.writes.iter().take(KEYS_PER_SHARE) {
-            let key = match *write {
-                Write::Set(key, _) | Write::Add(key, _) => key,
-                Write::Put(var, _) | Write::Take(Key { var, .. }) => var.head(),
-            };
-            self.tallies.entry(key).or_default().add(Tally {
-                samples: 1,
-                writes: weight,
-                conflicts: 0,
-            });
+            let tally = Tally { samples: 1, writes: weight, conflicts: 0 };
+            self.tallies.entry(write.cell()).or_default().add(tally);
         }
         for fact in share.facts.iter().take(KEYS_PER_SHARE) {
             if let Fact::Version(key, version) = *fact
                 && state.cell(key).is_some_and(|cell| cell.version != version)
             {
-                self.tallies.entry(key).or_default().add(Tally {
-                    samples: 1,
-                    writes: 0,
-                    conflicts: weight,
-                });
+                let tally = Tally { samples: 1, writes: 0, conflicts: weight };
+                self.tallies.entry(key).or_default().add(tally);
             }
         }
         if self.tallies.len() >= KEYS {
@@ -121,7 +111,7 @@ impl Tally {
 
 #[test]
 fn one_hot_key_stands_out_among_a_million_cold_ones_and_then_cools() {
-    use tessel_wire::{HostId, VarId};
+    use tessel_wire::{HostId, VarId, Write};
     let (mut heat, mut rng) = (Heat::default(), fastrand::Rng::with_seed(1));
     let (array, state) = (VarId::root(HostId(1)), State::default());
     // For twelve seconds, 50,000 commits a second, of which a tenth change one key.

@@ -154,19 +154,7 @@ impl Node {
                 self.copies.values_mut().for_each(|copy| copy.replica.handle_peer_lost(peer, now));
             }
             Input::Retire => self.retire(),
-            Input::Disk(DiskEvent::Discarded(host)) => {
-                self.discarding.remove(&host);
-                self.match_copies(now);
-            }
-            Input::Disk(
-                event @ (DiskEvent::Flushed(host, _)
-                | DiskEvent::Saved(host, _)
-                | DiskEvent::WantSnapshot(host)),
-            ) => {
-                if let Some(copy) = self.copies.get_mut(&host) {
-                    copy.replica.handle_disk(event, now);
-                }
-            }
+            Input::Disk(event) => self.handle_disk(event, now),
             Input::Map(map) => {
                 self.adopt(map.clone(), now);
                 for &peer in map.members.keys().filter(|&&peer| peer != self.id) {
@@ -243,38 +231,54 @@ impl Node {
         Site { gateway: &mut self.gateway, copies: &mut self.copies, now }
     }
 
+    fn handle_disk(&mut self, event: DiskEvent, now: Time) {
+        match event {
+            DiskEvent::Discarded(host) => {
+                self.discarding.remove(&host);
+                self.match_copies(now);
+            }
+            DiskEvent::Flushed(host, _)
+            | DiskEvent::Saved(host, _)
+            | DiskEvent::WantSnapshot(host) => {
+                self.copies.entry(host).and_modify(|copy| copy.replica.handle_disk(event, now));
+            }
+        }
+    }
+
     fn handle_worker(&mut self, conn: ConnId, message: FromWorker, now: Time) {
         let needed = message.request.needs();
         if needed > Role::Worker && self.gateway.role(conn) < needed {
             let complaint = Response::Invalid(Rejection::NeedsRole(needed).to_string());
             return self.gateway.respond(conn, message.id, complaint, now);
         }
-        match message.request {
-            Request::Status => {}
-            Request::Backup(host, order) => {
-                let report = self.copies.get_mut(&host).map_or(backup::Report::Lapsed, |copy| {
-                    copy.back_up(conn, order, now, &mut self.from_leaders)
-                });
-                return self.gateway.respond(conn, message.id, Response::Backup(report), now);
-            }
-            Request::Condemn(machine) => self.reclaimer.condemn(machine),
-            Request::Why(var) => {
-                let why = Box::new(self.site(now).why(var));
-                return self.gateway.respond(conn, message.id, Response::Why(why), now);
-            }
-            Request::Standings(vars) => {
-                let found = vars.into_iter().map(|var| self.site(now).standing(var)).collect();
-                return self.gateway.respond(conn, message.id, Response::Standings(found), now);
+        let response = match message.request {
+            Request::Status => self.status_response(now),
+            Request::Condemn(machine) => {
+                self.reclaimer.condemn(machine);
+                self.status_response(now)
             }
             Request::Override { host, gone } => {
                 self.copies.entry(host).and_modify(|copy| copy.replica.override_wait(gone, now));
+                self.status_response(now)
+            }
+            Request::Backup(host, order) => Response::Backup(match self.copies.get_mut(&host) {
+                Some(copy) => copy.back_up(conn, order, now, &mut self.from_leaders),
+                None => backup::Report::Lapsed,
+            }),
+            Request::Why(var) => Response::Why(Box::new(self.site(now).why(var))),
+            Request::Standings(vars) => {
+                let mut site = self.site(now);
+                Response::Standings(vars.into_iter().map(|var| site.standing(var)).collect())
             }
             // Its worker will ask another node what became of it, and run it again.
             Request::Commit { .. } if self.is_closed() => return,
             _ => return self.gateway.handle_worker(conn, message, now),
-        }
-        let status = NodeStatus { activity: self.activity(now), ..self.status() };
-        self.gateway.respond(conn, message.id, Response::Status(Box::new(status)), now);
+        };
+        self.gateway.respond(conn, message.id, response, now);
+    }
+
+    fn status_response(&self, now: Time) -> Response {
+        Response::Status(Box::new(NodeStatus { activity: self.activity(now), ..self.status() }))
     }
 
     fn activity(&self, now: Time) -> Activity {
@@ -307,7 +311,7 @@ impl Node {
         match self.copies.get_mut(&message.host) {
             Some(copy) => copy.handle(from, message, now, &mut self.from_leaders),
             None => {
-                self.from_leaders.push(bounce(from, &message, Term(0), Reply::NotLeader));
+                self.from_leaders.push(bounce(from, &message, Term(0)));
                 self.redirect(from);
             }
         }
@@ -343,10 +347,8 @@ impl Node {
     }
 }
 
-/// Hands a request back untouched.
-fn bounce(to: NodeId, message: &ToHost, term: Term, reply: Reply) -> Output {
-    Output::Send(
-        to,
-        FromHost { host: message.host, id: message.id, term, clock: Stamp::NEVER, reply },
-    )
+/// Hands a request back untouched, since its host is not led here.
+fn bounce(to: NodeId, message: &ToHost, term: Term) -> Output {
+    let (host, id, reply) = (message.host, message.id, Reply::NotLeader);
+    Output::Send(to, FromHost { host, id, term, clock: Stamp::NEVER, reply })
 }

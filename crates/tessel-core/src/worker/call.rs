@@ -154,13 +154,8 @@ impl Call {
             None if Rule::ErrorIsConfirmed.kept() => self.confirm(&attempt).await?,
             None => Finish::Done,
         };
-        if finish == Finish::Rerun && presumed {
-            // Most likely it met no rival, and turns would only hold up the others on a busy count.
-            self.reason = Reason::Conflict;
-        } else if finish == Finish::Rerun {
-            let changes: Vec<_> = attempt.changes.accesses().collect();
-            self.turns().advance(&changes, noted.is_none());
-            (self.reason, self.forecast.changes) = (Reason::Conflict, changes);
+        if finish == Finish::Rerun {
+            self.plan_rerun(&attempt, noted.is_none());
         }
         Ok(finish)
     }
@@ -191,6 +186,16 @@ impl Call {
                 Finish::InDoubt(doubt) => return Err(Failure::InDoubt(doubt)),
                 Finish::Rerun => {}
             }
+        }
+    }
+
+    fn plan_rerun(&mut self, attempt: &Attempt, saw_the_end: bool) {
+        self.reason = Reason::Conflict;
+        // One that presumed most likely met no rival, and turns would only hold up a busy count.
+        if attempt.presumed.is_empty() {
+            let changes: Vec<_> = attempt.changes.accesses().collect();
+            self.turns().advance(&changes, saw_the_end);
+            self.forecast.changes = changes;
         }
     }
 

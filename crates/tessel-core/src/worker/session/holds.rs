@@ -8,14 +8,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use tessel_wire::limits::BATCH;
 use tessel_wire::reclaim::{Holder, Process};
 use tessel_wire::worker::{Request, Welcome};
 use tessel_wire::{SessionId, VarId};
 
 use crate::Time;
-
-/// How many variables one message names, at most.
-const BATCH: usize = 1 << 16;
 
 /// Keeps a variable from being reclaimed, for as long as this and its session both last.
 #[derive(Clone, Debug)]
