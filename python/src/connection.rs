@@ -55,7 +55,7 @@ impl Connection {
     }
 
     #[staticmethod]
-    #[allow(clippy::too_many_arguments)]
+    #[allow(clippy::too_many_arguments, reason = "they are the keywords of `tessel.open`")]
     fn open(
         py: Python,
         folder: PathBuf,

@@ -2,11 +2,13 @@
 //! randomness inside. A node drives them with real I/O and the simulator with seeded faults.
 //!
 //! ```text
-//!  worker ──► gateway ──► host (its leader) ──► replica ──► disk
-//!            └──────────────────── node ─────────────────────────┘
+//!  worker ──► gateway ──► host (its leader) ──► state ──► replica ──► disk
+//!            └───────────────────────── node ─────────────────────────────┘
 //! ```
 //!
-//! `docs/architecture.md` follows a transaction through them.
+//! That is a transaction's path, and `docs/architecture.md` follows one along it. Beside it,
+//! [`reclaim`] deletes what no one can reach, [`placement`] says where copies go, and [`backup`]
+//! cuts one state out of a running cluster. [`rules`] names what the promises rest on.
 
 pub mod backup;
 pub mod disk;

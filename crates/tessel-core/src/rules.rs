@@ -22,7 +22,7 @@ rules! {
 
     /// A read waits for the undecided commits that could change its answer.
     ReadWaitsForMarks,
-    /// So does a confirmation.
+    /// So does a confirmation or an extension, for those that have voted.
     ConfirmWaitsForMarks,
     /// A confirmation raises the host's clock.
     ConfirmRaisesClock,

@@ -40,7 +40,9 @@ pub enum Request {
     Heard(Term, u64),
     /// Keeps these tickets' turns and places in line.
     Renew(Vec<Ticket>),
+    /// Ends all of a ticket's turns and places in line.
     Leave(Ticket),
+    /// Ends its turn on one key.
     Return(Ticket, Key),
     /// Who leads? Gets `Serving` from the leader.
     Probe,
@@ -62,7 +64,7 @@ pub struct Proposal {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Decision {
     Commit(Stamp),
-    /// A participant refused its prepare.
+    /// A participant refused its prepare, so the others abort.
     Refused,
     /// A participant answered an inquiry with [`Vote::Absent`].
     Absent,
@@ -96,9 +98,9 @@ pub enum Reply {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Vote {
-    /// Durably prepared, with this proposed stamp.
+    /// Durably prepared. The stamp is this leader's proposal, and the next may make another.
     Yes(Stamp),
-    /// Durably committed, with this final stamp.
+    /// Durably committed, at this stamp.
     Committed(Stamp),
     No(Refusal),
     /// The host has no record of it, and has made sure that it will never accept it.
@@ -107,7 +109,8 @@ pub enum Vote {
     Behind(TraceId),
 }
 
-/// Keys whose watches have fired. A new leader announces itself with an empty one.
+/// Keys whose watches have fired or whose items are offered. A new leader announces itself with an
+/// empty one.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct News {
     pub number: u64,

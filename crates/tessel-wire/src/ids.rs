@@ -65,7 +65,7 @@ impl Stamp {
     }
 }
 
-/// A variable, array, bag or queue.
+/// A variable of any [`Shape`](crate::Shape).
 ///
 /// Its maker numbers it, so making one needs no message and no identity is used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -90,7 +90,8 @@ impl VarId {
         Key { var: self, index }
     }
 
-    /// The cell of a lone variable or counter, or the length of a bag or queue.
+    /// The cell of a lone variable or counter, the length of a bag or queue, or the first of a
+    /// table's counters.
     pub const fn head(self) -> Key {
         self.at(0)
     }
@@ -102,7 +103,8 @@ impl fmt::Display for VarId {
     }
 }
 
-/// The unit of conflict: an element of an array, an item of a bag or queue, or a [`VarId::head`].
+/// The unit of conflict: an element of an array or table, an item of a bag or queue, or a
+/// [`VarId::head`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Key {
     pub var: VarId,

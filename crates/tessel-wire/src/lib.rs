@@ -1,16 +1,21 @@
 //! Everything Tessel writes to a socket or a disk, as plain Rust types.
 //!
-//! - [`handshake`]: how every connection begins.
+//! The root has what they are all made of: ids, values, the parts of a transaction, and the map.
+//!
+//! - [`frame`] and [`handshake`]: how messages are encoded, and how every connection begins.
 //! - [`worker`]: between a worker and the gateway in its node.
+//! - [`peer`]: between nodes. It wraps the next three.
 //! - [`host`]: between a gateway and the leader of a host.
 //! - [`replica`]: between the copies of one host.
 //! - [`reclaim`]: between the nodes that trace what is reachable.
 //! - [`backup`]: between whoever takes a backup and a host's leader.
+//! - [`status`] and [`activity`]: what a node tells an operator.
 //! - [`log`]: what a copy keeps on disk.
+//! - [`limits`]: how large any of it may be.
 //!
 //! The encoding is `postcard`, which goes by position: add enum variants at the end, and raise
-//! [`frame::VERSION`] for any other change. No type here is recursive, so no input can exhaust a
-//! decoder's stack.
+//! [`frame::VERSION`] for any other change, with the store's own if the type reaches the disk. No
+//! type here is recursive, so no input can exhaust a decoder's stack.
 
 // A field is documented when its name and its type's comment leave something unsaid.
 #![allow(missing_docs)]

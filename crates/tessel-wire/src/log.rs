@@ -74,7 +74,7 @@ impl Roster {
 /// What a host remembers of a transaction.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Outcome {
-    /// Its vote is yes, and it has not heard the decision.
+    /// Its vote is yes, whether or not that has left, and it has not heard the decision.
     Prepared(Arc<Proposal>),
     Committed(Stamp),
     /// It was asked before the transaction arrived, and said no.

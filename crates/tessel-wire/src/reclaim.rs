@@ -71,7 +71,7 @@ pub enum Order {
     Muster,
     /// Stop forgetting the holds that workers drop. Gets `Done`.
     Begin(Arc<Cast>),
-    /// Take a copy of each host's variables. Gets `Frozen`.
+    /// Take a clone of each host's variables. Gets `Frozen`.
     Freeze,
     /// Say who the holders are, and start marking from their holds. Gets `Report`.
     Report,

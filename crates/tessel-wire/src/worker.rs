@@ -24,7 +24,7 @@ pub enum Request {
     /// At most one query for each host. Gets `Answers`, `Again` or `Unreachable`.
     /// `attempt` counts from 1 for each ticket; later attempts may keep their turns for longer.
     Query { ticket: Ticket, attempt: u32, queries: Vec<(HostId, Query)> },
-    /// Gets `Committed`, `Refused` or, if no host was sent anything, `Unreachable`.
+    /// Gets `Committed` or `Refused`, or if no host was sent anything, `Unreachable` or `Invalid`.
     /// Success ends the ticket's turns. A refusal keeps them for the rerun.
     Commit { id: TxId, ticket: Ticket, shares: Vec<(HostId, Share)> },
     /// Learns a commit's outcome, making sure it can no longer change. Gets `Committed` or `Refused`.

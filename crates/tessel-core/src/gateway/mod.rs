@@ -1,11 +1,13 @@
-//! The gateway: a node's agent for its workers.
+//! The gateway: it acts for a node's workers.
 //!
-//! It finds each host's leader, sends out a worker's queries and gathers the answers, runs commit
-//! rounds, keeps turns alive, and holds parks. A worker thus talks to one nearby process, and a
-//! host to a few dozen gateways rather than thousands of workers.
+//! It finds each host's leader (`links`, `route`), sends out a worker's queries and gathers the
+//! answers (`queries`), runs commit `rounds`, keeps `turns` alive, and holds `parks`. A worker thus
+//! talks to one nearby process, and a host to a few dozen gateways rather than thousands of workers.
 //!
-//! A gateway logs nothing. Whatever it was doing when it died, the hosts and workers can finish
-//! through another.
+//! - A gateway logs nothing. Whatever it was doing when it died, the hosts and workers can finish
+//!   through another.
+//! - It acts on no request before that has passed `check`.
+//! - A request is answered at most once, and not after it is cancelled or its connection ends.
 
 mod activity;
 mod chains;

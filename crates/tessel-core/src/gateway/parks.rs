@@ -125,6 +125,7 @@ impl Gateway {
         stale.iter().for_each(|due| self.send_scout(due.crowd.key, now));
     }
 
+    /// Ends a park without waking it.
     pub(super) fn cancel_park(&mut self, id: ParkId) {
         self.unpark(id);
     }

@@ -47,7 +47,7 @@ pub struct Queries {
     gathers: FxHashMap<Caller, Gather>,
     fetches: FxHashMap<FetchId, Fetch>,
     last: FetchId,
-    /// When each straddle runs out of patience. While one is out, the links' timer is often due.
+    /// When each straddle runs out of patience. It needs no timer: the links sweep while it waits.
     straddles: VecDeque<(Time, Caller)>,
 }
 

@@ -6,8 +6,12 @@
 //! ```
 //!
 //! A transaction is committed exactly when every participant has durably voted yes, so any gateway
-//! can work out its outcome by inquiring, and all that do so agree. Recovery is the same round,
-//! begun with inquiries instead of prepares.
+//! can work out its outcome by inquiring, and all that do so agree on it. Recovery is the same
+//! round, begun with inquiries instead of prepares. A one-host commit ends at its vote.
+//!
+//! - A worker is told of a failure only if nothing was sent, or on a host's word that it will never
+//!   vote yes.
+//! - Hosts are told to forget a commit only once it is released, and durably decided by them all.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;

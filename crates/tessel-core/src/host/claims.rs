@@ -1,4 +1,7 @@
 //! What a share needs of each key: the common ground of validating, marking and escrow.
+//!
+//! A prepared share's claims are the same whenever they are worked out, since a variable's kind and
+//! capacity never change. So the log holds only the share, and a new leader marks the same keys.
 
 use tessel_wire::log::Outcome;
 use tessel_wire::*;

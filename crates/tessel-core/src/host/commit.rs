@@ -1,8 +1,14 @@
 //! Admitting a transaction's share, and applying it.
 //!
-//! A one-host commit is applied as soon as it is admitted. A prepare instead marks its keys, which
-//! keeps its facts true until it is decided. A prepare that meets a rival is refused rather than
-//! kept waiting, because its marks on other hosts may be what the rival is waiting for.
+//! A one-host commit is applied as soon as it is admitted. A prepare instead marks its keys, and is
+//! applied once it is [decided](super::outcome). Its [yes](super::vote) leaves in between.
+//!
+//! - A share is admitted only if its facts are true now, and stay so whichever way the undecided
+//!   commits go. Its own marks then keep them true.
+//! - It is admitted at most once: not if the host has a record of it, or may have swept a fence.
+//! - A one-host commit may wait in line. A prepare is refused instead, because its marks on other
+//!   hosts may be what its rival is waiting for.
+//! - A key's version only rises, and only when its content changes.
 
 use std::sync::Arc;
 use std::time::Duration;

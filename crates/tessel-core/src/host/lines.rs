@@ -1,9 +1,13 @@
 //! Who is using each key, and who is next.
 //!
 //! A key has a line only while it is in use. Three things can be in it:
-//! - **Marks**, of undecided commits. Safety rests on them, and only a decision ends one.
+//! - **Marks**, of undecided commits. Safety rests on them, and only a decision ends one. A mark
+//!   keeps rivals out from the start, but some readers only once it has [voted](super::vote).
 //! - **Turns**, held by tickets. They are leases, and an older ticket takes one from a younger.
+//!   No two tickets have turns that conflict.
 //! - **Waiters**. One *in line* keeps out younger tickets that conflict with it; one *aside* does not.
+//!
+//! Whatever ends a mark or a turn *stirs* its key, so that the waiters try again.
 //!
 //! Turns and waiters are sorted by access and then by age, so that among thousands it takes a few
 //! steps to find the oldest that conflicts.

@@ -4,12 +4,16 @@
 //! the rest (lines, turns, watches) is soft, and gateways set it up again for the next leader.
 //!
 //! Invariants:
-//! - The clock is at least every version, and every stamp shown is under a durable ceiling.
+//! - The clock is at least every version, and every stamp that a read shows is under a durable
+//!   ceiling.
 //! - Each undecided transaction has marked every key that it relies on or changes, and no two
 //!   marks on a key conflict.
-//! - Only the answer to a read may depend on edits that are not yet durable.
-//! - Tickets wait only for older tickets and for marks, and a mark's vote only for those of older
-//!   transactions. So nothing waits in a circle.
+//! - Only a read's answer, or word of a conflict, may depend on edits that are not yet durable.
+//! - Tickets wait only for older tickets and for marks. A prepare waits for neither, and its vote
+//!   only for the decisions of transactions with lower ids. So nothing waits in a circle.
+//!
+//! A query goes through `read`, and a commit through `claims`, `commit`, `vote` and `outcome`.
+//! Either may `wait` in the `lines`. Every reply leaves by the `outbox`.
 
 mod claims;
 mod clock;

@@ -2,7 +2,7 @@
 //!
 //! An answer is true from its `since` up to the clock shown with it. Every later commit gets a
 //! stamp above that clock, but one that has voted may land below it. So a query waits for the marks
-//! that could change its answer.
+//! that could change its answer. One that has not [voted](super::vote) may be passed.
 
 use std::time::Duration;
 

@@ -3,10 +3,15 @@
 //! Until its yes has left, a transaction cannot be committed anywhere, and its stamp is not fixed:
 //! the yes proposes the clock as it leaves. So a reader may pass over such a mark and come first.
 //!
-//! That is how a busy counter gets read. It is never without marks, so a reader that meets some
-//! opens a **gap**: later votes on its keys are held until those that have left are decided.
-//! Nothing is refused, and the held prepares are being flushed meanwhile. A vote is held only for
-//! transactions with lower ids, on every host, so these waits cannot form a circle.
+//! That is how a busy counter gets read. It is never without marks, so a reader of a count that
+//! meets some opens a **gap**: later votes on its keys are held until those that have left are
+//! decided. Nothing is refused, and the held prepares are being flushed meanwhile.
+//!
+//! - A yes leaves only once its prepare is durable, and proposes a stamp above all that was shown.
+//! - A vote is held only for transactions with lower ids, on every host, so these waits cannot form
+//!   a circle.
+//! - Proposals are not logged. A new leader takes every prepare for voted, and proposes afresh. So
+//!   after a failover, hosts may apply one commit at different stamps.
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -1,8 +1,8 @@
 //! Which of a host's keys are the busiest.
 //!
 //! The more commits a window has seen, the fewer are sampled and the more each counts for. So a
-//! quiet host counts exactly, and a busy one only counts most commits. Windows turn
-//! when they are next used, so an idle host needs no timer.
+//! quiet host counts exactly, and a busy one does little for most commits. Windows turn when they
+//! are next used, so an idle host needs no timer.
 
 use std::time::Duration;
 

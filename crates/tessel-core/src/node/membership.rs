@@ -29,7 +29,8 @@ impl Node {
         self.retiring
     }
 
-    /// Whether [`Input::Retire`](super::Input::Retire) has run its course. No one would listen to a dismissed node.
+    /// Whether [`Input::Retire`](super::Input::Retire) has run its course. No one would listen to a
+    /// dismissed node, so one need not wait.
     pub fn has_retired(&self) -> bool {
         self.map().has_dismissed(self.id) || (self.is_closed() && self.gateway.is_quiet())
     }

@@ -1,4 +1,5 @@
-//! One node: a gateway, and a copy of each host that the map places here.
+//! One node: a gateway, a copy of each host that the map places here, and its share of reclaiming.
+//! While it leads the directory it has the steward too.
 //!
 //! The driver feeds [`Node::handle`] every input that is ready, calls [`Node::poll`] once, carries
 //! out the effects, and sleeps until more input comes or [`Node::next_timer`]. Whatever arrives
@@ -220,7 +221,7 @@ impl Node {
         self.copies.values_mut().filter_map(take).flatten().collect()
     }
 
-    /// A report for an operator.
+    /// A report for an operator, less its [`Activity`].
     pub fn status(&self) -> NodeStatus {
         let copies = self.copies.values().map(HostCopy::status).collect();
         let (gateway, reclaiming) = (self.gateway.status(), self.reclaimer.progress());

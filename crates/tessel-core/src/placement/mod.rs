@@ -1,4 +1,4 @@
-//! Where copies go.
+//! Where copies go: when a cluster is founded, when a node joins, and (`plan`) from then on.
 
 mod plan;
 #[cfg(test)]

@@ -1,3 +1,5 @@
+//! Where the planner puts copies, as members come and go.
+
 use std::collections::BTreeSet;
 
 use tessel_wire::log::Roster;

@@ -81,7 +81,7 @@ impl Heap {
         }
     }
 
-    /// How many are in memory. An array, bag or queue counts as one.
+    /// How many are in memory. An array, bag, queue or table counts as one.
     pub fn live_count(&self) -> usize {
         self.live.len()
     }

@@ -1,4 +1,5 @@
-//! The replicated state of one host: its variables, and what it remembers of transactions.
+//! The replicated state of one host: its variables, and what it remembers of transactions,
+//! subscribers, holders, exports and its own copies.
 //!
 //! It changes only by [`Edit`]s and makes no decisions. A clone shares its memory with the
 //! original, so a snapshot is written from a clone while commits go on.
@@ -60,7 +61,7 @@ impl State {
         state
     }
 
-    /// The variable, array, bag or queue with this id, unless it is dormant.
+    /// The variable with this id, of whatever shape, unless it is dormant.
     pub fn variable(&self, var: VarId) -> Option<&Variable> {
         self.variables.live(var)
     }

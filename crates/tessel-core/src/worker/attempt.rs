@@ -2,6 +2,9 @@
 //!
 //! An operation either completes, or changes nothing and says what it must learn first. It is then
 //! simply run again, so operations that are joined cannot disturb each other halfway.
+//!
+//! Everything that the body is told comes from the view. The one thing that is not asked first is a
+//! *presumed* deduction: it tells the body nothing, and only the commit checks it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;

@@ -1,6 +1,8 @@
 //! The retry loop: one attempt after another, until one commits or is confirmed.
 //!
 //! - No result reaches the caller unless the state it came from is confirmed or committed.
+//! - An attempt that saw a draft, or presumed a count, is never confirmed or parked. It commits
+//!   or runs again.
 //! - However a call ends, it leaves no request, turn or loan behind.
 
 use std::cell::Cell;

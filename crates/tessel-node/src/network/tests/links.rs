@@ -1,3 +1,5 @@
+//! Links between nodes, on real sockets.
+
 use socket2::SockFilter;
 use tessel_wire::handshake::{LinkId, Rejection};
 use tessel_wire::peer::PeerMessage;

@@ -1,3 +1,5 @@
+//! Workers' connections, on real sockets.
+
 use socket2::SockAddr;
 use tessel_core::node::ConnId;
 use tessel_wire::handshake::Rejection;

@@ -1,3 +1,5 @@
+//! The checks of what was committed, each shown a record that breaks it.
+
 use super::*;
 
 /// Reads some lists, and then appends to some.

@@ -1,3 +1,5 @@
+//! The checks of wakeups and progress, each shown a record that breaks it.
+
 use super::*;
 
 fn timed(record: &Record) -> (Vec<Promise>, usize) {
