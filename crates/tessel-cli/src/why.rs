@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use anyhow::{Result, bail};
 use serde_json::{Value, json};
 use tessel::{AnyHandle, Id};
-use tessel_wire::reclaim::{self, Holder, Presence, Standing};
+use tessel_wire::reclaim::{self, Holder, Presence, Residence};
 use tessel_wire::{NodeId, VarId};
 
 use crate::client::Client;
@@ -24,7 +24,7 @@ pub struct Why {
 /// What the nodes said, put together.
 #[derive(Default)]
 struct Findings {
-    state: Option<Standing>,
+    state: Option<Residence>,
     names: Vec<String>,
     exports: usize,
     referrers: Vec<String>,
@@ -48,12 +48,12 @@ impl Why {
             }
         }
         let state = match found.state {
-            Some(Standing::Live) => "live",
-            Some(Standing::Dormant) => "dormant",
+            Some(Residence::Live) => "live",
+            Some(Residence::Dormant) => "dormant",
             None if survey.map.hosts.contains_key(&var.host) => {
                 bail!("host {} is not served, so it cannot say; see `tessel status`", var.host)
             }
-            Some(Standing::Gone) | None => "gone",
+            Some(Residence::Gone) | None => "gone",
         };
         if self.client.json {
             return Ok(say(found.to_json(self.id, state))?);
@@ -95,7 +95,7 @@ impl Findings {
             Some(holder) => format!("A transaction of {} is parked on it.", describe(holder)),
             None => format!("A transaction at node {node} is parked on it."),
         }));
-        if lines.is_empty() && self.state.is_some_and(|state| state != Standing::Gone) {
+        if lines.is_empty() && self.state.is_some_and(|state| state != Residence::Gone) {
             lines.push(
                 "Nothing was found to hold it. It will soon be deleted, unless `tessel status` \
                  shows someone unheard who might."

@@ -11,7 +11,7 @@ use tessel_tls::Stream;
 use tessel_wire::frame::{self, FrameError};
 use tessel_wire::handshake::{self, Greeting, Hello};
 use tessel_wire::limits::FRAME_BYTES;
-use tessel_wire::reclaim::{Standing, Why};
+use tessel_wire::reclaim::{Residence, Why};
 use tessel_wire::status::NodeStatus;
 use tessel_wire::worker::{FromWorker, Request, Response, ToWorker};
 use tessel_wire::{ClusterId, HostId, NodeId, RequestId, VarId};
@@ -54,9 +54,9 @@ impl Probe<'_> {
     }
 
     /// Whether each variable is live, dormant or gone, if this node leads its host.
-    pub fn standings(self, vars: &[VarId]) -> Result<Vec<Option<Standing>>, String> {
-        match self.ask(Request::Standings(vars.into())).map_err(in_plain_words)? {
-            Response::Standings(standings) => Ok(standings),
+    pub fn residences(self, vars: &[VarId]) -> Result<Vec<Option<Residence>>, String> {
+        match self.ask(Request::Residences(vars.into())).map_err(in_plain_words)? {
+            Response::Residences(residences) => Ok(residences),
             other => Err(format!("it answered {other:?}")),
         }
     }

@@ -53,7 +53,7 @@ pub enum FoundError {
     HalfRestored(String, CallError),
 }
 
-pub(crate) enum Standing {
+pub(crate) enum Membership {
     Candidate(Call, Member),
     Member(Arc<ClusterMap>),
 }
@@ -68,11 +68,12 @@ pub fn found_cluster(
     system::raise_file_limit();
     let deadline = Instant::now() + patience;
     let (mut candidates, mut founded, mut failure) = (Vec::new(), Vec::new(), None);
-    for (address, standing) in in_parallel(addresses, |address| (address, hold(address, deadline)))
+    for (address, membership) in
+        in_parallel(addresses, |address| (address, hold(address, deadline)))
     {
-        match standing {
-            Ok(Standing::Candidate(call, member)) => candidates.push((address, call, member)),
-            Ok(Standing::Member(map)) => founded.push((address, map)),
+        match membership {
+            Ok(Membership::Candidate(call, member)) => candidates.push((address, call, member)),
+            Ok(Membership::Member(map)) => founded.push((address, map)),
             Err(error) => {
                 _ = failure.get_or_insert(FoundError::Unavailable(address.clone(), error))
             }
@@ -93,13 +94,13 @@ pub fn found_cluster(
     verdicts.into_iter().collect::<Result<(), _>>().map(|()| map)
 }
 
-pub(crate) fn hold(address: &str, deadline: Instant) -> Result<Standing, CallError> {
+pub(crate) fn hold(address: &str, deadline: Instant) -> Result<Membership, CallError> {
     loop {
         match Call::open(address, Hello::Founder, HELLO_TIMEOUT) {
             Ok((call, Greeting::Candidate(member))) => {
-                return Ok(Standing::Candidate(call, member));
+                return Ok(Membership::Candidate(call, member));
             }
-            Ok((_, Greeting::Map(map))) => return Ok(Standing::Member(map)),
+            Ok((_, Greeting::Map(map))) => return Ok(Membership::Member(map)),
             Ok(_) => return Err(CallError::Unexpected),
             Err(error) if may_pass(&error) && Instant::now() < deadline => {
                 thread::sleep(RETRY_AFTER)

@@ -14,7 +14,7 @@ use tessel_wire::{ClusterMap, HostId, NodeId, frame};
 
 use crate::FoundError;
 use crate::call::{Call, in_parallel};
-use crate::founding::{Standing, check_distinct, draw_up, hold};
+use crate::founding::{Membership, check_distinct, draw_up, hold};
 
 /// A node writes all its copies to disk before it answers its charter.
 const TIMEOUT: Duration = Duration::from_secs(3600);
@@ -32,13 +32,13 @@ impl Restoring {
         crate::system::raise_file_limit();
         let deadline = Instant::now() + patience;
         let (mut calls, mut members) = (Vec::new(), Vec::new());
-        for (address, standing) in in_parallel(addresses, |it| (it.clone(), hold(it, deadline))) {
-            match standing {
-                Ok(Standing::Candidate(call, member)) => {
+        for (address, membership) in in_parallel(addresses, |it| (it.clone(), hold(it, deadline))) {
+            match membership {
+                Ok(Membership::Candidate(call, member)) => {
                     calls.push((address, call));
                     members.push(member.restored());
                 }
-                Ok(Standing::Member(map)) => {
+                Ok(Membership::Member(map)) => {
                     return Err(FoundError::AlreadyFounded { address, cluster: map.cluster });
                 }
                 Err(error) => return Err(FoundError::Unavailable(address, error)),

@@ -12,7 +12,7 @@ use tessel_sim::check::{Promise, Verdict};
 use tessel_sim::{Comeback, Fault, Packet, Patience, Step, World, ms};
 use tessel_wire::host::{Reply, Request};
 use tessel_wire::peer::PeerMessage;
-use tessel_wire::reclaim::{Body, Errand, Order, Standing};
+use tessel_wire::reclaim::{Body, Errand, Order, Residence};
 use tessel_wire::{HostId, Key, NodeId, VarId};
 
 const A: Key = VarId::root(HostId(1)).at(0);
@@ -193,7 +193,7 @@ fn roll_call() {
             world.run_for(2 * MINUTE);
             world.inflict(Fault::Disconnect(2));
         }
-        assert_eq!(world.standing(var), Standing::Gone);
+        assert_eq!(world.residence(var), Residence::Gone);
         world.run_for(unstalled - world.now() - ms(100));
         world.inflict(Fault::Heal);
         let newcomer = world.start_worker(THREE);
@@ -210,7 +210,7 @@ fn outlive_node(world: &mut World) -> Verdict {
     world.inflict(Fault::Kill(TWO));
     world.inflict(Fault::Restart(TWO, Comeback::Intact));
     world.run_for(PROMISED);
-    assert_ne!(world.standing(var), Standing::Live);
+    assert_ne!(world.residence(var), Residence::Live);
     Ok(())
 }
 
@@ -293,8 +293,8 @@ fn a_worker_paused_for_an_hour_finds_what_it_held_and_meanwhile_that_is_dormant(
         world.inflict(Fault::KillWorker(2));
         for wait in [PROMISED, 55 * MINUTE] {
             world.run_for(wait);
-            assert_eq!([held, behind].map(|var| world.standing(var)), [Standing::Dormant; 2]);
-            assert_eq!(world.standing(killed), Standing::Gone);
+            assert_eq!([held, behind].map(|var| world.residence(var)), [Residence::Dormant; 2]);
+            assert_eq!(world.residence(killed), Residence::Gone);
         }
         world.inflict(Fault::ResumeWorker(1));
         transact(world, 1, [Visit(0)])?;
@@ -311,8 +311,8 @@ fn a_machine_cut_off_for_an_hour_keeps_what_it_held_but_no_later_garbage() {
         let cycle = litter(world, 0, [1, 3])?;
         for wait in [PROMISED, 55 * MINUTE] {
             world.run_for(wait);
-            assert_eq!(world.standing(held), Standing::Dormant);
-            assert_eq!(cycle.map(|var| world.standing(var)), [Standing::Gone; 2]);
+            assert_eq!(world.residence(held), Residence::Dormant);
+            assert_eq!(cycle.map(|var| world.residence(var)), [Residence::Gone; 2]);
         }
         world.settle()?;
         transact(world, 2, [Visit(0)])
@@ -326,7 +326,7 @@ fn a_dead_node_whose_workers_have_moved_holds_nothing_up() {
         let cycle = litter(world, 0, [1, 3])?;
         world.inflict(Fault::Kill(THREE));
         world.run_for(PROMISED);
-        assert_eq!(cycle.map(|var| world.standing(var)), [Standing::Gone; 2]);
+        assert_eq!(cycle.map(|var| world.residence(var)), [Residence::Gone; 2]);
         Ok(())
     });
 }
@@ -341,8 +341,8 @@ fn cycles_are_collected_while_a_host_is_away() {
         assert_eq!(world.leader(HostId(5)), None);
         let newer = litter(world, 0, [1, 2])?;
         world.run_for(PROMISED);
-        assert!(older.iter().all(|&var| world.standing(var) != Standing::Live));
-        assert_eq!(newer.map(|var| world.standing(var)), [Standing::Gone; 2]);
+        assert!(older.iter().all(|&var| world.residence(var) != Residence::Live));
+        assert_eq!(newer.map(|var| world.residence(var)), [Residence::Gone; 2]);
         Ok(())
     });
 }
@@ -354,10 +354,10 @@ fn only_an_operator_ends_the_holds_of_a_machine_that_never_returns() {
         world.inflict(Fault::PowerOff(THREE));
         world.inflict(Fault::KillWorker(2));
         world.run_for(2 * PROMISED);
-        assert_eq!(world.standing(held), Standing::Dormant);
+        assert_eq!(world.residence(held), Residence::Dormant);
         world.condemn("machine3");
         world.run_for(PROMISED);
-        assert_eq!(world.standing(held), Standing::Gone);
+        assert_eq!(world.residence(held), Residence::Gone);
         Ok(())
     });
 }
@@ -369,8 +369,8 @@ fn marks_go_round_two_nodes_that_cannot_talk() {
         let cycle = litter(world, 0, [2, 3])?;
         world.inflict(Fault::Cut(vec![TWO, THREE], vec![TWO, THREE]));
         world.run_for(PROMISED);
-        assert_eq!(world.standing(kept), Standing::Live);
-        assert_eq!(cycle.map(|var| world.standing(var)), [Standing::Gone; 2]);
+        assert_eq!(world.residence(kept), Residence::Live);
+        assert_eq!(cycle.map(|var| world.residence(var)), [Residence::Gone; 2]);
         Ok(())
     });
 }

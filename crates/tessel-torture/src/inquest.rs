@@ -9,7 +9,7 @@ use anyhow::Result;
 use tessel::Id;
 use tessel_launch::{Cluster, Probe};
 use tessel_wire::VarId;
-use tessel_wire::reclaim::Standing;
+use tessel_wire::reclaim::Residence;
 
 use crate::PATIENCE;
 use crate::journal::{Nanos, now};
@@ -44,14 +44,15 @@ impl Inquest {
         let mut inquest =
             Self { aim, span: start..start, knots: knots.len(), deleted_before: 0, left };
         for look in 0.. {
-            let (at, found) = (now(), standings(cluster, &inquest.left)?);
+            let (at, found) = (now(), residences(cluster, &inquest.left)?);
             if look == 0 {
-                inquest.deleted_before = found.values().filter(|it| **it == Standing::Gone).count();
+                inquest.deleted_before =
+                    found.values().filter(|it| **it == Residence::Gone).count();
             }
             inquest.left.retain(|var| match found.get(var) {
-                Some(Standing::Gone) => false,
-                Some(Standing::Dormant) => aim == Aim::Deleted,
-                Some(Standing::Live) | None => true,
+                Some(Residence::Gone) => false,
+                Some(Residence::Dormant) => aim == Aim::Deleted,
+                Some(Residence::Live) | None => true,
             });
             if inquest.left.is_empty() || Duration::from_nanos(at - start) > PATIENCE {
                 break;
@@ -64,14 +65,14 @@ impl Inquest {
 }
 
 /// Without those whose leaders did not answer.
-fn standings(cluster: &Cluster, vars: &[VarId]) -> Result<BTreeMap<VarId, Standing>> {
+fn residences(cluster: &Cluster, vars: &[VarId]) -> Result<BTreeMap<VarId, Residence>> {
     let (map, mut found) = (cluster.survey()?.map, BTreeMap::new());
     for (&node, member) in &map.members {
         let probe =
             Probe { address: &member.address, cluster: map.cluster, node, timeout: PATIENCE };
         for vars in vars.chunks(ASKED_AT_ONCE) {
-            let answers = vars.iter().zip(probe.standings(vars).unwrap_or_default());
-            found.extend(answers.filter_map(|(&var, standing)| Some((var, standing?))));
+            let answers = vars.iter().zip(probe.residences(vars).unwrap_or_default());
+            found.extend(answers.filter_map(|(&var, residence)| Some((var, residence?))));
         }
     }
     Ok(found)

@@ -173,7 +173,7 @@ pub enum Errand {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Why {
     /// Only from the leader of its host.
-    pub state: Option<Standing>,
+    pub state: Option<Residence>,
     pub holders: Vec<(Holder, Presence)>,
     /// The workers that are parked on it, where they have said who they are.
     pub parked: Vec<Option<Holder>>,
@@ -185,8 +185,9 @@ pub struct Why {
     pub partial: bool,
 }
 
+/// Where a variable is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Standing {
+pub enum Residence {
     Live,
     Dormant,
     Gone,

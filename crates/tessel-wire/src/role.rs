@@ -76,7 +76,7 @@ impl Request {
             | Self::Here(_)
             | Self::Goodbye
             | Self::Why(_)
-            | Self::Standings(_)
+            | Self::Residences(_)
             | Self::Alive
             | Self::Ping
             | Self::Map

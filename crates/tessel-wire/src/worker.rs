@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::reclaim::{Holder, Standing, TraceId, Why};
+use crate::reclaim::{Holder, Residence, TraceId, Why};
 use crate::status::NodeStatus;
 use crate::*;
 
@@ -63,8 +63,8 @@ pub enum Request {
     Goodbye,
     /// Gets `Why`, and takes no hold.
     Why(VarId),
-    /// Gets `Standings`. It takes no hold either, and searches nothing.
-    Standings(Vec<VarId>),
+    /// Gets `Residences`. It takes no hold either, and searches nothing.
+    Residences(Vec<VarId>),
     /// An operator's word that the unheard workers of this machine will never be back.
     /// Gets `Status`.
     Condemn(String),
@@ -137,7 +137,7 @@ pub enum Response {
     RollCall(TraceId),
     Why(Box<Why>),
     /// Nothing for a variable whose host this node does not lead.
-    Standings(Vec<Option<Standing>>),
+    Residences(Vec<Option<Residence>>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tessel_launch::{Probe, Survey};
-use tessel_wire::reclaim::Standing;
+use tessel_wire::reclaim::Residence;
 use tessel_wire::{HostId, VarId};
 use tokio::task::spawn_blocking;
 
@@ -160,9 +160,9 @@ impl Ledger {
 fn gone(survey: &Survey, host: HostId, vars: Vec<VarId>) -> Vec<VarId> {
     let Some(node) = survey.leader(host) else { return Vec::new() };
     let (address, cluster) = (&survey.map.members[&node].address, survey.map.cluster);
-    let standings = Probe { address, cluster, node, timeout: PROBING }.standings(&vars);
-    let found = vars.into_iter().zip(standings.unwrap_or_default());
-    found.filter(|(_, standing)| *standing == Some(Standing::Gone)).map(|(var, _)| var).collect()
+    let residences = Probe { address, cluster, node, timeout: PROBING }.residences(&vars);
+    let found = vars.into_iter().zip(residences.unwrap_or_default());
+    found.filter(|(_, residence)| *residence == Some(Residence::Gone)).map(|(var, _)| var).collect()
 }
 
 #[cfg(test)]

@@ -6,7 +6,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use tessel::blocking::{Tessel, Wait};
 use tessel::{Error, HostId, Id, TArray, TVar};
-use tessel_wire::reclaim::Standing::{self, Dormant, Gone, Live};
+use tessel_wire::reclaim::Residence::{self, Dormant, Gone, Live};
 
 use crate::rig::{PATIENCE, Process, Rig, eventually, freeze, signal};
 
@@ -22,7 +22,7 @@ fn why(rig: &Rig, id: Id) -> Value {
 
 /// Unlike the command, this takes a failover for one more reason to look again.
 #[track_caller]
-fn becomes(rig: &Rig, id: Id, state: Standing) {
+fn becomes(rig: &Rig, id: Id, state: Residence) {
     eventually(&format!("{id} is {state:?}"), || {
         let answers = rig.survey().ok()?.why(id.variable(), PATIENCE);
         answers.into_iter().find_map(|(_, why)| why.ok()?.state.filter(|found| *found == state))

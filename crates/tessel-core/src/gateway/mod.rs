@@ -243,7 +243,7 @@ impl Gateway {
             | Request::Backup(..)
             | Request::Override { .. }
             | Request::Why(_)
-            | Request::Standings(_)
+            | Request::Residences(_)
             | Request::Condemn(_) => {}
         }
     }

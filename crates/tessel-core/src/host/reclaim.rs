@@ -7,7 +7,7 @@
 use rustc_hash::FxHashSet;
 use tessel_wire::host::Proposal;
 use tessel_wire::log::Edit;
-use tessel_wire::reclaim::{Holder, Standing, TraceId};
+use tessel_wire::reclaim::{Holder, Residence, TraceId};
 use tessel_wire::{Answer, Query, Stamp, VarId};
 
 use super::wait::Work;
@@ -71,7 +71,7 @@ pub(super) fn rouse(work: &Work, step: &mut Step) {
     if heap.dormant_count() == 0 {
         return;
     }
-    let is_dormant = |var: &VarId| heap.standing(*var) == Standing::Dormant;
+    let is_dormant = |var: &VarId| heap.residence(*var) == Residence::Dormant;
     let sleepers: Vec<_> = match work {
         Work::Commit(proposal) => {
             let created = proposal.share.creates.iter().map(|(var, _)| *var);

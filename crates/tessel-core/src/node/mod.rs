@@ -267,9 +267,9 @@ impl Node {
                 None => backup::Report::Lapsed,
             }),
             Request::Why(var) => Response::Why(Box::new(self.site(now).why(var))),
-            Request::Standings(vars) => {
+            Request::Residences(vars) => {
                 let mut site = self.site(now);
-                Response::Standings(vars.into_iter().map(|var| site.standing(var)).collect())
+                Response::Residences(vars.into_iter().map(|var| site.residence(var)).collect())
             }
             // Its worker will ask another node what became of it, and run it again.
             Request::Commit { .. } if self.is_closed() => return,

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use tessel_wire::log::Edit;
-use tessel_wire::reclaim::{Standing, Sweep};
+use tessel_wire::reclaim::{Residence, Sweep};
 use tessel_wire::{HostId, Stamp, VarId};
 
 use super::Site;
@@ -109,7 +109,7 @@ impl Left {
             step.overlay.edit(Edit::Sleep(vars));
         } else if let Some(vars) = next(&mut self.exports, FREE) {
             for var in vars {
-                if step.overlay.state().heap().standing(var) == Standing::Gone {
+                if step.overlay.state().heap().residence(var) == Residence::Gone {
                     step.overlay.edit(Edit::Export(var, None));
                 }
             }

@@ -1,6 +1,6 @@
 //! Telling an operator what keeps a variable, as far as one node knows.
 
-use tessel_wire::reclaim::{Standing, Why};
+use tessel_wire::reclaim::{Residence, Why};
 use tessel_wire::{Content, HostId, VarId};
 
 use super::Site;
@@ -13,12 +13,12 @@ const SHOWN: usize = 20;
 
 impl Site<'_> {
     /// Where a variable is, if its host is led here.
-    pub fn standing(&mut self, var: VarId) -> Option<Standing> {
-        Some(self.reign(var.host)?.1.overlay.state().heap().standing(var))
+    pub fn residence(&mut self, var: VarId) -> Option<Residence> {
+        Some(self.reign(var.host)?.1.overlay.state().heap().residence(var))
     }
 
     pub fn why(&mut self, var: VarId) -> Why {
-        let mut why = Why { state: self.standing(var), ..self.gateway.why(var, self.now) };
+        let mut why = Why { state: self.residence(var), ..self.gateway.why(var, self.now) };
         for (&host, copy) in self.copies.iter_mut() {
             let Some((_, step)) = copy.reign(self.now) else { continue };
             find_names(var, host, step.overlay.state(), &mut why);

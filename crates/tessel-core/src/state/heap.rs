@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use tessel_wire::VarId;
 use tessel_wire::log::Edit;
-use tessel_wire::reclaim::{Standing, TraceId};
+use tessel_wire::reclaim::{Residence, TraceId};
 
 use super::{Bundle, Variable};
 
@@ -73,11 +73,11 @@ impl Heap {
     }
 
     /// Where a variable is, if anywhere.
-    pub fn standing(&self, var: VarId) -> Standing {
+    pub fn residence(&self, var: VarId) -> Residence {
         match (self.live.contains_key(&var), self.dormant.contains_key(&var)) {
-            (true, _) => Standing::Live,
-            (_, true) => Standing::Dormant,
-            _ => Standing::Gone,
+            (true, _) => Residence::Live,
+            (_, true) => Residence::Dormant,
+            _ => Residence::Gone,
         }
     }
 

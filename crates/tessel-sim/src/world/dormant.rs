@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tessel_core::node::Input;
 use tessel_core::state::{Bundle, Shelved};
 use tessel_wire::log::{Edit, Record};
-use tessel_wire::reclaim::{Holder, Standing};
+use tessel_wire::reclaim::{Holder, Residence};
 use tessel_wire::worker::Request;
 use tessel_wire::{NodeId, VarId, frame};
 
@@ -22,9 +22,9 @@ impl Shelved for Records {
 
 impl World {
     /// Where a variable is, according to its host's leader, which there must be.
-    pub fn standing(&self, var: VarId) -> Standing {
+    pub fn residence(&self, var: VarId) -> Residence {
         let leader = self.leader(var.host).and_then(|id| self.node(id)?.state(var.host));
-        leader.expect("its host is led").state().heap().standing(var)
+        leader.expect("its host is led").state().heap().residence(var)
     }
 
     /// Gives the first worker's node an operator's word that `machine` is gone for good.

@@ -101,7 +101,7 @@ impl Open {
             | (Request::Ping, Response::Pong)
             | (Request::Map, Response::Map(_))
             | (Request::Why(_), Response::Why(_))
-            | (Request::Standings(_), Response::Standings(_))
+            | (Request::Residences(_), Response::Residences(_))
             | (
                 Request::Status | Request::Override { .. } | Request::Condemn(_),
                 Response::Status(_),
