@@ -1,0 +1,36 @@
+# The journal
+
+Why Tessel is as it is. Each entry gives a problem, the options with what they measured, the choice, and
+the wrong guesses. Figures are of the commit and the machine that the entry names, and may have been overtaken.
+[The architecture](../docs/architecture.md) says how things work now.
+
+| the protocols | |
+| --- | --- |
+| [commit](commit.md) | one round across hosts, edits in the log, clocks, and when a host may forget |
+| [exact-reads](exact-reads.md) | reading a counter that is never at rest |
+| [progress](progress.md) | turns, chains and queues, and the speed of hot data |
+| [parking](parking.md) | waking thousands on time, without a herd |
+| [reclaiming](reclaiming.md) | tracing, and why no list of holders is kept |
+| [replication](replication.md) | Raft when a disk may be old, and quick elections |
+| [membership](membership.md) | moving copies while that is so |
+| [backup](backup.md) | one state of a running cluster, and seeing inside a node |
+| [security](security.md) | TLS, and forged ids and stamps |
+
+| around them | |
+| --- | --- |
+| [log](log.md) | a quick flush, and telling a torn write from damage |
+| [wire](wire.md) | the encoding, the links between nodes, the event loop, and founding |
+| [worker](worker.md) | one retry loop for the library, Python and the simulator |
+| [library](library.md) | what a round trip costs |
+| [python](python.md) | the package, and the kinds of variable that came with it |
+| [local-clusters](local-clusters.md) | ports, orphans and readiness |
+
+| checking and measuring | |
+| --- | --- |
+| [bugs](bugs.md) | every bug that was found, and how |
+| [simulator](simulator.md) | judging a seeded run in milliseconds |
+| [model-check](model-check.md) | every order of a commit, on the shipped code |
+| [torture](torture.md) | checking the promises from outside |
+| [benchmark-harness](benchmark-harness.md) | how the benchmarks keep their books |
+| [baseline](baseline.md) | the first version that ran, and its figures |
+| [dispatch](dispatch.md) | making the main benchmark fast |

@@ -1,0 +1,88 @@
+# Bugs, and what found them
+
+Every bug that got as far as running code, by what found it. Holes that were found on paper are in the entry for
+each design. P1 to P6 are [the promises](../docs/promises.md). Each is fixed unless it says otherwise.
+
+Most were a late answer or something left behind. The few that could have given a wrong answer or lost data are
+marked **(safety)**. Nearly all of those were about disks and restarts, and most were found by reading.
+
+## Simulator seeds
+
+| what was wrong | how it showed | the fix |
+| --- | --- | --- |
+| A host kept a watch for ever if its gateway restarted, or if an `Unwatch` overtook its `Watch`. | nothing left behind; 1 seed in 70 | Once a minute a leader fires its watches with unchanged versions. That wakes no one, and gateways set again those that they want. |
+| A call made just as a host's majority returned failed as unreachable, in the middle of the election. | an error with no trouble to explain it; 2 in 100,000 | Its last chance is 1 s, not 250 ms. |
+| Marks stayed for as long as a host's home was silent. The stand-in's own gateway sent each abort to the home. | P4; 1 in 100,000 | Recovery first asks the node's own copies who leads. |
+| A call waited in a chain behind a younger one, which was waiting for a turn that the older still had. | a deadlock, in a seed with no faults | An older call takes over the chain's place in line. |
+| A trace never ended if a node restarted after answering a step, since another kept sending it marks. | nothing more was reclaimed | A long step is put to every node again. |
+| A write that was taken back left a page behind, so equal copies compared unequal. | copies must converge | Arrays are compared by their elements. |
+
+With `--reshape`, where nodes come and go:
+
+| what was wrong | how it showed | the fix |
+| --- | --- | --- |
+| **(safety)** Discarding a copy dropped its entries before the new map was saved. After a crash between, a former only copy served its old snapshot. | 3 in 8,000 | The map is saved first. |
+| A learner held the furthest log. Restarted voters would back no one behind it, and it could not stand. | a host down for ever; 4 in 8,000 | A learner may stand, and hands over at once. |
+| The directory's restarted copies waited for a learner whose node had lost the map that gave it a copy. | the directory down for ever | A node with no copy answers as a blank one. |
+| A stand-in never got an abort while its own gateway still routed that host to the dead home. | a mark left for ever | A new leader announces itself to its own gateway. |
+
+## Simulator stories
+
+| what was wrong | how it showed | the fix |
+| --- | --- | --- |
+| A worker whose clock was ahead drew tickets that every later one was older than. | starvation under steady writes (P6) | A gateway's clock follows the tickets that it is shown. |
+| A gateway dropped the releases that came on a connection that a trace had made it forget. | a story of reclaiming | It passes them on. |
+
+## The replica's own seeds and stories
+
+| what was wrong | how it showed | the fix |
+| --- | --- | --- |
+| A stand-in never handed back to an idle home that a stale refusal had left in Raft's probing state. | 5 seeds | Only the matched index counts. |
+| A copy with a stuck disk granted both polls and could cast no vote, which split the election. | 1,584 ms to fail over, not 1,021 | It answers no poll. |
+| **(safety)** Taking back a `Create` over an existing variable lost the old one. | a seed, before the change was merged | The undo keeps what was replaced. |
+
+## Real processes under faults
+
+The first three were found by `tessel torture`.
+
+| what was wrong | how it showed | the fix |
+| --- | --- | --- |
+| A gateway renewed a call's turns while it waited for a host that it could not hear, so healthy workers queued behind it. | P6, in every run once a cut outlasted the check's 2 s | No renewal while a host that the call needs is silent. |
+| With only the link between two participants cut, neither could recover their commit, and its marks stayed. | P6; 2 runs of 16 | The silent host's other copies are asked to recover it too. |
+| After SIGTERM a node took no commits, but stayed up to 5 s waiting for releases. | P6; 3 runs of 3 | It waits only for decisions, and 250 ms at most. |
+| A node that joined and then talked to no peer was unreachable for ever. The directory's copies knew only the maps that they had been sent. | the test of a join that is cut short | They read the map from their own state. |
+| A node that joined just after another died was given the dead one as a mirror, so its host never started. | a test of membership | Joining calls its mirrors first. |
+| An idle blocking program never reconnected after its node restarted. It counted as silent, and older garbage stayed. | a test of reclaiming | The library's thread reconnects for it. |
+| A call on a closed connection never yielded, so a loop around it kept its runtime from stopping. | a test hung, 1 run in 12 | It yields. |
+| A caller that sent garbage got a reset, and not the error. | an HTTP request to a node | The node reads before it closes. |
+| `tessel status` counted root arrays as variables. | its test | They are left out. |
+
+## Benchmarks
+
+| what was wrong | how it showed | the fix |
+| --- | --- | --- |
+| On a starved machine, waiting workers' pings took the CPU that the line needed, and workers hung up on their nodes by the hundred. | 5,000 workers at a load average of 180 committed almost nothing for a minute (P6) | **Eased, not shown to be cured.** Pings back off to 1.6 s. Turns' leases are still fixed, and hang-ups have no jitter. |
+| A reader of a plain variable opened a gap, and so held the very vote that it waited for. | `transfer` fell from 2,700 to 940 a second; no test noticed | Only readers of counts open gaps. |
+
+## The model check and fuzzing
+
+The [model check](model-check.md) found no bug. None is on record for the fuzzing of the decoders or of a node's
+requests, either.
+
+## Reading the code
+
+| what was wrong | the fix |
+| --- | --- |
+| **(safety)** After a crash between saving a leader's snapshot and logging the restart, replay dropped the entries that disagreed. They stayed in the log, so the next replay would have dropped good ones with them. | A start logs the missing restart. |
+| **(safety)** A folder's token outlived its copies, so a member that had lost only those would have been founded again, and not refilled. | A start removes the token. |
+| **(safety)** A copy skipped a committed entry that it could not decode, and would have diverged. | It is refused on arrival, and stops the node if it is on its own disk. |
+| **(safety)** A map's keys were hashed with their handles' cluster and host, so a restore would have lost those entries. | The hash leaves them out. |
+| **(safety)** `Resolve` took its list of hosts on trust, so a wrong list could split a commit. | An id is [sealed](security.md#forged-ids) to its hosts. |
+| A worker never left a stalled node if every call's deadline was under 100 ms, as each restarted the count of silence. | Silence is counted from the first request. |
+| Reads that had been given up piled up behind a mark, until the host would answer `Busy` to everything. | They are handed back after 1 to 2 s. |
+| A cancelled commit's answer closed a later request with the same id. If that was a park, waking it would panic. | It leaves its round. |
+| Several hosts' answers could make one frame that the worker would refuse, on every retry. | The gateway cuts them to fit. |
+| That cut did not count maps' listings: the host and the gateway each had their own sum of an answer's size. | There is one sum. |
+| Batches of watches, forgettings and news had no bound on their size. | They are split. There is no test. |
+| Every host number that a worker named got a route for good. | Numbers far beyond the map's are refused. |
+| A worker moved to any process that listened under its node's Unix name. | It checks the user. There is no test. |
