@@ -79,6 +79,7 @@ async fn counter(tx: &Tx, it: TCounter, verb: &str, mut args: Arguments) -> Atte
     match verb {
         "add" => it.add(tx, args.number()?).map(nil),
         "take" => it.take(tx, args.number()?).await.map(nil),
+        "deduct" => it.deduct(tx, args.number()?).await.map(nil),
         "get" => it.get(tx).await.map(Into::into),
         _ => unknown(verb),
     }

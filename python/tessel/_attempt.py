@@ -88,6 +88,7 @@ class Attempt(Variables):
     modify = _forward("modify")
     add = _forward("add")
     take = _forward("take")
+    deduct = _forward("deduct")
     get = _forward("get")
     put = _forward("put")
     push = _forward("push")

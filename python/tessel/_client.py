@@ -104,6 +104,12 @@ class Client(Variables):
     def _name(self, verb: str, name: str, handle: Handle | None = None, then: Then = None) -> Any:
         return self.atomically(Attempt._name, verb, name, handle, then)
 
+    def _ask(self, handle: Handle, verb: str, *args: Any, then: Then = None) -> Any:
+        """Reached by one who gives an operation a connection in place of a `tx`."""
+        raise Misuse(f"`{verb}` needs a transaction's `tx`; run it with `atomically`")
+
+    _do = _ask
+
     def _adopt(self, connection: _native.Connection) -> _native.Connection:
         """Readies a new connection for use."""
         return connection

@@ -64,6 +64,14 @@ class TCounter(Handle):
         """Lowers the count, or retries if it is less than `amount`."""
         return tx._ask(self, "take", amount)
 
+    def deduct(self, tx: Attempt, amount: int = 1) -> Any:
+        """As `take`, but saves a round trip by leaving it to the commit to see if there is enough.
+
+        If there is not, the body runs again and retries here. So that this returns says nothing
+        about the count, and the rest of the body must not depend on it.
+        """
+        return tx._ask(self, "deduct", amount)
+
     def get(self, tx: Attempt) -> Any:
         """The exact count. This conflicts with every change to it."""
         return tx._ask(self, "get")

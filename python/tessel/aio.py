@@ -21,6 +21,8 @@ import inspect
 from collections.abc import Awaitable, Callable, Coroutine, Generator, Iterable
 from typing import Any, TypeVar, overload
 
+import tessel
+
 from . import _native
 from ._attempt import Attempt, Then, running
 from ._bell import complete
@@ -216,3 +218,10 @@ async def _run(
     finally:
         tx._ended = True
         running.reset(token)
+
+
+def __getattr__(name: str) -> Any:
+    """The errors and the kinds of variable are the same in both forms."""
+    if name not in tessel.__all__:
+        raise AttributeError(f"module 'tessel.aio' has no attribute {name!r}")
+    return getattr(tessel, name)

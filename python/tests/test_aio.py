@@ -145,3 +145,8 @@ def test_a_node_of_its_own_serves_one_loop_after_another(tmp_path):
     var = asyncio.run(t.var(7))
     assert asyncio.run(t.atomically(var.read)) == 7
     asyncio.run(t.close())
+
+
+def test_it_has_every_name_of_the_blocking_form():
+    assert [name for name in tessel.__all__ if not hasattr(tessel.aio, name)] == []
+    assert tessel.aio.Timeout is tessel.Timeout

@@ -192,3 +192,12 @@ def test_each_kind_is_kept_while_python_holds_it_and_then_reclaimed(lone):
         eventually(lambda: live() == before + 2)
         with pytest.raises(tessel.NotFound):
             t.import_(text[:-1] + ("1" if text.endswith("0") else "0"))
+
+
+def test_a_deduction_that_is_short_takes_the_other_branch(t):
+    stock = t.counter(3)
+
+    def sell(tx):
+        return tx.or_else(lambda tx: tx.deduct(stock, 2), lambda tx: "short")
+
+    assert [t.atomically(sell), t.atomically(sell), t.atomically(stock.get)] == [None, "short", 1]

@@ -8,7 +8,7 @@ use bytesize::ByteSize;
 use serde_json::json;
 use signal_hook::consts::{SIGCHLD, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
-use tessel_launch::{Cluster, Plan};
+use tessel_launch::{Cluster, Node, Plan};
 
 use crate::backup;
 use crate::output::{note, say, table};
@@ -63,8 +63,13 @@ impl Up {
     }
 }
 
+/// A node that has been removed from the cluster stops as soon as it is started.
+fn running(cluster: &Cluster) -> impl Iterator<Item = &Node> {
+    cluster.nodes().iter().filter(|node| node.pid().is_some())
+}
+
 fn print_json(cluster: &Cluster) -> io::Result<()> {
-    let nodes = cluster.nodes().iter().map(|node| {
+    let nodes = running(cluster).map(|node| {
         json!({
             "node": node.id(),
             "address": node.address(),
@@ -79,12 +84,12 @@ fn print_json(cluster: &Cluster) -> io::Result<()> {
 }
 
 fn print_words(cluster: &Cluster) -> io::Result<()> {
-    let rows = cluster.nodes().iter().map(|node| {
+    let rows = running(cluster).map(|node| {
         let (pid, page) = (node.pid().unwrap_or_default(), node.page().unwrap_or_default());
         format!("{}\t{}\t{page}\t{pid}\t{}", node.id(), node.address(), node.log().display())
     });
     table(["node\taddress\tlive page\tpid\tlog".to_owned()].into_iter().chain(rows))?;
-    let some: Vec<_> = cluster.addresses().into_iter().take(3).collect();
+    let some: Vec<_> = running(cluster).map(Node::address).take(3).collect();
     say("\nThe cluster is ready, and Ctrl-C stops it. To use it from another terminal:\n")?;
     say(format_args!("    export TESSEL_ADDRESS={}", some.join(",")))
 }

@@ -16,9 +16,15 @@ use crate::output::{listed, say};
 #[derive(clap::Args)]
 pub struct Why {
     /// An id, such as var:1.9f3a61c0.7
+    #[arg(value_parser = parse_id)]
     id: Id,
     #[command(flatten)]
     client: Client,
+}
+
+/// To look up a name would take a hold, so it is left to another command.
+fn parse_id(text: &str) -> Result<Id, String> {
+    text.parse().map_err(|error| format!("{error}; `tessel names` gives the id that has a name"))
 }
 
 /// What the nodes said, put together.

@@ -181,6 +181,10 @@ impl Node {
         }
         let log = fs::read_to_string(&self.log).unwrap_or_default();
         let complaint = log.lines().last().and_then(|line| line.strip_prefix("error: "));
+        if complaint == Some(&tessel_node::NodeError::Dismissed(self.id).to_string()) {
+            // It was removed in an earlier run, and the others go on without it.
+            return Ok(());
+        }
         let last_words = complaint.map_or_else(|| status.to_string(), String::from);
         Err(Error::NodeStopped { node: self.id, last_words, log: self.log.clone() })
     }

@@ -31,6 +31,21 @@ fn up_stops_its_nodes_on_a_signal_and_finds_its_data_again() {
 }
 
 #[test]
+fn up_starts_again_without_a_node_that_was_removed() {
+    let dir = tempfile::tempdir().unwrap();
+    let up = Up::start(dir.path(), 4);
+    let (kept, removed) = (&up.nodes[0].address, &up.nodes[3].address);
+    tessel(&["set", "stock", "7", "--address", removed]).ok();
+    tessel(&["remove", "4", "--address", kept]).ok();
+    eventually("the node exits", || (!is_listening(removed)).then_some(()));
+    signal(up.process.pid(), Signal::TERM);
+    up.process.ok();
+
+    let _again = Up::start(dir.path(), 4);
+    assert_eq!(tessel(&["get", "stock", "--address", kept]).ok(), "7");
+}
+
+#[test]
 fn nodes_do_not_outlive_an_up_that_is_killed() {
     let dir = tempfile::tempdir().unwrap();
     let up = Up::start(dir.path(), 2);

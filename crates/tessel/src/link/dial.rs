@@ -183,7 +183,8 @@ async fn race(
             Err(error) => errors[which] = Some(error),
         }
         if give_up.is_some_and(|at| at <= Instant::now()) && errors.iter().all(Option::is_some) {
-            let reasons: Vec<_> = errors.iter().flatten().map(io::Error::to_string).collect();
+            let mut reasons: Vec<_> = errors.iter().flatten().map(io::Error::to_string).collect();
+            reasons.dedup();
             return Err(Error::Connect {
                 address: addresses.join(", "),
                 reason: reasons.join("; "),
