@@ -32,7 +32,7 @@ def simplify(value: Any) -> Any:
     if isinstance(value, (bytearray, memoryview)):
         return bytes(value)
     raise BadValue(
-        f"a {kind.__qualname__} cannot be stored; use None, bool, int, float, str, bytes, "
+        f"type {kind.__qualname__} cannot be stored; use None, bool, int, float, str, bytes, "
         "list, tuple, set, dict, an enum, a dataclass or a handle"
     )
 

@@ -15,16 +15,18 @@ use crate::output::{listed, say};
 
 #[derive(clap::Args)]
 pub struct Why {
-    /// An id, such as var:1.9f3a61c0.7
-    #[arg(value_parser = parse_id)]
-    id: Id,
+    /// An id, such as var:1.9f3a61c0.7. Its kind may be left out, as `tessel status` does
+    id: String,
     #[command(flatten)]
     client: Client,
 }
 
-/// To look up a name would take a hold, so it is left to another command.
-fn parse_id(text: &str) -> Result<Id, String> {
-    text.parse().map_err(|error| format!("{error}; `tessel names` gives the id that has a name"))
+/// To look up a name would take a hold, so that is left to another command.
+fn variable(id: &str) -> Result<VarId> {
+    match id.parse::<Id>().or_else(|error| format!("var:{id}").parse().or(Err(error))) {
+        Ok(id) => Ok(id.variable()),
+        Err(error) => bail!("{error}; `tessel names` gives the id for each name"),
+    }
 }
 
 /// What the nodes said, put together.
@@ -42,7 +44,7 @@ struct Findings {
 
 impl Why {
     pub fn run(self) -> Result<()> {
-        let (survey, var) = (self.client.survey()?, self.id.variable());
+        let (var, survey) = (variable(&self.id)?, self.client.survey()?);
         let mut found = Findings::default();
         for (node, answer) in survey.why(var, self.client.probe_timeout()) {
             match answer {
@@ -62,7 +64,7 @@ impl Why {
             Some(Residence::Gone) | None => "gone",
         };
         if self.client.json {
-            return Ok(say(found.to_json(self.id, state))?);
+            return Ok(say(found.to_json(&self.id, state))?);
         }
         say(format_args!("{} is {state}.", self.id))?;
         Ok(found.lines().into_iter().try_for_each(|line| say(format_args!("  {line}")))?)
@@ -117,7 +119,7 @@ impl Findings {
         lines
     }
 
-    fn to_json(&self, id: Id, state: &str) -> Value {
+    fn to_json(&self, id: &str, state: &str) -> Value {
         let holder = |(holder, presence): &(Holder, Presence)| {
             let mut holder = holder_json(holder);
             holder["presence"] = presence_name(*presence).into();
@@ -127,7 +129,7 @@ impl Findings {
             holder.as_ref().map_or_else(|| json!({ "node": node }), holder_json)
         };
         json!({
-            "id": id.to_string(),
+            "id": id,
             "state": state,
             "names": self.names,
             "exports": self.exports,
@@ -154,4 +156,10 @@ fn presence_name(presence: Presence) -> &'static str {
         Presence::Quiet => "quiet",
         Presence::Closed | Presence::SaidGoodbye => "disconnected",
     }
+}
+
+#[test]
+fn an_id_needs_no_kind_and_a_name_is_no_id() {
+    assert_eq!(variable("2.9f.7").unwrap(), variable("counter:2.9f.7:15").unwrap());
+    assert!(variable("dock/7").unwrap_err().to_string().contains("tessel names"));
 }
