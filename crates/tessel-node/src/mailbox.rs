@@ -60,6 +60,10 @@ impl Mailbox {
         inner.asleep
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.lock().mail.is_empty()
+    }
+
     pub fn collect(&self) -> Vec<Mail> {
         let mut inner = self.lock();
         inner.asleep = false;

@@ -20,6 +20,10 @@ use crate::mailbox::Mailbox;
 /// Enough that a peer's event never waits a turn behind those of thousands of workers.
 const EVENTS: usize = 8192;
 
+/// How long a busy loop keeps looking before it sleeps. Waking a thread on a virtual machine costs
+/// both sides about a third of this.
+const LINGER: Duration = Duration::from_micros(300);
+
 /// Whom an event is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Owner {
@@ -78,13 +82,15 @@ pub struct Reactor {
     poll: Poll,
     events: Events,
     pub mailbox: Arc<Mailbox>,
+    /// [`LINGER`] while sleeps turn out shorter than that, and fading to nothing otherwise.
+    linger: Duration,
 }
 
 impl Reactor {
     pub fn new() -> io::Result<Self> {
         let poll = Poll::new()?;
         let mailbox = Arc::new(Mailbox::new(Waker::new(poll.registry(), Owner::Mailbox.token())?));
-        Ok(Self { poll, events: Events::with_capacity(EVENTS), mailbox })
+        Ok(Self { poll, events: Events::with_capacity(EVENTS), mailbox, linger: Duration::ZERO })
     }
 
     pub fn registry(&self) -> io::Result<Registry> {
@@ -96,13 +102,35 @@ impl Reactor {
         &mut self,
         deadline: Option<Instant>,
     ) -> io::Result<impl Iterator<Item = (Owner, &Event)>> {
-        let mut timeout = deadline.map(|at| at.saturating_duration_since(Instant::now()));
-        if timeout != Some(Duration::ZERO) && !self.mailbox.may_sleep() {
-            timeout = Some(Duration::ZERO);
+        let began = Instant::now();
+        let found = self.linger(deadline.into_iter().fold(began + self.linger, Instant::min))?;
+        if !found {
+            let timeout = deadline.map(|at| at.saturating_duration_since(Instant::now()));
+            let sleeps = timeout != Some(Duration::ZERO) && self.mailbox.may_sleep();
+            self.look(if sleeps { timeout } else { Some(Duration::ZERO) })?;
+            if sleeps {
+                self.linger = if began.elapsed() < LINGER { LINGER } else { self.linger / 2 };
+            }
         }
+        Ok(self.events.iter().map(|event| (Owner::of(event), event)))
+    }
+
+    /// Keeps looking without sleeping, and says whether a socket became ready.
+    fn linger(&mut self, until: Instant) -> io::Result<bool> {
+        while Instant::now() < until && self.mailbox.is_empty() {
+            self.look(Some(Duration::ZERO))?;
+            if !self.events.is_empty() {
+                return Ok(true);
+            }
+            std::thread::yield_now();
+        }
+        Ok(false)
+    }
+
+    fn look(&mut self, timeout: Option<Duration>) -> io::Result<()> {
         match self.poll.poll(&mut self.events, timeout) {
             Err(error) if error.kind() != io::ErrorKind::Interrupted => Err(error),
-            _ => Ok(self.events.iter().map(|event| (Owner::of(event), event))),
+            _ => Ok(()),
         }
     }
 }
