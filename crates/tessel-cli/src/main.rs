@@ -29,6 +29,10 @@ use clap::{Parser, Subcommand};
 
 use crate::output::note;
 
+/// A node frees messages by the hundred, which the system's allocator is slow at.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Distributed, durable software transactional memory.
 #[derive(Parser)]
 #[command(name = "tessel", version)]
