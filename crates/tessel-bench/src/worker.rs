@@ -51,7 +51,11 @@ struct Process {
     stop: CancellationToken,
 }
 
+/// Thousands of runnable workers would otherwise leave a node on the same machine almost no CPU.
+const NICENESS: i32 = 10;
+
 pub fn main() -> Result<()> {
+    rustix::process::nice(NICENESS)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     LocalSet::new().block_on(&runtime, async {
         let link = std::io::stdin().as_fd().try_clone_to_owned()?;
