@@ -217,6 +217,11 @@ impl Leader {
         self.watches.drop_subscribers(|node| map.has_dismissed(node), step);
     }
 
+    /// Whether the log and the lead check are needed for more than acknowledgements.
+    pub fn is_awaited(&self) -> bool {
+        self.votes.is_awaited() || !self.outbox.only_acknowledges() || self.watches.is_awaited()
+    }
+
     /// Starts a round of the lead check, if a reply is waiting for one.
     pub fn start_check(&mut self) -> Option<u64> {
         self.outbox.start_check()

@@ -39,6 +39,16 @@ impl Outbox {
         self.for_disk.len() + self.for_check.len()
     }
 
+    /// Whether it holds bare acknowledgements, and nothing else.
+    pub fn only_acknowledges(&self) -> bool {
+        let for_disk = self.for_disk.iter().rev().map(|(_, then)| then);
+        let for_check = self.for_check.iter().map(|(.., then)| then);
+        let mut held = for_disk.chain(for_check).peekable();
+        self.aborts.is_empty()
+            && held.peek().is_some()
+            && held.all(|then| then.reply == Reply::Done)
+    }
+
     pub fn now(&mut self, asker: Asker, reply: Reply) {
         self.ready.push(Then { asker, reply });
     }

@@ -79,6 +79,10 @@ impl Votes {
         self.for_disk.len() + self.held.len()
     }
 
+    pub fn is_awaited(&self) -> bool {
+        !self.for_disk.is_empty()
+    }
+
     pub fn next_timer(&self) -> Time {
         self.review_at.unwrap_or(Time::NEVER)
     }

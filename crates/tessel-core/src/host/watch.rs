@@ -226,6 +226,10 @@ impl Watches {
         }
     }
 
+    pub fn is_awaited(&self) -> bool {
+        !self.for_disk.is_empty()
+    }
+
     pub fn next_timer(&self) -> Time {
         let sweep_at =
             if self.subscribers.is_empty() { Time::NEVER } else { self.swept + SUBSCRIBER_LIFE };

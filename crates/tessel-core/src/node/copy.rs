@@ -109,6 +109,7 @@ impl HostCopy {
             self.round = round;
             self.replica.check_lead(round);
         }
+        self.replica.set_awaited(self.leader.as_ref().is_none_or(Leader::is_awaited));
         if self.shrink_at <= now {
             self.shrink_at = Time::NEVER;
             self.replica.handle_disk(DiskEvent::WantSnapshot(self.host), now);

@@ -97,6 +97,7 @@ pub struct Replica {
     lost_races: u32,
     /// The highest round given to [`Self::check_lead`].
     wanted_round: u64,
+    awaited: bool,
     next_tick: Time,
     outbox: Vec<Effect>,
 }
@@ -140,6 +141,7 @@ impl Replica {
             incoming: None,
             lost_races: 0,
             wanted_round: 0,
+            awaited: true,
             next_tick: now,
             outbox: Vec::new(),
             wish: wish.clone(),
@@ -205,18 +207,33 @@ impl Replica {
 
     /// Runs the timers, proposes the overlay's batch, and appends all there is to do to `effects`.
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) {
-        if now >= self.next_tick {
+        let ticks = now >= self.next_tick;
+        if ticks {
             self.tick(now);
         }
         self.stand_if_due();
         self.keep_up();
         self.propose_roster();
-        self.propose();
-        self.ask_for_check();
+        if ticks || !self.may_dawdle() {
+            self.propose();
+            self.ask_for_check();
+        }
         self.hand_over_if_drained();
         self.write();
         self.dispatch();
         effects.append(&mut self.outbox);
+    }
+
+    /// Says whether anyone is waiting for the edits and the lead check. If not, they go with the
+    /// next that someone is, or with the next heartbeat, and cost no flush or packet of their own.
+    pub fn set_awaited(&mut self, awaited: bool) {
+        self.awaited = awaited;
+    }
+
+    fn may_dawdle(&self) -> bool {
+        let is_small = self.overlay.batch_bytes() < self.sizes.message_bytes;
+        let will_tick = self.next_tick != Time::NEVER;
+        !self.awaited && is_small && will_tick && matches!(self.lead(), Lead::Serving(_))
     }
 
     /// When to poll again, if nothing else happens first. It may be in the past.
