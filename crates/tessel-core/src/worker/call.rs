@@ -225,7 +225,8 @@ impl Call {
         }
         self.enrol(attempt, shares.keys().next().copied()).await?;
         for (host, facts) in attempt.view.facts() {
-            shares.entry(host).or_default().facts = facts;
+            let facts = facts.into_iter().map(|fact| attempt.view.weaken(fact));
+            shares.entry(host).or_default().facts = facts.collect();
         }
         for (&key, &bounds) in &attempt.presumed {
             shares.entry(key.host()).or_default().facts.push(Fact::Within(key, bounds));

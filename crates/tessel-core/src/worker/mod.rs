@@ -61,7 +61,7 @@ pub trait Driver: Send + Sync + 'static {
 /// What the driver is to do after a poll.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Next {
-    /// When to poll again. It seldom changes, however many transactions run.
+    /// When to poll again. It seldom changes while requests are out.
     pub timer: Time,
     /// The node has stalled: drop the connection, and try another node.
     pub hang_up: bool,

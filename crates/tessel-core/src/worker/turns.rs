@@ -66,6 +66,8 @@ impl Turns {
     fn turn(&self, key: Key, want: &Want) -> Turn {
         match (self.attempt, want) {
             (1, _) => Turn::None,
+            // Takers often lose an item to one another. A turn on "empty" would hold up every put.
+            (2, Want::Item { .. }) => Turn::None,
             (SOLE_FROM.., _) => Turn::Sole,
             // Two who share a key and then both write it would only collide again.
             (_, Want::Exact) if !self.saw_the_end || self.changed.contains(&key) => Turn::Sole,

@@ -208,6 +208,18 @@ impl View {
         self.hosts.keys().next().copied()
     }
 
+    /// What a commit needs of a fact. A bag or queue that was empty need only be empty again, however
+    /// many items have passed through it meanwhile.
+    pub fn weaken(&self, fact: Fact) -> Fact {
+        let was_empty = |known: &Known| known.had_no_item && known.items.is_empty();
+        match fact {
+            Fact::Version(head, _) if self.known(head).is_some_and(was_empty) => {
+                Fact::Within(head, Bounds::exactly(0))
+            }
+            _ => fact,
+        }
+    }
+
     /// Whether a host gave it all in one answer, and so from one state.
     pub fn is_one_answer(&self) -> bool {
         self.hosts.len() == 1 && !self.many_rounds

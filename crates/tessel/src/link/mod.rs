@@ -49,7 +49,7 @@ pub(crate) struct Link {
     pub(crate) worker: Worker,
     started: Instant,
     outbox: Mutex<Outbox>,
-    /// There is something to send, or the timer has moved up.
+    /// There is something to send, or the timer has moved.
     stirred: Notify,
     /// The socket would not take all there was to send.
     clogged: Notify,
@@ -151,7 +151,7 @@ impl Link {
         } else if outbox.closing {
             outbox.shut_down(Shutdown::Write);
         }
-        if next.timer < outbox.alarm {
+        if next.timer != outbox.alarm {
             outbox.alarm = next.timer;
             self.stirred.notify_one();
         }

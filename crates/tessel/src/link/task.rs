@@ -13,7 +13,7 @@ use tessel_wire::worker::{Response, ToWorker};
 use tokio::io::Interest;
 use tokio::select;
 use tokio::task::JoinHandle;
-use tokio::time::sleep;
+use tokio::time::{sleep, sleep_until};
 
 use super::dial::{Dialled, await_return, backoff};
 use super::scout::await_detour;
@@ -52,12 +52,15 @@ async fn flush_when_due(link: &Link) -> Infallible {
             }
             () = link.stirred.notified() => {}
         }
-        // The alarm only ever moves up, so a busy worker does not touch the timer at all.
         link.flush();
         let alarm = link.outbox.lock().alarm;
-        if let Some(at) = link.instant(alarm).filter(|_| alarm != armed) {
+        if alarm != armed {
             armed = alarm;
-            timer.as_mut().reset(at.into());
+            // A timer that is only reset to a later time still wakes the runtime at the earlier.
+            timer.set(match link.instant(alarm) {
+                Some(at) => sleep_until(at.into()),
+                None => sleep(Duration::MAX),
+            });
         }
     }
 }

@@ -14,7 +14,7 @@ use crate::Time;
 const ALIVE_EVERY: Duration = Duration::from_millis(20);
 
 /// How many quick bodies in a row show that the keeper is not needed.
-const QUICK_RUN: u32 = 8;
+const QUICK_RUN: u32 = 4;
 
 #[derive(Default)]
 pub struct Keeper {

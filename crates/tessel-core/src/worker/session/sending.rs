@@ -1,7 +1,7 @@
 //! What a session sends, and when it needs to be polled.
 //!
 //! A transaction costs the driver a poll for each round and nothing else: requests made between
-//! two polls leave together, and the timer is moved only when it must fire sooner.
+//! two polls leave together, and a busy session seldom moves its timer.
 
 use std::mem;
 use std::time::Duration;
@@ -31,8 +31,11 @@ impl Session {
         if self.has_output(now) {
             self.transmit(out, now);
         }
-        // A timer that is too early is left to fire, which is cheaper than moving it.
-        self.timer = self.timer.min(self.next_timer(now));
+        // While requests are out, a timer that is too early is left to fire. Otherwise it would wake
+        // a sleeping process for nothing, which costs far more than moving it.
+        let next = self.next_timer(now);
+        self.timer =
+            if self.awaited == 0 && self.link == Link::Up { next } else { self.timer.min(next) };
         Next { timer: self.timer, hang_up }
     }
 

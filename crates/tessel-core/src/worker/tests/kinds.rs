@@ -92,7 +92,7 @@ fn an_abandoned_take_is_reused_and_only_a_first_attempt_returns_its_loan() {
     assert_eq!(s.shares()[0].1.writes, [Write::Take(X.var.at(4))]);
     s.respond(Response::Refused(Refusal::Conflict));
 
-    assert_eq!(s.asks(), [ask(X, next_after(&[]), Turn::Shared)]);
+    assert_eq!(s.asks(), [ask(X, next_after(&[]), Turn::None)]);
     s.answer([item(6, "next")]);
     assert_eq!(s.shares()[0].1.writes, [Write::Take(X.var.at(6))]);
 }
