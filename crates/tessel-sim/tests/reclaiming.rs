@@ -185,14 +185,11 @@ fn roll_call() {
         world.inflict(Fault::StallConnection(2, 20 * MINUTE));
         world.hold(|packet| packet.to == THREE && order(packet).is_some());
         world.inflict(Fault::Isolate(THREE));
+        world.direct(2, TWO);
         world.call_with(2, [Pass(0, A)], Patience::Deadline(ms(10)));
         transact(world, 2, [Discard(0)])?;
         world.call_with(2, [Read(A)], Patience::Deadline(MINUTE));
-        for _ in 0..8 {
-            // It may have gone back to the same node.
-            world.run_for(2 * MINUTE);
-            world.inflict(Fault::Disconnect(2));
-        }
+        world.run_for(16 * MINUTE);
         assert_eq!(world.residence(var), Residence::Gone);
         world.run_for(unstalled - world.now() - ms(100));
         world.inflict(Fault::Heal);

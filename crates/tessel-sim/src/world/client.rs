@@ -186,6 +186,11 @@ impl World {
         }
     }
 
+    /// Has a worker dial this node, and not just any, when it next needs one.
+    pub fn direct(&mut self, worker: usize, node: NodeId) {
+        self.clients[worker].redial.1 = Some(node);
+    }
+
     fn hang_up(&mut self, worker: usize) {
         let redial = self.now() + self.dice.span(us(100), ms(20));
         let client = &mut self.clients[worker];
