@@ -74,21 +74,24 @@ class Run:
         if self.nodes:
             program = {"folder": str(folder / "program"), "listen": free_address()}
             hosts.add(int(line_from(self.workers.start("work", program))))
+        self.journal.note("names", names=load.contended_names(prefix))
         self.world = persist(t.atomically, load.make_world, sorted(hosts), prefix)
         persist(t.atomically, lambda tx: tx.register(prefix + "world", tx.var(self.world)))
 
     def go(self):
-        sleeper = self.workers.start("sleep")
-        held, began = holding(sleeper), monotonic()
-        sleeper.send_signal(signal.SIGSTOP)
+        sleepers = [self.workers.start("sleep") for _ in range(2 * self.options.workers)]
+        held, began = [holding(sleeper) for sleeper in sleepers], monotonic()
+        for sleeper in sleepers:
+            sleeper.send_signal(signal.SIGSTOP)
         for role in ["flood"] + ["work"] * self.options.workers:
             self.workers.start(role)
         print(f"running with seed {self.options.seed}, in {self.folder}", file=sys.stderr)
         self.deal_faults()
         print("the faults should end now; letting the calls end", file=sys.stderr)
         is_overdue = monotonic() - began > RECLAIMED_WITHIN
-        self.await_states([held], ["dormant"] if is_overdue else ["dormant", "live"])
-        sleeper.send_signal(signal.SIGCONT)
+        self.await_states(held, ["dormant"] if is_overdue else ["dormant", "live"])
+        for sleeper in sleepers:
+            sleeper.send_signal(signal.SIGCONT)
         self.end_calls()
         if not self.nodes:
             self.journal.note("fault", kind="unknown", began=began, excuses=["all"])

@@ -41,9 +41,8 @@ def line_from(process):
 
 def holding(worker):
     """The id of the cycle that a worker holds, once it does."""
-    while not worker.holds:
-        worker.holds = line_from(worker).decode().partition("holding ")[2].strip()
-    return worker.holds
+    line_from(worker)
+    return line_from(worker).decode().strip()
 
 
 def ask(binary, addresses, *words):
@@ -95,7 +94,7 @@ class Nodes(Faults):
         self.nodes = json.loads(line_from(self.up))["nodes"]
         self.addresses = [node["address"] for node in self.nodes]
         self.deck = [self.kill_node, self.pause_node, self.stop_node, self.empty_disk]
-        self.deck += [self.old_disk, self.kill_two, self.pause_two, self.kill_all]
+        self.deck += [self.old_disk, self.kill_two, self.pause_two, self.kill_all, self.outage]
 
     def heal(self):
         def healthy():
@@ -161,6 +160,12 @@ class Nodes(Faults):
     def kill_all(self):
         return self.restart(len(self.nodes))
 
+    def outage(self):
+        """Long enough for calls to give up as `Unreachable`."""
+        with self.down(self.rng.sample(self.nodes, len(self.nodes) - 1), signal.SIGKILL):
+            sleep(15)
+        return ["all"]
+
     def pause_node(self):
         return self.pause(1)
 
@@ -198,8 +203,9 @@ class Workers(Faults):
         command = [sys.executable, "-m", "outside.worker", role, json.dumps(settings)]
         env = os.environ | ({"TESSEL_TCP": "1"} if number % 2 else {})
         with (self.folder / f"worker-{number}.log").open("w") as log:
-            worker = subprocess.Popen(command, 0, stdout=subprocess.PIPE, stderr=log, env=env)
-        worker.number, worker.role, worker.node, worker.holds = number, role, node, None
+            pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": log}
+            worker = subprocess.Popen(command, bufsize=0, env=env, **pipes)
+        worker.number, worker.role, worker.node = number, role, node
         self.live.append(worker)
         return worker
 
@@ -236,8 +242,7 @@ class Workers(Faults):
 
     def finish(self, workers, patience):
         for worker in workers:
-            holding(worker)  # Until then it may not be listening for SIGTERM.
-            worker.terminate()
+            worker.stdin.close()
         for worker in workers:
             what = f"ending the calls of worker {worker.number}"
             until(lambda it=worker: it.poll() is not None, what, patience)
@@ -245,6 +250,9 @@ class Workers(Faults):
                 raise Stuck(f"worker {worker.number} failed: see its log")
 
     def close(self):
+        for worker in self.live:
+            worker.send_signal(signal.SIGUSR1)  # One that is stuck says where, in its log.
+        sleep(0.2)
         for worker in self.live:
             worker.kill()
             worker.wait()

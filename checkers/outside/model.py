@@ -4,6 +4,7 @@ import tessel
 
 RETRY = "retry"
 CAPACITY = 3
+KEYS = "abcd"
 
 
 def make(tx, host, prefix):
@@ -26,7 +27,7 @@ def empty():
 
 
 def choose(rng, item):
-    key, amount = rng.choice("abcd"), rng.randint(1, 3)
+    key, amount = rng.choice(KEYS), rng.randint(1, 3)
     # What empties an unbounded kind is listed twice, so that it is often found empty.
     kinds = {
         "counter": [("add", amount), ("take", amount), ("take", 1), ("get",)],

@@ -68,7 +68,7 @@ def filled(chest, *taken, left=()):
 def woken(at, *parts, probes=()):
     """A call parks at 0, and is rung for at 10."""
     runs = [[0, "first"], [at, "woken"]]
-    facts = {"kind": "map", "worker": 0, "via": "a:1", "rang": 10, "acked": 10.1}
+    facts = {"kind": "name", "name": "a", "worker": 0, "via": "a:1", "rang": 10, "acked": 10.1}
     return record(note("wake", runs=runs, parks=[0.1], probes=probes, **facts), *parts)
 
 
@@ -162,6 +162,11 @@ PLANTED = {
         *noted("state", "state", "gone", "live", id="v", due=["gone"]),
     ),
     "a wake by nothing": (timing.needless_wakes, woken(10.05), woken(9)),
+    "a wake by a name in another bucket": (
+        timing.needless_wakes,
+        woken(9, note("names", names=["a", "acmq"])),
+        woken(9, note("names", names=["a", "b"])),
+    ),
     "a late wake": (timing.late_wakes, woken(11), woken(11.2)),
     "a late wake after its excuse": (
         timing.late_wakes,

@@ -1,6 +1,7 @@
-"""A client process. It works until SIGTERM, then lets its calls end and checks what it holds."""
+"""A client process. When its input ends, it lets its calls end and checks what it holds."""
 
 import asyncio
+import faulthandler
 import itertools
 import json
 import os
@@ -79,7 +80,6 @@ class Worker:
         self.number, self.addresses = number, addresses
         self.journal = Journal(Path(folder), f"worker-{number}")
         self.stop, self.serials = threading.Event(), itertools.count()
-        signal.signal(signal.SIGTERM, lambda *_: self.stop.set())
         if node:
             self.t = persist(tessel.open, **node, join=addresses)
         else:
@@ -139,6 +139,8 @@ class Worker:
         choices = persist(t.atomically, bells, random.choice(world["hosts"]), name)
         kind, (wait, ring, noise) = random.choice(list(choices.items()))
         runs, parks, probes = [], [], []
+        if kind == "name":
+            self.journal.note("names", names=[name])
 
         def park(tx):
             parks.append(monotonic())
@@ -168,7 +170,7 @@ class Worker:
             probes.append(monotonic())
             waiter.join(0.05)
         facts = {"runs": runs, "parks": parks, "probes": probes, "rang": rang, "acked": acked}
-        self.journal.note("wake", kind=kind, worker=self.number, via=via, **facts)
+        self.journal.note("wake", kind=kind, name=name, worker=self.number, via=via, **facts)
 
     def make_ring(self, fate):
         """A cycle across hosts, which only the handle that is returned keeps."""
@@ -249,9 +251,9 @@ class Worker:
 
     def run(self, role):
         if role == "serve":
-            threading.Event().wait()
+            return sys.stdin.read()
         held, threads = self.make_ring("garbage"), []
-        print("holding", held.id, flush=True)
+        print(held.id, flush=True)
         if role == "flood":
             threads.append(self.repeat(self.overload))
         elif role == "work":
@@ -261,8 +263,9 @@ class Worker:
                 threads.append(self.repeat(lambda work=work: self.transact(work)))
             threads += [self.repeat(lambda: self.wake(other)) for _ in range(6)]
             threads.append(self.repeat(self.hand_over))
-        while not self.stop.wait(0.1):
-            pass
+        sys.stdin.read()
+        self.stop.set()
+        self.journal.note("stopping", worker=self.number)
         for thread in threads:
             thread.join()
         self.inspect(f"a process ({role})", lambda: held)
@@ -275,4 +278,5 @@ def crash(failure):
 
 if __name__ == "__main__":
     threading.excepthook = crash
+    faulthandler.register(signal.SIGUSR1)
     Worker(**json.loads(sys.argv[2])).run(sys.argv[1])
