@@ -1,0 +1,52 @@
+# Making dispatch faster
+
+Each step below began with a profile or a trace. Final figures are in [docs/performance.md](../docs/performance.md).
+The first and largest step has [its own page](exact-reads.md).
+
+## Where the time goes
+
+On 20 virtual machines of 4 cores at Harrowgate's load for each (300 worker processes, 2,500 calls a second), the
+workers took 19 to 28% of the CPU, the node 11 to 15%, and the network's tunnel 7 to 10%. With the same workers as
+tasks in one process they took 9%, and the p99 fell from 113 ms to 36. Waking a cold process costs about 80 µs there,
+several times what it then does. So the thing to count is **wakeups of workers**, more than packets or instructions.
+
+Those machines also set a floor. At a twenty-fifth of the load the p99 of a transfer was already 28 ms, and of a pick,
+which is one replicated commit on the worker's own machine, 12 ms.
+
+## What was changed
+
+| change | why | what was seen |
+| --- | --- | --- |
+| `TCounter::deduct` | `take` costs a round trip to learn what the commit checks anyway | one round trip less in 55% of calls; `--ask-first` measures the difference |
+| a wake carries its answers ([parking.md](parking.md)) | a parked claim took five round trips | three |
+| a worker drops its timer when nothing is awaited | in a trace of one worker, 9 of about 22 wakeups were timers that had nothing to do | not timed alone |
+| the keeper thread rests after four quick bodies | it ticked at 50 Hz in every worker that took from a bag | 1 to 3% of a machine's CPU before |
+| a commit needs an empty bag only to be empty, not unchanged; a second attempt takes no turn on "empty" | claims that lost went on to block every put; the slowest submits were all waiting behind such turns | see below |
+| acknowledgements ride on the next entry | each decision and each batch of forgetting had a flush and four packets to itself | not timed alone |
+| a busy node looks for work for 300 µs before it sleeps | waking it costs about 100 µs a hop | `transfer` 2,880 to 3,222 → 3,586 to 3,955; dispatch at 60,000 a second kept up in 3 runs of 3, against 0 of 3; node CPU a commit up to 36% higher |
+| `mimalloc`, without huge pages | the system's allocator was 12% of a node's samples | about 4%; a worker is 1.2 MiB, not the 4 MiB feared |
+| a benchmark's workers run at a lower priority than its nodes | 1,200 runnable workers left eight nodes 9% of two cores, and nothing committed | p99 at 25,000 a second 62 ms → 8 ms |
+
+With 4 nodes and 1,200 workers on 20 cores and the log in memory, the p99 of a submit was 9.5 ms at 25,000 a second
+before the change to empty bags and the looking for work, and 3.6 ms at 35,000 after both.
+
+## Why `deduct` is not simply what `take` does
+
+A `take` that returned without asking would let a body go on as if there were enough when there never had been, and
+no body may see such a state. Caching a lower bound for a whole array at the gateway would keep that promise, but it
+saves only the hop between machines and not the worker's wakeup, and a park would need a version that no one had read.
+It was not built. `deduct` says in its contract that it tells a first attempt nothing.
+
+## Wrong guesses
+
+- Checking a local node for a stall after 500 ms rather than 100 would have saved the same timers. It also makes a
+  paused node cost its workers 400 ms more, which the tests rightly refused.
+- Letting *any* edit that no reply waits for ride on a later entry left copies unequal for too long, and the simulator
+  failed 81 seeds of 3,000. Only acknowledgements wait now.
+- Raising the workers' niceness on the real machines changed little (p99 132 ms → 113). There the node is not starved.
+
+## What is left
+
+On one machine a node's event loop is the limit: a third of it is reading and writing workers' sockets, and a sixth is
+applying other hosts' entries. Both could have threads of their own. But the workers then need the rest of the machine,
+at about 200 µs a commit, so 200,000 a second also needs a cheaper way to reach a local node than a socket and a sleep.

@@ -1,0 +1,50 @@
+# Reading a counter that is never at rest
+
+## The problem
+
+The baseline's dispatch collapsed at about 40,000 commits a second on one machine, with half the cores idle, and
+at 14,000 on eight real ones. Taking out the looks, 5% of the calls, raised it two to four times in alternating runs.
+
+A look reads a counter exactly, so it waits for the undecided transfers on it. At peak the busiest bin gets about
+1,400 of those a second, each undecided for some milliseconds, so it is never without one. The first design had new
+prepares hold back for up to 5 ms while a reader waited. Two transfers held on different hosts wait for each other,
+so the hold ran out, the look gave up and came back with a turn, the turn refused every transfer, and those came
+back with turns on all their bins. The line then fed itself.
+
+## Options
+
+A reader cannot simply take a snapshot by stamp. Stamps order conflicting commits only, so it could see a later
+commit and miss one that was acknowledged earlier. Asking each undecided transfer's gateway whether it has decided
+fails the same way, through the gap between two such questions. Someone has to be held back, and to rule out
+circles it must be in one order on every host: that of the transactions' ids.
+
+Two ways to do that were compared in a small event simulation of dispatch's transfers and looks at 200,000 calls a
+second. Times are the 99th percentile in milliseconds, of a transfer and of a look's wait.
+
+| hosts, one hop, one flush | no one held | A: later prepares are not admitted | B: later votes are held |
+| --- | --- | --- | --- |
+| 8, 0.7 ms, 1.8 ms | 7.1 | 10.8 and 9.0 | 7.4 and 4.9 |
+| 80, 0.8 ms, 2.5 ms | 9.5 | 9.6 and 6.6 | 9.4 and 4.2 |
+| 8, 1.5 ms, 4 ms | 15.5 | 127 and 120 | 17.5 and 12.5 |
+
+A is ten lines, and is fine until the machine gets busy. Then each held prepare lengthens its marks elsewhere by more
+than it waited, and the delays compound. In B the held prepare is flushed while it waits, and the reader passes over
+it: a transaction whose yes has not left cannot be committed anywhere. B was built (`host/vote.rs`).
+
+## What it cost
+
+The reader's span must end below the stamp of the prepare that it passed. So a yes proposes the clock as it leaves,
+and that stamp is not in the log. A new leader votes afresh, and after a failover one commit may be applied with
+different stamps on different hosts. Each is above every read from before the commit, on every participant, which
+is all that spans need. The simulator and the model check had both assumed one stamp, and now place such a commit at
+its lowest. Logging the new stamp instead would have put the flush back into the wait, and made B behave like A.
+
+With this and the changes in [dispatch.md](dispatch.md), closed-loop dispatch on one machine went from 24,000 to 38,000
+commits a second to 65,000 to 82,000 (three runs each, not alternated; docs/performance.md has the proper comparison).
+
+## Wrong guesses
+
+- The design was expected to serve exact reads by turns, like any other conflict. It does, but it is the refusals
+  around a turn that cost, not the turn.
+- The first version opened a gap for plain variables too. Their readers wait for every mark, so a reader held the
+  very vote that it was waiting for, and `transfer` fell from about 3,000 commits a second to 940.
