@@ -28,8 +28,13 @@ Instead a silent copy leaves *first*, once the newcomer has answered, which need
 price: during the refill, the silent copy's return would be of no use if a second then failed. A healthy
 copy leaves last, so a planned move has four voters for a moment and tolerates a failure throughout.
 
-**Not covered:** a disk from when its copy was the only one has no one to ask. It asks its `--peers` for
-a newer map before it starts, and is discarded as soon as it sees one. If it reaches no one, it serves.
+A disk from when its copy was the only one has no other copy to ask, and at first it served old data
+whenever it could reach no one. It now waits for *witnesses*: the directory's copies or, if it holds the only
+one, the other permanent nodes. The price is that one of two nodes cannot restart without the other.
+
+**Not covered:** a disk whose map names no witness looks exactly like that of a cluster that never grew,
+which must serve. Nor does it help if the witnesses have all slept through the growth. Such a node asks its
+`--peers` for a newer map before it starts, and discards the copy as soon as it sees one.
 
 Nor is availability in one narrow case: if a removed node exits, and every remaining copy loses power before
 saving either the new map or a snapshot, they wait for it until an operator overrides that.

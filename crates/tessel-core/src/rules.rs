@@ -104,6 +104,8 @@ rules! {
     OldMapsAreIgnored,
     /// A copy that comes back from when it was the only one is discarded, once that is known.
     LoneCopyGivesWay,
+    /// Such a copy first asks those who would know, if its map names any.
+    LoneCopyAsksWitnesses,
     /// Nothing is heard from a node that was removed or declared gone.
     DismissedAreIgnored,
     /// A steward that cannot hear most of the cluster finds no one absent.

@@ -98,6 +98,28 @@ fn a_disk_from_when_it_was_the_only_copy_is_discarded() {
 }
 
 #[test]
+fn a_disk_from_when_it_was_the_only_copy_serves_nothing_while_cut_off() {
+    // Node 1 had the directory too, and node 2 did not.
+    for (node, key) in [(ONE, A), (NodeId(2), B)] {
+        story_needs(Rule::LoneCopyAsksWitnesses, 2, |world| {
+            world.complete(0, [Append(key)])?;
+            world.inflict(Fault::BackUp(node));
+            order(world, Order::Join)?;
+            world.settle()?;
+            world.complete(0, [Append(key)])?;
+            world.run_for(ms(2000));
+            world.inflict(Fault::Kill(node));
+            world.inflict(Fault::Isolate(node));
+            world.inflict(Fault::Restart(node, Comeback::Old));
+            let reader = world.start_worker(node);
+            world.call(reader, [Read(key)]);
+            world.run_for(ms(2000));
+            Ok(())
+        });
+    }
+}
+
+#[test]
 fn a_node_declared_gone_is_not_listened_to() {
     story_needs(Rule::DismissedAreIgnored, 5, |world| {
         let (gone, worker) = (NodeId(4), world.start_worker(NodeId(4)));

@@ -127,7 +127,7 @@ impl Node {
         if let Message::Ask { question, .. } = *message
             && self.map().hosts.contains_key(&host)
         {
-            let company = (&Wish::of(self.map(), host).settled).into();
+            let company = Wish::of(self.map(), host, self.id).company();
             let (life, term, end) = (Life(0), Term(0), Point::default());
             let answer = Message::Answer { life, question, term, end, company };
             self.post.send(from, PeerMessage::Replica(host, answer));
@@ -159,7 +159,7 @@ impl Node {
         self.gateway.set_map(map.clone());
         for (&host, copy) in &mut self.copies {
             if map.hosts.contains_key(&host) {
-                copy.replica.set_wish(Wish::of(&map, host), now);
+                copy.replica.set_wish(Wish::of(&map, host, self.id), now);
             }
         }
         if let Some(steward) = &mut self.steward {
@@ -205,7 +205,7 @@ impl Node {
     fn start_copy(&mut self, host: HostId, stored: StoredCopy, now: Time) {
         // A copy that is discarded and started again has a new life.
         self.seed = self.seed.wrapping_add(1);
-        let wish = Wish::of(self.map(), host);
+        let wish = Wish::of(self.map(), host, self.id);
         let mut replica = Replica::start(host, self.id, wish, stored, self.seed, now);
         if self.retiring {
             replica.retire();

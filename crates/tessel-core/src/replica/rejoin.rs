@@ -15,6 +15,9 @@
 //! An old disk remembers old copies too. So each answer says who they are now, and the copy waits
 //! for the newest [`Company`] that it hears of. That is the true one: a newer roster that mattered
 //! would be in the log of someone named in this one, who would have said so.
+//!
+//! A copy that remembers being the only one has no company to ask, though its host may have gained
+//! some since. It asks the **witnesses** that its map names instead, who say only who the copies are.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -39,6 +42,9 @@ pub struct Rejoin {
     /// From all the company but this copy.
     answers: BTreeMap<NodeId, Answer>,
     waived: BTreeSet<NodeId>,
+    witnesses: Vec<NodeId>,
+    /// Everyone who has answered, in the company or not.
+    heard: BTreeSet<NodeId>,
     term: Term,
     /// Nodes that have written to this copy without a link.
     callers: BTreeSet<NodeId>,
@@ -75,6 +81,8 @@ impl Rejoin {
             company,
             answers,
             waived: BTreeSet::new(),
+            witnesses: Vec::new(),
+            heard: BTreeSet::new(),
             term: Term(1),
             callers: BTreeSet::new(),
         }
@@ -90,6 +98,10 @@ impl Rejoin {
             let answer = if self.waived.contains(&node) { Answer::Waived } else { Answer::Awaited };
             self.answers.entry(node).or_insert(answer);
         }
+    }
+
+    pub fn set_witnesses(&mut self, witnesses: &[NodeId]) {
+        self.witnesses = witnesses.to_vec();
     }
 
     pub fn has_joined(&self) -> bool {
@@ -117,6 +129,15 @@ impl Rejoin {
         self.answers.entry(gone).and_modify(|answer| *answer = Answer::Waived);
     }
 
+    /// Who must yet answer before this copy takes part.
+    fn awaited(&self) -> Vec<NodeId> {
+        if !self.answers.is_empty() || !Rule::LoneCopyAsksWitnesses.kept() {
+            return self.those(|answer| answer == Answer::Awaited);
+        }
+        let is_done = |node| self.heard.contains(node) || self.waived.contains(node);
+        self.witnesses.iter().filter(|&node| !is_done(node)).copied().collect()
+    }
+
     fn floor(&self) -> Point {
         // The roster itself may be among what only a waived copy had, or what a lone one has lost.
         let is_waived = |&answer: &Answer| answer == Answer::Waived;
@@ -140,6 +161,9 @@ impl Replica {
         nodes.extend(acquainted.filter(|&node| node != self.me && !self.peers.is_linked(node)));
         if self.rejoin.phase != Phase::CaughtUp {
             nodes.extend(self.rejoin.answers.keys());
+        }
+        if !self.rejoin.has_joined() {
+            nodes.extend(self.rejoin.awaited());
         }
         for node in nodes {
             self.send(node, self.peers.question(node));
@@ -175,6 +199,7 @@ impl Replica {
 
     pub(super) fn handle_answer(&mut self, from: NodeId, term: Term, end: Point, company: Company) {
         self.rejoin.hear_of(company);
+        self.rejoin.heard.insert(from);
         let Some(answer) = self.rejoin.answers.get_mut(&from) else { return self.try_to_join() };
         *answer = Answer::End(match *answer {
             Answer::Awaited | Answer::Waived => end,
@@ -186,8 +211,8 @@ impl Replica {
     }
 
     pub(super) fn try_to_join(&mut self) {
-        let waiting = self.rejoin.answers.values().any(|&answer| answer == Answer::Awaited);
-        if self.rejoin.has_joined() || (waiting && Rule::AskBeforeVoting.kept()) {
+        let must_wait = || !self.rejoin.awaited().is_empty() && Rule::AskBeforeVoting.kept();
+        if self.rejoin.has_joined() || must_wait() {
             return;
         }
         if Rule::NoVoteInLearntTerm.kept() {
@@ -208,7 +233,7 @@ impl Replica {
     pub(super) fn role_out_of_office(&self) -> Role {
         let end = self.end();
         match self.rejoin.phase {
-            Phase::Asking => Role::Waiting(self.rejoin.those(|answer| answer == Answer::Awaited)),
+            Phase::Asking => Role::Waiting(self.rejoin.awaited()),
             Phase::CaughtUp if self.raft.promotable() => Role::Mirror,
             Phase::CaughtUp => Role::CatchingUp,
             Phase::Behind if self.leader().is_some() => Role::CatchingUp,

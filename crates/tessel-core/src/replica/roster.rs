@@ -16,6 +16,7 @@
 
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
 use tessel_wire::log::{Edit, Point, Roster};
+use tessel_wire::replica::Company;
 use tessel_wire::{ClusterMap, HostId, NodeId};
 
 use super::{Lead, Replica, codec};
@@ -33,17 +34,43 @@ pub struct Wish {
     pub copies: Vec<NodeId>,
     /// The order to take them there, if one is out.
     pub order: Option<u64>,
+    /// Who would know if a copy on this node were no longer the only one.
+    pub witnesses: Vec<NodeId>,
 }
 
 impl Wish {
-    /// `host` must be in the map.
-    pub fn of(map: &ClusterMap, host: HostId) -> Self {
+    /// As it concerns the node `me`. `host` must be in the map.
+    pub fn of(map: &ClusterMap, host: HostId, me: NodeId) -> Self {
         let at = map.arrivals.get(&host).copied().unwrap_or_default();
         Self {
             epoch: map.epoch,
             settled: Roster { at, voters: map.hosts[&host].clone(), ..Roster::default() },
             copies: map.wanted(host).to_vec(),
             order: map.moves.get(&host).map(|under_way| under_way.order),
+            witnesses: witnesses(map, me),
+        }
+    }
+
+    /// Who the copies may be, for a node that has none to tell from. A lone copy gains company
+    /// before the map records it.
+    pub fn company(&self) -> Company {
+        let mut company = Company::from(&self.settled);
+        if self.settled.voters.len() == 1 {
+            company.nodes.extend(&self.copies);
+        }
+        company
+    }
+}
+
+/// The directory's copies see every move. If the only one is on this node it is no newer than the
+/// rest of the disk, which leaves the nodes that may be given copies.
+fn witnesses(map: &ClusterMap, me: NodeId) -> Vec<NodeId> {
+    let is_other = |node: &NodeId| *node != me && !map.has_dismissed(*node);
+    match map.hosts.get(&HostId::DIRECTORY) {
+        Some(keepers) if *keepers != [me] => keepers.iter().copied().filter(is_other).collect(),
+        _ => {
+            let permanent = map.members.iter().filter(|(_, member)| member.permanent);
+            permanent.map(|(&node, _)| node).filter(is_other).collect()
         }
     }
 }
@@ -52,6 +79,7 @@ impl Replica {
     /// Goes by a newer map from now on.
     pub fn set_wish(&mut self, wish: Wish, now: Time) {
         self.rejoin.hear_of((&wish.settled).into());
+        self.rejoin.set_witnesses(&wish.witnesses);
         self.wish = wish;
         self.next_tick = self.next_tick.min(now + super::TICK);
         self.try_to_join();

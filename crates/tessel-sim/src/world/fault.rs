@@ -66,7 +66,8 @@ pub enum Comeback {
     Intact,
     /// What it held at its last [`Fault::BackUp`].
     Old,
-    /// The same, even if that was when it had the only copy of a host. No promise covers that.
+    /// The same, even if it then had a host's only copy, and knew no node that now knows better. No
+    /// promise covers that.
     Ancient,
     /// Nothing.
     Empty,
@@ -233,11 +234,17 @@ impl World {
             false => self.map.copies_on(node).flat_map(|host| self.map.holders(host)).collect(),
         }
         .into_iter();
+        // A disk from when it was alone is found out by the other nodes of that time.
+        let old_map = &machine(node).backup.map;
+        let knows_better = |other: &NodeId| {
+            machine(*other).disk.platter.map.hosts.values().all(|copies| copies.len() > 1)
+        };
+        let has_witnesses = old_map.members.len() > 1 && old_map.members.keys().all(knows_better);
         company.all(sound)
             && self.map.copies_on(node).next().is_some()
             && !is_alone(&self.map)
             && !self.is_newborn(node)
-            && !(comeback == Comeback::Old && is_alone(&machine(node).backup.map))
+            && !(comeback == Comeback::Old && is_alone(old_map) && !has_witnesses)
     }
 
     fn set_paused(&mut self, node: NodeId, paused: bool) {

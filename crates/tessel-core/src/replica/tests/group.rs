@@ -136,7 +136,7 @@ impl Group {
 
     pub fn restart(&mut self, copy: usize) {
         self.crash(copy, 0);
-        let wish = Wish::of(&self.machines[copy].map, HOST);
+        let wish = Wish::of(&self.machines[copy].map, HOST, node(copy));
         let (seed, now) = (self.rng.u64(..), self.time(copy));
         let stored = self.machines[copy].disk.image.read();
         let replica = Replica::start_with(SIZES, HOST, node(copy), wish, stored, seed, now);

@@ -30,7 +30,7 @@ fn tell(group: &mut Group, copy: usize, map: &ClusterMap) {
     group.machines.extend(is_new.then(Machine::default));
     group.machines[copy].map = map.clone();
     match &mut group.machines[copy].replica {
-        Some(replica) => replica.set_wish(Wish::of(map, HOST), Time::default()),
+        Some(replica) => replica.set_wish(Wish::of(map, HOST, node(copy)), Time::default()),
         None if is_new => group.restart(copy),
         None => {}
     }
