@@ -34,6 +34,9 @@ These were found by working through the proof. Where a rule is named, a story fa
 
 - The simulator: a node that had answered a step, and then restarted or gave the trace up, left another
   sending it marks for ever. In a long step every node is now asked again.
+- The simulator, 3 times in 140,000 seeds: **reachable variables were deleted.** A trace's number starts with
+  the directory's term, and we had assumed that a leader serves once in a term. After a hand-over that timed
+  out it counted from one again, and a node carried on an old trace under the new one's orders.
 - Real processes: a blocking program that was idle when its node restarted never reconnected, so it
   counted as silent and older garbage stayed. The library's thread now reconnects for it.
 
@@ -50,6 +53,22 @@ One 32-core machine that other work kept at a load of 80 to 120, so times are po
 Between the two, a host's variables went from a hash trie to a B-tree, and a sweep was allowed 16 slices
 ahead of the disk instead of one. Memory is of all eight nodes, so of three copies. With no faults the
 median time to reclaim was 30 s and the longest 53 s.
+
+Over `--seconds 600`, on 16 of those cores, with 85 holders killed, 26 paused and 6 nodes cut off: 1,185,444
+references a minute, none freed in use, none leaked, and 207 s at most to reclaim. Peaks, by quarter:
+
+| | first | second | third | fourth |
+| --- | --- | --- | --- | --- |
+| memory, MiB | 1,758 | 2,529 | 2,595 | 2,670 |
+| disk, MiB | 1,254 | 1,629 | 1,681 | 1,673 |
+
+Disk is level. Memory's peak still rose by 3% a quarter, and one run cannot tell that from slow growth.
+
+**`dispatch` beside it does not keep its p99 within 20%.** On a 32-core machine that ran nothing else, with 8
+nodes and 512 workers at half their top rate (about 28,000 a second), its p99 over 20 s was 59, 67 and 68 ms
+in three runs beside `churn --hold 10`, which was killing and pausing holders. In the seconds before, alone, the
+median of each second's p99 was about 22, 14 and 7 ms; beside it, 35, 49 and 48 ms. We have not found how
+much of that is tracing, and how much is churn's own commits.
 
 With 30 million bins under `dispatch`, a trace took 32 to 87 ms: an array that has never held a reference
 is one step. With nothing to mark, a trace is nine small orders to each node and two log entries a host.

@@ -137,6 +137,8 @@ rules! {
     ContactMovesHorizon,
     /// Marking ends only after two looks at every node in which nothing has happened.
     MarkingEndsEverywhere,
+    /// A conductor lasts as long as its term, so that no two traces share a number.
+    OneConductorPerTerm,
 }
 
 impl Rule {

@@ -3,16 +3,20 @@
 //! Worker `i` starts on node `i + 1`, hosts are led by their homes, and node 1 conducts. With two
 //! nodes each host has one copy, so a host is away whenever its node is.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
+use tessel_core::reclaim::Pace;
 use tessel_core::rules::Rule;
 use tessel_sim::Step::*;
 use tessel_sim::check::residue::Fences;
 use tessel_sim::check::{Promise, Verdict};
-use tessel_sim::{Comeback, Fault, Packet, Patience, Step, World, ms};
+use tessel_sim::{Comeback, Fault, Hardware, Packet, Patience, Step, World, ms};
 use tessel_wire::host::{Reply, Request};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::reclaim::{Body, Errand, Order, Residence};
+use tessel_wire::replica;
 use tessel_wire::{HostId, Key, NodeId, VarId};
 
 const A: Key = VarId::root(HostId(1)).at(0);
@@ -370,4 +374,32 @@ fn marks_go_round_two_nodes_that_cannot_talk() {
         assert_eq!(cycle.map(|var| world.residence(var)), [Residence::Gone; 2]);
         Ok(())
     });
+}
+
+/// A node that took an order of one trace for another's would send its marks to the wrong leaders.
+#[test]
+fn a_hand_over_that_comes_to_nothing_repeats_no_trace() {
+    let repeats = || {
+        let mut world = World::new(Hardware { pace: Pace(ms(200)), ..Hardware::plain(3, 3) }, 0);
+        world.settle().unwrap();
+        let (newest, repeats) = (Cell::default(), Rc::new(Cell::new(false)));
+        let noted = repeats.clone();
+        world.hold(move |packet| match &packet.message {
+            PeerMessage::Replica(_, replica::Message::Linked { body, .. }) => {
+                *body == replica::Body::TakeOver
+            }
+            PeerMessage::Reclaim(it) if matches!(it.body, Body::Order { .. }) => {
+                noted.set(noted.get() || it.trace < newest.replace(it.trace));
+                false
+            }
+            _ => false,
+        });
+        world.inflict(Fault::Kill(ONE));
+        world.run_for(ms(2000));
+        world.inflict(Fault::Restart(ONE, Comeback::Intact));
+        world.run_for(ms(5000));
+        repeats.get()
+    };
+    assert!(!repeats());
+    assert!(Rule::OneConductorPerTerm.broken_in(repeats));
 }

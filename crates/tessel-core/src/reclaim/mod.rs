@@ -41,6 +41,8 @@ use crate::Time;
 use crate::gateway::Gateway;
 use crate::host::{Leader, Step};
 use crate::node::{Effect, HostCopy};
+use crate::replica::Lead;
+use crate::rules::Rule;
 
 /// The time from one trace to the next. Every other interval follows from it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -155,7 +157,12 @@ impl Reclaimer {
     }
 
     pub fn poll(&mut self, site: &mut Site, effects: &mut Vec<Effect>) {
-        let term = site.reign(HostId::DIRECTORY).map(|(leader, _)| leader.term());
+        // A hand-over may come to nothing. A second conductor in one term would repeat its numbers.
+        let term = match site.copies.get(&HostId::DIRECTORY).map(|copy| copy.replica.lead()) {
+            Some(Lead::Serving(term)) => Some(term),
+            Some(Lead::Draining(term)) if Rule::OneConductorPerTerm.kept() => Some(term),
+            _ => None,
+        };
         if term != self.conductor.as_ref().map(Conductor::term) {
             self.conductor = term.map(|term| Conductor::new(term, site));
         }
