@@ -3,8 +3,12 @@
 //! This is the specification that runs are held to. It shares no logic with the hosts.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use tessel_wire::{Content, Key, Shape, Value, VarId};
+
+/// The only values of a table that programs use. Its counters come before them.
+pub const SLOTS: Range<u64> = Shape::TABLE_COUNTERS..Shape::TABLE_COUNTERS + 4;
 
 /// What one key holds. A bag or queue is one thing, at its head.
 #[derive(Clone, Debug, PartialEq)]
@@ -77,18 +81,21 @@ impl Thing {
         }
     }
 
-    /// How many keys a new variable of this shape has, and what each holds.
-    pub fn of_shape(shape: &Shape) -> (u64, Self) {
+    /// What each key of a new variable of this shape holds.
+    pub fn of_shape(shape: &Shape) -> Vec<Self> {
         let holding = |content: &Content| match content {
             Content::Value(value) => Self::Value(value.clone()),
             Content::Count(count) => Self::Count((*count).into()),
         };
         match shape {
-            Shape::One(content) => (1, holding(content)),
-            Shape::Array { len, fill } => (*len, holding(fill)),
-            Shape::Bag => (1, Self::Bag(Vec::new())),
-            Shape::Queue { capacity } => (1, Self::Queue(VecDeque::new(), *capacity)),
-            Shape::Table => unreachable!("no workload makes a table"),
+            Shape::One(content) => vec![holding(content)],
+            Shape::Array { len, fill } => vec![holding(fill); *len as usize],
+            Shape::Bag => vec![Self::Bag(Vec::new())],
+            Shape::Queue { capacity } => vec![Self::Queue(VecDeque::new(), *capacity)],
+            Shape::Table => {
+                let counters = (0..SLOTS.start).map(|_| Self::Count(0));
+                counters.chain(SLOTS.map(|_| Self::Value(Value::default()))).collect()
+            }
         }
     }
 

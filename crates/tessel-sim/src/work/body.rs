@@ -141,6 +141,9 @@ impl Body<'_> {
                 self.record_or(queue.head(), result, Act::Peek, Act::Count(0))
             }
             Step::Len(items) => self.record(head(items), self.tx.len(items).await, Act::Count),
+            Step::Insert(slot) => self.store(slot, self.fresh()).await,
+            Step::Remove(slot) => self.store(slot, Value::default()).await,
+            Step::Entries(table) => self.entries(table).await,
             Step::OrElse(ref first, ref second) => {
                 self.note(Op::Branch);
                 self.kept(self.tx.or_else(self.run(first), self.instead(second)).await)
@@ -174,9 +177,9 @@ impl Body<'_> {
     }
 
     fn create(&self, host: HostId, shape: Shape) -> Attempted<VarId> {
-        let (len, thing) = Thing::of_shape(&shape);
+        let things = Thing::of_shape(&shape);
         let var = self.tx.create(host, shape)?;
-        (0..len).for_each(|index| self.note(Op::On(var.at(index), Act::Create(thing.clone()))));
+        (0..).zip(things).for_each(|(at, thing)| self.note(Op::On(var.at(at), Act::Create(thing))));
         Ok(var)
     }
 
@@ -215,6 +218,25 @@ impl Body<'_> {
         self.check(stock >= amount)?;
         self.write(from, (stock - amount).to_string().as_bytes().into())?;
         self.write(to, (balance(to).await? + amount).to_string().as_bytes().into())
+    }
+
+    async fn store(&self, slot: Key, value: Value) -> Attempted {
+        let turns_over = self.read(slot).await?.bytes().is_empty() != value.bytes().is_empty();
+        self.write(slot, value)?;
+        if turns_over { self.run(&[Step::Add(slot.var.head(), 1)]).await } else { Ok(()) }
+    }
+
+    /// A slot that is left out of the listing counts as having been read, and found empty.
+    async fn entries(&self, table: VarId) -> Attempted {
+        let listed = self.tx.list(table, 0).await?.indexes;
+        let (filled, empty): (Vec<_>, Vec<_>) =
+            model::SLOTS.map(|at| table.at(at)).partition(|slot| listed.contains(&slot.index));
+        self.run(&[Step::Count(table.head())]).await?;
+        empty.into_iter().for_each(|slot| self.note(Op::On(slot, Act::Read(Value::default()))));
+        for slot in filled {
+            assert!(!self.read(slot).await?.bytes().is_empty(), "{slot:?} is listed, but empty");
+        }
+        Ok(())
     }
 
     fn handle(&self, nth: usize) -> Option<VarId> {

@@ -10,6 +10,7 @@ use tessel_wire::{Content, HostId, Key, Shape, Value, VarId};
 use super::{Context, Patience, Step};
 use crate::check::Violation;
 use crate::dice::{Dice, ms, us};
+use crate::model::{SLOTS, Thing};
 use crate::plan::Plan;
 
 /// A kind of thing for a transaction to do.
@@ -32,6 +33,7 @@ pub enum Theme {
     Bags,
     Queues,
     BoundedQueues,
+    Maps,
     /// Operations of every kind side by side, so that their rounds cross.
     Joins,
     Branches,
@@ -47,7 +49,7 @@ impl Theme {
         &[
             Appends, Skew, Transfers, Reads, BlindWrites, DependentReads, References, Watching,
             Counters, Brim, Bags, Queues, BoundedQueues, Joins, Branches, Failures, SlowBodies, Long,
-            Handles, Handles, Handles,
+            Maps, Handles, Handles, Handles,
         ]
     };
 }
@@ -66,6 +68,7 @@ pub struct Mix {
     bags: Vec<VarId>,
     queues: Vec<VarId>,
     bounded: Vec<VarId>,
+    maps: Vec<VarId>,
     /// Calls that ended in doubt, for any task to resolve.
     doubts: RefCell<Vec<InDoubt>>,
 }
@@ -89,23 +92,25 @@ impl Mix {
         ];
         let mut shapes = Vec::new();
         for (count, fill) in cells.clone() {
-            // Each is the last element of an array, or on its own.
+            // Each is the last element of an array, a slot of a table, or on its own.
             let array = Shape::Array { len: 3, fill: fill.clone() };
-            shapes
-                .extend((0..count).map(|_| dice.pick(&[Shape::One(fill.clone()), array.clone()])));
+            let mut choices = vec![Shape::One(fill.clone()), array];
+            choices.extend((fill == text("")).then_some(Shape::Table));
+            shapes.extend((0..count).map(|_| dice.pick(&choices)));
         }
         let queue = |capacity| Shape::Queue { capacity };
-        for shape in [Shape::Bag, queue(None), queue(Some(CAPACITY))] {
+        for shape in [Shape::Bag, queue(None), queue(Some(CAPACITY)), Shape::Table] {
             shapes.extend(vec![shape; few]);
         }
         let steps = shapes.iter().map(|shape| Step::Create(dice.pick(&hosts), shape.clone()));
-        let mut keys = create(steps.collect())?.into_iter().zip(&shapes).map(|(var, shape)| {
-            var.at(if let Shape::Array { len, .. } = shape { len - 1 } else { 0 })
-        });
+        let mut keys = create(steps.collect())?
+            .into_iter()
+            .zip(&shapes)
+            .map(|(var, shape)| var.at(Thing::of_shape(shape).len() as u64 - 1));
         let [lists, accounts, counters, brims, links] =
             cells.map(|(count, _)| keys.by_ref().take(count).collect());
-        let [bags, queues, bounded] =
-            [few; 3].map(|count| keys.by_ref().take(count).map(|key| key.var).collect());
+        let [bags, queues, bounded, maps] =
+            [few; 4].map(|count| keys.by_ref().take(count).map(|key| key.var).collect());
         let doubts = RefCell::default();
         Ok(Self {
             plan,
@@ -118,6 +123,7 @@ impl Mix {
             bags,
             queues,
             bounded,
+            maps,
             doubts,
         })
     }
@@ -152,6 +158,7 @@ impl Mix {
             .chain(self.bags.iter().map(|&bag| Step::Put(Items::Bag(bag))))
             .chain(self.queues.iter().map(|&queue| Step::Put(Items::Queue(queue))))
             .chain(self.bounded.iter().map(room))
+            .chain(self.maps.iter().flat_map(|map| SLOTS.map(|at| Step::Insert(map.at(at)))))
             .collect()
     }
 
@@ -210,6 +217,7 @@ impl Mix {
             Theme::BoundedQueues => {
                 traffic(Items::Queue(dice.pick(&self.bounded)), Some(CAPACITY), dice)
             }
+            Theme::Maps => mapping(dice.pick(&self.maps), dice),
             Theme::Joins => {
                 let steps = (0..dice.within(2..=4)).map(|_| self.operation(dice)).collect();
                 perhaps_waiting(Step::Join(steps), dice)
@@ -295,6 +303,17 @@ fn counting(counter: Key, dice: &mut Dice) -> Vec<Step> {
         3..6 => perhaps_waiting(Step::Take(counter, amount), dice),
         6 => perhaps_waiting(Step::Deduct(counter, amount), dice),
         _ => vec![Step::Count(counter)],
+    }
+}
+
+fn mapping(map: VarId, dice: &mut Dice) -> Vec<Step> {
+    let slot = map.at(dice.within(SLOTS.start..=SLOTS.end - 1));
+    match dice.below(10) {
+        0..3 => vec![Step::Insert(slot)],
+        3..6 => vec![Step::Remove(slot)],
+        6 => vec![Step::AwaitChange(slot)],
+        7 => vec![Step::Entries(map), Step::AwaitChange(slot)],
+        _ => vec![Step::Entries(map)],
     }
 }
 

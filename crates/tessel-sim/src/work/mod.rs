@@ -78,6 +78,12 @@ pub enum Step {
     Peek(VarId),
     /// Counts the items.
     Len(Items),
+    /// Fills a slot of a table, and counts that as a map does if it was empty.
+    Insert(Key),
+    /// Empties one, likewise.
+    Remove(Key),
+    /// Lists a table's filled slots, and reads them.
+    Entries(VarId),
     /// Runs the second steps if the first retry.
     OrElse(Vec<Step>, Vec<Step>),
     /// Runs the second steps if the first fail.
