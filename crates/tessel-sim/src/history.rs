@@ -18,6 +18,8 @@ pub struct History {
     pub calls: Vec<Call>,
     /// Every commit that left a worker.
     pub commits: BTreeMap<TxId, Commit>,
+    /// The commits that each node's leaders applied, in the order in which they did.
+    pub applied: BTreeMap<NodeId, Vec<TxId>>,
     /// Every handle that a program has kept.
     pub handles: Vec<Handle>,
     /// When each variable was deleted. It is all that is here that no worker saw.
@@ -253,8 +255,9 @@ impl History {
         }
     }
 
-    pub(crate) fn shown(&mut self, id: TxId, stamp: Stamp) {
+    pub(crate) fn shown(&mut self, node: NodeId, id: TxId, stamp: Stamp) {
         let Some(commit) = self.commits.get_mut(&id) else { return };
+        self.applied.entry(node).or_default().push(id);
         commit.shown = Some(commit.shown.map_or(stamp, |earlier| earlier.min(stamp)));
     }
 }

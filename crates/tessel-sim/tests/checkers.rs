@@ -237,8 +237,24 @@ fn a_dropped_commit_may_be_seen_but_only_whole() {
     tells_apart(Promise::Consistent, |story, flawed| {
         let dropped = story.commit(0, 5, &[write(X, "a"), write(Y, "a")]);
         (dropped.shown, dropped.verdicts[0].1) = (Some(Stamp(5)), None);
+        story.0.applied.insert(NodeId(1), story.0.commits.keys().copied().collect());
         story.0.calls[0].end = Some((Time(1000), End::Abandoned));
         story.call(0, &[read(X, "a"), read(Y, if flawed { "" } else { "a" })], End::Abandoned);
+    });
+}
+
+#[test]
+fn dropped_commits_are_seen_together_only_if_one_leader_showed_them() {
+    tells_apart(Promise::Consistent, |story, flawed| {
+        for (stamp, key) in [(5, X), (6, Y)] {
+            let dropped = story.commit(0, stamp, &[write(key, "a")]);
+            (dropped.shown, dropped.verdicts[0].1) = (Some(Stamp(stamp)), None);
+        }
+        for (nth, &id) in (1..).zip(story.0.commits.keys()) {
+            story.0.applied.entry(NodeId(if flawed { nth } else { 1 })).or_default().push(id);
+        }
+        story.0.calls.iter_mut().for_each(|call| call.end = Some((Time(1000), End::Abandoned)));
+        story.call(0, &[read(X, "a"), read(Y, "a")], End::Abandoned);
     });
 }
 

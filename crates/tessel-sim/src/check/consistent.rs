@@ -4,7 +4,7 @@
 //! commits of its own, which are then dropped, but even those are seen whole or not at all. A
 //! chain may do the same, with commits that each read one key and write it back.
 
-use tessel_wire::{Key, Stamp};
+use tessel_wire::{HostId, Key, Stamp, TxId};
 
 use super::{Promise, Serial, Verdict};
 use crate::history::{Attempt, AttemptId, History};
@@ -50,20 +50,22 @@ fn saw_dropped_commits(history: &History, serial: &Serial, id: AttemptId) -> boo
     };
     serial.moments(id, &read).into_iter().any(|stamp| {
         read.chunk_by(|a, b| a.host() == b.host()).all(|keys| {
-            // One leader's commits are a run of these, since the next starts above its stamps.
-            let dropped = dropped_commits(history, keys[0]);
-            let mut runs =
-                (0..=dropped.len()).flat_map(|end| (0..=end).map(move |start| start..end));
-            runs.any(|run| explains(keys, stamp, &dropped[run]))
+            // One leader's commits are a run of its node's. Their stamps may mingle with another's.
+            let is_explained = |dropped: Vec<&[Op]>| {
+                let mut runs =
+                    (0..=dropped.len()).flat_map(|end| (0..=end).map(move |start| start..end));
+                runs.any(|run| explains(keys, stamp, &dropped[run]))
+            };
+            let mut by_node =
+                history.applied.values().map(|ids| dropped(history, ids, keys[0].host()));
+            explains(keys, stamp, &[]) || by_node.any(is_explained)
         })
     })
 }
 
-/// The one-host commits on the host of `key` that a leader showed and then lost, in order.
-fn dropped_commits(history: &History, key: Key) -> Vec<&[Op]> {
-    let lost = history.commits.values().filter(|c| c.stamp().is_none() && c.hosts == [key.host()]);
-    let mut shown: Vec<_> =
-        lost.filter_map(|commit| Some((commit.shown?, commit.attempt))).collect();
-    shown.sort_unstable();
-    shown.into_iter().map(|(_, id)| &history.attempt(id).ops[..]).collect()
+/// Those of the `applied` commits that were on `host` alone, and were lost.
+fn dropped<'a>(history: &'a History, applied: &[TxId], host: HostId) -> Vec<&'a [Op]> {
+    let commits = applied.iter().map(|id| &history.commits[id]);
+    let lost = commits.filter(|commit| commit.stamp().is_none() && commit.hosts == [host]);
+    lost.map(|commit| &history.attempt(commit.attempt).ops[..]).collect()
 }

@@ -195,7 +195,7 @@ impl World {
     pub(super) fn note_shown_commits(&mut self, id: NodeId) {
         let Some(process) = &mut self.machines[id.0 as usize - 1].process else { return };
         for (tx, stamp) in process.node.take_shown() {
-            self.history.borrow_mut().shown(tx, stamp);
+            self.history.borrow_mut().shown(id, tx, stamp);
         }
     }
 }
