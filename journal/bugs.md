@@ -15,6 +15,8 @@ marked **(safety)**. Nearly all of those were about disks and restarts, and most
 | Marks stayed for as long as a host's home was silent. The stand-in's own gateway sent each abort to the home. | P4; 1 in 100,000 | Recovery first asks the node's own copies who leads. |
 | A call waited in a chain behind a younger one, which was waiting for a turn that the older still had. | a deadlock, in a seed with no faults | An older call takes over the chain's place in line. |
 | A trace never ended if a node restarted after answering a step, since another kept sending it marks. | nothing more was reclaimed | A long step is put to every node again. |
+| **(safety)** When the directory's leader began to hand over and then served again, its conductor started afresh and repeated the numbers of its traces. A node mixed two of them, sent no marks to a host that had been absent from the first, and reachable variables were deleted. | P5; 3 in 140,000 | A conductor lasts as long as its term. |
+| A fence stayed if the next leader of an idle host was never shown the time. | nothing left behind; 1 in 100,000 | A new leader's clock follows the fences that it inherits. |
 | A write that was taken back left a page behind, so equal copies compared unequal. | copies must converge | Arrays are compared by their elements. |
 
 With `--reshape`, where nodes come and go:
@@ -31,6 +33,7 @@ With `--reshape`, where nodes come and go:
 | what was wrong | how it showed | the fix |
 | --- | --- | --- |
 | A worker whose clock was ahead drew tickets that every later one was older than. | starvation under steady writes (P6) | A gateway's clock follows the tickets that it is shown. |
+| **(safety)** A disk from when its copy was the host's only one served old data while it was cut off. | known from the design, and then shown by a story | It waits for witnesses. [One case is left](membership.md). |
 | A gateway dropped the releases that came on a connection that a trace had made it forget. | a story of reclaiming | It passes them on. |
 
 ## The replica's own seeds and stories

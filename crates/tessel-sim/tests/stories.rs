@@ -325,3 +325,52 @@ fn a_stand_in_drops_an_aborted_prepare_while_the_home_stays_silent() {
         Ok(())
     });
 }
+
+#[test]
+fn a_body_sees_the_lost_commits_of_only_one_of_two_cut_off_leaders() {
+    const A2: Key = VarId::root(HostId(1)).at(1);
+    // With a slow clock, a leader takes seconds to notice.
+    let strand = |world: &mut World, node| {
+        world.inflict(Fault::Skew(node, Duration::ZERO, 100));
+        world.inflict(Fault::Isolate(node));
+    };
+    tell(|world| {
+        world.complete(0, [Set(A)])?;
+        strand(world, ONE);
+        world.run_for(ms(600));
+        world.complete(1, [Set(A)])?;
+        strand(world, NodeId(2));
+        for key in [A, A2] {
+            world.call(1, [Set(key)]);
+            world.run_for(ms(100));
+        }
+        world.call(1, [ReadMany(vec![A, A2])]);
+        // The first leader's stamps run past its ceiling, and in among the second's.
+        for _ in 0..40 {
+            world.call(0, [Set(A)]);
+            world.run_for(ms(30));
+        }
+        world.inflict(Fault::Heal);
+        world.inflict(Fault::Isolate(NodeId(2)));
+        world.complete(2, [Set(A)]).map(drop)
+    });
+}
+
+#[test]
+fn a_fence_is_swept_by_a_later_leader_that_no_one_speaks_to() {
+    let outcomes = |world: &World| {
+        let copy = world.node(NodeId(3)).and_then(|node| node.state(HostId(2)));
+        copy.expect("node 3 mirrors host 2").state().outcomes().count()
+    };
+    tell(|world| {
+        world.inflict(Fault::SkewWorker(0, Duration::from_secs(86_400)));
+        world.hold(|packet| matches!(packet.request(), Some(Request::Commit(_))));
+        world.call(0, [Set(B)]);
+        world.run_until("a fence", |world| outcomes(world) > 0)?;
+        world.inflict(Fault::KillWorker(0));
+        world.run_for(ms(2000));
+        world.inflict(Fault::Kill(NodeId(2)));
+        world.inflict(Fault::Restart(NodeId(2), Comeback::Intact));
+        world.run_until("the fence to go", |world| outcomes(world) == 0)
+    });
+}

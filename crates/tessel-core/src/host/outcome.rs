@@ -38,7 +38,11 @@ pub struct Undecided {
 impl Leader {
     /// Marks again what earlier leaders prepared.
     pub(super) fn inherit(&mut self, step: &Step) {
-        for (_, outcome) in step.state().outcomes() {
+        for (id, outcome) in step.state().outcomes() {
+            if *outcome == Outcome::Fenced {
+                // It ages by this clock, which on an idle host nothing else would set.
+                self.clock.follow(id.born, step.now);
+            }
             if let Outcome::Prepared(proposal) = outcome {
                 let claims = Preview::new(step.state(), &proposal.share).claims(&proposal.share);
                 let claims = claims.expect("a prepared share stays valid");
