@@ -41,7 +41,8 @@ saving either the new map or a snapshot, they wait for it until an operator over
 
 And a removed node learns so only from a member. If it is started again when every node that it knew has
 been removed too, it runs as if cut off: it commits nothing, but takes workers, and the releases that they
-give it are lost. That is the one failure in 20,000 seeds of `--reshape` (a commit's record stays).
+give it are lost. A few commits' records then stay, as they did in one seed of `--reshape`; no answer is wrong.
+The library leaves such a node after five seconds of failing to reach a host.
 
 ## The planner
 

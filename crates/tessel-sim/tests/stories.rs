@@ -365,11 +365,11 @@ fn a_fence_is_swept_by_a_later_leader_that_no_one_speaks_to() {
     tell(|world| {
         world.inflict(Fault::SkewWorker(0, Duration::from_secs(86_400)));
         world.hold(|packet| matches!(packet.request(), Some(Request::Commit(_))));
-        world.call(0, [Set(B)]);
+        world.call_with(0, [Set(B)], Patience::Deadline(ms(20)));
         world.run_until("a fence", |world| outcomes(world) > 0)?;
-        world.inflict(Fault::KillWorker(0));
         world.run_for(ms(2000));
         world.inflict(Fault::Kill(NodeId(2)));
+        world.run_for(ms(1000));
         world.inflict(Fault::Restart(NodeId(2), Comeback::Intact));
         world.run_until("the fence to go", |world| outcomes(world) == 0)
     });
