@@ -81,6 +81,7 @@ requests, either.
 | **(safety)** A copy skipped a committed entry that it could not decode, and would have diverged. | It is refused on arrival, and stops the node if it is on its own disk. |
 | **(safety)** A map's keys were hashed with their handles' cluster and host, so a restore would have lost those entries. | The hash leaves them out. |
 | **(safety)** `Resolve` took its list of hosts on trust, so a wrong list could split a commit. | An id is [sealed](security.md#forged-ids) to its hosts. |
+| A worker stayed with a node that was cut off from its peers, for the whole cut (P6). | After 5 s it moves, if another node can reach the host. **Not** if all its calls are parked, or it is itself the node. |
 | A worker never left a stalled node if every call's deadline was under 100 ms, as each restarted the count of silence. | Silence is counted from the first request. |
 | Reads that had been given up piled up behind a mark, until the host would answer `Busy` to everything. | They are handed back after 1 to 2 s. |
 | A cancelled commit's answer closed a later request with the same id. If that was a park, waking it would panic. | It leaves its round. |
@@ -89,3 +90,8 @@ requests, either.
 | Batches of watches, forgettings and news had no bound on their size. | They are split. There is no test. |
 | Every host number that a worker named got a route for good. | Numbers far beyond the map's are refused. |
 | A worker moved to any process that listened under its node's Unix name. | It checks the user. There is no test. |
+
+## Planting flaws, to test the checkers
+
+The simulator passed a worker that returned a body's error without checking its deductions, in all of 4,000
+seeds. The shipped worker was right. That flaw now fails 22 of them.

@@ -15,7 +15,7 @@ use super::{State, Variable};
 /// The id under which a bundle encodes each of its variables.
 const NAMELESS: VarId = VarId::root(tessel_wire::HostId::DIRECTORY);
 
-/// See the [module](self).
+/// Variables that went dormant together, in memory or on disk.
 pub struct Bundle {
     /// Each variable's references, one after another, and where each one's end.
     refs: Box<[VarId]>,

@@ -15,7 +15,7 @@ use super::{Chores, State, Undo};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Position(u64);
 
-/// See the [module](self).
+/// A state, with the edits in it that are not yet durable.
 #[derive(Clone, Debug, Default)]
 pub struct Overlay {
     state: State,

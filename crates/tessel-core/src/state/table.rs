@@ -12,7 +12,7 @@ use tessel_wire::{Cell, Content, Listing, Shape, Stamp, Value, VarId};
 /// How many written elements one listing covers.
 const LISTING_CELLS: usize = 1024;
 
-/// See the [module](self).
+/// The elements of a table that have been written.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Table {
     /// What an unwritten counter and an unwritten value hold.

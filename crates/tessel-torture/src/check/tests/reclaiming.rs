@@ -1,3 +1,5 @@
+//! The check of reclaiming, shown records that break it.
+
 use tessel::HostId;
 use tessel_wire::VarId;
 
