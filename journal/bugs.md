@@ -90,6 +90,7 @@ requests, either.
 | Batches of watches, forgettings and news had no bound on their size. | They are split. There is no test. |
 | Every host number that a worker named got a route for good. | Numbers far beyond the map's are refused. |
 | A worker moved to any process that listened under its node's Unix name. | It checks the user. There is no test. |
+| The wire and the disk changed after the baseline and kept its version numbers, so its peers and folders were not refused. | Both are version 2. |
 
 ## Planting flaws, to test the checkers
 

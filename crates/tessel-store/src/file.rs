@@ -21,8 +21,8 @@ use tessel_wire::{ClusterId, NodeId, frame};
 
 use crate::error::{Doing, Result, StoreError};
 
-/// The version of the disk format.
-pub const VERSION: u32 = 1;
+/// The version of the disk format. It covers the encoding of the map, the records and the edits.
+pub const VERSION: u32 = 2;
 
 const MAGIC: [u8; 8] = *b"TESSELDB";
 /// The extension of a file or folder that is not yet in its place.

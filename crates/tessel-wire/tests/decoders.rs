@@ -105,3 +105,9 @@ proptest! {
         }
     }
 }
+
+/// Version 1 is the baseline's, whose messages would be misread.
+#[test]
+fn an_earlier_version_is_turned_away() {
+    assert_eq!(frame::check_preamble(*b"TESSEL\x01\x00"), Err(frame::FrameError::Version(1)));
+}

@@ -38,13 +38,19 @@ fn someone_elses_folder_is_left_alone() {
 
 #[test]
 fn another_format_version_is_refused() {
-    let root = enrolled(&map(3));
-    let mut bytes = contents(&root).remove("identity").unwrap();
-    bytes[8] = 99;
-    let crc = crc32fast::hash(&bytes[..24]);
-    bytes[24..28].copy_from_slice(&crc.to_le_bytes());
-    fs::write(stored_file(&root, "identity"), bytes).unwrap();
-    assert!(matches!(Folder::open(root.path()), Err(StoreError::Version { found: 99, .. })));
+    // Version 1 is the baseline's, whose ids and map are laid out differently.
+    for version in [1, 99] {
+        let root = enrolled(&map(3));
+        let mut bytes = contents(&root).remove("identity").unwrap();
+        bytes[8] = version;
+        let crc = crc32fast::hash(&bytes[..24]);
+        bytes[24..28].copy_from_slice(&crc.to_le_bytes());
+        fs::write(stored_file(&root, "identity"), bytes).unwrap();
+        let opened = Folder::open(root.path());
+        assert!(
+            matches!(opened, Err(StoreError::Version { found, .. }) if found == version as u32)
+        );
+    }
 }
 
 #[test]
