@@ -4,12 +4,13 @@ Every bug that got as far as running code, by what found it. Holes that were fou
 each design. P1 to P6 are [the promises](../docs/promises.md). Each is fixed unless it says otherwise.
 
 Most were a late answer or something left behind. The few that could have given a wrong answer or lost data are
-marked **(safety)**. Nearly all of those were about disks and restarts, and most were found by reading.
+marked **(safety)**. Most of those were found by reading; the worst took the simulator 140,000 seeds.
 
 ## Simulator seeds
 
 | what was wrong | how it showed | the fix |
 | --- | --- | --- |
+| **(safety)** When the directory's leader began to hand over and then served again, it numbered its traces from one again. A node took an old trace for the new one, and **reachable variables were deleted**. | P5; 3 seeds in 140,000 | One conductor lasts a whole term. |
 | A host kept a watch for ever if its gateway restarted, or if an `Unwatch` overtook its `Watch`. | nothing left behind; 1 seed in 70 | Once a minute a leader fires its watches with unchanged versions. That wakes no one, and gateways set again those that they want. |
 | A call made just as a host's majority returned failed as unreachable, in the middle of the election. | an error with no trouble to explain it; 2 in 100,000 | Its last chance is 1 s, not 250 ms. |
 | Marks stayed for as long as a host's home was silent. The stand-in's own gateway sent each abort to the home. | P4; 1 in 100,000 | Recovery first asks the node's own copies who leads. |
@@ -17,6 +18,7 @@ marked **(safety)**. Nearly all of those were about disks and restarts, and most
 | A trace never ended if a node restarted after answering a step, since another kept sending it marks. | nothing more was reclaimed | A long step is put to every node again. |
 | **(safety)** When the directory's leader began to hand over and then served again, its conductor started afresh and repeated the numbers of its traces. A node mixed two of them, sent no marks to a host that had been absent from the first, and reachable variables were deleted. | P5; 3 in 140,000 | A conductor lasts as long as its term. |
 | A fence stayed if the next leader of an idle host was never shown the time. | nothing left behind; 1 in 100,000 | A new leader's clock follows the fences that it inherits. |
+| Fences that a new leader inherited never aged on an idle host, since nothing set its clock. | nothing left behind; 1 in 100,000 | The clock follows them. |
 | A write that was taken back left a page behind, so equal copies compared unequal. | copies must converge | Arrays are compared by their elements. |
 
 With `--reshape`, where nodes come and go:
@@ -58,6 +60,7 @@ The first three were found by `tessel torture`.
 | An idle blocking program never reconnected after its node restarted. It counted as silent, and older garbage stayed. | a test of reclaiming | The library's thread reconnects for it. |
 | A call on a closed connection never yielded, so a loop around it kept its runtime from stopping. | a test hung, 1 run in 12 | It yields. |
 | A caller that sent garbage got a reset, and not the error. | an HTTP request to a node | The node reads before it closes. |
+| `tessel up` would not start again after one of its nodes was removed. | trying it as a new user | It does. |
 | `tessel status` counted root arrays as variables. | its test | They are left out. |
 
 ## Benchmarks
@@ -82,6 +85,7 @@ requests, either.
 | **(safety)** A map's keys were hashed with their handles' cluster and host, so a restore would have lost those entries. | The hash leaves them out. |
 | **(safety)** `Resolve` took its list of hosts on trust, so a wrong list could split a commit. | An id is [sealed](security.md#forged-ids) to its hosts. |
 | A worker stayed with a node that was cut off from its peers, for the whole cut (P6). | After 5 s it moves, if another node can reach the host. **Not** if all its calls are parked, or it is itself the node. |
+| **(safety)** A disk from before its host gained mirrors had no copy to ask, so while cut off it served old data and acknowledged commits. | It waits for witnesses. [One case](membership.md#whom-an-old-disk-asks) is still **not** covered. |
 | A worker never left a stalled node if every call's deadline was under 100 ms, as each restarted the count of silence. | Silence is counted from the first request. |
 | Reads that had been given up piled up behind a mark, until the host would answer `Busy` to everything. | They are handed back after 1 to 2 s. |
 | A cancelled commit's answer closed a later request with the same id. If that was a park, waking it would panic. | It leaves its round. |
@@ -92,7 +96,10 @@ requests, either.
 | A worker moved to any process that listened under its node's Unix name. | It checks the user. There is no test. |
 | The wire and the disk changed after the baseline and kept its version numbers, so its peers and folders were not refused. | Both are version 2. |
 
-## Planting flaws, to test the checkers
+## In the checkers
 
-The simulator passed a worker that returned a body's error without checking its deductions, in all of 4,000
-seeds. The shipped worker was right. That flaw now fails 22 of them.
+A planted flaw showed that the simulator passed a worker that returned a body's error without checking its
+deductions, in all of 4,000 seeds. The shipped worker was right. That flaw now fails 22 of them.
+
+The simulator told cut-off leaders' lost commits apart by their stamps, which can interleave. So it rejected a
+sound attempt, and would have accepted a mix of two leaders' commits. It now goes by the node.
