@@ -18,6 +18,9 @@ BUILD = Path(os.environ.get("TESSEL_BUILD", ROOT / "target/debug"))
 #: Only a hang takes this long.
 PATIENCE = 90
 
+# A shell's background job starts with Ctrl-C ignored, and Python then leaves it so.
+signal.signal(signal.SIGINT, signal.default_int_handler)
+
 
 class Cluster:
     def __init__(self, nodes):
