@@ -29,6 +29,7 @@ With `--reshape`, where nodes come and go:
 | A learner held the furthest log. Restarted voters would back no one behind it, and it could not stand. | a host down for ever; 4 in 8,000 | A learner may stand, and hands over at once. |
 | The directory's restarted copies waited for a learner whose node had lost the map that gave it a copy. | the directory down for ever | A node with no copy answers as a blank one. |
 | A stand-in never got an abort while its own gateway still routed that host to the dead home. | a mark left for ever | A new leader announces itself to its own gateway. |
+| A removed node that knows only removed nodes never learns of it, and loses the releases that it is given. | a commit's record stays; 1 in 20,000 | **Open.** |
 
 ## Simulator stories
 
