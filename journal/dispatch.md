@@ -30,6 +30,23 @@ which is one replicated commit on the worker's own machine, 12 ms.
 With 4 nodes and 1,200 workers on 20 cores and the log in memory, the p99 of a submit was 9.5 ms at 25,000 a second
 before the change to empty bags and the looking for work, and 3.6 ms at 35,000 after both.
 
+## Overload
+
+Offered 150,000 calls a second, three nodes on two cores that could do 41,000 did under 3,000, and often none. Tens of
+thousands of requests were in flight, each took longer than the timeouts, and the repeats, fences and workers hanging up
+on their nodes were all extra load. Now each gateway has a window of new requests for each host, and the rest wait
+(`gateway/admission.rs`). One run of each, second by second:
+
+| new requests in flight at a host | commits a second |
+| --- | --- |
+| any number | 0 to 4,040 |
+| 1,536 | 37,408, falling to 3,033 |
+| 768 | 27,848, falling to 12,452 |
+| 384 (kept) | 28,247 to 42,223 over three runs, each steady |
+
+Counting the calls that wait for turns against the window made no clear difference, and would let one hot variable hold
+up its whole host, so they are not counted. The window is fixed: a host at the end of a long round trip is limited by it.
+
 ## Why `deduct` is not simply what `take` does
 
 A `take` that returned without asking would let a body go on as if there were enough when there never had been, and

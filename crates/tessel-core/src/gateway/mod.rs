@@ -10,6 +10,7 @@
 //! - A request is answered at most once, and not after it is cancelled or its connection ends.
 
 mod activity;
+mod admission;
 mod chains;
 mod check;
 mod holds;
@@ -36,6 +37,7 @@ use tessel_wire::status::GatewayStatus;
 use tessel_wire::worker::{FromWorker, Reason, Request, Response, ToWorker, Welcome};
 use tessel_wire::*;
 
+use self::admission::Admission;
 use self::chains::Chains;
 use self::leash::Leash;
 pub use self::links::Outgoing;
@@ -86,6 +88,8 @@ impl Conn {
 
 #[derive(Clone, Copy, Debug)]
 enum Open {
+    /// A query or a commit that has not been admitted yet.
+    Waiting,
     Query(Ticket),
     Commit(Ticket, TxId),
     Resolve(TxId),
@@ -101,6 +105,7 @@ pub struct Gateway {
     clock: Clock,
     leash: Leash,
     conns: FxHashMap<ConnId, Conn>,
+    admission: Admission,
     links: Links,
     queries: Queries,
     turns: Turns,
@@ -124,6 +129,7 @@ impl Gateway {
             clock: Clock::default(),
             leash: Leash::default(),
             conns: FxHashMap::default(),
+            admission: Admission::default(),
             links: Links::new(map, seed),
             queries: Queries::default(),
             turns: Turns::default(),
@@ -205,18 +211,8 @@ impl Gateway {
             Err(response) => return self.respond(conn, message.id, response, now),
         }
         match message.request {
-            Request::Query { ticket, attempt, queries } => {
-                // If its worker's clock is ahead, every new ticket would otherwise be the older.
-                self.clock.observe(ticket.drawn, now);
-                self.open(caller, Open::Query(ticket));
-                self.turns.note_query(conn, ticket, attempt, &queries, now);
-                self.chain_or_scatter(caller, (ticket, attempt), queries, now);
-            }
-            Request::Commit { id, ticket, shares } => {
-                self.open(caller, Open::Commit(ticket, id));
-                self.turns.note_request(ticket, &shares);
-                self.waves.note_commit(ticket, &shares);
-                self.commit(caller, id, ticket, shares, now);
+            request @ (Request::Query { .. } | Request::Commit { .. }) => {
+                self.admit(caller, request, now)
             }
             Request::Resolve { id, hosts } => {
                 self.open(caller, Open::Resolve(id));
@@ -287,11 +283,13 @@ impl Gateway {
         self.poll_straddles(now);
         self.poll_rounds(now);
         self.poll_parks(now);
+        self.poll_admission(now);
     }
 
     /// When to poll again.
     pub fn next_timer(&self) -> Time {
         (self.links.next_timer().min(self.turns.next_timer()))
+            .min(self.admission.next_timer())
             .min(self.chains.next_timer())
             .min(self.rounds.next_timer())
             .min(self.parks.next_timer())
@@ -366,6 +364,25 @@ impl Gateway {
         }
     }
 
+    fn start(&mut self, caller: Caller, request: Request, now: Time) {
+        match request {
+            Request::Query { ticket, attempt, queries } => {
+                // If its worker's clock is ahead, every new ticket would otherwise be the older.
+                self.clock.observe(ticket.drawn, now);
+                self.open(caller, Open::Query(ticket));
+                self.turns.note_query(caller.conn, ticket, attempt, &queries, now);
+                self.chain_or_scatter(caller, (ticket, attempt), queries, now);
+            }
+            Request::Commit { id, ticket, shares } => {
+                self.open(caller, Open::Commit(ticket, id));
+                self.turns.note_request(ticket, &shares);
+                self.waves.note_commit(ticket, &shares);
+                self.commit(caller, id, ticket, shares, now);
+            }
+            _ => unreachable!("only queries and commits are admitted"),
+        }
+    }
+
     fn open(&mut self, caller: Caller, open: Open) {
         let conn = self.conns.get_mut(&caller.conn).expect("a request comes from a connection");
         conn.parked += usize::from(matches!(open, Open::Park(_)));
@@ -388,8 +405,9 @@ impl Gateway {
                 conn.parked -= 1;
                 self.turns.note_response(ticket, now);
             }
-            Open::Resolve(_) => {}
+            Open::Waiting | Open::Resolve(_) => {}
         }
+        self.admission.note_closed(caller);
         Some(open)
     }
 
@@ -406,7 +424,7 @@ impl Gateway {
             }
             Some(Open::Park(park)) => self.cancel_park(park),
             Some(Open::Commit(_, id) | Open::Resolve(id)) => self.leave_round(caller, id, now),
-            None => {}
+            Some(Open::Waiting) | None => {}
         }
     }
 }

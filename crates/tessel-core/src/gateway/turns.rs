@@ -90,6 +90,10 @@ impl Turns {
         }
     }
 
+    pub fn has(&self, ticket: Ticket) -> bool {
+        self.calls.contains_key(&ticket)
+    }
+
     pub fn of(&self, conn: ConnId) -> Vec<Ticket> {
         self.calls.iter().filter(|(_, call)| call.conn == conn).map(|(&ticket, _)| ticket).collect()
     }

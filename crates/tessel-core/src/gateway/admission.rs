@@ -1,0 +1,221 @@
+//! Making new transactions wait their turn when a host has enough to do.
+//!
+//! Past a host's capacity, more requests in flight only make each one slower. Once that passes the
+//! timeouts, they are repeated, fenced and rerun, and throughput collapses. So each host has a
+//! **window** of new requests, and the rest wait here, in order, where waiting costs nothing.
+//!
+//! - Only a call's first request waits. One that holds turns, or has read something that may go
+//!   stale, is let through to finish.
+//! - A request that is slow gives up its place, so those stuck on one key do not shut out the rest.
+//! - A request that waits has had no effect. To drop it is as if it had never been read.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use tessel_wire::worker::Request;
+use tessel_wire::{Fact, HostId, Query, Share, Stamp, Turn, Want};
+
+use super::{Caller, Gateway, Open};
+use crate::Time;
+
+/// How many new requests a host has in flight from all gateways together: about ten milliseconds'
+/// work. Twice this still collapsed under fourfold overload.
+const HOST_WINDOW: usize = 384;
+/// However many gateways there are, each may have this many, or this many at its own node's host.
+const LEAST_WINDOW: usize = 64;
+const LEAST_HOME_WINDOW: usize = 128;
+const SLOW_AFTER: Duration = Duration::from_millis(400);
+const SWEEP: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Debug, Default)]
+pub struct Admission {
+    admitted: FxHashMap<Caller, (HostId, Time)>,
+    in_flight: FxHashMap<HostId, usize>,
+    /// Some may have been cancelled since.
+    waiting: BTreeMap<HostId, VecDeque<(Caller, Request)>>,
+    swept: Time,
+}
+
+impl Admission {
+    pub fn note_closed(&mut self, caller: Caller) {
+        if let Some((host, _)) = self.admitted.remove(&caller) {
+            *self.in_flight.get_mut(&host).expect("an admitted request is counted") -= 1;
+        }
+    }
+
+    pub fn next_timer(&self) -> Time {
+        if self.waiting.is_empty() { Time::NEVER } else { self.swept + SWEEP }
+    }
+
+    fn admit(&mut self, caller: Caller, host: HostId, now: Time) {
+        self.admitted.insert(caller, (host, now));
+        *self.in_flight.entry(host).or_default() += 1;
+    }
+
+    fn load(&self, host: HostId) -> usize {
+        self.in_flight.get(&host).unwrap_or(&0) + self.waiting.get(&host).map_or(0, VecDeque::len)
+    }
+
+    fn pass_over_slow(&mut self, now: Time) {
+        self.swept = now;
+        let slow = self.admitted.iter().filter(|(_, (_, since))| now - *since > SLOW_AFTER);
+        for caller in slow.map(|(&caller, _)| caller).collect::<Vec<_>>() {
+            self.note_closed(caller);
+        }
+    }
+}
+
+impl Gateway {
+    /// Starts a query or a commit, now or when its host has room.
+    pub(super) fn admit(&mut self, caller: Caller, request: Request, now: Time) {
+        if let Some(host) = self.busiest_host_if_new(&request) {
+            if self.admission.load(host) >= self.window(host) {
+                self.open(caller, Open::Waiting);
+                return self
+                    .admission
+                    .waiting
+                    .entry(host)
+                    .or_default()
+                    .push_back((caller, request));
+            }
+            self.admission.admit(caller, host, now);
+        }
+        self.start(caller, request, now);
+    }
+
+    pub(super) fn poll_admission(&mut self, now: Time) {
+        if now >= self.admission.next_timer() {
+            self.admission.pass_over_slow(now);
+        }
+        for (host, mut queue) in std::mem::take(&mut self.admission.waiting) {
+            while self.admission.load(host) < self.window(host)
+                && let Some((caller, request)) = queue.pop_front()
+            {
+                if let Some(Open::Waiting) = self.opened(caller) {
+                    self.admission.admit(caller, host, now);
+                    self.start(caller, request, now);
+                }
+            }
+            if !queue.is_empty() {
+                self.admission.waiting.insert(host, queue);
+            }
+        }
+    }
+
+    fn window(&self, host: HostId) -> usize {
+        let is_home = self.map().hosts.get(&host).is_some_and(|it| it.first() == Some(&self.node));
+        let least = if is_home { LEAST_HOME_WINDOW } else { LEAST_WINDOW };
+        least.max(HOST_WINDOW / self.map().members.len().max(1))
+    }
+
+    /// A request for several hosts waits at one, so that a dead host holds up no one else's queue.
+    fn busiest_host_if_new(&self, request: &Request) -> Option<HostId> {
+        let load = |host: &HostId| self.admission.load(*host);
+        match request {
+            Request::Query { ticket, queries, .. }
+                if queries.iter().all(|(_, query)| is_first_read(query))
+                    && !self.turns.has(*ticket) =>
+            {
+                queries.iter().map(|(host, _)| *host).max_by_key(load)
+            }
+            Request::Commit { ticket, shares, .. }
+                if shares.iter().all(|(_, share)| is_blind(share)) && !self.turns.has(*ticket) =>
+            {
+                shares.iter().map(|(host, _)| *host).max_by_key(load)
+            }
+            _ => None,
+        }
+    }
+}
+
+/// Takers are let through, since they work off a backlog and wait in the host's own lines.
+fn is_first_read(query: &Query) -> bool {
+    let Query::Read { asks, at: Stamp::NEVER } = query else { return false };
+    asks.iter()
+        .all(|ask| ask.turn == Turn::None && matches!(ask.want, Want::Exact | Want::Within(_)))
+}
+
+/// One with references must not be overtaken by its worker's word that it has dropped them.
+fn is_blind(share: &Share) -> bool {
+    share.facts.iter().all(|fact| matches!(fact, Fact::Within(..))) && share.refs().next().is_none()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tessel_wire::host::{self, FromHost, Reply, ToHost, Vote};
+    use tessel_wire::peer::PeerMessage;
+    use tessel_wire::worker::FromWorker;
+    use tessel_wire::*;
+
+    use super::*;
+    use crate::node::ConnId;
+
+    const CONN: ConnId = ConnId(1);
+    const BUSY: HostId = HostId(1);
+    const IDLE: HostId = HostId(2);
+
+    /// A gateway that has been sent three more commits for one host than it has room for.
+    fn swamped() -> (Gateway, Vec<ToHost>) {
+        let hosts = [BUSY, IDLE].map(|host| (host, vec![NodeId(host.0)])).into();
+        let map = Arc::new(ClusterMap { hosts, ..ClusterMap::default() });
+        let mut gateway = Gateway::new(NodeId(3), map, 0);
+        gateway.handle_joined(CONN, Role::Worker, Time(0));
+        (1..=HOST_WINDOW as u64 + 3).for_each(|number| commit(&mut gateway, number, BUSY));
+        let sent = commits(&mut gateway, Time(0));
+        assert_eq!(sent.len(), HOST_WINDOW);
+        (gateway, sent)
+    }
+
+    fn commit(gateway: &mut Gateway, number: u64, host: HostId) {
+        let share =
+            Share { writes: vec![Write::Add(VarId::root(host).head(), 1)], ..Share::default() };
+        let id = TxId::new(Stamp(number), SessionId(1), [host]);
+        let request =
+            Request::Commit { id, ticket: Ticket::default(), shares: vec![(host, share)] };
+        gateway.handle_worker(CONN, FromWorker { id: RequestId(number), request }, Time(0));
+    }
+
+    fn commits(gateway: &mut Gateway, now: Time) -> Vec<ToHost> {
+        let mut out = Vec::new();
+        gateway.poll(now);
+        gateway.take_outgoing(now, &mut out);
+        let commit = |message| match message {
+            PeerMessage::ToHost(it @ ToHost { request: host::Request::Commit(_), .. }) => Some(it),
+            _ => None,
+        };
+        out.into_iter().filter_map(|outgoing| commit(outgoing.message)).collect()
+    }
+
+    #[test]
+    fn an_answer_lets_in_the_next_that_is_still_wanted() {
+        let (mut gateway, sent) = swamped();
+        let next = HOST_WINDOW as u64 + 1;
+        let cancel = FromWorker { id: RequestId(next), request: Request::Cancel };
+        gateway.handle_worker(CONN, cancel, Time(0));
+        let reply = Reply::Vote(Vote::Committed(Stamp(9)));
+        let vote = FromHost { host: BUSY, id: sent[0].id, term: Term(2), clock: Stamp(9), reply };
+        gateway.handle_host(NodeId(1), vote, Time(0));
+
+        let sent = commits(&mut gateway, Time(0));
+        let [ToHost { request: host::Request::Commit(proposal), .. }] = &sent[..] else {
+            panic!("one commit, not {sent:?}");
+        };
+        assert_eq!(proposal.id.born, Stamp(next + 1));
+    }
+
+    #[test]
+    fn a_busy_host_holds_up_no_other() {
+        let (mut gateway, _) = swamped();
+        commit(&mut gateway, 1000, IDLE);
+        assert!(matches!(commits(&mut gateway, Time(0))[..], [ToHost { host: IDLE, .. }]));
+    }
+
+    #[test]
+    fn slow_requests_give_up_their_places() {
+        let (mut gateway, _) = swamped();
+        assert_eq!(commits(&mut gateway, Time(0) + SLOW_AFTER + SWEEP).len(), 3);
+    }
+}
