@@ -36,8 +36,9 @@ one, the other permanent nodes. The price is that one of two nodes cannot restar
 which must serve. Nor does it help if the witnesses have all slept through the growth. Such a node asks its
 `--peers` for a newer map before it starts, and discards the copy as soon as it sees one.
 
-Nor is availability in one narrow case: if a removed node exits, and every remaining copy loses power before
-saving either the new map or a snapshot, they wait for it until an operator overrides that.
+A removed node exits, so no restarted copy may be left waiting for it. One seed of `--reshape` had the last
+node crash before it saved the map, and wait for ever. A leaver is now dropped only once the steward's own
+disk has a map in which it holds nothing.
 
 And a removed node learns so only from a member. If it is started again when every node that it knew has
 been removed too, it runs as if cut off: it commits nothing, but takes workers, and the releases that they

@@ -46,6 +46,8 @@ pub enum DiskEvent {
     WantSnapshot(HostId),
     /// The copy is deleted, and there will be no more news of it.
     Discarded(HostId),
+    /// The map of this epoch is durable.
+    MapSaved(u64),
 }
 
 /// A host's committed state as of a point in its log.

@@ -147,3 +147,20 @@ fn a_steward_on_the_small_side_moves_nothing() {
         Ok(())
     });
 }
+
+#[test]
+fn a_crash_as_a_node_is_removed_leaves_no_one_waiting_for_it() {
+    tell(2, |world| {
+        world.complete(0, [Append(A)])?;
+        order(world, Order::Stand(ONE, Standing::Leaving))?;
+        while !world.map().has_dismissed(ONE) {
+            world.run_for(ms(1) / 10);
+        }
+        world.inflict(Fault::PowerOff(NodeId(2)));
+        world.inflict(Fault::PowerOff(ONE));
+        world.inflict(Fault::Isolate(ONE));
+        world.inflict(Fault::Restart(NodeId(2), Comeback::Intact));
+        world.run_until("its host to be led", |world| world.leader(HostId(1)).is_some())
+    })
+    .unwrap();
+}

@@ -244,7 +244,10 @@ impl Crew {
                     }
                 }
             }
-            newest.map_or(Ok(()), |map| self.shelf.save(MAP, &map))?;
+            if let Some(map) = newest {
+                self.shelf.save(MAP, &map)?;
+                self.report([DiskEvent::MapSaved(map.epoch)]);
+            }
             if let Some(log) = log.upgrade().filter(|_| !discards.is_empty()) {
                 _ = log.send(discards);
             }

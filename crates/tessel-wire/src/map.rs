@@ -113,6 +113,11 @@ impl ClusterMap {
         self.standings.get(&node) >= Some(&Standing::Leaving)
     }
 
+    /// Whether `node` is leaving, and holds nothing more.
+    pub fn is_spent(&self, node: NodeId) -> bool {
+        self.is_leaving(node) && self.copies_on(node).next().is_none()
+    }
+
     /// Whether `node` has been removed or declared gone. That is for ever: its host keeps its number
     /// from being used again.
     pub fn has_dismissed(&self, node: NodeId) -> bool {

@@ -58,7 +58,7 @@ impl Node {
         let (arrivals, map) = (self.arrivals(), self.gateway.map());
         let steward = self.steward.get_or_insert_default();
         steward.hear(self.id, arrivals, map);
-        let next = steward.review(map);
+        let next = steward.review(map, self.saved_epoch == map.epoch);
         for node in steward.call_roll(map, now).into_iter().filter(|&node| node != self.id) {
             self.post.send(node, PeerMessage::RollCall);
         }

@@ -89,6 +89,8 @@ pub struct Node {
     /// While this node leads the directory.
     steward: Option<Steward>,
     retiring: bool,
+    /// Of the map on this node's disk.
+    saved_epoch: u64,
     post: Post,
     /// The version of the map that was last read from a copy of the directory here.
     directory_version: Stamp,
@@ -101,6 +103,7 @@ impl Node {
     /// Starts from what was on disk. `seed` must be drawn afresh at every start, since the disk may
     /// be an old one.
     pub fn start(id: NodeId, map: Arc<ClusterMap>, stored: Stored, seed: u64, now: Time) -> Self {
+        let saved_epoch = map.epoch;
         let gateway = Gateway::new(id, map, seed);
         let (copies, post, directory_version, from_leaders, from_gateway) = Default::default();
         let reclaimer = Reclaimer::new(id, seed);
@@ -113,6 +116,7 @@ impl Node {
             discarding: BTreeSet::new(),
             steward: None,
             retiring: false,
+            saved_epoch,
             post,
             directory_version,
             from_leaders,
@@ -234,6 +238,7 @@ impl Node {
 
     fn handle_disk(&mut self, event: DiskEvent, now: Time) {
         match event {
+            DiskEvent::MapSaved(epoch) => self.saved_epoch = epoch,
             DiskEvent::Discarded(host) => {
                 self.discarding.remove(&host);
                 self.match_copies(now);

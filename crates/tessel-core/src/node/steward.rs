@@ -72,8 +72,8 @@ impl Steward {
         map.members.keys().copied().collect()
     }
 
-    /// What the map should become, if it should change.
-    pub fn review(&mut self, map: &ClusterMap) -> Option<ClusterMap> {
+    /// What the map should become, if it should change. `is_saved` says that it is on this disk.
+    pub fn review(&mut self, map: &ClusterMap, is_saved: bool) -> Option<ClusterMap> {
         let absent = self.absent(map);
         self.arrivals.retain(|host, _| map.moves.contains_key(host));
         if self.approved == map.epoch && absent == map.absent && self.arrivals.is_empty() {
@@ -83,9 +83,14 @@ impl Steward {
         for (host, roster) in std::mem::take(&mut self.arrivals) {
             placement::arrive(&mut next, host, &roster);
         }
-        placement::plan(&mut next);
+        // A dropped node stops for good, and a copy that restarts with an older map would wait for it.
+        let must_stay = |&node: &NodeId| next.is_spent(node) && !(is_saved && map.is_spent(node));
+        let is_early = next.standings.keys().any(must_stay);
+        if !is_early {
+            placement::plan(&mut next);
+        }
         let changed = ClusterMap { epoch: map.epoch, ..next.clone() } != *map;
-        self.approved = if changed { 0 } else { map.epoch };
+        self.approved = if changed || is_early { 0 } else { map.epoch };
         changed.then_some(next)
     }
 

@@ -39,8 +39,7 @@ pub fn plan(map: &mut ClusterMap) {
 }
 
 fn drop_leavers(map: &mut ClusterMap) {
-    let leavers = map.standings.iter().filter(|(_, it)| **it != Standing::Drained);
-    let done = leavers.map(|(&node, _)| node).filter(|&it| map.copies_on(it).next().is_none());
+    let done = map.standings.keys().copied().filter(|&node| map.is_spent(node));
     for node in done.collect::<Vec<_>>() {
         map.members.remove(&node);
         map.standings.remove(&node);

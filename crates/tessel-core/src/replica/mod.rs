@@ -186,7 +186,7 @@ impl Replica {
             DiskEvent::Flushed(_, number) => self.handle_flushed(number),
             DiskEvent::Saved(_, point) => self.handle_saved(point),
             DiskEvent::WantSnapshot(_) => self.save_own_snapshot(),
-            DiskEvent::Discarded(_) => {}
+            DiskEvent::Discarded(_) | DiskEvent::MapSaved(_) => {}
         }
         self.keep_up();
     }

@@ -65,7 +65,7 @@ impl Wish {
 /// The directory's copies see every move. If the only one is on this node it is no newer than the
 /// rest of the disk, which leaves the nodes that may be given copies.
 fn witnesses(map: &ClusterMap, me: NodeId) -> Vec<NodeId> {
-    let is_other = |node: &NodeId| *node != me && !map.has_dismissed(*node);
+    let is_other = |node: &NodeId| *node != me && !map.has_dismissed(*node) && !map.is_spent(*node);
     match map.hosts.get(&HostId::DIRECTORY) {
         Some(keepers) if *keepers != [me] => keepers.iter().copied().filter(is_other).collect(),
         _ => {

@@ -61,6 +61,7 @@ impl Disk {
 
     /// Saves the map, and deletes the copies that have no other work left.
     pub fn finish_chores(&mut self) -> Vec<DiskEvent> {
+        let saved = self.next_map.as_ref().map(|map| DiskEvent::MapSaved(map.epoch));
         self.platter.map = self.next_map.take().unwrap_or(self.platter.map.clone());
         let is_done = |host: &mut HostId| {
             self.unflushed.iter().all(|append| append.host != *host)
@@ -68,7 +69,7 @@ impl Disk {
         };
         let done: Vec<_> = self.discards.extract_if(.., is_done).collect();
         self.platter.copies.retain(|host, _| !done.contains(host));
-        done.into_iter().map(DiskEvent::Discarded).collect()
+        saved.into_iter().chain(done.into_iter().map(DiskEvent::Discarded)).collect()
     }
 
     pub fn append(&mut self, host: HostId, number: u64, records: Vec<Record>) {
