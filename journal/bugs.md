@@ -27,6 +27,7 @@ With `--reshape`, where nodes come and go:
 | --- | --- | --- |
 | **(safety)** Discarding a copy dropped its entries before the new map was saved. After a crash between, a former only copy served its old snapshot. | 3 in 8,000 | The map is saved first. |
 | A removed node exited before anyone had saved the map that moved its copies. A copy that then restarted waited for it. | a host down for ever; 1 seed | It is dropped only once the steward has saved that map. |
+| A leaver that held nothing, and missed the map that dropped it, never spoke again and so ran on. What its workers might hold was kept. | P5; 1 seed | It asks every half second. |
 | A learner held the furthest log. Restarted voters would back no one behind it, and it could not stand. | a host down for ever; 4 in 8,000 | A learner may stand, and hands over at once. |
 | The directory's restarted copies waited for a learner whose node had lost the map that gave it a copy. | the directory down for ever | A node with no copy answers as a blank one. |
 | A stand-in never got an abort while its own gateway still routed that host to the dead home. | a mark left for ever | A new leader announces itself to its own gateway. |

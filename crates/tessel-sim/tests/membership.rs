@@ -164,3 +164,20 @@ fn a_crash_as_a_node_is_removed_leaves_no_one_waiting_for_it() {
     })
     .unwrap();
 }
+
+#[test]
+fn a_leaver_that_misses_its_removal_finds_out() {
+    tell(4, |world| {
+        let leaver = NodeId(4);
+        order(world, Order::Stand(leaver, Standing::Leaving))?;
+        world.run_until("its copies to go", |world| {
+            world.node(leaver).is_some_and(|node| node.map().is_spent(leaver))
+        })?;
+        world.inflict(Fault::Isolate(leaver));
+        world.run_until("it to be dropped", |world| world.map().has_dismissed(leaver))?;
+        world.run_for(ms(2000));
+        world.inflict(Fault::Heal);
+        world.run_until("it to stop", |world| world.node(leaver).is_none())
+    })
+    .unwrap();
+}

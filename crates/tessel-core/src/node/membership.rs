@@ -4,6 +4,7 @@
 //! then no leader can count on it, unless by a later order, which the copy's own log would show.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tessel_wire::host::{Request, ToHost};
 use tessel_wire::log::{Point, Roster};
@@ -15,6 +16,8 @@ use super::{HostCopy, Node, steward};
 use crate::Time;
 use crate::disk::{Stored, StoredCopy};
 use crate::replica::{Lead, Replica, Wish};
+
+const INQUIRE_EVERY: Duration = Duration::from_millis(500);
 
 impl Node {
     /// Starts to hand over, so that the node can stop without anyone noticing. First the leads go.
@@ -73,6 +76,18 @@ impl Node {
             None if self.leads_directory() => Time::default(),
             None => Time::NEVER,
         }
+    }
+
+    /// A leaver that holds nothing may have no other cause to speak, and is told only once.
+    pub(super) fn ask_if_dropped(&mut self, now: Time) {
+        if now >= self.inquiry_timer() {
+            self.next_inquiry = now + INQUIRE_EVERY;
+            self.map().clone().members.keys().for_each(|&peer| self.redirect(peer));
+        }
+    }
+
+    pub(super) fn inquiry_timer(&self) -> Time {
+        if self.map().is_spent(self.id) { self.next_inquiry } else { Time::NEVER }
     }
 
     /// All that a dismissed node can get is the map that says so.

@@ -91,6 +91,8 @@ pub struct Node {
     retiring: bool,
     /// Of the map on this node's disk.
     saved_epoch: u64,
+    /// When to ask again whether it has been dropped, once it holds nothing.
+    next_inquiry: Time,
     post: Post,
     /// The version of the map that was last read from a copy of the directory here.
     directory_version: Stamp,
@@ -117,6 +119,7 @@ impl Node {
             steward: None,
             retiring: false,
             saved_epoch,
+            next_inquiry: now,
             post,
             directory_version,
             from_leaders,
@@ -173,6 +176,7 @@ impl Node {
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) {
         let first = effects.len();
         self.poll_steward(now);
+        self.ask_if_dropped(now);
         let mut site = Site { gateway: &mut self.gateway, copies: &mut self.copies, now };
         self.reclaimer.poll(&mut site, effects);
         // The gateway and the leaders here finish talking before the edits are cut into an entry.
@@ -200,11 +204,11 @@ impl Node {
 
     /// When to poll again, if no input comes first.
     pub fn next_timer(&self) -> Time {
-        let copies = self
-            .copies
-            .values()
-            .map(HostCopy::next_timer)
-            .chain([self.reclaimer.next_timer(), self.steward_timer()]);
+        let copies = self.copies.values().map(HostCopy::next_timer).chain([
+            self.reclaimer.next_timer(),
+            self.steward_timer(),
+            self.inquiry_timer(),
+        ]);
         copies.fold(self.gateway.next_timer().min(self.post.next_timer()), Time::min)
     }
 
