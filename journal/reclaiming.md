@@ -54,15 +54,15 @@ Between the two, a host's variables went from a hash trie to a B-tree, and a swe
 ahead of the disk instead of one. Memory is of all eight nodes, so of three copies. With no faults the
 median time to reclaim was 30 s and the longest 53 s.
 
-Over `--seconds 600`, on 16 of those cores, with 85 holders killed, 26 paused and 6 nodes cut off: 1,185,444
-references a minute, none freed in use, none leaked, and 207 s at most to reclaim. Peaks, by quarter:
+Two runs of `--seconds 600` on 16 of those cores, each with 85 holders killed, 26 paused and 6 nodes cut off.
+Neither freed anything in use or leaked. The second had the new allocator. Memory and disk are peaks in MiB.
 
-| | first | second | third | fourth |
-| --- | --- | --- | --- | --- |
-| memory, MiB | 1,758 | 2,529 | 2,595 | 2,670 |
-| disk, MiB | 1,254 | 1,629 | 1,681 | 1,673 |
+| references a minute | longest to reclaim | memory, by quarter | disk, by quarter |
+| --- | --- | --- | --- |
+| 1,185,444 | 207 s | 1,758, 2,529, 2,595, 2,670 | 1,254, 1,629, 1,681, 1,673 |
+| 1,197,843 | 172 s | 1,732, 2,232, 2,491, 2,369 | 1,231, 1,344, 1,604, 1,579 |
 
-Disk is level. Memory's peak still rose by 3% a quarter, and one run cannot tell that from slow growth.
+From the third quarter to the fourth, memory moved by +3% and -5%, and disk fell a little in both.
 
 **`dispatch` beside it does not keep its p99 within 20%.** On a 32-core machine that ran nothing else, with 8
 nodes and 512 workers at half their top rate (about 28,000 a second), its p99 over 20 s was 59, 67 and 68 ms
