@@ -10,7 +10,6 @@ marked **(safety)**. Most of those were found by reading; the worst took the sim
 
 | what was wrong | how it showed | the fix |
 | --- | --- | --- |
-| **(safety)** When the directory's leader began to hand over and then served again, it numbered its traces from one again. A node took an old trace for the new one, and **reachable variables were deleted**. | P5; 3 seeds in 140,000 | One conductor lasts a whole term. |
 | A host kept a watch for ever if its gateway restarted, or if an `Unwatch` overtook its `Watch`. | nothing left behind; 1 seed in 70 | Once a minute a leader fires its watches with unchanged versions. That wakes no one, and gateways set again those that they want. |
 | A call made just as a host's majority returned failed as unreachable, in the middle of the election. | an error with no trouble to explain it; 2 in 100,000 | Its last chance is 1 s, not 250 ms. |
 | Marks stayed for as long as a host's home was silent. The stand-in's own gateway sent each abort to the home. | P4; 1 in 100,000 | Recovery first asks the node's own copies who leads. |
@@ -18,7 +17,6 @@ marked **(safety)**. Most of those were found by reading; the worst took the sim
 | A trace never ended if a node restarted after answering a step, since another kept sending it marks. | nothing more was reclaimed | A long step is put to every node again. |
 | **(safety)** When the directory's leader began to hand over and then served again, its conductor started afresh and repeated the numbers of its traces. A node mixed two of them, sent no marks to a host that had been absent from the first, and reachable variables were deleted. | P5; 3 in 140,000 | A conductor lasts as long as its term. |
 | A fence stayed if the next leader of an idle host was never shown the time. | nothing left behind; 1 in 100,000 | A new leader's clock follows the fences that it inherits. |
-| Fences that a new leader inherited never aged on an idle host, since nothing set its clock. | nothing left behind; 1 in 100,000 | The clock follows them. |
 | A write that was taken back left a page behind, so equal copies compared unequal. | copies must converge | Arrays are compared by their elements. |
 
 With `--reshape`, where nodes come and go:
@@ -71,6 +69,8 @@ The first three were found by `tessel torture`.
 | what was wrong | how it showed | the fix |
 | --- | --- | --- |
 | On a starved machine, waiting workers' pings took the CPU that the line needed, and workers hung up on their nodes by the hundred. | 5,000 workers at a load average of 180 committed almost nothing for a minute (P6) | **Eased, not shown to be cured.** Pings back off to 1.6 s. Turns' leases are still fixed, and hang-ups have no jitter. |
+| Past a host's capacity, requests outlasted their timeouts and were repeated, fenced and rerun, and workers hung up. | at nearly four times its top rate, dispatch fell from 41,000 a second to under 3,000 | New transactions [wait at the gateway](dispatch.md#overload). |
+| Looks at a busy counter fell back to turns, which refused every transfer, which came back with turns. | dispatch collapsed with half the cores idle | [Gaps](exact-reads.md). |
 | A reader of a plain variable opened a gap, and so held the very vote that it waited for. | `transfer` fell from 2,700 to 940 a second; no test noticed | Only readers of counts open gaps. |
 
 ## The model check and fuzzing
@@ -88,7 +88,6 @@ requests, either.
 | **(safety)** A map's keys were hashed with their handles' cluster and host, so a restore would have lost those entries. | The hash leaves them out. |
 | **(safety)** `Resolve` took its list of hosts on trust, so a wrong list could split a commit. | An id is [sealed](security.md#forged-ids) to its hosts. |
 | A worker stayed with a node that was cut off from its peers, for the whole cut (P6). | After 5 s it moves, if another node can reach the host. **Not** if all its calls are parked, or it is itself the node. |
-| **(safety)** A disk from before its host gained mirrors had no copy to ask, so while cut off it served old data and acknowledged commits. | It waits for witnesses. [One case](membership.md#whom-an-old-disk-asks) is still **not** covered. |
 | A worker never left a stalled node if every call's deadline was under 100 ms, as each restarted the count of silence. | Silence is counted from the first request. |
 | Reads that had been given up piled up behind a mark, until the host would answer `Busy` to everything. | They are handed back after 1 to 2 s. |
 | A cancelled commit's answer closed a later request with the same id. If that was a park, waking it would panic. | It leaves its round. |
