@@ -105,3 +105,9 @@ deductions, in all of 4,000 seeds. The shipped worker was right. That flaw now f
 
 The simulator told cut-off leaders' lost commits apart by their stamps, which can interleave. So it rejected a
 sound attempt, and would have accepted a mix of two leaders' commits. It now goes by the node.
+
+## Not explained
+
+| what was seen | what is known |
+| --- | --- |
+| The [second check](../docs/promises.md) saw one wake in about 27,000 take 1.28 s (P4). One of three nodes was down, and the other two each gave up their leads for want of an answer from the other. | **Open.** By the logs, each one's event loop stood still in turn, for 0.4 and 1.3 s, on a machine with a load average of about 80. The check's own meters saw no stall. A node writes its log lines from that loop, so a blocked write is one suspect and the scheduler another. Two more runs of that seed did not repeat it. |
