@@ -7,9 +7,10 @@
 //! - Only a call's first request waits. One that holds turns, or has read something that may go
 //!   stale, is let through to finish.
 //! - A request that is slow gives up its place, so those stuck on one key do not shut out the rest.
+//! - One that needs a host that seems to be down waits for that host, and so holds up no other.
 //! - A request that waits has had no effect. To drop it is as if it had never been read.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -28,12 +29,17 @@ const LEAST_HOME_WINDOW: usize = 128;
 const SLOW_AFTER: Duration = Duration::from_millis(400);
 const SWEEP: Duration = Duration::from_millis(50);
 
+/// In the order of arrival.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Place(u64);
+
 #[derive(Clone, Debug, Default)]
 pub struct Admission {
     admitted: FxHashMap<Caller, (HostId, Time)>,
     in_flight: FxHashMap<HostId, usize>,
-    /// Some may have been cancelled since.
-    waiting: BTreeMap<HostId, VecDeque<(Caller, Request)>>,
+    /// Only open requests, so the limits on connections bound it. No line is empty.
+    waiting: BTreeMap<HostId, BTreeMap<Place, (Caller, Request)>>,
+    last: Place,
     swept: Time,
 }
 
@@ -42,6 +48,15 @@ impl Admission {
         if let Some((host, _)) = self.admitted.remove(&caller) {
             *self.in_flight.get_mut(&host).expect("an admitted request is counted") -= 1;
         }
+    }
+
+    pub fn withdraw(&mut self, host: HostId, place: Place) -> (Caller, Request) {
+        let line = self.waiting.get_mut(&host).expect("a waiting request has a line");
+        let waiter = line.remove(&place).expect("a waiting request has a place");
+        if line.is_empty() {
+            self.waiting.remove(&host);
+        }
+        waiter
     }
 
     pub fn next_timer(&self) -> Time {
@@ -53,8 +68,16 @@ impl Admission {
         *self.in_flight.entry(host).or_default() += 1;
     }
 
+    fn in_flight(&self, host: HostId) -> usize {
+        self.in_flight.get(&host).copied().unwrap_or(0)
+    }
+
     fn load(&self, host: HostId) -> usize {
-        self.in_flight.get(&host).unwrap_or(&0) + self.waiting.get(&host).map_or(0, VecDeque::len)
+        self.in_flight(host) + self.waiting.get(&host).map_or(0, BTreeMap::len)
+    }
+
+    fn first_place(&self, host: HostId) -> Option<Place> {
+        self.waiting.get(&host)?.keys().next().copied()
     }
 
     fn pass_over_slow(&mut self, now: Time) {
@@ -69,15 +92,11 @@ impl Admission {
 impl Gateway {
     /// Starts a query or a commit, now or when its host has room.
     pub(super) fn admit(&mut self, caller: Caller, request: Request, now: Time) {
-        if let Some(host) = self.busiest_host_if_new(&request) {
+        if self.is_new(&request) {
+            let host = self.bottleneck(&request, now);
             if self.admission.load(host) >= self.window(host) {
-                self.open(caller, Open::Waiting);
-                return self
-                    .admission
-                    .waiting
-                    .entry(host)
-                    .or_default()
-                    .push_back((caller, request));
+                self.admission.last.0 += 1;
+                return self.wait(host, self.admission.last, caller, request);
             }
             self.admission.admit(caller, host, now);
         }
@@ -88,19 +107,31 @@ impl Gateway {
         if now >= self.admission.next_timer() {
             self.admission.pass_over_slow(now);
         }
-        for (host, mut queue) in std::mem::take(&mut self.admission.waiting) {
-            while self.admission.load(host) < self.window(host)
-                && let Some((caller, request)) = queue.pop_front()
+        for host in self.admission.waiting.keys().copied().collect::<Vec<_>>() {
+            // Those for a host that cannot be reached go on, to be told so.
+            while (self.admission.in_flight(host) < self.window(host)
+                || self.links.is_unreachable(host, now))
+                && let Some(place) = self.admission.first_place(host)
             {
-                if let Some(Open::Waiting) = self.opened(caller) {
-                    self.admission.admit(caller, host, now);
-                    self.start(caller, request, now);
-                }
-            }
-            if !queue.is_empty() {
-                self.admission.waiting.insert(host, queue);
+                self.let_in(host, place, now);
             }
         }
+    }
+
+    fn wait(&mut self, host: HostId, place: Place, caller: Caller, request: Request) {
+        self.open(caller, Open::Waiting(host, place));
+        self.admission.waiting.entry(host).or_default().insert(place, (caller, request));
+    }
+
+    /// Another of its hosts may have gone down while it waited.
+    fn let_in(&mut self, host: HostId, place: Place, now: Time) {
+        let (caller, request) = self.admission.withdraw(host, place);
+        let worst = self.bottleneck(&request, now);
+        if !self.links.is_sound(worst, now) && self.links.is_sound(host, now) {
+            return self.wait(worst, place, caller, request);
+        }
+        self.admission.admit(caller, host, now);
+        self.start(caller, request, now);
     }
 
     fn window(&self, host: HostId) -> usize {
@@ -109,23 +140,27 @@ impl Gateway {
         least.max(HOST_WINDOW / self.map().members.len().max(1))
     }
 
-    /// A request for several hosts waits at one, so that a dead host holds up no one else's queue.
-    fn busiest_host_if_new(&self, request: &Request) -> Option<HostId> {
-        let load = |host: &HostId| self.admission.load(*host);
+    fn is_new(&self, request: &Request) -> bool {
         match request {
-            Request::Query { ticket, queries, .. }
-                if queries.iter().all(|(_, query)| is_first_read(query))
-                    && !self.turns.has(*ticket) =>
-            {
-                queries.iter().map(|(host, _)| *host).max_by_key(load)
+            Request::Query { ticket, queries, .. } => {
+                queries.iter().all(|(_, query)| is_first_read(query)) && !self.turns.has(*ticket)
             }
-            Request::Commit { ticket, shares, .. }
-                if shares.iter().all(|(_, share)| is_blind(share)) && !self.turns.has(*ticket) =>
-            {
-                shares.iter().map(|(host, _)| *host).max_by_key(load)
+            Request::Commit { ticket, shares, .. } => {
+                shares.iter().all(|(_, share)| is_blind(share)) && !self.turns.has(*ticket)
             }
-            _ => None,
+            _ => false,
         }
+    }
+
+    /// The one host that a request counts against: one that seems to be down, or else the busiest.
+    fn bottleneck(&mut self, request: &Request, now: Time) -> HostId {
+        let strain = |&host: &HostId| (!self.links.is_sound(host, now), self.admission.load(host));
+        let host = match request {
+            Request::Query { queries, .. } => queries.iter().map(|it| it.0).max_by_key(strain),
+            Request::Commit { shares, .. } => shares.iter().map(|it| it.0).max_by_key(strain),
+            _ => None,
+        };
+        host.expect("a query or a commit names a host")
     }
 }
 
@@ -147,7 +182,7 @@ mod tests {
 
     use tessel_wire::host::{self, FromHost, Reply, ToHost, Vote};
     use tessel_wire::peer::PeerMessage;
-    use tessel_wire::worker::FromWorker;
+    use tessel_wire::worker::{FromWorker, Response};
     use tessel_wire::*;
 
     use super::*;
@@ -170,11 +205,15 @@ mod tests {
     }
 
     fn commit(gateway: &mut Gateway, number: u64, host: HostId) {
-        let share =
-            Share { writes: vec![Write::Add(VarId::root(host).head(), 1)], ..Share::default() };
-        let id = TxId::new(Stamp(number), SessionId(1), [host]);
-        let request =
-            Request::Commit { id, ticket: Ticket::default(), shares: vec![(host, share)] };
+        commit_on(gateway, number, &[host]);
+    }
+
+    fn commit_on(gateway: &mut Gateway, number: u64, hosts: &[HostId]) {
+        let add = |host| vec![Write::Add(VarId::root(host).head(), 1)];
+        let share = |&host| (host, Share { writes: add(host), ..Share::default() });
+        let id = TxId::new(Stamp(number), SessionId(1), hosts.iter().copied());
+        let shares = hosts.iter().map(share).collect();
+        let request = Request::Commit { id, ticket: Ticket::default(), shares };
         gateway.handle_worker(CONN, FromWorker { id: RequestId(number), request }, Time(0));
     }
 
@@ -217,5 +256,38 @@ mod tests {
     fn slow_requests_give_up_their_places() {
         let (mut gateway, _) = swamped();
         assert_eq!(commits(&mut gateway, Time(0) + SLOW_AFTER + SWEEP).len(), 3);
+    }
+
+    #[test]
+    fn a_cancelled_request_is_neither_kept_nor_run_under_its_reused_id() {
+        let (mut gateway, _) = swamped();
+        commit_on(&mut gateway, 1000, &[BUSY, IDLE]);
+        let cancel = FromWorker { id: RequestId(1000), request: Request::Cancel };
+        gateway.handle_worker(CONN, cancel, Time(0));
+        commit(&mut gateway, 1000, BUSY);
+        assert_eq!(gateway.admission.load(BUSY), HOST_WINDOW + 4);
+        let sent = commits(&mut gateway, Time(0) + SLOW_AFTER + SWEEP);
+        assert_eq!(sent.iter().map(|it| it.host).collect::<Vec<_>>(), [BUSY; 4]);
+    }
+
+    #[test]
+    fn requests_that_also_need_a_dead_host_hold_up_no_others() {
+        let (mut gateway, _) = swamped();
+        (1000..2000).for_each(|number| commit_on(&mut gateway, number, &[BUSY, IDLE]));
+        gateway.handle_peer_lost(NodeId(IDLE.0), Time(0));
+        (2000..3000).for_each(|number| commit_on(&mut gateway, number, &[BUSY, IDLE]));
+        commit(&mut gateway, 3000, BUSY);
+        assert_eq!(commits(&mut gateway, Time(0) + SLOW_AFTER + SWEEP).len(), 4);
+    }
+
+    #[test]
+    fn a_long_line_does_not_delay_word_that_its_host_is_unreachable() {
+        let (mut gateway, _) = swamped();
+        commit(&mut gateway, 999, IDLE);
+        gateway.handle_peer_lost(NodeId(IDLE.0), Time(0));
+        (1000..8000).for_each(|number| commit(&mut gateway, number, IDLE));
+        (1..=130).for_each(|sweep| drop(commits(&mut gateway, Time(0) + SWEEP * sweep)));
+        let responses = gateway.take_responses().map(|(_, message)| message.response);
+        assert_eq!(responses.filter(|it| *it == Response::Unreachable(IDLE)).count(), 7000);
     }
 }

@@ -89,7 +89,7 @@ impl Conn {
 #[derive(Clone, Copy, Debug)]
 enum Open {
     /// A query or a commit that has not been admitted yet.
-    Waiting,
+    Waiting(HostId, admission::Place),
     Query(Ticket),
     Commit(Ticket, TxId),
     Resolve(TxId),
@@ -312,7 +312,7 @@ impl Gateway {
         self.responses.push((conn, ToWorker { id, clock: self.clock.read(now), response }));
     }
 
-    /// Whether every commit that it was given has been answered and decided.
+    /// Whether every commit that it has admitted has been answered and decided.
     pub fn is_quiet(&self) -> bool {
         let mut open = self.conns.values().flat_map(|conn| conn.open.values());
         self.rounds.are_done() && !open.any(|open| matches!(open, Open::Commit(..)))
@@ -405,7 +405,8 @@ impl Gateway {
                 conn.parked -= 1;
                 self.turns.note_response(ticket, now);
             }
-            Open::Waiting | Open::Resolve(_) => {}
+            Open::Waiting(host, place) => drop(self.admission.withdraw(host, place)),
+            Open::Resolve(_) => {}
         }
         self.admission.note_closed(caller);
         Some(open)
@@ -424,7 +425,7 @@ impl Gateway {
             }
             Some(Open::Park(park)) => self.cancel_park(park),
             Some(Open::Commit(_, id) | Open::Resolve(id)) => self.leave_round(caller, id, now),
-            Some(Open::Waiting) | None => {}
+            Some(Open::Waiting(..)) | None => {}
         }
     }
 }
