@@ -114,3 +114,5 @@ sound attempt, and would have accepted a mix of two leaders' commits. It now goe
 | what was seen | what is known |
 | --- | --- |
 | The [second check](../docs/promises.md) saw one wake in about 27,000 take 1.28 s (P4). One of three nodes was down, and the other two each gave up their leads for want of an answer from the other. | **Open.** By the logs, each one's event loop stood still in turn, for 0.4 and 1.3 s, on a machine with a load average of about 80. The check's own meters saw no stall. A node writes its log lines from that loop, so a blocked write is one suspect and the scheduler another. Two more runs of that seed did not repeat it. |
+| On real machines, the second check saw a call that waited for a name woken before the name was registered (P4). | **Open.** `tessel torture` was changing names on the same cluster, and names that share a bucket do wake each other, but the collision could not be shown afterwards. |
+| One benchmark with TLS ended after 3 s with no result. | **Open.** Its error was not kept. |

@@ -45,7 +45,9 @@ on their nodes were all extra load. Now each gateway has a window of new request
 | 384 (kept) | 28,247 to 42,223 over three runs, each steady |
 
 Counting the calls that wait for turns against the window made no clear difference, and would let one hot variable hold
-up its whole host, so they are not counted. The window is fixed: a host at the end of a long round trip is limited by it.
+up its whole host, so they are not counted. The window is fixed: a host at the end of a long round trip is limited by it, and so is
+one hot counter. With 64, 128 and any number for each gateway, single runs of that gave 108,462, 118,338 and 142,592 a second. A
+window that grows while answers are quick is the next thing to try.
 
 ## Why `deduct` is not simply what `take` does
 

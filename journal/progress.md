@@ -32,8 +32,9 @@ taken away costs only reruns.
 | `hot --kind var`, 5,000 workers, one machine | 1,901 and 2,083 | 3,269 and 3,523 |
 | `dispatch --plain`, 1,024 workers, one machine | 12,761 and 12,693 | 11,094 and 15,392 |
 
-Not yet run on real machines, since none could be had. There the host alone cannot pass one commit a round trip,
-about 800 a second, and a chain should pay a round trip only once a loan. That is reasoning, not measurement.
+On 8 real machines of 2 cores, with a round trip of 1.3 ms and 2,000 workers, the host alone gave 389 commits a second.
+The run with chains, started on the same ports straight afterwards, never got past starting, and was not repeated. So
+the comparison there is **still to be made**. A chain should pay a round trip only once a loan, but that is reasoning.
 
 Both stay, as layers: a chain's first call needs the host's turn, and so does every transaction with two keys.
 `transfer` never chains, and no cost to `dispatch` shows above the noise. Each column was measured in one binary, with a
