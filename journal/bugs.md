@@ -29,6 +29,7 @@ With `--reshape`, where nodes come and go:
 | A learner held the furthest log. Restarted voters would back no one behind it, and it could not stand. | a host down for ever; 4 in 8,000 | A learner may stand, and hands over at once. |
 | The directory's restarted copies waited for a learner whose node had lost the map that gave it a copy. | the directory down for ever | A node with no copy answers as a blank one. |
 | A stand-in never got an abort while its own gateway still routed that host to the dead home. | a mark left for ever | A new leader announces itself to its own gateway. |
+| A lone copy that was told to stay put waited for witnesses, and had no timer to ask them by. | a move never ended; 1 in 20,000, before it was merged | Only an order that adds a copy waits. |
 | A removed node that knows only removed nodes never learns of it, and loses the releases that it is given. | a commit's record stays; 1 in 20,000 | **Open.** |
 
 ## Simulator stories
@@ -36,7 +37,8 @@ With `--reshape`, where nodes come and go:
 | what was wrong | how it showed | the fix |
 | --- | --- | --- |
 | A worker whose clock was ahead drew tickets that every later one was older than. | starvation under steady writes (P6) | A gateway's clock follows the tickets that it is shown. |
-| **(safety)** A disk from when its copy was the host's only one served old data while it was cut off. | known from the design, and then shown by a story | It waits for witnesses. [One case is left](membership.md). |
+| **(safety)** A disk from when its copy was the host's only one served old data while it was cut off. | known from the design, and then shown by a story | It waits for witnesses. |
+| **(safety)** It still did if its map named no witness, or if they had all slept through the growth. | known from the design; now two stories and a test of real processes | Its `--peers` are witnesses too, and it [grows only once they all know](membership.md#whom-an-old-disk-asks). |
 | A gateway dropped the releases that came on a connection that a trace had made it forget. | a story of reclaiming | It passes them on. |
 
 ## The replica's own seeds and stories

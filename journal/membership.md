@@ -32,9 +32,25 @@ A disk from when its copy was the only one has no other copy to ask, and at firs
 whenever it could reach no one. It now waits for *witnesses*: the directory's copies or, if it holds the only
 one, the other permanent nodes. The price is that one of two nodes cannot restart without the other.
 
-**Not covered:** a disk whose map names no witness looks exactly like that of a cluster that never grew,
-which must serve. Nor does it help if the witnesses have all slept through the growth. Such a node asks its
-`--peers` for a newer map before it starts, and discards the copy as soon as it sees one.
+That left two holes, which for a while we only documented. Witnesses that had slept through the growth
+vouched for the old disk. So a lone copy now starts on an order only once every permanent node has *saved* it, and
+a witness's answer is the epoch of its saved map, which the asker must have before it goes on. Rosters would not
+do as the answer: a lone copy commits them by itself, so no one else need have seen the one that mattered.
+
+And a disk whose map names no witness looks exactly like that of a cluster that never grew, which must serve.
+Nothing in a folder can tell them apart, so the knowledge has to be outside it, and growth has to wait until it is.
+
+| where it could be | why not |
+| --- | --- |
+| a file beside the folder, or its inode | a machine's snapshot takes that back too |
+| refuse to grow a cluster that was founded alone | a backup and a restore would be the only way up |
+| wait a while after each start, in case someone calls | a safety rule would rest on a timeout |
+| **the node's `--peers`** | chosen: it costs one restart, and a setting that must then be kept |
+
+An address that the map does not know is asked for its map directly, so another name for a member does no harm.
+The simulator used to spare a node any old disk without sound witnesses. It no longer does, and its operator
+gives a node `--peers` only when the node asks for them. Seeds seldom line all of that up (4,000 passed with the
+rule about `--peers` switched off), so it is the stories that pin both rules.
 
 A removed node exits, so no restarted copy may be left waiting for it. One seed of `--reshape` had the last
 node crash before it saved the map, and wait for ever. A leaver is now dropped only once the steward's own

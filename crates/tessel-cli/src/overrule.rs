@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use anyhow::{Result, anyhow, bail, ensure};
 use serde_json::json;
 use tessel_launch::{Probe, Survey};
-use tessel_wire::status::Role;
+use tessel_wire::status::{Hindrance, ReplicaStatus, Role};
 use tessel_wire::{HostId, NodeId};
 
 use crate::client::Client;
@@ -17,9 +17,9 @@ use crate::output::{listed, note, say};
 
 #[derive(clap::Args)]
 pub struct Override {
-    /// The node that will not come back
+    /// The node that will not come back: its number or, if it is no member, its address in --peers
     #[arg(long, value_name = "NODE")]
-    gone: u32,
+    gone: String,
     /// Only this host's copies [default: all that wait for the node]
     #[arg(long)]
     host: Option<u32>,
@@ -32,13 +32,16 @@ pub struct Override {
 
 impl Override {
     pub fn run(self) -> Result<()> {
-        let (survey, gone) = (self.client.survey()?, NodeId(self.gone));
-        ensure!(survey.map.members.contains_key(&gone), "the cluster has no node {gone}");
-        ensure!(
-            survey.report(gone).is_none(),
-            "node {gone} is running, so it is not gone; check that the other nodes can reach it"
-        );
-        let waiting = self.waiting_copies(&survey);
+        let (survey, gone) = (self.client.survey()?, &self.gone);
+        let member = gone.parse().ok().map(NodeId);
+        if let Some(node) = member {
+            ensure!(survey.map.members.contains_key(&node), "the cluster has no node {gone}");
+            ensure!(
+                survey.report(node).is_none(),
+                "node {gone} is running, so it is not gone; check that the other nodes can reach it"
+            );
+        }
+        let waiting = self.waiting_copies(&survey, member);
         ensure!(!waiting.is_empty(), "no copy is waiting for node {gone}; see `tessel status`");
         if !self.accept_data_loss {
             bail!(
@@ -50,10 +53,14 @@ impl Override {
         }
         for (node, host) in waiting {
             let (address, cluster) = (&survey.map.members[&node].address, survey.map.cluster);
-            (Probe { address, cluster, node, timeout: self.client.timeout })
-                .stop_waiting(host, gone)
-                .map_err(|why| anyhow!("node {node} did not take the order ({why}); try again"))?;
+            let probe = Probe { address, cluster, node, timeout: self.client.timeout };
+            match member {
+                Some(gone) => probe.stop_waiting(host, gone),
+                None => probe.stop_waiting_for_seed(gone),
+            }
+            .map_err(|why| anyhow!("node {node} did not take the order ({why}); try again"))?;
             if self.client.json {
+                let gone = member.map_or(json!(gone), |node| json!(node));
                 say(json!({ "node": node, "host": host, "gone": gone }))?;
             } else {
                 say(format_args!(
@@ -61,19 +68,26 @@ impl Override {
                 ))?;
             }
         }
-        note(format_args!(
-            "Now run `tessel remove {gone} --gone`, so that its disk never counts again."
-        ));
+        note(match member {
+            Some(_) => format!(
+                "Now run `tessel remove {gone} --gone`, so that its disk never counts again."
+            ),
+            None => format!("Now take {gone} out of --peers, or the next start will wait again."),
+        });
         Ok(())
     }
 
-    fn waiting_copies(&self, survey: &Survey) -> Vec<(NodeId, HostId)> {
-        let waits =
-            |role: &Role| matches!(role, Role::Waiting(on) if on.contains(&NodeId(self.gone)));
+    fn waiting_copies(&self, survey: &Survey, member: Option<NodeId>) -> Vec<(NodeId, HostId)> {
+        let waits = |copy: &ReplicaStatus| match (member, &copy.role, &copy.hindrance) {
+            (None, ..) => copy.unheard_seeds.contains(&self.gone),
+            (Some(gone), Role::Waiting(on), _)
+            | (Some(gone), _, Some(Hindrance::Witnesses(on))) => on.contains(&gone),
+            _ => false,
+        };
         let hosts =
             survey.map.hosts.keys().filter(|host| self.host.is_none_or(|only| only == host.0));
         (hosts.flat_map(|&host| survey.copies(host)))
-            .filter(|(_, copy)| waits(&copy.replica.role))
+            .filter(|(_, copy)| waits(&copy.replica))
             .map(|(node, copy)| (node, copy.host))
             .collect()
     }

@@ -25,7 +25,8 @@ pub struct Settings {
     /// The address at which others reach this node, if it is not the one it listens on
     #[arg(long, env = "TESSEL_ADVERTISE", value_name = "HOST:PORT")]
     pub advertise: Option<String>,
-    /// Other nodes, separated by commas. A node whose folder is empty learns from them who it is
+    /// Other nodes, separated by commas. A node whose folder is empty learns from them who it is,
+    /// and one that was once alone learns whether its folder is old
     #[arg(long, alias = "seeds", env = "TESSEL_PEERS", value_name = "HOST:PORT")]
     #[arg(value_delimiter = ',')]
     pub peers: Option<Vec<String>>,

@@ -104,8 +104,12 @@ rules! {
     OldMapsAreIgnored,
     /// A copy that comes back from when it was the only one is discarded, once that is known.
     LoneCopyGivesWay,
-    /// Such a copy first asks those who would know, if its map names any.
+    /// Such a copy first asks those who would know, by its map and by its node's seeds.
     LoneCopyAsksWitnesses,
+    /// A host's only copy gains others only once its witnesses have saved the order.
+    GrowthIsWitnessed,
+    /// Nor, if its node has the directory's only copy, until one of that node's seeds is a member.
+    GrowthNeedsSeeds,
     /// Nothing is heard from a node that was removed or declared gone.
     DismissedAreIgnored,
     /// A steward that cannot hear most of the cluster finds no one absent.

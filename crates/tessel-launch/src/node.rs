@@ -119,6 +119,11 @@ impl Node {
         &self.command
     }
 
+    /// Adds to that, from its next start.
+    pub fn add_flags(&mut self, flags: &[&str]) {
+        self.command.extend(flags.iter().map(ToString::to_string));
+    }
+
     /// Nothing before it is started, or once it is known to have ended.
     pub fn pid(&self) -> Option<u32> {
         self.child.as_ref().map(Child::id)

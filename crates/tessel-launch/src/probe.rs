@@ -45,6 +45,11 @@ impl Probe<'_> {
         self.ask(Request::Override { host, gone }).map(drop).map_err(in_plain_words)
     }
 
+    /// Orders the node to stop waiting for an address that it was started with.
+    pub fn stop_waiting_for_seed(self, address: &str) -> Result<(), String> {
+        self.ask(Request::OverrideSeed(address.into())).map(drop).map_err(in_plain_words)
+    }
+
     /// What the node knows of why a variable is kept.
     pub fn why(self, var: VarId) -> Result<Why, String> {
         match self.ask(Request::Why(var)).map_err(in_plain_words)? {

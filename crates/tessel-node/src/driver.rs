@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use tessel_core::Time;
 use tessel_core::disk::DiskJob;
-use tessel_core::node::{Effect, Input, Node as Core};
+use tessel_core::node::{Effect, Input, Node as Core, Seeds};
 use tessel_store::{Folder, Store};
 use tessel_wire::reclaim::Process;
 use tessel_wire::worker::Response;
@@ -47,6 +47,7 @@ impl Driver {
         folder: Folder,
         id: NodeId,
         map: Arc<ClusterMap>,
+        seeds: Seeds,
         pace: Pace,
         reactor: Reactor,
         door: Door,
@@ -62,7 +63,7 @@ impl Driver {
             });
         })?;
         let process = process::this_process();
-        let core = Core::start(id, map.clone(), stored, system::random(), Time(0));
+        let core = Core::start(id, map.clone(), stored, seeds, system::random(), Time(0));
         Ok(Self {
             mailbox: reactor.mailbox.clone(),
             network: Network::new(id, map, reactor, door)?,

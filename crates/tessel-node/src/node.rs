@@ -7,7 +7,7 @@ use std::panic::{self, AssertUnwindSafe};
 use std::sync::{Arc, OnceLock};
 use std::{io, thread};
 
-use tessel_core::node::Input;
+use tessel_core::node::{Input, Seeds};
 use tessel_store::Folder;
 use tessel_wire::{ClusterId, ClusterMap, Member, NodeId};
 
@@ -27,7 +27,8 @@ pub struct Config {
     pub machine: Option<String>,
     /// The same for machines that may fail together. It is read when the node is founded.
     pub zone: String,
-    /// Other nodes of its cluster, which is how it finds its place again if its disk is emptied.
+    /// Other nodes of its cluster, which is how it finds its place again if its disk is emptied,
+    /// or dates from when it was alone.
     pub seeds: Vec<String>,
     /// How often what no one can reach is looked for. It should be the same on every node.
     pub pace: Pace,
@@ -130,20 +131,22 @@ fn run(
     seeds.retain(|seed| *seed != address && Some(seed) != bound.as_ref());
     let mailbox = reactor.mailbox.clone();
     let mut door = Door::new(listener, reactor.registry()?)?;
+    let mut witnesses = Seeds::unheard(seeds.clone());
     if folder.membership().is_none() {
         let _asking = seeds::find_map(&seeds, mailbox.clone())?;
         let machine = machine.unwrap_or_else(system::machine_identity);
         let candidate = Member { address, machine, zone, permanent: true, token: folder.token()? };
         Lobby::new(&mut folder, &mut door, candidate).run(&mut reactor)?;
+        // A folder that was empty is not old.
+        witnesses.unheard.clear();
     }
-    let (identity, mut map) = folder.membership().expect("only members leave the lobby");
-    if let Some(newer) = seeds::check_lone_copies(&seeds, identity.node, &map) {
-        folder.enrol(identity, &newer, &[])?;
-        map = newer;
-    }
+    let (identity, map) = folder.membership().expect("only members leave the lobby");
     let (cluster, node) = (map.cluster, identity.node);
+    let has_lone_copy = map.hosts.values().any(|copies| *copies == [node]);
+    let _hearing =
+        seeds::hear_all(if has_lone_copy { &seeds } else { &[] }, cluster, mailbox.clone())?;
     let _asking = seeds::check_cluster(&seeds, cluster, mailbox)?;
-    let driver = Driver::start(folder, node, map, pace, reactor, door)?;
+    let driver = Driver::start(folder, node, map, witnesses, pace, reactor, door)?;
     tracing::info!(%node, %cluster, "serving");
     life.serving.get_or_init(|| Ok((cluster, node)));
     driver.run()

@@ -1,12 +1,14 @@
 //! Asking the other nodes that this one was told of for their map.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 use std::{io, thread};
 
-use tessel_wire::{ClusterId, ClusterMap, NodeId};
+use tessel_core::node::Input;
+use tessel_wire::{ClusterId, ClusterMap};
 
 use crate::call::in_parallel;
 use crate::mailbox::{Mail, Mailbox};
@@ -59,23 +61,25 @@ pub fn check_cluster(
     })
 }
 
-/// A copy that takes itself for its host's only one has no other to ask whether its disk is old.
-/// So a node with such a copy first asks its seeds, once, whether they have a newer map.
-pub fn check_lone_copies(
-    seeds: &[String],
-    me: NodeId,
-    map: &ClusterMap,
-) -> Option<Arc<ClusterMap>> {
-    map.hosts.values().find(|copies| **copies == [me])?;
-    let maps = in_parallel(seeds.iter().take(SEEDS_PER_ROUND), |seed| fetch_map(seed, TIMEOUT));
-    let is_newer = |it: &Arc<ClusterMap>| it.cluster == map.cluster && it.epoch > map.epoch;
-    maps.into_iter().flatten().filter(is_newer).max_by_key(|newer| newer.epoch)
+/// For a member with a host's only copy, which has no other to ask whether its disk is old: gives
+/// the core each seed's map, once.
+pub fn hear_all(seeds: &[String], ours: ClusterId, mailbox: Arc<Mailbox>) -> io::Result<Asking> {
+    let mut unheard = BTreeSet::from_iter(seeds.to_vec());
+    ask(seeds, move |seeds| {
+        let heard = in_parallel(seeds.iter().filter(|&seed| unheard.contains(seed)), |seed| {
+            let map = fetch_map(seed, TIMEOUT).ok().filter(|map| map.cluster == ours)?;
+            mailbox.post(Mail::Input(Input::Seeded(seed.clone(), map)));
+            Some(seed)
+        });
+        unheard.retain(|seed| !heard.contains(&Some(seed)));
+        if unheard.is_empty() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    })
 }
 
 /// Runs rounds on a thread of its own, each with a few of the seeds, ever less often.
 fn ask(
     seeds: &[String],
-    round: impl Fn(&[String]) -> ControlFlow<()> + Send + 'static,
+    mut round: impl FnMut(&[String]) -> ControlFlow<()> + Send + 'static,
 ) -> io::Result<Asking> {
     let (stop, stopped) = mpsc::channel();
     if !seeds.is_empty() {

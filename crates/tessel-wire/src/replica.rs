@@ -44,8 +44,8 @@ impl From<&Roster> for Company {
 pub enum Message {
     /// Asks for the other's term and the end of its log. Always answered.
     Ask { life: Life, question: u64 },
-    /// `end` counts unflushed entries too.
-    Answer { life: Life, question: u64, term: Term, end: Point, company: Company },
+    /// `end` counts unflushed entries too. `saved_epoch` is of the map on the sender's disk.
+    Answer { life: Life, question: u64, term: Term, end: Point, company: Company, saved_epoch: u64 },
     /// Means something only between the two lives that `link` was made from.
     Linked {
         #[serde(with = "postcard::fixint::le")]

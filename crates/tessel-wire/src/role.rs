@@ -49,7 +49,9 @@ impl Request {
     /// The least role that may ask this. There is no wildcard, so a new request must be placed.
     pub fn needs(&self) -> Role {
         match self {
-            Self::Override { .. } | Self::Condemn(_) | Self::Backup(..) => Role::Operator,
+            Self::Override { .. } | Self::OverrideSeed(_) | Self::Condemn(_) | Self::Backup(..) => {
+                Role::Operator
+            }
             Self::Commit { shares, .. }
                 if shares.iter().any(|(host, _)| *host == HostId::DIRECTORY) =>
             {

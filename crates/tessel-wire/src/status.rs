@@ -61,6 +61,18 @@ pub struct ReplicaStatus {
     pub applied_index: u64,
     /// By the last roster in its log.
     pub voters: Vec<NodeId>,
+    /// The addresses that it is [waiting](Role::Waiting) for too, which are no member's.
+    pub unheard_seeds: Vec<String>,
+    pub hindrance: Option<Hindrance>,
+}
+
+/// Why a host's only copy has not started on an order to move.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Hindrance {
+    /// Its node was not started with the address of any other member.
+    NoSeeds,
+    /// These nodes have yet to save the order.
+    Witnesses(Vec<NodeId>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -68,6 +68,8 @@ pub enum Request {
     /// An operator's word that the unheard workers of this machine will never be back.
     /// Gets `Status`.
     Condemn(String),
+    /// An operator's order that this node stop waiting to hear from this address. Gets `Status`.
+    OverrideSeed(String),
 }
 
 /// An attempt that has retried.

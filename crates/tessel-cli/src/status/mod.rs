@@ -110,7 +110,9 @@ fn host_row(survey: &Survey, host: HostId) -> String {
     let suffix = if host == HostId::DIRECTORY { " (directory)" } else { "" };
     let leader = listed("node", survey.leader(host));
     let copies = survey.map.holders(host).map(|node| match role(survey, host, node) {
-        Some(Role::Waiting(on)) => format!("{node} waiting for {}", listed("node", on)),
+        Some(Role::Waiting(on)) if !on.is_empty() => {
+            format!("{node} waiting for {}", listed("node", on))
+        }
         role => format!("{node} {}", role_name(role)),
     });
     let (variables, undecided) = (survey.variables(host), undecided(survey, host));

@@ -1,11 +1,12 @@
 //! What is wrong with a cluster and what to do about it, causes before their effects.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_launch::Survey;
-use tessel_wire::status::Role;
+use tessel_wire::status::{Hindrance, Role};
 use tessel_wire::{HostId, NodeId};
 
+use super::under_way;
 use crate::output::listed;
 
 /// Empty if the cluster is healthy.
@@ -15,8 +16,9 @@ pub fn find(survey: &Survey) -> Vec<String> {
         report.as_ref().err().map(|why| silent_node(survey, node, why))
     });
     let returning = survey.nodes.keys().flat_map(|&node| returning_copies(survey, node));
+    let lone = survey.nodes.keys().flat_map(|&node| lone_copies(survey, node));
     let hosts = survey.map.hosts.keys().filter_map(|&host| host_trouble(survey, host));
-    silent.chain(returning).chain(hosts).collect()
+    silent.chain(returning).chain(lone).chain(hosts).collect()
 }
 
 /// Whether no one expects `node` to be running.
@@ -78,6 +80,21 @@ fn returning_copies(survey: &Survey, node: NodeId) -> Vec<String> {
         format!("Node {node} is catching up on {}, which needs a leader.", listed("host", &behind))
     });
     waiting.chain(behind).collect()
+}
+
+/// What a node that has hosts' only copies needs of its --peers.
+fn lone_copies(survey: &Survey, node: NodeId) -> Vec<String> {
+    let copies = || survey.report(node).into_iter().flat_map(|report| &report.copies);
+    let unheard: BTreeSet<_> = copies().flat_map(|copy| &copy.replica.unheard_seeds).collect();
+    let unheard = unheard.into_iter().map(|address| {
+        format!(
+            "Node {node} has restarted, and waits for {address}, which is among its --peers and \
+             would know if its folder were old. Start that node. If it has never joined or is gone \
+             for good, see `tessel override --gone {address}`."
+        )
+    });
+    let is_adrift = copies().any(|copy| copy.replica.hindrance == Some(Hindrance::NoSeeds));
+    unheard.chain(is_adrift.then(|| under_way::ask_for_peers(&survey.map, node))).collect()
 }
 
 fn host_trouble(survey: &Survey, host: HostId) -> Option<String> {

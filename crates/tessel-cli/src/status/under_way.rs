@@ -1,6 +1,7 @@
 //! What the cluster is doing about its members, and what it is waiting for.
 
 use tessel_launch::Survey;
+use tessel_wire::status::Hindrance;
 use tessel_wire::{ClusterMap, HostId, Move, NodeId, Standing};
 
 use crate::output::listed;
@@ -34,14 +35,33 @@ pub fn describe_node(map: &ClusterMap, node: NodeId, standing: Standing) -> Stri
     [opening].into_iter().chain(moving).chain(staying).collect()
 }
 
+/// What to do about [`Hindrance::NoSeeds`].
+pub fn ask_for_peers(map: &ClusterMap, node: NodeId) -> String {
+    let others = map.members.iter().filter(|(other, it)| **other != node && it.permanent);
+    let addresses: Vec<_> = others.map(|(_, it)| it.address.as_str()).collect();
+    format!(
+        "Node {node}'s hosts keep one copy until it is restarted with `--peers {}` (a program gives \
+         them to `join`). Keep that setting: without it, an old copy of its folder would serve old data.",
+        addresses.join(",")
+    )
+}
+
 fn describe_move(survey: &Survey, host: HostId, Move { to, .. }: &Move) -> String {
     let leader = survey.leader(host).and_then(|node| survey.copy(host, node));
     let voters = leader.map(|copy| &copy.replica.voters);
     let newcomers = to.iter().filter(|node| voters.is_some_and(|voters| !voters.contains(node)));
     let (filling, silent): (Vec<NodeId>, Vec<_>) =
         newcomers.partition(|&&node| survey.report(node).is_some());
-    let step = match (voters, &silent[..], &filling[..]) {
+    let hindrance = leader.map(|copy| &copy.replica.hindrance);
+    let step = match (hindrance, &silent[..], &filling[..]) {
         (None, ..) => "it waits for a leader".to_owned(),
+        (Some(Some(Hindrance::NoSeeds)), ..) => {
+            "it waits for its node to be restarted with --peers".to_owned()
+        }
+        (Some(Some(Hindrance::Witnesses(behind))), ..) => format!(
+            "it has one copy, so it waits for {} to hear of this, or else for `tessel override`",
+            listed("node", behind)
+        ),
         (_, [_, ..], _) => format!("it waits for {} to answer", listed("node", silent)),
         (.., [_, ..]) => format!("it is being copied to {}", listed("node", filling)),
         _ => "it is nearly done".to_owned(),

@@ -1,5 +1,7 @@
 //! Growing, draining, replacing and removing, under load.
 
+use std::path::Path;
+use std::process::Command;
 use std::time::Duration;
 use std::{fs, thread};
 
@@ -7,7 +9,7 @@ use serde_json::Value;
 use tessel::{HostId, NodeId};
 
 use crate::ledger::Ledger;
-use crate::rig::{PATIENCE, Process, Rig, command, eventually};
+use crate::rig::{PATIENCE, Process, Rig, command, eventually, in_time, read};
 
 fn add(rig: &mut Rig, flags: &[&str]) {
     rig.add_node(flags).unwrap();
@@ -21,6 +23,19 @@ fn rest(rig: &mut Rig) {
         thread::sleep(Duration::from_millis(300));
         (rig.settle().map.epoch == before).then_some(())
     });
+}
+
+/// Does as `tessel status` says, once a lone node has been joined by two more.
+fn give_peers(rig: &mut Rig) {
+    let peers = rig.addresses()[1..].join(",");
+    let advice = format!("until it is restarted with `--peers {peers}`");
+    eventually("it asks for peers", || {
+        rig.tessel(&["status"]).ok().contains(&advice).then_some(())
+    });
+    assert_eq!(rig.survey().unwrap().map.hosts[&HostId(1)], [NodeId(1)]);
+    rig.node_mut(0).add_flags(&["--peers", &peers]);
+    roll(rig, 0);
+    rest(rig);
 }
 
 fn roll(rig: &mut Rig, index: usize) {
@@ -80,7 +95,8 @@ async fn one_node_grows_to_three_and_is_then_done_without() {
     let ledger = Ledger::start(&rig.addresses()).await;
     add(&mut rig, &["--zone", "north"]);
     rig.tessel(&["remove", "2", "--gone"]).fails_with("host 2 would not be served");
-    add(&mut rig, &["--zone", "south"]);
+    rig.add_node(&["--zone", "south"]).unwrap();
+    give_peers(&mut rig);
     assert!(rig.settle().map.hosts.values().all(|copies| copies.len() == 3));
     rig.tessel(&["remove", "1"]).fails_with("add one first");
     ledger.expect_progress();
@@ -102,6 +118,45 @@ async fn one_node_grows_to_three_and_is_then_done_without() {
     rig.node_mut(0).kill();
     let auditor = rig.worker(1).await;
     ledger.audit(&auditor).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_folder_from_when_its_node_was_alone_waits_for_its_peers() {
+    let mut rig = Rig::new(1);
+    let (folder, old) = (rig.node(0).dir().to_owned(), rig.dir.path().join("old"));
+    let copy = |from: &Path, to: &Path| {
+        _ = fs::remove_dir_all(to);
+        assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+    };
+    let worker = rig.worker(0).await;
+    let var = worker.var(1i64).await.unwrap();
+    worker.register("kept", &var).await.unwrap();
+    rig.node_mut(0).kill();
+    copy(&folder, &old);
+    rig.start().unwrap();
+    (0..2).for_each(|_| _ = rig.add_node(&[]).unwrap());
+    give_peers(&mut rig);
+    in_time(worker.atomically(async |tx| var.write(tx, 2))).await.unwrap();
+
+    let start_alone = |rig: &mut Rig| {
+        rig.kill_all();
+        copy(&old, &folder);
+        rig.node_mut(0).restart().unwrap();
+        eventually("it answers", || rig.survey().ok());
+        let said = rig.tessel(&["status"]).ok();
+        assert!(said.contains(&format!("waits for {}", rig.node(2).address())), "{said}");
+        assert!(said.contains("Host 1 is not served"), "{said}");
+    };
+    start_alone(&mut rig);
+    rig.start().unwrap();
+    assert_eq!(read(&worker, &var).await, 2);
+
+    start_alone(&mut rig);
+    for gone in &rig.addresses()[1..] {
+        rig.tessel(&["override", "--gone", gone, "--accept-data-loss"]).ok();
+    }
+    let worker = rig.worker(0).await;
+    assert_eq!(read(&worker, &worker.lookup("kept").await.unwrap()).await, 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -238,6 +238,7 @@ impl Gateway {
             | Request::Status
             | Request::Backup(..)
             | Request::Override { .. }
+            | Request::OverrideSeed(_)
             | Request::Why(_)
             | Request::Residences(_)
             | Request::Condemn(_) => {}

@@ -14,7 +14,7 @@ use tessel_wire::{Cell, ClusterMap, Content, HostId, NodeId, RequestId, Stamp, T
 
 use super::{HostCopy, Node, steward};
 use crate::Time;
-use crate::disk::{Stored, StoredCopy};
+use crate::disk::{DiskEvent, Stored, StoredCopy};
 use crate::replica::{Lead, Replica, Wish};
 
 const INQUIRE_EVERY: Duration = Duration::from_millis(500);
@@ -142,9 +142,10 @@ impl Node {
         if let Message::Ask { question, .. } = *message
             && self.map().hosts.contains_key(&host)
         {
-            let company = Wish::of(self.map(), host, self.id).company();
+            let company = Wish::of(self.map(), host, self.id, &self.seeds).company();
             let (life, term, end) = (Life(0), Term(0), Point::default());
-            let answer = Message::Answer { life, question, term, end, company };
+            let saved_epoch = self.saved_epoch;
+            let answer = Message::Answer { life, question, term, end, company, saved_epoch };
             self.post.send(from, PeerMessage::Replica(host, answer));
         }
     }
@@ -172,11 +173,7 @@ impl Node {
         }
         self.post.save(map.clone());
         self.gateway.set_map(map.clone());
-        for (&host, copy) in &mut self.copies {
-            if map.hosts.contains_key(&host) {
-                copy.replica.set_wish(Wish::of(&map, host, self.id), now);
-            }
-        }
+        self.renew_wishes(now);
         if let Some(steward) = &mut self.steward {
             steward.stir(now);
             let leavers = before.members.keys().filter(|node| !map.members.contains_key(node));
@@ -186,6 +183,25 @@ impl Node {
         }
         self.retiring |= map.has_dismissed(self.id);
         self.match_copies(now);
+    }
+
+    pub(super) fn hear_seed(&mut self, address: &str, map: Arc<ClusterMap>, now: Time) {
+        if map.cluster == self.map().cluster {
+            self.adopt(map, now);
+            self.stop_waiting_for_seed(address, now);
+        }
+    }
+
+    pub(super) fn stop_waiting_for_seed(&mut self, address: &str, now: Time) {
+        self.seeds.unheard.remove(address);
+        self.renew_wishes(now);
+    }
+
+    fn renew_wishes(&mut self, now: Time) {
+        let map = self.gateway.map();
+        for (&host, copy) in self.copies.iter_mut().filter(|(it, _)| map.hosts.contains_key(it)) {
+            copy.replica.set_wish(Wish::of(map, host, self.id, &self.seeds), now);
+        }
     }
 
     /// The map on disk may be older than the log beside it, so it has no say in what is started.
@@ -220,8 +236,9 @@ impl Node {
     fn start_copy(&mut self, host: HostId, stored: StoredCopy, now: Time) {
         // A copy that is discarded and started again has a new life.
         self.seed = self.seed.wrapping_add(1);
-        let wish = Wish::of(self.map(), host, self.id);
+        let wish = Wish::of(self.map(), host, self.id, &self.seeds);
         let mut replica = Replica::start(host, self.id, wish, stored, self.seed, now);
+        replica.handle_disk(DiskEvent::MapSaved(self.saved_epoch), now);
         if self.retiring {
             replica.retire();
         }

@@ -15,14 +15,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tessel_wire::activity::{self, Activity};
-use tessel_wire::backup;
 use tessel_wire::handshake::Rejection;
 use tessel_wire::host::{FromHost, Reply, ToHost};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::reclaim::Holder;
 use tessel_wire::status::NodeStatus;
 use tessel_wire::worker::{FromWorker, Request, Response, ToWorker};
-use tessel_wire::{ClusterMap, HostId, NodeId, Role, SessionId, Stamp, Term};
+use tessel_wire::{ClusterMap, HostId, NodeId, Role, SessionId, Stamp, Term, backup, replica};
 
 pub(crate) use self::copy::HostCopy;
 use self::post::Post;
@@ -32,6 +31,7 @@ use crate::disk::{DiskEvent, DiskJob, Stored};
 use crate::gateway::{Gateway, Outgoing};
 use crate::host::Output;
 use crate::reclaim::{Pace, Reclaimer, Site};
+pub use crate::replica::Seeds;
 use crate::rules::Rule;
 use crate::state::Overlay;
 
@@ -58,6 +58,8 @@ pub enum Input {
     Disk(DiskEvent),
     /// A map that this process has just committed to the directory. The node passes it on.
     Map(Arc<ClusterMap>),
+    /// The map that one of the [`Seeds`] had, when it was asked after this node started.
+    Seeded(String, Arc<ClusterMap>),
     /// The process of an [`Effect::Suspect`] is certain not to exist any more.
     Dead(SessionId),
     /// The node is about to be stopped, and should hand over. See [`Node::has_retired`].
@@ -81,6 +83,7 @@ pub enum Effect {
 pub struct Node {
     id: NodeId,
     seed: u64,
+    seeds: Seeds,
     gateway: Gateway,
     copies: BTreeMap<HostId, HostCopy>,
     reclaimer: Reclaimer,
@@ -104,7 +107,14 @@ pub struct Node {
 impl Node {
     /// Starts from what was on disk. `seed` must be drawn afresh at every start, since the disk may
     /// be an old one.
-    pub fn start(id: NodeId, map: Arc<ClusterMap>, stored: Stored, seed: u64, now: Time) -> Self {
+    pub fn start(
+        id: NodeId,
+        map: Arc<ClusterMap>,
+        stored: Stored,
+        seeds: Seeds,
+        seed: u64,
+        now: Time,
+    ) -> Self {
         let saved_epoch = map.epoch;
         let gateway = Gateway::new(id, map, seed);
         let (copies, post, directory_version, from_leaders, from_gateway) = Default::default();
@@ -112,6 +122,7 @@ impl Node {
         let mut node = Self {
             id,
             seed,
+            seeds,
             gateway,
             copies,
             reclaimer,
@@ -156,6 +167,7 @@ impl Node {
                 self.reclaimer.note_contact(from);
                 self.handle_peer(from, message, now);
             }
+            Input::Seeded(address, map) => self.hear_seed(&address, map, now),
             Input::Dead(session) => self.reclaimer.note_dead(session),
             Input::PeerLost(peer) => {
                 self.gateway.handle_peer_lost(peer, now);
@@ -242,7 +254,10 @@ impl Node {
 
     fn handle_disk(&mut self, event: DiskEvent, now: Time) {
         match event {
-            DiskEvent::MapSaved(epoch) => self.saved_epoch = epoch,
+            DiskEvent::MapSaved(epoch) => {
+                self.saved_epoch = epoch;
+                self.copies.values_mut().for_each(|copy| copy.replica.handle_disk(event, now));
+            }
             DiskEvent::Discarded(host) => {
                 self.discarding.remove(&host);
                 self.match_copies(now);
@@ -269,6 +284,10 @@ impl Node {
             }
             Request::Override { host, gone } => {
                 self.copies.entry(host).and_modify(|copy| copy.replica.override_wait(gone, now));
+                self.status_response(now)
+            }
+            Request::OverrideSeed(address) => {
+                self.stop_waiting_for_seed(&address, now);
                 self.status_response(now)
             }
             Request::Backup(host, order) => Response::Backup(match self.copies.get_mut(&host) {
@@ -302,10 +321,7 @@ impl Node {
         match message {
             PeerMessage::ToHost(message) => self.handle_request(from, message, now),
             PeerMessage::FromHost(message) => self.gateway.handle_host(from, message, now),
-            PeerMessage::Replica(host, message) => match self.copies.get_mut(&host) {
-                Some(copy) => copy.replica.handle_message(from, message, now),
-                None => self.answer_for_no_copy(from, host, &message),
-            },
+            PeerMessage::Replica(host, message) => self.handle_replica(from, host, message, now),
             PeerMessage::Epoch(epoch) => self.compare_epochs(from, epoch),
             PeerMessage::RollCall => self.answer_roll_call(from),
             PeerMessage::Present(epoch, arrivals) => {
@@ -314,6 +330,18 @@ impl Node {
             PeerMessage::Map(map) => self.adopt(map, now),
             PeerMessage::Recover(id, hosts) => self.gateway.recover(id, hosts, now),
             PeerMessage::Reclaim(message) => self.reclaimer.handle(from, message),
+        }
+    }
+
+    fn handle_replica(&mut self, from: NodeId, host: HostId, message: replica::Message, now: Time) {
+        if let replica::Message::Answer { saved_epoch, .. } = message
+            && saved_epoch != self.map().epoch
+        {
+            self.redirect(from);
+        }
+        match self.copies.get_mut(&host) {
+            Some(copy) => copy.replica.handle_message(from, message, now),
+            None => self.answer_for_no_copy(from, host, &message),
         }
     }
 

@@ -4,6 +4,7 @@
 //!
 //! - `peers` pins each message to one life of its sender and one of its receiver;
 //! - `rejoin` keeps a restarted copy, whose disk may be old, from doing harm;
+//! - `witness` does the same for one that was its host's only copy;
 //! - `election` says when to stand, and `hand_back` when to give the lead to the home;
 //! - `roster` moves the copies to where the map wants them;
 //! - `office` proposes a leader's edits, and checks that it still leads;
@@ -24,8 +25,10 @@ mod rejoin;
 mod roster;
 #[cfg(test)]
 mod tests;
+mod witness;
 mod writer;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use raft::{Raft, StateRole};
@@ -41,6 +44,7 @@ use self::peers::Peers;
 use self::refill::Incoming;
 use self::rejoin::Rejoin;
 pub use self::roster::Wish;
+pub use self::witness::Seeds;
 use self::writer::Writer;
 use crate::Time;
 use crate::disk::{DiskEvent, StoredCopy};
@@ -89,6 +93,10 @@ pub struct Replica {
     overlay: Overlay,
     peers: Peers,
     rejoin: Rejoin,
+    /// The epoch of the newest map that each node has said is on its disk.
+    testimony: BTreeMap<NodeId, u64>,
+    /// The same, of this node.
+    saved_epoch: u64,
     writer: Writer,
     /// Exactly while Raft says that this copy leads.
     office: Option<Office>,
@@ -135,6 +143,8 @@ impl Replica {
             overlay: Overlay::new(state),
             peers: Peers::new(seed, me),
             rejoin: Rejoin::new(me, log.company()),
+            testimony: BTreeMap::new(),
+            saved_epoch: 0,
             writer: Writer::new(stored.ballot, &log),
             raft: election::member(me, log, sizes),
             office: None,
@@ -160,11 +170,12 @@ impl Replica {
         }
         match message {
             Message::Ask { life, question } => self.handle_ask(from, life, question),
-            Message::Answer { life, question, term, end, company } => {
+            Message::Answer { life, question, term, end, company, saved_epoch } => {
                 self.meet(from, life);
                 if codec::is_sane(term.max(company.since.term).0)
                     && self.peers.confirm(from, question)
                 {
+                    self.take_testimony(from, saved_epoch);
                     self.handle_answer(from, term, end, company);
                 }
             }
@@ -186,7 +197,8 @@ impl Replica {
             DiskEvent::Flushed(_, number) => self.handle_flushed(number),
             DiskEvent::Saved(_, point) => self.handle_saved(point),
             DiskEvent::WantSnapshot(_) => self.save_own_snapshot(),
-            DiskEvent::Discarded(_) | DiskEvent::MapSaved(_) => {}
+            DiskEvent::MapSaved(epoch) => self.saved_epoch = epoch,
+            DiskEvent::Discarded(_) => {}
         }
         self.keep_up();
     }
@@ -287,6 +299,8 @@ impl Replica {
             last_index: self.end().index,
             applied_index: self.raft.raft_log.applied,
             voters: self.roster().voters.clone(),
+            unheard_seeds: self.unheard_seeds().to_vec(),
+            hindrance: self.hindrance(),
         }
     }
 
@@ -310,7 +324,8 @@ impl Replica {
     fn handle_ask(&mut self, from: NodeId, life: Life, question: u64) {
         self.meet(from, life);
         let (life, term, end) = (self.peers.life(), self.term(), self.end());
-        self.send(from, Message::Answer { life, question, term, end, company: self.company() });
+        let (company, saved_epoch) = (self.company(), self.saved_epoch);
+        self.send(from, Message::Answer { life, question, term, end, company, saved_epoch });
     }
 
     fn handle_linked(&mut self, from: NodeId, term: Term, body: Body) {

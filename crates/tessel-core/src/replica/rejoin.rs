@@ -16,14 +16,14 @@
 //! for the newest [`Company`] that it hears of. That is the true one: a newer roster that mattered
 //! would be in the log of someone named in this one, who would have said so.
 //!
-//! A copy that remembers being the only one has no company to ask, though its host may have gained
-//! some since. It asks the **witnesses** that its map names instead, who say only who the copies are.
+//! That fails for a copy that remembers being the only one, since it committed rosters by itself. It
+//! gets the newest map from its `witness`es, and also asks wherever that orders its host's copies to be.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_wire::log::Point;
 use tessel_wire::replica::{Company, Life};
-use tessel_wire::status::Role;
+use tessel_wire::status::{Hindrance, Role};
 use tessel_wire::{NodeId, Term};
 
 use super::{Replica, TICK, codec};
@@ -42,9 +42,8 @@ pub struct Rejoin {
     /// From all the company but this copy.
     answers: BTreeMap<NodeId, Answer>,
     waived: BTreeSet<NodeId>,
-    witnesses: Vec<NodeId>,
-    /// Everyone who has answered, in the company or not.
-    heard: BTreeSet<NodeId>,
+    /// Nodes that may have copies, whatever the company.
+    suspects: BTreeSet<NodeId>,
     term: Term,
     /// Nodes that have written to this copy without a link.
     callers: BTreeSet<NodeId>,
@@ -81,8 +80,7 @@ impl Rejoin {
             company,
             answers,
             waived: BTreeSet::new(),
-            witnesses: Vec::new(),
-            heard: BTreeSet::new(),
+            suspects: BTreeSet::new(),
             term: Term(1),
             callers: BTreeSet::new(),
         }
@@ -93,15 +91,17 @@ impl Rejoin {
             return;
         }
         self.company.merge(company);
-        self.answers.retain(|node, _| self.company.nodes.contains(node));
-        for &node in self.company.nodes.iter().filter(|&&node| node != self.me) {
+        let nodes = &self.company.nodes | &self.suspects;
+        self.answers.retain(|node, _| nodes.contains(node));
+        for node in nodes.into_iter().filter(|&node| node != self.me) {
             let answer = if self.waived.contains(&node) { Answer::Waived } else { Answer::Awaited };
             self.answers.entry(node).or_insert(answer);
         }
     }
 
-    pub fn set_witnesses(&mut self, witnesses: &[NodeId]) {
-        self.witnesses = witnesses.to_vec();
+    /// Takes effect with the next company that it hears of.
+    pub fn suspect(&mut self, nodes: &[NodeId]) {
+        self.suspects = nodes.iter().copied().collect();
     }
 
     pub fn has_joined(&self) -> bool {
@@ -129,13 +129,8 @@ impl Rejoin {
         self.answers.entry(gone).and_modify(|answer| *answer = Answer::Waived);
     }
 
-    /// Who must yet answer before this copy takes part.
-    fn awaited(&self) -> Vec<NodeId> {
-        if !self.answers.is_empty() || !Rule::LoneCopyAsksWitnesses.kept() {
-            return self.those(|answer| answer == Answer::Awaited);
-        }
-        let is_done = |node| self.heard.contains(node) || self.waived.contains(node);
-        self.witnesses.iter().filter(|&node| !is_done(node)).copied().collect()
+    pub fn is_waived(&self, node: NodeId) -> bool {
+        self.waived.contains(&node)
     }
 
     fn floor(&self) -> Point {
@@ -162,8 +157,9 @@ impl Replica {
         if self.rejoin.phase != Phase::CaughtUp {
             nodes.extend(self.rejoin.answers.keys());
         }
-        if !self.rejoin.has_joined() {
-            nodes.extend(self.rejoin.awaited());
+        nodes.extend(self.unheard_witnesses());
+        if let Some(Hindrance::Witnesses(behind)) = self.hindrance() {
+            nodes.extend(behind);
         }
         for node in nodes {
             self.send(node, self.peers.question(node));
@@ -199,7 +195,6 @@ impl Replica {
 
     pub(super) fn handle_answer(&mut self, from: NodeId, term: Term, end: Point, company: Company) {
         self.rejoin.hear_of(company);
-        self.rejoin.heard.insert(from);
         let Some(answer) = self.rejoin.answers.get_mut(&from) else { return self.try_to_join() };
         *answer = Answer::End(match *answer {
             Answer::Awaited | Answer::Waived => end,
@@ -210,9 +205,15 @@ impl Replica {
         self.try_to_join();
     }
 
+    /// Who must yet answer before this copy takes part.
+    fn awaited(&self) -> BTreeSet<NodeId> {
+        let copies = self.rejoin.those(|answer| answer == Answer::Awaited);
+        copies.into_iter().chain(self.unheard_witnesses()).collect()
+    }
+
     pub(super) fn try_to_join(&mut self) {
-        let must_wait = || !self.rejoin.awaited().is_empty() && Rule::AskBeforeVoting.kept();
-        if self.rejoin.has_joined() || must_wait() {
+        let has_heard_all = || self.awaited().is_empty() && self.unheard_seeds().is_empty();
+        if self.rejoin.has_joined() || (!has_heard_all() && Rule::AskBeforeVoting.kept()) {
             return;
         }
         if Rule::NoVoteInLearntTerm.kept() {
@@ -233,7 +234,7 @@ impl Replica {
     pub(super) fn role_out_of_office(&self) -> Role {
         let end = self.end();
         match self.rejoin.phase {
-            Phase::Asking => Role::Waiting(self.rejoin.awaited()),
+            Phase::Asking => Role::Waiting(self.awaited().into_iter().collect()),
             Phase::CaughtUp if self.raft.promotable() => Role::Mirror,
             Phase::CaughtUp => Role::CatchingUp,
             Phase::Behind if self.leader().is_some() => Role::CatchingUp,

@@ -19,6 +19,7 @@ use tessel_wire::log::{Edit, Point, Roster};
 use tessel_wire::replica::Company;
 use tessel_wire::{ClusterMap, HostId, NodeId};
 
+use super::witness::{Seeds, Witnesses};
 use super::{Lead, Replica, codec};
 use crate::Time;
 use crate::rules::Rule;
@@ -35,19 +36,19 @@ pub struct Wish {
     /// The order to take them there, if one is out.
     pub order: Option<u64>,
     /// Who would know if a copy on this node were no longer the only one.
-    pub witnesses: Vec<NodeId>,
+    pub witnesses: Witnesses,
 }
 
 impl Wish {
     /// As it concerns the node `me`. `host` must be in the map.
-    pub fn of(map: &ClusterMap, host: HostId, me: NodeId) -> Self {
+    pub fn of(map: &ClusterMap, host: HostId, me: NodeId, seeds: &Seeds) -> Self {
         let at = map.arrivals.get(&host).copied().unwrap_or_default();
         Self {
             epoch: map.epoch,
             settled: Roster { at, voters: map.hosts[&host].clone(), ..Roster::default() },
             copies: map.wanted(host).to_vec(),
             order: map.moves.get(&host).map(|under_way| under_way.order),
-            witnesses: witnesses(map, me),
+            witnesses: Witnesses::of(map, me, seeds),
         }
     }
 
@@ -62,24 +63,13 @@ impl Wish {
     }
 }
 
-/// The directory's copies see every move. If the only one is on this node it is no newer than the
-/// rest of the disk, which leaves the nodes that may be given copies.
-fn witnesses(map: &ClusterMap, me: NodeId) -> Vec<NodeId> {
-    let is_other = |node: &NodeId| *node != me && !map.has_dismissed(*node) && !map.is_spent(*node);
-    match map.hosts.get(&HostId::DIRECTORY) {
-        Some(keepers) if *keepers != [me] => keepers.iter().copied().filter(is_other).collect(),
-        _ => {
-            let permanent = map.members.iter().filter(|(_, member)| member.permanent);
-            permanent.map(|(&node, _)| node).filter(is_other).collect()
-        }
-    }
-}
-
 impl Replica {
     /// Goes by a newer map from now on.
     pub fn set_wish(&mut self, wish: Wish, now: Time) {
+        if self.is_alone() {
+            self.rejoin.suspect(&wish.copies);
+        }
         self.rejoin.hear_of((&wish.settled).into());
-        self.rejoin.set_witnesses(&wish.witnesses);
         self.wish = wish;
         self.next_tick = self.next_tick.min(now + super::TICK);
         self.try_to_join();
@@ -102,7 +92,7 @@ impl Replica {
     /// It would have written that roster itself, so its disk is old; and having had no one to ask,
     /// it may have logged what the others never saw.
     pub fn is_usurper(&self) -> bool {
-        self.roster().voters == [self.me]
+        self.is_alone()
             && self.wish.settled.voters != [self.me]
             && self.roster().at < self.wish.settled.at
             && Rule::LoneCopyGivesWay.kept()
@@ -141,7 +131,8 @@ impl Replica {
             next.order = order;
             next.learners = wanted.iter().copied().filter(|it| !next.voters.contains(it)).collect();
             // Each restart would wait for a learner that never turned up.
-            return next.learners.iter().all(|&it| self.peers.is_linked(it)).then_some(next);
+            let are_there = next.learners.iter().all(|&it| self.peers.is_linked(it));
+            return (are_there && self.hindrance().is_none()).then_some(next);
         }
         let mirrors = &self.office.as_ref()?.mirrors;
         let is_level = |node: &NodeId| mirrors.get(node).is_none_or(|mirror| mirror.is_level());

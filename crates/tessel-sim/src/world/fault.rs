@@ -66,8 +66,7 @@ pub enum Comeback {
     Intact,
     /// What it held at its last [`Fault::BackUp`].
     Old,
-    /// The same, even if it then had a host's only copy, and knew no node that now knows better. No
-    /// promise covers that.
+    /// The same, and it is started without its seeds. No promise covers that.
     Ancient,
     /// Nothing.
     Empty,
@@ -213,6 +212,7 @@ impl World {
             let map = self.map.clone();
             let machine = self.machine(node);
             machine.suspect = true;
+            machine.seeds.retain(|_| comeback != Comeback::Ancient);
             match comeback {
                 Comeback::Old | Comeback::Ancient => machine.disk.platter = machine.backup.clone(),
                 Comeback::Damaged => drop(machine.disk.platter.copies.remove(&damaged)),

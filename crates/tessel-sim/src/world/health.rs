@@ -35,6 +35,7 @@ impl World {
 
     pub(super) fn review_health_as_booked(&mut self) {
         self.health.review_booked = false;
+        self.attend_to_seeds();
         if self.mended {
             self.stop_waiting_for_the_gone();
         }

@@ -26,6 +26,8 @@ pub struct Machine {
     pub suspect: bool,
     /// An order to declare it gone has been given, and may have taken effect.
     pub condemned: bool,
+    /// The nodes whose addresses it is started with.
+    pub seeds: Vec<NodeId>,
 }
 
 pub struct Process {
@@ -48,6 +50,7 @@ impl Machine {
             backup,
             suspect: false,
             condemned: false,
+            seeds: Vec::new(),
         }
     }
 }
@@ -69,10 +72,11 @@ impl World {
         }
         let clock = LocalClock::start(now, &mut self.dice);
         let (pace, name) = (self.pace(), map.members[&id].machine.clone());
+        let seeds = self.seeds(id);
         let machine = self.machine(id);
         machine.life += 1;
         machine.process = Some(Process {
-            node: Node::start(id, map, machine.disk.recover(), seed, clock.read(now))
+            node: Node::start(id, map, machine.disk.recover(), seeds, seed, clock.read(now))
                 .reclaiming(pace, name),
             clock,
             schedule: Schedule::new(),

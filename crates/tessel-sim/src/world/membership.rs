@@ -5,8 +5,9 @@
 
 use std::sync::Arc;
 
-use tessel_core::node::{ConnId, Input};
+use tessel_core::node::{ConnId, Input, Seeds};
 use tessel_core::placement;
+use tessel_wire::status::Hindrance;
 use tessel_wire::worker::{FromWorker, Request};
 use tessel_wire::{ClusterMap, HostId, Member, NodeId, RequestId, Role, Standing};
 
@@ -158,6 +159,42 @@ impl World {
         let map = self.map.clone();
         for &gone in map.members.keys().filter(|&&node| map.has_dismissed(node)) {
             map.copies_on(gone).for_each(|host| self.tell_nodes(&Request::Override { host, gone }));
+        }
+    }
+
+    /// The operator takes a node out of the others' seeds when it is removed.
+    pub(super) fn seeds(&self, id: NodeId) -> Seeds {
+        let seeds = &self.machines[id.0 as usize - 1].seeds;
+        let members = seeds.iter().filter(|&&seed| !self.map.has_dismissed(seed));
+        Seeds::unheard(members.map(|seed| member(seed.0 as usize).address))
+    }
+
+    /// Restarts with seeds each node that asks for some, and fetches the maps that nodes wait for.
+    pub(super) fn attend_to_seeds(&mut self) {
+        for id in self.nodes() {
+            let Some(report) = self.node(id).map(|node| node.status()) else { continue };
+            let copies = || report.copies.iter().map(|copy| &copy.replica);
+            if copies().any(|copy| copy.hindrance == Some(Hindrance::NoSeeds)) {
+                self.restart_with_seeds(id);
+            }
+            if copies().any(|copy| !copy.unheard_seeds.is_empty()) {
+                self.machine(id).seeds.clone().into_iter().for_each(|it| self.fetch_map(id, it));
+            }
+        }
+    }
+
+    /// Gives a node the addresses of all the other members that there are now.
+    pub fn restart_with_seeds(&mut self, id: NodeId) {
+        self.machine(id).seeds = self.nodes().into_iter().filter(|&it| it != id).collect();
+        self.inflict_after(ms(1), Fault::Kill(id));
+        self.inflict_after(ms(2), Fault::Restart(id, Comeback::Intact));
+    }
+
+    fn fetch_map(&mut self, id: NodeId, seed: NodeId) {
+        let is_cut = [(id, seed), (seed, id)].iter().any(|link| self.network.cuts.contains(link));
+        if let Some(process) = self.process(seed).filter(|it| !it.schedule.paused && !is_cut) {
+            let map = process.node.map().clone();
+            self.feed(id, Input::Seeded(member(seed.0 as usize).address, map));
         }
     }
 

@@ -12,7 +12,7 @@ use super::disk::{Disk, Image};
 use super::history::{History, Link};
 use crate::Time;
 use crate::node::Effect;
-use crate::replica::{Lead, Replica, Sizes, Wish};
+use crate::replica::{Lead, Replica, Seeds, Sizes, Wish};
 use crate::state::Position;
 
 pub const HOST: HostId = HostId(1);
@@ -136,7 +136,7 @@ impl Group {
 
     pub fn restart(&mut self, copy: usize) {
         self.crash(copy, 0);
-        let wish = Wish::of(&self.machines[copy].map, HOST, node(copy));
+        let wish = Wish::of(&self.machines[copy].map, HOST, node(copy), &Seeds::default());
         let (seed, now) = (self.rng.u64(..), self.time(copy));
         let stored = self.machines[copy].disk.image.read();
         let replica = Replica::start_with(SIZES, HOST, node(copy), wish, stored, seed, now);

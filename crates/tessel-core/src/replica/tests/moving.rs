@@ -9,7 +9,7 @@ use super::coming_back::{needs, settle};
 use super::disk::Image;
 use super::group::{Group, HOST, Machine, Packet, node};
 use super::{A, B, C};
-use crate::replica::Wish;
+use crate::replica::{Seeds, Wish};
 use crate::rules::Rule;
 use crate::{Time, placement};
 
@@ -30,7 +30,9 @@ fn tell(group: &mut Group, copy: usize, map: &ClusterMap) {
     group.machines.extend(is_new.then(Machine::default));
     group.machines[copy].map = map.clone();
     match &mut group.machines[copy].replica {
-        Some(replica) => replica.set_wish(Wish::of(map, HOST, node(copy)), Time::default()),
+        Some(replica) => {
+            replica.set_wish(Wish::of(map, HOST, node(copy), &Seeds::default()), Time::default())
+        }
         None if is_new => group.restart(copy),
         None => {}
     }

@@ -103,7 +103,10 @@ impl Open {
             | (Request::Why(_), Response::Why(_))
             | (Request::Residences(_), Response::Residences(_))
             | (
-                Request::Status | Request::Override { .. } | Request::Condemn(_),
+                Request::Status
+                | Request::Override { .. }
+                | Request::OverrideSeed(_)
+                | Request::Condemn(_),
                 Response::Status(_),
             )
             | (

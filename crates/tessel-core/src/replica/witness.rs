@@ -1,0 +1,114 @@
+//! A host's only copy has no other to ask whether its disk is old, and its host may have gained
+//! copies since. So other nodes are its **witnesses**:
+//!
+//! - It starts on an order to move only once everyone whom any of its disks could take for a witness
+//!   has saved the map with that order.
+//! - After a restart it takes no part until it has a map as new as each witness's. That map names
+//!   the other copies, if there may be any, and `rejoin` goes on from there.
+//!
+//! The directory's copies are witnesses. If the only one is here, so are the permanent nodes, but a
+//! disk may be older than all of those. What it cannot know must come from outside it: the node's
+//! [`Seeds`] are witnesses too, and nothing moves until one of them is a member.
+
+use std::collections::BTreeSet;
+
+use tessel_wire::status::Hindrance;
+use tessel_wire::{ClusterMap, HostId, NodeId};
+
+use super::Replica;
+use crate::rules::Rule;
+
+/// The addresses of other nodes that this one was started with.
+#[derive(Clone, Debug, Default)]
+pub struct Seeds {
+    /// All of them.
+    pub named: BTreeSet<String>,
+    /// Those that have yet to show a map, and that no operator has given up on.
+    pub unheard: BTreeSet<String>,
+}
+
+impl Seeds {
+    /// For a node whose disk may be old.
+    pub fn unheard(named: impl IntoIterator<Item = String>) -> Self {
+        let named: BTreeSet<_> = named.into_iter().collect();
+        Self { unheard: named.clone(), named }
+    }
+}
+
+/// The witnesses of one node, by one map.
+#[derive(Clone, Debug)]
+pub struct Witnesses {
+    /// Whom a restart waits for.
+    asked: BTreeSet<NodeId>,
+    /// And the seeds that it waits for, which the map does not know.
+    strangers: Vec<String>,
+    /// Who must have saved an order.
+    told: BTreeSet<NodeId>,
+    /// The members that are seeds, if it takes one.
+    anchors: Option<BTreeSet<NodeId>>,
+}
+
+impl Witnesses {
+    pub fn of(map: &ClusterMap, me: NodeId, seeds: &Seeds) -> Self {
+        let counts = |&node: &NodeId| node != me && !map.has_dismissed(node) && !map.is_spent(node);
+        let others = || map.members.iter().filter(|(node, _)| counts(node));
+        let keepers: BTreeSet<_> = map.holders(HostId::DIRECTORY).filter(counts).collect();
+        let named = others().filter(|(_, it)| seeds.named.contains(&it.address));
+        let named: BTreeSet<_> = named.map(|(&node, _)| node).collect();
+        let permanent = others().filter(|(_, it)| it.permanent).map(|(&node, _)| node);
+        let mut told: BTreeSet<_> = permanent.chain(keepers.iter().copied()).collect();
+        if map.hosts.get(&HostId::DIRECTORY).is_none_or(|copies| *copies != [me]) {
+            return Self { asked: keepers, strangers: Vec::new(), told, anchors: None };
+        }
+        told.extend(&named);
+        let is_stranger = |seed: &&String| map.members.values().all(|it| it.address != **seed);
+        let strangers = seeds.unheard.iter().filter(is_stranger).cloned().collect();
+        Self { asked: told.clone(), strangers, told, anchors: Some(named) }
+    }
+}
+
+impl Replica {
+    pub(super) fn is_alone(&self) -> bool {
+        self.roster().voters == [self.me]
+    }
+
+    /// `node` has the map of `epoch` on its disk.
+    pub(super) fn take_testimony(&mut self, node: NodeId, epoch: u64) {
+        let newest = self.testimony.entry(node).or_default();
+        *newest = epoch.max(*newest);
+    }
+
+    /// The witnesses that may know of a newer map than this copy does.
+    pub(super) fn unheard_witnesses(&self) -> impl Iterator<Item = NodeId> {
+        let is_unheard = |node: &NodeId| {
+            let is_heard = self.testimony.get(node).is_some_and(|&it| it <= self.wish.epoch);
+            self.needs_witnesses() && !is_heard && !self.rejoin.is_waived(*node)
+        };
+        self.wish.witnesses.asked.iter().copied().filter(is_unheard)
+    }
+
+    /// The same, of those that are only an address.
+    pub(super) fn unheard_seeds(&self) -> &[String] {
+        if self.needs_witnesses() { &self.wish.witnesses.strangers } else { &[] }
+    }
+
+    fn needs_witnesses(&self) -> bool {
+        !self.rejoin.has_joined() && self.is_alone() && Rule::LoneCopyAsksWitnesses.kept()
+    }
+
+    /// What keeps this copy from starting on the map's order, if it is the only one.
+    pub(super) fn hindrance(&self) -> Option<Hindrance> {
+        let would_grow = self.is_alone() && self.wish.copies != [self.me];
+        let order = self.wish.order.filter(|&order| would_grow && order > self.roster().order)?;
+        let Witnesses { told, anchors, .. } = &self.wish.witnesses;
+        let is_waived = |node: &NodeId| self.rejoin.is_waived(*node);
+        let is_adrift = anchors.as_ref().is_some_and(|anchors| anchors.iter().all(is_waived));
+        if is_adrift && Rule::GrowthNeedsSeeds.kept() {
+            return Some(Hindrance::NoSeeds);
+        }
+        let is_behind = |node: &NodeId| self.testimony.get(node) < Some(&order) && !is_waived(node);
+        let behind: Vec<_> = told.iter().copied().filter(is_behind).collect();
+        (!behind.is_empty() && Rule::GrowthIsWitnessed.kept())
+            .then_some(Hindrance::Witnesses(behind))
+    }
+}
