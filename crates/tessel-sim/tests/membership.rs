@@ -97,26 +97,70 @@ fn a_disk_from_when_it_was_the_only_copy_is_discarded() {
     });
 }
 
+/// Gives `node` its old disk back where only `reachable` can be heard, and reads `key` there.
+fn read_from_old_disk(world: &mut World, node: NodeId, key: Key, reachable: &[NodeId]) {
+    let is_far = |other: &NodeId| *other != node && !reachable.contains(other);
+    let (far, near): (Vec<_>, Vec<_>) = world.nodes().into_iter().partition(is_far);
+    world.inflict(Fault::Kill(node));
+    world.inflict(Fault::Cut(far.clone(), near.clone()));
+    world.inflict(Fault::Cut(near, far));
+    world.inflict(Fault::Restart(node, Comeback::Old));
+    let reader = world.start_worker(node);
+    world.call(reader, [Read(key)]);
+    world.run_for(ms(2000));
+}
+
+/// Backs `node` up, grows the cluster to three, writes `key`, and reads it from the backup.
+fn outgrow(world: &mut World, node: NodeId, key: Key) -> Verdict {
+    world.complete(0, [Append(key)])?;
+    world.inflict(Fault::BackUp(node));
+    while world.nodes().len() < 3 {
+        order(world, Order::Join)?;
+        world.settle()?;
+    }
+    world.complete(0, [Append(key)])?;
+    world.run_for(ms(2000));
+    read_from_old_disk(world, node, key, &[]);
+    Ok(())
+}
+
 #[test]
 fn a_disk_from_when_it_was_the_only_copy_serves_nothing_while_cut_off() {
     // Node 1 had the directory too, and node 2 did not.
-    for (node, key) in [(ONE, A), (NodeId(2), B)] {
-        story_needs(Rule::LoneCopyAsksWitnesses, 2, |world| {
-            world.complete(0, [Append(key)])?;
-            world.inflict(Fault::BackUp(node));
-            order(world, Order::Join)?;
-            world.settle()?;
-            world.complete(0, [Append(key)])?;
-            world.run_for(ms(2000));
-            world.inflict(Fault::Kill(node));
-            world.inflict(Fault::Isolate(node));
-            world.inflict(Fault::Restart(node, Comeback::Old));
-            let reader = world.start_worker(node);
-            world.call(reader, [Read(key)]);
-            world.run_for(ms(2000));
-            Ok(())
-        });
+    for (nodes, node, key) in [(1, ONE, A), (2, ONE, A), (2, NodeId(2), B)] {
+        story_needs(Rule::LoneCopyAsksWitnesses, nodes, |world| outgrow(world, node, key));
     }
+}
+
+#[test]
+fn a_lone_node_grows_only_once_it_has_seeds() {
+    story_needs(Rule::GrowthNeedsSeeds, 1, |world| outgrow(world, ONE, A));
+}
+
+#[test]
+fn a_lone_copy_grows_only_once_its_witnesses_know() {
+    story_needs(Rule::GrowthIsWitnessed, 2, |world| {
+        let asleep = NodeId(2);
+        world.restart_with_seeds(ONE);
+        world.run_for(ms(500));
+        world.complete(0, [Append(A)])?;
+        world.inflict(Fault::BackUp(ONE));
+        world.hold(move |packet| packet.to == asleep);
+        for step in [Order::Miss(asleep), Order::Join, Order::Join] {
+            order(world, step)?;
+            world.run_for(ms(500));
+        }
+        world.run_for(ms(3000));
+        let writer = world.start_worker(ONE);
+        world.complete(writer, [Append(A)])?;
+        world.run_for(ms(100));
+        if world.map().hosts[&HostId(1)] != [ONE] {
+            world.held().clear();
+            world.release();
+            read_from_old_disk(world, ONE, A, &[asleep]);
+        }
+        Ok(())
+    });
 }
 
 #[test]

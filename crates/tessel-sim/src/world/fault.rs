@@ -207,7 +207,7 @@ impl World {
         if self.process(node).is_some() {
             return;
         }
-        if comeback != Comeback::Intact && self.may_lose_disk(node, comeback) {
+        if comeback != Comeback::Intact && self.may_lose_disk(node) {
             let damaged = self.dice.pick(&self.map.copies_on(node).collect::<Vec<_>>());
             let map = self.map.clone();
             let machine = self.machine(node);
@@ -224,7 +224,7 @@ impl World {
         self.sight("node restarted", node, node);
     }
 
-    fn may_lose_disk(&self, node: NodeId, comeback: Comeback) -> bool {
+    fn may_lose_disk(&self, node: NodeId) -> bool {
         let machine = |node: NodeId| &self.machines[node.0 as usize - 1];
         let sound = |copy: NodeId| copy == node || !(machine(copy).suspect || self.is_dying(copy));
         let is_alone = |map: &ClusterMap| map.copies_on(node).any(|it| map.hosts[&it].len() == 1);
@@ -234,17 +234,10 @@ impl World {
             false => self.map.copies_on(node).flat_map(|host| self.map.holders(host)).collect(),
         }
         .into_iter();
-        // A disk from when it was alone is found out by the other nodes of that time.
-        let old_map = &machine(node).backup.map;
-        let knows_better = |other: &NodeId| {
-            machine(*other).disk.platter.map.hosts.values().all(|copies| copies.len() > 1)
-        };
-        let has_witnesses = old_map.members.len() > 1 && old_map.members.keys().all(knows_better);
         company.all(sound)
             && self.map.copies_on(node).next().is_some()
             && !is_alone(&self.map)
             && !self.is_newborn(node)
-            && !(comeback == Comeback::Old && is_alone(old_map) && !has_witnesses)
     }
 
     fn set_paused(&mut self, node: NodeId, paused: bool) {
