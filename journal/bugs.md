@@ -65,6 +65,7 @@ The first three were found by `tessel torture`.
 | A caller that sent garbage got a reset, and not the error. | an HTTP request to a node | The node reads before it closes. |
 | `tessel up` would not start again after one of its nodes was removed. | trying it as a new user | It does. |
 | `tessel status` counted root arrays as variables. | its test | They are left out. |
+| Names shared 4,096 buckets, so a call that waited for one was woken by others (P4), and they conflicted. | the second check had to excuse it | Each has [a key of its own](library.md#names-have-their-own-keys). |
 
 ## Benchmarks
 
@@ -116,5 +117,5 @@ sound attempt, and would have accepted a mix of two leaders' commits. It now goe
 | what was seen | what is known |
 | --- | --- |
 | The [second check](../docs/promises.md) saw one wake in about 27,000 take 1.28 s (P4). One of three nodes was down, and the other two each gave up their leads for want of an answer from the other. | **Open.** By the logs, each one's event loop stood still in turn, for 0.4 and 1.3 s, on a machine with a load average of about 80. The check's own meters saw no stall. A node writes its log lines from that loop, so a blocked write is one suspect and the scheduler another. Two more runs of that seed did not repeat it. |
-| On real machines, the second check saw a call that waited for a name woken before the name was registered (P4). | **Open.** `tessel torture` was changing names on the same cluster, and names that share a bucket do wake each other, but the collision could not be shown afterwards. |
+| On real machines, the second check saw a call that waited for a name woken before the name was registered (P4). | `tessel torture` was changing names on the same cluster, and names that shared a bucket did wake each other. That is fixed, but the collision could not be shown afterwards. |
 | One benchmark with TLS ended after 3 s with no result. | **Open.** Its error was not kept. |

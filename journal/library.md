@@ -31,3 +31,13 @@ doubt, and `atomically` has no way to say so.
 **What failed.** `or_else` first wrapped the core's async `or_else`, and a benchmark with three nested
 branches went over the compiler's recursion limit. With the branches boxed, the proof that eight nested
 ones are `Send` still did. Stepping the core's branch by hand, in one async layer, compiles eight.
+
+## Names have their own keys
+
+Names began in 4,096 buckets, and whoever waited for one was woken by the rest of its bucket, against P4. Reading the
+bucket again inside the library, and parking again unseen, would have hidden the wake but not the conflict, and would
+have been a second kind of park. So each host is now born with a map, and `names.rs` only chooses the host.
+
+A map has the same flaw in principle, when two keys have one 64-bit hash: for a waiter among a million other keys, one
+chance in 10^13. They are still stored apart. The price is a map's: a freed name keeps a few dozen bytes, and one
+transaction can list about 200,000.

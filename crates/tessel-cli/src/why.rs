@@ -2,16 +2,15 @@
 //!
 //! It asks every node what it knows. It runs no transaction, so it neither holds nor wakes anything.
 
-use std::collections::BTreeMap;
-
 use anyhow::{Result, bail};
 use serde_json::{Value, json};
-use tessel::{AnyHandle, Id};
+use tessel::Id;
 use tessel_wire::reclaim::{self, Holder, Presence, Residence};
 use tessel_wire::{NodeId, VarId};
 
 use crate::client::Client;
 use crate::output::{listed, say};
+use crate::status::names_in;
 
 #[derive(clap::Args)]
 pub struct Why {
@@ -74,10 +73,8 @@ impl Why {
 impl Findings {
     fn add(&mut self, var: VarId, node: NodeId, why: reclaim::Why) {
         self.state = self.state.or(why.state);
-        for bucket in &why.buckets {
-            let bucket: BTreeMap<String, AnyHandle> =
-                rmp_serde::from_slice(bucket.bytes()).unwrap_or_default();
-            let names = bucket.into_iter().filter(|(_, handle)| handle.id().variable() == var);
+        for entry in &why.names {
+            let names = names_in(entry).filter(|(_, handle)| handle.id().variable() == var);
             self.names.extend(names.map(|(name, _)| name));
         }
         for (referrer, is_export) in why.referrers {

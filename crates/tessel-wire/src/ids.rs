@@ -51,6 +51,11 @@ number! {
 impl HostId {
     /// The host that keeps the [`ClusterMap`](crate::ClusterMap) and nothing else.
     pub const DIRECTORY: Self = Self(0);
+
+    /// Whose [table](VarId::names) has the name that hashes to `index`.
+    pub fn of_name(index: u64, name_hosts: &[Self]) -> Self {
+        name_hosts[(index % name_hosts.len() as u64) as usize]
+    }
 }
 
 impl Stamp {
@@ -80,10 +85,24 @@ impl VarId {
     /// The length of [`VarId::root`].
     pub const ROOT_LEN: u64 = 4096;
 
-    /// The array of empty values that every host is born with. It holds the buckets of names, and
-    /// on the directory its first element holds the map.
+    /// The array of empty values that every host is born with. On the directory, its first element
+    /// holds the map.
     pub const fn root(host: HostId) -> Self {
         Self { host, maker: 0, serial: 0 }
+    }
+
+    /// The table that every host is born with, for its share of the names.
+    pub const fn names(host: HostId) -> Self {
+        Self { host, maker: 0, serial: 1 }
+    }
+
+    /// Both of those. Neither is ever reclaimed.
+    pub const fn inborn(host: HostId) -> [Self; 2] {
+        [Self::root(host), Self::names(host)]
+    }
+
+    pub fn is_inborn(self) -> bool {
+        Self::inborn(self.host).contains(&self)
     }
 
     pub const fn at(self, index: u64) -> Key {

@@ -16,7 +16,7 @@ pub struct ClusterMap {
     pub members: BTreeMap<NodeId, Member>,
     /// Where each host's copies were when they last stopped moving. The first is its home.
     pub hosts: BTreeMap<HostId, Vec<NodeId>>,
-    /// The hosts whose root arrays hold the names. Fixed when the cluster is founded.
+    /// The hosts whose tables hold the names. Fixed when the cluster is founded.
     pub name_hosts: Vec<HostId>,
     /// The moves that are under way.
     pub moves: BTreeMap<HostId, Move>,

@@ -179,8 +179,8 @@ pub struct Why {
     pub parked: Vec<Option<Holder>>,
     /// Some variables, of the hosts led here, that refer to it, and whether each is an export.
     pub referrers: Vec<(VarId, bool)>,
-    /// The buckets of names that do.
-    pub buckets: Vec<Value>,
+    /// The entries of names that do.
+    pub names: Vec<Value>,
     /// Whether there was too much here to search it all.
     pub partial: bool,
 }

@@ -1,19 +1,17 @@
 //! Names, by which programs find each other's variables.
 //!
-//! A name hashes to one of a fixed number of buckets, which are ordinary variables spread over the
-//! hosts. So naming is transactional, and whoever waits for a name parks on its bucket alone.
-//! `docs/values.md` specifies the hash and a bucket's contents.
+//! Each host is born with a map of names, and a name's hash says whose it is in. So naming is
+//! transactional, and a name conflicts and parks alone. `docs/values.md` specifies the layout.
 
-use std::collections::BTreeMap;
+use futures_util::future::try_join_all;
+use tessel_wire::{HostId, VarId};
 
-use tessel_wire::{Key, Value, VarId};
+use crate::kinds::index_of;
+use crate::{AnyHandle, Attempt, Error, Handle, Id, Kind, Result, TMap, Tessel, Tx};
 
-use crate::{AnyHandle, Attempt, Error, Handle, Id, Kind, Result, Tessel, Tx};
-
-const BUCKETS: u64 = VarId::ROOT_LEN;
 const NAME_BYTES: usize = 1024;
 
-type Bucket = BTreeMap<String, AnyHandle>;
+type Names = TMap<String, AnyHandle>;
 
 impl Tx {
     /// Gives `handle` a name. Fails with [`Error::NameTaken`] if something else has that name.
@@ -27,18 +25,13 @@ impl Tx {
 
     /// Gives `handle` a name, and returns whatever had that name before.
     pub async fn replace(&self, name: &str, handle: &impl Handle) -> Attempt<Option<AnyHandle>> {
-        let (key, mut bucket) = self.bucket_of(name).await?;
-        let before = bucket.insert(name.into(), handle.any().clone());
-        self.core.write(key, self.encode(&bucket)?)?;
-        Ok(before)
+        self.map_of(name)?.insert(self, name.to_owned(), handle.any()).await
     }
 
     /// Frees a name and returns what had it, or fails with [`Error::NotFound`].
     pub async fn unregister(&self, name: &str) -> Attempt<AnyHandle> {
-        let (key, mut bucket) = self.bucket_of(name).await?;
-        let holder = bucket.remove(name).ok_or_else(|| Error::NotFound(name.into()))?;
-        self.core.write(key, self.encode(&bucket)?)?;
-        Ok(holder)
+        let holder = self.map_of(name)?.remove(self, name.to_owned()).await?;
+        Ok(holder.ok_or_else(|| Error::NotFound(name.into()))?)
     }
 
     /// What has this name. Fails with [`Error::NotFound`] or [`Error::WrongKind`].
@@ -55,40 +48,32 @@ impl Tx {
     }
 
     /// The names that start with `prefix`, in order. This conflicts with every change to any name.
+    ///
+    /// It reads them all, whatever the prefix, and one transaction can read about 200,000.
     pub async fn names(&self, prefix: &str) -> Attempt<Vec<(String, AnyHandle)>> {
-        let keys: Vec<_> = (0..BUCKETS).map(|number| self.bucket_key(number)).collect();
-        let mut names = Bucket::new();
-        for (value, key) in self.core.read_many(&keys).await?.iter().zip(keys) {
-            names.extend(
-                decode(self, value, key)?.into_iter().filter(|(name, _)| name.starts_with(prefix)),
-            );
-        }
-        Ok(names.into_iter().collect())
+        let list = async |host| self.map_on(host)?.entries(self).await;
+        let mut names =
+            try_join_all(self.welcome.name_hosts.iter().copied().map(list)).await?.concat();
+        names.retain(|(name, _)| name.starts_with(prefix));
+        names.sort_by(|(a, _), (b, _)| a.cmp(b));
+        Ok(names)
     }
 
     async fn find(&self, name: &str) -> Attempt<Option<AnyHandle>> {
-        Ok(self.bucket_of(name).await?.1.remove(name))
+        self.map_of(name)?.get(self, name.to_owned()).await
     }
 
-    async fn bucket_of(&self, name: &str) -> Attempt<(Key, Bucket)> {
+    fn map_of(&self, name: &str) -> Result<Names> {
         if !(1..=NAME_BYTES).contains(&name.len()) {
-            return Err(Error::Invalid(format!("a name has 1 to {NAME_BYTES} bytes")).into());
+            return Err(Error::Invalid(format!("a name has 1 to {NAME_BYTES} bytes")));
         }
-        let key = self.bucket_key(u64::from(crc32fast::hash(name.as_bytes())) % BUCKETS);
-        Ok((key, decode(self, &self.core.read(key).await?, key)?))
+        self.map_on(HostId::of_name(index_of(self.encode(&name)?), &self.welcome.name_hosts))
     }
 
-    fn bucket_key(&self, number: u64) -> Key {
-        let hosts = &self.welcome.name_hosts;
-        VarId::root(hosts[number as usize % hosts.len()]).at(number)
+    fn map_on(&self, host: HostId) -> Result<Names> {
+        let id = Id { kind: Kind::Map, var: VarId::names(host), extent: 0 };
+        AnyHandle::unheld(self.welcome.cluster, id).cast()
     }
-}
-
-fn decode(tx: &Tx, value: &Value, key: Key) -> Result<Bucket> {
-    if value.bytes().is_empty() {
-        return Ok(Bucket::new());
-    }
-    tx.decode(value, Id { kind: Kind::Var, var: key.var, extent: key.index })
 }
 
 /// Each of these is a transaction of its own, around the [`Tx`] method of the same name.

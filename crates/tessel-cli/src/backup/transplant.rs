@@ -28,11 +28,13 @@ impl Transplant {
         for edit in old {
             match edit {
                 Edit::Ceiling(ceiling) => self.ceiling = self.ceiling.max(ceiling),
-                Edit::Create(var, ..) if is_root(var) => {}
-                Edit::Cell(key, cell) if is_root(key.var) => self.bucket(key.index, cell, &mut add),
-                Edit::Cells(first, cells) if is_root(first.var) => {
-                    (first.index..).zip(cells).for_each(|(at, it)| self.bucket(at, it, &mut add))
+                Edit::Cell(key, cell) if key.var == VarId::names(key.host()) => {
+                    self.name(key.index, cell, &mut add)
                 }
+                Edit::Create(var, ..)
+                | Edit::Cell(Key { var, .. }, _)
+                | Edit::Cells(Key { var, .. }, _)
+                    if var.is_inborn() => {}
                 Edit::Create(var, shape, stamp) => {
                     add(self.host(var.host), Edit::Create(self.var(var), self.shape(shape), stamp))
                 }
@@ -59,12 +61,11 @@ impl Transplant {
         self.map.name_hosts.iter().map(|&host| (host, Edit::Ceiling(self.ceiling)))
     }
 
-    /// A bucket of names keeps its number, which says where it belongs. Every other host has an
-    /// empty element in that place.
-    fn bucket(&self, number: u64, cell: Cell, add: &mut impl FnMut(HostId, Edit)) {
-        if cell.content != Content::Value(Value::default()) {
-            let host = self.map.name_hosts[number as usize % self.map.name_hosts.len()];
-            add(host, Edit::Cell(VarId::root(host).at(number), self.cell(cell)));
+    /// A name keeps its index, which says where it belongs. Nothing reads the tables' counts.
+    fn name(&self, index: u64, cell: Cell, add: &mut impl FnMut(HostId, Edit)) {
+        if matches!(&cell.content, Content::Value(entry) if !entry.bytes().is_empty()) {
+            let host = HostId::of_name(index, &self.map.name_hosts);
+            add(host, Edit::Cell(VarId::names(host).at(index), self.cell(cell)));
         }
     }
 
@@ -103,8 +104,4 @@ impl Transplant {
     fn value(&self, old: Value) -> Value {
         tessel::readdress(old, self.map.cluster, |host| self.host(host))
     }
-}
-
-fn is_root(var: VarId) -> bool {
-    var == VarId::root(var.host)
 }

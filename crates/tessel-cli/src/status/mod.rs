@@ -17,7 +17,7 @@ use tessel_wire::status::Role;
 use tessel_wire::{HostId, NodeId, Standing};
 
 pub use self::activity::Activity;
-pub use self::names::Names;
+pub use self::names::{Names, names_in};
 use crate::client::Client;
 use crate::output::{counted, listed, say, table};
 use crate::why::holder_json;

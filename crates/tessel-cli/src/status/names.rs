@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tessel::{AnyHandle, Kind};
-use tessel_launch::{Probe, Survey};
+use tessel_launch::{Line, Probe, Survey};
 use tessel_wire::worker::{Request, Response};
-use tessel_wire::{Answer, Ask, Found, Key, Query, Stamp, Ticket, Turn, VarId, Want};
+use tessel_wire::{Answer, Ask, Found, Key, Query, Stamp, Ticket, Turn, Value, VarId, Want};
 
 #[derive(Default)]
 pub struct Names {
@@ -16,18 +16,10 @@ pub struct Names {
 }
 
 impl Names {
-    /// Those that the served hosts have. None if they are slow to answer: ids will then do.
+    /// Those that the served hosts have. It stops if they are slow to answer: ids will then do.
     pub fn read(survey: &Survey, timeout: Duration) -> Self {
         let mut names = Self::default();
-        for answer in buckets(survey, timeout).unwrap_or_default() {
-            let Answer::Read { seen, .. } = answer else { continue };
-            for seen in seen {
-                let Found::Value(bucket) = seen.found else { continue };
-                let bucket: BTreeMap<String, AnyHandle> =
-                    rmp_serde::from_slice(bucket.bytes()).unwrap_or_default();
-                bucket.into_iter().for_each(|(name, handle)| names.add(name, &handle));
-            }
-        }
+        names.read_from(survey, timeout);
         names
     }
 
@@ -37,14 +29,40 @@ impl Names {
         match (self.cells.get(&key), self.arrays.get(&var)) {
             (Some(name), _) => name.clone(),
             (None, Some(array)) => format!("{array}[{index}]"),
-            _ if var == VarId::root(var.host) => format!("(bucket {index} of the names)"),
+            _ if var == VarId::names(var.host) && index == 0 => "(the list of names)".into(),
+            _ if var == VarId::names(var.host) => "(a name that nothing has)".into(),
             _ if index == 0 => var.to_string(),
             _ => format!("{var}[{index}]"),
         }
     }
 
-    fn add(&mut self, name: String, handle: &AnyHandle) {
+    /// Takes a page from every host at once, until they have no more.
+    fn read_from(&mut self, survey: &Survey, timeout: Duration) -> Option<()> {
+        let hosts = survey.map.name_hosts.iter().copied();
+        let served = hosts.filter(|&host| survey.leader(host).is_some());
+        let mut pages: Vec<_> = served.map(|host| VarId::names(host).head()).collect();
+        let (cluster, node) = (survey.map.cluster, survey.leader(pages.first()?.host())?);
+        let address = &survey.map.members[&node].address;
+        let mut line = Probe { address, cluster, node, timeout }.open().ok()?;
+        while !pages.is_empty() {
+            let asks = pages.drain(..).map(|page| (page.var.head(), Want::Listing(page.index)));
+            let mut cells = Vec::new();
+            for (head, found) in read(&mut line, asks.collect())? {
+                let Found::Listing(listing) = found else { continue };
+                cells.extend(listing.indexes.iter().map(|&it| (head.var.at(it), Want::Exact)));
+                pages.extend(listing.next.map(|index| head.var.at(index)));
+            }
+            for (cell, found) in read(&mut line, cells)? {
+                let Found::Value(entry) = found else { continue };
+                names_in(&entry).for_each(|(name, handle)| self.add(cell, &name, &handle));
+            }
+        }
+        Some(())
+    }
+
+    fn add(&mut self, cell: Key, name: &str, handle: &AnyHandle) {
         let (id, name) = (handle.id(), name.escape_debug().to_string());
+        self.cells.insert(cell, format!("(the name {name})"));
         match id.kind() {
             Kind::Var | Kind::Counter => self.cells.insert(id.key(), name),
             Kind::VarArray | Kind::CounterArray | Kind::Map => {
@@ -55,20 +73,28 @@ impl Names {
     }
 }
 
-fn buckets(survey: &Survey, timeout: Duration) -> Option<Vec<Answer>> {
-    let (cluster, hosts) = (survey.map.cluster, &survey.map.name_hosts);
-    let served = (0..).zip(hosts).filter(|(_, host)| survey.leader(**host).is_some());
-    let queries = served.map(|(first, &host)| {
-        let ask = |at| Ask { key: VarId::root(host).at(at), want: Want::Exact, turn: Turn::None };
-        let asks = (first..VarId::ROOT_LEN).step_by(hosts.len()).map(ask).collect();
-        (host, Query::Read { asks, at: Stamp::NEVER })
-    });
-    let ticket = Ticket::default();
-    let request = Request::Query { ticket, attempt: 1, queries: queries.collect() };
-    let node = hosts.iter().find_map(|&host| survey.leader(host))?;
-    let probe = Probe { address: &survey.map.members[&node].address, cluster, node, timeout };
-    match probe.open().ok()?.ask(request).ok()? {
-        Response::Answers(answers) => Some(answers),
-        _ => None,
+/// What one element of a table of names holds.
+pub fn names_in(entry: &Value) -> impl Iterator<Item = (String, AnyHandle)> + use<> {
+    rmp_serde::from_slice::<Vec<_>>(entry.bytes()).unwrap_or_default().into_iter()
+}
+
+/// Each host's keys must be together.
+fn read(line: &mut Line, wants: Vec<(Key, Want)>) -> Option<Vec<(Key, Found)>> {
+    if wants.is_empty() {
+        return Some(Vec::new());
     }
+    let shares = || wants.chunk_by(|(a, _), (b, _)| a.host() == b.host());
+    let queries = shares().map(|share| {
+        let asks =
+            share.iter().map(|(key, want)| Ask { key: *key, want: want.clone(), turn: Turn::None });
+        (share[0].0.host(), Query::Read { asks: asks.collect(), at: Stamp::NEVER })
+    });
+    let request =
+        Request::Query { ticket: Ticket::default(), attempt: 1, queries: queries.collect() };
+    let Response::Answers(answers) = line.ask(request).ok()? else { return None };
+    let found = shares().zip(answers).flat_map(|(share, answer)| {
+        let seen = if let Answer::Read { seen, .. } = answer { seen } else { Vec::new() };
+        share.iter().zip(seen).map(|((key, _), seen)| (*key, seen.found))
+    });
+    Some(found.collect())
 }

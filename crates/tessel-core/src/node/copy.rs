@@ -7,7 +7,7 @@ use tessel_wire::backup::{Order, Report};
 use tessel_wire::host::{Request, ToHost};
 use tessel_wire::log::Outcome;
 use tessel_wire::status::CopyStatus;
-use tessel_wire::{ClusterMap, HostId, NodeId};
+use tessel_wire::{ClusterMap, HostId, NodeId, VarId};
 
 use super::heat::Heat;
 use super::{ConnId, Effect, bounce};
@@ -144,8 +144,9 @@ impl HostCopy {
         CopyStatus {
             host: self.host,
             replica: self.replica.status(),
-            // The root array is the host's own, not a program's.
-            variables: state.heap().live_count().saturating_sub(1) as u64,
+            // Those that it was born with are no program's.
+            variables: state.heap().live_count().saturating_sub(VarId::inborn(self.host).len())
+                as u64,
             dormant: state.heap().dormant_count() as u64,
             undecided: undecided.count() as u64,
             outcomes: state.outcomes().len() as u64,

@@ -84,7 +84,7 @@ impl Marker {
             exports.clone().into_iter().map(move |(var, until)| (until >= led_ms).then_some(var));
         let in_doubt = in_doubt.into_iter().filter(|_| Rule::UndecidedAreRoots.kept());
         self.bright
-            .extend([Box::new(unexpired), roots(in_doubt.chain([VarId::root(host)]).collect())]);
+            .extend([Box::new(unexpired), roots(in_doubt.chain(VarId::inborn(host)).collect())]);
         self.hosts
             .insert(host, Marked { unmarked: state.heap().clone(), exports, ..Marked::default() });
     }

@@ -1,10 +1,10 @@
 //! Telling an operator what keeps a variable, as far as one node knows.
 
 use tessel_wire::reclaim::{Residence, Why};
-use tessel_wire::{Content, HostId, VarId};
+use tessel_wire::{HostId, VarId};
 
 use super::Site;
-use crate::state::State;
+use crate::state::{State, Variable};
 
 /// No list of who refers to what is kept, so it is searched for: through at most this many
 /// variables and pages of each host, as commits wait meanwhile.
@@ -22,28 +22,22 @@ impl Site<'_> {
         for (&host, copy) in self.copies.iter_mut() {
             let Some((_, step)) = copy.reign(self.now) else { continue };
             find_names(var, host, step.overlay.state(), &mut why);
-            why.partial |= find_referrers(var, host, step.overlay.state(), &mut why).is_none();
+            why.partial |= find_referrers(var, step.overlay.state(), &mut why).is_none();
         }
         why
     }
 }
 
 fn find_names(var: VarId, host: HostId, state: &State, why: &mut Why) {
-    for cell in (0..VarId::ROOT_LEN).filter_map(|index| state.cell(VarId::root(host).at(index))) {
-        match &cell.content {
-            Content::Value(bucket) if bucket.refs().contains(&var) && why.buckets.len() < SHOWN => {
-                why.buckets.push(bucket.clone());
-            }
-            _ => {}
-        }
-    }
+    let Some(Variable::Table(table, _)) = state.variable(VarId::names(host)) else { return };
+    let entries = table.values().filter(|entry| entry.refs().contains(&var));
+    why.names.extend(entries.take(SHOWN.saturating_sub(why.names.len())).cloned());
 }
 
 /// Nothing if it gave up.
-fn find_referrers(var: VarId, host: HostId, state: &State, why: &mut Why) -> Option<()> {
+fn find_referrers(var: VarId, state: &State, why: &mut Why) -> Option<()> {
     let mut budget = SEARCH;
-    for (other, _) in state.heap().clone().into_births().filter(|(it, _)| *it != VarId::root(host))
-    {
+    for (other, _) in state.heap().clone().into_births().filter(|(it, _)| !it.is_inborn()) {
         let (mut scan, mut refers) = (state.heap().scan(other), false);
         while let Some(rest) = scan.filter(|_| !refers) {
             budget = budget.checked_sub(1).filter(|_| why.referrers.len() < SHOWN)?;

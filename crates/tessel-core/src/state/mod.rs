@@ -52,11 +52,12 @@ enum Undo {
 }
 
 impl State {
-    /// A new host, with only its root array.
+    /// A new host, with only its root array and its table of names.
     pub fn founding(host: HostId) -> Self {
         let mut state = Self::default();
         let shape = Shape::Array { len: VarId::ROOT_LEN, fill: Content::Value(Value::default()) };
         state.apply(Edit::Create(VarId::root(host), shape, Stamp(1)));
+        state.apply(Edit::Create(VarId::names(host), Shape::Table, Stamp(1)));
         state.apply(Edit::Ceiling(Stamp(1)));
         state
     }

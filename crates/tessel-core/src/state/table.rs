@@ -37,6 +37,14 @@ impl Table {
         Listing { indexes, next: rest.next().map(|(&index, _)| index) }
     }
 
+    /// Every value that has been written, empty or not.
+    pub fn values(&self) -> impl Iterator<Item = &Value> {
+        self.written.values().filter_map(|cell| match &cell.content {
+            Content::Value(value) => Some(value),
+            Content::Count(_) => None,
+        })
+    }
+
     pub(super) fn get(&self, index: u64) -> &Cell {
         self.written.get(&index).unwrap_or_else(|| self.unwritten(index))
     }

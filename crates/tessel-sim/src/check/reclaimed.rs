@@ -56,9 +56,7 @@ pub fn nothing_else(world: &World, reachable: &BTreeSet<VarId>) -> Verdict {
     for (&host, copies) in &world.map().hosts {
         for state in copies.iter().filter_map(|&id| Some(world.node(id)?.state(host)?.state())) {
             let mut kept = state.heap().clone().into_births().map(|(var, _)| var);
-            if let Some(var) =
-                kept.find(|var| !reachable.contains(var) && *var != VarId::root(host))
-            {
+            if let Some(var) = kept.find(|var| !reachable.contains(var) && !var.is_inborn()) {
                 return Promise::Reclaimed
                     .broken(format!("no one can reach {var}, but it is kept"));
             }

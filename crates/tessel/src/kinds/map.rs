@@ -114,7 +114,7 @@ impl<K: Serialize, V: DeserializeOwned> TMap<K, V> {
 }
 
 /// Restoring a backup changes the cluster and host of a handle, so the hash leaves them out.
-fn index_of(key: Value) -> u64 {
+pub(crate) fn index_of(key: Value) -> u64 {
     let key = readdress(key, ClusterId(0), |_| HostId(0));
     XxHash64::oneshot(0, key.bytes()).max(Shape::TABLE_COUNTERS)
 }

@@ -14,6 +14,7 @@ pub use array::{Element, TArray};
 pub use bag::TBag;
 pub use chan::TChan;
 pub use counter::TCounter;
+pub(crate) use map::index_of;
 pub use map::{Cursor, TMap};
 pub use mvar::TMVar;
 pub use queue::TQueue;

@@ -2,8 +2,8 @@
 
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 
-use futures_util::future::join_all;
-use tessel::{AnyHandle, Error, TCounter, TVar};
+use futures_util::future::{join_all, try_join_all};
+use tessel::{AnyHandle, Attempt, Error, TCounter, TVar};
 use tokio::join;
 
 use crate::support::*;
@@ -28,7 +28,7 @@ async fn a_name_is_registered_replaced_listed_and_freed() {
 }
 
 #[tokio::test]
-async fn more_names_than_buckets_all_keep_their_own_targets() {
+async fn thousands_of_names_all_keep_their_own_targets() {
     on_one_host_and_two(async |here, there| {
         let bins = here.counters(5_000, 0).await.unwrap();
         let name = |index| format!("bin/{index:04}");
@@ -58,7 +58,18 @@ async fn a_waiter_is_woken_by_its_own_name_alone() {
         });
         let namer = async {
             parked(&here, 1).await;
-            there.register("unwanted", &counter).await.unwrap();
+            // Enough to share any small hash with it.
+            let crowd = there.atomically(async |tx| {
+                let names: Vec<_> = (0..8_000).map(|n| format!("unwanted/{n}")).collect();
+                try_join_all(names.chunks(20).map(async |few| {
+                    for name in few {
+                        tx.register(name, &counter).await?;
+                    }
+                    Attempt::Ok(())
+                }))
+                .await
+            });
+            crowd.await.unwrap();
             tokio::time::sleep(A_WHILE).await;
             there.register("wanted", &counter).await.unwrap();
         };

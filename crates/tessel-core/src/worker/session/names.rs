@@ -32,7 +32,7 @@ impl Names {
 
     pub fn variable(&mut self, host: HostId) -> VarId {
         self.variables_made += 1;
-        // Maker 0 is kept for the arrays that hosts are born with.
+        // Maker 0 is kept for the variables that hosts are born with.
         let maker = self.maker.wrapping_add(self.variables_made >> u32::BITS).max(1);
         VarId { host, maker, serial: self.variables_made as u32 }
     }
