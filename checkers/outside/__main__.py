@@ -74,7 +74,6 @@ class Run:
         if self.nodes:
             program = {"folder": str(folder / "program"), "listen": free_address()}
             hosts.add(int(line_from(self.workers.start("work", program))))
-        self.journal.note("names", names=load.contended_names(prefix))
         self.world = persist(t.atomically, load.make_world, sorted(hosts), prefix)
         persist(t.atomically, lambda tx: tx.register(prefix + "world", tx.var(self.world)))
 

@@ -64,11 +64,6 @@ def make_world(tx, hosts, prefix):
     }
 
 
-def contended_names(prefix):
-    names = [f"register/name {n}" for n in range(2)] + [f"chest/name {key}" for key in "ab"]
-    return [prefix + name for name in names + [f"model/{key}" for key in model.KEYS]]
-
-
 def receipt(world, slot):
     return world["receipts"][slot % len(world["receipts"])][slot]
 

@@ -162,11 +162,6 @@ PLANTED = {
         *noted("state", "state", "gone", "live", id="v", due=["gone"]),
     ),
     "a wake by nothing": (timing.needless_wakes, woken(10.05), woken(9)),
-    "a wake by a name in another bucket": (
-        timing.needless_wakes,
-        woken(9, note("names", names=["a", "acmq"])),
-        woken(9, note("names", names=["a", "b"])),
-    ),
     "a late wake": (timing.late_wakes, woken(11), woken(11.2)),
     "a late wake after its excuse": (
         timing.late_wakes,

@@ -5,8 +5,6 @@ held up a thread that never touches Tessel is `Starved`: neither passed nor fail
 """
 
 import itertools
-import zlib
-from collections import Counter
 
 WAKE = 1.0
 #: Longer than a failover and a paused worker's turn, and shorter than the longest such pause.
@@ -56,16 +54,9 @@ def reruns(record):
             yield wake, wake["runs"][len(earlier)][0]
 
 
-def bucket(name):
-    return zlib.crc32(name.encode()) % 4096
-
-
 def needless_wakes(record):
-    """P4: nothing but a change wakes a call. Names in one bucket are one variable."""
-    sharers = Counter(bucket(name) for note in record.notes["names"] for name in note["names"])
+    """P4: nothing but a change wakes a call."""
     for wake in record.notes["wake"]:
-        if wake["kind"] == "name" and sharers[bucket(wake["name"])] > 1:
-            continue
         for at, reason in wake["runs"]:
             if reason == "woken" and at < wake["rang"]:
                 yield f"a call parked on a {wake['kind']} was woken by nothing at {at:.2f}"

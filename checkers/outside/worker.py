@@ -139,8 +139,6 @@ class Worker:
         choices = persist(t.atomically, bells, random.choice(world["hosts"]), name)
         kind, (wait, ring, noise) = random.choice(list(choices.items()))
         runs, parks, probes = [], [], []
-        if kind == "name":
-            self.journal.note("names", names=[name])
 
         def park(tx):
             parks.append(monotonic())
