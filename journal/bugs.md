@@ -71,7 +71,9 @@ The first three were found by `tessel torture`.
 
 | what was wrong | how it showed | the fix |
 | --- | --- | --- |
-| On a starved machine, waiting workers' pings took the CPU that the line needed, and workers hung up on their nodes by the hundred. | 5,000 workers at a load average of 180 committed almost nothing for a minute (P6) | **Eased, not shown to be cured.** Pings back off to 1.6 s. Turns' leases are still fixed, and hang-ups have no jitter. |
+| On a starved machine, waiting workers' pings took the CPU that the line needed, and workers hung up on their nodes by the hundred. | 5,000 workers at a load average of 180 committed almost nothing for a minute (P6) | Pings back off to 1.6 s, and hang-ups have jitter. That run was not repeated. |
+| Turns' leases were fixed, so a worker that seldom ran, or a slow link, lost every turn before it could commit. So did a prepare that recovery always fenced out. | Reading, after the run above; then two stories in the simulator (P6) | [Leases double](progress.md#leases-that-grow), and recovery waits with them. |
+| A forged old ticket, or count of attempts, kept a variable from everyone. | Reading, while writing the hostile client | [Age and time are earned](security.md#forged-tickets). |
 | Past a host's capacity, requests outlasted their timeouts and were repeated, fenced and rerun, and workers hung up. | at nearly four times its top rate, dispatch fell from 41,000 a second to under 3,000 | New transactions [wait at the gateway](dispatch.md#overload). |
 | Looks at a busy counter fell back to turns, which refused every transfer, which came back with turns. | dispatch collapsed with half the cores idle | [Gaps](exact-reads.md). |
 | A reader of a plain variable opened a gap, and so held the very vote that it waited for. | `transfer` fell from 2,700 to 940 a second; no test noticed | Only readers of counts open gaps. |

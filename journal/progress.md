@@ -69,6 +69,16 @@ Giving keys back (`gateway/straddle.rs`) leaves the rate alone, but only the cal
 wait. Polling was not kept: it burns a core for each node, and still falls far short. What might reach the target is
 stacking prepares on a key, each conditional on the last. That changes what a logged yes means, and was not built.
 
+## Leases that grow
+
+A turn was lost after 65 ms of a worker's silence, or 90 ms of a gateway's, on every attempt. Anyone slower than that
+starved for as long as a quicker rival kept writing. Both now double, but only after an attempt that *outlasted* them and
+failed. Doubling with every attempt was the obvious way, but most reruns are caused by older rivals and are quick. A
+worker paused on its tenth such attempt would have held everyone up for 16 s. And the count of attempts is the worker's word.
+
+Growing the leases was not enough for a commit on two hosts. The one that heard first sought recovery after 200 ms, which
+fenced out the prepare that was still on its way to the other, every time. It now waits for twice the lease.
+
 ## What failed, and wrong guesses
 
 - The first chain gained nothing (1,708 against 1,662). The next measurement, after waiting workers had stopped

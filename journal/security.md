@@ -55,9 +55,20 @@ workers may pull a gateway along at ten times the speed of time. See `gateway/le
 - Five hosts' answers of 7 MiB each made one frame that the worker would refuse, on every retry.
 - A worker moved to whoever listened under the node's Unix name. It now checks the user.
 
+## Forged tickets
+
+A forged old ticket went first in every line, and a forged count of attempts kept its turn for ever. At first we
+thought that a limit on a ticket's age could not help, since a forger stays just under it. It does if it applies
+only *on entry*: a ticket is believed up to 250 ms old when its gateway first sees it, and ages truly from then on.
+Whoever has waited 250 ms is then ahead of every forgery to come. Sealed tickets would have needed a round trip to
+draw, or a key shared by all gateways, and a forger could have drawn them and kept them.
+
+How long a call may work with turns is now counted by the gateway too, over all its attempts and its reads. After
+a second it goes to the back of the line, with four times as long. A body of 1 to 4 s thus costs one more attempt
+than it did. See `gateway/standing.rs`, and `forged_tickets_and_attempts_keep_no_one_from_a_variable`.
+
 ## Not solved
 
-A forged old ticket goes first in every line. A limit on a ticket's age does not help: a forger stays
-just under it, and an honest ticket is the oldest within moments anyway. Nor can a hog be told from a
-slow body, which P6 says must get its turn. It would take rights on variables, or quotas on
-certificates. Until then a worker can deny a variable to others, just as it can overwrite it.
+A hog cannot be told from a slow body, which P6 says must get its turn. So one call can hold a variable for up to three
+times as long as it has already held it, though everyone in line goes first in between. And a worker with thousands
+of calls in one line gets a second for each. It would take rights on variables, or quotas on certificates.

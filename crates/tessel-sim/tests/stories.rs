@@ -187,6 +187,45 @@ fn a_paused_or_dead_worker_soon_loses_its_turn() {
     }
 }
 
+/// Worker 0 writes `A` flat out, while `hinder` is done again and again to a call of worker 1.
+fn commits_though(world: &mut World, steps: &[Step], hinder: impl Fn(&mut World)) -> Verdict {
+    let over = world.now() + ms(8000);
+    world.repeat(0, [Set(A), Sleep(ms(10))], ms(8000));
+    let call = world.call(1, steps);
+    while the_call(world, call).end.is_none() {
+        assert!(world.now() < over, "it starved until the load was over");
+        hinder(world);
+    }
+    assert!(the_call(world, call).attempts.len() <= 8);
+    world.run_for(over - world.now());
+    Ok(())
+}
+
+#[test]
+fn a_worker_that_seldom_gets_to_run_keeps_its_turn_for_longer_each_time() {
+    tell(|world| {
+        commits_though(world, &[Read(A), Sleep(ms(30)), Append(A)], |world| {
+            world.run_for(ms(5));
+            world.inflict(Fault::PauseWorker(1));
+            world.run_for(ms(300));
+            world.inflict(Fault::ResumeWorker(1));
+        })
+    });
+}
+
+#[test]
+fn a_call_behind_a_slow_link_keeps_its_turn_for_longer_each_time() {
+    for steps in [vec![Append(A)], vec![Append(A), Append(C)]] {
+        tell(|world| {
+            world.hold(|it| it.from == NodeId(2) && it.to == ONE && it.request().is_some());
+            commits_though(world, &steps, |world| {
+                world.run_for(ms(300));
+                std::mem::take(world.held()).into_iter().for_each(|packet| world.pass(packet));
+            })
+        });
+    }
+}
+
 #[test]
 fn a_call_that_cannot_hear_a_host_soon_loses_its_turns() {
     let [two, three] = [NodeId(2), NodeId(3)];

@@ -3,6 +3,7 @@
 //! These messages may be lost, delayed and reordered, but the network never repeats one.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -46,6 +47,8 @@ pub enum Request {
     Return(Ticket, Key),
     /// Who leads? Gets `Serving` from the leader.
     Probe,
+    /// As `Renew`, but from now on the ticket's lease is this long. It need have no turn yet.
+    Prolong(Ticket, Duration),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

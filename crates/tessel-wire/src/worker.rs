@@ -22,7 +22,7 @@ pub struct FromWorker {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
     /// At most one query for each host. Gets `Answers`, `Again` or `Unreachable`.
-    /// `attempt` counts from 1 for each ticket; later attempts may keep their turns for longer.
+    /// `attempt` counts from 1 for each ticket.
     Query { ticket: Ticket, attempt: u32, queries: Vec<(HostId, Query)> },
     /// Gets `Committed` or `Refused`, or if no host was sent anything, `Unreachable` or `Invalid`.
     /// Success ends the ticket's turns. A refusal keeps them for the rerun.

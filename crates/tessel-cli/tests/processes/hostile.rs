@@ -1,6 +1,8 @@
 //! A client that lies, floods or stalls, beside one that does not.
 
 use std::net::TcpStream;
+use std::sync::mpsc::{self, TryRecvError};
+use std::time::Duration;
 
 use tessel_wire::worker::{Park, Parked, Receipt, Request, Response};
 use tessel_wire::*;
@@ -74,6 +76,40 @@ pub fn is_unharmed(rig: &mut Rig) {
             worker.atomically(add).await.unwrap();
             assert_eq!(worker.atomically(async |tx| counters[0].get(tx).await).await.unwrap(), 1);
         }));
+    }
+}
+
+/// One forger keeps a single ticket, and the other makes up an older one for each turn.
+#[test]
+fn forged_tickets_and_attempts_keep_no_one_from_a_variable() {
+    let rig = Rig::new(1);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let worker = runtime.block_on(rig.worker(0));
+    let var = runtime.block_on(worker.var(0i64)).unwrap();
+    let ask = Ask { key: var.id().key(), want: Want::Exact, turn: Turn::Sole };
+    let queries = vec![(ask.key.host(), Query::Read { asks: vec![ask], at: Stamp::NEVER })];
+    for step in [0, 1] {
+        let (mut raw, queries) = (attack(&rig), queries.clone());
+        let ticket = move |n: u32| Ticket {
+            drawn: Stamp(1),
+            session: SessionId(u64::MAX - 1 - u64::from(n * step)),
+        };
+        let mut hog = move |n: u32| {
+            raw.ask(Request::Query { ticket: ticket(n), attempt: n, queries: queries.clone() });
+            if step > 0 {
+                raw.send(Request::Leave(ticket(n - 1)));
+            }
+            std::thread::sleep(Duration::from_millis(5));
+        };
+        hog(100);
+        let (stop, stopped) = mpsc::channel::<()>();
+        let forger = std::thread::spawn(move || {
+            (101..).take_while(|_| stopped.try_recv() == Err(TryRecvError::Empty)).for_each(hog)
+        });
+        let bump = async |tx: &_| var.write(tx, var.read(tx).await? + 1);
+        runtime.block_on(in_time(worker.atomically(bump))).unwrap();
+        drop(stop);
+        forger.join().unwrap();
     }
 }
 

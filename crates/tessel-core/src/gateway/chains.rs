@@ -58,7 +58,12 @@ pub struct Link {
 
 impl Chains {
     /// Nothing if this is not a runner's commit, or if it does more than a draft can show.
-    pub fn link(&mut self, ticket: Ticket, shares: &[(HostId, Share)], now: Time) -> Option<Link> {
+    pub fn link(
+        &mut self,
+        (ticket, rank): (Ticket, Ticket),
+        shares: &[(HostId, Share)],
+        now: Time,
+    ) -> Option<Link> {
         let key = *self.runners.get(&ticket)?;
         let [(_, Share { facts, creates, writes })] = shares else { return None };
         let ([fact], [], [Write::Set(set, value)]) = (&facts[..], &creates[..], &writes[..]) else {
@@ -68,7 +73,7 @@ impl Chains {
         if fact.key() != key || *set != key || !value.refs().is_empty() {
             return None;
         }
-        let loan = self.chain(key).loan.get_or_insert(Loan { ticket, until: now + LOAN });
+        let loan = self.chain(key).loan.get_or_insert(Loan { ticket: rank, until: now + LOAN });
         Some(Link { ticket: loan.ticket, key, value: value.clone() })
     }
 
@@ -164,7 +169,7 @@ impl Gateway {
                 let ticket = self.chains.chain(key).runner;
                 self.scatter(caller, ticket, vec![(key.host(), query)], now);
                 // If the loan's own call is back, it keeps the turn that it had.
-                if loan.is_some_and(|loan| loan.ticket == ticket) {
+                if loan.is_some_and(|loan| loan.ticket == self.rank(ticket, now)) {
                     return;
                 }
             }

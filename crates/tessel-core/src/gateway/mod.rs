@@ -21,6 +21,7 @@ mod pool;
 mod queries;
 mod rounds;
 mod route;
+mod standing;
 mod straddle;
 mod turns;
 mod watches;
@@ -30,7 +31,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use tessel_wire::activity::Histogram;
-use tessel_wire::host::{self, FromHost, Reply};
+use tessel_wire::host::{FromHost, Reply};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::reclaim::TraceId;
 use tessel_wire::status::GatewayStatus;
@@ -224,9 +225,7 @@ impl Gateway {
                 self.end_turns(ticket, &[], now);
                 self.end_rerun(ticket, Ending::Left, now);
             }
-            Request::Return(ticket, key) => {
-                self.links.tell(key.host(), host::Request::Return(ticket, key))
-            }
+            Request::Return(ticket, key) => self.return_turn(ticket, key),
             Request::Release(receipt) => self.release(receipt, now),
             Request::Ping => self.answer_ping(caller, now),
             Request::Map => self.respond(conn, message.id, Response::Map(self.map().clone()), now),
@@ -371,7 +370,7 @@ impl Gateway {
                 // If its worker's clock is ahead, every new ticket would otherwise be the older.
                 self.clock.observe(ticket.drawn, now);
                 self.open(caller, Open::Query(ticket));
-                self.turns.note_query(caller.conn, ticket, attempt, &queries, now);
+                self.note_query(caller.conn, (ticket, attempt), &queries, now);
                 self.chain_or_scatter(caller, (ticket, attempt), queries, now);
             }
             Request::Commit { id, ticket, shares } => {

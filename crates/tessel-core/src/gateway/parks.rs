@@ -187,7 +187,7 @@ impl Gateway {
             } else {
                 let conn = self.conns.get_mut(&caller.conn).expect("a park has a connection");
                 conn.open.insert(caller.id, Open::Waking(next, reason));
-                self.turns.note_query(caller.conn, next, 1, &forecast, now);
+                self.note_query(caller.conn, (next, 1), &forecast, now);
                 self.scatter(caller, next, forecast, now);
             }
         }

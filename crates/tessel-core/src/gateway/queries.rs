@@ -8,7 +8,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use tessel_wire::host::Request;
 use tessel_wire::worker::Response;
-use tessel_wire::{Answer, HostId, Key, Query, RequestId, Seen, Ticket, limits};
+use tessel_wire::{Answer, HostId, Query, RequestId, Seen, Ticket, limits};
 
 use super::links::{Links, Purpose};
 use super::pool::{self, Shared};
@@ -72,10 +72,6 @@ impl Queries {
     }
 }
 
-fn give_back(ticket: Ticket, keys: impl IntoIterator<Item = Key>, links: &mut Links) {
-    keys.into_iter().for_each(|key| links.tell(key.host(), Request::Return(ticket, key)));
-}
-
 impl Gateway {
     pub(super) fn scatter(
         &mut self,
@@ -137,7 +133,8 @@ impl Gateway {
             if let Some(Gather { ticket, answers, straddle: Some(straddle), .. }) =
                 self.queries.gathers.get_mut(&caller)
             {
-                give_back(*ticket, straddle.lose_patience(answers), &mut self.links);
+                let (ticket, keys) = (*ticket, straddle.lose_patience(answers));
+                keys.into_iter().for_each(|key| self.return_turn(ticket, key));
             }
         }
     }
@@ -150,7 +147,8 @@ impl Gateway {
             return;
         };
         let (ticket, again) = (*ticket, straddle.freshen(answers, slot));
-        give_back(ticket, straddle.to_give_back(slot), &mut self.links);
+        let keys: Vec<_> = straddle.to_give_back(slot).collect();
+        keys.into_iter().for_each(|key| self.return_turn(ticket, key));
         for (slot, host, query) in again {
             let id = self.fetch((caller, slot), ticket, host, Arc::new(query), None, now);
             let gather = self.queries.gathers.get_mut(&caller).expect("it is there");
@@ -188,7 +186,8 @@ impl Gateway {
         let id = self.queries.last;
         let wave =
             wave.filter(|&it| self.waves.pool(it).is_some_and(|it| it.add(id, host, &query)));
-        let request = self.links.ask(host, Request::Query(ticket, query), Purpose::Query(id), now);
+        let request = Request::Query(self.rank(ticket, now), query);
+        let request = self.links.ask(host, request, Purpose::Query(id), now);
         self.queries.fetches.insert(id, Fetch { askers: vec![asker], request, wave });
         id
     }

@@ -128,12 +128,13 @@ impl Gateway {
         }
         let call = Some((ticket, now));
         let trace = self.holds.vouch(self.conns[&caller.conn].answered);
-        let link = self.chains.link(ticket, &shares, now);
+        let rank = self.rank(ticket, now);
+        let link = self.chains.link((ticket, rank), &shares, now);
         if link.is_none() {
             self.leave_chain(ticket, now);
         }
         let (ticket, keeps_turns) =
-            (link.as_ref().map_or(ticket, |link| link.ticket), link.is_some());
+            (link.as_ref().map_or(rank, |link| link.ticket), link.is_some());
         let proposal =
             |(_, share)| Proposal { id, ticket, keeps_turns, hosts: hosts.clone(), share, trace };
         let phase =

@@ -2,8 +2,8 @@
 //!
 //! A host lets a ticket's turns lapse unless its gateway renews them. The gateway renews them while
 //! the call is waiting for a host or its worker is being heard from, so a paused or dead worker
-//! soon loses them. So does a call whose host has gone silent, since others may still reach theirs.
-//! A body that never ends loses them too, but each attempt gets longer than the last.
+//! soon loses them. So does a call whose host has gone silent, since others may still reach theirs,
+//! and a body that never ends. How soon depends on the call's [standing](super::standing).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -12,30 +12,25 @@ use rustc_hash::FxHashMap;
 use tessel_wire::activity::Stage;
 use tessel_wire::host::Request;
 use tessel_wire::worker::Response;
-use tessel_wire::{HostId, Query, Ticket, Turn, Want, limits};
+use tessel_wire::{Ask, HostId, Key, Query, Ticket, Turn, Want, limits};
 
 use super::activity::Glimpse;
+use super::standing::{Registrar, Standing};
 use super::{Caller, Gateway, Open};
 use crate::Time;
 use crate::node::ConnId;
 
 const RENEW_EVERY: Duration = Duration::from_millis(20);
-/// Three missed signs of life.
-const SILENCE: Duration = Duration::from_millis(65);
-/// How long a first attempt's body may run with turns. Each later one has four times as long.
-const FIRST_ALLOWANCE: Duration = Duration::from_secs(1);
 
 /// A call that may hold turns.
 #[derive(Clone, Debug)]
 struct Call {
     conn: ConnId,
+    standing: Standing,
     hosts: Vec<HostId>,
     /// The hosts that it has sent anything to, turns or not.
     needs: Vec<HostId>,
     began: Time,
-    attempt: u32,
-    /// How long this attempt's body has run.
-    ran: Duration,
     /// How many turns it has asked for.
     asked: usize,
     open: u32,
@@ -45,38 +40,13 @@ struct Call {
 #[derive(Clone, Debug, Default)]
 pub struct Turns {
     calls: FxHashMap<Ticket, Call>,
+    /// The calls whose turns were taken away, and that have not asked for more.
+    lapsed: FxHashMap<Ticket, (ConnId, Standing)>,
+    registrar: Registrar,
     swept: Time,
 }
 
 impl Turns {
-    pub fn note_query(
-        &mut self,
-        conn: ConnId,
-        ticket: Ticket,
-        attempt: u32,
-        queries: &[(HostId, Query)],
-        now: Time,
-    ) {
-        for (host, query) in queries {
-            let Query::Read { asks, .. } = query else { continue };
-            for ask in asks {
-                let takes = matches!(ask.want, Want::Item { .. } | Want::Guess);
-                if takes || ask.turn != Turn::None || matches!(ask.want, Want::Turn(_)) {
-                    let call = self.calls.entry(ticket).or_insert_with(|| Call::new(conn, now));
-                    call.asked += 1;
-                    add_once(&mut call.hosts, *host);
-                }
-            }
-        }
-        if let Some(call) = self.calls.get_mut(&ticket) {
-            if call.attempt != attempt {
-                call.ran = Duration::ZERO;
-            }
-            (call.conn, call.attempt) = (conn, attempt);
-        }
-        self.note_request(ticket, queries);
-    }
-
     pub fn note_request<T>(&mut self, ticket: Ticket, parts: &[(HostId, T)]) {
         if let Some(call) = self.calls.get_mut(&ticket) {
             call.open += 1;
@@ -95,7 +65,9 @@ impl Turns {
     }
 
     pub fn of(&self, conn: ConnId) -> Vec<Ticket> {
-        self.calls.iter().filter(|(_, call)| call.conn == conn).map(|(&ticket, _)| ticket).collect()
+        let calls = self.calls.iter().map(|(&ticket, call)| (ticket, call.conn));
+        let lapsed = self.lapsed.iter().map(|(&ticket, &(conn, _))| (ticket, conn));
+        calls.chain(lapsed).filter(|&(_, of)| of == conn).map(|(ticket, _)| ticket).collect()
     }
 
     pub fn glimpses(&self) -> impl Iterator<Item = Glimpse<'_>> {
@@ -103,7 +75,7 @@ impl Turns {
             ticket,
             conn: Some(call.conn),
             since: call.began,
-            attempt: call.attempt,
+            attempt: call.standing.attempt,
             stage: if call.open == 0 { Stage::Body } else { Stage::Reading },
             hosts: &call.needs,
         })
@@ -111,16 +83,17 @@ impl Turns {
 
     /// The connections that have more than their share.
     fn greedy(&self) -> Vec<ConnId> {
-        if self.calls.values().map(|call| call.asked).sum::<usize>() <= limits::TURNS {
+        let asked = self.calls.values().map(|call| (call.conn, call.asked));
+        let asked = asked.chain(self.lapsed.values().map(|&(conn, _)| (conn, 1)));
+        if self.calls.values().map(|it| it.asked).sum::<usize>() + self.lapsed.len()
+            <= limits::TURNS
+        {
             return Vec::new();
         }
-        let mut asked = BTreeMap::<ConnId, usize>::new();
-        self.calls.values().for_each(|call| *asked.entry(call.conn).or_default() += call.asked);
-        asked
-            .into_iter()
-            .filter(|&(_, count)| count > limits::TURNS)
-            .map(|(conn, _)| conn)
-            .collect()
+        let mut totals = BTreeMap::<ConnId, usize>::new();
+        asked.for_each(|(conn, count)| *totals.entry(conn).or_default() += count);
+        totals.retain(|_, total| *total > limits::TURNS);
+        totals.into_keys().collect()
     }
 
     pub fn next_timer(&self) -> Time {
@@ -129,24 +102,23 @@ impl Turns {
 }
 
 impl Call {
-    fn new(conn: ConnId, now: Time) -> Self {
+    fn new(conn: ConnId, standing: Standing, now: Time) -> Self {
         let (hosts, needs) = Default::default();
-        Self {
-            conn,
-            hosts,
-            needs,
-            began: now,
-            attempt: 0,
-            ran: Duration::ZERO,
-            asked: 0,
-            open: 0,
-            answered: now,
-        }
+        Self { conn, standing, hosts, needs, began: now, asked: 0, open: 0, answered: now }
     }
 
-    fn allowance(&self) -> Duration {
-        FIRST_ALLOWANCE * 4u32.saturating_pow(self.attempt.saturating_sub(1))
+    /// Whether its body runs or its reads flow. If not, it is being kept waiting.
+    fn is_working(&self, now: Time) -> bool {
+        self.open == 0 || now - self.answered < RENEW_EVERY
     }
+
+    fn prolong(&self) -> Option<Request> {
+        Some(Request::Prolong(self.standing.rank, self.standing.long_lease()?))
+    }
+}
+
+fn wants_turn(ask: &Ask) -> bool {
+    ask.turn != Turn::None || matches!(ask.want, Want::Item { .. } | Want::Guess | Want::Turn(_))
 }
 
 fn add_once<T: PartialEq>(list: &mut Vec<T>, item: T) {
@@ -156,13 +128,49 @@ fn add_once<T: PartialEq>(list: &mut Vec<T>, item: T) {
 }
 
 impl Gateway {
-    /// Ends a ticket's turns. The hosts in `ended` have seen to it themselves.
-    pub(super) fn end_turns(&mut self, ticket: Ticket, ended: &[HostId], now: Time) {
-        self.leave_chain(ticket, now);
-        let hosts = self.turns.calls.remove(&ticket).into_iter().flat_map(|call| call.hosts);
-        for host in hosts.filter(|host| !ended.contains(host)) {
-            self.links.tell(host, Request::Leave(ticket));
+    /// The ticket that hosts know a call by.
+    pub(super) fn rank(&mut self, ticket: Ticket, now: Time) -> Ticket {
+        match self.turns.calls.get(&ticket) {
+            Some(call) => call.standing.rank,
+            None => self.turns.registrar.rank(ticket, self.clock.read(now)),
         }
+    }
+
+    /// These queries are about to be sent.
+    pub(super) fn note_query(
+        &mut self,
+        conn: ConnId,
+        (ticket, attempt): (Ticket, u32),
+        queries: &[(HostId, Query)],
+        now: Time,
+    ) {
+        for (host, query) in queries {
+            let Query::Read { asks, .. } = query else { continue };
+            if let asked @ 1.. = asks.iter().filter(|ask| wants_turn(ask)).count() {
+                let call = self.enlist(conn, (ticket, attempt), now);
+                call.asked += asked;
+                add_once(&mut call.hosts, *host);
+            }
+        }
+        let Some(call) = self.turns.calls.get_mut(&ticket) else { return };
+        call.conn = conn;
+        call.standing.note_attempt(attempt, now);
+        if let Some(prolong) = call.prolong() {
+            queries.iter().for_each(|&(host, _)| self.links.tell(host, prolong.clone()));
+        }
+        self.turns.note_request(ticket, queries);
+    }
+
+    pub(super) fn return_turn(&mut self, ticket: Ticket, key: Key) {
+        if let Some(call) = self.turns.calls.get(&ticket) {
+            self.links.tell(key.host(), Request::Return(call.standing.rank, key));
+        }
+    }
+
+    /// Ends a ticket's turns, and its standing. The hosts in `ended` have seen to it themselves.
+    pub(super) fn end_turns(&mut self, ticket: Ticket, ended: &[HostId], now: Time) {
+        self.vacate(ticket, ended, now);
+        self.turns.lapsed.remove(&ticket);
     }
 
     pub(super) fn poll_turns(&mut self, now: Time) {
@@ -170,47 +178,87 @@ impl Gateway {
             return;
         }
         self.turns.swept = now;
+        self.renew(now);
+        let (mut silent, mut overrun) = (BTreeSet::new(), BTreeSet::new());
+        for (&ticket, call) in &mut self.turns.calls {
+            let quiet = now - call.answered.max(self.conns[&call.conn].heard);
+            if call.open == 0 && quiet > call.standing.grace {
+                silent.insert(call.conn);
+            }
+            if call.is_working(now) && call.standing.work(RENEW_EVERY) {
+                overrun.insert((ticket, call.conn));
+            }
+        }
+        for (ticket, conn) in overrun {
+            self.bounce(conn, |of, _| of == ticket, now);
+            let (_, standing) = self.turns.lapsed.get_mut(&ticket).expect("it has just lapsed");
+            standing.go_to_the_back(&mut self.clock, now);
+        }
+        // Its calls that are only in line go too, or each would hold that line up in its turn.
+        for conn in silent {
+            let quiet = now - self.conns[&conn].heard;
+            self.bounce(conn, |_, call| quiet > call.standing.grace, now);
+        }
+        for conn in self.turns.greedy() {
+            self.bounce(conn, |_, _| true, now);
+            self.turns.lapsed.retain(|_, (of, _)| *of != conn);
+        }
+    }
+
+    fn enlist(&mut self, conn: ConnId, (ticket, attempt): (Ticket, u32), now: Time) -> &mut Call {
+        let Turns { calls, lapsed, registrar, .. } = &mut self.turns;
+        calls.entry(ticket).or_insert_with(|| {
+            let standing = match lapsed.remove(&ticket) {
+                Some((_, earned)) => earned,
+                None => Standing::new(registrar.rank(ticket, self.clock.read(now)), attempt, now),
+            };
+            Call::new(conn, standing, now)
+        })
+    }
+
+    fn renew(&mut self, now: Time) {
         let mut renewals = BTreeMap::<HostId, Vec<Ticket>>::new();
-        let (mut silent, mut hung) = (BTreeSet::new(), Vec::new());
-        for (&ticket, call) in
-            self.turns.calls.iter_mut().filter(|(_, it)| now - it.began >= RENEW_EVERY)
-        {
-            if call.open == 0 {
-                call.ran += RENEW_EVERY;
-                if now - call.answered.max(self.conns[&call.conn].heard) > SILENCE {
-                    silent.insert(call.conn);
-                }
-            }
-            if call.ran > call.allowance() {
-                hung.push(ticket);
-            }
+        for call in self.turns.calls.values().filter(|call| now - call.began >= RENEW_EVERY) {
             if call.open > 0 && !call.needs.iter().all(|&host| self.links.is_sound(host, now)) {
                 continue;
             }
-            call.hosts.iter().for_each(|&host| renewals.entry(host).or_default().push(ticket));
+            for &host in &call.hosts {
+                match call.prolong() {
+                    Some(prolong) => self.links.tell(host, prolong),
+                    None => renewals.entry(host).or_default().push(call.standing.rank),
+                }
+            }
         }
-        renewals
-            .into_iter()
-            .for_each(|(host, tickets)| self.links.tell(host, Request::Renew(tickets)));
-        hung.into_iter().for_each(|ticket| self.end_turns(ticket, &[], now));
-        silent.extend(self.turns.greedy());
-        silent.into_iter().for_each(|conn| self.bounce(conn, now));
+        for (host, ranks) in renewals {
+            self.links.tell(host, Request::Renew(ranks));
+        }
     }
 
-    /// Takes all of a silent worker's calls out of line, or each would hold it up in its turn.
-    fn bounce(&mut self, conn: ConnId, now: Time) {
+    /// Takes some of a connection's calls out of line, and their turns away. They keep their standing.
+    fn bounce(&mut self, conn: ConnId, is_chosen: impl Fn(Ticket, &Call) -> bool, now: Time) {
+        let calls = self.turns.calls.iter();
+        let chosen = calls.filter(|&(&ticket, call)| call.conn == conn && is_chosen(ticket, call));
+        let chosen: BTreeSet<_> = chosen.map(|(&ticket, _)| ticket).collect();
         let in_line = self.conns[&conn].open.iter().filter_map(|(&id, open)| match open {
-            Open::Query(ticket) if self.turns.calls.contains_key(ticket) => {
-                Some(Caller { conn, id })
-            }
+            Open::Query(ticket) if chosen.contains(ticket) => Some(Caller { conn, id }),
             _ => None,
         });
         for caller in in_line.collect::<Vec<_>>() {
             self.queries.abandon(caller, &mut self.links);
             self.answer(caller, Response::Again, now);
         }
-        for ticket in self.turns.of(conn) {
-            self.end_turns(ticket, &[], now);
+        for ticket in chosen {
+            let standing = self.vacate(ticket, &[], now);
+            self.turns.lapsed.extend(standing.map(|standing| (ticket, (conn, standing))));
         }
+    }
+
+    fn vacate(&mut self, ticket: Ticket, ended: &[HostId], now: Time) -> Option<Standing> {
+        self.leave_chain(ticket, now);
+        let Call { hosts, standing, .. } = self.turns.calls.remove(&ticket)?;
+        for host in hosts.into_iter().filter(|host| !ended.contains(host)) {
+            self.links.tell(host, Request::Leave(standing.rank));
+        }
+        Some(standing)
     }
 }

@@ -23,7 +23,7 @@ use super::Asker;
 use super::claims::Claim;
 use crate::Time;
 
-/// How long turns and places in line outlast their gateway's last word.
+/// How long turns and places in line outlast their gateway's last word, unless it asks for more.
 const LEASE: Duration = Duration::from_millis(90);
 const SWEEP: Duration = Duration::from_millis(10);
 
@@ -84,12 +84,19 @@ struct Line {
 }
 
 /// A ticket that has turns or places in line here.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 struct Lease {
+    length: Duration,
     expires: Time,
     /// Some may have been taken from it since.
     turns: Vec<(Key, Access)>,
     waiters: Vec<Asker>,
+}
+
+impl Lease {
+    fn new(now: Time) -> Self {
+        Self { length: LEASE, expires: now + LEASE, turns: Vec::new(), waiters: Vec::new() }
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -172,9 +179,18 @@ impl Lines {
     pub fn renew(&mut self, tickets: &[Ticket], now: Time) {
         for ticket in tickets {
             if let Some(lease) = self.leases.get_mut(ticket) {
-                lease.expires = now + LEASE;
+                lease.expires = now + lease.length;
             }
         }
+    }
+
+    pub fn prolong(&mut self, ticket: Ticket, length: Duration, now: Time) {
+        let lease = self.lease(ticket, now);
+        (lease.length, lease.expires) = (length, now + length);
+    }
+
+    pub fn lease_length(&self, ticket: Ticket) -> Duration {
+        self.leases.get(&ticket).map_or(LEASE, |lease| lease.length)
     }
 
     pub fn end_turn(&mut self, ticket: Ticket, key: Key) {
@@ -206,8 +222,8 @@ impl Lines {
     }
 
     fn lease(&mut self, ticket: Ticket, now: Time) -> &mut Lease {
-        let lease = self.leases.entry(ticket).or_default();
-        lease.expires = now + LEASE;
+        let lease = self.leases.entry(ticket).or_insert_with(|| Lease::new(now));
+        lease.expires = now + lease.length;
         lease
     }
 
@@ -233,8 +249,7 @@ impl Lines {
 
     /// Makes a place in line last only as long as its ticket's lease.
     pub fn tie_to_lease(&mut self, ticket: Ticket, asker: Asker, now: Time) {
-        let lease =
-            self.leases.entry(ticket).or_insert(Lease { expires: now + LEASE, ..Lease::default() });
+        let lease = self.leases.entry(ticket).or_insert_with(|| Lease::new(now));
         if !lease.waiters.contains(&asker) {
             lease.waiters.push(asker);
         }

@@ -176,6 +176,7 @@ impl Leader {
             }
             Request::Heard(..) => {}
             Request::Renew(tickets) => self.lines.renew(&tickets, step.now),
+            Request::Prolong(ticket, length) => self.lines.prolong(ticket, length, step.now),
             Request::Leave(ticket) => self.leave(ticket),
             Request::Return(ticket, key) => self.lines.end_turn(ticket, key),
             Request::Probe => self.outbox.now(asker, Reply::Serving),

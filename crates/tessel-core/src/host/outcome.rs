@@ -65,7 +65,9 @@ impl Leader {
                 self.lines.mark(proposal.id, claim);
             }
         }
-        let recover_at = prepared.map_or(now, |at| at + RECOVER_AFTER);
+        // Recovery fences out a prepare that is slow to reach another host, so it too must wait longer.
+        let patience = RECOVER_AFTER.max(self.lines.lease_length(proposal.ticket) * 2);
+        let recover_at = prepared.map_or(now, |at| at + patience);
         self.recover_at = self.recover_at.min(recover_at);
         self.undecided.insert(
             proposal.id,

@@ -5,6 +5,9 @@
 //!
 //! A query may wait in line for seconds behind thousands of others. Its pings grow further apart, or
 //! together they would take the CPU that the line needs to move.
+//!
+//! The workers of a starved node must not all leave it together, to swamp the next. So each session
+//! has ticks of its own length for a ping, a little shorter than the usual.
 
 use std::mem;
 use std::time::Duration;
@@ -12,6 +15,7 @@ use std::time::Duration;
 use crate::Time;
 
 const TICK: Duration = Duration::from_millis(100);
+const MOST_JITTER: Duration = Duration::from_millis(10);
 /// The most ticks of silence before a ping, when the last request sent was a query.
 const MOST_TICKS_IN_LINE: u32 = 16;
 /// How long a remote node may be silent when only parks are waiting on it. With a ping's
@@ -41,6 +45,8 @@ pub enum Verdict {
 
 #[derive(Default)]
 pub struct Health {
+    /// How much shorter this session's ticks are while a ping is out.
+    jitter: Duration,
     /// The start of the silence, or the last tick of it.
     since: Time,
     /// Whether a request has left since the node was last heard, even one since cancelled.
@@ -54,6 +60,11 @@ pub struct Health {
 }
 
 impl Health {
+    pub fn new(seed: u64) -> Self {
+        let jitter = Duration::from_micros(seed % MOST_JITTER.as_micros() as u64);
+        Self { jitter, ..Self::default() }
+    }
+
     /// The node has been heard from.
     pub fn heard(&mut self, now: Time) {
         (self.since, self.owed, self.ticks_left) = (now, false, None);
@@ -81,7 +92,7 @@ impl Health {
 
     pub fn next_check(&self, expecting: Expecting) -> Time {
         match (self.ticks_left, expecting) {
-            (Some(_), _) => self.since + TICK,
+            (Some(_), _) => self.since + (TICK - self.jitter),
             (None, Expecting::Response) => self.since + TICK * self.ticks_in_line.unwrap_or(1),
             (None, Expecting::Wakeup) => self.since + PARKED_SILENCE,
             (None, Expecting::Nothing) => Time::NEVER,

@@ -83,6 +83,7 @@ impl Session {
         let names = Names::new(seed);
         Self {
             holds: Holds::new(names.session, process),
+            health: Health::new(names.session.0),
             names,
             habits: Habits::default(),
             welcome: None,
@@ -90,7 +91,6 @@ impl Session {
             link: Link::Down,
             local: false,
             lost: now,
-            health: Health::default(),
             open: BTreeMap::new(),
             last_id: NO_ID,
             unsent: VecDeque::new(),
