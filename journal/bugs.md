@@ -92,7 +92,8 @@ requests, either.
 | **(safety)** A copy skipped a committed entry that it could not decode, and would have diverged. | It is refused on arrival, and stops the node if it is on its own disk. |
 | **(safety)** A map's keys were hashed with their handles' cluster and host, so a restore would have lost those entries. | The hash leaves them out. |
 | **(safety)** `Resolve` took its list of hosts on trust, so a wrong list could split a commit. | An id is [sealed](security.md#forged-ids) to its hosts. |
-| A worker stayed with a node that was cut off from its peers, for the whole cut (P6). | After 5 s it moves, if another node can reach the host. **Not** if all its calls are parked, or it is itself the node. |
+| A worker stayed with a node that was cut off from its peers, for the whole cut (P6). | After 5 s it moves, if another node can reach the host. Not if it is itself the node. |
+| It still stayed if all its calls were parked, since a park sends nothing (P4). | While one of its copies has no leader, a node sounds out the hosts that are parked on, and tells the workers. A slow probe at all times would also catch one broken link, but would set every worker searching whenever a host was down. |
 | A worker never left a stalled node if every call's deadline was under 100 ms, as each restarted the count of silence. | Silence is counted from the first request. |
 | Reads that had been given up piled up behind a mark, until the host would answer `Busy` to everything. | They are handed back after 1 to 2 s. |
 | A cancelled commit's answer closed a later request with the same id. If that was a park, waking it would panic. | It leaves its round. |

@@ -125,7 +125,8 @@ pub enum Response {
     Again,
     Committed(Stamp),
     Refused(Refusal),
-    /// Also in place of a `Pong`, to a `Ping` with no id, while other requests are open.
+    /// Also in place of a `Pong`, to a `Ping` with no id, while other requests are open. And with no
+    /// id, unprompted, to a worker that is parked on that host.
     Unreachable(HostId),
     /// With the answers to the park's forecast, or none if they were slow to come.
     Rerun(Reason, Vec<Answer>),

@@ -185,6 +185,14 @@ impl Links {
         sound
     }
 
+    /// Wants a word from `host`, unless one is wanted already.
+    pub fn sound_out(&mut self, host: HostId, now: Time) {
+        if !self.route(host).is_expected() {
+            self.route(host).expect_answer(now);
+            self.ask(host, Request::Watch(Vec::new()), Purpose::Watch, now);
+        }
+    }
+
     pub fn is_unreachable(&mut self, host: HostId, now: Time) -> bool {
         self.route(host).is_unreachable(now)
     }

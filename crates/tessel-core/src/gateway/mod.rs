@@ -23,6 +23,7 @@ mod rounds;
 mod route;
 mod standing;
 mod straddle;
+mod stranded;
 mod turns;
 mod watches;
 mod waves;
@@ -116,6 +117,8 @@ pub struct Gateway {
     watches: Watches,
     waves: Waves,
     pub(crate) holds: Holds,
+    /// When to see whether parks are `stranded`.
+    next_look: Option<Time>,
     responses: Vec<(ConnId, ToWorker)>,
     commits: u64,
     conflicts: u64,
@@ -140,6 +143,7 @@ impl Gateway {
             watches: Watches::default(),
             waves: Waves::default(),
             holds: Holds::default(),
+            next_look: None,
             responses: Vec::new(),
             commits: 0,
             conflicts: 0,
@@ -283,6 +287,7 @@ impl Gateway {
         self.poll_straddles(now);
         self.poll_rounds(now);
         self.poll_parks(now);
+        self.poll_stranded(now);
         self.poll_admission(now);
     }
 
@@ -295,6 +300,7 @@ impl Gateway {
             .min(self.parks.next_timer())
             .min(self.watches.next_timer())
             .min(self.waves.next_timer())
+            .min(self.next_look.unwrap_or(Time::NEVER))
     }
 
     /// Moves its messages for other nodes, and for this node's own copies, to `out`.
@@ -328,15 +334,6 @@ impl Gateway {
             commits: self.commits,
             conflicts: self.conflicts,
         }
-    }
-
-    /// A worker that pings because it is kept waiting is told of a host that cannot be reached from
-    /// here. A commit that has left cannot fail, so it would not otherwise know to look elsewhere.
-    fn answer_ping(&mut self, Caller { conn, id }: Caller, now: Time) {
-        let Conn { open, parked, .. } = &self.conns[&conn];
-        let is_kept_waiting = id == RequestId::default() && open.len() > *parked;
-        let lost = is_kept_waiting.then(|| self.links.any_unreachable(now)).flatten();
-        self.respond(conn, id, lost.map_or(Response::Pong, Response::Unreachable), now);
     }
 
     fn handle_events(&mut self, now: Time) {

@@ -55,6 +55,10 @@ impl Route {
         self.silent_since.get_or_insert(now);
     }
 
+    pub fn is_expected(&self) -> bool {
+        self.silent_since.is_some()
+    }
+
     pub fn expect_nothing(&mut self) {
         self.silent_since = None;
     }

@@ -31,6 +31,7 @@ use crate::disk::{DiskEvent, DiskJob, Stored};
 use crate::gateway::{Gateway, Outgoing};
 use crate::host::Output;
 use crate::reclaim::{Pace, Reclaimer, Site};
+use crate::replica::Lead;
 pub use crate::replica::Seeds;
 use crate::rules::Rule;
 use crate::state::Overlay;
@@ -208,6 +209,7 @@ impl Node {
             }
         }
         self.follow_directory(now);
+        self.gateway.set_adrift(self.is_adrift(), now);
         self.post.flush(now, effects, first);
         effects.extend(
             self.gateway.take_responses().map(|(conn, message)| Effect::Worker(conn, message)),
@@ -246,6 +248,12 @@ impl Node {
         let copies = self.copies.values().map(HostCopy::status).collect();
         let (gateway, reclaiming) = (self.gateway.status(), self.reclaimer.progress());
         NodeStatus { node: self.id, gateway, copies, reclaiming, ..Default::default() }
+    }
+
+    /// Whether some copy here knows of no leader, or there is none to tell by.
+    fn is_adrift(&self) -> bool {
+        let is_lost = |copy: &HostCopy| copy.replica.lead() == Lead::Elsewhere(None);
+        self.copies.is_empty() || self.copies.values().any(is_lost)
     }
 
     fn site(&mut self, now: Time) -> Site<'_> {
