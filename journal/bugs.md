@@ -30,7 +30,7 @@ With `--reshape`, where nodes come and go:
 | The directory's restarted copies waited for a learner whose node had lost the map that gave it a copy. | the directory down for ever | A node with no copy answers as a blank one. |
 | A stand-in never got an abort while its own gateway still routed that host to the dead home. | a mark left for ever | A new leader announces itself to its own gateway. |
 | A lone copy that was told to stay put waited for witnesses, and had no timer to ask them by. | a move never ended; 1 in 20,000, before it was merged | Only an order that adds a copy waits. |
-| A removed node that knows only removed nodes never learns of it, and loses the releases that it is given. | a commit's record stays; 1 in 20,000 | **Open.** |
+| A removed node that knows only removed nodes never learns of it, and loses the releases that it is given. | a commit's record stays; 1 in 20,000 | A worker keeps a release until its node has brought a host's answer, and a node asks its `--peers` for their maps. |
 
 ## Simulator stories
 

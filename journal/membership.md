@@ -57,9 +57,9 @@ node crash before it saved the map, and wait for ever. A leaver is now dropped o
 disk has a map in which it holds nothing.
 
 And a removed node learns so only from a member. If it is started again when every node that it knew has
-been removed too, it runs as if cut off: it commits nothing, but takes workers, and the releases that they
-give it are lost. A few commits' records then stay, as they did in one seed of `--reshape`; no answer is wrong.
-The library leaves such a node after five seconds of failing to reach a host.
+been removed too, it asks its `--peers`. Failing those it runs as if cut off: it commits nothing, but takes workers.
+They used to count a release as passed on once the node had spoken again, so a few commits' records stayed, in one seed
+of `--reshape`. Now only a host's answer counts, and they repeat the rest at their next node.
 
 ## The planner
 

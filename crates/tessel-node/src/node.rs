@@ -142,9 +142,7 @@ fn run(
     }
     let (identity, map) = folder.membership().expect("only members leave the lobby");
     let (cluster, node) = (map.cluster, identity.node);
-    let has_lone_copy = map.hosts.values().any(|copies| *copies == [node]);
-    let _hearing =
-        seeds::hear_all(if has_lone_copy { &seeds } else { &[] }, cluster, mailbox.clone())?;
+    let _hearing = seeds::hear_all(&seeds, cluster, mailbox.clone())?;
     let _asking = seeds::check_cluster(&seeds, cluster, mailbox)?;
     let driver = Driver::start(folder, node, map, witnesses, pace, reactor, door)?;
     tracing::info!(%node, %cluster, "serving");

@@ -61,8 +61,8 @@ pub fn check_cluster(
     })
 }
 
-/// For a member with a host's only copy, which has no other to ask whether its disk is old: gives
-/// the core each seed's map, once.
+/// For a member: gives the core each seed's map, once. The nodes in its own may not know that its disk
+/// is old, or may all have been removed.
 pub fn hear_all(seeds: &[String], ours: ClusterId, mailbox: Arc<Mailbox>) -> io::Result<Asking> {
     let mut unheard = BTreeSet::from_iter(seeds.to_vec());
     ask(seeds, move |seeds| {

@@ -45,6 +45,11 @@ fn roll(rig: &mut Rig, index: usize) {
     rig.settle();
 }
 
+fn copy(from: &Path, to: &Path) {
+    _ = fs::remove_dir_all(to);
+    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}
+
 fn snapshots(rig: &Rig, index: usize) -> usize {
     let files = fs::read_dir(rig.node(index).dir().join("store")).unwrap().flatten();
     files.filter(|file| file.file_name().to_string_lossy().starts_with("snapshot-")).count()
@@ -124,10 +129,6 @@ async fn one_node_grows_to_three_and_is_then_done_without() {
 async fn a_folder_from_when_its_node_was_alone_waits_for_its_peers() {
     let mut rig = Rig::new(1);
     let (folder, old) = (rig.node(0).dir().to_owned(), rig.dir.path().join("old"));
-    let copy = |from: &Path, to: &Path| {
-        _ = fs::remove_dir_all(to);
-        assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
-    };
     let worker = rig.worker(0).await;
     let var = worker.var(1i64).await.unwrap();
     worker.register("kept", &var).await.unwrap();
@@ -215,4 +216,23 @@ async fn a_lost_majority_comes_back_from_the_last_copy() {
     rig.node_mut(2).restart().unwrap();
     eventually("its old disk is turned away", || rig.node_mut(2).exit_status());
     ledger.audit(&rig.worker(3).await).await;
+}
+
+#[test]
+fn a_removed_node_that_knows_only_removed_nodes_learns_of_it_from_its_peers() {
+    let mut rig = Rig::new(3);
+    let (folder, old) = (rig.node(2).dir().to_owned(), rig.dir.path().join("old"));
+    rig.node_mut(2).kill();
+    copy(&folder, &old);
+    rig.start().unwrap();
+    (0..3).for_each(|_| _ = rig.add_node(&[]).unwrap());
+    for index in 0..3 {
+        rig.tessel(&["remove", &(index + 1).to_string()]).ok();
+        eventually("it stops", || rig.node_mut(index).exit_status());
+    }
+    copy(&old, &folder);
+    let member = rig.node(5).address().to_owned();
+    rig.node_mut(2).add_flags(&["--peers", &member]);
+    rig.node_mut(2).restart().unwrap();
+    eventually("it stops again", || rig.node_mut(2).exit_status());
 }

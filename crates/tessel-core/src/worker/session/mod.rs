@@ -222,6 +222,9 @@ impl Session {
 
     pub fn handle(&mut self, message: ToWorker, now: Time) -> Result<(), Error> {
         let ToWorker { id, clock, response } = message;
+        if let Response::Committed(_) | Response::Answers(_) = response {
+            self.releases.note_service(now);
+        }
         match (self.link, response) {
             (Link::Greeting, Response::Welcome(welcome)) => self.greet(*welcome)?,
             (Link::Up, Response::RollCall(trace)) => self.notify(Request::Here(trace)),
@@ -231,7 +234,6 @@ impl Session {
         }
         self.names.clock.observe(clock, now);
         self.health.heard(now);
-        self.releases.heard(now);
         Ok(())
     }
 

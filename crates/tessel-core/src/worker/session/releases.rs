@@ -13,7 +13,7 @@ use crate::Time;
 
 /// How long a release waits for a message to ride with.
 const WAIT: Duration = Duration::from_secs(1);
-/// If the node is still heard from this long after a commit, it has passed the release on.
+/// If the node still reaches hosts this long after a commit, it has passed the release on.
 const KEPT: Duration = Duration::from_secs(3);
 /// Beyond this many, sent ones go sooner, so that a worker's memory does not grow with its speed.
 const MOST_KEPT: usize = 4_000;
@@ -41,8 +41,8 @@ impl Releases {
         self.recent.range(first..).map(|(_, receipt)| Request::Release(receipt.clone()))
     }
 
-    /// The node has been heard from.
-    pub fn heard(&mut self, now: Time) {
+    /// The node has brought a host's answer. Its own word is not enough: it may have been removed.
+    pub fn note_service(&mut self, now: Time) {
         while self.sent > 0 && (self.recent[0].0 + KEPT < now || self.recent.len() > MOST_KEPT) {
             self.recent.pop_front();
             self.sent -= 1;

@@ -104,6 +104,14 @@ fn a_release_rides_with_the_next_message_or_goes_alone_and_recent_ones_are_repea
     s.wait_ms(5000);
     s.respond(Response::Pong);
     s.reconnect();
+    // A node that only answers pings may have passed nothing on.
+    assert_eq!([s.request(), s.request()], [release(first), release(second)]);
+    start!(s, write);
+    let Request::Commit { id: third, .. } = s.request() else { panic!("expected a commit") };
+    s.respond(COMMITTED);
+    s.reconnect();
+    s.wait_ms(1000);
+    assert_eq!(s.request(), release(third));
     s.assert_silent();
 }
 
