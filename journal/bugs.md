@@ -103,6 +103,7 @@ requests, either.
 | Every host number that a worker named got a route for good. | Numbers far beyond the map's are refused. |
 | A worker moved to any process that listened under its node's Unix name. | It checks the user. There is no test. |
 | The wire and the disk changed after the baseline and kept its version numbers, so its peers and folders were not refused. | Both are version 2. |
+| The event loop wrote its own log lines, so a full pipe or a slow disk under standard error stopped the node (P4, P6). It also read `/proc` for suspected workers, and closed the files of dormant variables. | Other threads do all three. It **still** reads a dormant variable back itself, when one is woken. |
 | A request that was cancelled while it waited for admission stayed in line, outside its connection's limits, and ran in place of a later one with the same id. | It leaves the line at once. |
 | Requests that also needed a dead host filled a busier live host's window, and held up calls that needed only that one (P6). | They count against the host that seems to be down. |
 | A dead host's line moved one window in 400 ms, so a long one delayed `Unreachable` without bound. | Nothing waits for a host that is unreachable. |
@@ -119,6 +120,6 @@ sound attempt, and would have accepted a mix of two leaders' commits. It now goe
 
 | what was seen | what is known |
 | --- | --- |
-| The [second check](../docs/promises.md) saw one wake in about 27,000 take 1.28 s (P4). One of three nodes was down, and the other two each gave up their leads for want of an answer from the other. | **Open.** By the logs, each one's event loop stood still in turn, for 0.4 and 1.3 s, on a machine with a load average of about 80. The check's own meters saw no stall. A node writes its log lines from that loop, so a blocked write is one suspect and the scheduler another. Two more runs of that seed did not repeat it. |
+| The [second check](../docs/promises.md) saw one wake in about 27,000 take 1.28 s (P4). One of three nodes was down, and the other two each gave up their leads for want of an answer from the other. | **Open.** By the logs, each one's event loop stood still in turn, for 0.4 and 1.3 s, on a machine with a load average of about 80. The check's own meters saw no stall. A node then wrote its log lines from that loop, so a blocked write is one suspect, now removed, and the scheduler another. Two more runs of that seed did not repeat it. |
 | On real machines, the second check saw a call that waited for a name woken before the name was registered (P4). | `tessel torture` was changing names on the same cluster, and names that shared a bucket did wake each other. That is fixed, but the collision could not be shown afterwards. |
 | One benchmark with TLS ended after 3 s with no result. | **Open.** Its error was not kept. |

@@ -11,6 +11,7 @@ mod demo;
 mod gone;
 mod init;
 mod json;
+mod logging;
 mod membership;
 mod node;
 mod output;

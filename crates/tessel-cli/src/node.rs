@@ -4,7 +4,7 @@
 //! or learns from its peers that it is a member that has lost its disk. It is safe to kill at any
 //! moment, but a signal to stop has it hand over first.
 
-use std::io::{self, IsTerminal};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,12 +18,11 @@ use tessel_launch::LIFELINE_VARIABLE;
 use tessel_node::{Config, Listener, NodeError, Pace};
 use tessel_store::Folder;
 use tessel_tls::FOLDER_VARIABLE;
-use tracing::level_filters::LevelFilter;
-use tracing_subscriber::EnvFilter;
 
 use crate::console::Console;
+use crate::logging::{self, Spool};
 use crate::output::note;
-use crate::settings::{DEFAULT_ADDRESS, LogFormat, Settings};
+use crate::settings::{DEFAULT_ADDRESS, Settings};
 
 #[derive(clap::Args)]
 #[command(
@@ -47,32 +46,40 @@ impl Node {
         {
             tessel_tls::use_identity(folder)?;
         }
-        start_logging(settings.log_format.unwrap_or_default())?;
+        let log = logging::start(settings.log_format.unwrap_or_default())?;
         if env::var_os(LIFELINE_VARIABLE).is_some() {
-            thread::spawn(exit_with_stdin);
+            let log = log.clone();
+            thread::spawn(move || exit_with_stdin(&log));
         }
-        tessel_node::raise_file_limit();
-
-        let (node, console) = start(settings)?;
-        let node = Arc::new(node);
-        let (mut signals, stopper) = (Signals::new([SIGINT, SIGTERM])?, node.clone());
-        thread::spawn(move || {
-            signals.forever().next();
-            tracing::info!("handing over, and then stopping");
-            stopper.retire();
-            signals.forever().next();
-            stopper.stop();
-        });
-        if let (Some(console), Ok((cluster, id))) = (console, node.wait_serving()) {
-            console.note_serving(cluster, id);
-        }
-        match node.wait() {
+        let ended = serve(settings);
+        log.finish();
+        match ended? {
             // It is what the operator asked for, so a supervisor should not start it again.
             Err(removed @ NodeError::Dismissed(_)) => note(removed),
             ended => ended?,
         }
         Ok(())
     }
+}
+
+/// Fails if the node does not start, and otherwise says how it ended.
+fn serve(settings: Settings) -> Result<Result<(), NodeError>> {
+    tessel_node::raise_file_limit();
+
+    let (node, console) = start(settings)?;
+    let node = Arc::new(node);
+    let (mut signals, stopper) = (Signals::new([SIGINT, SIGTERM])?, node.clone());
+    thread::spawn(move || {
+        signals.forever().next();
+        tracing::info!("handing over, and then stopping");
+        stopper.retire();
+        signals.forever().next();
+        stopper.stop();
+    });
+    if let (Some(console), Ok((cluster, id))) = (console, node.wait_serving()) {
+        console.note_serving(cluster, id);
+    }
+    Ok(node.wait())
 }
 
 fn start(settings: Settings) -> Result<(tessel_node::Node, Option<Arc<Console>>)> {
@@ -132,23 +139,10 @@ fn check_address(folder: &Folder, address: &str) -> Result<()> {
     Ok(())
 }
 
-fn start_logging(format: LogFormat) -> Result<()> {
-    let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into());
-    let filter = filter.with_env_var("TESSEL_LOG").from_env().context("TESSEL_LOG is not valid")?;
-    let logger = tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_writer(io::stderr)
-        .log_internal_errors(false);
-    match format {
-        LogFormat::Text => logger.with_ansi(io::stderr().is_terminal()).init(),
-        LogFormat::Json => logger.json().flatten_event(true).init(),
-    }
-    Ok(())
-}
-
 /// The launcher holds the other end of standard input for as long as it lives.
-fn exit_with_stdin() {
+fn exit_with_stdin(log: &Spool) {
     _ = io::copy(&mut io::stdin(), &mut io::sink());
     tracing::warn!("stopping, since the process that launched this node is gone");
+    log.finish();
     process::exit(1);
 }

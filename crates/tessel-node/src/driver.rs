@@ -11,15 +11,15 @@ use tessel_core::Time;
 use tessel_core::disk::DiskJob;
 use tessel_core::node::{Effect, Input, Node as Core, Seeds};
 use tessel_store::{Folder, Store};
-use tessel_wire::reclaim::Process;
 use tessel_wire::worker::Response;
 use tessel_wire::{ClusterMap, NodeId};
 
 use crate::door::Door;
-use crate::mailbox::{Mail, Mailbox};
+use crate::mailbox::Mail;
 use crate::network::Network;
+use crate::process::{self, Coroner};
 use crate::reactor::Reactor;
-use crate::{NodeError, Pace, process, system};
+use crate::{NodeError, Pace, system};
 
 /// The longest that a node spends on handing over before it stops anyway.
 const RETIRING: Duration = Duration::from_secs(5);
@@ -31,8 +31,7 @@ pub struct Driver {
     network: Network,
     store: Store,
     core: Core,
-    mailbox: Arc<Mailbox>,
-    process: Process,
+    coroner: Coroner,
     id: NodeId,
     /// When to stop, once the node has begun to hand over.
     deadline: Option<Instant>,
@@ -65,11 +64,10 @@ impl Driver {
         let process = process::this_process();
         let core = Core::start(id, map.clone(), stored, seeds, system::random(), Time(0));
         Ok(Self {
-            mailbox: reactor.mailbox.clone(),
+            coroner: Coroner::new(process.clone(), reactor.mailbox.clone()),
             network: Network::new(id, map, reactor, door)?,
             store,
-            core: core.reclaiming(pace, process.machine.clone()),
-            process,
+            core: core.reclaiming(pace, process.machine),
             id,
             deadline: None,
             started: Instant::now(),
@@ -107,7 +105,7 @@ impl Driver {
     }
 
     fn carry_out(&mut self, now: Instant) {
-        let mut jobs = Vec::new();
+        let (mut jobs, mut suspects) = (Vec::new(), Vec::new());
         for effect in self.effects.drain(..) {
             match effect {
                 Effect::Peer(peer, message) => self.network.send_to_peer(peer, &message, now),
@@ -117,11 +115,7 @@ impl Driver {
                     }
                     self.network.send_to_worker(id, &message);
                 }
-                Effect::Suspect(holder) => {
-                    if process::is_gone(&holder.process, &self.process) {
-                        self.mailbox.post(Mail::Input(Input::Dead(holder.session)));
-                    }
-                }
+                Effect::Suspect(holder) => suspects.push(holder),
                 Effect::Disk(job) => {
                     if let DiskJob::Map(map) = &job {
                         self.network.set_map(map.clone());
@@ -130,6 +124,7 @@ impl Driver {
                 }
             }
         }
+        self.coroner.examine(suspects);
         if !jobs.is_empty() {
             self.store.submit(jobs);
         }

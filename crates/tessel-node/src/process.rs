@@ -5,12 +5,16 @@
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
 
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
-use tessel_wire::reclaim::Process;
+use tessel_core::node::Input;
+use tessel_wire::reclaim::{Holder, Process};
 
 use crate::machine_identity;
+use crate::mailbox::{Mail, Mailbox};
 
 /// This process, as a node on this machine would know it.
 pub fn this_process() -> Process {
@@ -27,8 +31,34 @@ pub fn this_process() -> Process {
     Process { machine: machine_identity(), boot, namespace, pid, started: started.unwrap_or(0) }
 }
 
+/// Looks for processes on a thread of its own, since a read of `/proc` may wait for one of them.
+pub struct Coroner {
+    me: Process,
+    mailbox: Arc<Mailbox>,
+    busy: Option<JoinHandle<()>>,
+}
+
+impl Coroner {
+    pub fn new(me: Process, mailbox: Arc<Mailbox>) -> Self {
+        Self { me, mailbox, busy: None }
+    }
+
+    /// Reports those that are gone, unless it is still busy. The next trace suspects them again.
+    pub fn examine(&mut self, suspects: Vec<Holder>) {
+        if suspects.is_empty() || self.busy.as_ref().is_some_and(|it| !it.is_finished()) {
+            return;
+        }
+        let (me, mailbox) = (self.me.clone(), self.mailbox.clone());
+        let examine = move || {
+            let gone = suspects.iter().filter(|suspect| is_gone(&suspect.process, &me));
+            gone.for_each(|holder| mailbox.post(Mail::Input(Input::Dead(holder.session))));
+        };
+        self.busy = thread::Builder::new().name("tessel-coroner".into()).spawn(examine).ok();
+    }
+}
+
 /// Whether `other` is certain not to exist, as seen from the process `me`.
-pub fn is_gone(other: &Process, me: &Process) -> bool {
+fn is_gone(other: &Process, me: &Process) -> bool {
     if other.machine != me.machine || other.boot == 0 || me.boot == 0 {
         return false;
     }

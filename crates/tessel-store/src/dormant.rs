@@ -7,6 +7,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
+use std::thread;
 
 use tessel_core::state::{Bundle, Shelved};
 
@@ -19,15 +20,31 @@ const FILE_BYTES: u64 = 16 << 20;
 /// Writes bundles out.
 pub struct Dormitory {
     path: PathBuf,
-    file: Weak<File>,
+    file: Weak<Room>,
     written: u64,
 }
 
 /// One bundle's records, each followed by its checksum.
 struct Records {
-    file: Arc<File>,
+    file: Arc<Room>,
     /// Where each starts, and where the last ends.
     bounds: Box<[u64]>,
+}
+
+/// One of the files. Closing it frees its blocks, which the event loop must not wait for.
+struct Room(Option<File>);
+
+impl Room {
+    fn get(&self) -> &File {
+        self.0.as_ref().expect("it is taken only to be closed")
+    }
+}
+
+impl Drop for Room {
+    fn drop(&mut self) {
+        let file = self.0.take();
+        _ = thread::Builder::new().spawn(move || drop(file));
+    }
 }
 
 impl Dormitory {
@@ -45,21 +62,21 @@ impl Dormitory {
                 bytes.extend(crc32fast::hash(&record).to_le_bytes());
                 bounds.push(self.written + bytes.len() as u64);
                 if bytes.len() >= STEP_BYTES {
-                    self.write(&file, &std::mem::take(&mut bytes))?;
+                    self.write(file.get(), &std::mem::take(&mut bytes))?;
                 }
             }
-            self.write(&file, &bytes)?;
+            self.write(file.get(), &bytes)?;
             Ok(Arc::new(Records { file, bounds: bounds.into() }))
         })
     }
 
-    fn file_with_room(&mut self) -> Result<Arc<File>> {
+    fn file_with_room(&mut self) -> Result<Arc<Room>> {
         if let Some(file) = self.file.upgrade().filter(|_| self.written < FILE_BYTES) {
             return Ok(file);
         }
         let file = file::private().read(true).open(&self.path).doing("create", &self.path)?;
         fs::remove_file(&self.path).doing("unlink", &self.path)?;
-        let file = Arc::new(file);
+        let file = Arc::new(Room(Some(file)));
         (self.file, self.written) = (Arc::downgrade(&file), 0);
         Ok(file)
     }
@@ -82,7 +99,7 @@ impl Shelved for Records {
     fn read(&self, slot: usize) -> Vec<u8> {
         let (start, end) = (self.bounds[slot], self.bounds[slot + 1]);
         let mut record = vec![0; (end - start) as usize];
-        let read = self.file.read_exact_at(&mut record, start);
+        let read = self.file.get().read_exact_at(&mut record, start);
         let checksum = record.split_off(record.len() - size_of::<u32>());
         assert!(
             read.is_ok() && checksum == crc32fast::hash(&record).to_le_bytes(),

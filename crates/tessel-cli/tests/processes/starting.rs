@@ -1,6 +1,7 @@
 //! `tessel demo`, `up`, `node` and `init`.
 
 use std::fs;
+use std::io::{self, Write};
 use std::net::TcpStream;
 
 use rustix::process::Signal;
@@ -118,4 +119,21 @@ fn the_demo_loses_nothing_across_a_kill_and_cleans_up() {
     assert!(expected.iter().all(|(start, part)| has(start, part)), "{output:?}");
     assert_eq!(output.status.success(), !has("FAILED", ""));
     assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
+}
+
+#[test]
+fn a_node_whose_log_no_one_reads_serves_and_stops() {
+    let (dir, port) = (tempfile::tempdir().unwrap(), Claim::any(1).unwrap());
+    let (address, (_unread, mut pipe)) = (port[0].address(), io::pipe().unwrap());
+    rustix::io::ioctl_fionbio(&pipe, true).unwrap();
+    while pipe.write(b"\n").is_ok() {}
+    rustix::io::ioctl_fionbio(&pipe, false).unwrap();
+    let mut node = command(&["node", "--dir", text(dir.path()), "--listen", &address]);
+    let node = node.stderr(pipe).spawn().unwrap();
+    let mut node = scopeguard::guard(node, |mut node| _ = node.kill().and_then(|()| node.wait()));
+
+    tessel(&["init", &address]).ok();
+    tessel(&["set", "stock", "7", "--address", &address]).ok();
+    signal(node.id(), Signal::TERM);
+    assert!(eventually("it stops", || node.try_wait().unwrap()).success());
 }
