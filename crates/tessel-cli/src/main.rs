@@ -27,6 +27,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+use rustix::thread::disable_transparent_huge_pages;
 
 use crate::output::note;
 
@@ -95,7 +96,11 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    match run(Cli::parse()) {
+    // A node reaches all over its memory, and is faster with huge pages. A worker is only larger.
+    _ = disable_transparent_huge_pages(true);
+    let cli = Cli::parse();
+    _ = disable_transparent_huge_pages(!matches!(cli.command, Command::Node(_)));
+    match run(cli) {
         Ok(code) => code,
         // Whoever was reading, `head` say, has had enough.
         Err(error) if is_broken_pipe(&error) => ExitCode::SUCCESS,
