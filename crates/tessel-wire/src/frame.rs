@@ -3,6 +3,7 @@
 //! Each side of a connection first sends the [`preamble`], then frames: a little-endian `u32`
 //! length and that many bytes of one message.
 
+use postcard::ser_flavors::Flavor;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -47,7 +48,33 @@ pub fn check_preamble(bytes: [u8; PREAMBLE_BYTES]) -> Result<(), FrameError> {
 
 /// Appends `message` to `out`, unframed.
 pub fn encode_into<T: Serialize + ?Sized>(message: &T, out: &mut Vec<u8>) {
-    postcard::to_io(message, out).expect("wire types always encode");
+    postcard::serialize_with_flavor(message, Appender(out)).expect("wire types always encode")
+}
+
+struct Appender<'a>(&'a mut Vec<u8>);
+
+impl Flavor for Appender<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        // Most are numbers, too short to repay a call to `memcpy`.
+        match bytes.len() {
+            ..=10 => bytes.iter().for_each(|&byte| self.0.push(byte)),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 pub fn encode<T: Serialize + ?Sized>(message: &T) -> Vec<u8> {
