@@ -6,7 +6,7 @@
 use std::sync::LazyLock;
 
 use raft::eraftpb::{self, MessageType};
-use tessel_wire::frame::{self, FrameError};
+use tessel_wire::frame;
 use tessel_wire::log::{Edit, Entry, Point, Roster};
 use tessel_wire::replica::{Body, Race};
 use tessel_wire::{NodeId, Term};
@@ -36,7 +36,6 @@ pub fn is_well_formed(term: Term, body: &Body) -> bool {
             };
             is_real(*after)
                 && entries.iter().try_fold(*after, follow).is_some_and(is_real)
-                && entries.iter().all(|entry| edits(&entry.data).is_ok())
                 && entries.iter().all(|entry| {
                     roster(entry).is_none_or(|it| it.at == entry.point && is_sound(&it))
                 })
@@ -47,11 +46,6 @@ pub fn is_well_formed(term: Term, body: &Body) -> bool {
         _ => true,
     };
     term > Term(0) && is_sane(term.0) && fits
-}
-
-/// What an entry holds. A copy must never log one that it could not then apply.
-pub fn edits(data: &[u8]) -> Result<Vec<Edit>, FrameError> {
-    if data.is_empty() { Ok(Vec::new()) } else { frame::decode(data) }
 }
 
 /// The roster that `entry` holds, if any. Only the first bytes of other entries are looked at.

@@ -8,6 +8,7 @@
 //! - `election` says when to stand, and `hand_back` when to give the lead to the home;
 //! - `roster` moves the copies to where the map wants them;
 //! - `office` proposes a leader's edits, and checks that it still leads;
+//! - `unpack` reads the edits in another leader's entries;
 //! - `writer` logs and saves, and holds back whatever speaks for the disk until it is flushed;
 //! - `refill` streams a snapshot to a copy that the `log` in memory no longer reaches.
 //!
@@ -25,6 +26,7 @@ mod rejoin;
 mod roster;
 #[cfg(test)]
 mod tests;
+mod unpack;
 mod witness;
 mod writer;
 
@@ -44,6 +46,7 @@ use self::peers::Peers;
 use self::refill::Incoming;
 use self::rejoin::Rejoin;
 pub use self::roster::Wish;
+use self::unpack::Unpacker;
 pub use self::witness::Seeds;
 use self::writer::Writer;
 use crate::Time;
@@ -98,6 +101,7 @@ pub struct Replica {
     /// The same, of this node.
     saved_epoch: u64,
     writer: Writer,
+    unpacker: Unpacker,
     /// Exactly while Raft says that this copy leads.
     office: Option<Office>,
     incoming: Option<Incoming>,
@@ -147,6 +151,7 @@ impl Replica {
             saved_epoch: 0,
             writer: Writer::new(stored.ballot, &log),
             raft: election::member(me, log, sizes),
+            unpacker: Unpacker::default(),
             office: None,
             incoming: None,
             lost_races: 0,
@@ -181,7 +186,7 @@ impl Replica {
             }
             Message::Linked { link, term, body } => {
                 let heard = self.rejoin.has_joined() && self.peers.accepts(from, link);
-                if heard && codec::is_well_formed(term, &body) {
+                if heard && codec::is_well_formed(term, &body) && self.unpacker.can_read(&body) {
                     self.handle_linked(from, term, body);
                 } else {
                     self.call_back(from, now);
@@ -397,7 +402,7 @@ impl Replica {
             Some(office) if entry.point.term == office.term => {
                 office.settle(index, &mut self.overlay)
             }
-            _ => match codec::edits(&entry.data) {
+            _ => match self.unpacker.edits(&entry.data) {
                 Ok(edits) => edits.into_iter().for_each(|edit| self.overlay.follow(edit)),
                 // It was checked on arrival, so it came from the disk. To go on would split the copies.
                 Err(error) => panic!("entry {index} of host {} is unreadable: {error}", self.host),

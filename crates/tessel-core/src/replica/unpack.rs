@@ -1,0 +1,48 @@
+//! Reading the edits in entries.
+//!
+//! A copy must never log an entry that it could not then apply, so it decodes each on arrival. It
+//! keeps the last few, and so need not decode them again a moment later, when they are committed.
+//! They are found by their bytes, so it does not matter which of them the log has accepted.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use tessel_wire::frame::{self, FrameError};
+use tessel_wire::log::Edit;
+use tessel_wire::replica::Body;
+
+/// More than a mirror that keeps up ever has unapplied.
+const KEPT_ENTRIES: usize = 8;
+const KEPT_ENTRY_BYTES: usize = 256 << 10;
+
+/// See the [module](self).
+#[derive(Default)]
+pub struct Unpacker {
+    /// Oldest first.
+    kept: VecDeque<(Bytes, Vec<Edit>)>,
+}
+
+impl Unpacker {
+    /// Whether every entry in `body` can be read.
+    pub fn can_read(&mut self, body: &Body) -> bool {
+        let Body::Append { entries, .. } = body else { return true };
+        entries.iter().all(|entry| decode(&entry.data).map(|it| self.keep(&entry.data, it)).is_ok())
+    }
+
+    pub fn edits(&mut self, data: &Bytes) -> Result<Vec<Edit>, FrameError> {
+        let place = self.kept.iter().position(|(kept, _)| kept == data);
+        let found = place.and_then(|place| self.kept.drain(..=place).next_back());
+        found.map_or_else(|| decode(data), |(_, edits)| Ok(edits))
+    }
+
+    fn keep(&mut self, data: &Bytes, edits: Vec<Edit>) {
+        if data.len() <= KEPT_ENTRY_BYTES {
+            self.kept.drain(..self.kept.len().saturating_sub(KEPT_ENTRIES - 1));
+            self.kept.push_back((data.clone(), edits));
+        }
+    }
+}
+
+fn decode(data: &[u8]) -> Result<Vec<Edit>, FrameError> {
+    if data.is_empty() { Ok(Vec::new()) } else { frame::decode(data) }
+}
