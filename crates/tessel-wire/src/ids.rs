@@ -1,5 +1,6 @@
 //! The names of things.
 
+use std::cmp::Ordering;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -73,7 +74,7 @@ impl Stamp {
 /// A variable of any [`Shape`](crate::Shape).
 ///
 /// Its maker numbers it, so making one needs no message and no identity is used twice.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct VarId {
     pub host: HostId,
     #[serde(with = "postcard::fixint::le")]
@@ -113,6 +114,24 @@ impl VarId {
     /// table's counters.
     pub const fn head(self) -> Key {
         self.at(0)
+    }
+}
+
+/// Field by field, but as one number, so that a search among variables has no branch to mispredict.
+impl Ord for VarId {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        let number = |&Self { host, maker, serial }| {
+            u128::from(host.0) << 96 | u128::from(maker) << 32 | u128::from(serial)
+        };
+        number(self).cmp(&number(other))
+    }
+}
+
+impl PartialOrd for VarId {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
     }
 }
 

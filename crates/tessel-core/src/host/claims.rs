@@ -67,8 +67,8 @@ impl<'a> Preview<'a> {
 
     /// The most that a count may reach.
     fn capacity(&self, key: Key) -> i64 {
-        match self.collection(key.var) {
-            Ok(Shape::Queue { capacity: Some(capacity) }) => *capacity,
+        match (key.index == 0).then(|| self.collection(key.var)) {
+            Some(Ok(Shape::Queue { capacity: Some(capacity) })) => *capacity,
             _ => i64::MAX,
         }
     }
@@ -116,12 +116,15 @@ impl<'a> Preview<'a> {
                 Content::Value(_) => claims.push(Claim::new(key, Access::WRITE)),
                 Content::Count(_) => return Err(Refusal::WrongKind(key)),
             },
-            Write::Add(key, _) if self.collection(key.var).is_ok() => {
-                return Err(Refusal::WrongKind(key));
-            }
             Write::Add(key, delta) => {
-                self.count(key)?;
-                claims.push(change(key, Access::CHANGE, delta));
+                let variable = self.variable(key.var).ok_or(Refusal::Missing(key))?;
+                match (variable.items(), variable.cell(key.index).map(|cell| &cell.content)) {
+                    (None, Some(Content::Count(_))) => {
+                        claims.push(change(key, Access::CHANGE, delta))
+                    }
+                    (None, None) => return Err(Refusal::Missing(key)),
+                    _ => return Err(Refusal::WrongKind(key)),
+                }
             }
             Write::Put(var, _) => claims.push(change(var.head(), at_end(var, Access::PUSH)?, 1)),
             Write::Take(key) => {
@@ -179,7 +182,8 @@ pub fn versions_stand(state: &State, share: &Share) -> bool {
 /// Whether the items of queues that are claimed are at their fronts. They were when they were lent,
 /// but a pop that was never durable puts an item back.
 pub fn keeps_order(state: &State, claims: &[Claim]) -> bool {
-    claims.iter().enumerate().filter(|(_, claim)| claim.key.index != 0).all(|(at, claim)| {
+    let may_be_item = |claim: &Claim| claim.key.index != 0 && claim.delta == 0;
+    claims.iter().enumerate().filter(|(_, claim)| may_be_item(claim)).all(|(at, claim)| {
         let Key { var, index } = claim.key;
         let queue = state.variable(var).and_then(Variable::items).filter(|items| items.is_queue());
         let ahead = queue.and_then(|queue| queue.items.get_prev(&(index - 1)));
