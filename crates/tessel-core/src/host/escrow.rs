@@ -66,6 +66,7 @@ pub fn judge<'a>(
 ///
 /// A busy counter's version is always recent. If "there is enough" were true only from then, its
 /// span would seldom overlap another host's, and most transfers would pay for an extra round.
+/// A count that seldom changes is left out, which keeps the tables small enough for the cache.
 #[derive(Clone, Debug, Default)]
 pub struct History {
     /// Two generations, the older first, of: since this stamp, the count has kept within these bounds.
@@ -74,16 +75,18 @@ pub struct History {
 }
 
 impl History {
-    fn note(&mut self, key: Key, version: Stamp, range: Bounds, now: Time) {
+    fn note(&mut self, key: Key, version: Stamp, range: Bounds, is_busy: bool, now: Time) {
         if now - self.turned > MEMORY {
             self.turned = now;
             self.ranges.swap(0, 1);
             self.ranges[1].clear();
         }
         let [older, newer] = &mut self.ranges;
-        for (_, known) in
-            older.get_mut(&key).into_iter().chain([newer.entry(key).or_insert((version, range))])
-        {
+        let newer = match is_busy {
+            true => Some(newer.entry(key).or_insert((version, range))),
+            false => newer.get_mut(&key),
+        };
+        for (_, known) in older.get_mut(&key).into_iter().chain(newer) {
             *known = Bounds { min: known.min.min(range.min), max: known.max.max(range.max) };
         }
     }
@@ -106,7 +109,8 @@ impl Leader {
         if claim.delta != 0
             && let Some((version, range)) = self.range(claim.key, step)
         {
-            self.history.note(claim.key, version, widen(range, claim.delta), step.now);
+            let is_busy = self.clock.last().0 < version.0 + MEMORY.as_micros() as u64;
+            self.history.note(claim.key, version, widen(range, claim.delta), is_busy, step.now);
         }
     }
 
