@@ -13,10 +13,12 @@
 //! steps to find the oldest that conflicts.
 
 use std::collections::BTreeSet;
+use std::collections::hash_map::Entry;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 use tessel_wire::{Access, Key, SessionId, Stamp, Ticket, TxId};
 
 use super::Asker;
@@ -77,7 +79,7 @@ impl Ranks {
 
 #[derive(Clone, Debug, Default)]
 struct Line {
-    marks: Vec<(TxId, Claim)>,
+    marks: SmallVec<[(TxId, Claim); 1]>,
     turns: Ranks,
     waiters: Ranks,
     aside: BTreeSet<Asker>,
@@ -292,14 +294,14 @@ impl Lines {
         oldest.map(|(access, _, asker)| (access, asker))
     }
 
-    pub fn remove_if_unused(&mut self, key: Key) {
-        if let Some(Line { marks, turns, waiters, aside, .. }) = self.lines.get(&key)
-            && marks.is_empty()
-            && turns.0.is_empty()
-            && waiters.0.is_empty()
-            && aside.is_empty()
-        {
-            self.lines.remove(&key);
+    /// Removes the key's line if it is unused. Says whether anyone is waiting in it.
+    pub fn tidy(&mut self, key: Key) -> bool {
+        let Entry::Occupied(line) = self.lines.entry(key) else { return false };
+        let Line { marks, turns, waiters, aside } = line.get();
+        let has_waiters = !waiters.0.is_empty() || !aside.is_empty();
+        if !has_waiters && marks.is_empty() && turns.0.is_empty() {
+            line.remove();
         }
+        has_waiters
     }
 }

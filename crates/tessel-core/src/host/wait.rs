@@ -110,11 +110,14 @@ impl Leader {
     pub(super) fn serve_lines(&mut self, step: &mut Step) {
         while let Some(key) = self.lines.next_stirred() {
             self.notice_loan_ended(key, step);
+            if !self.lines.tidy(key) {
+                continue;
+            }
             for asker in self.lines.take_aside(key) {
                 self.retry(asker, step);
             }
             self.serve_in_order(key, step);
-            self.lines.remove_if_unused(key);
+            self.lines.tidy(key);
         }
     }
 
