@@ -7,7 +7,7 @@ use tessel_wire::backup::{Order, Report};
 use tessel_wire::host::{Request, ToHost};
 use tessel_wire::log::Outcome;
 use tessel_wire::status::CopyStatus;
-use tessel_wire::{ClusterMap, HostId, NodeId, VarId};
+use tessel_wire::{ClusterMap, HostId, NodeId, Query, VarId, Write};
 
 use super::heat::Heat;
 use super::{ConnId, Effect, bounce};
@@ -54,6 +54,22 @@ impl HostCopy {
         let lead = self.replica.lead();
         let leader = self.leader.as_mut().filter(|leader| lead == Lead::Serving(leader.term()))?;
         Some((leader, Step { overlay: self.replica.overlay_mut(), now }))
+    }
+
+    /// Starts to fetch the cells that `request` will need.
+    pub fn expect(&self, request: &Request) {
+        let state = self.replica.overlay().state();
+        match request {
+            Request::Commit(proposal) => {
+                state.prefetch(proposal.share.writes.iter().map(Write::cell))
+            }
+            Request::Query(_, query) => {
+                if let Query::Read { asks, .. } = &**query {
+                    state.prefetch(asks.iter().map(|ask| ask.key));
+                }
+            }
+            _ => {}
+        }
     }
 
     pub fn handle(&mut self, from: NodeId, message: ToHost, now: Time, out: &mut Vec<Output>) {

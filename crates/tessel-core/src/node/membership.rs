@@ -172,6 +172,8 @@ impl Node {
             return;
         }
         self.post.save(map.clone());
+        // They were let in by the old map.
+        self.serve_requests(now);
         self.gateway.set_map(map.clone());
         self.renew_wishes(now);
         if let Some(steward) = &mut self.steward {

@@ -100,6 +100,8 @@ pub struct Node {
     post: Post,
     /// The version of the map that was last read from a copy of the directory here.
     directory_version: Stamp,
+    /// For the hosts here. They are served together, once their cells are on their way to the cache.
+    requests: Vec<(NodeId, ToHost)>,
     /// What the leaders here, and the gateway, have said and the node has not yet passed on.
     from_leaders: Vec<Output>,
     from_gateway: Vec<Outgoing>,
@@ -134,6 +136,7 @@ impl Node {
             next_inquiry: now,
             post,
             directory_version,
+            requests: Vec::new(),
             from_leaders,
             from_gateway,
         };
@@ -188,6 +191,7 @@ impl Node {
     /// Runs the timers that are due, and appends all that there is to do to `effects`.
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) {
         let first = effects.len();
+        self.serve_requests(now);
         self.poll_steward(now);
         self.ask_if_dropped(now);
         let mut site = Site { gateway: &mut self.gateway, copies: &mut self.copies, now };
@@ -327,7 +331,7 @@ impl Node {
 
     fn handle_peer(&mut self, from: NodeId, message: PeerMessage, now: Time) {
         match message {
-            PeerMessage::ToHost(message) => self.handle_request(from, message, now),
+            PeerMessage::ToHost(message) => self.requests.push((from, message)),
             PeerMessage::FromHost(message) => self.gateway.handle_host(from, message, now),
             PeerMessage::Replica(host, message) => self.handle_replica(from, host, message, now),
             PeerMessage::Epoch(epoch) => self.compare_epochs(from, epoch),
@@ -351,6 +355,15 @@ impl Node {
             Some(copy) => copy.replica.handle_message(from, message, now),
             None => self.answer_for_no_copy(from, host, &message),
         }
+    }
+
+    fn serve_requests(&mut self, now: Time) {
+        let mut requests = std::mem::take(&mut self.requests);
+        for (_, ToHost { host, request, .. }) in &requests {
+            self.copies.get(host).inspect(|copy| copy.expect(request));
+        }
+        requests.drain(..).for_each(|(from, message)| self.handle_request(from, message, now));
+        self.requests = requests;
     }
 
     fn handle_request(&mut self, from: NodeId, message: ToHost, now: Time) {
@@ -389,6 +402,7 @@ impl Node {
             }
         }
         self.from_gateway = messages;
+        self.serve_requests(now);
         any_local
     }
 }

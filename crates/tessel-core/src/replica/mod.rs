@@ -403,7 +403,7 @@ impl Replica {
                 office.settle(index, &mut self.overlay)
             }
             _ => match self.unpacker.edits(&entry.data) {
-                Ok(edits) => edits.into_iter().for_each(|edit| self.overlay.follow(edit)),
+                Ok(edits) => self.overlay.follow(edits),
                 // It was checked on arrival, so it came from the disk. To go on would split the copies.
                 Err(error) => panic!("entry {index} of host {} is unreadable: {error}", self.host),
             },

@@ -87,6 +87,17 @@ impl State {
         }
     }
 
+    /// Says that these will soon be used. Most cells are cold, and memory can fetch many at once.
+    pub fn prefetch(&self, keys: impl Iterator<Item = Key>) {
+        let mut last = None;
+        for Key { var, index } in keys.filter(|key| key.index != 0) {
+            last.take_if(|(other, _)| *other != var);
+            if let (_, Some(variable)) = last.get_or_insert_with(|| (var, self.variable(var))) {
+                variable.prefetch(index);
+            }
+        }
+    }
+
     /// What is remembered of a transaction.
     pub fn outcome(&self, id: TxId) -> Option<&Outcome> {
         self.outcomes.get(&id)

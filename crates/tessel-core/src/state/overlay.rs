@@ -91,10 +91,12 @@ impl Overlay {
         self.batched = 0;
     }
 
-    /// Applies an edit that some leader has committed.
-    pub fn follow(&mut self, edit: Edit) {
+    /// Applies edits that some leader has committed.
+    pub fn follow(&mut self, edits: Vec<Edit>) {
         assert!(self.undo.is_empty(), "a copy rolls back before it follows");
-        self.state.apply(edit);
+        let cell = |edit: &Edit| if let Edit::Cell(key, _) = *edit { Some(key) } else { None };
+        self.state.prefetch(edits.iter().filter_map(cell));
+        edits.into_iter().for_each(|edit| self.state.apply(edit));
     }
 
     /// What the edits so far have left for the disk to do.

@@ -4,6 +4,7 @@ use std::iter::once;
 use std::sync::Arc;
 
 use imbl::OrdMap;
+use prefetch_index::prefetch_index;
 use tessel_wire::log::Edit;
 use tessel_wire::{Cell, Content, Shape, Stamp, Value, VarId, limits};
 
@@ -94,6 +95,16 @@ impl Variable {
             Self::Items(items) => (index == 0).then_some(&items.head),
             Self::Array(array) => (index < array.len).then(|| array.get(index as usize)),
             Self::Table(table, _) => Some(table.get(index)),
+        }
+    }
+
+    /// Starts to bring an array's element into the processor's cache.
+    pub fn prefetch(&self, index: u64) {
+        if let Self::Array(array) = self {
+            // A write also looks at how many share the page, which is kept beside its first cell.
+            for index in [index as usize, index as usize / PAGE_CELLS * PAGE_CELLS] {
+                prefetch_index(std::slice::from_ref(array.get(index)), 0);
+            }
         }
     }
 
