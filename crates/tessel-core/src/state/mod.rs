@@ -7,6 +7,7 @@
 mod dormant;
 mod heap;
 mod overlay;
+mod pages;
 mod table;
 mod variable;
 

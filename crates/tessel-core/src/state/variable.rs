@@ -9,6 +9,7 @@ use tessel_wire::log::Edit;
 use tessel_wire::{Cell, Content, Shape, Stamp, Value, VarId, limits};
 
 use super::Table;
+use super::pages::Pages;
 
 /// Small, because a write to a page that a snapshot shares copies the page.
 const PAGE_CELLS: usize = 128;
@@ -31,7 +32,7 @@ pub struct Array {
     len: u64,
     /// What the elements of an absent page hold.
     fill: Cell,
-    pages: Vec<Option<Arc<[Cell]>>>,
+    pages: Pages,
     refers: Refers,
 }
 
@@ -73,7 +74,12 @@ impl Variable {
             Shape::Array { len, fill } => {
                 let len = len.min(limits::ARRAY_LEN);
                 let fill = Cell { version, content: fill };
-                Self::Array(Arc::new(Array { len, fill, pages: Vec::new(), refers: Refers(false) }))
+                Self::Array(Arc::new(Array {
+                    len,
+                    fill,
+                    pages: Pages::default(),
+                    refers: Refers(false),
+                }))
             }
             Shape::Table => Self::Table(Arc::new(Table::new(version)), Refers(false)),
             Shape::Bag | Shape::Queue { .. } => {
@@ -130,11 +136,11 @@ impl Variable {
                 if number == 0 {
                     found(array.fill.content.refs());
                 }
-                let page = array.pages.get(number).filter(|_| array.refers.0)?;
-                page.iter()
-                    .flat_map(|page| page.iter())
-                    .for_each(|cell| found(cell.content.refs()));
-                return Some(first + PAGE_CELLS as u64);
+                if array.refers.0 && number < array.pages.len() {
+                    let cells = array.pages.get(number).into_iter().flat_map(|page| page.iter());
+                    cells.for_each(|cell| found(cell.content.refs()));
+                    return Some(first + PAGE_CELLS as u64);
+                }
             }
             Self::Items(items) if items.refers.0 => {
                 let mut rest = items.items.range(first..);
@@ -209,10 +215,10 @@ impl Variable {
                 let Array { len, fill, pages, .. } = Arc::unwrap_or_clone(array);
                 let create =
                     Edit::Create(var, Shape::Array { len, fill: fill.content }, fill.version);
-                let written = (0..).step_by(PAGE_CELLS).zip(pages);
-                let runs =
-                    written.filter_map(move |(first, page)| Some(page_edits(var, first, &page?)));
-                Box::new(once(create).chain(runs.flatten()))
+                let runs = pages.into_written().flat_map(move |(number, page)| {
+                    page_edits(var, (number * PAGE_CELLS) as u64, &page)
+                });
+                Box::new(once(create).chain(runs))
             }
             Self::Table(table, _) => Box::new(Arc::unwrap_or_clone(table).into_edits(var)),
             Self::Items(items) => {
@@ -244,19 +250,13 @@ impl PartialEq for Array {
 
 impl Array {
     fn get(&self, index: usize) -> &Cell {
-        match self.pages.get(index / PAGE_CELLS) {
-            Some(Some(page)) => &page[index % PAGE_CELLS],
-            _ => &self.fill,
-        }
+        self.pages.get(index / PAGE_CELLS).map_or(&self.fill, |page| &page[index % PAGE_CELLS])
     }
 
     fn get_mut(&mut self, index: usize) -> &mut Cell {
         let number = index / PAGE_CELLS;
-        if self.pages.len() <= number {
-            self.pages.resize(number + 1, None);
-        }
         let cells = PAGE_CELLS.min(self.len as usize - number * PAGE_CELLS);
-        let page = self.pages[number].get_or_insert_with(|| vec![self.fill.clone(); cells].into());
-        &mut Arc::make_mut(page)[index % PAGE_CELLS]
+        let blank = || std::iter::repeat_n(self.fill.clone(), cells).collect();
+        &mut self.pages.make_mut(number, blank)[index % PAGE_CELLS]
     }
 }
