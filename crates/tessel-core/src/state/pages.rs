@@ -1,21 +1,36 @@
-//! The written pages of an array, in a tree of two levels that clones share.
+//! The written elements of an array, in a tree of two levels that clones share.
 //!
 //! Every trace and every snapshot takes a clone, and the next write must then copy all that leads
 //! to its cell. With one flat list of pages, that held up commits for milliseconds.
+//!
+//! A page holds only the cells that have been written. Writes are scattered, and to fill a whole
+//! page for each cost more than the rest of the commit.
 
-use std::sync::Arc;
+use std::iter::repeat_n;
 
+use prefetch_index::prefetch_index;
 use tessel_wire::Cell;
+// It can tell that it is unshared without locking the count, as the standard one cannot.
+use triomphe::Arc;
 
+/// Small, because a write to a page that a snapshot shares copies the page.
+pub const PAGE_CELLS: usize = u128::BITS as usize;
 const CHAPTER_PAGES: usize = 256;
 
-pub type Page = Arc<[Cell]>;
-type Chapter = [Option<Page>; CHAPTER_PAGES];
+type Chapter = Arc<[Option<Page>]>;
 
 #[derive(Clone, Debug, Default)]
 pub struct Pages {
-    chapters: Vec<Option<Arc<Chapter>>>,
+    chapters: Vec<Option<Chapter>>,
     len: usize,
+}
+
+#[derive(Clone, Debug)]
+pub struct Page {
+    /// A bit for each place.
+    written: u128,
+    /// The written cells in order, and then room for more.
+    cells: Arc<[Cell]>,
 }
 
 impl Pages {
@@ -25,26 +40,105 @@ impl Pages {
     }
 
     pub fn get(&self, number: usize) -> Option<&Page> {
-        self.chapters.get(number / CHAPTER_PAGES)?.as_ref()?[number % CHAPTER_PAGES].as_ref()
+        self.chapters.get(number / CHAPTER_PAGES)?.as_ref()?.get(number % CHAPTER_PAGES)?.as_ref()
     }
 
-    /// A page's cells, which no clone shares any more.
-    pub fn make_mut(&mut self, number: usize, blank: impl FnOnce() -> Page) -> &mut [Cell] {
+    /// Where a page of `all` belongs, which no clone shares any more.
+    pub fn make_mut(&mut self, number: usize, all: usize) -> &mut Option<Page> {
         if self.len <= number {
             self.len = number + 1;
             self.chapters.resize(self.len.div_ceil(CHAPTER_PAGES), None);
         }
-        let chapter = self.chapters[number / CHAPTER_PAGES]
-            .get_or_insert_with(|| Arc::new([const { None }; CHAPTER_PAGES]));
-        Arc::make_mut(Arc::make_mut(chapter)[number % CHAPTER_PAGES].get_or_insert_with(blank))
+        let blank = || repeat_n(None, all.min(CHAPTER_PAGES)).collect();
+        let chapter = self.chapters[number / CHAPTER_PAGES].get_or_insert_with(blank);
+        &mut unshare(chapter)[number % CHAPTER_PAGES]
     }
 
     /// Each with its number. What has been passed is let go of, so writes there copy nothing.
     pub fn into_written(self) -> impl Iterator<Item = (usize, Page)> + Send {
         let chapters = (0..).step_by(CHAPTER_PAGES).zip(self.chapters);
         chapters
-            .filter_map(|(first, chapter)| Some((first..).zip(Arc::unwrap_or_clone(chapter?))))
+            .filter_map(|(first, chapter)| Some((first..).zip(chapter?.to_vec())))
             .flatten()
             .filter_map(|(number, page)| Some((number, page?)))
+    }
+}
+
+impl Page {
+    /// One with nothing written.
+    pub fn new(fill: &Cell) -> Self {
+        Self { written: 0, cells: repeat_n(fill.clone(), 2).collect() }
+    }
+
+    pub fn get(&self, place: usize) -> Option<&Cell> {
+        self.has(place).then(|| &self.cells[self.rank(place)])
+    }
+
+    /// A cell that was not written until now holds `fill`.
+    pub fn get_mut(&mut self, place: usize, fill: &Cell) -> &mut Cell {
+        let rank = self.rank(place);
+        if !self.has(place) {
+            let count = self.written.count_ones() as usize;
+            if count == self.cells.len() {
+                self.cells = self.cells.iter().chain(repeat_n(fill, count)).cloned().collect();
+            }
+            unshare(&mut self.cells)[rank..=count].rotate_right(1);
+            self.written |= 1 << place;
+        }
+        &mut unshare(&mut self.cells)[rank]
+    }
+
+    pub fn prefetch(&self, place: usize) {
+        // A write also looks at how many share the page, which is kept beside its first cell.
+        prefetch_index(&*self.cells, 0);
+        prefetch_index(&*self.cells, self.rank(place));
+    }
+
+    /// Each run of written cells, with the place of its first.
+    pub fn runs(&self) -> impl Iterator<Item = (usize, &[Cell])> {
+        let mut rest = self.written;
+        std::iter::from_fn(move || {
+            let first = (rest != 0).then(|| rest.trailing_zeros() as usize)?;
+            let len = (rest >> first).trailing_ones() as usize;
+            rest &= rest.wrapping_add(1 << first);
+            Some((first, &self.cells[self.rank(first)..][..len]))
+        })
+    }
+
+    fn has(&self, place: usize) -> bool {
+        self.written >> place & 1 == 1
+    }
+
+    /// How many are written before `place`.
+    fn rank(&self, place: usize) -> usize {
+        (self.written & ((1 << place) - 1)).count_ones() as usize
+    }
+}
+
+fn unshare<T: Clone>(shared: &mut Arc<[T]>) -> &mut [T] {
+    if !shared.is_unique() {
+        *shared = shared.iter().cloned().collect();
+    }
+    Arc::get_mut(shared).expect("no one else has it")
+}
+
+#[test]
+fn a_page_holds_what_was_written_in_any_order_and_its_clones_keep_what_they_had() {
+    use tessel_wire::{Content, Stamp};
+    let cell = |version| Cell { version: Stamp(version), content: Content::Count(0) };
+    let (mut rng, fill) = (fastrand::Rng::with_seed(1), cell(0));
+    let (mut page, mut plain) = (Page::new(&fill), vec![None; PAGE_CELLS]);
+    let mut clones = Vec::new();
+    for version in 1..2000 {
+        let place = rng.usize(..PAGE_CELLS);
+        let old = std::mem::replace(page.get_mut(place, &fill), cell(version));
+        assert_eq!(old, plain[place].replace(cell(version)).unwrap_or(cell(0)));
+        clones.extend(rng.bool().then(|| (page.clone(), plain.clone())));
+    }
+    assert!(plain.iter().all(Option::is_some));
+    for (page, plain) in clones {
+        assert!((0..PAGE_CELLS).all(|place| page.get(place) == plain[place].as_ref()));
+        let written = (0..).zip(&plain).filter_map(|(place, cell)| Some((place, cell.as_ref()?)));
+        assert!(page.runs().flat_map(|(first, run)| (first..).zip(run)).eq(written));
     }
 }

@@ -1,18 +1,14 @@
 //! The layout in memory of one variable, array, bag, queue or table.
 
 use std::iter::once;
-use std::sync::Arc;
 
 use imbl::OrdMap;
-use prefetch_index::prefetch_index;
 use tessel_wire::log::Edit;
 use tessel_wire::{Cell, Content, Shape, Stamp, Value, VarId, limits};
+use triomphe::Arc;
 
 use super::Table;
-use super::pages::Pages;
-
-/// Small, because a write to a page that a snapshot shares copies the page.
-const PAGE_CELLS: usize = 128;
+use super::pages::{PAGE_CELLS, Page, Pages};
 
 /// Cheap to clone: the clones share whatever neither has changed.
 #[derive(Clone, Debug, PartialEq)]
@@ -30,7 +26,7 @@ pub enum Variable {
 #[derive(Clone, Debug)]
 pub struct Array {
     len: u64,
-    /// What the elements of an absent page hold.
+    /// What an element holds until it is written.
     fill: Cell,
     pages: Pages,
     refers: Refers,
@@ -106,11 +102,10 @@ impl Variable {
 
     /// Starts to bring an array's element into the processor's cache.
     pub fn prefetch(&self, index: u64) {
-        if let Self::Array(array) = self {
-            // A write also looks at how many share the page, which is kept beside its first cell.
-            for index in [index as usize, index as usize / PAGE_CELLS * PAGE_CELLS] {
-                prefetch_index(std::slice::from_ref(array.get(index)), 0);
-            }
+        if let Self::Array(array) = self
+            && let Some(page) = array.pages.get(index as usize / PAGE_CELLS)
+        {
+            page.prefetch(index as usize % PAGE_CELLS);
         }
     }
 
@@ -137,8 +132,8 @@ impl Variable {
                     found(array.fill.content.refs());
                 }
                 if array.refers.0 && number < array.pages.len() {
-                    let cells = array.pages.get(number).into_iter().flat_map(|page| page.iter());
-                    cells.for_each(|cell| found(cell.content.refs()));
+                    let runs = array.pages.get(number).into_iter().flat_map(Page::runs);
+                    runs.flat_map(|(_, run)| run).for_each(|cell| found(cell.content.refs()));
                     return Some(first + PAGE_CELLS as u64);
                 }
             }
@@ -173,11 +168,10 @@ impl Variable {
     }
 
     pub(super) fn swap_cell(&mut self, index: u64, new: &mut Cell) -> Option<()> {
-        self.cell(index)?;
         let old = match self {
-            Self::One(cell) => cell,
-            Self::Items(items) => &mut Arc::make_mut(items).head,
-            Self::Array(array) => {
+            Self::One(cell) if index == 0 => cell,
+            Self::Items(items) if index == 0 => &mut Arc::make_mut(items).head,
+            Self::Array(array) if index < array.len => {
                 let array = Arc::make_mut(array);
                 array.refers.0 |= !new.content.refs().is_empty();
                 array.get_mut(index as usize)
@@ -187,6 +181,7 @@ impl Variable {
                 *new = Arc::make_mut(table).replace(index, new.clone());
                 return Some(());
             }
+            _ => return None,
         };
         std::mem::swap(old, new);
         Some(())
@@ -231,15 +226,21 @@ impl Variable {
     }
 }
 
-/// One edit for a page, unless that would make a huge one.
-fn page_edits(var: VarId, first: u64, page: &[Cell]) -> Vec<Edit> {
-    if page.iter().map(|cell| cell.content.weight()).sum::<usize>() <= limits::VALUE_BYTES {
-        return vec![Edit::Cells(var.at(first), page.to_vec())];
+/// One edit for each run, unless that would make a huge one.
+fn page_edits(var: VarId, start: u64, page: &Page) -> Vec<Edit> {
+    let mut edits = Vec::new();
+    for (place, run) in page.runs() {
+        let (first, weights) = (start + place as u64, run.iter().map(|cell| cell.content.weight()));
+        if run.len() > 1 && weights.sum::<usize>() <= limits::VALUE_BYTES {
+            edits.push(Edit::Cells(var.at(first), run.to_vec()));
+        } else {
+            edits.extend((first..).zip(run).map(|(at, cell)| Edit::Cell(var.at(at), cell.clone())));
+        }
     }
-    (first..).zip(page).map(|(index, cell)| Edit::Cell(var.at(index), cell.clone())).collect()
+    edits
 }
 
-/// An edit that was taken back leaves its page behind, which makes no difference to the elements.
+/// An edit that was taken back leaves its cell behind, which makes no difference to the elements.
 impl PartialEq for Array {
     fn eq(&self, other: &Self) -> bool {
         let written = self.pages.len().max(other.pages.len()) * PAGE_CELLS;
@@ -250,13 +251,13 @@ impl PartialEq for Array {
 
 impl Array {
     fn get(&self, index: usize) -> &Cell {
-        self.pages.get(index / PAGE_CELLS).map_or(&self.fill, |page| &page[index % PAGE_CELLS])
+        let page = self.pages.get(index / PAGE_CELLS);
+        page.and_then(|page| page.get(index % PAGE_CELLS)).unwrap_or(&self.fill)
     }
 
     fn get_mut(&mut self, index: usize) -> &mut Cell {
-        let number = index / PAGE_CELLS;
-        let cells = PAGE_CELLS.min(self.len as usize - number * PAGE_CELLS);
-        let blank = || std::iter::repeat_n(self.fill.clone(), cells).collect();
-        &mut self.pages.make_mut(number, blank)[index % PAGE_CELLS]
+        let page =
+            self.pages.make_mut(index / PAGE_CELLS, (self.len as usize).div_ceil(PAGE_CELLS));
+        page.get_or_insert_with(|| Page::new(&self.fill)).get_mut(index % PAGE_CELLS, &self.fill)
     }
 }
