@@ -27,7 +27,6 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use rustix::thread::disable_transparent_huge_pages;
 
 use crate::output::note;
 
@@ -96,11 +95,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    // A node reaches all over its memory, and is faster with huge pages. A worker is only larger.
-    _ = disable_transparent_huge_pages(true);
-    let cli = Cli::parse();
-    _ = disable_transparent_huge_pages(!matches!(cli.command, Command::Node(_)));
-    match run(cli) {
+    match run(Cli::parse()) {
         Ok(code) => code,
         // Whoever was reading, `head` say, has had enough.
         Err(error) if is_broken_pipe(&error) => ExitCode::SUCCESS,
