@@ -15,8 +15,9 @@ use serde::{Deserialize, Serialize};
 use tessel::{Attempt, Error, Failure, Reason, Tessel, Tx};
 use tokio::net::UnixStream;
 use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::runtime::{Builder, LocalOptions};
 use tokio::sync::{Notify, watch};
-use tokio::task::{LocalSet, spawn_local};
+use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -56,8 +57,8 @@ const NICENESS: i32 = 10;
 
 pub fn main() -> Result<()> {
     rustix::process::nice(NICENESS)?;
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    LocalSet::new().block_on(&runtime, async {
+    let runtime = Builder::new_current_thread().enable_all().build_local(LocalOptions::default())?;
+    runtime.block_on(async {
         let link = std::io::stdin().as_fd().try_clone_to_owned()?;
         let link = std::os::unix::net::UnixStream::from(link);
         link.local_addr().context("only `tessel bench` itself starts workers")?;
@@ -111,13 +112,13 @@ impl Process {
 
     async fn work(self: Rc<Self>, number: u32, seat: Seat) {
         let work = async {
-            let worker = Worker::connect(self.clone(), number, &seat).await?;
+            let worker = Rc::new(Worker::connect(self.clone(), number, &seat).await?);
             match &self.plan.work {
                 Work::Dispatch(work) => work.run(&worker).await?,
                 Work::Transfer(work) => work.run(&worker).await?,
                 Work::Hot(work) => work.run(&worker).await?,
             }
-            worker.tessel.close().await;
+            Rc::into_inner(worker).context("a task outlived its worker")?.tessel.close().await;
             anyhow::Ok(())
         };
         self.announce(match work.await {

@@ -6,8 +6,10 @@
 //!   wake the loop each time the other side read.
 //! - Bytes are read into the caller's buffer, and only an unfinished frame is kept.
 //! - With TLS, frames wait in the clear until a flush, so that they share a record.
+//! - With a lane, the frames go through that, and the socket only shows when the other side has gone.
 
 use std::io::{self, ErrorKind, Read};
+use std::mem;
 use std::time::Duration;
 
 use mio::Interest;
@@ -17,6 +19,7 @@ use rustix::net::SendFlags;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use socket2::{Socket, TcpKeepalive};
+use tessel_lane::{Bell, Moved, NodeEnd};
 use tessel_tls::{Session, TlsError};
 use tessel_wire::frame::{self, FrameError};
 use tessel_wire::{Role, handshake};
@@ -69,6 +72,9 @@ pub struct Connection {
     session: Option<Session>,
     /// Frames that the session has yet to seal into the outbox.
     unsealed: Vec<u8>,
+    lane: Option<NodeEnd>,
+    /// Whether the lane's bell is due to be rung.
+    alert: bool,
 }
 
 impl Connection {
@@ -93,12 +99,29 @@ impl Connection {
             opening_bytes: 0,
             session: None,
             unsealed: Vec::new(),
+            lane: None,
+            alert: false,
         })
     }
 
     /// Chooses between TLS and plaintext, before anything is sent.
     pub fn set_session(&mut self, session: Option<Session>) {
         self.session = session;
+    }
+
+    /// Moves to shared memory, before any frame is sent.
+    pub fn set_lane(&mut self, lane: NodeEnd) {
+        self.lane = Some(lane);
+    }
+
+    /// The other end of the lane has written something, or made room.
+    pub fn note_call(&mut self) {
+        (self.readable, self.writable) = (true, true);
+    }
+
+    /// The bell to ring for what has been read and written, if the other side is waiting for it.
+    pub fn take_alert(&mut self) -> Option<Bell> {
+        self.lane.as_ref().filter(|_| mem::take(&mut self.alert)).map(|lane| lane.bell.clone())
     }
 
     /// What the other side has proved to be. The door lets in without TLS only those who are
@@ -218,7 +241,7 @@ impl Connection {
     }
 
     fn read<'a>(&mut self, buffer: &'a mut [u8]) -> Result<&'a [u8], Broken> {
-        match (&self.socket).read(buffer) {
+        match self.read_raw(buffer) {
             Ok(0) => Err(Broken::Closed),
             Ok(count) => {
                 // An end that came with the data brings no event of its own.
@@ -230,6 +253,29 @@ impl Connection {
                 Ok(&[])
             }
             Err(error) => Err(error.into()),
+        }
+    }
+
+    fn read_raw(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let Some(lane) = &mut self.lane else { return (&self.socket).read(buffer) };
+        let Moved { bytes, alert } = lane.requests.read(buffer);
+        self.alert |= alert;
+        if bytes > 0 || self.hung_up { Ok(bytes) } else { Err(ErrorKind::WouldBlock.into()) }
+    }
+
+    fn write_raw(&mut self) -> io::Result<usize> {
+        let unsent = &self.outbox[self.sent..];
+        let Some(lane) = &mut self.lane else {
+            let sent = rustix::net::send(&self.socket, unsent, SendFlags::NOSIGNAL);
+            return Ok(if sent == Err(Errno::AGAIN) { 0 } else { sent? });
+        };
+        let Moved { bytes, alert } = lane.responses.write(unsent);
+        self.alert |= alert;
+        // A worker that has gone will never make room.
+        if bytes < unsent.len() && self.hung_up {
+            Err(ErrorKind::BrokenPipe.into())
+        } else {
+            Ok(bytes)
         }
     }
 
@@ -252,11 +298,7 @@ impl Connection {
             self.unsealed.clear();
             self.unsealed.shrink_to(SPARE_BYTES);
         }
-        match rustix::net::send(&self.socket, &self.outbox[self.sent..], SendFlags::NOSIGNAL) {
-            Ok(count) => self.sent += count,
-            Err(Errno::AGAIN) => {}
-            Err(error) => return Err(io::Error::from(error).into()),
-        }
+        self.sent += self.write_raw()?;
         if self.sent >= self.unsent() {
             self.outbox.drain(..self.sent);
             self.sent = 0;
@@ -265,7 +307,7 @@ impl Connection {
         if self.writable {
             self.outbox.shrink_to(SPARE_BYTES);
         }
-        let interest = if self.writable {
+        let interest = if self.writable || self.lane.is_some() {
             Interest::READABLE
         } else {
             Interest::READABLE | Interest::WRITABLE

@@ -16,8 +16,8 @@ use mio::event::Event;
 use rustix::net::sockopt::socket_peercred;
 use socket2::Socket;
 use tessel_tls::{Identity, TlsError};
+use tessel_wire::Role;
 use tessel_wire::handshake::{Greeting, Hello, Rejection};
-use tessel_wire::{Role, limits};
 
 use crate::connection::{Broken, Connection};
 use crate::reactor::{Owner, Registry};
@@ -141,10 +141,10 @@ impl Door {
         }
     }
 
-    /// How many workers leave enough descriptors for peers, and for strangers to be told so.
+    /// How many descriptors workers may have. The rest are for peers, and for strangers to be told so.
     pub fn room_for_workers(&self) -> usize {
         let spare = self.file_limit.saturating_sub(RESERVED_FILES) as usize;
-        limits::CONNECTIONS.min(spare - spare / 8)
+        spare - spare / 8
     }
 
     /// Accepts a few callers, and turns away those that have been silent for too long.

@@ -2,6 +2,7 @@
 //!
 //! One thread owns the core and every socket, and never blocks but in `epoll`. Whatever could block
 //! (the disk, looking up a name, asking seeds for the map) runs elsewhere and posts to its mailbox.
+//! Workers on the same machine are reached through [lanes](tessel_lane).
 //!
 //! ```text
 //!  listener ──► door ──┬──► lobby, until the node is a member

@@ -46,7 +46,7 @@ impl<'a> Lobby<'a> {
         tracing::info!(address = self.candidate.address, "waiting to be made part of a cluster");
         while self.folder.membership().is_none() {
             let mut callers = Vec::new();
-            for (owner, event) in reactor.wait(self.door.next_timer())? {
+            for (owner, event) in reactor.wait(self.door.next_timer(), None)? {
                 match (owner, &mut self.founder) {
                     (Owner::Founder, Some(founder)) => founder.note(event),
                     (Owner::Listener | Owner::Stranger(_), _) => {

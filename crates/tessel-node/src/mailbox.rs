@@ -10,6 +10,7 @@ use tessel_core::node::Input;
 use tessel_wire::{ClusterMap, NodeId};
 
 use crate::NodeError;
+use crate::reactor::Callers;
 
 pub enum Mail {
     Input(Input),
@@ -53,21 +54,8 @@ impl Mailbox {
         }
     }
 
-    /// Whether the loop may sleep. If so, the next post wakes it.
-    pub fn may_sleep(&self) -> bool {
-        let mut inner = self.lock();
-        inner.asleep = inner.mail.is_empty();
-        inner.asleep
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.lock().mail.is_empty()
-    }
-
     pub fn collect(&self) -> Vec<Mail> {
-        let mut inner = self.lock();
-        inner.asleep = false;
-        mem::take(&mut inner.mail)
+        mem::take(&mut self.lock().mail)
     }
 
     pub fn close(&self) {
@@ -76,5 +64,21 @@ impl Mailbox {
 
     fn lock(&self) -> MutexGuard<'_, Inner> {
         self.inner.lock().expect("nothing panics under this lock")
+    }
+}
+
+impl Callers for Mailbox {
+    fn have_called(&self) -> bool {
+        !self.lock().mail.is_empty()
+    }
+
+    fn may_sleep(&self) -> bool {
+        let mut inner = self.lock();
+        inner.asleep = inner.mail.is_empty();
+        inner.asleep
+    }
+
+    fn awake(&self) {
+        self.lock().asleep = false;
     }
 }

@@ -3,7 +3,7 @@
 //! Readiness is edge-triggered, so whoever is told of it remembers until it has used it up.
 
 use std::io;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, BorrowedFd};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -73,9 +73,28 @@ impl Registry {
         self.0.register(&mut SourceFd(&socket.as_raw_fd()), owner.token(), interest)
     }
 
+    /// Has the loop woken by each edge of `bell`.
+    pub fn add_bell(&self, bell: BorrowedFd) -> io::Result<()> {
+        self.0.register(
+            &mut SourceFd(&bell.as_raw_fd()),
+            Owner::Mailbox.token(),
+            Interest::READABLE,
+        )
+    }
+
     pub fn change(&self, socket: &Socket, owner: Owner, interest: Interest) -> io::Result<()> {
         self.0.reregister(&mut SourceFd(&socket.as_raw_fd()), owner.token(), interest)
     }
+}
+
+/// Those who leave work in memory, and make a system call only if the loop is asleep.
+pub trait Callers {
+    fn have_called(&self) -> bool;
+
+    /// Whether the loop may sleep. If so, the next call wakes it.
+    fn may_sleep(&self) -> bool;
+
+    fn awake(&self);
 }
 
 pub struct Reactor {
@@ -97,17 +116,20 @@ impl Reactor {
         Ok(Registry(Rc::new(self.poll.registry().try_clone()?)))
     }
 
-    /// Sleeps until a socket is ready, mail comes or the deadline passes.
-    pub fn wait(
-        &mut self,
+    /// Sleeps until a socket is ready, mail or a call comes, or the deadline passes.
+    pub fn wait<'a>(
+        &'a mut self,
         deadline: Option<Instant>,
-    ) -> io::Result<impl Iterator<Item = (Owner, &Event)>> {
-        let began = Instant::now();
-        let found = self.linger(deadline.into_iter().fold(began + self.linger, Instant::min))?;
-        if !found {
+        others: Option<&dyn Callers>,
+    ) -> io::Result<impl Iterator<Item = (Owner, &'a Event)> + use<'a>> {
+        let (began, mailbox) = (Instant::now(), self.mailbox.clone());
+        let callers = || others.into_iter().chain([&*mailbox as &dyn Callers]);
+        let until = deadline.into_iter().fold(began + self.linger, Instant::min);
+        if !self.linger(until, || callers().any(Callers::have_called))? {
             let timeout = deadline.map(|at| at.saturating_duration_since(Instant::now()));
-            let sleeps = timeout != Some(Duration::ZERO) && self.mailbox.may_sleep();
+            let sleeps = timeout != Some(Duration::ZERO) && callers().all(Callers::may_sleep);
             self.look(if sleeps { timeout } else { Some(Duration::ZERO) })?;
+            callers().for_each(Callers::awake);
             if sleeps {
                 self.linger = if began.elapsed() < LINGER { LINGER } else { self.linger / 2 };
             }
@@ -115,11 +137,11 @@ impl Reactor {
         Ok(self.events.iter().map(|event| (Owner::of(event), event)))
     }
 
-    /// Keeps looking without sleeping, and says whether a socket became ready.
-    fn linger(&mut self, until: Instant) -> io::Result<bool> {
-        while Instant::now() < until && self.mailbox.is_empty() {
+    /// Keeps looking without sleeping, and says whether it found something to do.
+    fn linger(&mut self, until: Instant, is_called: impl Fn() -> bool) -> io::Result<bool> {
+        while Instant::now() < until {
             self.look(Some(Duration::ZERO))?;
-            if !self.events.is_empty() {
+            if !self.events.is_empty() || is_called() {
                 return Ok(true);
             }
             std::thread::yield_now();

@@ -26,6 +26,8 @@ pub enum Hello {
     Founder,
     /// Gets `Map`, and the connection ends.
     Map,
+    /// As `Worker`, but on a Unix socket it may get `Lane`. It sends nothing until it is greeted.
+    LocalWorker,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +41,10 @@ pub enum Greeting {
     Peer(LinkId),
     Candidate(Member),
     Map(Arc<ClusterMap>),
+    /// The frames flow through shared memory, whose descriptors come with this.
+    Lane {
+        seat: usize,
+    },
 }
 
 /// One node's name for a connection to another, which tells a new dial from a belated one.

@@ -38,7 +38,7 @@ impl Hello {
     /// The least role that may say this.
     pub fn needs(&self) -> Role {
         match self {
-            Self::Worker | Self::Map => Role::Worker,
+            Self::Worker | Self::LocalWorker | Self::Map => Role::Worker,
             Self::Founder => Role::Operator,
             Self::Peer { .. } => Role::Node,
         }

@@ -5,12 +5,14 @@
 //! a submit costs a **credit** and a pick earns one. That bounds the backlog and keeps the mix.
 
 use std::cell::Cell;
+use std::rc::Rc;
 
 use anyhow::{Context, Result, ensure};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 use tessel::{Attempt, TVar, Tx};
 use tokio::sync::Semaphore;
+use tokio::task::spawn_local;
 use tokio::time::timeout;
 
 use super::queue::{Job, OVERFLOW, QUEUES, Queue};
@@ -41,9 +43,9 @@ enum Errand {
     Look(Vec<Bin>),
 }
 
-struct Post<'a> {
-    worker: &'a Worker,
-    work: &'a Work,
+struct Post {
+    worker: Rc<Worker>,
+    picker: Picker,
     bins: Bins,
     queues: Vec<Vec<Queue>>,
     /// For each host, how many of its queues have a worker.
@@ -59,28 +61,35 @@ impl Work {
         Self { picker, bins: bins.ids(), ask_first, queues }
     }
 
-    pub async fn run(&self, worker: &Worker) -> Result<()> {
+    pub async fn run(&self, worker: &Rc<Worker>) -> Result<()> {
         let tessel = &worker.tessel;
         let open = |ids: &Vec<String>| ids.iter().map(|id| Queue::open(tessel, id)).collect();
-        let post = Post {
-            worker,
-            work: self,
+        let post = Rc::new(Post {
+            worker: worker.clone(),
+            picker: self.picker,
             bins: Bins::open(tessel, &self.bins)?.asking_first(self.ask_first),
             queues: self.queues.iter().map(open).collect::<Result<_>>()?,
             staffed: staffed(worker.roster(), self.queues.len()),
             own: queue_of(worker.roster(), worker.number),
             hand: tessel.var(None).await?,
             credits: Semaphore::new(0),
-        };
+        });
         let errands = worker.rounds(async |round| post.play(round).await);
-        tokio::try_join!(Box::pin(errands), Box::pin(post.serve())).map(drop)
+        let serving = spawn_local(post.clone().serve());
+        tokio::try_join!(Box::pin(errands), async { serving.await? }).map(drop)
     }
+}
 
-    fn choose(&self, staffed: &[u8], serial: impl Fn() -> Serial, rng: &mut impl Rng) -> Errand {
-        let picker = &self.picker;
+impl Errand {
+    fn choose(
+        picker: &Picker,
+        staffed: &[u8],
+        serial: impl Fn() -> Serial,
+        rng: &mut impl Rng,
+    ) -> Self {
         let hosts = usize::from(picker.shape.hosts);
         let bins = match rng.random_range(0..ERRANDS) {
-            0..20 => return self.choose_job(staffed, serial(), rng),
+            0..20 => return Self::choose_job(picker, staffed, serial(), rng),
             20..40 => {
                 let bins = picker.bins_on(picker.host(rng), 2, rng);
                 return Errand::Change(Deed::Move(share_out(&bins, || units(rng))));
@@ -98,14 +107,14 @@ impl Work {
         Errand::Change(Deed::Transfer(share_out(&bins, || units(rng))))
     }
 
-    fn choose_job(&self, staffed: &[u8], serial: Serial, rng: &mut impl Rng) -> Errand {
-        let mut hosts = std::iter::repeat_with(|| self.picker.host(rng));
+    fn choose_job(picker: &Picker, staffed: &[u8], serial: Serial, rng: &mut impl Rng) -> Self {
+        let mut hosts = std::iter::repeat_with(|| picker.host(rng));
         let host = hosts.find(|&host| staffed[usize::from(host)] > 0).expect("it never ends");
         let index = match rng.random_ratio(1, 10) {
             true => OVERFLOW,
             false => rng.random_range(0..staffed[usize::from(host)]),
         };
-        let bins = self.picker.bins_on(host, 2, rng);
+        let bins = picker.bins_on(host, 2, rng);
         let job = Job { serial, from: bins[0].index, to: bins[1].index, units: units(rng) };
         Errand::Submit(QueueId { host, index }, job)
     }
@@ -128,18 +137,18 @@ fn staffed(roster: &Roster, hosts: usize) -> Vec<u8> {
     staffed
 }
 
-impl Post<'_> {
+impl Post {
     fn queue(&self, host: HostIndex, index: u8) -> &Queue {
         &self.queues[usize::from(host)][usize::from(index)]
     }
 
     async fn play(&self, round: &Round) -> Result<()> {
-        let (worker, picker) = (self.worker, &self.work.picker);
+        let (worker, picker) = (&*self.worker, &self.picker);
         self.credits.forget_permits(usize::MAX);
         self.credits.add_permits(CREDITS as usize);
         let errands = worker.offer(round, f64::from(ERRANDS) / 100.0, |due| {
             let errand =
-                worker.draw(|rng| self.work.choose(&self.staffed, || worker.serial(), rng));
+                worker.draw(|rng| Errand::choose(picker, &self.staffed, || worker.serial(), rng));
             self.run_errand(round, due, errand)
         });
         tokio::try_join!(errands, long::play(worker, round, &self.bins, picker)).map(drop)
@@ -147,7 +156,7 @@ impl Post<'_> {
 
     async fn run_errand(&self, round: &Round, due: Micros, errand: Errand) -> Result<()> {
         match errand {
-            Errand::Change(deed) => self.bins.perform(self.worker, due, deed).await,
+            Errand::Change(deed) => self.bins.perform(&self.worker, due, deed).await,
             Errand::Look(bins) => self.look(due, &bins).await,
             Errand::Submit(queue, job) if round.rate.is_some() => {
                 self.submit(due, queue, job).await
@@ -177,7 +186,7 @@ impl Post<'_> {
     }
 
     /// Claims and picks until the run stops.
-    async fn serve(&self) -> Result<()> {
+    async fn serve(self: Rc<Self>) -> Result<()> {
         while let Some(job) = self.claim().await? {
             self.pick(job).await?;
             self.credits.add_permits(1);
@@ -255,20 +264,20 @@ mod tests {
         let staffed = staffed(&roster, 8);
         assert_eq!(staffed, [1, 0, 0, 0, 0, 2, 0, 0]);
         let picker = Picker { shape: Shape { bins: 800, hosts: 8 }, skew: Skew::Host, seed: 1 };
-        let work = Work { picker, bins: Vec::new(), ask_first: false, queues: Vec::new() };
         let rng = &mut SmallRng::seed_from_u64(1);
         let mut counts = [0_i32; 5];
         for _ in 0..60_000 {
-            let sort = match work.choose(&staffed, || Serial { worker: 0, count: 0 }, rng) {
-                Errand::Submit(QueueId { host: 0 | 5, index: OVERFLOW }, _) => 0,
-                Errand::Submit(QueueId { host, index }, _) => {
-                    assert!(index < staffed[usize::from(host)]);
-                    1
-                }
-                Errand::Change(Deed::Move(_)) => 2,
-                Errand::Change(_) => 3,
-                Errand::Look(_) => 4,
-            };
+            let sort =
+                match Errand::choose(&picker, &staffed, || Serial { worker: 0, count: 0 }, rng) {
+                    Errand::Submit(QueueId { host: 0 | 5, index: OVERFLOW }, _) => 0,
+                    Errand::Submit(QueueId { host, index }, _) => {
+                        assert!(index < staffed[usize::from(host)]);
+                        1
+                    }
+                    Errand::Change(Deed::Move(_)) => 2,
+                    Errand::Change(_) => 3,
+                    Errand::Look(_) => 4,
+                };
             counts[sort] += 1;
         }
         let expected = [2_000, 18_000, 20_000, 15_000, 5_000];

@@ -48,3 +48,20 @@ async fn a_parked_process_and_nodes_full_of_parks_use_almost_no_cpu() {
         assert_eq!(reason.unwrap(), Reason::Woken);
     }
 }
+
+#[tokio::test]
+async fn a_worker_that_is_only_parked_leaves_its_own_node_if_that_is_paused() {
+    let mut rig = Rig::new(3);
+    rig.settle();
+    let (sleeper, other) = (rig.worker(0).await, rig.worker(1).await);
+    let gate = other.var(false).await.unwrap();
+    let parked = sleeper.atomically(async |tx| tx.check(gate.read(tx).await?));
+    let open = async {
+        while sleeper.status().await.unwrap().gateway.parked == 0 {
+            sleep(Duration::from_millis(10)).await;
+        }
+        rig.node(0).pause();
+        other.atomically(async |tx| gate.write(tx, true)).await
+    };
+    in_time(async { tokio::try_join!(parked, open) }).await.unwrap();
+}

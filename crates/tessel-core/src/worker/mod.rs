@@ -43,7 +43,7 @@ use self::session::Session;
 pub use self::tx::Tx;
 use crate::Time;
 
-/// What a [`Worker`] needs from the world. No method may call back into the worker.
+/// What a [`Worker`] needs from the world. Only `wake` may call back into the worker.
 pub trait Driver: Send + Sync + 'static {
     /// The time on a monotonic clock.
     fn now(&self) -> Time;
@@ -153,9 +153,15 @@ impl Worker {
 
 /// The driver's side.
 impl Worker {
-    /// A connection has opened, to a node on this machine if `local`. Poll afterwards.
-    pub fn connected(&self, local: bool) {
-        self.drive(|session, now| session.connected(local, now));
+    /// A connection has opened. If it is `watched`, it cannot fail in silence: the driver will say if
+    /// the node [stalls](Self::stalled). Poll afterwards.
+    pub fn connected(&self, watched: bool) {
+        self.drive(|session, now| session.connected(watched, now));
+    }
+
+    /// A watched node has stopped running, after all the messages so far. Poll afterwards.
+    pub fn stalled(&self) {
+        self.session().stalled();
     }
 
     /// Takes in a message. Poll afterwards. An error means that the connection must be dropped.

@@ -6,6 +6,7 @@
 
 mod addresses;
 mod dial;
+mod lanes;
 mod links;
 #[cfg(test)]
 mod tests;
@@ -19,7 +20,7 @@ use tessel_core::node::{ConnId, Input};
 use tessel_wire::handshake::{Greeting, Hello, Rejection};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::worker::ToWorker;
-use tessel_wire::{ClusterMap, NodeId};
+use tessel_wire::{ClusterMap, NodeId, limits};
 
 use self::links::Links;
 use self::workers::Workers;
@@ -43,7 +44,8 @@ impl Network {
     pub fn new(me: NodeId, map: Arc<ClusterMap>, reactor: Reactor, door: Door) -> io::Result<Self> {
         let links =
             Links::new(me, map, reactor.registry()?, reactor.mailbox.clone(), door.identity());
-        Ok(Self { reactor, door, links, workers: Workers::new(), inputs: Vec::new() })
+        let workers = Workers::new(&reactor.registry()?)?;
+        Ok(Self { reactor, door, links, workers, inputs: Vec::new() })
     }
 
     pub fn set_map(&mut self, map: Arc<ClusterMap>) {
@@ -54,7 +56,7 @@ impl Network {
     pub fn wait(&mut self, deadline: Option<Instant>) -> io::Result<()> {
         let deadline = deadline.into_iter().chain(self.next_timer()).min();
         let mut callers = Vec::new();
-        for (owner, event) in self.reactor.wait(deadline)? {
+        for (owner, event) in self.reactor.wait(deadline, Some(self.workers.lanes()))? {
             match owner {
                 Owner::Worker(id) => self.workers.note(id, event),
                 Owner::Peer(peer) => self.links.note(peer, event),
@@ -64,6 +66,7 @@ impl Network {
                 Owner::Mailbox | Owner::Founder => {}
             }
         }
+        self.workers.note_calls();
         callers.into_iter().for_each(|(hello, caller)| self.greet(hello, caller));
         Ok(())
     }
@@ -73,15 +76,14 @@ impl Network {
         if !self.inputs.is_empty() || self.workers.readers() + self.workers.writers() > 0 {
             return Some(now);
         }
-        self.links.next_timer(now).into_iter().chain(self.door.next_timer()).min()
+        let timers =
+            [self.links.next_timer(now), self.door.next_timer(), self.workers.lanes().next_timer()];
+        timers.into_iter().flatten().min()
     }
 
     fn greet(&mut self, hello: Hello, caller: Caller) {
         match hello {
-            Hello::Worker if self.workers.len() >= self.door.room_for_workers() => {
-                self.door.refuse(caller, Rejection::Full);
-            }
-            Hello::Worker => self.workers.admit(caller, self.door.unix_name(), &mut self.inputs),
+            Hello::Worker | Hello::LocalWorker => self.admit_worker(hello, caller),
             Hello::Peer { cluster, from, to, link } => {
                 match self.links.check(cluster, from, to, link) {
                     Ok(()) => self.links.admit(from, link, caller.connection, &mut self.inputs),
@@ -92,6 +94,16 @@ impl Network {
                 self.door.dismiss(caller, &Greeting::Map(self.links.map().clone()));
             }
         }
+    }
+
+    /// A lane takes a second descriptor, so none is given out once half of them are in use.
+    fn admit_worker(&mut self, hello: Hello, caller: Caller) {
+        let (used, room) = (self.workers.descriptors(), self.door.room_for_workers());
+        if used >= room || self.workers.len() >= limits::CONNECTIONS {
+            return self.door.refuse(caller, Rejection::Full);
+        }
+        let wants_lane = hello == Hello::LocalWorker && !caller.over_tcp && used < room / 2;
+        self.workers.admit(caller, wants_lane, self.door.unix_name(), &mut self.inputs);
     }
 
     /// Hands over what has arrived, with the time. It is an error if the node must stop.
@@ -135,12 +147,6 @@ impl Network {
     /// Writes once to each connection that has something to send.
     pub fn flush(&mut self, now: Instant) {
         self.links.flush(now, &mut self.inputs);
-        let until = Instant::now() + WORKERS_SLICE;
-        for _ in 0..self.workers.writers() {
-            self.workers.write_next(&mut self.inputs);
-            if Instant::now() >= until {
-                break;
-            }
-        }
+        self.workers.flush(WORKERS_SLICE, &mut self.inputs);
     }
 }

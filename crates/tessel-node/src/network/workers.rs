@@ -6,6 +6,8 @@
 //! - Each `WorkerJoined` is followed by exactly one `WorkerLeft`.
 
 use std::collections::VecDeque;
+use std::io;
+use std::time::{Duration, Instant};
 
 use mio::event::Event;
 use rustc_hash::FxHashMap;
@@ -14,9 +16,10 @@ use tessel_wire::handshake::Greeting;
 use tessel_wire::worker::{Response, ToWorker};
 use tessel_wire::{RequestId, Stamp, frame, limits};
 
+use super::lanes::Lanes;
 use crate::connection::{Broken, Connection};
 use crate::door::Caller;
-use crate::reactor::Owner;
+use crate::reactor::{Owner, Registry};
 
 const READ_BYTES: usize = 32 << 10;
 /// A little over the limit, so that a near miss gets the gateway's answer and keeps its connection.
@@ -28,6 +31,8 @@ const DROP_BYTES: usize = 16 * limits::TRANSACTION_BYTES;
 
 struct Worker {
     connection: Connection,
+    /// If it has a lane.
+    seat: Option<usize>,
     in_readers: bool,
     in_writers: bool,
 }
@@ -57,17 +62,30 @@ impl Rota {
 pub struct Workers {
     workers: FxHashMap<ConnId, Worker>,
     rota: Rota,
+    lanes: Lanes,
     joined: u64,
     buffer: Box<[u8]>,
 }
 
 impl Workers {
-    pub fn new() -> Self {
-        let buffer = vec![0; READ_BYTES].into();
-        Self { workers: FxHashMap::default(), rota: Rota::default(), joined: 0, buffer }
+    pub fn new(registry: &Registry) -> io::Result<Self> {
+        let (lanes, buffer) = (Lanes::new()?, vec![0; READ_BYTES].into());
+        registry.add_bell(lanes.hub().bell())?;
+        Ok(Self { workers: FxHashMap::default(), rota: Rota::default(), lanes, joined: 0, buffer })
     }
 
-    pub fn admit(&mut self, caller: Caller, socket: Option<String>, inputs: &mut Vec<Input>) {
+    pub fn lanes(&self) -> &Lanes {
+        &self.lanes
+    }
+
+    /// A worker that cannot be given a lane is served on its socket.
+    pub fn admit(
+        &mut self,
+        caller: Caller,
+        wants_lane: bool,
+        socket: Option<String>,
+        inputs: &mut Vec<Input>,
+    ) {
         let Caller { mut connection, over_tcp, role } = caller;
         self.joined += 1;
         let id = ConnId(self.joined);
@@ -75,8 +93,13 @@ impl Workers {
         if let Err(error) = watched.and_then(|()| connection.hand_to(Owner::Worker(id))) {
             return tracing::warn!(%error, "cannot admit a worker");
         }
-        connection.queue_opening(&Greeting::Worker { socket });
-        let mut worker = Worker { connection, in_readers: false, in_writers: false };
+        let lane = wants_lane.then(|| self.lanes.open(id, connection.socket()).ok()).flatten();
+        let (seat, lane) = lane.unzip();
+        match lane {
+            Some(lane) => connection.set_lane(lane),
+            None => connection.queue_opening(&Greeting::Worker { socket }),
+        }
+        let mut worker = Worker { connection, seat, in_readers: false, in_writers: false };
         self.rota.enter(id, &mut worker);
         self.workers.insert(id, worker);
         inputs.push(Input::WorkerJoined(id, role));
@@ -87,6 +110,18 @@ impl Workers {
             worker.connection.note(event);
             self.rota.enter(id, worker);
         }
+    }
+
+    pub fn note_calls(&mut self) {
+        for id in self.lanes.take_calls() {
+            let worker = self.workers.get_mut(&id).expect("a seat is given up with its connection");
+            worker.connection.note_call();
+            self.rota.enter(id, worker);
+        }
+    }
+
+    pub fn descriptors(&self) -> usize {
+        self.workers.len() + self.lanes.len()
     }
 
     pub fn len(&self) -> usize {
@@ -108,7 +143,9 @@ impl Workers {
         let Some(id) = self.rota.readers.pop_front() else { return };
         let Some(worker) = self.workers.get_mut(&id) else { return };
         worker.in_readers = false;
-        match receive(id, worker, &mut self.buffer, inputs) {
+        let received = receive(id, worker, &mut self.buffer, inputs);
+        self.lanes.ring_soon(worker.connection.take_alert());
+        match received {
             Ok(()) => self.rota.enter(id, worker),
             Err(why) => self.remove(id, &why, inputs),
         }
@@ -124,12 +161,26 @@ impl Workers {
         self.rota.enter(id, worker);
     }
 
-    /// Writes to the worker whose turn it is.
-    pub fn write_next(&mut self, inputs: &mut Vec<Input>) {
+    /// Writes once to each worker that has something to be sent, for as long as `slice` allows.
+    pub fn flush(&mut self, slice: Duration, inputs: &mut Vec<Input>) {
+        let began = Instant::now();
+        self.lanes.hold_off_watchdog(began);
+        for _ in 0..self.writers() {
+            self.write_next(inputs);
+            if began.elapsed() >= slice {
+                break;
+            }
+        }
+        self.lanes.ring();
+    }
+
+    fn write_next(&mut self, inputs: &mut Vec<Input>) {
         let Some(id) = self.rota.writers.pop_front() else { return };
         let Some(worker) = self.workers.get_mut(&id) else { return };
         worker.in_writers = false;
-        match worker.connection.flush() {
+        let flushed = worker.connection.flush();
+        self.lanes.ring_soon(worker.connection.take_alert());
+        match flushed {
             Ok(()) => self.rota.enter(id, worker),
             Err(why) => {
                 // A worker's last words release its commits, and it need not wait for an answer.
@@ -148,6 +199,7 @@ impl Workers {
             frame::put(&complaint, worker.connection.outbox());
             _ = worker.connection.flush();
         }
+        worker.seat.into_iter().for_each(|seat| self.lanes.close(seat));
         inputs.push(Input::WorkerLeft(id));
     }
 }

@@ -22,6 +22,8 @@ use crate::work::Context;
 #[derive(Debug)]
 pub enum Arrival {
     Message(ToWorker),
+    /// From the watchdog of a node on the same machine.
+    Stall,
     Closed,
 }
 
@@ -176,7 +178,14 @@ impl World {
     fn read_inbox(&mut self, worker: usize) {
         for arrival in std::mem::take(&mut self.clients[worker].inbox) {
             self.trace.note(self.now(), format_args!("worker {worker} takes {arrival:?}"));
-            let Arrival::Message(message) = arrival else { return self.hang_up(worker) };
+            let message = match arrival {
+                Arrival::Message(message) => message,
+                Arrival::Stall => {
+                    self.clients[worker].context.worker.stalled();
+                    continue;
+                }
+                Arrival::Closed => return self.hang_up(worker),
+            };
             self.history.borrow_mut().got(worker, &message);
             let session = &self.clients[worker].context.worker;
             session.handle(message).expect("a node sends nothing that its worker rejects");
@@ -212,6 +221,8 @@ impl World {
         let Some(conn) = self.connect(worker, node) else { return };
         self.trace.note(now, format_args!("worker {worker} connects to node {node}: {conn:?}"));
         self.clients[worker].conn = Some(conn);
-        self.clients[worker].context.worker.connected(self.dice.chance(0.5));
+        let watched = self.dice.chance(0.5);
+        self.connection(conn).watched = watched;
+        self.clients[worker].context.worker.connected(watched);
     }
 }

@@ -24,6 +24,8 @@ pub struct Connection {
     pub broken: bool,
     /// So is whatever was on its way.
     pub reset: bool,
+    /// Its worker is told when it goes quiet, as on a node's own machine.
+    pub watched: bool,
     /// Nothing passes before this.
     pub stalled_until: Time,
     /// When the last thing sent to the node arrives, and the last sent to the worker.
@@ -41,8 +43,9 @@ impl World {
         self.process(node)?;
         let (conn, life) = (ConnId(self.connections.len() as u64), self.machine(node).life);
         let (stalled_until, up, down) = Default::default();
-        let (broken, reset) = (false, false);
-        let connection = Connection { worker, node, life, broken, reset, stalled_until, up, down };
+        let (broken, reset, watched) = (false, false, false);
+        let connection =
+            Connection { worker, node, life, broken, reset, watched, stalled_until, up, down };
         self.connections.push(connection);
         self.post_up(conn, Input::WorkerJoined(conn, tessel_wire::Role::Operator));
         Some(conn)
@@ -79,6 +82,14 @@ impl World {
             connection.reset = reset;
             self.post_up(conn, Input::WorkerLeft(conn));
             self.post_down(conn, Arrival::Closed, unnoticed);
+            self.release_watchdog(conn);
+        }
+    }
+
+    /// Nothing will come on a connection for a while.
+    pub(super) fn release_watchdog(&mut self, conn: ConnId) {
+        if self.connection(conn).watched {
+            self.agenda.at(self.now() + ms(120), Event::Down(conn, Arrival::Stall));
         }
     }
 

@@ -132,6 +132,7 @@ impl World {
                 if let Some(conn) = self.clients[worker].conn {
                     let until = &mut self.connection(conn).stalled_until;
                     *until = (now + span).max(*until);
+                    self.release_watchdog(conn);
                 }
             }
         }
@@ -244,6 +245,11 @@ impl World {
         if let Some(process) = self.process(node) {
             process.schedule.paused = paused;
             self.run_node_at(node, self.now());
+        }
+        for conn in self.clients.iter().filter_map(|client| client.conn).collect::<Vec<_>>() {
+            if paused && self.connection(conn).node == node {
+                self.release_watchdog(conn);
+            }
         }
     }
 

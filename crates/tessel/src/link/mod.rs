@@ -3,12 +3,15 @@
 //! - [`task`] runs on the caller's runtime. It reads, reconnects, and keeps time.
 //! - Any thread may write, through [`Link::flush`]. So a round trip needs no handoff between
 //!   threads, and [`keeper`] can speak for a worker whose runtime is busy.
+//! - A call writes to a [`lane`] for itself. A write to a socket is dear, and is left to the task, so
+//!   that the calls that are ready together share one.
 //!
 //! The worker is polled, and told of a connection's start and end, only under the outbox's lock.
 //! What it sends on one connection therefore goes out in order, and never on another.
 
 mod dial;
 mod keeper;
+mod lane;
 mod scout;
 mod socket;
 pub(crate) mod task;
@@ -25,6 +28,7 @@ use std::time::{Duration, Instant};
 pub use dial::Addresses;
 pub(crate) use dial::Routes;
 use keeper::Errand;
+use lane::Outlet;
 use parking_lot::Mutex;
 use socket::{Connection, SharedSession};
 use socket2::Socket;
@@ -65,6 +69,7 @@ pub(crate) struct Link {
 struct Outbox {
     socket: Option<Arc<Socket>>,
     session: Option<SharedSession>,
+    lane: Option<Arc<Outlet>>,
     /// The TCP address of the node at the other end, if it has one.
     address: Option<String>,
     requests: Vec<FromWorker>,
@@ -121,12 +126,7 @@ impl Link {
     /// Whether the task has something to read, or a connection to make.
     fn needs_task(&self) -> bool {
         let outbox = self.outbox.lock();
-        let is_quiet = |socket: &Arc<Socket>| {
-            socket
-                .peek(&mut [MaybeUninit::uninit()])
-                .is_err_and(|it| it.kind() == ErrorKind::WouldBlock)
-        };
-        !outbox.closing && !outbox.socket.as_ref().is_some_and(is_quiet)
+        !outbox.closing && (outbox.socket.is_none() || outbox.has_unread())
     }
 
     /// Ends the session. The task sends its last words, and ends when the node has read them.
@@ -139,7 +139,18 @@ impl Link {
 
     /// Runs the worker's timers, and writes all that it has to send. Returns when to do so again.
     fn flush(&self) -> Time {
-        let outbox = &mut *self.outbox.lock();
+        self.flush_locked(&mut self.outbox.lock())
+    }
+
+    /// The lock may be this very thread's, if a flush has dropped something of the worker's.
+    fn flush_soon(&self) {
+        match self.outbox.try_lock().filter(|outbox| outbox.lane.is_some()) {
+            Some(mut outbox) => drop(self.flush_locked(&mut outbox)),
+            None => self.stirred.notify_one(),
+        }
+    }
+
+    fn flush_locked(&self, outbox: &mut Outbox) -> Time {
         let next = self.worker.poll(&mut outbox.requests);
         outbox.encode();
         // While a body blocks the runtime, the node's answers lie unread. That is no stall.
@@ -147,7 +158,10 @@ impl Link {
             outbox.stalled = true;
             outbox.shut_down(Shutdown::Both);
         } else if !outbox.write() {
-            self.clogged.notify_one();
+            // A lane's bell rings when there is room, and the task then flushes.
+            if outbox.lane.is_none() {
+                self.clogged.notify_one();
+            }
         } else if outbox.closing {
             outbox.shut_down(Shutdown::Write);
         }
@@ -162,13 +176,14 @@ impl Link {
         let mut outbox = self.outbox.lock();
         (outbox.socket, outbox.address) = (Some(connection.socket().clone()), address);
         outbox.session = connection.session();
-        self.worker.connected(connection.is_local());
+        outbox.lane = connection.lane().map(|lane| lane.outlet());
+        self.worker.connected(outbox.lane.is_some());
     }
 
     /// Returns whether the node had stalled.
     fn disconnected(&self) -> bool {
         let mut outbox = self.outbox.lock();
-        (outbox.socket, outbox.session, outbox.address) = (None, None, None);
+        (outbox.socket, outbox.session, outbox.lane, outbox.address) = Default::default();
         outbox.clear();
         self.worker.disconnected();
         mem::take(&mut outbox.stalled)
@@ -197,7 +212,12 @@ impl Outbox {
         while let Some(mut socket) = self.socket.as_deref()
             && self.written < self.bytes.len()
         {
-            match socket.write(&self.bytes[self.written..]) {
+            let unsent = &self.bytes[self.written..];
+            match self
+                .lane
+                .as_deref()
+                .map_or_else(|| socket.write(unsent), |mut it| it.write(unsent))
+            {
                 Ok(count) => self.written += count,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return false,
                 Err(_) => {
@@ -210,8 +230,14 @@ impl Outbox {
         true
     }
 
+    /// The connection's end counts.
     fn has_unread(&self) -> bool {
-        self.socket.as_ref().is_some_and(|socket| socket.peek(&mut [MaybeUninit::uninit()]).is_ok())
+        let has_news = |socket: &Arc<Socket>| {
+            let peeked = socket.peek(&mut [MaybeUninit::uninit()]);
+            !peeked.is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+        };
+        self.lane.as_ref().is_some_and(|lane| lane.responses.has_unread())
+            || self.socket.as_ref().is_some_and(has_news)
     }
 
     fn clear(&mut self) {
@@ -242,7 +268,7 @@ impl Driver for Hooks {
         if FLUSHING.get() != self.link.as_ptr()
             && let Some(link) = self.link.upgrade()
         {
-            link.stirred.notify_one();
+            link.flush_soon();
         }
     }
 

@@ -1,6 +1,8 @@
 //! One connection to a node: making it, greeting the node, and reading its frames.
 
-use std::io::{self, ErrorKind, Read, Write};
+use std::future::poll_fn;
+use std::io::{self, ErrorKind, Write};
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -17,6 +19,7 @@ use tokio::io::unix::AsyncFd;
 use tokio::net::TcpStream;
 
 use super::KEPT_BYTES;
+use super::lane::Lane;
 
 const FIRST_BYTES: usize = 4 << 10;
 /// If this is set, a worker stays on TCP even on its node's machine.
@@ -25,12 +28,22 @@ const TCP_VARIABLE: &str = "TESSEL_TCP";
 /// The task opens what it reads with this, and whoever flushes seals with it.
 pub(super) type SharedSession = Arc<Mutex<Session>>;
 
+/// What a read came to.
+#[derive(PartialEq)]
+pub(super) enum Heard {
+    /// Perhaps none, if there is only room to write.
+    Bytes,
+    Stall,
+}
+
 /// A socket whose node has accepted this worker.
 pub(super) struct Connection {
     /// Watched for input alone. A Unix socket reports room to write whenever its peer reads, which
     /// would be a second wakeup in every round trip.
     socket: AsyncFd<Arc<Socket>>,
     session: Option<SharedSession>,
+    /// If there is one, the frames come through it.
+    lane: Option<Lane>,
     /// Bytes `taken..filled` have been read and not yet decoded.
     buffer: Vec<u8>,
     taken: usize,
@@ -43,7 +56,8 @@ impl Connection {
         let identity = tessel_tls::identity().map_err(io::Error::other)?;
         let stream = TcpStream::connect(address).await?;
         stream.set_nodelay(true)?;
-        let (tcp, unix_name) = Self::greet(stream.into_std()?.into(), identity).await?;
+        let (tcp, unix_name) =
+            Self::greet(stream.into_std()?.into(), Hello::Worker, identity).await?;
         match unix_name.filter(|_| std::env::var_os(TCP_VARIABLE).is_none()) {
             Some(name) => Ok(Self::to_unix(&name).await.unwrap_or(tcp)),
             None => Ok(tcp),
@@ -53,7 +67,7 @@ impl Connection {
     /// Takes over a socket that already leads to a node.
     pub(super) async fn over(socket: Socket) -> io::Result<Self> {
         socket.set_nonblocking(true)?;
-        Ok(Self::greet(socket, None).await?.0)
+        Ok(Self::greet(socket, Hello::LocalWorker, None).await?.0)
     }
 
     async fn to_unix(name: &str) -> io::Result<Self> {
@@ -77,28 +91,37 @@ impl Connection {
     /// Also returns the name of the node's Unix socket.
     async fn greet(
         socket: Socket,
+        opening: Hello,
         identity: Option<&Identity>,
     ) -> io::Result<(Self, Option<String>)> {
         let mut hello = Vec::new();
-        handshake::put(&Hello::Worker, &mut hello);
+        handshake::put(&opening, &mut hello);
         let session = identity.map(|identity| Arc::new(Mutex::new(identity.dial())));
         let socket = watch(socket, Interest::READABLE)?;
-        let mut connection = Self { socket, session, buffer: Vec::new(), taken: 0, filled: 0 };
+        let (buffer, mut enclosed) = Default::default();
+        let mut connection = Self { socket, session, lane: None, buffer, taken: 0, filled: 0 };
         loop {
             // After the first time, this sends only what the TLS handshake has to say.
             connection.write_opening(&std::mem::take(&mut hello))?;
-            connection.read().await?;
+            connection.read_socket(&mut enclosed).await?;
             match connection.decode(handshake::take)? {
                 None => {}
                 Some(Greeting::Worker { socket }) => return Ok((connection, socket)),
+                Some(Greeting::Lane { seat }) => {
+                    connection.lane = Some(Lane::join(enclosed, seat)?);
+                    return Ok((connection, None));
+                }
                 Some(Greeting::Refused(why)) => return Err(io::Error::other(why)),
                 Some(_) => return Err(io::Error::other("the node did not greet a worker")),
             }
         }
     }
 
-    /// A new socket has room for all of it.
+    /// A new connection has room for all of it.
     pub(super) fn write_opening(&self, plain: &[u8]) -> io::Result<()> {
+        if let Some(lane) = &self.lane {
+            return (&*lane.outlet()).write_all(plain);
+        }
         let Some(session) = &self.session else { return (&**self.socket()).write_all(plain) };
         let mut sealed = Vec::new();
         session.lock().seal(plain, &mut sealed);
@@ -113,8 +136,8 @@ impl Connection {
         self.socket.get_ref()
     }
 
-    pub(super) fn is_local(&self) -> bool {
-        self.socket().local_addr().is_ok_and(|address| address.is_unix())
+    pub(super) fn lane(&self) -> Option<&Lane> {
+        self.lane.as_ref()
     }
 
     /// The next message, if all of it has been read.
@@ -122,18 +145,30 @@ impl Connection {
         self.decode(frame::take)
     }
 
-    /// Waits for more bytes. It is safe to drop.
-    pub(super) async fn read(&mut self) -> io::Result<()> {
+    /// Waits for more bytes, or for other news of a lane. It is safe to drop.
+    pub(super) async fn read(&mut self) -> io::Result<Heard> {
+        self.make_room();
+        let Some(lane) = &mut self.lane else {
+            return self.read_socket(&mut Vec::new()).await.map(|()| Heard::Bytes);
+        };
+        let (room, socket) = (&mut self.buffer[self.filled..], &self.socket);
+        let count = poll_fn(|cx| lane.poll_read(cx, room, socket)).await?;
+        self.filled += count.unwrap_or(0);
+        Ok(if count.is_some() { Heard::Bytes } else { Heard::Stall })
+    }
+
+    async fn read_socket(&mut self, enclosed: &mut Vec<OwnedFd>) -> io::Result<()> {
         self.make_room();
         let room = &mut self.buffer[self.filled..];
         loop {
             let mut ready = self.socket.readable().await?;
-            let Ok(count) = ready.try_io(|socket| (&**socket.get_ref()).read(room)) else {
+            let Ok(count) = ready.try_io(|socket| tessel_lane::receive(socket, room, enclosed))
+            else {
                 continue;
             };
             let count = count?;
             if count == 0 {
-                return Err(io::Error::new(ErrorKind::UnexpectedEof, "the node hung up"));
+                return Err(hung_up());
             }
             // A short read has emptied the socket, so asking again would waste a system call.
             if count < room.len() {
@@ -180,10 +215,17 @@ impl Connection {
     }
 }
 
-/// Registers a socket with the runtime for one direction only, which Tokio's own types cannot do.
+pub(super) fn hung_up() -> io::Error {
+    io::Error::new(ErrorKind::UnexpectedEof, "the node hung up")
+}
+
+/// Registers a descriptor with the runtime for one direction only, which Tokio's own types cannot do.
 #[allow(unsafe_code)]
-pub(super) fn watch(socket: Socket, interest: Interest) -> io::Result<AsyncFd<Arc<Socket>>> {
-    // SAFETY: a `Socket` owns its descriptor, and the `Arc` keeps it open and unchanged for as long
-    // as the `AsyncFd` lives.
-    Ok(unsafe { AsyncFd::register_with_interest(Arc::new(socket), interest) }?)
+pub(super) fn watch<T>(file: T, interest: Interest) -> io::Result<AsyncFd<Arc<T>>>
+where
+    T: AsRawFd + Into<OwnedFd>,
+{
+    // SAFETY: it owns its descriptor, and the `Arc` keeps that open and unchanged for as long as the
+    // `AsyncFd` lives.
+    Ok(unsafe { AsyncFd::register_with_interest(Arc::new(file), interest) }?)
 }

@@ -6,7 +6,9 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures_util::StreamExt;
 use futures_util::future::OptionFuture;
+use futures_util::stream::FuturesUnordered;
 use socket2::Socket;
 use tessel_core::Time;
 use tessel_wire::worker::{Response, ToWorker};
@@ -17,7 +19,7 @@ use tokio::time::{sleep, sleep_until};
 
 use super::dial::{Dialled, await_return, backoff};
 use super::scout::await_detour;
-use super::socket::{Connection, watch};
+use super::socket::{Connection, Heard, watch};
 use super::{Link, Routes};
 use crate::Result;
 
@@ -34,7 +36,7 @@ pub(crate) async fn start(link: Arc<Link>, routes: Routes) -> Result<JoinHandle<
         select! {
             biased;
             () = stay_connected(&link, &routes, first) => {}
-            never = flush_when_due(&link) => match never {},
+            never = seldom(flush_when_due(&link)) => match never {},
         }
     }))
 }
@@ -76,31 +78,41 @@ async fn stay_connected(link: &Link, routes: &Routes, first: Dialled) {
         let way_back = away_from.map(|home| Box::pin(await_return(home, lost_at_home)));
         let current = address.as_deref().filter(|_| !routes.is_inside());
         let detour = current.map(|current| await_detour(link, routes, current));
+        let socket = connection.socket().clone();
+        let elsewhere = seldom(async {
+            select! {
+                biased;
+                Err(error) = unclog(link, &socket) => Err(error),
+                Some(back) = OptionFuture::from(way_back) => {
+                    lost_at_home = None;
+                    Ok((back, home.clone()))
+                }
+                Some((other, host)) = OptionFuture::from(detour) => {
+                    tracing::info!(address, %host, "leaving a node that cannot reach a host");
+                    lost_at_home.get_or_insert(host);
+                    Ok(other)
+                }
+            }
+        });
+        link.connected(&connection, address.clone());
         let moved = select! {
             biased;
-            error = converse(link, connection, address.clone()) => {
-                tracing::debug!(address, "lost the connection to a node: {error}");
-                None
-            }
-            Some(back) = OptionFuture::from(way_back) => {
-                lost_at_home = None;
-                Some((back, home.clone()))
-            }
-            Some((other, host)) = OptionFuture::from(detour) => {
-                tracing::info!(address, %host, "leaving a node that cannot reach a host");
-                lost_at_home.get_or_insert(host);
-                Some(other)
-            }
+            Err(error) = listen(link, connection) => Err(error),
+            moved = elsewhere => moved,
         };
+        drop(socket);
         let stalled = link.then_flush(|| link.disconnected());
         if link.outbox.lock().closing {
             return;
         }
         failures = if began.elapsed() < SETTLED { failures + 1 } else { 0 };
         dialled = match moved {
-            Some(dialled) => dialled,
-            // Boxed, so that a task that never needs to dial stays small.
-            None => Box::pin(reconnect(link, routes, address, stalled, failures)).await,
+            Ok(dialled) => dialled,
+            Err(error) => {
+                tracing::debug!(address, "lost the connection to a node: {error}");
+                // Boxed, so that a task that never needs to dial stays small.
+                Box::pin(reconnect(link, routes, address, stalled, failures)).await
+            }
         };
     }
 }
@@ -118,19 +130,14 @@ async fn reconnect(
     routes.redial(&link.fallbacks(), lost, stalled || failures > 0).await
 }
 
-/// Returns why the connection ended.
-async fn converse(link: &Link, mut connection: Connection, address: Option<String>) -> io::Error {
-    let socket = connection.socket().clone();
-    link.connected(&connection, address);
-    let Err(error) = select! {
-        biased;
-        ended = listen(link, &mut connection) => ended,
-        ended = unclog(link, &socket) => ended,
-    };
-    error
+/// Polls `work` only when it has itself been woken. A worker has slept since its last response, so
+/// each thing that it looks at for the next is a miss in the cache.
+async fn seldom<T>(work: impl Future<Output = T>) -> T {
+    FuturesUnordered::from_iter([work]).next().await.expect("there is one")
 }
 
-async fn listen(link: &Link, connection: &mut Connection) -> io::Result<Infallible> {
+/// Returns why the connection ended.
+async fn listen(link: &Link, mut connection: Connection) -> io::Result<Infallible> {
     loop {
         link.then_flush(|| {
             while let Some(message) = connection.take::<ToWorker>()? {
@@ -141,7 +148,9 @@ async fn listen(link: &Link, connection: &mut Connection) -> io::Result<Infallib
             }
             io::Result::Ok(())
         })?;
-        connection.read().await?;
+        if connection.read().await? == Heard::Stall {
+            link.worker.stalled();
+        }
         tokio::task::consume_budget().await;
     }
 }

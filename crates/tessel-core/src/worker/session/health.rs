@@ -3,6 +3,9 @@
 //! Silence earns a ping, and an unanswered ping a hang-up. The wait for the answer is counted in
 //! ticks, so however long the worker is itself paused, the node is blamed for one tick of it.
 //!
+//! A **watched** node is one whose stalls the driver reports. Its silence means little, so its workers
+//! keep no short timers. From a stall until it answers a ping, it is treated like any other.
+//!
 //! A query may wait in line for seconds behind thousands of others. Its pings grow further apart, or
 //! together they would take the CPU that the line needs to move.
 //!
@@ -18,7 +21,9 @@ const TICK: Duration = Duration::from_millis(100);
 const MOST_JITTER: Duration = Duration::from_millis(10);
 /// The most ticks of silence before a ping, when the last request sent was a query.
 const MOST_TICKS_IN_LINE: u32 = 16;
-/// How long a remote node may be silent when only parks are waiting on it. With a ping's
+/// The ticks of silence before a watched node is pinged. Its answer says if a host is unreachable.
+const TICKS_WHEN_WATCHED: u32 = 10;
+/// How long an unwatched node may be silent when only parks are waiting on it. With a ping's
 /// patience, it leaves enough of the second to park again elsewhere and be woken.
 const PARKED_SILENCE: Duration = Duration::from_millis(300);
 /// The ticks that a ping is given. They double with each hang-up, in case every node is just busy.
@@ -31,7 +36,7 @@ const CALM: Duration = Duration::from_secs(30);
 #[derive(Clone, Copy)]
 pub enum Expecting {
     Nothing,
-    /// The end of a park, over a connection that could die without a word.
+    /// The end of a park.
     Wakeup,
     Response,
 }
@@ -57,12 +62,27 @@ pub struct Health {
     ticks_in_line: Option<u32>,
     patience: u32,
     hung_up: Time,
+    watched: bool,
+    stalled: bool,
 }
 
 impl Health {
     pub fn new(seed: u64) -> Self {
         let jitter = Duration::from_micros(seed % MOST_JITTER.as_micros() as u64);
         Self { jitter, ..Self::default() }
+    }
+
+    pub fn connected(&mut self, watched: bool, now: Time) {
+        (self.watched, self.stalled) = (watched, false);
+        self.probe(now);
+    }
+
+    pub fn stalled(&mut self) {
+        self.stalled = true;
+    }
+
+    pub fn ponged(&mut self) {
+        self.stalled = false;
     }
 
     /// The node has been heard from.
@@ -83,7 +103,7 @@ impl Health {
     }
 
     /// The node owes a prompt word: a pong, or the welcome on a new connection.
-    pub fn probe(&mut self, now: Time) {
+    fn probe(&mut self, now: Time) {
         if self.patience == 0 || now - self.hung_up > CALM {
             self.patience = LEAST_PATIENCE;
         }
@@ -91,11 +111,15 @@ impl Health {
     }
 
     pub fn next_check(&self, expecting: Expecting) -> Time {
+        let is_trusted = self.watched && !self.stalled;
+        let least = if is_trusted { TICKS_WHEN_WATCHED } else { 1 };
         match (self.ticks_left, expecting) {
             (Some(_), _) => self.since + (TICK - self.jitter),
-            (None, Expecting::Response) => self.since + TICK * self.ticks_in_line.unwrap_or(1),
-            (None, Expecting::Wakeup) => self.since + PARKED_SILENCE,
-            (None, Expecting::Nothing) => Time::NEVER,
+            (None, Expecting::Response) => {
+                self.since + TICK * self.ticks_in_line.unwrap_or(1).max(least)
+            }
+            (None, Expecting::Wakeup) if !is_trusted => self.since + PARKED_SILENCE,
+            (None, _) => Time::NEVER,
         }
     }
 

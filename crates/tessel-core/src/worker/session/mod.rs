@@ -52,7 +52,6 @@ pub struct Session {
     closed: bool,
 
     link: Link,
-    local: bool,
     /// When the last welcomed connection ended.
     lost: Time,
     health: Health,
@@ -89,7 +88,6 @@ impl Session {
             welcome: None,
             closed: false,
             link: Link::Down,
-            local: false,
             lost: now,
             open: BTreeMap::new(),
             last_id: NO_ID,
@@ -198,10 +196,17 @@ impl Session {
 
 /// What the connection does.
 impl Session {
-    pub fn connected(&mut self, local: bool, now: Time) {
+    pub fn connected(&mut self, watched: bool, now: Time) {
         self.disconnected(now);
-        (self.link, self.local) = (Link::Greeting, local);
-        self.health.probe(now);
+        self.link = Link::Greeting;
+        self.health.connected(watched, now);
+    }
+
+    pub fn stalled(&mut self) {
+        self.health.stalled();
+        self.notify(Request::Ping);
+        // Its silence so far counts against it after all.
+        self.timer = Time::default();
     }
 
     pub fn disconnected(&mut self, now: Time) {
@@ -224,6 +229,9 @@ impl Session {
         let ToWorker { id, clock, response } = message;
         if let Response::Committed(_) | Response::Answers(_) = response {
             self.releases.note_service(now);
+        }
+        if id == NO_ID && matches!(response, Response::Pong | Response::Unreachable(_)) {
+            self.health.ponged();
         }
         match (self.link, response) {
             (Link::Greeting, Response::Welcome(welcome)) => self.greet(*welcome)?,

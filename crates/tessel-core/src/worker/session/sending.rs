@@ -19,6 +19,8 @@ use crate::worker::{Error, Next};
 const UNREACHABLE_AFTER: Duration = Duration::from_secs(10);
 /// After that a new call still waits this long, so that a caller who loops does not spin.
 const UNREACHABLE_AGAIN: Duration = Duration::from_millis(500);
+/// A busy worker moves its timer only when it is this close, and not after every response.
+const NEAR: Duration = Duration::from_millis(700);
 
 impl Session {
     pub fn poll(&mut self, out: &mut Vec<FromWorker>, now: Time) -> Next {
@@ -32,10 +34,11 @@ impl Session {
             self.transmit(out, now);
         }
         // While requests are out, a timer that is too early is left to fire. Otherwise it would wake
-        // a sleeping process for nothing, which costs far more than moving it.
+        // a sleeping process for nothing, so it is moved once it draws near.
         let next = self.next_timer(now);
-        self.timer =
-            if self.awaited == 0 && self.link == Link::Up { next } else { self.timer.min(next) };
+        let is_idle = self.awaited == 0 && self.link == Link::Up;
+        let is_put_off = is_idle && (self.timer < now + NEAR || next == Time::NEVER);
+        self.timer = if is_put_off { next } else { self.timer.min(next) };
         Next { timer: self.timer, hang_up }
     }
 
@@ -99,7 +102,7 @@ impl Session {
     fn expecting(&self) -> Expecting {
         match (self.awaited, self.parks) {
             (1.., _) => Expecting::Response,
-            (0, 1..) if !self.local => Expecting::Wakeup,
+            (0, 1..) => Expecting::Wakeup,
             _ => Expecting::Nothing,
         }
     }

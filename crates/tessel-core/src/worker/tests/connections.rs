@@ -16,7 +16,11 @@ async fn wait(tx: &Tx) -> Result<(), Stop> {
 
 /// A call whose commit has left.
 fn committing() -> (Script<()>, TxId) {
-    let mut s = start!(write);
+    committing_in(Script::new())
+}
+
+fn committing_in(mut s: Script<()>) -> (Script<()>, TxId) {
+    start!(s, write);
     let Request::Commit { id, .. } = s.request() else { panic!("expected a commit") };
     (s, id)
 }
@@ -159,7 +163,7 @@ fn closing_leaves_a_sent_commit_in_doubt_and_fails_later_calls() {
 
 #[test]
 fn a_node_that_answers_pings_is_kept_and_a_silent_one_is_dropped_with_growing_patience() {
-    let (mut s, _) = committing();
+    let (mut s, _) = committing_in(Script::connected(false));
     for _ in 0..20 {
         s.wait_ms(100);
         assert_eq!(s.request(), Request::Ping);
@@ -176,7 +180,8 @@ fn a_node_that_answers_pings_is_kept_and_a_silent_one_is_dropped_with_growing_pa
 
 #[test]
 fn a_query_that_waits_in_line_pings_less_and_less_but_still_notices_a_stall() {
-    let mut s = start!(wait);
+    let mut s = Script::connected(false);
+    start!(s, wait);
     assert!(matches!(s.request(), Request::Query { .. }));
     for silence_ms in [100, 400, 1600, 1600] {
         s.wait_ms(silence_ms - 100);
@@ -191,7 +196,7 @@ fn a_query_that_waits_in_line_pings_less_and_less_but_still_notices_a_stall() {
 
 #[test]
 fn the_workers_own_pause_is_not_held_against_its_node() {
-    let (mut s, _) = committing();
+    let (mut s, _) = committing_in(Script::connected(false));
     s.wait_ms(100);
     s.world.now.fetch_add(60_000_000, Relaxed);
     s.wait_ms(200);
@@ -200,7 +205,7 @@ fn the_workers_own_pause_is_not_held_against_its_node() {
 
 #[test]
 fn a_stall_is_noticed_even_if_every_call_gives_up_sooner() {
-    let mut s = Script::new();
+    let mut s = Script::connected(false);
     let noticed = (0..30).any(|_| {
         start!(s, wait);
         s.wait_ms(50);
@@ -226,6 +231,38 @@ fn a_parked_worker_is_silent_unless_its_node_is_remote() {
     assert_eq!(s.request(), Request::Ping);
     s.wait_ms(500);
     assert!(s.next.hang_up, "it must have time to park elsewhere within the second");
+}
+
+#[test]
+fn a_watched_node_that_stalls_is_left_by_a_call_that_commits_and_by_one_that_is_parked() {
+    let mut parked = start!(wait);
+    parked.serve(X, Want::Exact, text("x", 5, 10));
+    parked.parked();
+    parked.wait_ms(60_000);
+    for mut s in [parked, committing().0] {
+        s.wait_ms(120);
+        s.stall();
+        s.wait_ms(400);
+        assert!(!s.next.hang_up);
+        s.wait_ms(100);
+        assert!(s.next.hang_up);
+    }
+}
+
+#[test]
+fn a_stall_is_held_against_a_watched_node_until_it_answers_a_ping() {
+    let mut s = Script::new();
+    s.stall();
+    s.wait_ms(60_000);
+    assert!(!s.next.hang_up, "an idle worker has no reason to move");
+    (s, _) = committing_in(s);
+    s.wait_ms(100);
+    assert_eq!(s.request(), Request::Ping);
+    s.respond(Response::Pong);
+    s.wait_ms(900);
+    s.assert_silent();
+    s.wait_ms(100);
+    assert_eq!(s.request(), Request::Ping);
 }
 
 #[test]

@@ -128,6 +128,8 @@ struct Script<T> {
     /// The last request taken from `sent`.
     last: RequestId,
     next: Next,
+    /// Whether the driver would report a stall of the node.
+    watched: bool,
 }
 
 /// Starts `atomically` on a connected worker. Being a macro, it also checks that the call is `Send`.
@@ -147,6 +149,10 @@ use start;
 
 impl<T> Script<T> {
     fn new() -> Self {
+        Self::connected(true)
+    }
+
+    fn connected(watched: bool) -> Self {
         let world = Arc::new(World::default());
         let mut script = Self {
             worker: Worker::new(7, world.clone()),
@@ -156,8 +162,9 @@ impl<T> Script<T> {
             sent: VecDeque::new(),
             last: RequestId(0),
             next: Next { timer: Time::NEVER, hang_up: false },
+            watched,
         };
-        script.connect(ClusterId(1), true).unwrap();
+        script.connect(ClusterId(1), watched).unwrap();
         script
     }
 
@@ -178,8 +185,8 @@ impl<T> Script<T> {
         self.settle();
     }
 
-    fn connect(&mut self, cluster: ClusterId, local: bool) -> Result<(), Error> {
-        self.worker.connected(local);
+    fn connect(&mut self, cluster: ClusterId, watched: bool) -> Result<(), Error> {
+        self.worker.connected(watched);
         self.poll();
         let (name_hosts, fallbacks) = Default::default();
         let welcome = Welcome {
@@ -200,7 +207,13 @@ impl<T> Script<T> {
 
     fn reconnect(&mut self) {
         self.disconnect();
-        self.connect(ClusterId(1), true).unwrap();
+        self.connect(ClusterId(1), self.watched).unwrap();
+    }
+
+    fn stall(&mut self) {
+        self.worker.stalled();
+        self.poll();
+        assert_eq!(self.request(), Request::Ping);
     }
 
     fn deliver(&mut self, id: RequestId, response: Response) -> Result<(), Error> {

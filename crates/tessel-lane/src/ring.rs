@@ -1,0 +1,182 @@
+//! A stream of bytes from one process to another.
+//!
+//! - Each side keeps its own count, and takes the other's only as advice. A false one garbles the
+//!   stream and does nothing worse.
+//! - A side that finds nothing to read, or no room to write, is alerted when that changes. It says so
+//!   first and then looks once more, so no alert is lost.
+//!
+//! Bytes are moved in atomic words, since the other side could be changing them. A word that is half
+//! written is written again later, with the same first half.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicU32, AtomicU64};
+
+use crate::memory::Shared;
+
+pub const RING_BYTES: usize = 32 << 10;
+const WORD: usize = size_of::<u64>();
+
+/// The counts share a page, and each has a cache line to itself.
+#[repr(C)]
+pub struct Rings {
+    counts: [Counts; 2],
+    words: [[AtomicU64; RING_BYTES / WORD]; 2],
+}
+
+#[repr(C)]
+struct Counts {
+    front: Front,
+    read: Line<AtomicU64>,
+}
+
+#[repr(C, align(64))]
+struct Front {
+    written: AtomicU64,
+    /// The reader has been alerted, and has not looked since.
+    alerted: AtomicU32,
+    wants_room: AtomicU32,
+}
+
+#[repr(C, align(64))]
+struct Line<T>(T);
+
+/// What came of a read or a write.
+#[must_use]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Moved {
+    /// If this is short, the ring is now empty or full, and there will be an alert when it is not.
+    pub bytes: usize,
+    /// Whether the other side is waiting to hear of it.
+    pub alert: bool,
+}
+
+#[derive(Clone)]
+struct Ring {
+    rings: Arc<Shared<Rings>>,
+    which: usize,
+}
+
+/// The end of a ring that bytes come out of.
+pub struct Reader {
+    ring: Ring,
+    read: u64,
+}
+
+/// Shows whether a ring is empty, to a thread that does not read it.
+pub struct Gauge(Ring);
+
+/// The end of a ring that bytes go in at.
+pub struct Writer {
+    ring: Ring,
+    written: u64,
+    /// No more than the reader's count.
+    read: u64,
+}
+
+pub fn node_ends(rings: Shared<Rings>) -> (Reader, Writer) {
+    ends(rings, 0, 1)
+}
+
+pub fn worker_ends(rings: Shared<Rings>) -> (Reader, Writer) {
+    ends(rings, 1, 0)
+}
+
+fn ends(rings: Shared<Rings>, incoming: usize, outgoing: usize) -> (Reader, Writer) {
+    let rings = Arc::new(rings);
+    let reader = Reader { ring: Ring { rings: rings.clone(), which: incoming }, read: 0 };
+    (reader, Writer { ring: Ring { rings, which: outgoing }, written: 0, read: 0 })
+}
+
+impl Ring {
+    fn counts(&self) -> &Counts {
+        &self.rings.counts[self.which]
+    }
+
+    /// Shows `visit` each word that holds some of `len` bytes from `start`, with where those are in
+    /// the word and among the `len`.
+    fn each_word(&self, start: u64, len: usize, mut visit: impl FnMut(&AtomicU64, Part, Part)) {
+        let (words, mut done) = (&self.rings.words[self.which], 0);
+        while done < len {
+            let at = (start as usize).wrapping_add(done) % RING_BYTES;
+            let (skip, count) = (at % WORD, (WORD - at % WORD).min(len - done));
+            visit(&words[at / WORD], skip..skip + count, done..done + count);
+            done += count;
+        }
+    }
+}
+
+type Part = std::ops::Range<usize>;
+
+impl Gauge {
+    /// Whether there are bytes that the reader has not taken.
+    pub fn has_unread(&self) -> bool {
+        let Counts { front, read } = self.0.counts();
+        front.written.load(SeqCst) != read.0.load(SeqCst)
+    }
+}
+
+impl Reader {
+    /// One for this ring.
+    pub fn gauge(&self) -> Gauge {
+        Gauge(self.ring.clone())
+    }
+
+    /// Fills as much of `buffer` as it can.
+    pub fn read(&mut self, buffer: &mut [u8]) -> Moved {
+        let Counts { front, read } = self.ring.counts();
+        front.alerted.store(0, SeqCst);
+        let unread = front.written.load(SeqCst).wrapping_sub(self.read);
+        let bytes = unread.min(buffer.len() as u64) as usize;
+        if bytes == 0 {
+            return Moved { bytes, alert: false };
+        }
+        self.ring.each_word(self.read, bytes, |word, within, among| {
+            copy(&word.load(Relaxed).to_ne_bytes()[within], &mut buffer[among]);
+        });
+        self.read += bytes as u64;
+        read.0.store(self.read, SeqCst);
+        let alert = front.wants_room.load(SeqCst) != 0 && front.wants_room.swap(0, SeqCst) != 0;
+        Moved { bytes, alert }
+    }
+}
+
+impl Writer {
+    /// Takes as much of `input` as there is room for.
+    pub fn write(&mut self, input: &[u8]) -> Moved {
+        let Counts { front, read } = self.ring.counts();
+        if self.room() < input.len() {
+            self.read = read.0.load(SeqCst);
+        }
+        if self.room() < input.len() {
+            front.wants_room.store(1, SeqCst);
+            self.read = read.0.load(SeqCst);
+        }
+        let bytes = self.room().min(input.len());
+        if bytes == 0 {
+            return Moved { bytes, alert: false };
+        }
+        self.ring.each_word(self.written, bytes, |word, within, among| {
+            let old = if within.len() < WORD { word.load(Relaxed) } else { 0 };
+            let mut new = old.to_ne_bytes();
+            copy(&input[among], &mut new[within]);
+            word.store(u64::from_ne_bytes(new), Relaxed);
+        });
+        self.written += bytes as u64;
+        front.written.store(self.written, SeqCst);
+        Moved { bytes, alert: front.alerted.swap(1, SeqCst) == 0 }
+    }
+
+    fn room(&self) -> usize {
+        (RING_BYTES as u64).saturating_sub(self.written.wrapping_sub(self.read)) as usize
+    }
+}
+
+/// A whole word, as most are, needs no call to copy it.
+#[inline]
+fn copy(from: &[u8], to: &mut [u8]) {
+    match (<&[u8; WORD]>::try_from(from), <&mut [u8; WORD]>::try_from(&mut *to)) {
+        (Ok(from), Ok(to)) => *to = *from,
+        _ => to.copy_from_slice(from),
+    }
+}

@@ -1,0 +1,109 @@
+//! Both ends of a lane, in two threads that sleep on the real bells.
+
+use std::os::unix::net::UnixStream;
+use std::thread;
+
+use rustix::event::{PollFd, PollFlags, poll};
+
+use super::ring::RING_BYTES;
+use super::*;
+
+const SEAT: usize = 70;
+const MINUTE: Duration = Duration::from_secs(60);
+
+fn lane() -> (Hub, NodeEnd, WorkerEnd) {
+    let (hub, (ours, theirs)) = (Hub::new().unwrap(), UnixStream::pair().unwrap());
+    let node = hub.open(&ours, b"hello").unwrap();
+    let mut descriptors = Vec::new();
+    assert_eq!(receive(&theirs, &mut [0; 16], &mut descriptors).unwrap(), 5);
+    (hub, node, WorkerEnd::join(descriptors, SEAT).unwrap())
+}
+
+/// Whether it went off within `time`. If so, it is reset.
+fn goes_off(alarm: impl AsFd, time: Duration) -> bool {
+    let time = Timespec::try_from(time).unwrap();
+    poll(&mut [PollFd::new(&alarm, PollFlags::IN)], Some(&time)).unwrap();
+    rustix::io::read(&alarm, &mut [0; 8]).is_ok()
+}
+
+fn byte(at: usize) -> u8 {
+    (at % 251) as u8
+}
+
+/// Each side sleeps whenever it can do nothing, so one lost alert would stop both.
+#[test]
+fn an_echo_of_pieces_of_every_size_comes_back_whole() {
+    const TOTAL: usize = 200 * RING_BYTES;
+    let (hub, mut node, mut worker) = lane();
+    let echo = thread::spawn(move || {
+        let (mut held, mut echoed, mut buffer) = (Vec::new(), 0, [0; 5_003]);
+        while echoed < TOTAL {
+            let room = if held.is_empty() { buffer.len() } else { 0 };
+            let read = node.requests.read(&mut buffer[..room]);
+            held.extend(&buffer[..read.bytes]);
+            let wrote = node.responses.write(&held);
+            echoed += held.drain(..wrote.bytes).len();
+            if read.alert || wrote.alert {
+                node.bell.ring();
+            }
+            if read.bytes + wrote.bytes == 0 {
+                assert!(!hub.may_sleep(SEAT + 1) || goes_off(hub.bell(), MINUTE));
+                hub.awake();
+                assert!(hub.take_calls(SEAT + 1).all(|seat| seat == SEAT));
+            }
+        }
+    });
+    let (mut sent, mut back, mut buffer) = (0, 0, [0; 3_001]);
+    for round in 0_usize.. {
+        let size = (round * round) % [13, 300, 2 * RING_BYTES][round / 500 % 3] + 1;
+        let piece: Vec<_> = (sent..TOTAL.min(sent + size)).map(byte).collect();
+        let (wrote, read) = (worker.requests.write(&piece), worker.responses.read(&mut buffer));
+        assert!(buffer[..read.bytes].iter().zip(back..).all(|(&got, at)| got == byte(at)));
+        (sent, back) = (sent + wrote.bytes, back + read.bytes);
+        if wrote.alert || read.alert {
+            worker.caller.call();
+        }
+        if back == TOTAL {
+            break;
+        }
+        assert!(wrote.bytes + read.bytes > 0 || goes_off(&worker.bell, MINUTE));
+    }
+    echo.join().unwrap();
+}
+
+#[test]
+fn only_a_sleeping_node_is_rung_for_and_only_a_reader_that_has_looked() {
+    let (hub, mut node, mut worker) = lane();
+    assert!(worker.requests.write(b"a").alert);
+    assert!(!worker.requests.write(b"b").alert);
+    worker.caller.call();
+    assert!(!goes_off(hub.bell(), Duration::ZERO) && !hub.may_sleep(SEAT + 1));
+    assert_eq!(hub.take_calls(SEAT + 1).collect::<Vec<_>>(), [SEAT]);
+    assert_eq!(node.requests.read(&mut [0; 9]), Moved { bytes: 2, alert: false });
+    assert!(hub.may_sleep(SEAT + 1) && worker.requests.write(b"c").alert);
+    worker.caller.call();
+    assert!(goes_off(hub.bell(), Duration::ZERO));
+}
+
+#[test]
+fn the_watchdog_goes_off_unless_it_is_held_off() {
+    let (hub, _node, worker) = lane();
+    hub.hold_off_watchdog(Duration::from_nanos(1));
+    hub.hold_off_watchdog(60 * MINUTE);
+    assert!(!goes_off(&worker.watchdog, Duration::from_millis(20)));
+    hub.hold_off_watchdog(Duration::from_millis(1));
+    assert!(goes_off(&worker.watchdog, MINUTE));
+}
+
+#[test]
+fn a_worker_that_scribbles_on_its_lane_only_garbles_it() {
+    let (hub, (ours, theirs)) = (Hub::new().unwrap(), UnixStream::pair().unwrap());
+    let (mut node, mut descriptors) = (hub.open(&ours, b"x").unwrap(), Vec::new());
+    receive(&theirs, &mut [0], &mut descriptors).unwrap();
+    assert!(rustix::fs::ftruncate(&descriptors[0], 0).is_err());
+    for filler in [0xff, 0x80, 0x7f, 0x01, 0x00] {
+        rustix::io::pwrite(&descriptors[0], &[filler; 4096], 0).unwrap();
+        assert!(node.responses.write(&[0; 3 * RING_BYTES]).bytes <= RING_BYTES);
+        _ = node.requests.read(&mut [0; 3 * RING_BYTES]);
+    }
+}

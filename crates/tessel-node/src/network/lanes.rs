@@ -1,0 +1,120 @@
+//! The lanes of the workers on this machine: who has which seat, and waking them.
+//!
+//! To wake a worker on an idle core takes longer than to commit its transaction. So when many are
+//! to be woken at once, a thread of their own rings the bells, and the event loop goes on.
+
+use std::sync::mpsc::{self, SyncSender, TrySendError};
+use std::time::{Duration, Instant};
+use std::{io, mem, thread};
+
+use socket2::Socket;
+use tessel_core::node::ConnId;
+use tessel_lane::{Bell, Hub, NodeEnd, SEATS};
+use tessel_wire::handshake::{self, Greeting};
+
+use crate::reactor::Callers;
+
+/// The ringer has to be woken itself, so this few are rung sooner without it.
+const FEW_BELLS: usize = 2;
+/// If the ringer is this many turns behind, the loop rings for itself.
+const RINGER_BACKLOG: usize = 64;
+
+/// A loop that has not turned for this long has stalled, as far as its workers are told.
+const STALL: Duration = Duration::from_millis(120);
+/// It holds off the watchdog no more often than the first, and no less than the second. A node with
+/// mirrors turns that often anyway.
+const HOLD_OFF_AFTER: Duration = Duration::from_millis(20);
+const HOLD_OFF_BY: Duration = Duration::from_millis(60);
+
+pub struct Lanes {
+    hub: Hub,
+    seats: Vec<Option<ConnId>>,
+    vacant: Vec<usize>,
+    held_off: Instant,
+    to_ring: Vec<Bell>,
+    ringer: SyncSender<Vec<Bell>>,
+}
+
+impl Lanes {
+    pub fn new() -> io::Result<Self> {
+        let (ringer, batches) = mpsc::sync_channel::<Vec<Bell>>(RINGER_BACKLOG);
+        let ring_all = move || batches.into_iter().flatten().for_each(|bell| bell.ring());
+        thread::Builder::new().name("tessel-ringer".into()).spawn(ring_all)?;
+        let (seats, vacant, to_ring) = Default::default();
+        Ok(Self { hub: Hub::new()?, seats, vacant, held_off: Instant::now(), to_ring, ringer })
+    }
+
+    pub fn hub(&self) -> &Hub {
+        &self.hub
+    }
+
+    pub fn len(&self) -> usize {
+        self.seats.len() - self.vacant.len()
+    }
+
+    /// Greets a worker with a lane, and returns its seat. After an error it has been sent nothing.
+    pub fn open(&mut self, id: ConnId, socket: &Socket) -> io::Result<(usize, NodeEnd)> {
+        let seat = self.vacant.last().copied().unwrap_or(self.seats.len());
+        if seat == SEATS {
+            return Err(io::Error::other("every seat is taken"));
+        }
+        let mut greeting = Vec::new();
+        handshake::put(&Greeting::Lane { seat }, &mut greeting);
+        self.hub.hold_off_watchdog(STALL);
+        let end = self.hub.open(socket, &greeting)?;
+        match self.vacant.pop() {
+            Some(_) => self.seats[seat] = Some(id),
+            None => self.seats.push(Some(id)),
+        }
+        Ok((seat, end))
+    }
+
+    pub fn close(&mut self, seat: usize) {
+        self.seats[seat] = None;
+        self.vacant.push(seat);
+    }
+
+    /// The workers that have called since they were last listed.
+    pub fn take_calls(&self) -> impl Iterator<Item = ConnId> {
+        self.hub.take_calls(self.seats.len()).filter_map(|seat| *self.seats.get(seat)?)
+    }
+
+    pub fn ring_soon(&mut self, bell: Option<Bell>) {
+        self.to_ring.extend(bell);
+    }
+
+    pub fn ring(&mut self) {
+        if self.to_ring.len() > FEW_BELLS
+            && let Err(TrySendError::Full(bells) | TrySendError::Disconnected(bells)) =
+                self.ringer.try_send(mem::take(&mut self.to_ring))
+        {
+            self.to_ring = bells;
+        }
+        self.to_ring.drain(..).for_each(|bell| bell.ring());
+    }
+
+    pub fn hold_off_watchdog(&mut self, now: Instant) {
+        if self.len() > 0 && now >= self.held_off + HOLD_OFF_AFTER {
+            self.held_off = now;
+            self.hub.hold_off_watchdog(STALL);
+        }
+    }
+
+    pub fn next_timer(&self) -> Option<Instant> {
+        (self.len() > 0).then(|| self.held_off + HOLD_OFF_BY)
+    }
+}
+
+impl Callers for Lanes {
+    fn have_called(&self) -> bool {
+        self.hub.has_calls(self.seats.len())
+    }
+
+    fn may_sleep(&self) -> bool {
+        self.hub.may_sleep(self.seats.len())
+    }
+
+    fn awake(&self) {
+        self.hub.awake();
+    }
+}

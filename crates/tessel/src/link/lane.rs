@@ -1,0 +1,113 @@
+//! A worker's end of the [shared memory](tessel_lane) that leads to a node on its machine.
+
+use std::io::{self, ErrorKind, Write};
+use std::mem::{self, MaybeUninit};
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use parking_lot::Mutex;
+use socket2::Socket;
+use tessel_lane::{Caller, Gauge, Reader, WorkerEnd, Writer};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+
+use super::socket::{hung_up, watch};
+
+/// The side that the task reads.
+pub(super) struct Lane {
+    responses: Reader,
+    outlet: Arc<Outlet>,
+    bell: AsyncFd<Arc<OwnedFd>>,
+    watchdog: AsyncFd<Arc<OwnedFd>>,
+    /// Whether the last read stopped short of what there was.
+    has_more: bool,
+}
+
+/// The side that any thread may write.
+pub(super) struct Outlet {
+    requests: Mutex<Writer>,
+    caller: Caller,
+    pub(super) responses: Gauge,
+}
+
+impl Lane {
+    pub(super) fn join(descriptors: Vec<OwnedFd>, seat: usize) -> io::Result<Self> {
+        let WorkerEnd { requests, responses, caller, bell, watchdog } =
+            WorkerEnd::join(descriptors, seat)?;
+        let outlet =
+            Outlet { requests: Mutex::new(requests), caller, responses: responses.gauge() };
+        Ok(Self {
+            responses,
+            outlet: Arc::new(outlet),
+            bell: watch(bell, Interest::READABLE)?,
+            watchdog: watch(watchdog, Interest::READABLE)?,
+            has_more: false,
+        })
+    }
+
+    pub(super) fn outlet(&self) -> Arc<Outlet> {
+        self.outlet.clone()
+    }
+
+    /// How many bytes were read, or nothing if the node has stalled. As on a socket, all that the node
+    /// wrote comes before its stall or its end.
+    pub(super) fn poll_read(
+        &mut self,
+        cx: &mut Context,
+        room: &mut [u8],
+        socket: &AsyncFd<Arc<Socket>>,
+    ) -> Poll<io::Result<Option<usize>>> {
+        if mem::take(&mut self.has_more) || take_edge(&self.bell, cx)? {
+            return Poll::Ready(Ok(Some(self.read(room))));
+        }
+        let (stalled, ended) = (self.watchdog.poll_read_ready(cx)?, has_ended(socket, cx)?);
+        match stalled {
+            Poll::Pending if !ended => Poll::Pending,
+            _ if self.outlet.responses.has_unread() => Poll::Ready(Ok(Some(self.read(room)))),
+            Poll::Ready(mut edge) if !ended => {
+                edge.clear_ready();
+                Poll::Ready(Ok(None))
+            }
+            _ => Poll::Ready(Err(hung_up())),
+        }
+    }
+
+    fn read(&mut self, room: &mut [u8]) -> usize {
+        let moved = self.responses.read(room);
+        if moved.alert {
+            self.outlet.caller.call();
+        }
+        self.has_more = moved.bytes == room.len();
+        moved.bytes
+    }
+}
+
+fn take_edge(bell: &AsyncFd<Arc<OwnedFd>>, cx: &mut Context) -> io::Result<bool> {
+    Ok(bell.poll_read_ready(cx)?.map(|mut edge| edge.clear_ready()).is_ready())
+}
+
+/// Nothing follows the greeting on a lane's socket, so whatever can be read is its end.
+fn has_ended(socket: &AsyncFd<Arc<Socket>>, cx: &mut Context) -> io::Result<bool> {
+    while let Poll::Ready(mut ready) = socket.poll_read_ready(cx)? {
+        if ready.try_io(|socket| socket.get_ref().peek(&mut [MaybeUninit::uninit()])).is_ok() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// When it would block, the lane's bell rings once there is room.
+impl Write for &Outlet {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let moved = self.requests.lock().write(bytes);
+        if moved.alert {
+            self.caller.call();
+        }
+        if moved.bytes == 0 { Err(ErrorKind::WouldBlock.into()) } else { Ok(moved.bytes) }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
