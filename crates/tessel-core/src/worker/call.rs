@@ -18,6 +18,7 @@ use super::attempt::Attempt;
 use super::fetch::Asks;
 use super::forecast::Forecast;
 use super::pending::Pending;
+use super::recall::NOTES;
 use super::turns::Turns;
 use super::tx::State;
 use super::view::View;
@@ -150,7 +151,9 @@ impl Call {
             Some(Stop::Error(error)) => return Err(error.clone()),
             // Only a commit checks what was presumed. Any other ending must be reached without it.
             _ if presumed && (noted.is_some() || !succeeded) => Finish::Rerun,
-            Some(Stop::Retry) if !attempt.view.has_draft() => return self.park(&attempt).await,
+            Some(Stop::Retry) if self.may_park(&attempt).await? => {
+                return self.park(&attempt).await;
+            }
             Some(Stop::Retry | Stop::Conflict) => Finish::Rerun,
             None if succeeded => self.commit(&attempt).await?,
             None if Rule::ErrorIsConfirmed.kept() => self.confirm(&attempt).await?,
@@ -206,10 +209,15 @@ impl Call {
     }
 
     fn learn_habit(&self, view: &View) {
+        if view.is_empty() {
+            return;
+        }
+        let session = &mut *self.worker.session();
+        session.recall.compare(view);
         if let [first, rest @ ..] = self.forecast.takes()
             && view.known(*first).is_some_and(|known| known.had_no_item)
         {
-            self.worker.session().habits.learn(*first, rest);
+            session.habits.learn(*first, rest);
         }
     }
 
@@ -233,6 +241,7 @@ impl Call {
         }
         let (after, hosts) = (attempt.view.start(), shares.keys().copied());
         let id = self.worker.drive(|session, now| session.names.commit(after, hosts, now));
+        let is_on_one_host = shares.len() == 1;
         let (ticket, shares) = (self.turns().ticket, shares.into_iter().collect());
         let pending =
             self.worker.submit(Request::Commit { id, ticket, shares }, attempt.is_holding())?;
@@ -243,6 +252,9 @@ impl Call {
         match response? {
             Response::Committed(stamp) => {
                 (self.stamp, self.turns) = (Some(stamp), None);
+                for (key, value) in attempt.changes.sets().take(NOTES).filter(|_| is_on_one_host) {
+                    self.worker.drive(|session, now| session.recall.wrote(key, value, stamp, now));
+                }
                 Ok(Finish::Done)
             }
             Response::Refused(refusal) => self.refused(attempt, refusal).await,
@@ -298,6 +310,14 @@ impl Call {
         let &mut Turns { ticket, attempt, .. } = self.turns();
         let answers = self.worker.query(ticket, attempt, queries, is_holding).await?;
         Ok(if view.is_confirmed_by(&answers) { Finish::Done } else { Finish::Rerun })
+    }
+
+    /// A call must not be woken by a change that was made before it began.
+    async fn may_park(&mut self, attempt: &Attempt) -> Result<bool, Error> {
+        if attempt.view.has_recalled() {
+            return Ok(self.confirm_facts(attempt, true).await? == Finish::Done);
+        }
+        Ok(!attempt.view.has_draft())
     }
 
     async fn park(&mut self, attempt: &Attempt) -> Result<Finish, Error> {

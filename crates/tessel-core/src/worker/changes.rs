@@ -68,10 +68,12 @@ impl Changes {
     /// The values written to `first` and to the later elements of its variable, by index.
     pub fn sets_from(&self, first: Key) -> impl Iterator<Item = (u64, &Value)> {
         let cells = self.cells.range(first..=first.var.at(u64::MAX));
-        cells.filter_map(|(key, change)| match change {
-            Change::Set(value) => Some((key.index, value)),
-            Change::Add(_) => None,
-        })
+        cells.filter_map(|(key, change)| Some((key.index, change.value()?)))
+    }
+
+    /// The values that it writes.
+    pub fn sets(&self) -> impl Iterator<Item = (Key, &Value)> {
+        self.cells.iter().filter_map(|(&key, change)| Some((key, change.value()?)))
     }
 
     pub fn traffic(&self, items: Items) -> &Traffic {
@@ -194,6 +196,10 @@ impl Changes {
 }
 
 impl Change {
+    fn value(&self) -> Option<&Value> {
+        if let Self::Set(value) = self { Some(value) } else { None }
+    }
+
     fn applied_to(&self, content: &Content) -> Content {
         match (self, content) {
             (Self::Set(value), _) => Content::Value(value.clone()),

@@ -11,7 +11,7 @@ use super::forecast::Forecast;
 use super::pending::Running;
 use super::tx::State;
 use super::view::Sighting;
-use super::{Error, Stop, Tx};
+use super::{Error, Stop, Tx, Worker};
 
 /// Keeps a round of asks well within the size of a request.
 const ASKS_PER_ROUND: usize = 100_000;
@@ -43,12 +43,17 @@ struct Fetched {
 impl Tx {
     /// Brings the answers to at least some of these questions into the view.
     pub(super) async fn learn(&self, mut wants: Vec<(Key, Want)>) -> Result<(), Stop> {
+        if let [(key, Want::Exact)] = wants[..]
+            && self.with(|state| state.recall(key, self.worker()))?
+        {
+            return Ok(());
+        }
         wants.truncate(ASKS_PER_ROUND);
         let (mut new, mut asks) = (Vec::new(), Vec::new());
         self.with(|state| {
             state.attempt.view.is_open()?;
             for (key, want) in wants {
-                match state.recall(key, &want) {
+                match state.take_prefetched(key, &want) {
                     Some(sighting) => new.push(sighting),
                     None => asks.push(state.turns.ask(key, want)),
                 }
@@ -183,8 +188,18 @@ impl Drop for Waiting<'_> {
 }
 
 impl State {
+    /// Says whether a call's very first read could be [recalled](super::recall).
+    fn recall(&mut self, key: Key, worker: &Worker) -> Result<bool, Stop> {
+        let view = &mut self.attempt.view;
+        let is_first = self.attempt.may_presume && view.is_empty() && self.rounds_open == 0;
+        let recall = || worker.drive(|session, now| session.recall.read(key, now));
+        let Some(sighting) = is_first.then(recall).flatten() else { return Ok(false) };
+        self.asked.note(key, &Want::Exact);
+        view.begin_with(sighting).map(|()| true)
+    }
+
     /// Notes that the body wants this, and hands over the answer if it was fetched ahead.
-    fn recall(&mut self, key: Key, want: &Want) -> Option<Sighting> {
+    fn take_prefetched(&mut self, key: Key, want: &Want) -> Option<Sighting> {
         self.asked.note(key, want);
         self.prefetched.remove(&key).filter(|sighting| sighting.want == *want)
     }
@@ -204,7 +219,8 @@ impl State {
             let Ask { key, want, .. } = ask;
             let is_guess = want == Want::Guess;
             let want = if is_guess { Want::Item { taken: Vec::new() } } else { want };
-            let sighting = Sighting { key, want, seen, until, term, round: self.rounds_done };
+            let sighting =
+                Sighting { key, want, seen, until, term: Some(term), round: self.rounds_done };
             match sighting.want {
                 Want::Turn(_) => {}
                 _ if !sighting.is_apt() => return Err(inapt()),

@@ -20,6 +20,7 @@ mod fetch;
 mod forecast;
 mod holding;
 mod pending;
+mod recall;
 mod session;
 #[cfg(test)]
 mod tests;

@@ -25,7 +25,8 @@ pub struct Sighting {
     pub seen: Seen,
     /// The end of its span.
     pub until: Stamp,
-    pub term: Term,
+    /// Nothing if it was [recalled](super::recall), and so is true whoever leads.
+    pub term: Option<Term>,
     /// Which of the attempt's rounds brought it.
     pub round: u32,
 }
@@ -64,7 +65,7 @@ impl Sighting {
 /// What is known of one key that the body asked about.
 pub struct Known {
     /// What to park on: the version of the exact answer, or else of the first.
-    version: Stamp,
+    pub version: Stamp,
     durable: bool,
     /// Whether a take found it empty.
     pub had_no_item: bool,
@@ -78,7 +79,7 @@ pub struct Known {
 }
 
 struct HostView {
-    term: Term,
+    term: Option<Term>,
     /// Each with the end of its span. Only ever appended to.
     facts: Vec<(Fact, Stamp)>,
     /// The lowest of those ends.
@@ -101,6 +102,7 @@ pub struct View {
     first_round: Option<u32>,
     many_rounds: bool,
     has_draft: bool,
+    has_recalled: bool,
 }
 
 impl View {
@@ -115,6 +117,15 @@ impl View {
     /// Whether what it has seen may never come true, so that only a commit can settle it.
     pub fn has_draft(&self) -> bool {
         self.has_draft
+    }
+
+    /// Whether some of it came from no host, and so may have been out of date from the start.
+    pub fn has_recalled(&self) -> bool {
+        self.has_recalled
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.keys.is_empty()
     }
 
     /// Fails if it can take in nothing more.
@@ -159,16 +170,22 @@ impl View {
                 }
             };
             for new in new.iter_mut().filter(|new| new.key.host() == id) {
-                same_term(new.term, term)?;
+                same_term(new.term, Some(term))?;
                 stretch(&mut new.until);
             }
             if let Some(host) = self.hosts.get_mut(&id) {
-                same_term(host.term, term)?;
+                host.term = same_term(host.term, Some(term))?;
                 host.facts[..count].iter_mut().for_each(|(_, until)| stretch(until));
                 host.until = host.facts.iter().map(|fact| fact.1).fold(Stamp::LIMIT, Stamp::min);
             }
         }
         Ok(())
+    }
+
+    /// Takes in the first answer, which has nothing to agree with.
+    pub fn begin_with(&mut self, first: Sighting) -> Result<(), Stop> {
+        self.start = first.seen.since;
+        self.admit(first)
     }
 
     /// Takes in an answer that needs no extension.
@@ -179,7 +196,8 @@ impl View {
         }
         let empty = || HostView { term: new.term, facts: Vec::new(), until: Stamp::LIMIT };
         let host = self.hosts.entry(new.key.host()).or_insert_with(empty);
-        same_term(host.term, new.term)?;
+        host.term = same_term(host.term, new.term)?;
+        self.has_recalled |= new.term.is_none();
         self.many_rounds |= *self.first_round.get_or_insert(new.round) != new.round;
         let (fact, version) = (new.fact(), new.seen.version);
         let durable = new.seen.durable;
@@ -222,13 +240,13 @@ impl View {
 
     /// Whether a host gave it all in one answer, and so from one state.
     pub fn is_one_answer(&self) -> bool {
-        self.hosts.len() == 1 && !self.many_rounds
+        self.hosts.len() == 1 && !self.many_rounds && !self.has_recalled
     }
 
     /// Whether these answers, one from each host read, all confirm it.
     pub fn is_confirmed_by(&self, answers: &[Answer]) -> bool {
         self.hosts.values().zip(answers).all(|(host, answer)| {
-            matches!(*answer, Answer::Holds { term, .. } if same_term(host.term, term).is_ok())
+            matches!(*answer, Answer::Holds { term, .. } if same_term(host.term, Some(term)).is_ok())
         })
     }
 
@@ -236,7 +254,7 @@ impl View {
         let parked = |(&key, known): (&Key, &Known)| Parked {
             key,
             version: known.version,
-            unsure_in: (!known.durable).then(|| self.hosts[&key.host()].term),
+            unsure_in: self.hosts[&key.host()].term.filter(|_| !known.durable),
             wants_item: known.had_no_item,
         };
         self.keys.iter().map(parked).collect()
@@ -278,6 +296,7 @@ impl Known {
 }
 
 /// A leader shows edits before they are durable, and the next may not have them.
-fn same_term(earlier: Term, later: Term) -> Result<(), Stop> {
-    if earlier != later && Rule::OneTermPerHost.kept() { Err(Stop::Conflict) } else { Ok(()) }
+fn same_term(earlier: Option<Term>, later: Option<Term>) -> Result<Option<Term>, Stop> {
+    let differ = earlier.zip(later).is_some_and(|(earlier, later)| earlier != later);
+    if differ && Rule::OneTermPerHost.kept() { Err(Stop::Conflict) } else { Ok(earlier.or(later)) }
 }

@@ -18,6 +18,7 @@ use std::mem;
 use std::sync::Arc;
 use std::task::{Poll, Waker};
 
+use smallvec::SmallVec;
 use tessel_wire::RequestId;
 use tessel_wire::reclaim::Process;
 use tessel_wire::worker::{FromWorker, Receipt, Request, Response, ToWorker, Welcome};
@@ -30,6 +31,7 @@ use self::names::Names;
 use self::open::{Open, Stage};
 use self::releases::Releases;
 use super::forecast::Habits;
+use super::recall::Recall;
 use super::{Error, InDoubt};
 use crate::Time;
 
@@ -47,6 +49,7 @@ enum Link {
 pub struct Session {
     pub names: Names,
     pub habits: Habits,
+    pub recall: Recall,
     pub holds: Holds,
     pub welcome: Option<Arc<Welcome>>,
     closed: bool,
@@ -71,7 +74,7 @@ pub struct Session {
     timer: Time,
     poll_asked: bool,
     /// To be woken once the session is unlocked.
-    pub woken: Vec<Waker>,
+    pub woken: SmallVec<[Waker; 2]>,
 
     pub keeper: Keeper,
 }
@@ -85,6 +88,7 @@ impl Session {
             health: Health::new(names.session.0),
             names,
             habits: Habits::default(),
+            recall: Recall::default(),
             welcome: None,
             closed: false,
             link: Link::Down,
@@ -99,7 +103,7 @@ impl Session {
             last_sent: now,
             timer: Time::NEVER,
             poll_asked: false,
-            woken: Vec::new(),
+            woken: SmallVec::new(),
             keeper: Keeper::default(),
         }
     }

@@ -3,6 +3,7 @@
 mod connections;
 mod kinds;
 mod reading;
+mod recalling;
 mod reruns;
 
 use std::collections::VecDeque;
