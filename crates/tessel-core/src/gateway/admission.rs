@@ -2,7 +2,7 @@
 //!
 //! Past a host's capacity, more requests in flight only make each one slower. Once that passes the
 //! timeouts, they are repeated, fenced and rerun, and throughput collapses. So each host has a
-//! **window** of new requests, and the rest wait here, in order, where waiting costs nothing.
+//! [**window**](super::window) of new requests, and the rest wait here, in order, where waiting costs nothing.
 //!
 //! - Only a call's first request waits. One that holds turns, or has read something that may go
 //!   stale, is let through to finish.
@@ -17,15 +17,10 @@ use rustc_hash::FxHashMap;
 use tessel_wire::worker::Request;
 use tessel_wire::{Fact, HostId, Query, Share, Stamp, Turn, Want};
 
+use super::window::{self, Window};
 use super::{Caller, Gateway, Open};
 use crate::Time;
 
-/// How many new requests a host has in flight from all gateways together: about ten milliseconds'
-/// work. Twice this still collapsed under fourfold overload.
-const HOST_WINDOW: usize = 384;
-/// However many gateways there are, each may have this many, or this many at its own node's host.
-const LEAST_WINDOW: usize = 64;
-const LEAST_HOME_WINDOW: usize = 128;
 const SLOW_AFTER: Duration = Duration::from_millis(400);
 const SWEEP: Duration = Duration::from_millis(50);
 
@@ -36,7 +31,7 @@ pub struct Place(u64);
 #[derive(Clone, Debug, Default)]
 pub struct Admission {
     admitted: FxHashMap<Caller, (HostId, Time)>,
-    in_flight: FxHashMap<HostId, usize>,
+    windows: FxHashMap<HostId, Window>,
     /// Only open requests, so the limits on connections bound it. No line is empty.
     waiting: BTreeMap<HostId, BTreeMap<Place, (Caller, Request)>>,
     last: Place,
@@ -44,9 +39,10 @@ pub struct Admission {
 }
 
 impl Admission {
-    pub fn note_closed(&mut self, caller: Caller) {
-        if let Some((host, _)) = self.admitted.remove(&caller) {
-            *self.in_flight.get_mut(&host).expect("an admitted request is counted") -= 1;
+    pub fn note_closed(&mut self, caller: Caller, now: Time) {
+        if let Some((host, since)) = self.admitted.remove(&caller) {
+            let window = self.windows.get_mut(&host).expect("an admitted request is counted");
+            window.note_left(since, self.waiting.contains_key(&host), now);
         }
     }
 
@@ -65,11 +61,11 @@ impl Admission {
 
     fn admit(&mut self, caller: Caller, host: HostId, now: Time) {
         self.admitted.insert(caller, (host, now));
-        *self.in_flight.entry(host).or_default() += 1;
+        self.windows.entry(host).or_default().in_flight += 1;
     }
 
     fn in_flight(&self, host: HostId) -> usize {
-        self.in_flight.get(&host).copied().unwrap_or(0)
+        self.windows.get(&host).map_or(0, |window| window.in_flight)
     }
 
     fn load(&self, host: HostId) -> usize {
@@ -84,7 +80,7 @@ impl Admission {
         self.swept = now;
         let slow = self.admitted.iter().filter(|(_, (_, since))| now - *since > SLOW_AFTER);
         for caller in slow.map(|(&caller, _)| caller).collect::<Vec<_>>() {
-            self.note_closed(caller);
+            self.note_closed(caller, now);
         }
     }
 }
@@ -136,8 +132,8 @@ impl Gateway {
 
     fn window(&self, host: HostId) -> usize {
         let is_home = self.map().hosts.get(&host).is_some_and(|it| it.first() == Some(&self.node));
-        let least = if is_home { LEAST_HOME_WINDOW } else { LEAST_WINDOW };
-        least.max(HOST_WINDOW / self.map().members.len().max(1))
+        let extra = self.admission.windows.get(&host).map_or(0, |window| window.extra());
+        window::share(self.map().members.len(), is_home) + extra
     }
 
     fn is_new(&self, request: &Request) -> bool {
@@ -185,6 +181,7 @@ mod tests {
     use tessel_wire::worker::{FromWorker, Response};
     use tessel_wire::*;
 
+    use super::window::{HOST_WINDOW, QUICK};
     use super::*;
     use crate::node::ConnId;
 
@@ -243,6 +240,24 @@ mod tests {
             panic!("one commit, not {sent:?}");
         };
         assert_eq!(proposal.id.born, Stamp(next + 1));
+    }
+
+    #[test]
+    fn a_window_grows_while_answers_are_quick_and_falls_back_to_its_share_when_they_are_slow() {
+        let (mut gateway, mut sent) = swamped();
+        (1000..8000).for_each(|number| commit(&mut gateway, number, BUSY));
+        let (mut now, mut sizes) = (Time(0), Vec::new());
+        for took in [[QUICK; 2].as_slice(), &[2 * QUICK; 8]].concat() {
+            now = now + took;
+            for ToHost { id, .. } in sent {
+                let reply = Reply::Vote(Vote::Committed(Stamp(9)));
+                let vote = FromHost { host: BUSY, id, term: Term(2), clock: Stamp(9), reply };
+                gateway.handle_host(NodeId(1), vote, now);
+            }
+            sent = commits(&mut gateway, now);
+            sizes.push(sent.len() - HOST_WINDOW);
+        }
+        assert_eq!(sizes, [96, 216, 108, 54, 27, 13, 6, 3, 1, 0]);
     }
 
     #[test]

@@ -27,6 +27,7 @@ mod stranded;
 mod turns;
 mod watches;
 mod waves;
+mod window;
 
 use std::sync::Arc;
 
@@ -405,7 +406,7 @@ impl Gateway {
             Open::Waiting(host, place) => drop(self.admission.withdraw(host, place)),
             Open::Resolve(_) => {}
         }
-        self.admission.note_closed(caller);
+        self.admission.note_closed(caller, now);
         Some(open)
     }
 
