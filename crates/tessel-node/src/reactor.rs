@@ -16,6 +16,7 @@ use tessel_core::node::ConnId;
 use tessel_wire::NodeId;
 
 use crate::mailbox::Mailbox;
+use crate::system;
 
 /// Enough that a peer's event never waits a turn behind those of thousands of workers.
 const EVENTS: usize = 8192;
@@ -103,13 +104,15 @@ pub struct Reactor {
     pub mailbox: Arc<Mailbox>,
     /// [`LINGER`] while sleeps turn out shorter than that, and fading to nothing otherwise.
     linger: Duration,
+    may_linger: bool,
 }
 
 impl Reactor {
     pub fn new() -> io::Result<Self> {
         let poll = Poll::new()?;
         let mailbox = Arc::new(Mailbox::new(Waker::new(poll.registry(), Owner::Mailbox.token())?));
-        Ok(Self { poll, events: Events::with_capacity(EVENTS), mailbox, linger: Duration::ZERO })
+        let (events, may_linger) = (Events::with_capacity(EVENTS), system::has_cores_to_spare());
+        Ok(Self { poll, events, mailbox, linger: Duration::ZERO, may_linger })
     }
 
     pub fn registry(&self) -> io::Result<Registry> {
@@ -130,7 +133,7 @@ impl Reactor {
             let sleeps = timeout != Some(Duration::ZERO) && callers().all(Callers::may_sleep);
             self.look(if sleeps { timeout } else { Some(Duration::ZERO) })?;
             callers().for_each(Callers::awake);
-            if sleeps {
+            if sleeps && self.may_linger {
                 self.linger = if began.elapsed() < LINGER { LINGER } else { self.linger / 2 };
             }
         }

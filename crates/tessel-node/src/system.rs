@@ -27,6 +27,11 @@ pub fn raise_file_limit() {
     }
 }
 
+/// Whether a node may spend CPU to save time. On a small machine that would come out of its workers'.
+pub(crate) fn has_cores_to_spare() -> bool {
+    std::thread::available_parallelism().is_ok_and(|cores| cores.get() >= 8)
+}
+
 pub(crate) fn file_limit() -> u64 {
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }

@@ -13,6 +13,7 @@ use tessel_lane::{Bell, Hub, NodeEnd, SEATS};
 use tessel_wire::handshake::{self, Greeting};
 
 use crate::reactor::Callers;
+use crate::system;
 
 /// The ringer has to be woken itself, so this few are rung sooner without it.
 const FEW_BELLS: usize = 2;
@@ -32,14 +33,13 @@ pub struct Lanes {
     vacant: Vec<usize>,
     held_off: Instant,
     to_ring: Vec<Bell>,
-    ringer: SyncSender<Vec<Bell>>,
+    /// None on a machine with few cores.
+    ringer: Option<SyncSender<Vec<Bell>>>,
 }
 
 impl Lanes {
     pub fn new() -> io::Result<Self> {
-        let (ringer, batches) = mpsc::sync_channel::<Vec<Bell>>(RINGER_BACKLOG);
-        let ring_all = move || batches.into_iter().flatten().for_each(|bell| bell.ring());
-        thread::Builder::new().name("tessel-ringer".into()).spawn(ring_all)?;
+        let ringer = system::has_cores_to_spare().then(start_ringer).transpose()?;
         let (seats, vacant, to_ring) = Default::default();
         Ok(Self { hub: Hub::new()?, seats, vacant, held_off: Instant::now(), to_ring, ringer })
     }
@@ -85,8 +85,9 @@ impl Lanes {
 
     pub fn ring(&mut self) {
         if self.to_ring.len() > FEW_BELLS
+            && let Some(ringer) = &self.ringer
             && let Err(TrySendError::Full(bells) | TrySendError::Disconnected(bells)) =
-                self.ringer.try_send(mem::take(&mut self.to_ring))
+                ringer.try_send(mem::take(&mut self.to_ring))
         {
             self.to_ring = bells;
         }
@@ -103,6 +104,14 @@ impl Lanes {
     pub fn next_timer(&self) -> Option<Instant> {
         (self.len() > 0).then(|| self.held_off + HOLD_OFF_BY)
     }
+}
+
+/// Its thread ends when the sender is dropped.
+fn start_ringer() -> io::Result<SyncSender<Vec<Bell>>> {
+    let (ringer, batches) = mpsc::sync_channel::<Vec<Bell>>(RINGER_BACKLOG);
+    let ring_all = move || batches.into_iter().flatten().for_each(|bell| bell.ring());
+    thread::Builder::new().name("tessel-ringer".into()).spawn(ring_all)?;
+    Ok(ringer)
 }
 
 impl Callers for Lanes {
