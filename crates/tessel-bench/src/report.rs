@@ -116,6 +116,13 @@ impl Report {
         self.fields.insert(name.into(), serde_json::to_value(value).expect("keys are strings"));
     }
 
+    /// Adds another report's fields, seconds and checks.
+    pub(crate) fn extend(&mut self, other: Self) {
+        self.fields.extend(other.fields);
+        self.timeline.extend(other.timeline);
+        self.checks.extend(other.checks);
+    }
+
     /// Sets a field to `over / under`, or to null if `under` is 0.
     pub(crate) fn set_ratio(&mut self, name: &str, over: f64, under: f64) {
         self.set(name, rounded(over / under));

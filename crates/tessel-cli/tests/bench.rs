@@ -70,6 +70,15 @@ fn churn() {
 }
 
 #[test]
+fn churn_beside_dispatch() {
+    let dir = tempfile::tempdir().unwrap();
+    let flags = "churn --seconds 2 --hold 1 --rate 600 --beside-dispatch 6 --bins 5000";
+    let flags = format!("{flags} --dispatch-rate 300 --faults none --dir {}", dir.path().display());
+    let run = start(Command::new(BINARY).arg("bench").env("TESSEL_RECLAIM_EVERY", "1"), &flags);
+    passes(run, "leaked dispatch_p99_alone_ms dispatch_p99_ms dispatch_p99_ratio");
+}
+
+#[test]
 fn dispatch() {
     for flags in ["--skew host", "--plain --skew global", "--rate 300 --workers-per-process 4"] {
         passes_alone(&format!("dispatch --bins 5000 --seconds 2 {flags}"), DISPATCH);

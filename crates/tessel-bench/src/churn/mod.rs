@@ -7,12 +7,15 @@ mod faults;
 mod footprint;
 pub(crate) mod holder;
 mod ledger;
+mod neighbour;
 
+use std::cell::RefCell;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use tessel::TBag;
 use tessel_launch::Survey;
+use tessel_torture::proxy::Network;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
@@ -20,6 +23,8 @@ use self::faults::{Faults, Holders};
 use self::footprint::Footprint;
 use self::holder::{Brief, Note, PARCEL, Parcel};
 use self::ledger::Ledger;
+use self::neighbour::Neighbour;
+pub use self::neighbour::Options as NeighbourOptions;
 use crate::clock::{Micros, SECOND, now, until};
 use crate::site::{Site, survey};
 use crate::{Check, Common, Event, Observer, Report, Second};
@@ -39,18 +44,31 @@ pub struct Options {
     #[arg(long, default_value_t = 60, value_name = "SECONDS")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     pub hold: u32,
-    /// Kill and pause no holder, lose no message and cut off no node
-    #[arg(long)]
-    pub no_faults: bool,
+    /// What is made to fail
+    #[arg(long, value_enum, default_value_t = Harm::All)]
+    pub faults: Harm,
     /// The flags that every scenario takes.
     #[command(flatten)]
     pub common: Common,
+    /// What runs beside it, if anything.
+    #[command(flatten)]
+    pub neighbour: NeighbourOptions,
+}
+
+/// What churn makes fail.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Harm {
+    /// Holders are killed and paused, messages are lost and nodes are cut off
+    All,
+    /// Only holders are killed and paused
+    Holders,
+    /// Nothing fails
+    None,
 }
 
 struct Run<'a> {
-    // The holders are dropped, and so killed, before the nodes.
     holders: Holders,
-    site: Site,
+    site: &'a Site,
     notes: mpsc::UnboundedReceiver<(u32, Note)>,
     ledger: Ledger,
     footprint: Footprint,
@@ -62,14 +80,51 @@ struct Run<'a> {
 pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
     let common = &options.common;
     ensure!(common.machines == 1, "churn runs its holders on one machine");
-    let (site, network) = Site::open_with_proxies(common, observer).await?;
+    let (site, network) = match options.faults {
+        Harm::All => Site::open_with_proxies(common, observer).await?,
+        Harm::Holders | Harm::None => (Site::open(common, observer).await?, None),
+    };
     ensure!(site.hosts.len() >= 3, "it takes three nodes for a cycle to be remote from its holder");
     ensure!(common.workers as usize >= site.hosts.len(), "every node needs a worker");
+    let Some(dispatch) = options.neighbour.on(&site, common) else {
+        return churn(options, &site, network, starting(common), observer).await;
+    };
+
+    // The line for each second is the neighbour's.
+    let observer = RefCell::new(observer);
+    let all = &mut |event| observer.borrow_mut()(event);
+    let stages = &mut |event| {
+        if !matches!(event, Event::Second(_)) {
+            observer.borrow_mut()(event);
+        }
+    };
+    let neighbour = Neighbour::run_alone(&dispatch, all).await?;
+    let start = starting(common);
+    let (mut report, beside) = tokio::try_join!(
+        churn(options, &site, network, start, stages),
+        neighbour.run_beside(start)
+    )?;
+    report.extend(beside);
+    Ok(report)
+}
+
+/// When the measured time starts, if the holders are hired now.
+fn starting(common: &Common) -> Micros {
+    now() + Micros::from(1 + common.warm_up) * SECOND
+}
+
+async fn churn(
+    options: &Options,
+    site: &Site,
+    network: Option<Network>,
+    start: Micros,
+    observer: Observer<'_>,
+) -> Result<Report> {
+    let common = &options.common;
     let mut inboxes: Vec<TBag<Parcel>> = Vec::new();
     for host in &site.hosts {
         inboxes.push(site.tessel.on(host.id).bag().await?);
     }
-    let start = now() + Micros::from(1 + common.warm_up) * SECOND;
     let window = start..start + Micros::from(common.seconds) * SECOND;
     let brief = Brief {
         inboxes: inboxes.iter().map(|inbox| inbox.id().to_string()).collect(),
@@ -91,7 +146,7 @@ pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
         run.pass(window.start + Micros::from(second) * SECOND).await?;
         let (tps, p99_ms) = run.ledger.last_second();
         (run.observer)(Event::Second(Second { second, tps, jobs: 0, p99_ms, backlog: 0 }));
-        if !options.no_faults && second < common.seconds {
+        if options.faults != Harm::None && second < common.seconds {
             let events = faults.strike(&mut run.holders, &mut run.ledger).await?;
             events.into_iter().for_each(|event| run.stage(event));
         }

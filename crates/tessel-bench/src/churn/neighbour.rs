@@ -1,0 +1,95 @@
+//! `dispatch` on the same cluster as churn, to see what churn costs it.
+//!
+//! It has three rounds: a closed loop to find its top rate, half that rate alone, and half that rate
+//! for as long as churn is measured.
+
+use anyhow::{Result, ensure};
+use tokio::time::sleep;
+
+use crate::clock::{Micros, SECOND, until};
+use crate::dispatch::{self, Dispatch};
+use crate::harness::{Load, Tally};
+use crate::site::Site;
+use crate::{Common, Observer, Report};
+
+/// The longest that the first two rounds last, in seconds.
+const TOP: u32 = 10;
+const ALONE: u32 = 120;
+
+/// The flags of `tessel bench churn` that are about its neighbour.
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Beside dispatch")]
+#[group(id = "neighbour")]
+pub struct Options {
+    /// Run dispatch with this many workers on the same cluster, first alone and then beside churn
+    #[arg(long, value_name = "WORKERS", value_parser = clap::value_parser!(u32).range(1..))]
+    pub beside_dispatch: Option<u32>,
+    /// Its bins
+    #[arg(long, default_value_t = 30_000_000, requires = "beside_dispatch")]
+    pub bins: u64,
+    /// Its calls a second [default: half of what a closed loop gives]
+    #[arg(long, value_name = "RATE", requires = "beside_dispatch")]
+    pub dispatch_rate: Option<f64>,
+}
+
+impl Options {
+    /// What `tessel bench dispatch` would be told, if there is to be a neighbour.
+    pub(super) fn on(&self, site: &Site, churn: &Common) -> Option<dispatch::Options> {
+        let mut options = dispatch::Options { bins: self.bins, ..Default::default() };
+        options.common = Common {
+            workers: self.beside_dispatch?,
+            rate: self.dispatch_rate,
+            warm_up: options.common.warm_up,
+            seed: Some(site.seed),
+            address: site.addresses(),
+            ..churn.clone()
+        };
+        Some(options)
+    }
+}
+
+pub struct Neighbour<'a> {
+    dispatch: Dispatch<'a>,
+    common: &'a Common,
+    top_tps: Option<f64>,
+    load: Load,
+    alone: Tally,
+}
+
+impl<'a> Neighbour<'a> {
+    /// Runs the rounds that come before churn.
+    pub async fn run_alone(options: &'a dispatch::Options, observer: Observer<'a>) -> Result<Self> {
+        let common = &options.common;
+        common.validate()?;
+        let mut dispatch = Dispatch::start(options, observer).await?;
+        let (harness, mut load, mut top_tps) = (&mut dispatch.harness, Load::of(common), None);
+        if load.rate.is_none() {
+            harness.stage("finding dispatch's top rate");
+            let top = harness.round(Load { seconds: load.seconds.min(TOP), ..load }).await?.tps();
+            ensure!(top > 0.0, "nothing committed while finding the top rate");
+            (top_tps, load.rate) = (Some(top), Some(top / 2.0));
+        }
+        harness.stage("dispatch alone");
+        let alone = harness.round(Load { seconds: load.seconds.min(ALONE), ..load }).await?;
+        harness.stage("dispatch beside churn");
+        Ok(Self { dispatch, common, top_tps, load, alone })
+    }
+
+    /// Runs the last round, measured from `start`. Returns what is to be added to churn's report.
+    pub async fn run_beside(mut self, start: Micros) -> Result<Report> {
+        sleep(until(start - Micros::from(self.common.warm_up) * SECOND)).await;
+        let beside = self.dispatch.harness.round(self.load).await?;
+        let own = self.dispatch.finish("dispatch", &beside, self.load.rate).await?;
+
+        let mut report = Report::default();
+        report.set("dispatch_workers", self.common.workers);
+        report.set("dispatch_top_tps", self.top_tps);
+        report.set("dispatch_rate", self.load.rate);
+        report.set("dispatch_tps", beside.tps());
+        report.set("dispatch_p99_alone_ms", self.alone.p99_ms());
+        report.set("dispatch_p99_ms", beside.p99_ms());
+        report.set_ratio("dispatch_p99_ratio", beside.p99_ms(), self.alone.p99_ms());
+        (report.timeline, report.checks) = (own.timeline, own.checks);
+        Ok(report)
+    }
+}
