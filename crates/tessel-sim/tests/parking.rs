@@ -100,6 +100,22 @@ fn a_write_that_suits_none_wakes_one_a_node_at_first_and_each_once() {
 }
 
 #[test]
+fn many_nodes_are_told_of_a_change_one_after_another() {
+    tell(24, |world| {
+        let calls: Vec<_> = (0..24).map(|worker| world.call(worker, [AwaitChange(A)])).collect();
+        world.run_for(ms(1500));
+        let news = count(world, |it| matches!(it.reply(), Some(Reply::News(_))));
+        world.call(0, [Set(A)]);
+        for _ in 0..PROMPTLY.as_millis() {
+            world.run_for(ms(1));
+            assert!(news.take() <= 12);
+        }
+        assert_eq!(ended(world, &calls), calls.len());
+        Ok(())
+    });
+}
+
+#[test]
 fn a_job_is_not_stranded_by_the_worker_that_was_woken_for_it() {
     // The next taker is on the same node or on another.
     for (next_at, way) in [TWO, NodeId(3)].into_iter().flat_map(|at| (0..4).map(move |n| (at, n))) {

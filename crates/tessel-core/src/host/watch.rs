@@ -6,6 +6,8 @@
 //!
 //! - A node is told that its watch is set only once it is durably a subscriber.
 //! - No version is reported before it is durable.
+//! - A key's many watchers are told one after another, so that neither the news nor the reads and
+//!   watches that answer it come in a burst. That is over within [`SPREAD`] of the commit.
 //!
 //! News also carries [offers](super::offers) of items. A subscriber that has gone deaf is made none,
 //! and is sent only its oldest news, slowly. It gets the rest as soon as it hears that.
@@ -30,6 +32,10 @@ const REPEAT_AFTER: Duration = Duration::from_millis(100);
 /// After this many repeats a subscriber counts as deaf. It must still hear soon after it recovers.
 const DEAF_AFTER: u32 = 3;
 const REPEAT_WHEN_DEAF: Duration = Duration::from_millis(400);
+/// This many of a key's watchers are told at once, and the others this far apart at most.
+const AT_ONCE: usize = 4;
+const APART: Duration = Duration::from_millis(1);
+const SPREAD: Duration = Duration::from_millis(100);
 /// The most items that a second round of offers is made for.
 const REVIEWED: usize = 1024;
 /// How long a node stays a subscriber with nothing watched.
@@ -58,7 +64,8 @@ pub struct Watches {
     watchers: FxHashMap<Key, Vec<Asker>>,
     offers: Offers,
     subscribers: BTreeMap<NodeId, Subscriber>,
-    for_disk: VecDeque<(Position, NodeId, Fired)>,
+    /// Each with the earliest that it is to be sent.
+    for_disk: VecDeque<(Position, NodeId, Time, Fired)>,
     unheard: BTreeMap<(NodeId, u64), Unheard>,
     numbered: u64,
     /// No later than the earliest `send_at`.
@@ -129,7 +136,7 @@ impl Watches {
                 self.watchers.iter().flat_map(|(&key, all)| all.iter().map(move |&it| (key, it)));
             let its = watches.chain(self.offers.all()).filter(|(_, asker)| asker.node == node);
             self.withdraw(node, its.map(|(key, asker)| (key, asker.id)).collect(), step.now);
-            self.for_disk.retain(|(_, to, _)| *to != node);
+            self.for_disk.retain(|(_, to, ..)| *to != node);
             self.unheard.retain(|(to, _), _| *to != node);
             self.subscribers.remove(&node);
             step.overlay.edit(Edit::Subscriber(node, false));
@@ -166,11 +173,11 @@ impl Watches {
 
     /// Sends the news that has become durable, and again the news that has not been heard.
     pub fn tell(&mut self, durable: Position, now: Time, outbox: &mut Outbox) {
-        let mut fresh = BTreeMap::<NodeId, Vec<Fired>>::new();
-        while let Some((_, node, fired)) = self.for_disk.pop_front_if(|(at, ..)| *at <= durable) {
-            fresh.entry(node).or_default().push(fired);
+        let mut fresh = BTreeMap::<(NodeId, Time), Vec<Fired>>::new();
+        while let Some((_, node, at, fired)) = self.for_disk.pop_front_if(|it| it.0 <= durable) {
+            fresh.entry((node, at.max(now))).or_default().push(fired);
         }
-        fresh.into_iter().for_each(|(node, changes)| self.post(node, changes, now));
+        fresh.into_iter().for_each(|((node, at), changes)| self.post(node, changes, at));
         if self.send_at.is_none_or(|at| now < at) {
             return;
         }
@@ -213,7 +220,8 @@ impl Watches {
         // An offer of nothing has it withdraw the standbys that it does not want.
         let standbys = self.offers.all().filter(|(_, asker)| !self.subscribers[&asker.node].deaf);
         for (key, asker) in standbys.collect::<Vec<_>>() {
-            self.announce(asker, Change { stands: true, ..current(key, asker, step) }, None, step);
+            let change = Change { stands: true, ..current(key, asker, step) };
+            self.announce(asker, (change, None), step.now, step);
         }
         let is_idle = |&node: &NodeId, subscriber: &mut Subscriber| {
             subscriber.watches == 0
@@ -253,8 +261,17 @@ impl Watches {
     }
 
     fn end_watches(&mut self, key: Key, began: Option<Time>, step: &Step) {
-        for asker in self.watchers.remove(&key).into_iter().flatten() {
-            self.announce(asker, current(key, asker, step), began, step);
+        let Some(mut watchers) = self.watchers.remove(&key) else { return };
+        let count = watchers.len();
+        // Whoever is told first also watches again first, and would stay ahead of the others.
+        if count > AT_ONCE {
+            watchers.rotate_left(step.now.0 as usize % count);
+        }
+        let left = began.map_or(Duration::ZERO, |began| began + SPREAD - step.now);
+        let apart = APART.min(left / count as u32);
+        for (place, asker) in watchers.into_iter().enumerate() {
+            let at = step.now + apart * (place + 1).saturating_sub(AT_ONCE) as u32;
+            self.announce(asker, (current(key, asker, step), began), at, step);
             self.note_ended(asker.node, step.now);
         }
     }
@@ -263,23 +280,23 @@ impl Watches {
         let listens = |node| !self.subscribers[&node].deaf;
         for (asker, offer) in self.offers.deal(key, items, listens, step.now) {
             let change = Change { stands: true, offer, ..current(key, asker, step) };
-            self.announce(asker, change, None, step);
+            self.announce(asker, (change, None), step.now, step);
         }
     }
 
-    fn announce(&mut self, to: Asker, change: Change, began: Option<Time>, step: &Step) {
+    fn announce(&mut self, to: Asker, fired: Fired, at: Time, step: &Step) {
         let position =
             if Rule::WakeWaitsForDisk.kept() { step.overlay.head() } else { Position::default() };
-        self.for_disk.push_back((position, to.node, (change, began)));
+        self.for_disk.push_back((position, to.node, at, fired));
     }
 
-    fn post(&mut self, node: NodeId, changes: Vec<Fired>, now: Time) {
+    fn post(&mut self, node: NodeId, changes: Vec<Fired>, at: Time) {
         if changes.len() > limits::BATCH {
-            return changes.chunks(limits::BATCH).for_each(|few| self.post(node, few.into(), now));
+            return changes.chunks(limits::BATCH).for_each(|few| self.post(node, few.into(), at));
         }
         self.numbered += 1;
-        self.unheard.insert((node, self.numbered), Unheard { changes, send_at: now, sent: 0 });
-        self.send_at = Some(now);
+        self.unheard.insert((node, self.numbered), Unheard { changes, send_at: at, sent: 0 });
+        self.send_at = Some(self.send_at.map_or(at, |earlier| earlier.min(at)));
     }
 
     fn note_ended(&mut self, node: NodeId, now: Time) {
