@@ -10,18 +10,20 @@
 
 use std::collections::BTreeMap;
 
+use imbl::OrdSet;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tessel_wire::reclaim::{Attached, Holder, Presence, TraceId};
 use tessel_wire::{HostId, SessionId, Share, VarId, limits};
 
-use super::Pace;
+use super::{Pace, Vars};
 use crate::Time;
 use crate::node::ConnId;
 use crate::rules::Rule;
 
 #[derive(Clone, Debug, Default)]
 struct Held {
-    vars: FxHashSet<VarId>,
+    /// A trace takes a clone, and marks far faster in this order, which is the heap's.
+    vars: OrdSet<VarId>,
     /// Who it is, and the trace that had last begun when it said so.
     holder: Option<(Holder, TraceId)>,
     /// Once the connection has closed: when it was last heard.
@@ -51,8 +53,8 @@ pub struct Holds {
 #[derive(Default)]
 pub struct Statement {
     pub attached: Vec<Attached>,
-    pub bright: Vec<VarId>,
-    pub dim: Vec<VarId>,
+    pub bright: Vec<Vars>,
+    pub dim: Vec<Vars>,
 }
 
 /// What workers do.
@@ -62,9 +64,6 @@ impl Holds {
         held.vars.extend(taken);
         dropped.iter().for_each(|var| _ = held.vars.remove(var));
         self.most = self.most.max(held.vars.len());
-        if held.vars.capacity() > 8 * held.vars.len() {
-            held.vars.shrink_to_fit();
-        }
         self.remember(dropped);
     }
 
@@ -146,13 +145,14 @@ impl Holds {
 
     pub fn report(&mut self, heard: impl Fn(ConnId) -> Time, now: Time) -> Statement {
         self.reported = self.begun;
-        let bright = self.dropped.take().unwrap_or_default();
-        let mut statement = Statement { bright, ..Statement::default() };
+        let dropped = Box::new(self.dropped.take().unwrap_or_default().into_iter());
+        let mut statement = Statement { bright: vec![dropped], ..Statement::default() };
         for (&conn, held) in &self.conns {
             let is_quiet = now - held.closed.unwrap_or_else(|| heard(conn)) > self.pace.silence();
+            let vars = Box::new(held.vars.clone().into_iter());
             match is_quiet {
-                false => statement.bright.extend(&held.vars),
-                true if Rule::QuietKeepsHolds.kept() => statement.dim.extend(&held.vars),
+                false => statement.bright.push(vars),
+                true if Rule::QuietKeepsHolds.kept() => statement.dim.push(vars),
                 true => {}
             }
             statement.attached.extend(held.holder.clone().map(|(holder, attached_in)| Attached {

@@ -1,28 +1,23 @@
 //! Marking through the clones of the hosts that one node has frozen.
 //!
 //! To mark a variable is to take it out of its clone, so what is left at the end is garbage. The
-//! work is done in slices, with a rest after each, and never holds up a commit for long.
+//! work is done in [slices](super::effort), and never holds up a commit for long.
 //!
 //! - Nothing is marked dim until bright marking has ended on every node.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use imbl::OrdMap;
 use tessel_wire::reclaim::{Cast, Shade, TraceId};
 use tessel_wire::{HostId, NodeId, VarId};
 
 use super::courier::Courier;
-use super::leader_in;
+use super::effort::Effort;
+use super::{Vars, leader_in};
 use crate::Time;
 use crate::rules::Rule;
 use crate::state::{Heap, Scan, State};
-
-/// How many variables, or pages of an array, one slice looks at.
-const SLICE: usize = 500;
-/// Between one full slice and the next.
-pub const REST: Duration = Duration::from_micros(500);
 
 /// Each item costs a little to produce, and only some are roots.
 type Roots = Box<dyn Iterator<Item = Option<VarId>> + Send>;
@@ -48,14 +43,20 @@ pub struct Marker {
     roots: Vec<Roots>,
     /// Roots that wait until every node has frozen, and until bright marking has ended.
     bright: Vec<Roots>,
-    dim: Option<Vec<VarId>>,
+    dim: Option<Vec<Vars>>,
     received: u64,
-    rests_until: Time,
+    effort: Effort,
     pub courier: Courier,
 }
 
 impl Marker {
-    pub fn new(me: NodeId, conductor: NodeId, trace: TraceId, cast: Arc<Cast>) -> Self {
+    pub fn new(
+        me: NodeId,
+        conductor: NodeId,
+        trace: TraceId,
+        cast: Arc<Cast>,
+        effort: Effort,
+    ) -> Self {
         Self {
             me,
             cast,
@@ -67,7 +68,7 @@ impl Marker {
             bright: Vec::new(),
             dim: None,
             received: 0,
-            rests_until: Time(0),
+            effort,
             courier: Courier::new(me, conductor, trace),
         }
     }
@@ -83,15 +84,15 @@ impl Marker {
         let unexpired =
             exports.clone().into_iter().map(move |(var, until)| (until >= led_ms).then_some(var));
         let in_doubt = in_doubt.into_iter().filter(|_| Rule::UndecidedAreRoots.kept());
-        self.bright
-            .extend([Box::new(unexpired), roots(in_doubt.chain(VarId::inborn(host)).collect())]);
+        let own: Vec<_> = in_doubt.chain(VarId::inborn(host)).collect();
+        self.bright.extend([Box::new(unexpired), roots(own)]);
         self.hosts
             .insert(host, Marked { unmarked: state.heap().clone(), exports, ..Marked::default() });
     }
 
     /// Every node has frozen by now, so marking starts.
-    pub fn add_holds(&mut self, bright: Vec<VarId>, dim: Vec<VarId>) {
-        self.roots.push(roots(bright));
+    pub fn add_holds(&mut self, bright: Vec<Vars>, dim: Vec<Vars>) {
+        self.roots.extend(bright.into_iter().map(roots));
         self.roots.append(&mut self.bright);
         self.dim = Some(dim);
     }
@@ -100,7 +101,7 @@ impl Marker {
         let Shade::Dim(horizon) = shade else { return };
         let Some(dim) = self.dim.take() else { return };
         self.shade = shade;
-        self.roots.push(roots(dim));
+        self.roots.extend(dim.into_iter().map(roots));
         for marked in self.hosts.values().filter(|_| horizon > TraceId::default()) {
             let births = marked.unmarked.clone().into_births();
             self.roots
@@ -124,13 +125,14 @@ impl Marker {
     }
 
     pub fn next_timer(&self) -> Time {
-        self.courier.next_timer().min(if self.has_work() { self.rests_until } else { Time::NEVER })
+        let works = if self.has_work() { self.effort.rests_until() } else { Time::NEVER };
+        works.min(self.courier.next_timer())
     }
 
     /// Does one slice, unless it is resting.
     pub fn work(&mut self, now: Time) {
-        if now >= self.rests_until && (0..SLICE).all(|_| self.step()) {
-            self.rests_until = now + REST;
+        if self.effort.slice(now).is_some_and(|slice| (0..slice).all(|_| self.step())) {
+            self.effort.rest(now);
         }
     }
 
@@ -174,6 +176,6 @@ impl Marker {
     }
 }
 
-fn roots(vars: Vec<VarId>) -> Roots {
+fn roots(vars: impl IntoIterator<Item = VarId, IntoIter: Send + 'static>) -> Roots {
     Box::new(vars.into_iter().map(Some))
 }

@@ -21,6 +21,7 @@
 mod census;
 mod conductor;
 mod courier;
+mod effort;
 mod holds;
 mod marker;
 mod sweeper;
@@ -32,7 +33,7 @@ use std::time::Duration;
 
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::reclaim::{Body, Cast, Message, Progress, TraceId};
-use tessel_wire::{HostId, NodeId, SessionId};
+use tessel_wire::{HostId, NodeId, SessionId, VarId};
 
 use self::conductor::Conductor;
 pub(crate) use self::holds::{Holds, Statement};
@@ -100,6 +101,9 @@ impl Site<'_> {
         self.copies.get_mut(&host)?.reign(self.now)
     }
 }
+
+/// Variables to go through a few at a time.
+pub(crate) type Vars = Box<dyn Iterator<Item = VarId> + Send>;
 
 /// Messages for other nodes, or for this one.
 #[derive(Default)]

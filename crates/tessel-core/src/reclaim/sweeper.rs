@@ -1,6 +1,6 @@
 //! Acting on a finished marking, by logged edits.
 //!
-//! A host makes one slice of edits at a time, and only a few may be waiting for the disk. So a
+//! A host makes one [slice](super::effort) of edits at a time, and only a few may be waiting for the disk. So a
 //! sweep takes a bounded share of each flush, however much there is to delete. One that is cut
 //! short is no loss: the next trace finds the rest.
 
@@ -10,24 +10,21 @@ use tessel_wire::log::Edit;
 use tessel_wire::reclaim::{Residence, Sweep};
 use tessel_wire::{HostId, Stamp, VarId};
 
-use super::Site;
-use super::marker::{Marked, REST};
+use super::effort::Effort;
+use super::marker::Marked;
+use super::{Site, Vars};
 use crate::Time;
 use crate::host::{Leader, Step};
 use crate::state::Position;
 
-/// How many variables one slice deletes, bundles, or reads back from the disk.
-const FREE: usize = 500;
-const SLEEP: usize = 256;
-const WAKE: usize = 64;
+/// Reading a variable back from the disk costs as much as deleting this many.
+const WAKE_COST: usize = 8;
 const UNFLUSHED_SLICES: usize = 16;
-
-type Vars = Box<dyn Iterator<Item = VarId> + Send>;
 
 pub struct Sweeper {
     hosts: BTreeMap<HostId, Left>,
     order: Sweep,
-    rests_until: Time,
+    effort: Effort,
 }
 
 /// What is left to do at one host.
@@ -41,7 +38,7 @@ struct Left {
 }
 
 impl Sweeper {
-    pub fn new(hosts: BTreeMap<HostId, Marked>, order: Sweep, now: Time) -> Self {
+    pub fn new(hosts: BTreeMap<HostId, Marked>, order: Sweep, effort: Effort) -> Self {
         let left = |(host, marked): (HostId, Marked)| {
             let left = Left {
                 wake: Box::new(marked.wanted.into_iter()),
@@ -53,17 +50,17 @@ impl Sweeper {
             };
             (host, left)
         };
-        Self { hosts: hosts.into_iter().map(left).collect(), order, rests_until: now }
+        Self { hosts: hosts.into_iter().map(left).collect(), order, effort }
     }
 
     pub fn next_timer(&self) -> Time {
-        self.rests_until
+        self.effort.rests_until()
     }
 
     /// Says whether it is done.
     pub fn work(&mut self, site: &mut Site) -> bool {
-        if site.now >= self.rests_until {
-            self.rests_until = site.now + REST;
+        if let Some(size) = self.effort.slice(site.now) {
+            self.effort.rest(site.now);
             self.hosts.retain(|&host, left| {
                 let Some((leader, mut step)) = site.reign(host) else { return false };
                 // One that is past the head was taken back by a failover.
@@ -73,7 +70,7 @@ impl Sweeper {
                     return true;
                 }
                 let more = left.retire(&self.order, &mut step)
-                    || left.slice(self.order.clock, leader, &mut step);
+                    || left.slice(size, self.order.clock, leader, &mut step);
                 left.unflushed.push_back(step.overlay.head());
                 more
             });
@@ -94,20 +91,20 @@ impl Left {
         is_due
     }
 
-    fn slice(&mut self, clock: Stamp, leader: &mut Leader, step: &mut Step) -> bool {
+    fn slice(&mut self, size: usize, clock: Stamp, leader: &mut Leader, step: &mut Step) -> bool {
         // A commit that is bound to abort can touch garbage. It must find it there until it has.
         let spare_doubts = |mut vars: Vec<VarId>| {
             let in_doubt = leader.in_doubt();
             vars.retain(|var| !in_doubt.contains(var));
             vars
         };
-        if let Some(vars) = next(&mut self.wake, WAKE) {
+        if let Some(vars) = next(&mut self.wake, size / WAKE_COST) {
             step.overlay.edit(Edit::Wake(vars));
-        } else if let Some(vars) = next(&mut self.free, FREE).map(spare_doubts) {
+        } else if let Some(vars) = next(&mut self.free, size).map(spare_doubts) {
             leader.free(vars, clock.min(Stamp::LIMIT), step);
-        } else if let Some(vars) = next(&mut self.sleep, SLEEP).map(spare_doubts) {
+        } else if let Some(vars) = next(&mut self.sleep, size).map(spare_doubts) {
             step.overlay.edit(Edit::Sleep(vars));
-        } else if let Some(vars) = next(&mut self.exports, FREE) {
+        } else if let Some(vars) = next(&mut self.exports, size) {
             for var in vars {
                 if step.overlay.state().heap().residence(var) == Residence::Gone {
                     step.overlay.edit(Edit::Export(var, None));

@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use tessel_wire::reclaim::{Answer, Body, Cast, Errand, Holder, Order, Report, Sweep, TraceId};
 use tessel_wire::{HostId, NodeId, SessionId, Stamp, Term};
 
+use super::effort::Effort;
 use super::marker::Marker;
 use super::sweeper::Sweeper;
 use super::{Outbox, Site, leader_in};
@@ -168,9 +169,10 @@ impl Tracer {
         let candidates = cast.moved.iter().map(|(host, _)| *host).chain([HostId(self.me.0)]);
         let hosts: BTreeSet<_> =
             candidates.filter(|&host| leader_in(&cast, host) == Some(self.me)).collect();
+        let effort = Effort::new(site.pace(), site.now);
         self.part = Some(Part {
             conductor,
-            marker: Marker::new(self.me, conductor, trace, cast.clone()),
+            marker: Marker::new(self.me, conductor, trace, cast.clone(), effort),
             cast,
             hosts: hosts.into_iter().collect(),
             lapses: site.now,
@@ -238,7 +240,7 @@ impl Tracer {
     fn sweep(&mut self, part: &mut Part, sweep: Sweep, site: &mut Site) -> Task {
         self.condemned.drain(..std::mem::take(&mut part.told));
         site.gateway.forget_holders(&sweep.forget, site.now);
-        Task::Sweep(Sweeper::new(part.marker.finish(), sweep, site.now))
+        Task::Sweep(Sweeper::new(part.marker.finish(), sweep, Effort::new(site.pace(), site.now)))
     }
 }
 

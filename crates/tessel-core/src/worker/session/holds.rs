@@ -99,7 +99,9 @@ impl Holds {
             return say(Request::Attach(self.holder.clone()));
         }
         let unused = self.held.extract_if(|_, count| Arc::strong_count(count) == 1);
-        let dropped: Vec<_> = unused.map(|(var, _)| var).collect();
+        let mut dropped: Vec<_> = unused.map(|(var, _)| var).collect();
+        // The gateway keeps them in order, and its time is dearer.
+        dropped.sort_unstable();
         if self.held.capacity() > 8 * self.held.len() {
             self.held.shrink_to_fit();
         }
