@@ -16,6 +16,9 @@ use tessel_wire::status::NodeStatus;
 use tessel_wire::worker::{FromWorker, Request, Response, ToWorker};
 use tessel_wire::{ClusterId, HostId, NodeId, RequestId, VarId};
 
+/// How many variables one request asks after. The node commits nothing while it looks them up.
+const RESIDENCES: usize = 64;
+
 /// A member of a cluster, and where to find it. Each call fails with a phrase that says why.
 #[derive(Clone, Copy, Debug)]
 pub struct Probe<'a> {
@@ -60,10 +63,14 @@ impl Probe<'_> {
 
     /// Whether each variable is live, dormant or gone, if this node leads its host.
     pub fn residences(self, vars: &[VarId]) -> Result<Vec<Option<Residence>>, String> {
-        match self.ask(Request::Residences(vars.into())).map_err(in_plain_words)? {
-            Response::Residences(residences) => Ok(residences),
-            other => Err(format!("it answered {other:?}")),
+        let (mut line, mut all) = (self.open().map_err(in_plain_words)?, Vec::new());
+        for few in vars.chunks(RESIDENCES) {
+            match line.ask(Request::Residences(few.into())).map_err(in_plain_words)? {
+                Response::Residences(residences) => all.extend(residences),
+                other => return Err(format!("it answered {other:?}")),
+            }
         }
+        Ok(all)
     }
 
     /// Has the next trace give up the unheard workers of `machine`.
