@@ -12,8 +12,9 @@
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{ErrorKind, Read, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -29,7 +30,9 @@ const MAGIC: [u8; 8] = *b"TESSELDB";
 pub const UNFINISHED: &str = "new";
 /// The most that a background writer leaves unflushed, and so the most that a flush of the log
 /// can find ahead of it.
-pub const STEP_BYTES: usize = 1 << 20;
+pub const STEP_BYTES: usize = 256 << 10;
+/// Between one step of freeing a file and the next.
+const FREEING_REST: Duration = Duration::from_micros(500);
 
 /// Whose a file is. The default is no one's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -54,8 +57,10 @@ impl Shelf {
         let mut writer = Writer::start(&file, &draft, self.owner)?;
         fill(&mut writer)?;
         flush(&file, &draft, File::sync_all)?;
+        let old = File::options().write(true).open(&path);
         rename(&draft, &path)?;
         sync_folder(&self.path)?;
+        old.into_iter().for_each(free);
         Ok(writer.written as u64)
     }
 
@@ -213,6 +218,17 @@ pub fn rename(from: &Path, to: &Path) -> Result<()> {
     fs::rename(from, to).doing("rename", from)
 }
 
+/// Closes a file that no restart will look for, giving its blocks back a step at a time. The disk
+/// may be told to erase them, and the log's flushes wait for however many that is.
+pub fn free(file: File) {
+    // If anything fails, closing it frees the rest.
+    let size = file.metadata().ok().filter(|it| it.nlink() == 0).map_or(0, |it| it.len());
+    for steps in (1..size / STEP_BYTES as u64).rev() {
+        _ = file.set_len(steps * STEP_BYTES as u64);
+        std::thread::sleep(FREEING_REST);
+    }
+}
+
 /// Removes a folder and its contents, if it exists.
 pub fn remove_folder(path: &Path) -> Result<()> {
     match fs::remove_dir_all(path) {
@@ -251,4 +267,15 @@ pub fn names(path: &Path) -> Result<Vec<String>> {
 pub fn draw_for(path: &Path) -> Result<u64> {
     let drawn = getrandom::u64().map_err(|error| std::io::Error::other(error.to_string()));
     drawn.doing("draw a random number for", path)
+}
+
+#[test]
+fn replacing_a_file_leaves_another_link_to_it_whole() {
+    let folder = tempfile::tempdir().unwrap();
+    let shelf = Shelf { path: folder.path().into(), owner: Owner::default() };
+    let long = vec![7_u8; 3 * STEP_BYTES];
+    shelf.save("file", &long).unwrap();
+    fs::hard_link(shelf.path.join("file"), shelf.path.join("link")).unwrap();
+    shelf.save("file", &0).unwrap();
+    assert!(shelf.load::<Vec<u8>>("link").unwrap() == long);
 }

@@ -103,7 +103,9 @@ impl Keeper {
         self.save_manifest()?;
         for surplus in retired.iter().filter(|segment| segment.slot >= slots) {
             let path = self.shelf.path.join(surplus.name());
+            let file = file::private().open(&path).doing("open", &path)?;
             fs::remove_file(&path).doing("remove", &path)?;
+            file::free(file);
         }
         Ok(())
     }
