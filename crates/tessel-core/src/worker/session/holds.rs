@@ -15,6 +15,10 @@ use tessel_wire::{SessionId, VarId};
 
 use crate::Time;
 
+/// The most drops that are told at once, since the gateway does nothing else meanwhile.
+const DROPS: usize = 256;
+const BETWEEN_DROPS: Duration = Duration::from_millis(2);
+
 /// Keeps a variable from being reclaimed, for as long as this and its session both last.
 #[derive(Clone, Debug)]
 pub struct Hold(#[expect(dead_code, reason = "it is only counted")] Arc<()>);
@@ -26,6 +30,8 @@ pub struct Holds {
     pub enrolled: u32,
     held: FxHashMap<VarId, Arc<()>>,
     untold: Vec<VarId>,
+    /// What the last heartbeat found unused, in order, and has yet to drop. It may be in use again.
+    unused: Vec<VarId>,
     /// Whether it has ever held anything, and whether this connection knows that.
     has_held: bool,
     attached: bool,
@@ -45,6 +51,7 @@ impl Holds {
             enrolled: 0,
             held: FxHashMap::default(),
             untold: Vec::new(),
+            unused: Vec::new(),
             has_held: false,
             attached: false,
             heartbeat: Duration::ZERO,
@@ -74,7 +81,8 @@ impl Holds {
         (self.holder.connection, self.holder.node) = (self.holder.connection + 1, welcome.node);
         (self.attached, self.heartbeat) =
             (false, Duration::from_millis(welcome.heartbeat_ms.max(1)));
-        self.held.retain(|_, count| Arc::strong_count(count) > 1);
+        self.held.retain(|_, count| is_used(count));
+        self.unused.clear();
         self.untold = self.held.keys().copied().collect();
     }
 
@@ -98,23 +106,57 @@ impl Holds {
         if !std::mem::replace(&mut self.attached, true) {
             return say(Request::Attach(self.holder.clone()));
         }
-        let unused = self.held.extract_if(|_, count| Arc::strong_count(count) == 1);
-        let mut dropped: Vec<_> = unused.map(|(var, _)| var).collect();
-        // The gateway keeps them in order, and its time is dearer.
-        dropped.sort_unstable();
+        let dropped = self.drop_some();
+        if !dropped.is_empty() {
+            say(Request::Holds { taken: Vec::new(), dropped });
+        }
+        if !self.unused.is_empty() {
+            self.next_beat = now + BETWEEN_DROPS;
+        }
+        say(Request::Alive);
+    }
+
+    fn drop_some(&mut self) -> Vec<VarId> {
+        if self.unused.is_empty() {
+            self.unused = self.held.iter().filter(|(_, it)| !is_used(it)).map(|it| *it.0).collect();
+            self.unused.sort_unstable();
+        }
+        let mut dropped = self.unused.split_off(self.unused.len().saturating_sub(DROPS));
+        dropped.retain(|var| self.held.get(var).is_some_and(|count| !is_used(count)));
+        dropped.iter().for_each(|var| _ = self.held.remove(var));
         if self.held.capacity() > 8 * self.held.len() {
             self.held.shrink_to_fit();
         }
-        for dropped in dropped.chunks(BATCH) {
-            say(Request::Holds { taken: Vec::new(), dropped: dropped.to_vec() });
-        }
-        say(Request::Alive);
+        dropped
     }
 
     /// Lets go of everything. Says whether there is a gateway to tell.
     pub fn end(&mut self) -> bool {
         (self.has_held, self.next_beat, self.untold) = (false, Time::NEVER, Vec::new());
-        self.held = FxHashMap::default();
+        (self.held, self.unused) = Default::default();
         std::mem::take(&mut self.attached)
     }
+}
+
+fn is_used(count: &Arc<()>) -> bool {
+    Arc::strong_count(count) > 1
+}
+
+#[test]
+fn drops_are_told_a_few_at_a_time_and_spare_what_is_held_again() {
+    let var = |serial| VarId { host: tessel_wire::HostId(1), maker: 1, serial };
+    let mut holds = Holds::new(SessionId(1), Process::default());
+    (0..1000).for_each(|serial| drop(holds.take(var(serial))));
+    let beat = |holds: &mut Holds| {
+        let mut all = Vec::new();
+        holds.tell(holds.due(), |request| {
+            if let Request::Holds { dropped, .. } = request {
+                all.extend(dropped);
+            }
+        });
+        all.len()
+    };
+    assert_eq!([beat(&mut holds), beat(&mut holds)], [0, DROPS]);
+    let _again = holds.take(var(0));
+    assert_eq!([(); 4].map(|()| beat(&mut holds)), [DROPS, DROPS, 999 - 3 * DROPS, 0]);
 }
