@@ -19,6 +19,8 @@ use crate::report::rounded;
 use crate::{Check, Report};
 
 const PROBING: Duration = Duration::from_secs(5);
+/// Looking is work for the nodes. Doing it seldom can only make reclaiming seem slower.
+const LOOK_EVERY: Micros = 4 * SECOND;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Custody {
@@ -42,6 +44,7 @@ pub struct Ledger {
     second: (u64, Latency),
     /// From when a parcel had no holder until it was seen to be gone.
     reclaiming: Latency,
+    next_look: Micros,
 }
 
 impl Ledger {
@@ -93,8 +96,12 @@ impl Ledger {
         }
     }
 
-    /// Asks the hosts' leaders which of the parcels that no holder has are gone.
+    /// Asks the hosts' leaders which of the parcels that no holder has are gone, if it is time to.
     pub async fn look(&mut self, survey: &Survey) -> Result<()> {
+        if now() < self.next_look {
+            return Ok(());
+        }
+        self.next_look = now() + LOOK_EVERY;
         let mut unheld = BTreeMap::<HostId, Vec<VarId>>::new();
         for (&parcel, _) in
             self.parcels.iter().filter(|(_, (_, it))| !matches!(it, Custody::Holder(_)))

@@ -75,9 +75,12 @@ impl<'a> Neighbour<'a> {
         Ok(Self { dispatch, common, top_tps, load, alone })
     }
 
-    /// Runs the last round, measured from `start`. Returns what is to be added to churn's report.
+    /// Runs the last round, and returns what is to be added to churn's report.
+    ///
+    /// It is measured from a second before `start`, so as to be over when the load on the holders
+    /// ends. They then read all that they hold at once, which is a check and no part of churn.
     pub async fn run_beside(mut self, start: Micros) -> Result<Report> {
-        sleep(until(start - Micros::from(self.common.warm_up) * SECOND)).await;
+        sleep(until(start - Micros::from(1 + self.common.warm_up) * SECOND)).await;
         let beside = self.dispatch.harness.round(self.load).await?;
         let own = self.dispatch.finish("dispatch", &beside, self.load.rate).await?;
 
