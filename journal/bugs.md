@@ -73,6 +73,7 @@ The first three were found by `tessel torture`.
 | --- | --- | --- |
 | On a starved machine, waiting workers' pings took the CPU that the line needed, and workers hung up on their nodes by the hundred. | 5,000 workers at a load average of 180 committed almost nothing for a minute (P6) | Pings back off to 1.6 s, and hang-ups have jitter. That run was not repeated. |
 | Turns' leases were fixed, so a worker that seldom ran, or a slow link, lost every turn before it could commit. So did a prepare that recovery always fenced out. | Reading, after the run above; then two stories in the simulator (P6) | [Leases double](progress.md#leases-that-grow), and recovery waits with them. |
+| A prepare that was aborted before its flush was answered `Unknown`, as a deposed leader would. The gateway forgot who led, and dropped its aborts and ends of turns until a probe came back. Marks then stayed for 200 ms, and turns for 90. | A trace of [convoys](progress.md), in which the whole cluster stood still behind one mark | Nothing is sent. |
 | A forged old ticket, or count of attempts, kept a variable from everyone. | Reading, while writing the hostile client | [Age and time are earned](security.md#forged-tickets). |
 | Past a host's capacity, requests outlasted their timeouts and were repeated, fenced and rerun, and workers hung up. | at nearly four times its top rate, dispatch fell from 41,000 a second to under 3,000 | New transactions [wait at the gateway](dispatch.md#overload). |
 | Looks at a busy counter fell back to turns, which refused every transfer, which came back with turns. | dispatch collapsed with half the cores idle | [Gaps](exact-reads.md). |

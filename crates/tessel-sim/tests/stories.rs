@@ -8,7 +8,7 @@ use tessel_sim::check::Verdict;
 use tessel_sim::check::residue::Fences;
 use tessel_sim::history::{Call, End};
 use tessel_sim::{Comeback, Fault, Patience, Step, World, ms};
-use tessel_wire::host::Request;
+use tessel_wire::host::{Reply, Request};
 use tessel_wire::worker::Reason;
 use tessel_wire::{Content, HostId, Key, NodeId, Shape, VarId};
 
@@ -133,6 +133,21 @@ fn readers_of_a_variable_do_not_hold_up_the_vote_of_its_writer() {
             let call = the_call(world, call);
             assert!(call.ended() - call.began < ms(15), "{call:?}");
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_prepare_that_is_aborted_before_its_flush_casts_no_doubt_on_its_leader() {
+    tell(|world| {
+        world.hold(|packet| packet.reply() == Some(&Reply::Unknown));
+        let call = world.call(2, [Read(A), Sleep(ms(20)), Set(B)]);
+        world.run_for(ms(10));
+        world.complete(0, [Set(A)])?;
+        world.inflict(Fault::StallDisk(NodeId(2), ms(30)));
+        world.run_for(ms(100));
+        assert_eq!(the_call(world, call).attempts.len(), 2);
+        assert!(world.held().is_empty());
         Ok(())
     });
 }

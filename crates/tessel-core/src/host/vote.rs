@@ -131,10 +131,8 @@ impl Leader {
     }
 
     fn release_vote(&mut self, id: TxId, asker: Asker, now: Time) {
-        // Recovery may have decided it meanwhile, and then an inquiry will say how.
-        let Some(undecided) = self.undecided.get(&id) else {
-            return self.outbox.now(asker, Reply::Unknown);
-        };
+        // It has been decided meanwhile. A gateway that does not know how will inquire.
+        let Some(undecided) = self.undecided.get(&id) else { return };
         let changes = undecided.claims.iter().filter(|claim| claim.access != Access::READ);
         match self.votes.held_until(id, changes.map(|claim| claim.key), now) {
             Some(until) if undecided.vote.is_none() => {
