@@ -66,6 +66,7 @@ impl Flavor for Appender<'_> {
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
         // Most are numbers, too short to repay a call to `memcpy`.
         match bytes.len() {
+            8 => self.0.extend_from_slice(&bytes[..8]),
             ..=10 => bytes.iter().for_each(|&byte| self.0.push(byte)),
             _ => self.0.extend_from_slice(bytes),
         }

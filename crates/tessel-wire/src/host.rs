@@ -13,6 +13,7 @@ use crate::*;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ToHost {
     pub host: HostId,
+    #[serde(with = "crate::codec::fixed")]
     pub id: RequestId,
     /// The gateway's clock.
     pub clock: Stamp,
@@ -22,9 +23,9 @@ pub struct ToHost {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
     /// Gets `Answer`.
-    Query(Ticket, Arc<Query>),
+    Query(Ticket, #[serde(deserialize_with = "crate::codec::shared")] Arc<Query>),
     /// A one-host commit, or a prepare if there are several hosts. Gets `Vote`.
-    Commit(Arc<Proposal>),
+    Commit(#[serde(deserialize_with = "crate::codec::shared")] Arc<Proposal>),
     /// What became of this transaction here? If nothing, nothing ever will. Gets `Vote`.
     Inquire(TxId),
     /// A decision to commit gets `Done` once it is durable. A lost abort is only asked for again.
@@ -76,6 +77,7 @@ pub enum Decision {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FromHost {
     pub host: HostId,
+    #[serde(with = "crate::codec::fixed")]
     pub id: RequestId,
     pub term: Term,
     pub clock: Stamp,

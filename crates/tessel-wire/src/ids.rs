@@ -12,6 +12,18 @@ macro_rules! number {
         #[derive(Serialize, Deserialize)]
         pub struct $name(pub $int);
 
+        impl From<$int> for $name {
+            fn from(number: $int) -> Self {
+                Self(number)
+            }
+        }
+
+        impl From<$name> for $int {
+            fn from(name: $name) -> Self {
+                name.0
+            }
+        }
+
         impl fmt::Display for $name {
             fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
                 write!(f, $format, self.0)
@@ -77,7 +89,7 @@ impl Stamp {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct VarId {
     pub host: HostId,
-    #[serde(with = "postcard::fixint::le")]
+    #[serde(with = "crate::codec::fixed")]
     pub maker: u64,
     pub serial: u32,
 }
@@ -160,9 +172,10 @@ impl Key {
 pub struct TxId {
     /// Later than every stamp the session has seen or used.
     pub born: Stamp,
+    #[serde(with = "crate::codec::fixed")]
     pub session: SessionId,
     /// A digest of the rest, and of the participants.
-    #[serde(with = "postcard::fixint::le")]
+    #[serde(with = "crate::codec::fixed")]
     pub seal: u64,
 }
 
@@ -172,5 +185,6 @@ pub struct TxId {
 )]
 pub struct Ticket {
     pub drawn: Stamp,
+    #[serde(with = "crate::codec::fixed")]
     pub session: SessionId,
 }

@@ -22,6 +22,7 @@
 
 pub mod activity;
 pub mod backup;
+mod codec;
 pub mod frame;
 pub mod handshake;
 pub mod host;

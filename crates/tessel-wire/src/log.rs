@@ -75,7 +75,7 @@ impl Roster {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Outcome {
     /// Its vote is yes, whether or not that has left, and it has not heard the decision.
-    Prepared(Arc<Proposal>),
+    Prepared(#[serde(deserialize_with = "crate::codec::shared")] Arc<Proposal>),
     Committed(Stamp),
     /// It was asked before the transaction arrived, and said no.
     Fenced,

@@ -12,7 +12,7 @@ use crate::{NodeId, Term};
 
 /// One run of a copy, from a start to a crash. Drawn at random, since the disk may be an old one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Life(#[serde(with = "postcard::fixint::le")] pub u64);
+pub struct Life(#[serde(with = "crate::codec::fixed")] pub u64);
 
 /// Who a host's copies are, as far as one of them knows.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -48,7 +48,7 @@ pub enum Message {
     Answer { life: Life, question: u64, term: Term, end: Point, company: Company, saved_epoch: u64 },
     /// Means something only between the two lives that `link` was made from.
     Linked {
-        #[serde(with = "postcard::fixint::le")]
+        #[serde(with = "crate::codec::fixed")]
         link: u64,
         term: Term,
         body: Body,

@@ -14,7 +14,7 @@ use crate::{HostId, SessionId, Stamp, TxId};
 
 /// What a worker shows to prove which session it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Secret(#[serde(with = "postcard::fixint::le")] pub u64);
+pub struct Secret(#[serde(with = "crate::codec::fixed")] pub u64);
 
 impl Secret {
     pub fn session(self) -> SessionId {
