@@ -7,7 +7,7 @@ use tessel_wire::backup::{Order, Report};
 use tessel_wire::host::{Request, ToHost};
 use tessel_wire::log::Outcome;
 use tessel_wire::status::CopyStatus;
-use tessel_wire::{ClusterMap, HostId, NodeId, Query, VarId, Write};
+use tessel_wire::{Ask, ClusterMap, HostId, Key, NodeId, Query, VarId, Write};
 
 use super::heat::Heat;
 use super::{ConnId, Effect, bounce};
@@ -56,20 +56,14 @@ impl HostCopy {
         Some((leader, Step { overlay: self.replica.overlay_mut(), now }))
     }
 
-    /// Starts to fetch the cells that `request` will need.
-    pub fn expect(&self, request: &Request) {
-        let state = self.replica.overlay().state();
-        match request {
-            Request::Commit(proposal) => {
-                state.prefetch(proposal.share.writes.iter().map(Write::cell))
-            }
-            Request::Query(_, query) => {
-                if let Query::Read { asks, .. } = &**query {
-                    state.prefetch(asks.iter().map(|ask| ask.key));
-                }
-            }
-            _ => {}
-        }
+    pub fn has_leader(&self) -> bool {
+        self.leader.is_some()
+    }
+
+    /// Starts to fetch the cells that its share of these requests will need.
+    pub fn expect<'a>(&self, requests: impl Iterator<Item = &'a ToHost>) {
+        let own = requests.filter(|message| message.host == self.host);
+        self.replica.overlay().state().prefetch(own.flat_map(|message| cells(&message.request)));
     }
 
     pub fn handle(&mut self, from: NodeId, message: ToHost, now: Time, out: &mut Vec<Output>) {
@@ -191,4 +185,14 @@ impl HostCopy {
         self.leader = Some(Leader::new(self.host, term, self.round, &mut step));
         true
     }
+}
+
+/// The cells that a request reads or writes.
+fn cells(request: &Request) -> impl Iterator<Item = Key> {
+    let (asks, writes): (&[Ask], &[Write]) = match request {
+        Request::Query(_, query) if let Query::Read { asks, .. } = &**query => (asks, &[]),
+        Request::Commit(proposal) => (&[], &proposal.share.writes),
+        _ => (&[], &[]),
+    };
+    asks.iter().map(|ask| ask.key).chain(writes.iter().map(Write::cell))
 }

@@ -359,8 +359,8 @@ impl Node {
 
     fn serve_requests(&mut self, now: Time) {
         let mut requests = std::mem::take(&mut self.requests);
-        for (_, ToHost { host, request, .. }) in &requests {
-            self.copies.get(host).inspect(|copy| copy.expect(request));
+        for copy in self.copies.values().filter(|copy| copy.has_leader()) {
+            copy.expect(requests.iter().map(|(_, message)| message));
         }
         requests.drain(..).for_each(|(from, message)| self.handle_request(from, message, now));
         self.requests = requests;

@@ -90,13 +90,9 @@ impl State {
 
     /// Says that these will soon be used. Most cells are cold, and memory can fetch many at once.
     pub fn prefetch(&self, keys: impl Iterator<Item = Key>) {
-        let mut last = None;
-        for Key { var, index } in keys.filter(|key| key.index != 0) {
-            last.take_if(|(other, _)| *other != var);
-            if let (_, Some(variable)) = last.get_or_insert_with(|| (var, self.variable(var))) {
-                variable.prefetch(index);
-            }
-        }
+        let elements = keys.filter(|key| key.index != 0);
+        let pages = |Key { var, index }| Some((self.variable(var)?.pages()?, index as usize));
+        pages::prefetch(elements.filter_map(pages));
     }
 
     /// What is remembered of a transaction.

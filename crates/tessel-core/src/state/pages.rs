@@ -9,6 +9,7 @@
 use std::iter::repeat_n;
 
 use prefetch_index::prefetch_index;
+use smallvec::SmallVec;
 use tessel_wire::Cell;
 // It can tell that it is unshared without locking the count, as the standard one cannot.
 use triomphe::Arc;
@@ -40,7 +41,7 @@ impl Pages {
     }
 
     pub fn get(&self, number: usize) -> Option<&Page> {
-        self.chapters.get(number / CHAPTER_PAGES)?.as_ref()?.get(number % CHAPTER_PAGES)?.as_ref()
+        self.chapter(number).get(number % CHAPTER_PAGES)?.as_ref()
     }
 
     /// Where a page of `all` belongs, which no clone shares any more.
@@ -61,6 +62,10 @@ impl Pages {
             .filter_map(|(first, chapter)| Some((first..).zip(chapter?.to_vec())))
             .flatten()
             .filter_map(|(number, page)| Some((number, page?)))
+    }
+
+    fn chapter(&self, page: usize) -> &[Option<Page>] {
+        self.chapters.get(page / CHAPTER_PAGES).and_then(Option::as_deref).unwrap_or_default()
     }
 }
 
@@ -88,12 +93,6 @@ impl Page {
         &mut unshare(&mut self.cells)[rank]
     }
 
-    pub fn prefetch(&self, place: usize) {
-        // A write also looks at how many share the page, which is kept beside its first cell.
-        prefetch_index(&*self.cells, 0);
-        prefetch_index(&*self.cells, self.rank(place));
-    }
-
     /// Each run of written cells, with the place of its first.
     pub fn runs(&self) -> impl Iterator<Item = (usize, &[Cell])> {
         let mut rest = self.written;
@@ -112,6 +111,21 @@ impl Page {
     /// How many are written before `place`.
     fn rank(&self, place: usize) -> usize {
         (self.written & ((1 << place) - 1)).count_ones() as usize
+    }
+}
+
+/// Starts to bring these elements into the processor's cache: first the way to each, then the cell.
+pub fn prefetch<'a>(elements: impl Iterator<Item = (&'a Pages, usize)>) {
+    let mut wanted = SmallVec::<[_; 64]>::new();
+    for (pages, index) in elements {
+        prefetch_index(pages.chapter(index / PAGE_CELLS), index / PAGE_CELLS % CHAPTER_PAGES);
+        wanted.push((pages, index));
+    }
+    for &(pages, index) in &wanted {
+        let Some(page) = pages.get(index / PAGE_CELLS) else { continue };
+        // A write also looks at how many share the page, which is kept beside its first cell.
+        prefetch_index(&*page.cells, 0);
+        prefetch_index(&*page.cells, page.rank(index % PAGE_CELLS));
     }
 }
 

@@ -100,15 +100,6 @@ impl Variable {
         }
     }
 
-    /// Starts to bring an array's element into the processor's cache.
-    pub fn prefetch(&self, index: u64) {
-        if let Self::Array(array) = self
-            && let Some(page) = array.pages.get(index as usize / PAGE_CELLS)
-        {
-            page.prefetch(index as usize % PAGE_CELLS);
-        }
-    }
-
     /// Its items, if it is a bag or a queue.
     pub fn items(&self) -> Option<&Items> {
         if let Self::Items(items) = self { Some(items) } else { None }
@@ -165,6 +156,10 @@ impl Variable {
                 .get_min()
                 .map_or(0, |(_, first)| items.items.len() * (size_of::<Cell>() + first.weight())),
         }
+    }
+
+    pub(super) fn pages(&self) -> Option<&Pages> {
+        if let Self::Array(array) = self { Some(&array.pages) } else { None }
     }
 
     pub(super) fn swap_cell(&mut self, index: u64, new: &mut Cell) -> Option<()> {
