@@ -137,10 +137,13 @@ impl Links {
         now: Time,
     ) -> RequestId {
         self.last_id.0 += 1;
-        let pending =
-            Pending { host, request, purpose, made: now, sent: None, patience: FIRST_PATIENCE };
+        let (leader, patience) = (self.route(host).leader, FIRST_PATIENCE);
+        if let Some(leader) = leader {
+            self.post(leader, host, self.last_id, request.clone());
+        }
+        let sent = leader.map(|leader| (leader, now + patience));
+        let pending = Pending { host, request, purpose, made: now, sent, patience };
         self.pending.insert(self.last_id, pending);
-        self.send(self.last_id, now);
         self.last_id
     }
 
