@@ -10,10 +10,8 @@ use tessel_wire::VarId;
 use tessel_wire::log::Edit;
 use tessel_wire::reclaim::{Residence, TraceId};
 
+use super::living::{Live, Living};
 use super::{Bundle, Variable};
-
-/// Under churn a hash trie took over half as much memory again.
-type Map<V> = imbl::OrdMap<VarId, V>;
 
 /// How many dormant variables of a snapshot share a bundle when it is read back.
 const BUNDLE_LEN: usize = 256;
@@ -21,15 +19,10 @@ const BUNDLE_LEN: usize = 256;
 /// Cheap to clone: the clones share whatever neither has changed.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Heap {
-    live: Map<Live>,
-    dormant: Map<Sleeper>,
+    live: Living,
+    /// Under churn a hash trie took over half as much memory again.
+    dormant: imbl::OrdMap<VarId, Sleeper>,
     pub(super) chores: Chores,
-}
-
-#[derive(Clone, Debug, PartialEq)]
-pub(super) struct Live {
-    variable: Variable,
-    born: TraceId,
 }
 
 #[derive(Clone, Debug)]
@@ -74,7 +67,7 @@ impl Heap {
 
     /// Where a variable is, if anywhere.
     pub fn residence(&self, var: VarId) -> Residence {
-        match (self.live.contains_key(&var), self.dormant.contains_key(&var)) {
+        match (self.live.get(&var).is_some(), self.dormant.contains_key(&var)) {
             (true, _) => Residence::Live,
             (_, true) => Residence::Dormant,
             _ => Residence::Gone,
@@ -93,7 +86,7 @@ impl Heap {
 
     /// Every variable and the trace that it was born in, in no order.
     pub fn into_births(self) -> impl Iterator<Item = (VarId, TraceId)> + Send {
-        let live = self.live.into_iter().map(|(var, live)| (var, live.born));
+        let live = self.live.into_entries().map(|(var, live)| (var, live.born));
         live.chain(self.dormant.into_iter().map(|(var, sleeper)| (var, sleeper.born)))
     }
 
@@ -190,7 +183,7 @@ impl Heap {
             Some(built.chain(once(sleep)))
         });
         let live =
-            self.live.into_iter().flat_map(move |(var, it)| build(var, it.variable, it.born));
+            self.live.into_entries().flat_map(move |(var, it)| build(var, it.variable, it.born));
         live.chain(bundles.flatten())
     }
 }

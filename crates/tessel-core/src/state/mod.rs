@@ -6,6 +6,7 @@
 
 mod dormant;
 mod heap;
+mod living;
 mod overlay;
 mod pages;
 mod table;
