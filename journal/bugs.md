@@ -117,6 +117,11 @@ deductions, in all of 4,000 seeds. The shipped worker was right. That flaw now f
 The simulator told cut-off leaders' lost commits apart by their stamps, which can interleave. So it rejected a
 sound attempt, and would have accepted a mix of two leaders' commits. It now goes by the node.
 
+Two tests of real processes asserted `dispatch`'s backlog check, which is a claim about speed. Beside 150 busy loops on two cores
+its workers, which are niced, ran for one round trip in 450 ms, and did 150 of the 300 transactions offered a second. The three
+checks with a rate or a second in them are now marked `timed`, and tests assert the rest. A job that is lost, or a worker that is
+never woken, still fails one of those.
+
 ## Not explained
 
 | what was seen | what is known |

@@ -53,4 +53,14 @@ left 67 knots in memory, and a conductor that ignored deaths left 2,148 undelete
 
 On 32 cores shared with compilers, 20 fresh seeds passed in a row, ten at a time, with 34,000 to 50,000
 commits each. A later build, 22 at a time and down to about 19,000 commits, failed 14 runs on time limits;
-eight at a time, it passed 12 of 12. Until the probes measure steady slowness too, give a run some room.
+eight at a time, it passed 12 of 12. That was starvation, and not the system.
+
+| on two cores | commits a run | an uncontended call | most attempts | slowest wake | elections a run | runs that failed |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 runs at once | 26,000 to 27,000 | 27 ms | 11 | 694 ms | 65, in the one kept | 1, by 112 ms |
+| 6 runs at once | 8,700 to 11,600 | 111 to 121 ms | 8 | 791 ms | 38 to 51 | 6, on time limits |
+
+With every call that slow, a line of 35 is seconds long, and the long transaction's 18 reads in a row alone take most of its
+limit. Attempts did not grow, others kept committing, and the slower runs had fewer elections. With no faults, five nodes under
+`dispatch` held no election in 10 s beside 8, 40 or 120 busy loops on the same two cores. The probes saw stalls of only 35 to
+180 ms, since the scheduler favours a thread that mostly sleeps. We left the limits alone, so give a run some room.

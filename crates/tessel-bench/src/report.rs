@@ -47,6 +47,8 @@ pub struct Check {
     pub claim: &'static str,
     /// How it was false, if it was.
     pub failure: Option<String>,
+    /// It is about speed, so a slow enough machine fails it. That still fails the run.
+    pub timed: bool,
 }
 
 impl Check {
@@ -57,7 +59,11 @@ impl Check {
             0 => first,
             more => format!("{first}, and {more} more"),
         });
-        Self { claim, failure }
+        Self { claim, failure, timed: false }
+    }
+
+    pub(crate) fn timed(self) -> Self {
+        Self { timed: true, ..self }
     }
 
     /// Whether the claim was true.

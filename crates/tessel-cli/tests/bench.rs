@@ -1,4 +1,6 @@
-//! Every benchmark, run tiny. They must pass their own checks, however slowly.
+//! Every benchmark, run tiny. They must pass their own checks, however slowly: all but the timed ones.
+
+mod verdict;
 
 use std::io::{BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
@@ -24,18 +26,9 @@ fn bench(dir: &Path, flags: &str) -> Child {
     start(Command::new(BINARY).arg("bench"), &format!("{flags} --dir {}", dir.display()))
 }
 
-/// Waits for a run to succeed, and returns what it printed.
-fn output(run: Child) -> String {
-    let output = run.wait_with_output().unwrap();
-    let [out, errors] = [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
-    assert!(output.status.success(), "{errors}{out}");
-    out.into_owned()
-}
-
 /// Waits for a run to pass its checks, and to report `figures` as well as the usual ones.
 fn passes(run: Child, figures: &str) -> Value {
-    let result: Value = serde_json::from_str(output(run).lines().last().unwrap()).unwrap();
-    assert_eq!(result["ok"], true, "{result}");
+    let result = verdict::of_benchmark(&run.wait_with_output().unwrap());
     for figure in EVERY_RESULT.split(' ').chain(figures.split_whitespace()) {
         assert!(result[figure].is_number(), "no {figure} in {result}");
     }
@@ -144,7 +137,9 @@ fn a_fleet_merges_its_machines() {
     };
     let [first, others @ ..] = ["0", "1", "2"].map(machine);
     assert_eq!(passes(first, "clock_error_ms")["nodes"], 3);
-    assert_eq!(others.map(output), ["", ""]);
+    for output in others.map(|other| other.wait_with_output().unwrap()) {
+        assert!(output.status.success() && output.stdout.is_empty(), "{output:?}");
+    }
 }
 
 #[test]

@@ -128,6 +128,7 @@ impl Jobs {
             })
         });
         Check::none_of("no worker stayed parked for a second beside a job it could take", faults)
+            .timed()
     }
 }
 
@@ -151,7 +152,7 @@ pub fn check_backlog(timeline: &[Second], in_flight: i64) -> Check {
         }
         _ => None,
     };
-    Check::none_of("the backlog of jobs did not keep growing", fault)
+    Check::none_of("the backlog of jobs did not keep growing", fault).timed()
 }
 
 #[cfg(test)]

@@ -18,3 +18,5 @@ mod rig;
 mod starting;
 mod stranded;
 mod tls;
+#[path = "../verdict/mod.rs"]
+mod verdict;

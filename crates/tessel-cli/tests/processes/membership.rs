@@ -5,11 +5,11 @@ use std::process::Command;
 use std::time::Duration;
 use std::{fs, thread};
 
-use serde_json::Value;
 use tessel::{HostId, NodeId};
 
 use crate::ledger::Ledger;
 use crate::rig::{PATIENCE, Process, Rig, command, eventually, in_time, read};
+use crate::verdict;
 
 fn add(rig: &mut Rig, flags: &[&str]) {
     rig.add_node(flags).unwrap();
@@ -82,8 +82,7 @@ fn dispatch_passes_while_the_cluster_grows_replaces_a_node_and_restarts() {
                 _ => roll(&mut rig, [0, 2, 3, 4, 5, 6][change - 4]),
             }
         }
-        let result: Value = serde_json::from_str(run.ok().lines().last().unwrap()).unwrap();
-        assert_eq!(result["ok"], true, "{result}");
+        verdict::of_benchmark(&run.output());
     }
     let survey = rig.settle();
     assert_eq!(survey.map.members.len(), 6);

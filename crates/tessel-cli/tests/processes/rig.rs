@@ -3,7 +3,7 @@
 use std::io::{BufRead, BufReader, Read};
 use std::ops::{Deref, DerefMut};
 use std::path::Path;
-use std::process::{Child, Command, ExitStatus, Stdio};
+use std::process::{Child, Command, ExitStatus, Output, Stdio};
 use std::sync::mpsc::{self, Receiver};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -128,6 +128,13 @@ impl Process {
         let output = self.lines.iter().collect::<Vec<_>>().join("\n");
         assert!(status.success(), "{status}: {errors}\n{output}");
         output
+    }
+
+    /// Waits for it to end, in any way.
+    pub fn output(mut self) -> Output {
+        let (status, errors) = self.end();
+        let stdout = self.lines.iter().collect::<Vec<_>>().join("\n").into();
+        Output { status, stdout, stderr: errors.into() }
     }
 
     pub fn json(self) -> Value {
