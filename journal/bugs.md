@@ -64,6 +64,7 @@ The first three were found by `tessel torture`.
 | A call on a closed connection never yielded, so a loop around it kept its runtime from stopping. | a test hung, 1 run in 12 | It yields. |
 | A caller that sent garbage got a reset, and not the error. | an HTTP request to a node | The node reads before it closes. |
 | `tessel up` would not start again after one of its nodes was removed. | trying it as a new user | It does. |
+| Once `--peers` were witnesses, the last node of two waited for the removed one at each `up`. | reading that change again | `up` leaves removed nodes out. |
 | `tessel status` counted root arrays as variables. | its test | They are left out. |
 | Names shared 4,096 buckets, so a call that waited for one was woken by others (P4), and they conflicted. | the second check had to excuse it | Each has [a key of its own](library.md#names-have-their-own-keys). |
 

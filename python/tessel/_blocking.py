@@ -47,6 +47,7 @@ def open(
     A new folder becomes a cluster of one, or else `join`s that of the given nodes. Other processes
     can connect if it is told a `host:port` to `listen` on; they dial `advertise` if that differs.
     A `permanent` node may be given mirrors of other hosts, apart from those on the same `machine`.
+    A founder's variables get mirrors only once it is opened with other members to `join`.
     It listens beyond loopback only with TLS (see `use_identity`), or if it is `insecure`.
     """
     node = _native.Connection.open(

@@ -79,11 +79,14 @@ impl Plan {
 
         let listen: Vec<_> = claims.iter().map(Claim::address).collect();
         let public = if layout.advertise.is_empty() { &listen } else { &layout.advertise };
+        let members: Vec<_> = (public.iter().enumerate())
+            .filter(|&(index, _)| !was_removed(&folder, NodeId(index as u32 + 1)))
+            .collect();
         let pages = Claim::any(if self.pages { self.nodes } else { 0 })?;
         let timeout = self.timeout;
         let launcher = Launcher::new(self)?;
         let nodes = listen.iter().enumerate().map(|(index, address)| {
-            let mut flags = flags(index, &layout.advertise, public);
+            let mut flags = flags(index, &layout.advertise, &members);
             flags.extend(
                 pages.get(index).into_iter().flat_map(|it| ["--http".into(), it.address()]),
             );
@@ -135,10 +138,18 @@ fn claim_all(ports: impl Iterator<Item = u16>) -> Result<Vec<Claim>, Error> {
     ports.map(Claim::exactly).collect()
 }
 
+/// A node that is left with the only copies would wait for such a one, if it were among its peers.
+fn was_removed(folder: &Folder, node: NodeId) -> bool {
+    let data = Some(folder.data_of(node)).filter(|data| data.exists());
+    let membership = data.and_then(|data| tessel_store::Folder::open(&data).ok()?.membership());
+    membership.is_some_and(|(me, map)| map.has_dismissed(me.node))
+}
+
 /// The flags by which a node that has lost its folder learns who it is.
-fn flags(index: usize, advertise: &[String], public: &[String]) -> Vec<String> {
-    let others = public[index + 1..].iter().chain(&public[..index]);
-    let seeds: Vec<_> = others.take(SEEDS).map(String::as_str).collect();
+fn flags(index: usize, advertise: &[String], members: &[(usize, &String)]) -> Vec<String> {
+    let (before, after) = members.split_at(members.partition_point(|&(other, _)| other < index));
+    let others = after.iter().chain(before).filter(|&&(other, _)| other != index);
+    let seeds: Vec<_> = others.take(SEEDS).map(|(_, address)| address.as_str()).collect();
     let mut flags = Vec::new();
     if let Some(address) = advertise.get(index) {
         flags.extend(["--advertise".to_owned(), address.clone()]);

@@ -33,16 +33,21 @@ fn up_stops_its_nodes_on_a_signal_and_finds_its_data_again() {
 
 #[test]
 fn up_starts_again_without_a_node_that_was_removed() {
+    // Of two, the one that is left has the only copies.
+    [2, 4].into_iter().for_each(remove_the_last_and_start_again);
+}
+
+fn remove_the_last_and_start_again(nodes: usize) {
     let dir = tempfile::tempdir().unwrap();
-    let up = Up::start(dir.path(), 4);
-    let (kept, removed) = (&up.nodes[0].address, &up.nodes[3].address);
+    let up = Up::start(dir.path(), nodes);
+    let (kept, removed) = (&up.nodes[0].address, &up.nodes[nodes - 1].address);
     tessel(&["set", "stock", "7", "--address", removed]).ok();
-    tessel(&["remove", "4", "--address", kept]).ok();
+    tessel(&["remove", &nodes.to_string(), "--address", kept]).ok();
     eventually("the node exits", || (!is_listening(removed)).then_some(()));
     signal(up.process.pid(), Signal::TERM);
     up.process.ok();
 
-    let _again = Up::start(dir.path(), 4);
+    let _again = Up::start(dir.path(), nodes);
     assert_eq!(tessel(&["get", "stock", "--address", kept]).ok(), "7");
 }
 
