@@ -79,6 +79,7 @@ fuzz! {
     hello: handshake::Hello,
     greeting: handshake::Greeting,
     charter: handshake::Charter,
+    founding: handshake::Founding,
     from_worker: worker::FromWorker,
     to_worker: worker::ToWorker,
     to_host: host::ToHost,
