@@ -188,6 +188,7 @@ impl Gateway {
                 let conn = self.conns.get_mut(&caller.conn).expect("a park has a connection");
                 conn.open.insert(caller.id, Open::Waking(next, reason));
                 self.note_query(caller.conn, (next, 1), &forecast, now);
+                self.note_woken(next, now);
                 self.scatter(caller, next, forecast, now);
             }
         }

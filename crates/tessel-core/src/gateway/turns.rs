@@ -161,6 +161,14 @@ impl Gateway {
         self.turns.note_request(ticket, queries);
     }
 
+    /// A rerun's ticket was drawn when it parked. If it were that old, it would take the loans of
+    /// those who are about to commit.
+    pub(super) fn note_woken(&mut self, ticket: Ticket, now: Time) {
+        if let Some(call) = self.turns.calls.get_mut(&ticket) {
+            call.standing.rank.drawn = self.clock.draw(now);
+        }
+    }
+
     pub(super) fn return_turn(&mut self, ticket: Ticket, key: Key) {
         if let Some(call) = self.turns.calls.get(&ticket) {
             self.links.tell(key.host(), Request::Return(call.standing.rank, key));

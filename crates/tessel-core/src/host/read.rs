@@ -138,7 +138,20 @@ impl Leader {
             }
             all.push(seen);
         }
+        if has_item {
+            self.keep_empty(ticket, asks, &all, step.now);
+        }
         Ok(all)
+    }
+
+    /// A taker that goes past an empty bag to another's item relies on the first staying empty. If
+    /// that one is busy it seldom would, so puts wait for the taker's commit.
+    fn keep_empty(&mut self, ticket: Ticket, asks: &[Ask], all: &[Seen], now: Time) {
+        for (ask, seen) in asks.iter().zip(all) {
+            if let (Want::Item { .. } | Want::Guess, Found::Count(0)) = (&ask.want, &seen.found) {
+                _ = self.lines.take_turn(ask.key, Access::READ, ticket, now);
+            }
+        }
     }
 
     fn read(&mut self, ticket: Ticket, ask: &Ask, step: &Step) -> Result<Seen, Wait> {
