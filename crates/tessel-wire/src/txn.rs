@@ -75,7 +75,7 @@ pub enum Want {
     /// already, or else the exact length. The item is lent whatever the ask's [`Turn`].
     Item { taken: Vec<u64> },
     /// A first item that the attempt may turn out not to want. The answer stops short of this ask
-    /// if an earlier one was given an item, or if it would have to wait.
+    /// if an earlier one was given an item, or if it would have to wait long.
     Guess,
     /// Only a turn, with this access, for a key that the attempt changes without reading it.
     Turn(Access),

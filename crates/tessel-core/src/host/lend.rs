@@ -4,7 +4,7 @@
 //! lends each taker a different item, so they do not conflict. A queue has only its front to lend,
 //! so its takers line up at the head instead. Neither says "empty" while an item might come back.
 
-use tessel_wire::{Access, Ask, Key, Stamp, Ticket, VarId};
+use tessel_wire::{Access, Ask, Key, Stamp, Ticket, VarId, Want};
 
 use super::lines::Wait;
 use super::{Leader, Step};
@@ -41,6 +41,15 @@ impl Leader {
         self.enter(ticket, ask, Access::CHANGE, now)?;
         self.lines.take_turn(bag.at(index), Access::WRITE, ticket, now)?;
         Ok(Some((index, Stamp(index))))
+    }
+
+    /// Whether `ask` is for an item of a bag whose every item is in others' hands.
+    pub(super) fn is_all_lent(&mut self, ticket: Ticket, ask: &Ask, step: &Step) -> bool {
+        let (Want::Item { .. } | Want::Guess, bag) = (&ask.want, ask.key.var) else { return false };
+        let items = step.state().variable(bag).and_then(|var| var.items());
+        items.filter(|items| !items.is_queue() && !items.items.is_empty()).is_some_and(|items| {
+            self.on_loan_to(ticket, bag, items, &[]).or(self.oldest_free(bag, items, &[])).is_none()
+        })
     }
 
     /// If `key` is an item, it is now free again or gone. Either ends the wait of the next taker.

@@ -193,6 +193,7 @@ impl Leader {
         self.serve_lines(step);
         self.recover(step.now, out);
         self.sweep_fences(step);
+        self.watches.offer_new(&self.lines, step);
         self.watches.offer_again(&self.lines, step);
         self.watches.sweep(step);
     }

@@ -81,7 +81,7 @@ impl Offers {
         listens: impl Fn(NodeId) -> bool,
         now: Time,
     ) -> Vec<(Asker, u32)> {
-        let rota = self.rotas.get_mut(&key).expect("items are dealt to a rota");
+        let Some(rota) = self.rotas.get_mut(&key) else { return Vec::new() };
         let mut chosen = Vec::new();
         while chosen.len() < items && rota.unoffered > 0 {
             chosen.extend(rota.nodes.front().filter(|asker| listens(asker.node)).copied());

@@ -17,6 +17,14 @@ use crate::state::{Position, Variable};
 
 /// A query without a turn that has waited this long, and still meets new marks, is told to get one.
 const PATIENCE: Duration = Duration::from_millis(250);
+const GUESS_PATIENCE: Duration = Duration::from_millis(90);
+
+/// Until when a query with guesses waits for an item, rather than take another's loan or leave a guess
+/// unanswered. It is of a first attempt that has nothing yet, so no one can be waiting for it.
+pub fn patience(query: &Query, arrived: Time) -> Option<Time> {
+    let Query::Read { asks, .. } = query else { return None };
+    asks.last().filter(|ask| ask.want == Want::Guess).map(|_| arrived + GUESS_PATIENCE)
+}
 
 impl Leader {
     pub(super) fn query(
@@ -27,7 +35,7 @@ impl Leader {
         arrived: Time,
         step: &mut Step,
     ) -> Result<(), Wait> {
-        let answer = match self.answer(ticket, query, step) {
+        let answer = match self.answer(ticket, query, arrived, step) {
             Err(Wait::Aside(key)) if self.is_overtaken(key, arrived, step.now) => Answer::Conflict,
             Err(Wait::Aside(key)) => {
                 self.adjust_gap(asker, key, query, step);
@@ -79,11 +87,22 @@ impl Leader {
         }
     }
 
-    fn answer(&mut self, ticket: Ticket, query: &Query, step: &mut Step) -> Result<Answer, Wait> {
+    fn answer(
+        &mut self,
+        ticket: Ticket,
+        query: &Query,
+        arrived: Time,
+        step: &mut Step,
+    ) -> Result<Answer, Wait> {
         let term = self.term;
         match *query {
             Query::Read { ref asks, at } => {
-                let seen = self.read_all(ticket, asks, step)?;
+                let seen = self.read_all(
+                    ticket,
+                    asks,
+                    patience(query, arrived).is_some_and(|end| step.now < end),
+                    step,
+                )?;
                 self.clock.raise(at, step);
                 Ok(Answer::Read { seen, clock: self.clock.show(step), term })
             }
@@ -119,13 +138,22 @@ impl Leader {
         }
     }
 
-    fn read_all(&mut self, ticket: Ticket, asks: &[Ask], step: &Step) -> Result<Vec<Seen>, Wait> {
+    fn read_all(
+        &mut self,
+        ticket: Ticket,
+        asks: &[Ask],
+        patient: bool,
+        step: &Step,
+    ) -> Result<Vec<Seen>, Wait> {
         let (mut all, mut weight) = (Vec::with_capacity(asks.len()), 0);
         let mut has_item = false;
         for ask in asks {
             let is_guess = ask.want == Want::Guess;
             if is_guess && has_item {
                 break;
+            }
+            if patient && self.is_all_lent(ticket, ask, step) {
+                return Err(Wait::InLine(ask.key, Access::empty()));
             }
             let seen = match self.read(ticket, ask, step) {
                 Err(_) if is_guess => break,

@@ -13,7 +13,7 @@ use tessel_wire::host::{Proposal, Reply};
 use tessel_wire::{Access, Key, Query, Share, Ticket, Write};
 
 use super::lines::Wait;
-use super::{Asker, Leader, Step, commit, reclaim};
+use super::{Asker, Leader, Step, commit, read, reclaim};
 use crate::Time;
 
 /// How often the queries that have waited this long for a mark are handed back. A gateway does not
@@ -37,6 +37,7 @@ struct Waiter {
     work: Work,
     arrived: Time,
     wait: Wait,
+    deadline: Option<Time>,
 }
 
 impl Work {
@@ -47,9 +48,12 @@ impl Work {
         }
     }
 
-    /// When a commit stops waiting. A query has a lease instead.
+    /// When a commit stops waiting, or a query's guesses do.
     fn deadline(&self, arrived: Time) -> Option<Time> {
-        matches!(self, Self::Commit(_)).then(|| arrived + commit::PATIENCE)
+        match self {
+            Self::Query(_, query) => read::patience(query, arrived),
+            Self::Commit(_) => Some(arrived + commit::PATIENCE),
+        }
     }
 }
 
@@ -188,17 +192,17 @@ impl Leader {
             Work::Commit(proposal) => self.commit(asker, proposal, arrived, step).err()?,
         };
         self.lines.join(wait, work.ticket(), asker);
-        match (work.deadline(arrived), wait) {
-            (Some(deadline), _) => drop(self.waiting.deadlines.insert((deadline, asker))),
-            (None, Wait::InLine(..)) => self.lines.tie_to_lease(work.ticket(), asker, step.now),
-            (None, _) => {}
+        let deadline = work.deadline(arrived).filter(|&deadline| step.now < deadline);
+        self.waiting.deadlines.extend(deadline.map(|deadline| (deadline, asker)));
+        if let (Work::Query(ticket, _), Wait::InLine(..)) = (&work, wait) {
+            self.lines.tie_to_lease(*ticket, asker, step.now);
         }
-        self.waiting.waiters.insert(asker, Waiter { work, arrived, wait });
+        self.waiting.waiters.insert(asker, Waiter { work, arrived, wait, deadline });
         Some(wait)
     }
 
     fn retry(&mut self, asker: Asker, step: &mut Step) -> Option<Wait> {
-        let Waiter { work, arrived, wait } = self.remove_waiter(asker)?;
+        let Waiter { work, arrived, wait, .. } = self.remove_waiter(asker)?;
         let next = self.attempt(asker, work, arrived, step);
         if next != Some(wait) {
             self.lines.stir(wait.key());
@@ -214,7 +218,7 @@ impl Leader {
     fn remove_waiter(&mut self, asker: Asker) -> Option<Waiter> {
         let waiter = self.waiting.waiters.remove(&asker)?;
         self.lines.quit(waiter.wait, waiter.work.ticket(), asker);
-        if let Some(deadline) = waiter.work.deadline(waiter.arrived) {
+        if let Some(deadline) = waiter.deadline {
             self.waiting.deadlines.remove(&(deadline, asker));
         }
         Some(waiter)

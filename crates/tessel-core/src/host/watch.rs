@@ -63,6 +63,8 @@ pub struct Watches {
     /// Oldest first.
     watchers: FxHashMap<Key, Vec<Asker>>,
     offers: Offers,
+    /// The bags and queues that have changed in this turn, and how many items each has gained.
+    changed: BTreeMap<Key, usize>,
     subscribers: BTreeMap<NodeId, Subscriber>,
     /// Each with the earliest that it is to be sent.
     for_disk: VecDeque<(Position, NodeId, Time, Fired)>,
@@ -125,7 +127,20 @@ impl Watches {
     pub fn fire(&mut self, key: Key, began: Option<Time>, step: &Step) {
         self.end_watches(key, began, step);
         if let Some(new) = self.offers.note_change(key, || length(key, step)) {
-            self.offer(key, new, step);
+            *self.changed.entry(key).or_default() += new;
+        }
+    }
+
+    /// Offers the new items that no taker in line has been lent.
+    pub fn offer_new(&mut self, lines: &Lines, step: &Step) {
+        while let Some((key, new)) = self.changed.pop_first() {
+            let newest =
+                items(key, step).into_iter().flat_map(|it| it.items.keys().rev().take(new));
+            self.offer(
+                key,
+                newest.filter(|&&it| lines.holder(key.var.at(it)).is_none()).count(),
+                step,
+            );
         }
     }
 
