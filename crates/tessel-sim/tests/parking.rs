@@ -277,3 +277,60 @@ fn a_node_that_hears_nothing_is_sent_little_and_told_all_when_it_recovers() {
         Ok(())
     });
 }
+
+fn conflicts(world: &World, call: usize) -> usize {
+    the_call(world, call).attempts.iter().filter(|it| it.reason == Reason::Conflict).count()
+}
+
+#[test]
+fn a_taker_that_goes_past_an_empty_bag_is_not_spoilt_by_a_put_in_it() {
+    tell(3, |world| {
+        let (first, second) = (bag(world)?, bag(world)?);
+        let taker = world.call(1, [OrElse(vec![Pop(first)], vec![Pop(second)]), Sleep(ms(40))]);
+        world.run_for(ms(500));
+        world.complete(2, [Put(second)])?;
+        world.run_for(ms(10));
+        world.complete(2, [Put(first)])?;
+        world.run_for(PROMPTLY);
+        assert_eq!((ended(world, &[taker]), conflicts(world, taker)), (1, 0));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_taker_that_has_long_been_parked_takes_no_item_out_of_the_hands_of_another() {
+    tell(3, |world| {
+        let jobs = bag(world)?;
+        let takers = [1, 2].map(|worker| world.call(worker, [Pop(jobs), Sleep(ms(900))]));
+        world.run_for(ms(500));
+        // One is offered it. The other is woken at its deadline, while the first is still at work.
+        world.complete(0, [Put(jobs)])?;
+        world.run_for(ms(1200));
+        assert_eq!(ended(world, &takers), 1);
+        world.complete(0, [Put(jobs)])?;
+        world.run_for(ms(1200));
+        assert_eq!((ended(world, &takers), takers.map(|it| conflicts(world, it))), (2, [0, 0]));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_worker_that_reads_back_its_own_writes_misses_no_one_elses() {
+    tell(3, |world| {
+        let endings = [vec![Read(A)], vec![Read(A), Read(B)], vec![Read(A), Fail], vec![Append(A)]];
+        let mut fewest = u64::MAX;
+        for (ending, lag) in endings.iter().flat_map(|it| (0..12).map(move |lag| (it, lag))) {
+            (0..4).try_for_each(|_| world.complete(1, [Append(A)]).map(drop))?;
+            let before = messages(world);
+            world.complete(1, [Append(A)])?;
+            fewest = fewest.min(messages(world) - before);
+            // For some lag, this lands just after the write that the ending would recall.
+            world.call(0, [Sleep(ms(lag) / 4), Set(A), Set(B)]);
+            world.complete(1, [Append(A)])?;
+            world.call(1, ending.clone());
+            world.run_for(ms(300));
+        }
+        assert_eq!(fewest, 2, "a commit and its answer");
+        Ok(())
+    });
+}
