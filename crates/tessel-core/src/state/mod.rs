@@ -151,6 +151,26 @@ impl State {
         self.exchange(edit);
     }
 
+    /// Outcomes bear on no other edit, so they are applied while the cells are being fetched.
+    fn apply_all(&mut self, mut edits: Vec<Edit>) {
+        let cell = |edit: &Edit| if let Edit::Cell(key, _) = *edit { Some(key) } else { None };
+        self.prefetch(edits.iter().filter_map(cell));
+        for edit in &mut edits {
+            if let Edit::Outcome(id, outcome) = edit {
+                self.set_outcome(*id, outcome.take());
+            }
+        }
+        edits.retain(|edit| !matches!(edit, Edit::Outcome(..)));
+        edits.into_iter().for_each(|edit| self.apply(edit));
+    }
+
+    fn set_outcome(&mut self, id: TxId, outcome: Option<Outcome>) -> Option<Outcome> {
+        match outcome {
+            Some(new) => self.outcomes.insert(id, new),
+            None => self.outcomes.remove(&id),
+        }
+    }
+
     /// The edits that build this state from the default one. None is much larger than a transaction.
     pub fn into_edits(self) -> impl Iterator<Item = Edit> + Send {
         let outcomes = self.outcomes.into_iter().map(|(id, kept)| Edit::Outcome(id, Some(kept)));
@@ -180,8 +200,7 @@ impl State {
             }),
             Edit::Item(key, value) => (self.variables.live_mut(key.var))
                 .map(|variable| Edit::Item(key, variable.set_item(key.index, value))),
-            Edit::Outcome(id, Some(new)) => Some(Edit::Outcome(id, self.outcomes.insert(id, new))),
-            Edit::Outcome(id, None) => Some(Edit::Outcome(id, self.outcomes.remove(&id))),
+            Edit::Outcome(id, new) => Some(Edit::Outcome(id, self.set_outcome(id, new))),
             Edit::Subscriber(node, true) => {
                 Some(Edit::Subscriber(node, !self.subscribers.insert(node)))
             }

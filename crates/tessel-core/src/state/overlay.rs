@@ -94,9 +94,7 @@ impl Overlay {
     /// Applies edits that some leader has committed.
     pub fn follow(&mut self, edits: Vec<Edit>) {
         assert!(self.undo.is_empty(), "a copy rolls back before it follows");
-        let cell = |edit: &Edit| if let Edit::Cell(key, _) = *edit { Some(key) } else { None };
-        self.state.prefetch(edits.iter().filter_map(cell));
-        edits.into_iter().for_each(|edit| self.state.apply(edit));
+        self.state.apply_all(edits);
     }
 
     /// What the edits so far have left for the disk to do.

@@ -118,15 +118,20 @@ impl Page {
 pub fn prefetch<'a>(elements: impl Iterator<Item = (&'a Pages, usize)>) {
     let mut wanted = SmallVec::<[_; 64]>::new();
     for (pages, index) in elements {
-        prefetch_index(pages.chapter(index / PAGE_CELLS), index / PAGE_CELLS % CHAPTER_PAGES);
+        prefetch_shared(pages.chapter(index / PAGE_CELLS), index / PAGE_CELLS % CHAPTER_PAGES);
         wanted.push((pages, index));
     }
     for &(pages, index) in &wanted {
-        let Some(page) = pages.get(index / PAGE_CELLS) else { continue };
-        // A write also looks at how many share the page, which is kept beside its first cell.
-        prefetch_index(&*page.cells, 0);
-        prefetch_index(&*page.cells, page.rank(index % PAGE_CELLS));
+        if let Some(page) = pages.get(index / PAGE_CELLS) {
+            prefetch_shared(&page.cells, page.rank(index % PAGE_CELLS));
+        }
     }
+}
+
+/// A write also looks at how many share the slice, which is kept just before it.
+fn prefetch_shared<T>(shared: &[T], index: usize) {
+    prefetch_index(shared, 0);
+    prefetch_index(shared, index);
 }
 
 fn unshare<T: Clone>(shared: &mut Arc<[T]>) -> &mut [T] {
