@@ -15,7 +15,8 @@ mod variable;
 use std::collections::BTreeSet;
 
 use imbl::OrdMap;
-use rustc_hash::FxHashMap;
+use indexmap::IndexMap;
+use rustc_hash::FxBuildHasher;
 use tessel_wire::log::{Edit, Outcome, Roster};
 use tessel_wire::reclaim::{Holder, TraceId};
 use tessel_wire::{
@@ -33,7 +34,8 @@ pub use variable::{Items, Variable};
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct State {
     variables: Heap,
-    outcomes: FxHashMap<TxId, Outcome>,
+    /// Packed, so that they take little of the cache however many there once were.
+    outcomes: IndexMap<TxId, Outcome, FxBuildHasher>,
     subscribers: BTreeSet<NodeId>,
     ceiling: Stamp,
     watermark: Stamp,
@@ -167,7 +169,7 @@ impl State {
     fn set_outcome(&mut self, id: TxId, outcome: Option<Outcome>) -> Option<Outcome> {
         match outcome {
             Some(new) => self.outcomes.insert(id, new),
-            None => self.outcomes.remove(&id),
+            None => self.outcomes.swap_remove(&id),
         }
     }
 
