@@ -128,7 +128,7 @@ impl Gateway {
         }
         let call = Some((ticket, now));
         let trace = self.holds.vouch(self.conns[&caller.conn].answered);
-        let rank = self.rank(ticket, now);
+        let rank = self.commit_rank(ticket, now);
         let link = self.chains.link((ticket, rank), &shares, now);
         if link.is_none() {
             self.leave_chain(ticket, now);

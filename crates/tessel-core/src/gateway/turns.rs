@@ -136,6 +136,15 @@ impl Gateway {
         }
     }
 
+    /// One that has no turns is as young as can be, however long it waited to be sent. Otherwise it
+    /// would go through the gaps that hosts keep for their readers.
+    pub(super) fn commit_rank(&mut self, ticket: Ticket, now: Time) -> Ticket {
+        match self.turns.calls.get(&ticket) {
+            Some(call) => call.standing.rank,
+            None => Ticket { drawn: self.clock.draw(now), ..ticket },
+        }
+    }
+
     /// These queries are about to be sent.
     pub(super) fn note_query(
         &mut self,

@@ -133,7 +133,8 @@ impl Leader {
         }
         match escrow::judge(claim, preview.count(key)?, self.lines.marks(key)) {
             Verdict::Fits => Ok(()),
-            Verdict::Unsure => wait(Access::WRITE),
+            // In line it would have every other change refused, even those that would settle it.
+            Verdict::Unsure => Err(Obstacle::Wait(Wait::Aside(key))),
             Verdict::Outside => Err(Refusal::Conflict.into()),
             Verdict::Overflow => Err(Refusal::Overflow(key).into()),
         }

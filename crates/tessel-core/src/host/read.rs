@@ -16,7 +16,8 @@ use crate::rules::Rule;
 use crate::state::{Position, Variable};
 
 /// A query without a turn that has waited this long, and still meets new marks, is told to get one.
-const PATIENCE: Duration = Duration::from_millis(250);
+/// That is a last resort: a turn on a busy count sends everyone who changes it to get turns too.
+const PATIENCE: Duration = Duration::from_millis(800);
 const GUESS_PATIENCE: Duration = Duration::from_millis(90);
 
 /// Until when a query with guesses waits for an item, rather than take another's loan or leave a guess
@@ -38,7 +39,7 @@ impl Leader {
         let answer = match self.answer(ticket, query, arrived, step) {
             Err(Wait::Aside(key)) if self.is_overtaken(key, arrived, step.now) => Answer::Conflict,
             Err(Wait::Aside(key)) => {
-                self.adjust_gap(asker, key, query, step);
+                self.adjust_gap(asker, key, query, arrived, step);
                 return Err(Wait::Aside(key));
             }
             answer => answer?,
@@ -58,11 +59,17 @@ impl Leader {
 
     /// Only a count is read past marks that have not voted. Anyone else who waits for such a mark
     /// would be waiting for the very vote that its gap holds.
-    fn adjust_gap(&mut self, asker: Asker, blocked: Key, query: &Query, step: &Step) {
-        let mut counts = awaited_keys(query);
-        counts.retain(|&key| is_count(key, step));
+    fn adjust_gap(
+        &mut self,
+        asker: Asker,
+        blocked: Key,
+        query: &Query,
+        arrived: Time,
+        step: &Step,
+    ) {
+        let counts = exact_counts(query, step);
         match counts.contains(&blocked) {
-            true => self.open_gap(asker, blocked, counts, step.now),
+            true => self.open_gap(asker, blocked, counts, arrived, step.now),
             false => self.votes.close_gap(asker),
         }
     }
@@ -242,7 +249,10 @@ impl Leader {
         cell: &Cell,
         step: &Step,
     ) -> Result<Found, Wait> {
-        self.enter(ticket, ask, Access::READ, step.now)?;
+        // "Short" seldom has to last, and on a busy count its turn would hold up every change.
+        if !matches!((&ask.want, ask.turn), (Want::Within(_), Turn::Shared)) {
+            self.enter(ticket, ask, Access::READ, step.now)?;
+        }
         let is_marked = match passes_unvoted(&ask.want, &cell.content) {
             true => self.has_voted_change(ask.key),
             false => self.lines.is_marked_against(ask.key, Access::READ),
@@ -284,18 +294,15 @@ fn passes_unvoted(want: &Want, content: &Content) -> bool {
     }
 }
 
-fn is_count(key: Key, step: &Step) -> bool {
-    matches!(step.state().cell(key), Some(Cell { content: Content::Count(_), .. }))
-}
-
 fn wait_if(is_marked: bool, key: Key) -> Result<(), Wait> {
     if is_marked && Rule::ReadWaitsForMarks.kept() { Err(Wait::Aside(key)) } else { Ok(()) }
 }
 
-/// The keys whose marks a query may have to wait out.
-fn awaited_keys(query: &Query) -> Vec<Key> {
+/// The counts that a query reads past the marks that have not voted.
+fn exact_counts(query: &Query, step: &Step) -> Vec<Key> {
     let Query::Read { asks, .. } = query else { return Vec::new() };
-    let may_be_exact =
-        |ask: &&Ask| matches!(ask.want, Want::Exact | Want::Within(_) | Want::Listing(_));
-    asks.iter().filter(may_be_exact).map(|ask| ask.key).collect()
+    let passes = |ask: &&Ask| {
+        step.state().cell(ask.key).is_some_and(|cell| passes_unvoted(&ask.want, &cell.content))
+    };
+    asks.iter().filter(passes).map(|ask| ask.key).collect()
 }

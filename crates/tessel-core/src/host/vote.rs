@@ -8,7 +8,7 @@
 //! decided. Nothing is refused, and the held prepares are being flushed meanwhile.
 //!
 //! - A yes leaves only once its prepare is durable, and proposes a stamp above all that was shown.
-//! - A vote is held only for transactions with lower ids, on every host, so these waits cannot form
+//! - A vote is held only for transactions with older tickets, on every host, so these waits cannot form
 //!   a circle.
 //! - Proposals are not logged. A new leader takes every prepare for voted, and proposes afresh. So
 //!   after a failover, hosts may apply one commit at different stamps.
@@ -18,23 +18,26 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tessel_wire::host::{Reply, Vote};
-use tessel_wire::{Access, Key, Stamp, TxId};
+use tessel_wire::{Access, Key, Stamp, Ticket, TxId};
 
 use super::{Asker, Leader, Step};
 use crate::Time;
 use crate::rules::Rule;
 use crate::state::Position;
 
-/// How long a gap holds votes, at most.
-const GAP_LIFE: Duration = Duration::from_millis(30);
-/// A mark this old is waiting for a failover. Holding votes for it would only spread the delay.
+/// A gap holds votes for as long as its reader has waited already, within these bounds. The longer is
+/// less than the time after which a participant has its commit recovered.
+const LEAST_GAP: Duration = Duration::from_millis(30);
+const MOST_GAP: Duration = Duration::from_millis(150);
+/// A mark this old that the reader found there may be waiting for a failover. Holding votes for it would
+/// only spread the delay.
 const STUCK_AFTER: Duration = Duration::from_millis(60);
 
 #[derive(Clone, Debug)]
 struct Gap {
     keys: Vec<Key>,
     /// The votes of later transactions are held.
-    last: TxId,
+    last: Ticket,
     until: Time,
 }
 
@@ -45,8 +48,8 @@ pub struct Votes {
     gaps: FxHashMap<Asker, Gap>,
     /// The readers that have a gap on each key.
     readers: FxHashMap<Key, Vec<Asker>>,
-    /// The highest id whose yes has left.
-    last: Option<TxId>,
+    /// The youngest whose yes has left.
+    last: Option<Ticket>,
     /// When a held vote may next be free.
     review_at: Option<Time>,
 }
@@ -88,9 +91,14 @@ impl Votes {
     }
 
     /// The end of a gap that holds this vote, if one does.
-    fn held_until(&self, id: TxId, keys: impl Iterator<Item = Key>, now: Time) -> Option<Time> {
+    fn held_until(
+        &self,
+        ticket: Ticket,
+        keys: impl Iterator<Item = Key>,
+        now: Time,
+    ) -> Option<Time> {
         let gaps = keys.filter_map(|key| self.readers.get(&key)).flatten().map(|it| &self.gaps[it]);
-        gaps.filter(|gap| gap.last < id && now < gap.until).map(|gap| gap.until).max()
+        gaps.filter(|gap| gap.last < ticket && now < gap.until).map(|gap| gap.until).max()
     }
 }
 
@@ -101,8 +109,17 @@ impl Leader {
     }
 
     /// Holds later votes on `keys` for a reader that is waiting at `blocked`.
-    pub(super) fn open_gap(&mut self, reader: Asker, blocked: Key, mut keys: Vec<Key>, now: Time) {
-        let is_fresh = |id| self.undecided[&id].prepared.is_some_and(|at| now - at < STUCK_AFTER);
+    pub(super) fn open_gap(
+        &mut self,
+        reader: Asker,
+        blocked: Key,
+        mut keys: Vec<Key>,
+        arrived: Time,
+        now: Time,
+    ) {
+        let is_fresh = |id| {
+            self.undecided[&id].prepared.is_some_and(|at| now - at < STUCK_AFTER || at > arrived)
+        };
         let is_open = self.votes.gaps.get(&reader).is_some_and(|gap| now < gap.until);
         if is_open || !self.lines.markers(blocked, Access::READ).all(is_fresh) {
             return;
@@ -112,7 +129,10 @@ impl Leader {
         keys.sort();
         keys.dedup();
         keys.iter().for_each(|&key| self.votes.readers.entry(key).or_default().push(reader));
-        self.votes.gaps.insert(reader, Gap { keys, last, until: now + GAP_LIFE });
+        self.votes.gaps.insert(
+            reader,
+            Gap { keys, last, until: now + (now - arrived).clamp(LEAST_GAP, MOST_GAP) },
+        );
     }
 
     /// Sends each yes that is durable and that no gap holds.
@@ -134,7 +154,8 @@ impl Leader {
         // It has been decided meanwhile. A gateway that does not know how will inquire.
         let Some(undecided) = self.undecided.get(&id) else { return };
         let changes = undecided.claims.iter().filter(|claim| claim.access != Access::READ);
-        match self.votes.held_until(id, changes.map(|claim| claim.key), now) {
+        match self.votes.held_until(undecided.proposal.ticket, changes.map(|claim| claim.key), now)
+        {
             Some(until) if undecided.vote.is_none() => {
                 self.votes.held.push((id, asker));
                 self.votes.review_at = Some(self.votes.next_timer().min(until));
@@ -148,8 +169,8 @@ impl Leader {
 
     /// The stamp that an undecided transaction's yes proposes. From now on readers wait for it.
     pub(super) fn cast_vote(&mut self, id: TxId, now: Time) -> Stamp {
-        self.votes.last = self.votes.last.max(Some(id));
         let undecided = self.undecided.get_mut(&id).expect("only an undecided transaction votes");
+        self.votes.last = self.votes.last.max(Some(undecided.proposal.ticket));
         *undecided.vote.get_or_insert_with(|| self.clock.next(id.born, now))
     }
 }

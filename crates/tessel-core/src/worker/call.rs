@@ -241,7 +241,8 @@ impl Call {
         }
         let (after, hosts) = (attempt.view.start(), shares.keys().copied());
         let id = self.worker.drive(|session, now| session.names.commit(after, hosts, now));
-        let is_on_one_host = shares.len() == 1;
+        // A rerun may be committed along with others, on their hosts too.
+        let is_on_one_host = shares.len() == 1 && self.turns().attempt == 1;
         let (ticket, shares) = (self.turns().ticket, shares.into_iter().collect());
         let pending =
             self.worker.submit(Request::Commit { id, ticket, shares }, attempt.is_holding())?;

@@ -80,7 +80,8 @@ impl Turns {
     pub fn granted(&mut self, ask: &Ask, found: &Found) {
         let access = match (ask.turn, found) {
             (Turn::None, _) => return,
-            // "Short" and "empty" are exact answers, whatever was asked.
+            // "Short" wins no turn, and "empty" is an exact answer.
+            (Turn::Shared, Found::Count(_)) if matches!(ask.want, Want::Within(_)) => return,
             (Turn::Shared, Found::Count(_)) => Access::READ,
             _ => access_of(ask),
         };

@@ -56,7 +56,7 @@ async fn confirm_nothing(mut scout: Connection, host: HostId) -> io::Result<()> 
     scout.write_opening(&bytes)?;
     loop {
         match scout.take::<ToWorker>()? {
-            None => drop(scout.read().await?),
+            None => _ = scout.read().await?,
             Some(other) if other.id != id => {}
             Some(ToWorker { response: Response::Answers(_), .. }) => return Ok(()),
             Some(_) => return Err(io::ErrorKind::HostUnreachable.into()),
