@@ -8,8 +8,11 @@ use std::collections::BTreeMap;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tessel_wire::{Access, Ask, Found, Key, Ticket, Turn, Want};
 
-/// From this attempt on, no turn is shared.
+/// From this attempt on, no turn is shared,
 const SOLE_FROM: u32 = 4;
+/// but for changes to counts, which are until this one. Such a change most often loses to a sole
+/// turn, so on a busy count each that took one would drive many more to do the same.
+const SOLE_CHANGES_FROM: u32 = 8;
 
 /// One ticket's standing, passed from each of its attempts to the next.
 pub struct Turns {
@@ -68,6 +71,7 @@ impl Turns {
             (1, _) => Turn::None,
             // Takers often lose an item to one another. A turn on "empty" would hold up every put.
             (2, Want::Item { .. }) => Turn::None,
+            (..SOLE_CHANGES_FROM, Want::Within(_) | Want::Turn(Access::CHANGE)) => Turn::Shared,
             (SOLE_FROM.., _) => Turn::Sole,
             // Two who share a key and then both write it would only collide again.
             (_, Want::Exact) if !self.saw_the_end || self.changed.contains(&key) => Turn::Sole,
@@ -95,7 +99,8 @@ impl Turns {
         }
         let asked: BTreeMap<_, _> = asks.iter().map(|ask| (ask.key, access_of(ask))).collect();
         for &(key, access) in changes {
-            let needed = if self.attempt >= SOLE_FROM { Access::WRITE } else { access };
+            let sole_from = if access == Access::CHANGE { SOLE_CHANGES_FROM } else { SOLE_FROM };
+            let needed = if self.attempt >= sole_from { Access::WRITE } else { access };
             let had = [self.held.get(&key), asked.get(&key)].into_iter().flatten();
             let had: Access = had.copied().collect();
             if !had.contains(needed) && !had.contains(Access::WRITE) {

@@ -6,7 +6,7 @@ const CONFLICT: Response = Response::Refused(Refusal::Conflict);
 const TURN: (Found, u64) = (Found::Turn, 0);
 
 #[test]
-fn a_rerun_gets_its_reads_and_turns_in_one_round_and_shares_none_from_the_fourth() {
+fn a_rerun_gets_its_reads_and_turns_in_one_round_and_shares_fewer_as_it_keeps_losing() {
     let mut s = start!(async |tx| {
         tx.read(X).await?;
         tx.write(X, tx.read(Y).await?)?;
@@ -15,16 +15,18 @@ fn a_rerun_gets_its_reads_and_turns_in_one_round_and_shares_none_from_the_fourth
     s.serve(X, Want::Exact, text("x", 5, 10));
     s.serve(Y, Want::Exact, text("y", 5, 10));
     let (shared, sole) = ((Turn::Shared, Access::CHANGE), (Turn::Sole, Access::WRITE));
-    for (turn, access) in [shared, shared, sole] {
+    for attempt in 2..=8 {
+        let read = if attempt < 4 { Turn::Shared } else { Turn::Sole };
+        let (turn, access) = if attempt < 8 { shared } else { sole };
         s.shares();
         s.respond(CONFLICT);
-        let (x, y) = (ask(X, Want::Exact, Turn::Sole), ask(Y, Want::Exact, turn));
+        let (x, y) = (ask(X, Want::Exact, Turn::Sole), ask(Y, Want::Exact, read));
         assert_eq!(s.asks(), [x, ask(Z, Want::Turn(access), turn), y]);
         s.answer([found([(Found::Value(value("x")), 5), TURN], 10), text("y", 5, 10)]);
     }
     s.shares();
     s.respond(Response::Committed(Stamp(20)));
-    assert_eq!(s.outcome().attempts, 4);
+    assert_eq!(s.outcome().attempts, 8);
     s.assert_silent();
 }
 
