@@ -2,6 +2,9 @@
 //!
 //! One batch is out to each node at a time, and is repeated until it is acknowledged. A repeat goes
 //! by way of the conductor, which both ends are known to reach.
+//!
+//! Every node may have marks for every other, and all start at the same moment. So a route is
+//! **opened** only every so often, and each node goes round the others from its own place.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,14 +16,20 @@ use super::Outbox;
 use crate::Time;
 
 const BATCH: usize = 4096;
+/// So many routes are opened at once. Any more wait their turn, and while so many are late.
+const FEW_ROUTES: usize = 8;
+const OPEN_EVERY: Duration = Duration::from_millis(8);
 
 pub struct Courier {
     me: NodeId,
     conductor: NodeId,
     trace: TraceId,
     shade: Shade,
-    /// Only those with something to carry.
+    /// Only those that are open, and have something to carry.
     routes: BTreeMap<NodeId, Route>,
+    unopened: BTreeMap<NodeId, Route>,
+    opened: BTreeSet<NodeId>,
+    next_opening: Time,
     /// The nodes that a batch has failed to reach directly.
     detours: BTreeSet<NodeId>,
     numbered: u64,
@@ -35,14 +44,30 @@ struct Route {
 
 impl Courier {
     pub fn new(me: NodeId, conductor: NodeId, trace: TraceId) -> Self {
-        let (routes, detours) = Default::default();
-        Self { me, conductor, trace, shade: Shade::Bright, routes, detours, numbered: 0 }
+        let (routes, unopened, opened, next_opening, detours, numbered) = Default::default();
+        let shade = Shade::Bright;
+        Self {
+            me,
+            conductor,
+            trace,
+            shade,
+            routes,
+            unopened,
+            opened,
+            next_opening,
+            detours,
+            numbered,
+        }
     }
 
     /// The shade changes only while it is idle.
     pub fn add(&mut self, to: NodeId, shade: Shade, var: VarId) {
         self.shade = shade;
-        self.routes.entry(to).or_default().waiting.insert(var);
+        if self.opened.len() < FEW_ROUTES {
+            self.opened.insert(to);
+        }
+        let routes = if self.opened.contains(&to) { &mut self.routes } else { &mut self.unopened };
+        routes.entry(to).or_default().waiting.insert(var);
     }
 
     pub fn acknowledge(&mut self, from: NodeId, number: u64) {
@@ -54,15 +79,18 @@ impl Courier {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.routes.is_empty()
+        self.routes.is_empty() && self.unopened.is_empty()
     }
 
     pub fn next_timer(&self) -> Time {
         let outs = self.routes.values().filter_map(|route| route.out.as_ref());
-        outs.map(|&(.., again)| again).min().unwrap_or(Time::NEVER)
+        outs.map(|&(.., again)| again).fold(self.opening_timer(), Time::min)
     }
 
     pub fn poll(&mut self, now: Time, patience: Duration, out: &mut Outbox) {
+        if self.opening_timer() <= now {
+            self.open_next(now);
+        }
         for (&to, route) in &mut self.routes {
             match &route.out {
                 Some((.., again)) if now < *again => continue,
@@ -78,5 +106,50 @@ impl Courier {
             let errand = Errand::Marks(self.shade, vars.clone());
             out.send(via, self.trace, Body::Errand { from: self.me, to, number: *number, errand });
         }
+    }
+
+    /// Only a route that is late holds up the next, since a busy one may stay so throughout.
+    fn opening_timer(&self) -> Time {
+        let late = self.routes.keys().filter(|to| self.detours.contains(to));
+        match self.unopened.is_empty() || late.count() >= FEW_ROUTES {
+            true => Time::NEVER,
+            false => self.next_opening,
+        }
+    }
+
+    fn open_next(&mut self, now: Time) {
+        let round = self.unopened.range(self.me..).chain(&self.unopened);
+        let Some(to) = round.map(|(&to, _)| to).next() else { return };
+        self.routes.extend(self.unopened.remove_entry(&to));
+        self.opened.insert(to);
+        self.next_opening = now + OPEN_EVERY;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tessel_wire::HostId;
+
+    use super::*;
+
+    #[test]
+    fn routes_to_many_nodes_open_one_at_a_time_from_its_own_place() {
+        let mut courier = Courier::new(NodeId(50), NodeId(1), TraceId(1));
+        for node in (1..=100).filter(|&node| node != 50) {
+            courier.add(NodeId(node), Shade::Bright, VarId::root(HostId(node)));
+        }
+        let (mut now, mut rounds) = (Time(0), Vec::new());
+        while !courier.is_idle() {
+            let mut out = Outbox::default();
+            courier.poll(now, Duration::from_secs(1), &mut out);
+            for (to, message) in &out.0 {
+                let Body::Errand { number, .. } = message.body else { panic!("{message:?}") };
+                courier.acknowledge(*to, number);
+            }
+            rounds.push(out.0.iter().map(|(to, _)| to.0).collect::<Vec<_>>());
+            now = courier.next_timer();
+        }
+        assert_eq!(rounds[..2], [vec![1, 2, 3, 4, 5, 6, 7, 8, 51], vec![52]]);
+        assert_eq!(rounds.concat().len(), 99);
     }
 }
