@@ -185,10 +185,6 @@ impl Links {
         if !link.connection.can_receive() {
             return;
         }
-        // On a link that is seldom used, the kernel would answer each read with a packet of its own.
-        // This has the acknowledgement wait for the reply. It lapses, so is said before every read.
-        #[cfg(target_os = "linux")]
-        drop(link.connection.socket().set_tcp_quickack(false));
         let deliver = |message| {
             link.confirmed = true;
             inputs.push(Input::Peer(peer, message));
