@@ -87,14 +87,17 @@ impl Courier {
         outs.map(|&(.., again)| again).fold(self.opening_timer(), Time::min)
     }
 
-    pub fn poll(&mut self, now: Time, patience: Duration, out: &mut Outbox) {
-        if self.opening_timer() <= now {
+    /// While `more_will_come`, only full batches leave. Marks are found a few at a time, and the same
+    /// ones again for each worker that holds them.
+    pub fn poll(&mut self, now: Time, patience: Duration, more_will_come: bool, out: &mut Outbox) {
+        if !more_will_come && self.opening_timer() <= now {
             self.open_next(now);
         }
         for (&to, route) in &mut self.routes {
             match &route.out {
                 Some((.., again)) if now < *again => continue,
                 Some(_) => drop(self.detours.insert(to)),
+                None if more_will_come && route.waiting.len() < BATCH => continue,
                 None => self.numbered += 1,
             }
             let (number, vars, again) = route.out.get_or_insert_with(|| {
@@ -133,6 +136,18 @@ mod tests {
     use super::*;
 
     #[test]
+    fn marks_wait_for_those_that_are_still_to_be_found() {
+        let mut courier = Courier::new(NodeId(1), NodeId(1), TraceId(1));
+        let mut out = Outbox::default();
+        for more_will_come in [true, true, false] {
+            assert!(out.0.is_empty());
+            courier.add(NodeId(2), Shade::Bright, VarId::root(HostId(2)));
+            courier.poll(Time(0), Duration::from_secs(1), more_will_come, &mut out);
+        }
+        assert_eq!(out.0.len(), 1);
+    }
+
+    #[test]
     fn routes_to_many_nodes_open_one_at_a_time_from_its_own_place() {
         let mut courier = Courier::new(NodeId(50), NodeId(1), TraceId(1));
         for node in (1..=100).filter(|&node| node != 50) {
@@ -141,7 +156,7 @@ mod tests {
         let (mut now, mut rounds) = (Time(0), Vec::new());
         while !courier.is_idle() {
             let mut out = Outbox::default();
-            courier.poll(now, Duration::from_secs(1), &mut out);
+            courier.poll(now, Duration::from_secs(1), false, &mut out);
             for (to, message) in &out.0 {
                 let Body::Errand { number, .. } = message.body else { panic!("{message:?}") };
                 courier.acknowledge(*to, number);

@@ -125,8 +125,7 @@ impl Marker {
     }
 
     pub fn next_timer(&self) -> Time {
-        let works = if self.has_work() { self.effort.rests_until() } else { Time::NEVER };
-        works.min(self.courier.next_timer())
+        if self.has_work() { self.effort.rests_until() } else { self.courier.next_timer() }
     }
 
     /// Does one slice, unless it is resting.
@@ -136,7 +135,7 @@ impl Marker {
         }
     }
 
-    fn has_work(&self) -> bool {
+    pub fn has_work(&self) -> bool {
         !(self.found.is_empty() && self.scans.is_empty() && self.roots.is_empty())
     }
 

@@ -142,7 +142,8 @@ impl Tracer {
         }
         let Some(part) = &mut self.part else { return };
         part.marker.work(site.now);
-        part.marker.courier.poll(site.now, site.pace().resend(), out);
+        let more_will_come = part.marker.has_work();
+        part.marker.courier.poll(site.now, site.pace().resend(), more_will_come, out);
         if let Some(answer) = part.finish_task(site) {
             part.task = Task::Answered(answer.clone());
             out.send(part.conductor, self.begun, Body::Answer { step: part.step, answer });
