@@ -232,7 +232,7 @@ impl Replica {
         self.keep_up();
         self.propose_roster();
         if ticks || !self.may_dawdle() {
-            self.propose();
+            self.propose(now);
             self.ask_for_check();
         }
         self.hand_over_if_drained();
@@ -255,7 +255,11 @@ impl Replica {
 
     /// When to poll again, if nothing else happens first. It may be in the past.
     pub fn next_timer(&self) -> Time {
-        if self.has_backlog() { Time::default() } else { self.next_tick }
+        match (self.has_backlog(), self.may_dawdle()) {
+            (true, _) => Time::default(),
+            (false, true) => self.next_tick,
+            (false, false) => self.next_tick.min(self.proposal_due()),
+        }
     }
 
     /// Who leads.

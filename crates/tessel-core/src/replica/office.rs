@@ -6,6 +6,7 @@
 //! that as well as anything, so a round rides on the next entry if there is one to come.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use raft::eraftpb;
 use tessel_wire::log::Roster;
@@ -16,11 +17,16 @@ use super::election::PATIENCE_TICKS;
 use super::hand_back::HandBack;
 use super::refill::Outgoing;
 use super::{Replica, codec};
+use crate::Time;
 use crate::rules::Rule;
 use crate::state::{Overlay, Position};
 
 /// While this many entries are unsettled, the next batch stays open and grows.
 const ENTRIES_IN_FLIGHT: usize = 2;
+/// Whatever its size, an entry costs four packets and three flushes. So a small one does not follow
+/// an unsettled one more closely than this.
+const SMALL_BATCH_BYTES: usize = 2 << 10;
+const SMALL_BATCH_SPACING: Duration = Duration::from_millis(2);
 /// A batch this large gains nothing by growing, so a few more may be unsettled.
 const FULL_BATCH_BYTES: usize = 1 << 20;
 const FULL_ENTRIES_IN_FLIGHT: usize = 4;
@@ -43,6 +49,7 @@ pub struct Office {
     /// The round of the last check. One is out at a time.
     asked_round: u64,
     unsettled: VecDeque<Proposed>,
+    last_proposed: Time,
     pub mirrors: BTreeMap<NodeId, Mirror>,
     /// How many voters make a majority, and how many of those must be mirrors.
     quorum: usize,
@@ -93,6 +100,7 @@ impl Office {
             sent_round: 0,
             asked_round: 0,
             unsettled: VecDeque::new(),
+            last_proposed: Time(0),
             mirrors: BTreeMap::new(),
             quorum: 0,
             needed: 0,
@@ -141,11 +149,24 @@ impl Office {
 }
 
 impl Replica {
-    pub(super) fn propose(&mut self) {
-        let Some(office) = &self.office else { return };
-        let full = self.overlay.batch_bytes() >= FULL_BATCH_BYTES;
-        if office.unsettled.len() < if full { FULL_ENTRIES_IN_FLIGHT } else { ENTRIES_IN_FLIGHT } {
+    pub(super) fn propose(&mut self, now: Time) {
+        if self.proposal_due() <= now
+            && let Some(office) = &mut self.office
+        {
+            office.last_proposed = now;
             self.append_batch();
+        }
+    }
+
+    /// When the open batch may be proposed, unless an entry settles first.
+    pub(super) fn proposal_due(&self) -> Time {
+        let Some(office) = &self.office else { return Time::NEVER };
+        match (self.overlay.batch_bytes(), office.unsettled.len()) {
+            (0, _) | (..FULL_BATCH_BYTES, ENTRIES_IN_FLIGHT..) | (_, FULL_ENTRIES_IN_FLIGHT..) => {
+                Time::NEVER
+            }
+            (..SMALL_BATCH_BYTES, 1..) => office.last_proposed + SMALL_BATCH_SPACING,
+            _ => Time(0),
         }
     }
 
