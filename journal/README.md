@@ -34,4 +34,5 @@ the wrong guesses. Figures are of the commit and the machine that the entry name
 | [benchmark-harness](benchmark-harness.md) | how the benchmarks keep their books |
 | [baseline](baseline.md) | the first version that ran, and its figures |
 | [dispatch](dispatch.md) | making the main benchmark fast |
+| [lanes](lanes.md) | shared memory for local workers, and what it costs to wake one |
 | [node-cost](node-cost.md) | what a commit costs a node, and waiting less for memory |

@@ -79,6 +79,8 @@ The first three were found by `tessel torture`.
 | Past a host's capacity, requests outlasted their timeouts and were repeated, fenced and rerun, and workers hung up. | at nearly four times its top rate, dispatch fell from 41,000 a second to under 3,000 | New transactions [wait at the gateway](dispatch.md#overload). |
 | Looks at a busy counter fell back to turns, which refused every transfer, which came back with turns. | dispatch collapsed with half the cores idle | [Gaps](exact-reads.md). |
 | A reader of a plain variable opened a gap, and so held the very vote that it waited for. | `transfer` fell from 2,700 to 940 a second; no test noticed | Only readers of counts open gaps. |
+| Under overload, looks and shorts still fell back to turns, and the line fed itself. | 200,000 offered sank from 103,000 a second to 25,000 in 14 s; so did 80 machines | [Gaps that work then too](exact-reads.md#under-overload). |
+| Woken takers took each other's loans, and then turns that held up every put. | a submit's p99 was four times a move's | [They wait in line](dispatch.md#fewer-wakes). |
 
 ## The model check and fuzzing
 
@@ -96,6 +98,7 @@ requests, either.
 | **(safety)** `Resolve` took its list of hosts on trust, so a wrong list could split a commit. | An id is [sealed](security.md#forged-ids) to its hosts. |
 | A worker stayed with a node that was cut off from its peers, for the whole cut (P6). | After 5 s it moves, if another node can reach the host. Not if it is itself the node. |
 | It still stayed if all its calls were parked, since a park sends nothing (P4). | While one of its copies has no leader, a node sounds out the hosts that are parked on, and tells the workers. A slow probe at all times would also catch one broken link, but would set every worker searching whenever a host was down. |
+| A worker that was only parked never left its own node if that was paused (P4). | A [watchdog](lanes.md#the-watchdog) tells it. |
 | A worker never left a stalled node if every call's deadline was under 100 ms, as each restarted the count of silence. | Silence is counted from the first request. |
 | Reads that had been given up piled up behind a mark, until the host would answer `Busy` to everything. | They are handed back after 1 to 2 s. |
 | A cancelled commit's answer closed a later request with the same id. If that was a park, waking it would panic. | It leaves its round. |

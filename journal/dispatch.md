@@ -45,9 +45,40 @@ on their nodes were all extra load. Now each gateway has a window of new request
 | 384 (kept) | 28,247 to 42,223 over three runs, each steady |
 
 Counting the calls that wait for turns against the window made no clear difference, and would let one hot variable hold
-up its whole host, so they are not counted. The window is fixed: a host at the end of a long round trip is limited by it, and so is
-one hot counter. With 64, 128 and any number for each gateway, single runs of that gave 108,462, 118,338 and 142,592 a second. A
-window that grows while answers are quick is the next thing to try.
+up its whole host, so they are not counted.
+
+That window was fixed, at no less than 64 for each gateway. It was too small for one hot counter (108,462 a second, against
+142,592 with none), and with 80 gateways it came to 5,120, and they collapsed. Now a gateway's share is the 384 divided among
+them, and it earns more while answers take under 40 ms (`gateway/window.rs`). It never falls below its share, as a rule that
+went by delay alone would on a slow disk, where fewer requests are no quicker.
+
+Overload still ended in collapse, more slowly: from 103,000 a second to 25,000 in 14 s, with a quarter of the cores idle. That
+was a line on the busiest bins, and is in [exact-reads.md](exact-reads.md#under-overload).
+
+## Fewer wakes
+
+Five commits woke workers 11.25 times: three timers, three answers, a quarter of a confirmation, and five for each job (the
+wake, the claim's commit, the pick's read, its commit, and "empty").
+
+**A session recalls its own last write** (`worker/recall.rs`), so the pick does not ask for the job that its claim has just
+recorded. Wakes a commit in a closed loop went from 1.95 to 1.78. The answer can be out of date, and though the commit would
+catch that, a body should seldom see it. So it is used only within 250 µs, and only for a key that has three times been found
+unchanged. An attempt that would park on it confirms it first, or it could be woken by a change from before its call.
+
+Showing a body a *presumed* "empty" would have saved another wake, but a state that never was. It was not built.
+
+**Takers wait at the host.** At 80,000 a second the p99 of a move was 11 ms, but of a submit 47 and of a claim 55. A trace of
+each call's attempts showed three causes, all from a worker's queue being busy: nearly always it holds an item that is on loan.
+
+| what happened | now |
+| --- | --- |
+| a woken taker's ticket was as old as its park, so it took the loan of one that was about to commit | it ranks from its wake |
+| a taker that went past its empty queue to the overflow lost to the next put, and in the end took turns that held up every put | puts wait for that one commit (`keep_empty`) |
+| a guess that met only lent items went unanswered, and by the time it was asked again the first answer was stale | the whole query waits, up to 90 ms, and is answered from one state |
+
+The first two brought the p99s to 23 and 33 ms. With the third, at 55,000 a second in a slower build, a submit's p99 was that of
+a move (4 ms), and a claim's 6. An item that goes to a taker in line is no longer offered to a parked one, so under load few park
+at all: wakes a commit in a closed loop fell from 1.97 to between 1.2 and 1.35.
 
 ## Why `deduct` is not simply what `take` does
 
@@ -66,6 +97,5 @@ It was not built. `deduct` says in its contract that it tells a first attempt no
 
 ## What is left
 
-On one machine a node's event loop is the limit: a third of it is reading and writing workers' sockets, and a sixth is
-applying other hosts' entries. Both could have threads of their own. But the workers then need the rest of the machine,
-at about 200 µs a commit, so 200,000 a second also needs a cheaper way to reach a local node than a socket and a sleep.
+Workers now reach their node through [shared memory](lanes.md), and a node's own code is [cheaper](node-cost.md). Over half of
+the CPU is still the workers', and most of that is the cost of running code just after a change of process.

@@ -42,6 +42,23 @@ its lowest. Logging the new stamp instead would have put the flush back into the
 With this and the changes in [dispatch.md](dispatch.md), closed-loop dispatch on one machine went from 24,000 to 38,000
 commits a second to 65,000 to 82,000 (three runs each, not alternated; docs/performance.md has the proper comparison).
 
+## Under overload
+
+Offered twice what it could do, dispatch still sank, to a quarter of its rate. A trace of every rerun showed 28,000 moves
+that had waited 100 ms twice and then seconds in a line, behind 340 looks and as many shorts. A gap failed just when it was
+needed, and each of these then kept the line alive:
+
+| why a reader ended up with a turn | now |
+| --- | --- |
+| gaps went by ids, which workers draw. After seconds at admission most were older than the gap, and went through it | they go by rank, which a commit with no turns is given as it leaves its gateway |
+| no gap opened beside a mark older than 60 ms, and none lasted over 30 | one opens beside any mark that came after the reader, and lasts as long as that has waited, up to 150 ms |
+| a look was told to get a turn after 250 ms | after 800 |
+| a rerun that found a count short took a turn on that | it takes none, until it has kept losing |
+| a deduction that hung on undecided commits waited in line, and had even additions refused | it waits aside |
+
+With bins that start at 100 units, to make it worse, ten seconds of 200,000 offered gave 87,000 falling to 40,000 a second
+before, and 121,000 to 164,000 with no trend after. That is one run of each, on a machine whose other load was not the same.
+
 ## Wrong guesses
 
 - The design was expected to serve exact reads by turns, like any other conflict. It does, but it is the refusals

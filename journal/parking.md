@@ -55,7 +55,7 @@ version is durable. Only a read made within a flush of a commit, under a leader 
 
 A worker parked through a remote node pings after 300 ms, once for its connection and not for each park. A park that is
 sent again says so, and is not paced if a change turns out to have been made. Through a local node there is no ping: that
-node's death closes the socket, but a local node that is only paused holds up its workers' wakeups until it runs again.
+node's death closes the socket, and its pause sets off a [watchdog](lanes.md#the-watchdog).
 
 A reader that does not acknowledge its news is sent only the oldest, every 400 ms. Any slower, and a healed partition
 would miss its second. Three nodes that held 1,001 parks used 30 ms of CPU between them in 3 s.
