@@ -78,6 +78,8 @@ The first three were found by `tessel torture`.
 | A forged old ticket, or count of attempts, kept a variable from everyone. | Reading, while writing the hostile client | [Age and time are earned](security.md#forged-tickets). |
 | Past a host's capacity, requests outlasted their timeouts and were repeated, fenced and rerun, and workers hung up. | at nearly four times its top rate, dispatch fell from 41,000 a second to under 3,000 | New transactions [wait at the gateway](dispatch.md#overload). |
 | Looks at a busy counter fell back to turns, which refused every transfer, which came back with turns. | dispatch collapsed with half the cores idle | [Gaps](exact-reads.md). |
+| Every node sent marks to every other at one moment, and again for each slice of marking. Late ones all went by way of the conductor. | the first trace stalled 300 nodes on 8 cores for 10 s, and tipped 70 machines into collapse | [Marks are gathered, and routes opened in turn](scale.md#what-was-tried). |
+| Changes to a busy count took sole turns from their fourth attempt, and each refused many more. | 80 machines fell from 175,000 a second to 63,000; this is one of [four causes](scale.md#the-collapse) | They share until the eighth. |
 | A reader of a plain variable opened a gap, and so held the very vote that it waited for. | `transfer` fell from 2,700 to 940 a second; no test noticed | Only readers of counts open gaps. |
 | Under overload, looks and shorts still fell back to turns, and the line fed itself. | 200,000 offered sank from 103,000 a second to 25,000 in 14 s; so did 80 machines | [Gaps that work then too](exact-reads.md#under-overload). |
 | Woken takers took each other's loans, and then turns that held up every put. | a submit's p99 was four times a move's | [They wait in line](dispatch.md#fewer-wakes). |
