@@ -82,15 +82,15 @@ impl Courier {
         self.routes.is_empty() && self.unopened.is_empty()
     }
 
-    pub fn next_timer(&self) -> Time {
+    pub fn next_timer(&self, more_will_come: bool) -> Time {
         let outs = self.routes.values().filter_map(|route| route.out.as_ref());
-        outs.map(|&(.., again)| again).fold(self.opening_timer(), Time::min)
+        outs.map(|&(.., again)| again).fold(self.opening_timer(more_will_come), Time::min)
     }
 
     /// While `more_will_come`, only full batches leave. Marks are found a few at a time, and the same
     /// ones again for each worker that holds them.
     pub fn poll(&mut self, now: Time, patience: Duration, more_will_come: bool, out: &mut Outbox) {
-        if !more_will_come && self.opening_timer() <= now {
+        if self.opening_timer(more_will_come) <= now {
             self.open_next(now);
         }
         for (&to, route) in &mut self.routes {
@@ -112,9 +112,9 @@ impl Courier {
     }
 
     /// Only a route that is late holds up the next, since a busy one may stay so throughout.
-    fn opening_timer(&self) -> Time {
+    fn opening_timer(&self, more_will_come: bool) -> Time {
         let late = self.routes.keys().filter(|to| self.detours.contains(to));
-        match self.unopened.is_empty() || late.count() >= FEW_ROUTES {
+        match more_will_come || self.unopened.is_empty() || late.count() >= FEW_ROUTES {
             true => Time::NEVER,
             false => self.next_opening,
         }
@@ -148,6 +148,16 @@ mod tests {
     }
 
     #[test]
+    fn a_route_that_may_not_open_yet_sets_no_timer() {
+        let mut courier = Courier::new(NodeId(1), NodeId(1), TraceId(1));
+        for node in 2..20 {
+            courier.add(NodeId(node), Shade::Bright, VarId::root(HostId(node)));
+        }
+        courier.poll(Time(5), Duration::from_secs(1), true, &mut Outbox::default());
+        assert_eq!(courier.next_timer(true), Time::NEVER);
+    }
+
+    #[test]
     fn routes_to_many_nodes_open_one_at_a_time_from_its_own_place() {
         let mut courier = Courier::new(NodeId(50), NodeId(1), TraceId(1));
         for node in (1..=100).filter(|&node| node != 50) {
@@ -162,7 +172,7 @@ mod tests {
                 courier.acknowledge(*to, number);
             }
             rounds.push(out.0.iter().map(|(to, _)| to.0).collect::<Vec<_>>());
-            now = courier.next_timer();
+            now = courier.next_timer(false);
         }
         assert_eq!(rounds[..2], [vec![1, 2, 3, 4, 5, 6, 7, 8, 51], vec![52]]);
         assert_eq!(rounds.concat().len(), 99);

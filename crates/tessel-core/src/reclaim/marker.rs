@@ -125,7 +125,11 @@ impl Marker {
     }
 
     pub fn next_timer(&self) -> Time {
-        if self.has_work() { self.effort.rests_until() } else { self.courier.next_timer() }
+        if self.has_work() {
+            self.effort.rests_until()
+        } else {
+            self.courier.next_timer(self.has_work())
+        }
     }
 
     /// Does one slice, unless it is resting.
