@@ -188,7 +188,8 @@ impl World {
             Reason::Conflict => "attempt: after a conflict",
             Reason::Woken => "attempt: woken",
         }));
-        let drafts = history.attempts().filter_map(|(_, it)| history.commits.get(&it.draft?));
+        let drafts = history.attempts().flat_map(|(_, it)| &it.drafts);
+        let drafts = drafts.map(|id| &history.commits[id]);
         paths.extend(drafts.map(|writer| match writer.stamp() {
             Some(_) => "draft shown, and committed",
             None => "draft shown, then dropped",

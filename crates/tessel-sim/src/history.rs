@@ -39,7 +39,7 @@ pub struct History {
     /// The ticket of each worker's unanswered query.
     queried: FxHashMap<(usize, RequestId), Ticket>,
     /// The drafts that were fetched ahead, for attempts that have not yet begun.
-    drafts: FxHashMap<Ticket, TxId>,
+    drafts: FxHashMap<Ticket, Vec<TxId>>,
 }
 
 /// A call's place in the history, and an attempt's place in the call.
@@ -108,8 +108,8 @@ pub struct Attempt {
     pub confirmed: Option<Stamp>,
     /// What it asked to park on.
     pub parked: Vec<Parked>,
-    /// The commit whose draft its worker was sent for it.
-    pub draft: Option<TxId>,
+    /// The commits whose drafts its worker was sent for it.
+    pub drafts: Vec<TxId>,
 }
 
 /// One request to commit.
@@ -119,8 +119,6 @@ pub struct Commit {
     pub attempt: AttemptId,
     /// Its participants.
     pub hosts: Vec<HostId>,
-    /// The key that it sets, if it changes nothing else.
-    pub writes_only: Option<Key>,
     /// When it left the worker.
     pub sent: Time,
     /// Each time that any worker was told its outcome: its stamp, or that it will never commit.
@@ -180,8 +178,8 @@ impl History {
     ) -> AttemptId {
         let attempts = &mut self.calls[call].attempts;
         let (ops, retried, confirmed, parked) = Default::default();
-        let draft = self.drafts.remove(&ticket);
-        attempts.push(Attempt { reason, began: self.now, ops, retried, confirmed, parked, draft });
+        let drafts = self.drafts.remove(&ticket).unwrap_or_default();
+        attempts.push(Attempt { reason, began: self.now, ops, retried, confirmed, parked, drafts });
         let id = (call, attempts.len() - 1);
         self.tickets.insert(ticket, id);
         let heard = self.heard.get(&self.calls[call].worker).copied().unwrap_or_default();
@@ -207,9 +205,7 @@ impl History {
             Request::Commit { id, ticket, shares } => {
                 let hosts = shares.iter().map(|(host, _)| *host).collect();
                 let (attempt, sent) = (self.tickets[ticket], self.now);
-                let writes_only = only_write(shares);
-                let commit =
-                    Commit { attempt, hosts, writes_only, sent, verdicts: Vec::new(), shown: None };
+                let commit = Commit { attempt, hosts, sent, verdicts: Vec::new(), shown: None };
                 self.commits.entry(*id).or_insert(commit);
                 self.asked.insert((worker, message.id), *id);
             }
@@ -231,10 +227,8 @@ impl History {
         self.heard.insert(worker, self.now);
         if let Some(ticket) = self.queried.remove(&(worker, message.id))
             && let Response::Answers(answers) = &message.response
-            && let [Answer::Read { seen, .. }] = &answers[..]
-            && let [Seen { found: Found::Draft { by, .. }, .. }] = seen[..]
         {
-            self.drafts.insert(ticket, by);
+            self.drafts.insert(ticket, drafts_in(answers));
         }
         let verdict = match &message.response {
             Response::Committed(stamp) => Some(*stamp),
@@ -262,10 +256,14 @@ impl History {
     }
 }
 
-fn only_write(shares: &[(HostId, Share)]) -> Option<Key> {
-    let [(_, share)] = shares else { return None };
-    let ([], &[Write::Set(key, _)]) = (&share.creates[..], &share.writes[..]) else { return None };
-    Some(key)
+fn drafts_in(answers: &[Answer]) -> Vec<TxId> {
+    let seen = answers.iter().flat_map(|answer| match answer {
+        Answer::Read { seen, .. } => &seen[..],
+        _ => &[],
+    });
+    let writer =
+        |seen: &Seen| if let Found::Draft { by, .. } = seen.found { Some(by) } else { None };
+    seen.filter_map(writer).collect()
 }
 
 /// For the whole cluster (`None`) and for each worker, the spans of time in which it was in trouble.

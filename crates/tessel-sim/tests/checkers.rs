@@ -12,6 +12,7 @@ use tessel_wire::{HostId, Key, NodeId, SessionId, Stamp, Ticket, TxId, VarId};
 
 const X: Key = VarId::root(HostId(1)).at(0);
 const Y: Key = VarId::root(HostId(1)).at(1);
+const Z: Key = VarId::root(HostId(1)).at(2);
 const THING: Key = VarId { host: HostId(1), maker: 1, serial: 1 }.head();
 
 fn read(key: Key, text: &str) -> Op {
@@ -39,7 +40,7 @@ fn attempt(at_ms: u64, reason: Reason, ops: &[Op]) -> Attempt {
         retried,
         confirmed,
         parked,
-        draft: None,
+        drafts: Vec::new(),
     }
 }
 
@@ -60,14 +61,7 @@ impl Story {
         let call = self.call(at_ms, ops, End::Done);
         let (sent, verdicts) = (call.began, vec![(call.ended(), Some(Stamp(stamp)))]);
         let attempt = (self.0.calls.len() - 1, 0);
-        let commit = Commit {
-            attempt,
-            hosts: vec![HostId(1)],
-            sent,
-            verdicts,
-            shown: None,
-            writes_only: None,
-        };
+        let commit = Commit { attempt, hosts: vec![HostId(1)], sent, verdicts, shown: None };
         self.0.commits.entry(TxId::new(Stamp(stamp), SessionId(0), [])).or_insert(commit)
     }
 
@@ -105,26 +99,26 @@ fn an_error_that_applied_is_noticed() {
     });
 }
 
-/// An attempt is shown the draft of a commit that is then refused.
-fn after_a_draft(story: &mut Story, saw: &[Op], writes_only: Option<Key>) {
-    story.commit(0, 5, &[write(Y, "y")]);
-    let lost = story.commit(2, 6, &[read(X, ""), write(X, "a")]);
-    (lost.verdicts[0].1, lost.writes_only) = (None, writes_only);
+/// An attempt is shown the draft of a commit that `did` this, and is then refused.
+fn after_a_draft(story: &mut Story, did: &[Op], saw: &[Op]) {
+    story.commit(0, 5, &[write(Y, "y"), write(Z, "z")]);
+    story.commit(2, 6, did).verdicts[0].1 = None;
     story.0.calls[1].end = Some((Time(3000), End::Abandoned));
     let draft = TxId::new(Stamp(6), SessionId(0), []);
-    story.call(2, saw, End::Abandoned).attempts[0].draft = Some(draft);
+    story.call(4, saw, End::Abandoned).attempts[0].drafts = vec![draft];
 }
 
 #[test]
-fn a_draft_that_is_wrong_partial_or_not_alone_is_noticed() {
+fn a_draft_that_is_wrong_partial_or_of_another_state_is_noticed() {
+    let did = [read(X, ""), read(Y, "y"), write(X, "a"), write(Y, "b")];
     tells_apart(Promise::Consistent, |story, flawed| {
-        after_a_draft(story, &[read(X, if flawed { "b" } else { "a" })], Some(X));
+        after_a_draft(story, &did, &[read(X, if flawed { "b" } else { "a" })]);
     });
     tells_apart(Promise::Consistent, |story, flawed| {
-        after_a_draft(story, &[read(X, "a")], (!flawed).then_some(X));
+        after_a_draft(story, &did, &[read(X, "a"), read(Y, if flawed { "y" } else { "b" })]);
     });
     tells_apart(Promise::Consistent, |story, flawed| {
-        after_a_draft(story, &[read(X, "a"), read(Y, "y")][..1 + usize::from(flawed)], Some(X));
+        after_a_draft(story, &did, &[read(X, "a"), read(Z, if flawed { "" } else { "z" })]);
     });
 }
 

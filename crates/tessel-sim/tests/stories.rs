@@ -78,7 +78,7 @@ fn a_chain_commits_several_times_a_round_trip_and_starves_no_one() {
         let call = commits_under(world, &[Append(A)], ms(200), &[Read(B), Append(A), Append(C)])?;
         assert!(call.attempts.len() <= 3, "{call:?}");
         let attempts: Vec<_> = world.history().attempts().map(|(_, it)| it.clone()).collect();
-        let drafts = attempts.iter().filter(|it| it.draft.is_some()).count();
+        let drafts = attempts.iter().filter(|it| !it.drafts.is_empty()).count();
         assert!(drafts * 3 > attempts.len(), "{drafts} drafts in {} attempts", attempts.len());
         Ok(())
     });
@@ -96,7 +96,7 @@ fn a_call_that_does_otherwise_with_a_draft_runs_again() {
             world.complete(0, [Set(A)])?;
             world.run_for(ms(200));
             let call = the_call(world, call);
-            assert!(call.attempts[1].draft.is_some(), "{call:?}");
+            assert!(!call.attempts[1].drafts.is_empty(), "{call:?}");
             assert_eq!(call.attempts.len(), if let [Set(_)] = otherwise[..] { 2 } else { 3 });
             Ok(())
         });

@@ -1,22 +1,24 @@
 //! P2, for every attempt: a body sees one state, even if it is then rerun.
 //!
 //! That state is a prefix of the serial order. A leader that is about to be deposed may add some
-//! commits of its own, which are then dropped, but even those are seen whole or not at all. A
-//! chain may do the same, with commits that each read one key and write it back.
+//! commits of its own, which are then dropped, but even those are seen whole or not at all. So are
+//! the commits whose drafts the attempt was shown, which must have followed on from that same state.
+
+use std::collections::BTreeSet;
 
 use tessel_wire::{HostId, Key, Stamp, TxId};
 
 use super::{Promise, Serial, Verdict};
 use crate::history::{Attempt, AttemptId, History};
-use crate::model::{self, Act, Op, Thing};
+use crate::model::{self, Act, Op};
 
 /// See the [module](self).
 pub fn check(history: &History, serial: &Serial) -> Verdict {
     for (id, attempt) in history.attempts() {
-        if serial.place(id).is_none()
-            && !saw_dropped_commits(history, serial, id)
-            && !saw_only_a_draft(history, attempt)
-        {
+        let saw_one_state = |ops: &[Op]| {
+            serial.place_of(id, ops).is_some() || saw_dropped_commits(history, serial, id, ops)
+        };
+        if !saw_one_state(&attempt.ops) && !saw_one_state(&after_drafts(history, attempt)) {
             return Promise::Consistent
                 .broken(format!("no one state explains attempt {id:?}: {attempt:?}"));
         }
@@ -24,22 +26,20 @@ pub fn check(history: &History, serial: &Serial) -> Verdict {
     Ok(())
 }
 
-/// Whether all that it saw is all that the commit before it in its chain changed. That commit's
-/// own attempt is checked like any other, so the chain starts from a true state.
-fn saw_only_a_draft(history: &History, attempt: &Attempt) -> bool {
-    let Some(writer) = attempt.draft.and_then(|id| history.commits.get(&id)) else { return false };
-    let before = &history.attempt(writer.attempt).ops;
-    let [key] = model::keys(&attempt.ops, Act::observes)[..] else { return false };
-    let read = model::acts(before).find_map(|(on, act)| match act {
-        Act::Read(value) if on == key => Some(Thing::Value(value.clone())),
-        _ => None,
-    });
-    let left = read.and_then(|thing| thing.after(key, before));
-    writer.writes_only == Some(key) && left.is_some_and(|it| it.after(key, &attempt.ops).is_some())
+/// All that was done by the commits behind an attempt's drafts, and behind theirs, and then by it.
+fn after_drafts(history: &History, attempt: &Attempt) -> Vec<Op> {
+    let (mut writers, mut next) = (BTreeSet::new(), attempt.drafts.clone());
+    while let Some(id) = next.pop() {
+        let commit = &history.commits[&id];
+        if writers.insert((commit.sent, commit.attempt)) {
+            next.extend(&history.attempt(commit.attempt).drafts);
+        }
+    }
+    let attempts = writers.into_iter().map(|(_, id)| history.attempt(id)).chain([attempt]);
+    attempts.flat_map(|attempt| attempt.ops.clone()).collect()
 }
 
-fn saw_dropped_commits(history: &History, serial: &Serial, id: AttemptId) -> bool {
-    let ops = &history.attempt(id).ops;
+fn saw_dropped_commits(history: &History, serial: &Serial, id: AttemptId, ops: &[Op]) -> bool {
     let read = model::keys(ops, Act::observes);
     let explains = |keys: &[Key], stamp: Stamp, dropped: &[&[Op]]| {
         keys.iter().all(|&key| {

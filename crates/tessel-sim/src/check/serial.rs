@@ -86,7 +86,11 @@ impl<'a> Serial<'a> {
 
     /// The latest stamp at which all that an attempt saw was true.
     pub(super) fn place(&self, id: AttemptId) -> Option<Stamp> {
-        let ops = &self.history.attempt(id).ops;
+        self.place_of(id, &self.history.attempt(id).ops)
+    }
+
+    /// The same, as if it had done `ops`.
+    pub(super) fn place_of(&self, id: AttemptId, ops: &[Op]) -> Option<Stamp> {
         let read = model::keys(ops, Act::observes);
         self.moments(id, &read).into_iter().find(|&stamp| self.explains(ops, &read, stamp))
     }
