@@ -65,8 +65,21 @@ rules! {
     AbsenceChecksLead,
     /// A count's change is admitted only if all bounds hold whichever way undecided commits go.
     Escrow,
-    /// A commit that read a draft is accepted only straight after the one that wrote it.
+
+    // Convoys.
+
+    /// A convoy shows nothing until its hosts' answers share a stamp.
+    SnapshotIsOneState,
+    /// A body that sees a draft sees only what came with it.
+    DraftsComeAlone,
+    /// A commit that read a draft is accepted only in that convoy.
     DraftIsChecked,
+    /// A convoy is refused if one of its riders would be.
+    RidersAreFenced,
+    /// No inquiry after a rider is answered while its convoy is undecided.
+    RidersAwaitConvoy,
+    /// If hosts have no record of a convoy, each rider is asked after for itself.
+    RidersOutliveConvoy,
 
     // Backing up.
 

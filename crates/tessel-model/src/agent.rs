@@ -16,6 +16,7 @@ use tessel_wire::*;
 
 use crate::known::{Known, Machine};
 use crate::message::{Message, leader_node};
+use crate::script::TRANSACTIONS;
 
 /// Long enough for a gateway to send what it has been gathering.
 const MOMENT: Duration = Duration::from_millis(50);
@@ -36,6 +37,9 @@ pub enum Input {
     /// The gateway gives up on what it has sent to that leader, and then hears from it.
     Timeout(HostId, Term),
     Recover(Known<(TxId, Vec<HostId>)>),
+    Release(Known<(TxId, Vec<HostId>)>, Stamp),
+    /// These commits go as one convoy.
+    Convoy([Known<Message>; TRANSACTIONS]),
     Restart,
 }
 
@@ -69,14 +73,21 @@ impl Agent {
             Message::FromHost(_, term, message) => {
                 self.gateway.handle_host(leader_node(message.host, term), message, self.now)
             }
-            // A connection has one request open at a time, so it can as well begin with this one.
-            Message::FromWorker(_, conn, request) => {
-                self.gateway.handle_joined(conn, tessel_wire::Role::Worker, self.now);
-                let message = FromWorker { id: RequestId(1), request };
+            Message::FromWorker(..) => {
+                let (conn, message) = self.receive(message);
                 self.gateway.handle_worker(conn, message, self.now);
             }
             Message::ToHost(..) => unreachable!("that is for a host"),
         }
+    }
+
+    /// A connection has one request open at a time, so it can as well begin with this one.
+    fn receive(&mut self, message: Message) -> (ConnId, FromWorker) {
+        let Message::FromWorker(_, conn, request) = message else {
+            unreachable!("it is a worker's")
+        };
+        self.gateway.handle_joined(conn, tessel_wire::Role::Worker, self.now);
+        (conn, FromWorker { id: RequestId(1), request })
     }
 
     fn take_outputs(&mut self) -> Vec<Output> {
@@ -113,6 +124,13 @@ impl Machine for Agent {
                 self.hear(host, term);
             }
             Input::Recover(doubt) => self.gateway.recover(doubt.0, doubt.1.clone(), self.now),
+            Input::Release(convoy, stamp) => {
+                self.gateway.release(convoy.0, convoy.1.clone(), stamp, self.now)
+            }
+            Input::Convoy(commits) => {
+                let commits = commits.map(|it| self.receive((*it).clone()));
+                self.gateway.commit_together(commits.into(), self.now);
+            }
             Input::Restart => {
                 *self = Self::start(self.node, self.gateway.map().clone(), self.life + 1)
             }

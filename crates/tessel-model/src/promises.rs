@@ -62,14 +62,14 @@ impl Promise {
 /// A new leader votes afresh, so after a failover a cross-host commit may also have a later stamp.
 fn is_its_stamp(claimed: Option<Stamp>, worker: &Worker, world: &World) -> bool {
     let first = stamp(worker, world);
-    let failed_over = worker.script.hosts().any(|host| world.latest(host).term > Term(1));
-    let may_be_later = first.is_some() && failed_over && worker.script.hosts().count() > 1;
+    let failed_over = worker.script.voters().any(|host| world.latest(host).term > Term(1));
+    let may_be_later = first.is_some() && failed_over && worker.script.voters().count() > 1;
     claimed == first || (may_be_later && claimed > first)
 }
 
 /// Its place in the serial order. Nothing unless it is committed.
 fn stamp(worker: &Worker, world: &World) -> Option<Stamp> {
-    let mut proposals = worker.script.hosts().map(|it| world.latest(it).log.proposed[worker.tx]);
+    let mut proposals = worker.script.voters().map(|it| world.latest(it).log.proposed[worker.tx]);
     proposals.try_fold(Stamp::NEVER, |highest, proposed| Some(highest.max(proposed?)))
 }
 
@@ -78,7 +78,10 @@ fn is_atomic(worker: &Worker, world: &World) -> bool {
     worker.script.hosts().all(|host| {
         let state = &world.latest(host).log.state;
         let tally = &state.cell(script::tally(host, worker.tx)).expect("it is never freed").content;
-        match state.outcome(script::id(worker.tx, worker.script)) {
+        let carries_it =
+            |(_, it): &(_, &Outcome)| matches!(it, Outcome::Prepared(it) if !it.riders.is_empty());
+        let convoy = state.outcomes().find(carries_it).map(|(_, outcome)| outcome);
+        match convoy.or(state.outcome(script::id(worker.tx, worker.script))) {
             Some(Outcome::Prepared(..)) => *tally == Content::Count(0),
             Some(Outcome::Committed(at)) if !is_its_stamp(Some(*at), worker, world) => false,
             _ => {
@@ -90,7 +93,7 @@ fn is_atomic(worker: &Worker, world: &World) -> bool {
 
 fn is_shown_whole(worker: &Worker, world: &World, setting: &Setting) -> bool {
     // A one-host commit is shown before it is durable, and its reader is held to that when it ends.
-    if worker.script.hosts().count() == 1 {
+    if worker.script.voters().count() == 1 {
         return true;
     }
     let stamp = stamp(worker, world);

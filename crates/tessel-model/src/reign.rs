@@ -60,15 +60,22 @@ pub enum Input {
 pub enum Output {
     Send(Known<Message>),
     Recover(Known<(TxId, Vec<HostId>)>),
+    Release(Known<(TxId, Vec<HostId>)>, Stamp),
     /// What a reader was shown.
     Tally(i64),
 }
 
 impl Log {
+    fn propose(&mut self, id: TxId, stamp: Stamp) {
+        for (tx, place) in script::members(id) {
+            self.proposed[tx].get_or_insert(Stamp(stamp.0 + place));
+        }
+    }
+
     fn append(&mut self, edits: Vec<Edit>) {
         for edit in edits {
             if let Edit::Outcome(id, Some(Outcome::Committed(stamp))) = edit {
-                self.proposed[script::number(id)].get_or_insert(stamp);
+                self.propose(id, stamp);
             }
             self.state.apply(edit);
         }
@@ -114,14 +121,14 @@ impl Reign {
     fn note_votes(&mut self) {
         let is_prepared = |(_, outcome): &(_, &Outcome)| matches!(outcome, Outcome::Prepared(_));
         let prepared = self.log.state.outcomes().filter(is_prepared).map(|(id, _)| id);
-        let unnoted = prepared.filter(|&id| self.log.proposed[script::number(id)].is_none());
+        let unnoted = prepared.filter(|&id| self.log.proposed[script::members(id)[0].0].is_none());
         for id in unnoted.collect::<Vec<_>>() {
             let mut copy = self.clone();
             copy.log.proposed = [Some(Stamp::NEVER); _];
             let Some(Reply::Vote(Vote::Yes(stamp))) = copy.ask(Request::Inquire(id)) else {
                 unreachable!("a prepare that has just become durable has a yes");
             };
-            self.log.proposed[script::number(id)] = Some(stamp);
+            self.log.propose(id, stamp);
         }
     }
 
@@ -201,6 +208,9 @@ impl Machine for Reign {
                 Output::Send(Message::from_host(to, reply))
             }
             host::Output::Recover(id, hosts) => Output::Recover(Known::new((id, hosts))),
+            host::Output::Release(id, it) => {
+                Output::Release(Known::new((id, it.hosts.clone())), it.stamp)
+            }
         };
         out.into_iter().map(output).collect()
     }

@@ -21,7 +21,7 @@ pub enum Fault {
     Failover,
     /// A leader that is cut off notices.
     Resignation,
-    /// A host sweeps its fences.
+    /// A host sweeps its fences, and has its convoys released.
     Sweep,
 }
 
@@ -74,23 +74,38 @@ pub enum Cast {
     Overtaken,
     /// Two that read and write the same value, each with another host of its own.
     LostUpdate,
+    /// A convoy of two on two hosts, of which the second has only one.
+    Convoy,
+    /// A convoy of two on one host.
+    OneHostConvoy,
 }
 
 impl Cast {
     fn scripts(self) -> &'static [Script] {
         match self {
-            Self::OneHost => &[Script { reads: &[], writes: &[1] }],
-            Self::TwoHosts => &[Script { reads: &[], writes: &[1, 2] }],
-            Self::ThreeHosts => &[Script { reads: &[], writes: &[1, 2, 3] }],
-            Self::WriteSkew => {
-                &[Script { reads: &[1], writes: &[2] }, Script { reads: &[2], writes: &[1] }]
-            }
-            Self::Overtaken => {
-                &[Script { reads: &[1], writes: &[2] }, Script { reads: &[], writes: &[1] }]
-            }
-            Self::LostUpdate => {
-                &[Script { reads: &[1], writes: &[1, 2] }, Script { reads: &[1], writes: &[1, 3] }]
-            }
+            Self::OneHost => &[Script { reads: &[], writes: &[1], convoy: &[] }],
+            Self::TwoHosts => &[Script { reads: &[], writes: &[1, 2], convoy: &[] }],
+            Self::ThreeHosts => &[Script { reads: &[], writes: &[1, 2, 3], convoy: &[] }],
+            Self::WriteSkew => &[
+                Script { reads: &[1], writes: &[2], convoy: &[] },
+                Script { reads: &[2], writes: &[1], convoy: &[] },
+            ],
+            Self::Overtaken => &[
+                Script { reads: &[1], writes: &[2], convoy: &[] },
+                Script { reads: &[], writes: &[1], convoy: &[] },
+            ],
+            Self::Convoy => &[
+                Script { reads: &[1], writes: &[1, 2], convoy: &[1, 2] },
+                Script { reads: &[], writes: &[1], convoy: &[1, 2] },
+            ],
+            Self::OneHostConvoy => &[
+                Script { reads: &[1], writes: &[1], convoy: &[1] },
+                Script { reads: &[], writes: &[1], convoy: &[1] },
+            ],
+            Self::LostUpdate => &[
+                Script { reads: &[1], writes: &[1, 2], convoy: &[] },
+                Script { reads: &[1], writes: &[1, 3], convoy: &[] },
+            ],
         }
     }
 }

@@ -19,11 +19,25 @@ pub struct Script {
     pub reads: &'static [u32],
     /// Those whose value it sets.
     pub writes: &'static [u32],
+    /// Those of its convoy, if it rides in one. Its number is then its place.
+    pub convoy: &'static [u32],
 }
 
 impl Script {
     pub fn hosts(self) -> impl Iterator<Item = HostId> {
         (1..=3).filter(move |n| self.reads.contains(n) || self.writes.contains(n)).map(HostId)
+    }
+
+    pub fn rides(self) -> bool {
+        !self.convoy.is_empty()
+    }
+
+    /// The hosts whose votes decide it.
+    pub fn voters(self) -> impl Iterator<Item = HostId> {
+        let votes = move |host: &HostId| {
+            self.convoy.contains(&host.0) || self.hosts().any(|it| it == *host)
+        };
+        (1..=3).map(HostId).filter(votes)
     }
 
     pub fn writes_to(self, host: HostId) -> bool {
@@ -52,8 +66,12 @@ pub fn id(tx: usize, script: Script) -> TxId {
     TxId::new(FIRST.next(), secret(tx).session(), script.hosts())
 }
 
-pub fn number(id: TxId) -> usize {
-    (0..TRANSACTIONS).find(|&tx| secret(tx).session() == id.session).expect("it is of a script")
+/// The transactions that `id` stands for, each with its place: its own, or all of them if it is a convoy's.
+pub fn members(id: TxId) -> Vec<(usize, u64)> {
+    match (0..TRANSACTIONS).find(|&tx| secret(tx).session() == id.session) {
+        Some(tx) => vec![(tx, 0)],
+        None => (0..TRANSACTIONS).zip(0..).collect(),
+    }
 }
 
 pub fn ticket(tx: usize) -> Ticket {

@@ -29,7 +29,8 @@ pub enum Input {
 
 impl Worker {
     pub fn new(tx: usize, script: Script) -> Self {
-        Self { tx, script, moves: 0, told: None }
+        // Riders all start at the first gateway.
+        Self { tx, script, moves: if script.rides() { tx } else { 0 }, told: None }
     }
 
     pub fn gateway(&self) -> NodeId {

@@ -68,7 +68,7 @@ pub enum Action {
     /// A leader that is cut off is succeeded by one with this many of its unflushed entries.
     Elect(HostId, usize),
     Resign(HostId, Term),
-    /// A leader sweeps its fences.
+    /// A leader sweeps its fences, and has its convoys released.
     Sweep(HostId),
 }
 
@@ -103,6 +103,14 @@ impl World {
         };
         (0..world.workers.len())
             .for_each(|tx| world.step_worker(tx, worker::Input::Commit, setting));
+        if scenario.scripts[0].rides() {
+            let mut commits = std::mem::take(&mut world.network);
+            commits.sort_by_key(|it| {
+                if let Message::FromWorker(_, conn, _) = **it { Some(conn) } else { None }
+            });
+            let commits = commits.try_into().expect("each worker has sent one");
+            world.step_agent(0, agent::Input::Convoy(commits), setting);
+        }
         world
     }
 
@@ -175,12 +183,20 @@ impl World {
             Action::Resign(host, term) => {
                 self.step_reign(host, term, reign::Input::Resign, setting)
             }
-            Action::Sweep(host) => {
-                let old = self.latest(host);
-                let (new, _) = setting.reigns.step(old, reign::Input::Wait);
-                if new.log.state.watermark() != old.log.state.watermark() {
-                    self.step_reign(host, old.term, reign::Input::Wait, setting);
-                }
+            Action::Sweep(host) => self.sweep(host, setting),
+        }
+    }
+
+    /// A convoy is released through the gateway that did not make it.
+    fn sweep(&mut self, host: HostId, setting: &Setting) {
+        let old = self.latest(host);
+        let (new, outputs) = setting.reigns.step(old, reign::Input::Wait);
+        if new.log.state.watermark() != old.log.state.watermark() {
+            self.step_reign(host, old.term, reign::Input::Wait, setting);
+        }
+        for output in outputs {
+            if let reign::Output::Release(convoy, stamp) = *output {
+                self.step_agent(1, agent::Input::Release(convoy, stamp), setting);
             }
         }
     }

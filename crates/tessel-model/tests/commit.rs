@@ -41,6 +41,12 @@ fn write_skew_is_refused_across_a_crash_or_a_failover() {
     holds(WriteSkew, Budget::of(&[Failover]));
 }
 
+#[test]
+fn convoys_survive_any_fault() {
+    holds(OneHostConvoy, Budget::any(1));
+    holds(Convoy, Budget::any(1));
+}
+
 /// Each rule, the least that shows why it is there, and a promise that is broken without it.
 const NEEDED: &[(Rule, Cast, &[Fault], Promise)] = &[
     (Rule::ReadWaitsForMarks, TwoHosts, &[], Promise::ShownWhole),
@@ -57,6 +63,9 @@ const NEEDED: &[(Rule, Cast, &[Fault], Promise)] = &[
     (Rule::RememberForWorker, TwoHosts, &[Move], Promise::Truthful),
     (Rule::RememberForHosts, TwoHosts, &[Recovery], Promise::Atomic),
     (Rule::AbsenceChecksLead, TwoHosts, &[Failover, Recovery], Promise::ShownWhole),
+    (Rule::RidersAreFenced, OneHostConvoy, &[Move], Promise::Truthful),
+    (Rule::RidersAwaitConvoy, Convoy, &[Move], Promise::Truthful),
+    (Rule::RidersOutliveConvoy, OneHostConvoy, &[Sweep, Timeout], Promise::Truthful),
 ];
 
 #[test]

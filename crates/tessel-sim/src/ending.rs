@@ -194,6 +194,19 @@ impl World {
             Some(_) => "draft shown, and committed",
             None => "draft shown, then dropped",
         }));
+        paths.extend(history.riders.keys().map(|id| match &history.commits[id] {
+            rider if rider.stamp().is_none() => "rider across hosts: refused",
+            rider
+                if history.troubles.is_calm(
+                    history.calls[rider.attempt.0].worker,
+                    rider.sent,
+                    rider.verdicts[0].0,
+                ) =>
+            {
+                "rider across hosts: committed"
+            }
+            _ => "rider across hosts: committed amid faults",
+        }));
         let dropped = history.commits.values().filter(|c| c.shown.is_some() && c.stamp().is_none());
         paths.extend(dropped.map(|_| "commit shown by a leader, then dropped"));
         drop(history);

@@ -6,6 +6,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use tessel_core::Time;
 use tessel_core::worker::Error;
+use tessel_wire::log::Outcome;
 use tessel_wire::worker::{FromWorker, Park, Parked, Reason, Request, Response, ToWorker};
 use tessel_wire::*;
 
@@ -30,6 +31,8 @@ pub struct History {
     pub now: Time,
     /// Every ticket that an attempt ran with.
     pub draws: BTreeMap<Ticket, Draw>,
+    /// The convoy and the place of each commit that was prepared in one.
+    pub riders: BTreeMap<TxId, (TxId, u64)>,
     /// When each worker was last sent anything.
     heard: FxHashMap<usize, Time>,
     /// The latest attempt with each ticket.
@@ -133,6 +136,10 @@ impl Commit {
     pub fn stamp(&self) -> Option<Stamp> {
         self.verdicts.first()?.1?;
         self.verdicts.iter().filter_map(|(_, stamp)| *stamp).chain(self.shown).min()
+    }
+
+    fn show(&mut self, stamp: Stamp) {
+        self.shown = Some(self.shown.map_or(stamp, |earlier| earlier.min(stamp)));
     }
 }
 
@@ -247,12 +254,33 @@ impl History {
             Some(commit) => commit.verdicts.push((self.now, verdict)),
             None => assert!(verdict.is_none(), "a commit that was never sent has a stamp"),
         }
+        verdict.inspect(|&stamp| self.stamp_convoy_of(id, stamp));
     }
 
-    pub(crate) fn shown(&mut self, node: NodeId, id: TxId, stamp: Stamp) {
+    pub(crate) fn recorded(&mut self, node: NodeId, id: TxId, outcome: &Outcome) {
+        match outcome {
+            &Outcome::Committed(stamp) => self.shown(node, id, stamp),
+            Outcome::Prepared(proposal) => {
+                self.riders.extend(proposal.riders.iter().map(|it| (it.id, (id, it.place.into()))));
+            }
+            Outcome::Arrived(_) | Outcome::Fenced => {}
+        }
+    }
+
+    /// A convoy is one commit to its hosts, so a stamp for one rider is a stamp for them all.
+    fn stamp_convoy_of(&mut self, rider: TxId, stamp: Stamp) {
+        let Some(&(convoy, place)) = self.riders.get(&rider) else { return };
+        for (id, &(_, other)) in self.riders.iter().filter(|(_, it)| it.0 == convoy) {
+            let commit = self.commits.get_mut(id).expect("a rider has left its worker");
+            commit.show(Stamp(stamp.0 - place + other));
+        }
+    }
+
+    fn shown(&mut self, node: NodeId, id: TxId, stamp: Stamp) {
         let Some(commit) = self.commits.get_mut(&id) else { return };
         self.applied.entry(node).or_default().push(id);
-        commit.shown = Some(commit.shown.map_or(stamp, |earlier| earlier.min(stamp)));
+        commit.show(stamp);
+        self.stamp_convoy_of(id, stamp);
     }
 }
 

@@ -294,20 +294,69 @@ fn escrow() {
     seeds_need(Rule::Escrow);
 }
 
-/// Two calls on node 2 lose `A` and rerun in a chain. The first one's commit is then lost.
+// Convoys. The model check has the rules for their riders.
+
+/// Has these calls of node 3 all lose `A` to a slow one, which is about to commit. They then go as a convoy.
+fn line_up(world: &mut World, bodies: &[Vec<Step>]) -> Verdict {
+    let holder = world.call(0, [Read(A), Sleep(ms(60)), Append(A)]);
+    // This sets the worker's clock, so that its tickets are the younger.
+    world.call(2, [Read(A)]);
+    world.run_for(ms(10));
+    world.complete(1, [Set(A)])?;
+    world.run_until("a rerun", |world| world.history().calls[holder].attempts.len() == 2)?;
+    for steps in bodies {
+        world.call(2, steps.clone());
+        world.run_for(ms(1));
+    }
+    world.run_for(ms(52));
+    Ok(())
+}
+
+/// An older call commits on two hosts while the convoy has read only one. The last call is then shown
+/// a draft that came of the old value, beside the new one.
 #[test]
-fn draft_is_checked() {
-    story_needs(Rule::DraftIsChecked, 2, |world| {
-        transact(world, 1, [Set(A)])?;
-        world.call(1, [Read(A), Sleep(ms(30)), Append(A)]);
-        begin(world, 1, [Read(A), Sleep(ms(40)), Append(A)]);
-        world.complete(0, [Set(A)])?;
-        world
-            .hold(|packet| matches!(packet.request(), Some(Request::Commit(it)) if it.keeps_turns));
-        world.run_for(ms(120));
-        assert_eq!(world.held().drain(..).count(), 1);
+fn snapshot_is_one_state() {
+    const C: Key = VarId::root(HostId(3)).at(0);
+    story_needs(Rule::SnapshotIsOneState, 3, |world| {
+        transact(world, 1, [Set(A2), Set(C)])?;
+        // Its age counts only once it has lost a first attempt, on something else.
+        let first = OrElse(vec![AwaitChange(B), Fail], vec![Sleep(ms(10)), Append(B)]);
+        world.call(1, [Catch(vec![first], vec![Sleep(ms(138)), Set(A2), Set(C)])]);
+        world.run_for(ms(2));
+        world.complete(0, [Set(B)])?;
+        let bodies = [vec![Append(A)], vec![Append(A), Read(C)], vec![Append(A), Read(A2)]];
+        line_up(world, &bodies)?;
+        world.hold(|packet| {
+            packet.from == NodeId(3) && matches!(packet.request(), Some(Request::Query(..)))
+        });
+        world.run_for(ms(38));
         world.release();
         Ok(())
+    });
+}
+
+/// The second call reads on after its draft, whose convoy never arrives.
+#[test]
+fn drafts_come_alone() {
+    story_needs(Rule::DraftsComeAlone, 3, |world| {
+        world.hold(
+            |packet| matches!(packet.request(), Some(Request::Commit(it)) if !it.riders.is_empty()),
+        );
+        let fickle =
+            Catch(vec![OrElse(vec![AwaitChange(A), Fail], vec![Append(A)])], vec![Read(A2)]);
+        line_up(world, &[vec![Append(A), Append(A2)], vec![fickle], vec![Append(A)]])?;
+        world.run_for(ms(150));
+        world.release();
+        Ok(())
+    });
+}
+
+/// The second call is too slow for its convoy, and the third goes ahead of it.
+#[test]
+fn draft_is_checked() {
+    story_needs(Rule::DraftIsChecked, 3, |world| {
+        let slow = vec![Read(A), Sleep(ms(45)), Append(A)];
+        line_up(world, &[vec![Append(A)], slow, vec![Append(A)]])
     });
 }
 

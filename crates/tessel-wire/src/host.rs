@@ -61,8 +61,18 @@ pub struct Proposal {
     pub share: Share,
     /// The last trace that is sure to count the holds of its worker.
     pub trace: TraceId,
-    /// Whether the ticket's turns outlast this commit, since they are on loan to its node.
-    pub keeps_turns: bool,
+    /// If it is a convoy, the transactions in it that have this host, in order.
+    pub riders: Vec<Rider>,
+}
+
+/// A transaction that commits as part of a convoy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rider {
+    pub id: TxId,
+    /// How many come before it in the whole convoy, and so how far its stamp is above the convoy's.
+    pub place: u32,
+    /// How many of the share's writes are its own. They follow those of the rider before.
+    pub writes: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -12,6 +12,8 @@ pub const ARRAY_LEN: u64 = 1 << 28;
 pub const OPEN_REQUESTS: usize = 8192;
 /// The keys that one request reads, relies on, writes or parks on.
 pub const KEYS: usize = 1 << 18;
+/// The keys of a transaction that may go in a convoy.
+pub const RIDER_KEYS: usize = 16;
 /// The hosts of one request.
 pub const HOSTS: usize = 1024;
 /// What a node holds for one connection's open requests, counting only those that are not small.

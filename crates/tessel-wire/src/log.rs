@@ -79,6 +79,15 @@ pub enum Outcome {
     Committed(Stamp),
     /// It was asked before the transaction arrived, and said no.
     Fenced,
+    /// A convoy has committed.
+    Arrived(Arc<Arrival>),
+}
+
+/// All that it takes to have a convoy forgotten.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Arrival {
+    pub stamp: Stamp,
+    pub hosts: Vec<HostId>,
 }
 
 /// A place in a Raft log. The order is Raft's: the later term is the more up to date.

@@ -92,9 +92,9 @@ pub enum Turn {
     Shared,
     /// It has the key to itself.
     Sole,
-    /// As `Sole`, for an attempt that expects to read only this key and write it back. Its gateway
-    /// may answer with a [`Found::Draft`].
-    Chained,
+    /// As `Sole`, for an attempt that expects only to read these keys and write some back. Its
+    /// gateway may answer with a [`Found::Draft`].
+    Convoy,
 }
 
 /// The answer to an [`Ask`].
@@ -137,7 +137,7 @@ pub enum Found {
     Missing,
     /// It is not the kind of variable that the question suits.
     WrongKind,
-    /// What a commit that is still on its way to the host writes. It has no version and no span.
+    /// What a commit that has yet to leave the gateway writes. It has no version and no span.
     Draft {
         value: Value,
         by: TxId,
@@ -159,7 +159,7 @@ pub enum Fact {
     Version(Key, Stamp),
     /// The bounds are on the count before this transaction's own change.
     Within(Key, Bounds),
-    /// This transaction has committed, and the key has not changed since.
+    /// This transaction was the last in its convoy to write the key. Only that convoy can tell.
     LeftBy(Key, TxId),
 }
 

@@ -113,7 +113,7 @@ impl Babbler {
             Want::Item { taken: self.some(1, |it| it.number() as u64) },
             Want::Turn(Access::from_bits_retain(self.rng.u8(..32))),
         ];
-        let turn = self.pick(&[Turn::None, Turn::Shared, Turn::Sole, Turn::Chained]);
+        let turn = self.pick(&[Turn::None, Turn::Shared, Turn::Sole, Turn::Convoy]);
         Ask { key: self.key(host), want: self.pick(&wants), turn }
     }
 

@@ -88,7 +88,7 @@ impl Image {
 fn prepared(state: &State) -> Vec<(TxId, Vec<HostId>)> {
     let prepared = state.outcomes().filter_map(|(id, outcome)| match outcome {
         Outcome::Prepared(proposal) => Some((id, proposal.hosts.clone())),
-        Outcome::Committed(_) | Outcome::Fenced => None,
+        Outcome::Committed(_) | Outcome::Arrived(_) | Outcome::Fenced => None,
     });
     prepared.collect()
 }

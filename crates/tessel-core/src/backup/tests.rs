@@ -103,7 +103,7 @@ impl World {
                 hosts: hosts.clone(),
                 share,
                 trace,
-                keeps_turns: false,
+                riders: Vec::new(),
             };
             self.in_flight.push((number, host, Request::Commit(proposal.into())));
         }

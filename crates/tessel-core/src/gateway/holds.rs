@@ -32,7 +32,7 @@ impl Gateway {
     /// Only a release is still good, whoever it comes from.
     pub(super) fn handle_forgotten(&mut self, message: FromWorker, now: Time) {
         if let Request::Release(receipt) = message.request {
-            self.release(receipt, now);
+            self.release(receipt.id, receipt.hosts, receipt.stamp, now);
         }
     }
 

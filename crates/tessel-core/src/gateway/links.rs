@@ -12,7 +12,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use tessel_wire::host::{Change, FromHost, Reply, Request, ToHost};
 use tessel_wire::peer::PeerMessage;
-use tessel_wire::{ClusterMap, HostId, NodeId, RequestId, Stamp, Term, TxId};
+use tessel_wire::{ClusterMap, HostId, NodeId, RequestId, Stamp, Term, Ticket, TxId};
 
 use super::queries::FetchId;
 use super::route::Route;
@@ -31,6 +31,8 @@ pub const LAST_CHANCE: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
     Query(FetchId),
+    /// That of the convoy with this ticket.
+    Snapshot(Ticket),
     Vote(TxId),
     Decide(TxId),
     Watch,

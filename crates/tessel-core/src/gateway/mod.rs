@@ -1,7 +1,8 @@
 //! The gateway: it acts for a node's workers.
 //!
 //! It finds each host's leader (`links`, `route`), sends out a worker's queries and gathers the
-//! answers (`queries`), runs commit `rounds`, keeps `turns` alive, and holds `parks`. A worker thus
+//! answers (`queries`), runs commit `rounds`, keeps `turns` alive, forms each `convoy`, and holds
+//! `parks`. A worker thus
 //! talks to one nearby process, and a host to a few dozen gateways rather than thousands of workers.
 //!
 //! - A gateway logs nothing. Whatever it was doing when it died, the hosts and workers can finish
@@ -11,14 +12,15 @@
 
 mod activity;
 mod admission;
-mod chains;
 mod check;
+mod convoy;
 mod holds;
 mod leash;
 mod links;
 mod parks;
 mod pool;
 mod queries;
+mod riders;
 mod rounds;
 mod route;
 mod standing;
@@ -37,11 +39,11 @@ use tessel_wire::host::{FromHost, Reply};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::reclaim::TraceId;
 use tessel_wire::status::GatewayStatus;
-use tessel_wire::worker::{FromWorker, Reason, Request, Response, ToWorker, Welcome};
+use tessel_wire::worker::{FromWorker, Reason, Receipt, Request, Response, ToWorker, Welcome};
 use tessel_wire::*;
 
 use self::admission::Admission;
-use self::chains::Chains;
+use self::convoy::Convoys;
 use self::leash::Leash;
 pub use self::links::Outgoing;
 use self::links::{Event, Links, Purpose};
@@ -112,7 +114,7 @@ pub struct Gateway {
     links: Links,
     queries: Queries,
     turns: Turns,
-    chains: Chains,
+    convoys: Convoys,
     rounds: Rounds,
     parks: Parks,
     watches: Watches,
@@ -138,7 +140,7 @@ impl Gateway {
             links: Links::new(map, seed),
             queries: Queries::default(),
             turns: Turns::default(),
-            chains: Chains::default(),
+            convoys: Convoys::new(seed),
             rounds: Rounds::default(),
             parks: Parks::default(),
             watches: Watches::default(),
@@ -194,7 +196,7 @@ impl Gateway {
             self.cancel(Caller { conn, id }, now);
         }
         for ticket in self.turns.of(conn) {
-            self.end_turns(ticket, &[], now);
+            self.end_turns(ticket, &[]);
         }
         for ticket in self.waves.of(conn) {
             self.end_rerun(ticket, Ending::Left, now);
@@ -227,11 +229,13 @@ impl Gateway {
             Request::Park(park) => self.park(caller, park, now),
             Request::Cancel => self.cancel(caller, now),
             Request::Leave(ticket) => {
-                self.end_turns(ticket, &[], now);
+                self.end_turns(ticket, &[]);
                 self.end_rerun(ticket, Ending::Left, now);
             }
             Request::Return(ticket, key) => self.return_turn(ticket, key),
-            Request::Release(receipt) => self.release(receipt, now),
+            Request::Release(Receipt { id, hosts, stamp, .. }) => {
+                self.release(id, hosts, stamp, now)
+            }
             Request::Ping => self.answer_ping(caller, now),
             Request::Map => self.respond(conn, message.id, Response::Map(self.map().clone()), now),
             Request::Holds { taken, dropped } => self.holds.change(conn, taken, dropped),
@@ -284,7 +288,7 @@ impl Gateway {
         self.links.poll(now);
         self.handle_events(now);
         self.poll_turns(now);
-        self.poll_chains(now);
+        self.poll_convoys(now);
         self.poll_straddles(now);
         self.poll_rounds(now);
         self.poll_parks(now);
@@ -296,7 +300,7 @@ impl Gateway {
     pub fn next_timer(&self) -> Time {
         (self.links.next_timer().min(self.turns.next_timer()))
             .min(self.admission.next_timer())
-            .min(self.chains.next_timer())
+            .min(self.convoys.next_timer())
             .min(self.rounds.next_timer())
             .min(self.parks.next_timer())
             .min(self.watches.next_timer())
@@ -342,6 +346,9 @@ impl Gateway {
             match event {
                 Event::Reply { purpose, host, term, reply } => match (purpose, reply) {
                     (Purpose::Query(id), Reply::Answer(answer)) => self.gather(id, Ok(answer), now),
+                    (Purpose::Snapshot(convoy), Reply::Answer(answer)) => {
+                        self.convoys.gather(convoy, host, answer)
+                    }
                     (Purpose::Vote(id), Reply::Vote(vote)) => self.count_vote(id, vote, now),
                     (Purpose::Decide(id), Reply::Done) => self.count_decided(id, now),
                     (Purpose::Watch, Reply::Versions(changes)) => {
@@ -369,7 +376,8 @@ impl Gateway {
                 self.clock.observe(ticket.drawn, now);
                 self.open(caller, Open::Query(ticket));
                 self.note_query(caller.conn, (ticket, attempt), &queries, now);
-                self.chain_or_scatter(caller, (ticket, attempt), queries, now);
+                self.await_convoy(caller, ticket, &queries, now);
+                self.scatter(caller, ticket, queries, now);
             }
             Request::Commit { id, ticket, shares } => {
                 self.open(caller, Open::Commit(ticket, id));
@@ -407,6 +415,7 @@ impl Gateway {
             Open::Resolve(_) => {}
         }
         self.admission.note_closed(caller, now);
+        self.convoys.note_closed(caller);
         Some(open)
     }
 

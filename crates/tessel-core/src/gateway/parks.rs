@@ -108,7 +108,7 @@ impl Parks {
 impl Gateway {
     pub(super) fn park(&mut self, caller: Caller, park: worker::Park, now: Time) {
         let worker::Park { ticket, reads, next, forecast, repeated } = park;
-        self.end_turns(ticket, &[], now);
+        self.end_turns(ticket, &[]);
         self.end_rerun(ticket, Ending::Parked(&reads), now);
 
         self.parks.numbered += 1;

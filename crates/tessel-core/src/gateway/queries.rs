@@ -56,10 +56,6 @@ impl Queries {
         self.last
     }
 
-    pub fn is_gathering(&self, caller: Caller) -> bool {
-        self.gathers.contains_key(&caller)
-    }
-
     pub fn abandon(&mut self, caller: Caller, links: &mut Links) {
         for id in self.gathers.remove(&caller).into_iter().flat_map(|gather| gather.fetches) {
             let Some(fetch) = self.fetches.get_mut(&id) else { continue };
@@ -198,6 +194,9 @@ impl Gateway {
         }
         let Gather { ticket, confirms, answers, .. } =
             self.queries.gathers.remove(&caller).expect("it is there");
+        if self.lead_convoy(caller, now) {
+            return;
+        }
         let mut answers: Vec<_> = answers.into_iter().flatten().collect();
         fit_in_frame(&mut answers);
         let confirmed = confirms && !answers.contains(&Answer::Conflict);

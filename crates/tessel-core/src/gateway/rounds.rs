@@ -3,6 +3,7 @@
 //! ```text
 //! Held ──► Voting ──► Deciding ──► Decided ──(released by the worker)──► forgotten
 //!            └──► aborted
+//! Riding ─────────► Deciding, aborted or Voting, as its convoy's round goes
 //! ```
 //!
 //! A transaction is committed exactly when every participant has durably voted yes, so any gateway
@@ -20,11 +21,11 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use tessel_wire::activity::Stage;
 use tessel_wire::host::{Decision, Proposal, Request, Vote};
-use tessel_wire::worker::{Receipt, Response};
+use tessel_wire::worker::Response;
 use tessel_wire::*;
 
 use super::activity::Glimpse;
-use super::links::{LAST_CHANCE, Purpose};
+use super::links::{LAST_CHANCE, Links, Purpose};
 use super::waves::Ending;
 use super::{Caller, Gateway};
 use crate::Time;
@@ -46,6 +47,20 @@ struct Round {
     call: Option<(Ticket, Time)>,
     /// What it has asked of the hosts in this phase.
     requests: Vec<RequestId>,
+    /// If this gateway made it as a convoy: its ticket, and its [riders](super::riders).
+    convoy: Option<(Ticket, Vec<TxId>)>,
+}
+
+impl Round {
+    fn new(hosts: Vec<HostId>, phase: Phase) -> Self {
+        Self { hosts, phase, callers: Vec::new(), call: None, requests: Vec::new(), convoy: None }
+    }
+
+    fn inquire(&mut self, id: TxId, links: &mut Links, now: Time) {
+        let inquire = |&host| links.ask(host, Request::Inquire(id), Purpose::Vote(id), now);
+        self.requests = self.hosts.iter().map(inquire).collect();
+        self.phase = Phase::Voting { missing: self.hosts.len(), stamp: Stamp::NEVER };
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -55,6 +70,8 @@ enum Phase {
         proposals: Vec<Proposal>,
         since: Time,
     },
+    /// It is aboard a convoy.
+    Riding,
     Voting {
         missing: usize,
         stamp: Stamp,
@@ -107,6 +124,10 @@ impl Rounds {
             .unwrap_or(Time::NEVER)
     }
 
+    fn is_riding(&self, id: TxId) -> bool {
+        self.rounds.get(&id).is_some_and(|round| matches!(round.phase, Phase::Riding))
+    }
+
     fn forget(&mut self, id: TxId, hosts: &[HostId]) {
         hosts.iter().for_each(|&host| self.forgettable.entry(host).or_default().push(id));
     }
@@ -124,27 +145,62 @@ impl Gateway {
         let hosts: Vec<_> = shares.iter().map(|(host, _)| *host).collect();
         if self.rounds.rounds.contains_key(&id) {
             // It was slow to arrive, and its worker has already asked after it on another connection.
+            self.convoys.go_on_without(ticket);
             return self.resolve(Some(caller), id, hosts, now);
         }
-        let call = Some((ticket, now));
-        let trace = self.holds.vouch(self.conns[&caller.conn].answered);
-        let rank = self.commit_rank(ticket, now);
-        let link = self.chains.link((ticket, rank), &shares, now);
-        if link.is_none() {
-            self.leave_chain(ticket, now);
+        if self.convoys.board(id, ticket, &shares) {
+            return self.begin_ride(caller, id, ticket, &shares, now);
         }
-        let (ticket, keeps_turns) =
-            (link.as_ref().map_or(rank, |link| link.ticket), link.is_some());
-        let proposal =
-            |(_, share)| Proposal { id, ticket, keeps_turns, hosts: hosts.clone(), share, trace };
+        let (callers, call) = (vec![caller], Some((ticket, now)));
+        let trace = self.holds.vouch(self.conns[&caller.conn].answered);
+        let ticket = self.commit_rank(ticket, now);
+        let proposal = |(_, share)| Proposal {
+            id,
+            ticket,
+            hosts: hosts.clone(),
+            share,
+            trace,
+            riders: Vec::new(),
+        };
         let phase =
             Phase::Held { proposals: shares.into_iter().map(proposal).collect(), since: now };
-        self.rounds
-            .rounds
-            .insert(id, Round { hosts, phase, callers: vec![caller], call, requests: Vec::new() });
+        self.rounds.rounds.insert(id, Round { callers, call, ..Round::new(hosts, phase) });
         self.send_unless_held(id, now);
-        if let Some(link) = link {
-            self.pass_on(link, id, now);
+    }
+
+    pub(super) fn begin_ride(
+        &mut self,
+        caller: Caller,
+        id: TxId,
+        ticket: Ticket,
+        shares: &[(HostId, Share)],
+        now: Time,
+    ) {
+        let round = Round::new(shares.iter().map(|(host, _)| *host).collect(), Phase::Riding);
+        let (callers, call) = (vec![caller], Some((ticket, now)));
+        self.rounds.rounds.insert(id, Round { callers, call, ..round });
+    }
+
+    pub(super) fn begin_convoy_round(
+        &mut self,
+        id: TxId,
+        hosts: Vec<HostId>,
+        proposals: Vec<Proposal>,
+        convoy: (Ticket, Vec<TxId>),
+        now: Time,
+    ) {
+        let round = Round::new(hosts, Phase::Held { proposals, since: now });
+        self.rounds.rounds.insert(id, Round { convoy: Some(convoy), ..round });
+        self.send_unless_held(id, now);
+    }
+
+    /// Their convoy will never commit. Whatever it was refused for, each is to run again.
+    pub(super) fn refuse_riders(&mut self, riders: Vec<TxId>, now: Time) {
+        for id in riders {
+            if self.rounds.is_riding(id) {
+                self.conflicts += 1;
+                self.fail(id, None, Response::Refused(Refusal::Conflict), now);
+            }
         }
     }
 
@@ -156,11 +212,9 @@ impl Gateway {
         now: Time,
     ) {
         let round = self.rounds.rounds.entry(id).or_insert_with(|| {
-            let inquire =
-                |&host| self.links.ask(host, Request::Inquire(id), Purpose::Vote(id), now);
-            let requests = hosts.iter().map(inquire).collect();
-            let phase = Phase::Voting { missing: hosts.len(), stamp: Stamp::NEVER };
-            Round { hosts, phase, callers: Vec::new(), call: None, requests }
+            let mut round = Round::new(hosts, Phase::Riding);
+            round.inquire(id, &mut self.links, now);
+            round
         });
         match (caller, &round.phase) {
             (Some(caller), &(Phase::Deciding { stamp, .. } | Phase::Decided { stamp })) => {
@@ -205,14 +259,15 @@ impl Gateway {
         let Some(round) = self.rounds.rounds.get_mut(&id) else { return };
         let Phase::Deciding { missing, stamp, released } = &mut round.phase else { return };
         *missing -= 1;
-        match (*missing, *stamp, *released) {
-            (0, _, true) => self.forget_round(id),
-            (0, stamp, false) => {
-                round.phase = Phase::Decided { stamp };
-                self.rounds.decided.push_back((now + AWAIT_RELEASE, id));
-            }
-            _ => {}
+        let (0, stamp, released) = (*missing, *stamp, *released) else { return };
+        let riders = round.convoy.take().into_iter().flat_map(|(_, riders)| riders);
+        if released {
+            self.forget_round(id);
+        } else {
+            round.phase = Phase::Decided { stamp };
+            self.rounds.decided.push_back((now + AWAIT_RELEASE, id));
         }
+        riders.for_each(|rider| self.count_decided(rider, now));
     }
 
     /// A round that has sent no prepare, and that no one waits for, has no reason to go on. The hosts
@@ -222,15 +277,16 @@ impl Gateway {
         round.callers.retain(|&other| other != caller);
         let is_idle = match round.phase {
             Phase::Held { .. } => true,
-            Phase::Voting { .. } => round.call.is_none(),
-            Phase::Deciding { .. } | Phase::Decided { .. } => false,
+            Phase::Voting { .. } => round.call.is_none() && round.convoy.is_none(),
+            Phase::Riding | Phase::Deciding { .. } | Phase::Decided { .. } => false,
         };
         if is_idle && round.callers.is_empty() {
             self.fail(id, None, Response::Again, now);
         }
     }
 
-    pub(super) fn release(&mut self, Receipt { id, hosts, stamp, .. }: Receipt, now: Time) {
+    /// Has a commit forgotten, which no worker will ask after again.
+    pub fn release(&mut self, id: TxId, hosts: Vec<HostId>, stamp: Stamp, now: Time) {
         // No one waits for a release, so nothing else would end one that cannot be delivered.
         let is_known = hosts.iter().all(|host| self.map().hosts.contains_key(host));
         if (!is_known || self.rounds.len() >= CROWDED) && !self.rounds.rounds.contains_key(&id) {
@@ -240,12 +296,14 @@ impl Gateway {
             return self.rounds.forget(id, &hosts);
         }
         let phase = Phase::Voting { missing: hosts.len(), stamp };
-        let round = Round { hosts, phase, callers: Vec::new(), call: None, requests: Vec::new() };
+        let round = Round::new(hosts, phase);
         match &mut self.rounds.rounds.entry(id).or_insert(round).phase {
             Phase::Decided { .. } => self.forget_round(id),
             Phase::Deciding { released, .. } => *released = true,
             // This gateway does not know that every participant has decided, so it makes sure.
-            Phase::Held { .. } | Phase::Voting { .. } => self.conclude(id, stamp, true, now),
+            Phase::Held { .. } | Phase::Riding | Phase::Voting { .. } => {
+                self.conclude(id, stamp, true, now)
+            }
         }
     }
 
@@ -295,39 +353,56 @@ impl Gateway {
         }
     }
 
+    /// No worker releases a convoy, so its gateway does.
     fn succeed(&mut self, id: TxId, stamp: Stamp, now: Time) {
-        self.conclude(id, stamp, !Rule::RememberForWorker.kept(), now);
+        let is_convoy = self.rounds.rounds[&id].convoy.is_some();
+        self.conclude(id, stamp, is_convoy || !Rule::RememberForWorker.kept(), now);
     }
 
     /// Answers the worker, which need not wait for the hosts to be told.
     fn conclude(&mut self, id: TxId, stamp: Stamp, released: bool, now: Time) {
-        let mut round = self.rounds.rounds.remove(&id).expect("only a round concludes");
-        self.clock.observe(stamp, now);
-        round.requests.drain(..).for_each(|request| self.links.cancel(request));
-        round
-            .callers
-            .drain(..)
-            .for_each(|caller| self.answer(caller, Response::Committed(stamp), now));
-        if let Some((ticket, since)) = round.call.take() {
-            self.commits += 1;
-            self.latency.record((now - since).as_micros() as u64);
-            self.end_turns(ticket, &round.hosts, now);
-            self.end_rerun(ticket, Ending::Finished, now);
+        let mut round = self.announce(id, stamp, now);
+        if let Some((_, riders)) = &mut round.convoy {
+            let mut stamps = (stamp.0..).map(Stamp);
+            riders.retain(|&rider| self.arrive(rider, stamps.next().expect("it is endless"), now));
         }
         if round.hosts.len() > 1 {
             for &host in &round.hosts {
-                self.links.ask(
-                    host,
-                    Request::Decide(id, Decision::Commit(stamp)),
-                    Purpose::Decide(id),
-                    now,
-                );
+                let decide = Request::Decide(id, Decision::Commit(stamp));
+                self.links.ask(host, decide, Purpose::Decide(id), now);
             }
             round.phase = Phase::Deciding { missing: round.hosts.len(), stamp, released };
             self.rounds.rounds.insert(id, round);
         } else if released {
             self.rounds.forget(id, &round.hosts);
         }
+    }
+
+    /// A rider's convoy has committed. Says whether it is left waiting for that to be decided, which
+    /// decides it too.
+    fn arrive(&mut self, id: TxId, stamp: Stamp, now: Time) -> bool {
+        let round = self.rounds.is_riding(id).then(|| self.announce(id, stamp, now));
+        let Some(round) = round.filter(|round| round.hosts.len() > 1) else { return false };
+        let phase = Phase::Deciding { missing: 1, stamp, released: false };
+        self.rounds.rounds.insert(id, Round { phase, ..round });
+        true
+    }
+
+    /// Takes out a round that has committed, and tells whoever is waiting for it.
+    fn announce(&mut self, id: TxId, stamp: Stamp, now: Time) -> Round {
+        let mut round = self.rounds.rounds.remove(&id).expect("only a round commits");
+        self.clock.observe(stamp, now);
+        round.requests.drain(..).for_each(|request| self.links.cancel(request));
+        for caller in round.callers.drain(..) {
+            self.answer(caller, Response::Committed(stamp), now);
+        }
+        if let Some((ticket, since)) = round.call.take() {
+            self.commits += 1;
+            self.latency.record((now - since).as_micros() as u64);
+            self.end_turns(ticket, &round.hosts);
+            self.end_rerun(ticket, Ending::Finished, now);
+        }
+        round
     }
 
     /// A host that misses the decision will ask for it, so it is sent only once.
@@ -339,8 +414,25 @@ impl Gateway {
         if let Some(decision) = decision.filter(|_| round.hosts.len() > 1) {
             round
                 .hosts
-                .into_iter()
-                .for_each(|host| self.links.tell(host, Request::Decide(id, decision)));
+                .iter()
+                .for_each(|&host| self.links.tell(host, Request::Decide(id, decision)));
+        }
+        let Some((ticket, riders)) = round.convoy else { return };
+        round.hosts.into_iter().for_each(|host| self.links.tell(host, Request::Leave(ticket)));
+        if decision == Some(Decision::Absent) && Rule::RidersOutliveConvoy.kept() {
+            self.ask_after_riders(riders, now);
+        } else {
+            self.refuse_riders(riders, now);
+        }
+    }
+
+    fn ask_after_riders(&mut self, riders: Vec<TxId>, now: Time) {
+        for id in riders {
+            if let Some(round @ Round { phase: Phase::Riding, .. }) =
+                self.rounds.rounds.get_mut(&id)
+            {
+                round.inquire(id, &mut self.links, now);
+            }
         }
     }
 

@@ -185,9 +185,16 @@ impl Gateway {
     }
 
     /// Ends a ticket's turns, and its standing. The hosts in `ended` have seen to it themselves.
-    pub(super) fn end_turns(&mut self, ticket: Ticket, ended: &[HostId], now: Time) {
-        self.vacate(ticket, ended, now);
+    pub(super) fn end_turns(&mut self, ticket: Ticket, ended: &[HostId]) {
+        self.vacate(ticket, ended);
         self.turns.lapsed.remove(&ticket);
+    }
+
+    /// Ends a ticket's turns, but not its standing.
+    pub(super) fn lapse(&mut self, ticket: Ticket) {
+        if let Some(Call { conn, standing, .. }) = self.vacate(ticket, &[]) {
+            self.turns.lapsed.insert(ticket, (conn, standing));
+        }
     }
 
     pub(super) fn poll_turns(&mut self, now: Time) {
@@ -264,18 +271,15 @@ impl Gateway {
             self.queries.abandon(caller, &mut self.links);
             self.answer(caller, Response::Again, now);
         }
-        for ticket in chosen {
-            let standing = self.vacate(ticket, &[], now);
-            self.turns.lapsed.extend(standing.map(|standing| (ticket, (conn, standing))));
-        }
+        chosen.into_iter().for_each(|ticket| self.lapse(ticket));
     }
 
-    fn vacate(&mut self, ticket: Ticket, ended: &[HostId], now: Time) -> Option<Standing> {
-        self.leave_chain(ticket, now);
-        let Call { hosts, standing, .. } = self.turns.calls.remove(&ticket)?;
-        for host in hosts.into_iter().filter(|host| !ended.contains(host)) {
-            self.links.tell(host, Request::Leave(standing.rank));
+    fn vacate(&mut self, ticket: Ticket, ended: &[HostId]) -> Option<Call> {
+        self.convoys.go_on_without(ticket);
+        let call = self.turns.calls.remove(&ticket)?;
+        for &host in call.hosts.iter().filter(|host| !ended.contains(host)) {
+            self.links.tell(host, Request::Leave(call.standing.rank));
         }
-        Some(standing)
+        Some(call)
     }
 }

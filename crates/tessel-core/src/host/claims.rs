@@ -3,7 +3,6 @@
 //! A prepared share's claims are the same whenever they are worked out, since a variable's kind and
 //! capacity never change. So the log holds only the share, and a new leader marks the same keys.
 
-use tessel_wire::log::Outcome;
 use tessel_wire::*;
 
 use crate::rules::Rule;
@@ -168,11 +167,8 @@ pub fn versions_stand(state: &State, share: &Share) -> bool {
     let stands = |fact: &Fact| match *fact {
         Fact::Version(key, version) => state.version(key) == version,
         Fact::Within(..) => true,
-        // Whatever changed the key later has a higher stamp.
-        Fact::LeftBy(key, id) => {
-            matches!(state.outcome(id), Some(&Outcome::Committed(stamp)) if state.version(key) <= stamp)
-                || !Rule::DraftIsChecked.kept()
-        }
+        // Its convoy has left without it.
+        Fact::LeftBy(..) => !Rule::DraftIsChecked.kept(),
     };
     share.facts.iter().all(stands)
         && share.creates.iter().all(|(var, _)| state.variable(*var).is_none())

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tessel_wire::host::{Proposal, Reply, Vote};
-use tessel_wire::log::{Edit, Outcome};
+use tessel_wire::log::{Arrival, Edit, Outcome};
 use tessel_wire::*;
 
 use super::claims::{self, Claim, Preview};
@@ -23,6 +23,7 @@ use super::lines::Wait;
 use super::{Asker, Leader, Step, reclaim};
 use crate::Time;
 use crate::rules::Rule;
+use crate::state::State;
 
 /// How long a one-host commit waits in line before it is refused, to come back with turns.
 pub const PATIENCE: Duration = Duration::from_millis(100);
@@ -85,8 +86,10 @@ impl Leader {
         if !claims::is_well_formed(self.host, share) {
             return Err(Refusal::Malformed.into());
         }
-        let too_old = proposal.id.born < state.watermark() && Rule::WatermarkRefuses.kept();
-        if too_old || state.outcome(proposal.id).is_some() || !claims::versions_stand(state, share)
+        let mut riders = proposal.riders.iter().filter(|_| Rule::RidersAreFenced.kept());
+        if !self.is_new(proposal.id, state)
+            || !riders.all(|rider| self.is_new(rider.id, state))
+            || !claims::versions_stand(state, share)
         {
             return Err(Refusal::Conflict.into());
         }
@@ -102,6 +105,11 @@ impl Leader {
             }
         }
         Ok(claims)
+    }
+
+    fn is_new(&self, id: TxId, state: &State) -> bool {
+        let too_old = id.born < state.watermark() && Rule::WatermarkRefuses.kept();
+        !too_old && state.outcome(id).is_none() && !self.riders.is_undecided(id)
     }
 
     fn unless_being_created(&self, refusal: Refusal) -> Refusal {
@@ -186,19 +194,34 @@ impl Leader {
             }
         }
         let mut changed = Vec::new();
-        for write in &proposal.share.writes {
-            changed.extend(self.write(write, version, step));
+        let mut writes = proposal.share.writes.iter();
+        for rider in &proposal.riders {
+            let stamp = Stamp(stamp.0 + u64::from(rider.place));
+            self.clock.raise(stamp, step);
+            for write in writes.by_ref().take(rider.writes as usize) {
+                changed.extend(self.write(write, version.max(stamp), step));
+            }
+            step.overlay.edit(Edit::Outcome(rider.id, Some(Outcome::Committed(stamp))));
         }
-        step.overlay.edit(Edit::Outcome(proposal.id, Some(Outcome::Committed(stamp))));
+        changed.extend(writes.filter_map(|write| self.write(write, version, step)));
+        self.record(proposal, stamp, step);
         self.clock.note_unflushed(version, step);
         let created = proposal.share.creates.iter().map(|(var, _)| var.head());
         for key in changed.into_iter().chain(created) {
             self.watches.fire(key, began, step);
             self.lines.stir(key);
         }
-        if !proposal.keeps_turns {
-            self.leave(proposal.ticket);
-        }
+        self.leave(proposal.ticket);
+    }
+
+    fn record(&mut self, proposal: &Proposal, stamp: Stamp, step: &mut Step) {
+        let outcome = if proposal.riders.is_empty() {
+            Outcome::Committed(stamp)
+        } else {
+            self.sweep_later(step.now);
+            Outcome::Arrived(Arc::new(Arrival { stamp, hosts: proposal.hosts.clone() }))
+        };
+        step.overlay.edit(Edit::Outcome(proposal.id, Some(outcome)));
     }
 
     /// Returns the key whose version it changed. Writing what is already there changes none.

@@ -13,7 +13,8 @@
 //!   only for the decisions of transactions with older tickets. So nothing waits in a circle.
 //!
 //! A query goes through `read`, and a commit through `claims`, `commit`, `vote` and `outcome`.
-//! Either may `wait` in the `lines`. Every reply leaves by the `outbox`.
+//! Either may `wait` in the `lines`. Every reply leaves by the `outbox`. A convoy
+//! is one commit to all of these, but is recorded as its `riders`.
 
 mod claims;
 mod clock;
@@ -27,6 +28,7 @@ mod outcome;
 mod pause;
 mod read;
 mod reclaim;
+mod riders;
 #[cfg(test)]
 mod tests;
 mod vote;
@@ -34,9 +36,11 @@ mod wait;
 mod watch;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use tessel_wire::host::{FromHost, Reply, Request, ToHost};
+use tessel_wire::log::Arrival;
 use tessel_wire::status::LeaderStatus;
 use tessel_wire::{ClusterMap, HostId, NodeId, RequestId, Term, TxId, VarId};
 
@@ -46,6 +50,7 @@ use self::lines::Lines;
 use self::outbox::{Outbox, Then};
 use self::outcome::Undecided;
 use self::pause::Pause;
+use self::riders::Riders;
 use self::vote::Votes;
 use self::wait::{Waiting, Work};
 use self::watch::Watches;
@@ -87,6 +92,8 @@ pub enum Output {
     SendLater(NodeId, FromHost),
     /// Have the gateway find out what became of a transaction, and tell its participants.
     Recover(TxId, Vec<HostId>),
+    /// Have the gateway see that a convoy is forgotten.
+    Release(TxId, Arc<Arrival>),
 }
 
 /// See the [module](self).
@@ -98,6 +105,7 @@ pub struct Leader {
     lines: Lines,
     waiting: Waiting,
     undecided: BTreeMap<TxId, Undecided>,
+    riders: Riders,
     votes: Votes,
     history: History,
     /// For each bag with loans, an index below which no item is free.
@@ -106,7 +114,7 @@ pub struct Leader {
     outbox: Outbox,
     pause: Pause,
     recover_at: Time,
-    sweep_fences_at: Time,
+    sweep_at: Time,
     /// When the host's time under a leader was last logged.
     aged: Time,
     messages: u64,
@@ -122,6 +130,7 @@ impl Leader {
             lines: Lines::default(),
             waiting: Waiting::default(),
             undecided: BTreeMap::new(),
+            riders: Riders::default(),
             votes: Votes::default(),
             history: History::default(),
             lent_below: FxHashMap::default(),
@@ -129,7 +138,7 @@ impl Leader {
             outbox: Outbox::new(round),
             pause: Pause::default(),
             recover_at: Time::NEVER,
-            sweep_fences_at: step.now,
+            sweep_at: step.now,
             aged: step.now,
             messages: 0,
         };
@@ -147,7 +156,15 @@ impl Leader {
         let asker = Asker { node: from, id: message.id };
         self.messages += 1;
         self.clock.follow(message.clock, step.now);
-        match message.request {
+        self.dispatch(asker, message.request, step);
+        self.serve_riders(step);
+        self.serve_lines(step);
+    }
+
+    fn dispatch(&mut self, asker: Asker, request: Request, step: &mut Step) {
+        let from = asker.node;
+        match request {
+            _ if self.riders.must_wait(&request) => self.riders.hold(asker, request),
             Request::Query(..) | Request::Commit(_) if self.is_overloaded(step) => {
                 self.outbox.now(asker, Reply::Busy);
             }
@@ -181,7 +198,12 @@ impl Leader {
             Request::Return(ticket, key) => self.lines.end_turn(ticket, key),
             Request::Probe => self.outbox.now(asker, Reply::Serving),
         }
-        self.serve_lines(step);
+    }
+
+    fn serve_riders(&mut self, step: &mut Step) {
+        for (asker, request) in self.riders.take_stirred() {
+            self.dispatch(asker, request, step);
+        }
     }
 
     /// Runs the timers. `checked` is the latest round of the lead check that has succeeded.
@@ -189,10 +211,11 @@ impl Leader {
         while let Some(id) = self.outbox.take_abort(checked) {
             self.abort(id, step);
         }
+        self.serve_riders(step);
         self.expire(step);
         self.serve_lines(step);
         self.recover(step.now, out);
-        self.sweep_fences(step);
+        self.sweep(step, out);
         self.watches.offer_new(&self.lines, step);
         self.watches.offer_again(&self.lines, step);
         self.watches.sweep(step);
@@ -231,7 +254,7 @@ impl Leader {
 
     /// When to call [`Self::poll`] and [`Self::release`] again.
     pub fn next_timer(&self) -> Time {
-        (self.recover_at.min(self.sweep_fences_at))
+        (self.recover_at.min(self.sweep_at))
             .min(self.votes.next_timer())
             .min(self.lines.next_timer())
             .min(self.waiting.next_timer())
@@ -241,7 +264,7 @@ impl Leader {
     /// Answers everything that it still holds, now that it cannot tell what will become of it.
     pub fn depose(mut self, step: &Step, out: &mut Vec<Output>) {
         self.outbox.give_up(self.votes.drain());
-        for asker in self.waiting.askers() {
+        for asker in self.waiting.askers().chain(self.riders.drain()) {
             self.outbox.now(asker, Reply::NotLeader);
         }
         self.watches = Watches::default();

@@ -39,7 +39,7 @@ impl Leader {
     /// Marks again what earlier leaders prepared.
     pub(super) fn inherit(&mut self, step: &Step) {
         for (id, outcome) in step.state().outcomes() {
-            if *outcome == Outcome::Fenced {
+            if let Outcome::Fenced | Outcome::Arrived(_) = outcome {
                 // It ages by this clock, which on an idle host nothing else would set.
                 self.clock.follow(id.born, step.now);
             }
@@ -65,6 +65,7 @@ impl Leader {
                 self.lines.mark(proposal.id, claim);
             }
         }
+        self.riders.add(proposal);
         // Recovery fences out a prepare that is slow to reach another host, so it too must wait longer.
         let patience = RECOVER_AFTER.max(self.lines.lease_length(proposal.ticket) * 2);
         let recover_at = prepared.map_or(now, |at| at + patience);
@@ -79,12 +80,13 @@ impl Leader {
         let vote = match step.state().outcome(id) {
             Some(Outcome::Prepared(_)) => Vote::Yes(self.cast_vote(id, step.now)),
             Some(Outcome::Committed(stamp)) => Vote::Committed(*stamp),
+            Some(Outcome::Arrived(arrival)) => Vote::Committed(arrival.stamp),
             Some(Outcome::Fenced) => Vote::Absent,
             None => {
                 if id.born >= step.state().watermark() && Rule::FenceBeforeNo.kept() {
                     step.overlay.edit(Edit::Outcome(id, Some(Outcome::Fenced)));
                     self.clock.follow(id.born, step.now);
-                    self.sweep_fences_at = self.sweep_fences_at.min(step.now + FENCE_LIFE);
+                    self.sweep_later(step.now);
                 }
                 Vote::Absent
             }
@@ -129,12 +131,13 @@ impl Leader {
     fn unmark(&mut self, id: TxId) -> Option<Undecided> {
         let undecided = self.undecided.remove(&id)?;
         undecided.claims.iter().for_each(|claim| self.lines.unmark(id, claim.key));
+        self.riders.remove(&undecided.proposal);
         Some(undecided)
     }
 
     pub(super) fn forget(&mut self, asker: Asker, ids: Vec<TxId>, step: &mut Step) {
         for id in ids {
-            if let Some(Outcome::Committed(_)) = step.state().outcome(id) {
+            if let Some(Outcome::Committed(_) | Outcome::Arrived(_)) = step.state().outcome(id) {
                 step.overlay.edit(Edit::Outcome(id, None));
             }
         }
@@ -149,24 +152,40 @@ impl Leader {
         for (&id, undecided) in self.undecided.iter_mut().filter(|(_, it)| it.recover_at <= now) {
             undecided.recover_at = now + RECOVER_AFTER;
             out.push(Output::Recover(id, undecided.proposal.hosts.clone()));
+            // A gateway does not say when it gives a request up.
+            self.riders.drain().for_each(|asker| self.outbox.now(asker, Reply::Busy));
         }
         self.recover_at =
             self.undecided.values().map(|it| it.recover_at).min().unwrap_or(Time::NEVER);
     }
 
-    /// Moves the watermark past the old fences, which then have nothing left to keep out.
-    pub(super) fn sweep_fences(&mut self, step: &mut Step) {
-        if step.now < self.sweep_fences_at {
+    pub(super) fn sweep_later(&mut self, now: Time) {
+        self.sweep_at = self.sweep_at.min(now + FENCE_LIFE);
+    }
+
+    /// Sees to the old records that no worker will release. The watermark moves past such fences,
+    /// which then have nothing left to keep out.
+    pub(super) fn sweep(&mut self, step: &mut Step, out: &mut Vec<Output>) {
+        if step.now < self.sweep_at {
             return;
         }
+        self.sweep_at = Time::NEVER;
         let old = Stamp(self.clock.pace(step.now).0.saturating_sub(FENCE_LIFE.as_micros() as u64));
-        let fences = step.state().outcomes().filter(|(_, outcome)| **outcome == Outcome::Fenced);
-        let (swept, kept): (Vec<_>, Vec<_>) =
-            fences.map(|(id, _)| id).partition(|id| id.born < old);
+        let mut swept = Vec::new();
+        for (id, outcome) in step.state().outcomes() {
+            match outcome {
+                Outcome::Fenced if id.born < old => swept.push(id),
+                Outcome::Arrived(arrival) if id.born < old => {
+                    out.push(Output::Release(id, arrival.clone()));
+                    self.sweep_later(step.now);
+                }
+                Outcome::Fenced | Outcome::Arrived(_) => self.sweep_later(step.now),
+                Outcome::Prepared(_) | Outcome::Committed(_) => {}
+            }
+        }
         if let Some(last) = swept.iter().max() {
             step.overlay.edit(Edit::Watermark(last.born.next().max(step.state().watermark())));
         }
         swept.into_iter().for_each(|id| step.overlay.edit(Edit::Outcome(id, None)));
-        self.sweep_fences_at = if kept.is_empty() { Time::NEVER } else { step.now + FENCE_LIFE };
     }
 }

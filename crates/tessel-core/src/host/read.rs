@@ -140,7 +140,7 @@ impl Leader {
             Fact::Within(key, bounds) => {
                 self.within_since(key, bounds, step).is_some_and(|since| since <= at)
             }
-            // It has no span. Only a commit may rely on it.
+            // It has no span.
             Fact::LeftBy(..) => false,
         }
     }
@@ -164,7 +164,8 @@ impl Leader {
             }
             let seen = match self.read(ticket, ask, step) {
                 Err(_) if is_guess => break,
-                seen => seen?,
+                Err(wait) => return Err(self.claim_ahead(ticket, &asks[all.len()..], wait, step)),
+                Ok(seen) => seen,
             };
             has_item |= matches!(seen.found, Found::Item { .. });
             weight += seen.weight();
@@ -187,6 +188,17 @@ impl Leader {
                 _ = self.lines.take_turn(ask.key, Access::READ, ticket, now);
             }
         }
+    }
+
+    /// A request that waits only for a mark takes its other turns meanwhile. Otherwise new marks
+    /// would come on those keys, and it would wait for each in turn.
+    fn claim_ahead(&mut self, ticket: Ticket, asks: &[Ask], wait: Wait, step: &Step) -> Wait {
+        if self.lines.holder(wait.key()) == Some(ticket) {
+            for ask in asks.iter().filter(|ask| ask.turn == Turn::Convoy) {
+                _ = self.lines.take_turn(ask.key, Access::WRITE, ticket, step.now);
+            }
+        }
+        wait
     }
 
     fn read(&mut self, ticket: Ticket, ask: &Ask, step: &Step) -> Result<Seen, Wait> {
@@ -279,7 +291,7 @@ impl Leader {
         match ask.turn {
             Turn::None => Ok(()),
             Turn::Shared => self.lines.take_turn(ask.key, access, ticket, now),
-            Turn::Sole | Turn::Chained => self.lines.take_turn(ask.key, Access::WRITE, ticket, now),
+            Turn::Sole | Turn::Convoy => self.lines.take_turn(ask.key, Access::WRITE, ticket, now),
         }
     }
 }

@@ -23,7 +23,7 @@ fn reads_that_were_given_up_do_not_pile_up_behind_a_mark() {
         ticket,
         hosts: vec![HOST, HostId(2)],
         share,
-        keeps_turns: false,
+        riders: Vec::new(),
         trace: Default::default(),
     };
     let asks = vec![Ask { key: KEY, want: Want::Exact, turn: Turn::None }];

@@ -240,9 +240,9 @@ impl Node {
         self.copies.get(&host).map(|copy| copy.replica.overlay())
     }
 
-    /// The commits that the leaders here have applied since the last call, for a checker.
+    /// The outcomes that the leaders here have recorded since the last call, for a checker.
     #[cfg(feature = "sabotage")]
-    pub fn take_shown(&mut self) -> Vec<(tessel_wire::TxId, Stamp)> {
+    pub fn take_shown(&mut self) -> Vec<(tessel_wire::TxId, tessel_wire::log::Outcome)> {
         let take = |copy: &mut HostCopy| copy.replica.overlay_mut().shown.replace(Vec::new());
         self.copies.values_mut().filter_map(take).flatten().collect()
     }
@@ -383,6 +383,10 @@ impl Node {
             let (to, reply, urgent) = match output {
                 Output::Send(to, reply) => (to, reply, true),
                 Output::SendLater(to, reply) => (to, reply, false),
+                Output::Release(id, arrival) => {
+                    self.gateway.release(id, arrival.hosts.clone(), arrival.stamp, now);
+                    continue;
+                }
                 Output::Recover(id, hosts) => {
                     self.gateway.seek_help(id, &hosts, now);
                     self.gateway.recover(id, hosts, now);

@@ -125,7 +125,7 @@ pub fn replace_map(next: &ClusterMap, version: Stamp, state: &State) -> Request 
         hosts,
         share,
         trace: state.trace(),
-        keeps_turns: false,
+        riders: Vec::new(),
     }))
 }
 

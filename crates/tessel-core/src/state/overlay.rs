@@ -25,10 +25,10 @@ pub struct Overlay {
     /// The encoded edits that have not been handed to the log, and how many they are.
     batch: Vec<u8>,
     batched: usize,
-    /// The commits applied here, once a simulator has asked for them. It has no other way to learn
-    /// of one that was applied, read and taken back within one poll.
+    /// The outcomes recorded here, once a simulator has asked for them. It has no other way to learn
+    /// of a commit that was applied, read and taken back within one poll.
     #[cfg(feature = "sabotage")]
-    pub shown: Option<Vec<(tessel_wire::TxId, tessel_wire::Stamp)>>,
+    pub shown: Option<Vec<(tessel_wire::TxId, tessel_wire::log::Outcome)>>,
 }
 
 impl Overlay {
@@ -45,8 +45,8 @@ impl Overlay {
     /// Applies an edit now, and adds it to the next batch.
     pub fn edit(&mut self, edit: Edit) {
         #[cfg(feature = "sabotage")]
-        if let Edit::Outcome(id, Some(tessel_wire::log::Outcome::Committed(stamp))) = edit {
-            self.shown.iter_mut().for_each(|shown| shown.push((id, stamp)));
+        if let Edit::Outcome(id, Some(outcome)) = &edit {
+            self.shown.iter_mut().for_each(|shown| shown.push((*id, outcome.clone())));
         }
         frame::encode_into(&edit, &mut self.batch);
         self.batched += 1;

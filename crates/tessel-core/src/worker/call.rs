@@ -12,7 +12,7 @@ use std::pin::{Pin, pin};
 use std::task::Poll;
 
 use tessel_wire::worker::{Park, Reason, Request, Response};
-use tessel_wire::{Answer, Fact, HostId, Query, Refusal, Stamp};
+use tessel_wire::{Access, Answer, Fact, HostId, Query, Refusal, Stamp};
 
 use super::attempt::Attempt;
 use super::fetch::Asks;
@@ -199,6 +199,11 @@ impl Call {
         // One that presumed most likely met no rival, and turns would only hold up a busy count.
         if attempt.presumed.is_empty() {
             let changes: Vec<_> = attempt.changes.accesses().collect();
+            let only_sets = changes.iter().all(|&(_, access)| access == Access::WRITE);
+            // Of one that was cut short, little is known. It gets one try.
+            let is_likely =
+                if saw_the_end { !changes.is_empty() } else { self.turns().attempt == 1 };
+            self.forecast.may_ride = is_likely && only_sets && !attempt.is_holding();
             self.turns().advance(&changes, saw_the_end);
             self.forecast.changes = changes;
         }

@@ -51,14 +51,13 @@ impl Tx {
         wants.truncate(ASKS_PER_ROUND);
         let (mut new, mut asks) = (Vec::new(), Vec::new());
         self.with(|state| {
-            state.attempt.view.is_open()?;
             for (key, want) in wants {
                 match state.take_prefetched(key, &want) {
                     Some(sighting) => new.push(sighting),
                     None => asks.push(state.turns.ask(key, want)),
                 }
             }
-            Ok(())
+            if asks.is_empty() { Ok(()) } else { state.attempt.view.is_open() }
         })?;
         self.add_guesses(&mut asks)?;
         let mut fetched = self.fetch(asks).await?;

@@ -21,6 +21,8 @@ pub struct Forecast {
     /// The bags and queues that it asked for an item, in that order.
     takes: Vec<Key>,
     pub changes: Vec<(Key, Access)>,
+    /// Whether it is likely to do no more than replace values that it reads.
+    pub may_ride: bool,
 }
 
 impl Forecast {
@@ -46,7 +48,9 @@ impl Forecast {
         let mut asks: Vec<_> = asks.collect();
         turns.cover(&self.changes, &mut asks);
         asks.extend(turns.guesses(&self.takes));
-        turns.offer_to_chain(&self.changes, &mut asks);
+        if self.may_ride && self.takes.is_empty() {
+            turns.offer_to_ride(&mut asks);
+        }
         asks
     }
 }

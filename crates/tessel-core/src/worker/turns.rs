@@ -6,13 +6,15 @@
 use std::collections::BTreeMap;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use tessel_wire::{Access, Ask, Found, Key, Ticket, Turn, Want};
+use tessel_wire::{Access, Ask, Found, Key, Ticket, Turn, Want, limits};
 
 /// From this attempt on, no turn is shared,
 const SOLE_FROM: u32 = 4;
 /// but for changes to counts, which are until this one. Such a change most often loses to a sole
 /// turn, so on a busy count each that took one would drive many more to do the same.
 const SOLE_CHANGES_FROM: u32 = 8;
+/// From this attempt on, it joins no convoy.
+const ALONE_FROM: u32 = 7;
 
 /// One ticket's standing, passed from each of its attempts to the next.
 pub struct Turns {
@@ -56,13 +58,12 @@ impl Turns {
         heads.iter().map(|&head| self.ask(head, Want::Guess)).collect()
     }
 
-    /// Lets a rerun's only ask be answered by a chain, if writing that key is all that it should do.
-    pub fn offer_to_chain(&self, changes: &[(Key, Access)], asks: &mut [Ask]) {
-        if let ([(changed, Access::WRITE)], [ask]) = (changes, asks)
-            && (ask.key, &ask.want, ask.turn) == (*changed, &Want::Exact, Turn::Sole)
-            && self.attempt < SOLE_FROM
-        {
-            ask.turn = Turn::Chained;
+    /// Lets a convoy answer these asks, if they are all of values, and it has not lost too often.
+    pub fn offer_to_ride(&self, asks: &mut [Ask]) {
+        let are_plain = asks.iter().all(|ask| ask.want == Want::Exact);
+        if are_plain && asks.len() <= limits::RIDER_KEYS && self.attempt < ALONE_FROM {
+            let written = asks.iter_mut().filter(|ask| ask.turn == Turn::Sole);
+            written.for_each(|ask| ask.turn = Turn::Convoy);
         }
     }
 
@@ -114,7 +115,7 @@ impl Turns {
 fn access_of(ask: &Ask) -> Access {
     match (&ask.want, ask.turn) {
         (&Want::Turn(access), _) => access,
-        (_, Turn::Sole | Turn::Chained) => Access::WRITE,
+        (_, Turn::Sole | Turn::Convoy) => Access::WRITE,
         (Want::Item { .. } | Want::Guess, _) | (_, Turn::None) => Access::empty(),
         (Want::Exact | Want::Listing(_), Turn::Shared) => Access::READ,
         (Want::Within(_), Turn::Shared) => Access::CHANGE,

@@ -3,7 +3,7 @@
 //! - An answer enters the view only when its span and those of all the facts already there share a
 //!   stamp. So whatever the body has been shown was all true at once.
 //! - Everything from one host is from one term.
-//! - A draft has no span, so a view that has one has nothing else.
+//! - A draft has no span, so a view that has one has only what came with it, from its convoy.
 //! - Nothing leaves the view: what an abandoned branch saw still decided what the body did.
 
 use std::collections::BTreeMap;
@@ -128,9 +128,9 @@ impl View {
         self.keys.is_empty()
     }
 
-    /// Fails if it can take in nothing more.
+    /// Fails if it can take in no other round.
     pub fn is_open(&self) -> Result<(), Stop> {
-        if self.has_draft() { Err(Stop::Conflict) } else { Ok(()) }
+        if self.has_draft && Rule::DraftsComeAlone.kept() { Err(Stop::Conflict) } else { Ok(()) }
     }
 
     /// What must be extended before `new` may be admitted, if anything.
@@ -191,14 +191,14 @@ impl View {
     /// Takes in an answer that needs no extension.
     pub fn admit(&mut self, new: Sighting) -> Result<(), Stop> {
         self.has_draft |= matches!(new.seen.found, Found::Draft { .. });
-        if !self.keys.is_empty() {
+        self.many_rounds |= *self.first_round.get_or_insert(new.round) != new.round;
+        self.has_recalled |= new.term.is_none();
+        if self.many_rounds || self.has_recalled {
             self.is_open()?;
         }
         let empty = || HostView { term: new.term, facts: Vec::new(), until: Stamp::LIMIT };
         let host = self.hosts.entry(new.key.host()).or_insert_with(empty);
         host.term = same_term(host.term, new.term)?;
-        self.has_recalled |= new.term.is_none();
-        self.many_rounds |= *self.first_round.get_or_insert(new.round) != new.round;
         let (fact, version) = (new.fact(), new.seen.version);
         let durable = new.seen.durable;
         let blank = || Known {

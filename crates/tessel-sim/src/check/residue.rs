@@ -35,7 +35,7 @@ pub fn check(world: &World, fences: Fences) -> Verdict {
             return Promise::Tidy.broken(format!("the copies of host {host} differ"));
         };
         let may_stay = |(id, outcome): &(TxId, &Outcome)| match outcome {
-            Outcome::Prepared(..) => false,
+            Outcome::Prepared(..) | Outcome::Arrived(_) => false,
             Outcome::Committed(_) => may_be_asked_about(world, *id),
             Outcome::Fenced => fences == Fences::MayStay,
         };

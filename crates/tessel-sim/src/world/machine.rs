@@ -198,8 +198,8 @@ impl World {
     /// later taken back, and no worker is ever told its stamp.
     pub(super) fn note_shown_commits(&mut self, id: NodeId) {
         let Some(process) = &mut self.machines[id.0 as usize - 1].process else { return };
-        for (tx, stamp) in process.node.take_shown() {
-            self.history.borrow_mut().shown(id, tx, stamp);
+        for (tx, outcome) in process.node.take_shown() {
+            self.history.borrow_mut().recorded(id, tx, &outcome);
         }
     }
 }

@@ -1,0 +1,164 @@
+//! The calls that stand in their hosts' lines and would go with a convoy, by the keys that they write.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use tessel_wire::{Ask, HostId, Key, Query, Stamp, Ticket, Turn, Want, limits};
+
+use crate::gateway::Caller;
+
+/// The most calls in one convoy.
+const MOST_CALLS: usize = 128;
+
+/// One query's stay here. The order is that of the lines.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Seat {
+    pub rank: Ticket,
+    /// A request's id may be used again, by a query that is later than a snapshot.
+    number: u64,
+    pub caller: Caller,
+}
+
+#[derive(Clone, Debug)]
+pub struct Call {
+    pub ticket: Ticket,
+    pub queries: Vec<(HostId, Query)>,
+    seat: Seat,
+    has_led: bool,
+    /// The convoy that means to take it.
+    booked: Option<Ticket>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Platform {
+    calls: FxHashMap<Caller, Call>,
+    /// No set is empty.
+    writers: FxHashMap<Key, BTreeSet<Seat>>,
+    numbered: u64,
+}
+
+pub fn asks(queries: &[(HostId, Query)]) -> impl Iterator<Item = &Ask> {
+    queries.iter().flat_map(|(_, query)| match query {
+        Query::Read { asks, .. } => &asks[..],
+        _ => &[],
+    })
+}
+
+/// Whether a convoy may answer these.
+pub fn is_offer(queries: &[(HostId, Query)]) -> bool {
+    let is_plain = |(host, query): &(HostId, Query)| {
+        let Query::Read { asks, at: Stamp::NEVER } = query else { return false };
+        asks.iter().all(|ask| ask.key.host() == *host && ask.want == Want::Exact)
+    };
+    asks(queries).any(|ask| ask.turn == Turn::Convoy)
+        && asks(queries).count() <= limits::RIDER_KEYS
+        && queries.iter().all(is_plain)
+}
+
+impl Call {
+    fn may_go_with(&self, rank: Ticket) -> bool {
+        self.booked.is_none_or(|convoy| rank <= convoy)
+    }
+
+    fn written(&self) -> impl Iterator<Item = Key> {
+        asks(&self.queries).filter(|ask| ask.turn == Turn::Convoy).map(|ask| ask.key)
+    }
+}
+
+impl Platform {
+    pub fn join(
+        &mut self,
+        caller: Caller,
+        (ticket, rank): (Ticket, Ticket),
+        queries: Vec<(HostId, Query)>,
+    ) {
+        self.numbered += 1;
+        let seat = Seat { rank, number: self.numbered, caller };
+        let call = Call { ticket, queries, seat, has_led: false, booked: None };
+        call.written().for_each(|key| _ = self.writers.entry(key).or_default().insert(seat));
+        self.calls.insert(caller, call);
+    }
+
+    pub fn leave(&mut self, caller: Caller) {
+        let Some(call) = self.calls.remove(&caller) else { return };
+        for key in call.written() {
+            let Some(seats) = self.writers.get_mut(&key) else { continue };
+            seats.remove(&call.seat);
+            if seats.is_empty() {
+                self.writers.remove(&key);
+            }
+        }
+    }
+
+    pub fn get(&self, seat: Seat) -> Option<&Call> {
+        self.calls.get(&seat.caller).filter(|call| call.seat == seat)
+    }
+
+    /// A call leads only once, so that it goes alone if its convoy comes to nothing.
+    pub fn take_lead(&mut self, caller: Caller) -> Option<Seat> {
+        let call = self.calls.get_mut(&caller)?;
+        (!std::mem::replace(&mut call.has_led, true)).then_some(call.seat)
+    }
+
+    /// Returns the convoys that had booked any of them.
+    pub fn book(&mut self, seats: &[Seat], convoy: Ticket) -> BTreeSet<Ticket> {
+        let book = |seat: &Seat| self.calls.get_mut(&seat.caller)?.booked.replace(convoy);
+        seats.iter().filter_map(book).filter(|&other| other != convoy).collect()
+    }
+
+    pub fn unbook(&mut self, seats: &[Seat], convoy: Ticket) {
+        for seat in seats {
+            if let Some(call) = self.calls.get_mut(&seat.caller) {
+                call.booked.take_if(|booked| *booked == convoy);
+            }
+        }
+    }
+
+    /// Those of `first` that are still here, and whoever is linked to them by written keys, oldest
+    /// first. A call that wants what one older than `rank` wants is left for that one's convoy.
+    pub fn company(&self, first: &[Seat], rank: Ticket) -> Vec<Seat> {
+        let mut found: Vec<_> = first
+            .iter()
+            .filter_map(|&seat| self.get(seat))
+            .filter(|it| it.may_go_with(rank))
+            .collect();
+        let mut seats: BTreeSet<_> = found.iter().map(|call| call.seat).collect();
+        let mut searched = FxHashSet::default();
+        let is_free =
+            |key| self.writers.get(&key).and_then(BTreeSet::first).is_none_or(|it| it.rank >= rank);
+        while let Some(call) = found.pop() {
+            for key in call.written().filter(|&key| searched.insert(key) && is_free(key)) {
+                let others = self.writers[&key].iter().take(MOST_CALLS);
+                for other in others.map(|seat| &self.calls[&seat.caller]) {
+                    if seats.len() < MOST_CALLS
+                        && other.may_go_with(rank)
+                        && asks(&other.queries).all(|ask| is_free(ask.key))
+                        && seats.insert(other.seat)
+                    {
+                        found.push(other);
+                    }
+                }
+            }
+        }
+        seats.into_iter().collect()
+    }
+
+    /// All that these calls ask. A host grants turns in order until it must wait, so the keys that
+    /// most of them want come first.
+    pub fn union(&self, seats: &[Seat]) -> BTreeMap<HostId, Vec<Ask>> {
+        let mut wanted = BTreeMap::<Key, (usize, Turn)>::new();
+        let calls = seats.iter().filter_map(|&seat| self.get(seat));
+        for ask in calls.flat_map(|call| asks(&call.queries)) {
+            let (count, turn) = wanted.entry(ask.key).or_insert((0, ask.turn));
+            (*count, *turn) = (*count + 1, ask.turn.max(*turn));
+        }
+        let mut wanted = Vec::from_iter(wanted);
+        wanted.sort_by_key(|&(_, (count, _))| Reverse(count));
+        let mut union = BTreeMap::<_, Vec<_>>::new();
+        for (key, (_, turn)) in wanted {
+            union.entry(key.host()).or_default().push(Ask { key, want: Want::Exact, turn });
+        }
+        union
+    }
+}

@@ -1,0 +1,97 @@
+//! One state of a convoy's keys, and what its riders have made of it.
+//!
+//! - The hosts' answers share a stamp, so they were all true at once.
+//! - A commit is taken whole, and only if all that it read still stands here. So the snapshot and its
+//!   **drafts** are always a state that running those commits in turn would leave.
+
+use rustc_hash::FxHashMap;
+use tessel_wire::*;
+
+use crate::rules::Rule;
+
+#[derive(Clone, Debug)]
+pub struct Snapshot {
+    /// Each key as it was read, and its last writer and value since.
+    cells: FxHashMap<Key, (Seen, Option<(TxId, Value)>)>,
+    /// The end of each host's spans, and its term.
+    hosts: FxHashMap<HostId, (Stamp, Term)>,
+}
+
+impl Snapshot {
+    /// Nothing unless the answers are of one state.
+    pub fn of(parts: impl Iterator<Item = (Vec<Ask>, Answer)>) -> Option<Self> {
+        let mut snapshot = Self { cells: FxHashMap::default(), hosts: FxHashMap::default() };
+        for (asks, answer) in parts {
+            let Answer::Read { seen, clock, term } = answer else { return None };
+            snapshot.hosts.insert(asks.first()?.key.host(), (clock, term));
+            snapshot.cells.extend(asks.iter().zip(seen).map(|(ask, it)| (ask.key, (it, None))));
+        }
+        let start = snapshot.cells.values().map(|(seen, _)| seen.since).max()?;
+        let overlaps = snapshot.hosts.values().all(|&(until, _)| start <= until);
+        (overlaps || !Rule::SnapshotIsOneState.kept()).then_some(snapshot)
+    }
+
+    /// Nothing if it lacks a key.
+    pub fn answer(&self, queries: &[(HostId, Query)]) -> Option<Vec<Answer>> {
+        let answer = |(host, query): &(HostId, Query)| {
+            let Query::Read { asks, .. } = query else { return None };
+            let seen = asks.iter().map(|ask| self.show(ask.key)).collect::<Option<_>>()?;
+            self.hosts.get(host).map(|&(clock, term)| Answer::Read { seen, clock, term })
+        };
+        queries.iter().map(answer).collect()
+    }
+
+    /// Applies a commit, unless it does more than replace values that it has read here. Returns
+    /// what the hosts must check in place of its own facts.
+    pub fn commit(&mut self, id: TxId, shares: &[(HostId, Share)]) -> Option<Vec<Fact>> {
+        if !shares.iter().all(|(host, share)| self.admits(*host, share)) {
+            return None;
+        }
+        for write in shares.iter().flat_map(|(_, share)| &share.writes) {
+            if let (Write::Set(_, value), Some((_, draft))) =
+                (write, self.cells.get_mut(&write.cell()))
+            {
+                *draft = Some((id, value.clone()));
+            }
+        }
+        let keys = shares.iter().flat_map(|(_, share)| &share.facts).map(|fact| fact.key());
+        Some(keys.map(|key| Fact::Version(key, self.cells[&key].0.version)).collect())
+    }
+
+    fn show(&self, key: Key) -> Option<Seen> {
+        Some(match self.cells.get(&key)? {
+            (seen, None) => seen.clone(),
+            (_, Some((by, value))) => {
+                let found = Found::Draft { value: value.clone(), by: *by };
+                Seen { found, version: Stamp::NEVER, since: Stamp::NEVER, durable: false }
+            }
+        })
+    }
+
+    fn admits(&self, host: HostId, Share { facts, creates, writes }: &Share) -> bool {
+        let is_value = |key| matches!(self.cells[&key].0.found, Found::Value(_));
+        // A reference may reach a worker only from a host, which then keeps its variable alive.
+        let replaces = |write: &Write| match write {
+            Write::Set(key, value) => {
+                facts.iter().any(|fact| fact.key() == *key)
+                    && is_value(*key)
+                    && value.refs().is_empty()
+                    && value.bytes().len() <= limits::VALUE_BYTES
+            }
+            _ => false,
+        };
+        creates.is_empty()
+            && (1..=limits::RIDER_KEYS).contains(&facts.len())
+            && writes.len() <= facts.len()
+            && facts.iter().all(|&fact| fact.key().host() == host && self.stands(fact))
+            && writes.iter().all(replaces)
+    }
+
+    fn stands(&self, fact: Fact) -> bool {
+        match (fact, self.cells.get(&fact.key())) {
+            (Fact::Version(_, version), Some((seen, None))) => version == seen.version,
+            (Fact::LeftBy(_, id), Some((_, Some((by, _))))) => id == *by,
+            _ => false,
+        }
+    }
+}

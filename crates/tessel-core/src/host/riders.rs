@@ -1,0 +1,69 @@
+//! The transactions that commit as part of a convoy.
+//!
+//! A convoy is admitted, voted on and decided like any transaction. Its riders are what workers know.
+//!
+//! - A convoy is admitted only if each of its riders could be. So a fence keeps a rider out.
+//! - While it is undecided, so are they, and whatever is asked about one waits. A yes would not do:
+//!   the rider's own hosts are not all of the convoy's.
+//! - Once it is applied each rider has its own record, as if it had gone alone.
+//! - No worker releases a convoy. If its gateway has not done so in time, its participants do.
+
+use std::collections::BTreeMap;
+
+use rustc_hash::FxHashSet;
+use tessel_wire::TxId;
+use tessel_wire::host::{Proposal, Request};
+
+use super::Asker;
+use crate::rules::Rule;
+
+#[derive(Clone, Debug, Default)]
+pub struct Riders {
+    /// Those of the undecided convoys.
+    undecided: FxHashSet<TxId>,
+    held: BTreeMap<Asker, Request>,
+    /// Whether a convoy has been decided since those were last tried.
+    stirred: bool,
+}
+
+impl Riders {
+    pub fn add(&mut self, convoy: &Proposal) {
+        self.undecided.extend(convoy.riders.iter().map(|rider| rider.id));
+    }
+
+    pub fn remove(&mut self, convoy: &Proposal) {
+        for rider in &convoy.riders {
+            self.undecided.remove(&rider.id);
+            self.stirred = !self.held.is_empty();
+        }
+    }
+
+    pub fn is_undecided(&self, id: TxId) -> bool {
+        self.undecided.contains(&id)
+    }
+
+    pub fn must_wait(&self, request: &Request) -> bool {
+        match request {
+            Request::Inquire(id) => self.is_undecided(*id) && Rule::RidersAwaitConvoy.kept(),
+            Request::Decide(id, _) => self.is_undecided(*id),
+            Request::Forget(ids) => ids.iter().any(|&id| self.is_undecided(id)),
+            _ => false,
+        }
+    }
+
+    pub fn hold(&mut self, asker: Asker, request: Request) {
+        self.held.insert(asker, request);
+    }
+
+    /// The requests to try again.
+    pub fn take_stirred(&mut self) -> BTreeMap<Asker, Request> {
+        match std::mem::take(&mut self.stirred) {
+            true => std::mem::take(&mut self.held),
+            false => BTreeMap::new(),
+        }
+    }
+
+    pub fn drain(&mut self) -> impl Iterator<Item = Asker> {
+        std::mem::take(&mut self.held).into_keys()
+    }
+}
