@@ -111,10 +111,6 @@ impl Call {
     fn is_working(&self, now: Time) -> bool {
         self.open == 0 || now - self.answered < RENEW_EVERY
     }
-
-    fn prolong(&self) -> Option<Request> {
-        Some(Request::Prolong(self.standing.rank, self.standing.long_lease()?))
-    }
 }
 
 fn wants_turn(ask: &Ask) -> bool {
@@ -164,7 +160,8 @@ impl Gateway {
         let Some(call) = self.turns.calls.get_mut(&ticket) else { return };
         call.conn = conn;
         call.standing.note_attempt(attempt, now);
-        if let Some(prolong) = call.prolong() {
+        if let Some(length) = call.standing.long_lease() {
+            let prolong = Request::Prolong(call.standing.rank, length);
             queries.iter().for_each(|&(host, _)| self.links.tell(host, prolong.clone()));
         }
         self.turns.note_request(ticket, queries);
@@ -247,10 +244,7 @@ impl Gateway {
                 continue;
             }
             for &host in &call.hosts {
-                match call.prolong() {
-                    Some(prolong) => self.links.tell(host, prolong),
-                    None => renewals.entry(host).or_default().push(call.standing.rank),
-                }
+                renewals.entry(host).or_default().push(call.standing.rank);
             }
         }
         for (host, ranks) in renewals {
