@@ -30,9 +30,26 @@ pub enum DiskJob {
     Map(Arc<ClusterMap>),
     /// Moves dormant variables out of memory, with [`Bundle::shelve`]. It need not be durable.
     Shelve(Arc<Bundle>),
+    /// Drops this, at any time and on any thread but the node's own.
+    Dispose(Litter),
     /// Deletes the node's copy of the host, once every earlier job is done. A crash may leave its
     /// last snapshot, but never beside an earlier map.
     Discard(HostId),
+}
+
+/// Something that takes so long to drop that commits should not wait for it.
+pub struct Litter(#[expect(dead_code, reason = "it is only dropped")] Box<dyn Send>);
+
+impl Litter {
+    pub(crate) fn of(thing: impl Send + 'static) -> Self {
+        Self(Box::new(thing))
+    }
+}
+
+impl std::fmt::Debug for Litter {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str("litter")
+    }
 }
 
 /// News from the disk.

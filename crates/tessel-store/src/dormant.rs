@@ -43,7 +43,7 @@ impl Room {
 impl Drop for Room {
     fn drop(&mut self) {
         let file = self.0.take();
-        _ = thread::Builder::new().spawn(move || drop(file));
+        _ = thread::Builder::new().spawn(move || file.map(file::free));
     }
 }
 

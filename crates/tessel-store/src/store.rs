@@ -1,7 +1,7 @@
 //! The three threads that write to a data folder. Each sleeps until it has work.
 //!
-//! One appends to the log and does nothing else. One saves snapshots and dormant variables. The *keeper* does the log's
-//! slow chores ahead of need, and saves the map.
+//! One appends to the log and does nothing else. One saves snapshots and dormant variables, and drops
+//! litter. The *keeper* does the log's slow chores ahead of need, and saves the map.
 //!
 //! An order to discard a copy goes round all three, and so follows whatever each had been given. The
 //! keeper saves the map, the log drops the entries, and the keeper then deletes the snapshot.
@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex, Weak};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use tessel_core::disk::{DiskEvent, DiskJob, Snapshot};
+use tessel_core::disk::{DiskEvent, DiskJob, Litter, Snapshot};
 use tessel_core::state::Bundle;
 use tessel_wire::log::{Point, Record};
 use tessel_wire::{ClusterMap, HostId};
@@ -52,6 +52,7 @@ pub struct Store {
 enum Bulk {
     Snapshot(HostId, Box<Snapshot>),
     Dormant(Arc<Bundle>),
+    Litter(Litter),
     Discard(HostId),
 }
 
@@ -107,6 +108,7 @@ impl Store {
                     _ = self.snapshots.send(Bulk::Snapshot(host, snapshot));
                 }
                 DiskJob::Shelve(bundle) => _ = self.snapshots.send(Bulk::Dormant(bundle)),
+                DiskJob::Dispose(litter) => _ = self.snapshots.send(Bulk::Litter(litter)),
                 DiskJob::Map(map) => _ = self.chores.send(Chore::Map(map)),
             }
         }
@@ -196,6 +198,10 @@ impl Crew {
                 Bulk::Snapshot(host, snapshot) => (host, *snapshot),
                 Bulk::Discard(host) => {
                     _ = chores.send(Chore::Delete(host));
+                    continue;
+                }
+                Bulk::Litter(litter) => {
+                    drop(litter);
                     continue;
                 }
                 Bulk::Dormant(bundle) => {

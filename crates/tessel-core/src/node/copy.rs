@@ -13,7 +13,7 @@ use super::heat::Heat;
 use super::{ConnId, Effect, bounce};
 use crate::Time;
 use crate::backup::Images;
-use crate::disk::{DiskEvent, DiskJob};
+use crate::disk::{DiskEvent, DiskJob, Litter};
 use crate::host::{Leader, Output, Step};
 use crate::replica::{Lead, Replica};
 
@@ -167,6 +167,8 @@ impl HostCopy {
     fn start_chores(&mut self, now: Time, effects: &mut Vec<Effect>) {
         let chores = self.replica.overlay_mut().chores();
         effects.extend(chores.unshelved.drain(..).map(DiskJob::Shelve).map(Effect::Disk));
+        effects
+            .extend(chores.bulky.drain(..).map(Litter::of).map(DiskJob::Dispose).map(Effect::Disk));
         if chores.freed_bytes >= FREED_BYTES {
             (chores.freed_bytes, self.shrink_at) = (0, now + SHRINK_AFTER);
         }

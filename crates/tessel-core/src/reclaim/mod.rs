@@ -39,6 +39,7 @@ use self::conductor::Conductor;
 pub(crate) use self::holds::{Holds, Statement};
 use self::tracer::Tracer;
 use crate::Time;
+use crate::disk::DiskJob;
 use crate::gateway::Gateway;
 use crate::host::{Leader, Step};
 use crate::node::{Effect, HostCopy};
@@ -176,6 +177,7 @@ impl Reclaimer {
                 self.deliver(from, message, site, &mut out, effects);
             }
             self.tracer.poll(site, &mut out);
+            effects.extend(self.tracer.litter.drain(..).map(DiskJob::Dispose).map(Effect::Disk));
             if let Some(conductor) = &mut self.conductor {
                 conductor.poll(site, &mut out);
             }

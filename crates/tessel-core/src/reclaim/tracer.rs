@@ -16,6 +16,7 @@ use super::marker::Marker;
 use super::sweeper::Sweeper;
 use super::{Outbox, Site, leader_in};
 use crate::Time;
+use crate::disk::Litter;
 use crate::node::HostCopy;
 use crate::state::Position;
 
@@ -34,6 +35,8 @@ pub struct Tracer {
     /// To be told to the conductor.
     pub dead: BTreeSet<SessionId>,
     condemned: Vec<String>,
+    /// Parts that are over. One that was given up has whole heaps in it.
+    pub litter: Vec<Litter>,
 }
 
 struct Part {
@@ -63,8 +66,8 @@ enum Task {
 
 impl Tracer {
     pub fn new(me: NodeId, life: u64) -> Self {
-        let (machine, begun, contacts, dead, condemned) = Default::default();
-        Self { me, life, machine, begun, part: None, contacts, dead, condemned }
+        let (machine, begun, contacts, dead, condemned, litter) = Default::default();
+        Self { me, life, machine, begun, part: None, contacts, dead, condemned, litter }
     }
 
     pub fn note_contact(&mut self, node: NodeId) {
@@ -137,7 +140,8 @@ impl Tracer {
     }
 
     pub fn poll(&mut self, site: &mut Site, out: &mut Outbox) {
-        if self.part.take_if(|part| part.lapses <= site.now).is_some() {
+        if let Some(part) = self.part.take_if(|part| part.lapses <= site.now) {
+            self.litter.push(Litter::of(part));
             site.gateway.holds.abandon();
         }
         let Some(part) = &mut self.part else { return };
@@ -171,6 +175,7 @@ impl Tracer {
         let hosts: BTreeSet<_> =
             candidates.filter(|&host| leader_in(&cast, host) == Some(self.me)).collect();
         let effort = Effort::new(site.pace(), site.now);
+        self.litter.extend(self.part.take().map(Litter::of));
         self.part = Some(Part {
             conductor,
             marker: Marker::new(self.me, conductor, trace, cast.clone(), effort),

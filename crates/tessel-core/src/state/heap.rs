@@ -16,6 +16,9 @@ use super::{Bundle, Variable};
 /// How many dormant variables of a snapshot share a bundle when it is read back.
 const BUNDLE_LEN: usize = 256;
 
+/// A variable that weighs this much takes longer to drop than a commit takes.
+const BULKY_BYTES: usize = 32 << 10;
+
 /// Cheap to clone: the clones share whatever neither has changed.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Heap {
@@ -43,6 +46,8 @@ pub(super) enum Place {
 pub struct Chores {
     /// Bundles that are still in memory.
     pub unshelved: Vec<Arc<Bundle>>,
+    /// Large variables that have left the heap, and that nothing will bring back.
+    pub bulky: Vec<Variable>,
     /// About how much smaller a new snapshot would be for what has been deleted.
     pub freed_bytes: usize,
 }
@@ -166,6 +171,14 @@ impl Heap {
             Some((var, place))
         };
         vars.into_iter().filter_map(free).collect()
+    }
+
+    /// Lets go of where variables were, once they will not be put back.
+    pub(super) fn forget(&mut self, places: Vec<(VarId, Place)>) {
+        self.chores.bulky.extend(places.into_iter().filter_map(|(_, place)| match place {
+            Place::Live(live) if live.variable.weight() >= BULKY_BYTES => Some(live.variable),
+            _ => None,
+        }));
     }
 
     /// A snapshot has the dormant variables in full, so their bundles need not survive a crash.

@@ -163,7 +163,10 @@ impl State {
             }
         }
         edits.retain(|edit| !matches!(edit, Edit::Outcome(..)));
-        edits.into_iter().for_each(|edit| self.apply(edit));
+        for edit in edits {
+            let undo = self.exchange(edit);
+            self.settle(undo);
+        }
     }
 
     fn set_outcome(&mut self, id: TxId, outcome: Option<Outcome>) -> Option<Outcome> {
@@ -228,6 +231,13 @@ impl State {
             Edit::Roster(new) => Some(Edit::Roster(replace(&mut self.roster, new))),
         };
         inverse.map_or(Undo::Nothing, Undo::Edit)
+    }
+
+    /// The edit that `undo` would take back is there to stay.
+    fn settle(&mut self, undo: Undo) {
+        if let Undo::Places(old) = undo {
+            self.variables.forget(old);
+        }
     }
 
     fn undo(&mut self, undo: Undo) {

@@ -80,7 +80,8 @@ impl Overlay {
 
     /// The batch that reached `position` is durable.
     pub fn settle(&mut self, position: Position) {
-        self.undo.drain(..(position.0 - self.durable.0) as usize);
+        let settled = self.undo.drain(..(position.0 - self.durable.0) as usize);
+        settled.for_each(|undo| self.state.settle(undo));
         self.durable = position;
     }
 
@@ -108,4 +109,22 @@ impl Overlay {
         self.undo.iter().rev().for_each(|undo| state.undo(undo.clone()));
         state
     }
+}
+
+#[test]
+fn a_large_variable_is_left_for_the_driver_to_drop_once_its_deletion_is_durable() {
+    use tessel_wire::{Cell, Content, HostId, Shape, Stamp, VarId};
+    let [small, large] = [1, 2].map(|serial| VarId { host: HostId(1), maker: 1, serial });
+    let mut state = State::default();
+    for (var, len) in [(small, 1), (large, 10_000)] {
+        let cell = Cell { version: Stamp(2), content: Content::Count(1) };
+        state.apply(Edit::Create(var, Shape::Array { len, fill: Content::Count(0) }, Stamp(1)));
+        state.apply(Edit::Cells(var.at(0), vec![cell; len as usize]));
+    }
+    let (mut leader, mut mirror) = (Overlay::new(state.clone()), Overlay::new(state));
+    leader.edit(Edit::Free(vec![small, large]));
+    assert!(leader.chores().bulky.is_empty());
+    leader.settle(leader.head());
+    mirror.follow(vec![Edit::Free(vec![small, large])]);
+    assert_eq!([leader.chores().bulky.len(), mirror.chores().bulky.len()], [1, 1]);
 }
