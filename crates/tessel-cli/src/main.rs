@@ -13,6 +13,7 @@ mod init;
 mod json;
 mod logging;
 mod membership;
+mod memory;
 mod node;
 mod output;
 mod overrule;
@@ -29,10 +30,6 @@ use std::process::ExitCode;
 use clap::{Parser, Subcommand};
 
 use crate::output::note;
-
-/// A node frees messages by the hundred, which the system's allocator is slow at.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Distributed, durable software transactional memory.
 #[derive(Parser)]

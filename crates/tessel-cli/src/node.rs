@@ -21,6 +21,7 @@ use tessel_tls::FOLDER_VARIABLE;
 
 use crate::console::Console;
 use crate::logging::{self, Spool};
+use crate::memory;
 use crate::output::note;
 use crate::settings::{DEFAULT_ADDRESS, Settings};
 
@@ -38,6 +39,7 @@ pub struct Node {
 
 impl Node {
     pub fn run(self, tls: Option<PathBuf>) -> Result<()> {
+        memory::give_back_in_background();
         let from_file = self.config.as_deref().map(Settings::read).transpose()?;
         let settings = self.settings.or(from_file.unwrap_or_default());
         settings.check_addresses()?;

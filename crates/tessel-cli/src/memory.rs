@@ -1,0 +1,34 @@
+//! The allocator, and giving what it no longer needs back to the system.
+//!
+//! Left to itself, it does that on whichever thread allocates next. A node's event loop then stalls
+//! for as long as it takes, and a node that has fallen quiet gives nothing back at all.
+
+#![allow(unsafe_code)]
+
+use std::ffi::c_long;
+use std::thread;
+use std::time::Duration;
+
+use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t};
+
+const GIVE_BACK_EVERY: Duration = Duration::from_secs(10);
+/// `mi_option_purge_delay`, which the bindings leave out, and a delay that is never reached.
+const PURGE_DELAY: mi_option_t = 15;
+const HOUR_MS: c_long = 3_600_000;
+
+/// A node frees messages by the hundred, which the system's allocator is slow at.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Call it before starting any other thread.
+pub fn give_back_in_background() {
+    // SAFETY: no other thread can be reading the option.
+    unsafe { mi_option_set(PURGE_DELAY, HOUR_MS) };
+    thread::spawn(|| {
+        loop {
+            thread::sleep(GIVE_BACK_EVERY);
+            // SAFETY: any thread may call it at any time, and it touches only what has been freed.
+            unsafe { mi_collect(true) };
+        }
+    });
+}
