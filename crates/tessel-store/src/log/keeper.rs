@@ -20,8 +20,8 @@ const SPARE_SLOTS: u64 = 8;
 /// How large the log may grow before snapshots are asked for.
 #[derive(Clone, Copy, Debug, Default)]
 pub enum Limit {
-    /// As large as the snapshots, so that they at most double what is written. But not so small
-    /// that they are frequent, nor so large that a restart is slow.
+    /// Four times the snapshots, since the log's flushes are slower while one is being written. But
+    /// not so small that they are frequent, nor so large that a restart is slow.
     #[default]
     Balanced,
     Fixed(u64),
@@ -30,7 +30,7 @@ pub enum Limit {
 impl Limit {
     fn bytes(self, ledger: &Ledger) -> u64 {
         match self {
-            Self::Balanced => ledger.snapshot_bytes().clamp(64 << 20, 256 << 20),
+            Self::Balanced => (4 * ledger.snapshot_bytes()).clamp(64 << 20, 256 << 20),
             Self::Fixed(bytes) => bytes,
         }
     }
