@@ -18,10 +18,11 @@ from time import monotonic, sleep
 
 import tessel
 
-from . import load, safety, timing
+from . import load, safety, specialists, timing
 from .faults import PATIENCE, Nodes, Stuck, Workers, ask, holding, line_from, until
+from .load import persist
 from .record import Journal, Record, events_in
-from .worker import meter, persist
+from .worker import meter
 
 RECLAIMED_WITHIN = 300
 
@@ -82,7 +83,7 @@ class Run:
         held, began = [holding(sleeper) for sleeper in sleepers], monotonic()
         for sleeper in sleepers:
             sleeper.send_signal(signal.SIGSTOP)
-        for role in ["flood"] + ["work"] * self.options.workers:
+        for role in ["flood", "crowd", *specialists.ROLES] + ["work"] * self.options.workers:
             self.workers.start(role)
         print(f"running with seed {self.options.seed}, in {self.folder}", file=sys.stderr)
         self.deal_faults()
@@ -156,7 +157,7 @@ def audit(t, world, journal, folder):
     calls = list(slots)
     for batch in (calls[n : n + 5000] for n in range(0, len(calls), 5000)):
         receipts.update(zip(batch, read(read_receipts, batch), strict=True))
-    keys = [*world["registers"], "hot", "turn"]
+    keys = [*world["registers"], *load.RESERVED]
     journal.note(
         "final",
         receipts=receipts,
@@ -170,7 +171,7 @@ def audit(t, world, journal, folder):
 
 
 def judge(record, untimed):
-    checks = [*safety.CHECKS, timing.needless_wakes, *timing.TIMED]
+    checks = [*safety.CHECKS, *timing.UNTIMED, *timing.TIMED]
     found = {"violations": [], "starved": [], "late": []}
     for check in checks:
         for finding in check(record):
@@ -180,7 +181,7 @@ def judge(record, untimed):
     calls, notes = record.calls.values(), record.notes
     commits = Counter(call.load for call in calls if call.outcome == "ok")
     delays = [rerun - wake["acked"] for wake, rerun in timing.reruns(record)]
-    for idle in {work.__name__ for work in load.CONTENDED} - commits.keys():
+    for idle in ({work.__name__ for work in load.CONTENDED} | specialists.LOADS) - commits.keys():
         found["violations"].append(f"no call of {idle} succeeded")
     return {
         "calls": len(calls),
@@ -190,6 +191,7 @@ def judge(record, untimed):
         "most attempts": max(len(call.attempts) for call in calls),
         "wakes": len(delays),
         "slowest wake": round(max(delays, default=0), 3),
+        "rounds": len(notes["round"]),
         "cycles": {"kept": len(notes["kept"]), **Counter(it["state"] for it in notes["state"])},
         "faults": Counter(fault["kind"] for fault in notes["fault"]),
         **{f"first {heap}": findings[:10] for heap, findings in found.items() if findings},

@@ -16,6 +16,8 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from time import monotonic, sleep
 
+from .specialists import ROLES
+
 #: Only what is stuck takes this long.
 PATIENCE = 120
 
@@ -81,6 +83,14 @@ class Faults:
         """Longer than a wake may take, so that it is not the fault's end that saves one."""
         sleep(self.rng.uniform(1.5, 3))
 
+    def freeze(self, pid):
+        """Many brief pauses, to catch a message half written, and then a long one."""
+        for seconds in [self.rng.random() / 50 for _ in range(20)] + [4]:
+            sleep(self.rng.random() / 50)
+            os.kill(pid, signal.SIGSTOP)
+            sleep(seconds)
+            os.kill(pid, signal.SIGCONT)
+
 
 class Nodes(Faults):
     def __init__(self, journal, seed, binary, folder, count):
@@ -95,6 +105,8 @@ class Nodes(Faults):
         self.addresses = [node["address"] for node in self.nodes]
         self.deck = [self.kill_node, self.pause_node, self.stop_node, self.empty_disk]
         self.deck += [self.old_disk, self.kill_two, self.pause_two, self.kill_all, self.outage]
+        self.deck += [self.kill_seat, self.pause_seat]
+        self.seat = min(self.nodes, key=lambda node: node["address"])
 
     def heal(self):
         def healthy():
@@ -172,6 +184,16 @@ class Nodes(Faults):
     def pause_two(self):
         return self.pause(2)
 
+    def kill_seat(self):
+        with self.down([self.seat], signal.SIGKILL):
+            self.linger()
+        return []
+
+    def pause_seat(self):
+        self.freeze(self.seat["pid"])
+        self.heal()
+        return [self.seat["address"]]
+
     def empty_disk(self):
         return self.swap_disk(old=False)
 
@@ -192,16 +214,21 @@ class Workers(Faults):
         super().__init__(journal, seed)
         self.folder, self.addresses, self.name = folder, addresses, name
         self.started, self.live = 0, []
-        self.deck = [self.kill_worker, self.pause_worker]
+        self.deck = [
+            self.kill_worker,
+            self.pause_worker,
+            self.kill_specialist,
+            self.pause_specialist,
+        ]
 
     def start(self, role, node=None):
-        """Every other one stays on TCP. With `node`, it is a program that opens a folder."""
+        """Half stay on TCP, but no specialist. With `node`, it is a program that opens a folder."""
         number, self.started = self.started, self.started + 1
         addresses = self.rng.sample(self.addresses, len(self.addresses))
         settings = {"folder": str(self.folder), "number": number, "addresses": addresses}
         settings |= {"name": self.name, "node": node}
         command = [sys.executable, "-m", "outside.worker", role, json.dumps(settings)]
-        env = os.environ | ({"TESSEL_TCP": "1"} if number % 2 else {})
+        env = os.environ | ({"TESSEL_TCP": "1"} if number % 2 and role not in ROLES else {})
         with (self.folder / f"worker-{number}.log").open("w") as log:
             pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": log}
             worker = subprocess.Popen(command, bufsize=0, env=env, **pipes)
@@ -230,6 +257,19 @@ class Workers(Faults):
         worker.send_signal(signal.SIGSTOP)
         sleep(self.rng.uniform(1, 7))
         worker.send_signal(signal.SIGCONT)
+        return [worker.number]
+
+    def specialist(self):
+        """One of those that are most often in the middle of a message or of a shared commit."""
+        return self.rng.choice([it for it in self.live if it.role in ("crowd", "porter", "hermit")])
+
+    def kill_specialist(self):
+        self.kill(worker := self.specialist())
+        self.start(worker.role)
+        return []
+
+    def pause_specialist(self):
+        self.freeze((worker := self.specialist()).pid)
         return [worker.number]
 
     def kill_program_node(self):

@@ -6,6 +6,8 @@ All that it writes carries the attempt's id, so whatever is read names its write
 
 import itertools
 import random
+import zlib
+from time import sleep
 
 import tessel
 
@@ -24,10 +26,26 @@ CHESTS = {
 }
 #: Each worker has this many receipts, of an array's 2^28.
 RECEIPTS = 1 << 20
+OWN, TWINS, CROWDED, PARCELS = (
+    [f"{kind} {n}" for n in range(4)] for kind in ("own", "twin", "crowded", "parcel")
+)
+#: The registers that are each left to one load.
+RESERVED = ["hot", "turn", "glut", *OWN, *TWINS, *CROWDED, *PARCELS]
+#: What is read in place of a writer's id, if its value is not as it was written.
+DAMAGED = "damaged"
 
 
 class Raised(Exception):
     """A body's own error."""
+
+
+def persist(action, *args, **options):
+    """An error means that nothing was applied, so it is safe to ask again."""
+    while True:
+        try:
+            return action(*args, **options)
+        except tessel.Unreachable:
+            sleep(0.1)
 
 
 def make_world(tx, hosts, prefix):
@@ -43,8 +61,8 @@ def make_world(tx, hosts, prefix):
         "prefix": prefix,
         "hosts": hosts,
         "registers": registers,
-        "hot": tx.var(None, host=host()),
-        "turn": tx.var(None, host=host()),
+        **{key: tx.var(None, host=host()) for key in RESERVED},
+        "purses": [tx.var(BALANCE, host=host()) for _ in range(3)],
         "things": model.make(tx, host, f"{prefix}model/"),
         "accounts": [ledger]
         + [new(BALANCE, host=host()) for new in (tx.var, tx.var, tx.counter, tx.counter, tx.sem)],
@@ -74,15 +92,27 @@ def sign(tx, world, seen, slot):
     receipt(world, slot).add(tx, RECEIPT + tx.attempt)
 
 
+def wrap(id, size):
+    padding = random.randbytes(size)
+    return [id, padding, zlib.crc32(id.encode() + padding)]
+
+
+def unwrap(value):
+    if not isinstance(value, list):
+        return value
+    id, padding, checksum = value
+    return id if zlib.crc32(id.encode() + padding) == checksum else DAMAGED
+
+
 def read_register(tx, world, key):
     it = world["registers"].get(key) or world[key]
     if isinstance(it, str):
         found = model.on_names(tx, it, "lookup", key)
         return None if found == "NotFound" else found
-    return it.get(tx, key) if isinstance(it, tessel.TMap) else it.read(tx)
+    return it.get(tx, key) if isinstance(it, tessel.TMap) else unwrap(it.read(tx))
 
 
-def update(tx, world, seen, reads, writes):
+def update(tx, world, seen, reads, writes, size=None):
     """Whatever is written is read first, so each version names the one before."""
     for key in reads:
         seen.setdefault("read", {})[key] = read_register(tx, world, key)
@@ -93,7 +123,7 @@ def update(tx, world, seen, reads, writes):
         elif isinstance(it, tessel.TMap):
             it.insert(tx, key, seen["id"])
         else:
-            it.write(tx, seen["id"])
+            it.write(tx, seen["id"] if size is None else wrap(seen["id"], size))
     seen["wrote"] = writes
 
 

@@ -9,8 +9,9 @@ from collections import Counter, defaultdict
 from functools import cache
 
 from . import model
-from .load import BALANCE, CHESTS
+from .load import BALANCE, CHESTS, DAMAGED
 from .record import RECEIPT
+from .rounds import rounds
 
 
 @cache
@@ -124,6 +125,14 @@ def snapshots(record):
                     yield f"{id} saw {writer}, but not its write to {key}"
 
 
+def intact(record):
+    """P2: a value of any size is read just as it was written, by every attempt."""
+    for id, attempt in record.attempts.items():
+        for key, writer in attempt.get("read", {}).items():
+            if writer == DAMAGED:
+                yield f"{id} read a damaged value in {key}"
+
+
 def kinds(record):
     """Every operation of every attempt returns what a plain model of its kind would."""
     readers = defaultdict(list)
@@ -203,4 +212,4 @@ def reclaiming(record):
             yield f"{note['id']} is {note['state']}, not {note['due']}"
 
 
-CHECKS = [fates, errors, order, snapshots, kinds, bank, chests, reclaiming]
+CHECKS = [fates, errors, order, snapshots, intact, kinds, bank, chests, rounds, reclaiming]

@@ -3,7 +3,7 @@
 import pytest
 
 from . import safety, timing
-from .load import CHESTS
+from .load import CHESTS, unwrap, wrap
 from .record import RECEIPT, Record
 
 
@@ -88,6 +88,28 @@ def lasting(ended, *parts, **facts):
     return record(call("a", "hot", 0, ended, **facts), *parts)
 
 
+def played(*moves, lasting=0.5):
+    """A round whose moves begin a second apart. One that ends in "raised" is undone."""
+    calls = [
+        call(str(n), "count", n, n + lasting, *outcome, round="r", moves=[step])
+        for n, (step, *outcome) in enumerate(it if type(it) is tuple else [it] for it in moves)
+    ]
+    return record(*calls, note("round", name="r"))
+
+
+def roused(began, ended):
+    """A call parks at 10 on what `a` wrote, and is woken at 12. Then or not, `b` replaces that."""
+    events = call("c", "parking", 10, 13, attempts=2, read={"x": "a.1"}, reason="woken", at=12)
+    writers = write("a", 0, 1, "x", x=None), write("b", began, ended, "x", x="a.1")
+    return record(*writers, events, registers={"x": "b.1"})
+
+
+def delivered(padding):
+    id, sent, checksum = wrap("a.1", 100)
+    return lasting(1, read={"x": unwrap([id, padding(sent), checksum])})
+
+
+GIVE, SPEND, PUT, TAKE = ["add", "a", 2], ["add", "a", -2], ["put", "a", "x"], ["take", "a", "x"]
 QUICK = [10.2 + n / 10 for n in range(20)]
 IN_ORDER = filled("queue", "a.1", "b.1", None)
 PLANTED = {
@@ -152,6 +174,26 @@ PLANTED = {
     "a queue left out of order": (safety.chests, IN_ORDER, filled("queue", left=["b.1", "a.1"])),
     "a false empty": (safety.chests, IN_ORDER, filled("bag", "a.1", None, "b.1")),
     "an overfull box": (safety.chests, IN_ORDER, filled("mvar", "a.1", "b.1")),
+    "a torn value": (safety.intact, delivered(bytes), delivered(lambda sent: sent[:50] * 2)),
+    "an overdraft": (safety.rounds, played(SPEND, GIVE, lasting=2), played(SPEND, GIVE)),
+    "a count spent twice": (
+        safety.rounds,
+        played(GIVE, (SPEND, "raised"), SPEND, lasting=9),
+        played(GIVE, SPEND, SPEND, lasting=9),
+    ),
+    "a stale count": (safety.rounds, *(played(GIVE, ["is", "a", 0], lasting=n) for n in (2, 0.5))),
+    "a false shortage": (safety.rounds, *(played(GIVE, ["under", "a", n]) for n in (3, 2))),
+    "an error on a false count": (
+        safety.rounds,
+        *(played(GIVE, (["is", "a", n], "raised")) for n in (2, 0)),
+    ),
+    "a bag passed over": (safety.rounds, *(played(PUT, ["is", key, 0], TAKE) for key in "ba")),
+    "an item lent twice": (
+        safety.rounds,
+        *(played(PUT, ["put", "a", "y"], TAKE, ["take", "a", item]) for item in "yx"),
+    ),
+    "a wake for an old change": (timing.stale_wakes, roused(9, 11), roused(8, 9)),
+    "a wake before any change": (timing.stale_wakes, roused(11, 14), roused(13, 14)),
     "a held variable reclaimed": (safety.reclaiming, *noted("kept", "whole", True, False, how="")),
     "an export that outlives its time": (
         safety.reclaiming,
@@ -196,7 +238,7 @@ def test_a_planted_flaw_is_found(flaw):
 
 
 def test_every_check_has_a_planted_flaw():
-    checks = {*safety.CHECKS, *timing.TIMED, timing.needless_wakes}
+    checks = {*safety.CHECKS, *timing.TIMED, *timing.UNTIMED}
     assert {check for check, *_ in PLANTED.values()} == checks
 
 

@@ -6,6 +6,8 @@ held up a thread that never touches Tessel is `Starved`: neither passed nor fail
 
 import itertools
 
+from .safety import versions
+
 WAKE = 1.0
 #: Longer than a failover and a paused worker's turn, and shorter than the longest such pause.
 CALL = 5.0
@@ -62,6 +64,25 @@ def needless_wakes(record):
                 yield f"a call parked on a {wake['kind']} was woken by nothing at {at:.2f}"
 
 
+def stale_wakes(record):
+    """P4: a wake is for a change to what the call read, made after it began and before the wake."""
+    successors = {
+        (key, old): record.calls[record.attempts[new]["call"]]
+        for key, writers in versions(record).items()
+        for old, new in itertools.pairwise([None, *writers])
+        if new in record.attempts
+    }
+    for call in record.calls.values():
+        for parked, woken in itertools.pairwise(call.attempts):
+            if call.load == "parking" and woken["reason"] == "woken":
+                (read,) = parked["read"].items()
+                change = successors.get(read)
+                if not change or change.began > woken["at"]:
+                    yield f"{woken['id']} was woken by nothing"
+                elif change.settled < call.began:
+                    yield f"{woken['id']} was woken by {change.id}, which ended before it began"
+
+
 def late_wakes(record):
     """P4: a parked call reruns within a second. Probes can show that, whatever the faults were."""
     for wake, rerun in reruns(record):
@@ -89,4 +110,5 @@ def progress(record):
                 yield f"{call.id} ended as {call.outcome} after {len(call.attempts)} attempts"
 
 
+UNTIMED = [needless_wakes, stale_wakes]
 TIMED = [late_wakes, progress]

@@ -17,20 +17,12 @@ from time import monotonic, sleep
 import tessel
 import tessel.aio
 
-from . import load
+from . import load, specialists
+from .load import persist
 from .record import Journal
 
 #: More than the 8,192 requests that a connection may have open.
 FLOOD = 10_000
-
-
-def persist(action, *args, **options):
-    """An error means that nothing was applied, so it is safe to ask again."""
-    while True:
-        try:
-            return action(*args, **options)
-        except tessel.Unreachable:
-            sleep(0.1)
 
 
 def meter(journal, worker, hold_up):
@@ -49,6 +41,7 @@ def bells(tx, host, name):
     queue, full = tx.queue(host=host), tx.queue(1, host=host)
     mvar, chan = tx.mvar(host=host), tx.chan(host=host)
     full.push(tx, 0)
+    neighbours = [name + tail for tail in ("/", "/a", " ", "\0", "é", "a", "b", "c")]
 
     def do(operation, *args):
         return lambda tx: operation(tx, *args)
@@ -58,7 +51,12 @@ def bells(tx, host, name):
 
     def claim(tx):
         tx.wait_for(name)
-        tx.unregister(name)
+        for it in [name, *neighbours]:
+            tx.unregister(it)
+
+    def crowd_in(tx):
+        for it in neighbours:
+            tx.register(it, var)
 
     return {
         "var": (is_set(var), do(var.write, 1), do(var.write, 0)),
@@ -71,7 +69,7 @@ def bells(tx, host, name):
         "full queue": (do(full.push, 1), full.pop, full.peek),
         "mvar": (mvar.take, do(mvar.put, 1), mvar.is_empty),
         "chan": (chan.read, do(chan.write, 1), chan.is_empty),
-        "name": (claim, lambda tx: tx.register(name, var), var.read),
+        "name": (claim, lambda tx: tx.register(name, var), crowd_in),
     }
 
 
@@ -118,10 +116,9 @@ class Worker:
                 self.journal.note("error", call=id, text=str(error))
         self.journal.note("end", id=id, outcome=outcome)
 
-    def transact(self, work):
-        seed, raises = random.random(), random.random() < 0.03
-        timeout = random.choice([0.001, 0.004, 0.02, 0.3]) if random.random() < 0.15 else None
-        with self.call(work.__name__, self.t) as (slot, attempt):
+    def perform(self, kind, t, work, timeout=None, raises=False):
+        seed = random.random()
+        with self.call(kind, t) as (slot, attempt):
 
             def body(tx):
                 with attempt(tx) as seen:
@@ -129,12 +126,19 @@ class Worker:
                     if raises:
                         raise load.Raised
 
-            self.t.atomically(body, timeout=timeout)
+            t.atomically(body, timeout=timeout)
+
+    def transact(self, work, t=None):
+        timeout = random.choice([0.001, 0.004, 0.02, 0.3]) if random.random() < 0.15 else None
+        self.perform(work.__name__, t or self.t, work, timeout, raises=random.random() < 0.03)
         sleep(random.random() / 100)
 
-    def wake(self, other):
-        """Parks on a new variable. Another connection does what must not wake it, then rings."""
-        t, world = self.t, self.world
+    def wake(self, t, other, idle=False):
+        """Parks on a new variable. Another connection does what must not wake it, then rings.
+
+        An idle connection sends no probes, and a pause of its node does not excuse it.
+        """
+        world = self.world
         name = f"{world['prefix']}bell/{self.number}-{next(self.serials)}"
         choices = persist(t.atomically, bells, random.choice(world["hosts"]), name)
         kind, (wait, ring, noise) = random.choice(list(choices.items()))
@@ -159,10 +163,10 @@ class Worker:
             persist(other.atomically, aborted)
         except load.Raised:
             sleep(random.random())
-        via, rang = t.address, monotonic()
+        via, rang = None if idle else t.address, monotonic()
         persist(other.atomically, ring)
         acked = monotonic()
-        waiter.join(0.1)
+        waiter.join(None if idle else 0.1)
         while waiter.is_alive():
             persist(t.atomically, lambda tx: tx.read_many(world["probes"]))
             probes.append(monotonic())
@@ -259,8 +263,11 @@ class Worker:
             other = persist(tessel.connect, self.addresses[::-1])
             for work in load.CONTENDED:
                 threads.append(self.repeat(lambda work=work: self.transact(work)))
-            threads += [self.repeat(lambda: self.wake(other)) for _ in range(6)]
+            threads += [self.repeat(lambda: self.wake(self.t, other)) for _ in range(6)]
             threads.append(self.repeat(self.hand_over))
+        elif role in specialists.ROLES:
+            self.spawn(meter, self.journal, self.number, lambda: sleep(0.02))
+            threads += map(self.repeat, specialists.ROLES[role](self))
         sys.stdin.read()
         self.stop.set()
         self.journal.note("stopping", worker=self.number)
