@@ -6,6 +6,9 @@
 //! A **watched** node is one whose stalls the driver reports. Its silence means little, so its workers
 //! keep no short timers. From a stall until it answers a ping, it is treated like any other.
 //!
+//! An idle worker that holds references expects a roll call with each trace. If it stayed on a dead
+//! connection it would count as silent, and no older garbage could be deleted.
+//!
 //! A query may wait in line for seconds behind thousands of others. Its pings grow further apart, or
 //! together they would take the CPU that the line needs to move.
 //!
@@ -60,6 +63,7 @@ pub struct Health {
     ticks_left: Option<u32>,
     /// The ticks of silence that earn the next ping, if the last request sent was a query.
     ticks_in_line: Option<u32>,
+    most_silence: Option<Duration>,
     patience: u32,
     hung_up: Time,
     watched: bool,
@@ -110,6 +114,11 @@ impl Health {
         (self.since, self.ticks_left) = (now, Some(self.patience));
     }
 
+    /// From now on the node is pinged after this much silence, even if nothing is asked of it.
+    pub fn expect_roll_calls(&mut self, within: Option<Duration>) {
+        self.most_silence = within;
+    }
+
     pub fn next_check(&self, expecting: Expecting) -> Time {
         let is_trusted = self.watched && !self.stalled;
         let least = if is_trusted { TICKS_WHEN_WATCHED } else { 1 };
@@ -119,7 +128,7 @@ impl Health {
                 self.since + TICK * self.ticks_in_line.unwrap_or(1).max(least)
             }
             (None, Expecting::Wakeup) if !is_trusted => self.since + PARKED_SILENCE,
-            (None, _) => Time::NEVER,
+            (None, _) => self.most_silence.map_or(Time::NEVER, |most| self.since + most),
         }
     }
 

@@ -18,6 +18,8 @@ use crate::Time;
 /// The most drops that are told at once, since the gateway does nothing else meanwhile.
 const DROPS: usize = 256;
 const BETWEEN_DROPS: Duration = Duration::from_millis(2);
+/// Three traces.
+const BEATS_TO_A_ROLL_CALL: u32 = 6;
 
 /// Keeps a variable from being reclaimed, for as long as this and its session both last.
 #[derive(Clone, Debug)]
@@ -92,6 +94,11 @@ impl Holds {
             (true, false) => Time(0),
             _ => self.next_beat,
         }
+    }
+
+    /// How soon a working node is sure to call the roll, if its answer matters.
+    pub fn roll_call_within(&self) -> Option<Duration> {
+        self.attached.then(|| self.heartbeat * BEATS_TO_A_ROLL_CALL)
     }
 
     /// Says what must come before the next request.

@@ -78,6 +78,7 @@ impl Session {
         if !self.closed {
             self.holds.tell(now, |request| out.push(FromWorker { id: NO_ID, request }));
         }
+        self.health.expect_roll_calls(self.holds.roll_call_within());
         while self.can_send() {
             let id = self.unsent.pop_front().expect("there is one to send");
             let open = self.open.get_mut(&id).expect("an unsent request is open");
