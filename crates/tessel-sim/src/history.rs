@@ -33,6 +33,10 @@ pub struct History {
     pub draws: BTreeMap<Ticket, Draw>,
     /// The convoy and the place of each commit that was prepared in one.
     pub riders: BTreeMap<TxId, (TxId, u64)>,
+    /// When some host last had a new leader, or a node last started.
+    pub elected: Time,
+    /// The latest term in which each host has had a leader.
+    terms: FxHashMap<HostId, Term>,
     /// When each worker was last sent anything.
     heard: FxHashMap<usize, Time>,
     /// The latest attempt with each ticket.
@@ -255,6 +259,13 @@ impl History {
             None => assert!(verdict.is_none(), "a commit that was never sent has a stamp"),
         }
         verdict.inspect(|&stamp| self.stamp_convoy_of(id, stamp));
+    }
+
+    pub(crate) fn led(&mut self, host: HostId, term: Term, now: Time) {
+        let latest = self.terms.entry(host).or_default();
+        if term > *latest {
+            (*latest, self.elected) = (term, now);
+        }
     }
 
     pub(crate) fn recorded(&mut self, node: NodeId, id: TxId, outcome: &Outcome) {

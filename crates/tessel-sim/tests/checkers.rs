@@ -131,6 +131,25 @@ fn a_resolve_that_changes_its_mind_is_noticed() {
 }
 
 #[test]
+fn a_second_stamp_is_noticed_unless_a_new_leader_may_have_voted_afresh() {
+    let twice = |story: &mut Story, (hosts, rides, failover): (u32, bool, bool)| {
+        let commit = story.commit(1, 5, &[write(X, "a")]);
+        commit.hosts = (1..=hosts).map(HostId).collect();
+        commit.verdicts.push((Time(9000), Some(Stamp(6))));
+        let id = TxId::new(Stamp(5), SessionId(0), []);
+        story.0.riders.extend(rides.then_some((id, (id, 0))));
+        story.0.elected = Time(if failover { 5000 } else { 0 });
+    };
+    for (sound, flaw) in [
+        ((2, false, true), (2, false, false)),
+        ((1, true, true), (1, true, false)),
+        ((1, true, true), (1, false, true)),
+    ] {
+        tells_apart(Promise::Saved, |story, bad| twice(story, if bad { flaw } else { sound }));
+    }
+}
+
+#[test]
 fn a_call_that_applied_twice_is_noticed() {
     tells_apart(Promise::Saved, |story, flawed| {
         story.commit(0, 5, &[write(X, "a")]);

@@ -15,9 +15,11 @@ use crate::work::Step;
 pub fn outcomes_agree(history: &History) -> Verdict {
     let mut applied = BTreeMap::new();
     for (id, commit) in &history.commits {
-        let agrees = |verdict: Option<Stamp>| match commit.hosts.len() {
-            1 => verdict == commit.stamp(),
-            _ => verdict.is_some() == commit.stamp().is_some(),
+        // A new leader votes afresh on a prepare, and a rider may be in one for its convoy's sake.
+        let was_prepared = commit.hosts.len() > 1 || history.riders.contains_key(id);
+        let agrees = |verdict: Option<Stamp>| match was_prepared && history.elected >= commit.sent {
+            true => verdict.is_some() == commit.stamp().is_some(),
+            false => verdict == commit.stamp(),
         };
         if !commit.verdicts.iter().all(|&(_, verdict)| agrees(verdict)) {
             return Promise::Saved.broken(format!("{id:?} has two outcomes: {commit:?}"));

@@ -73,6 +73,7 @@ impl World {
         let clock = LocalClock::start(now, &mut self.dice);
         let (pace, name) = (self.pace(), map.members[&id].machine.clone());
         let seeds = self.seeds(id);
+        self.history.borrow_mut().elected = now;
         let machine = self.machine(id);
         machine.life += 1;
         machine.process = Some(Process {

@@ -117,6 +117,11 @@ impl World {
         {
             request.clock = Stamp::NEVER;
         }
+        if let PeerMessage::Replica(host, replica::Message::Linked { term, body, .. }) = &message
+            && let replica::Body::Append { .. } = body
+        {
+            self.history.borrow_mut().led(*host, *term, self.now());
+        }
         let packet = Packet { from, to, message };
         let moment = packet.moment();
         if let Some(moment) = moment {
