@@ -208,6 +208,7 @@ impl Machine for Reign {
                 Output::Send(Message::from_host(to, reply))
             }
             host::Output::Recover(id, hosts) => Output::Recover(Known::new((id, hosts))),
+            host::Output::Glance(..) => unreachable!("no lease here is ever lengthened"),
             host::Output::Release(id, it) => {
                 Output::Release(Known::new((id, it.hosts.clone())), it.stamp)
             }

@@ -288,6 +288,31 @@ fn a_call_behind_a_slow_link_keeps_its_turn_for_longer_each_time() {
     }
 }
 
+/// Its hosts wait longer before they fence it out, but not before they look whether it has committed.
+#[test]
+fn a_slow_call_whose_node_dies_before_its_decision_still_wakes_others_in_time() {
+    tell(|world| {
+        let parked = world.call(1, [AwaitChange(B)]);
+        world.hold(|it| it.from == NodeId(3) && matches!(it.request(), Some(Request::Decide(..))));
+        world.repeat(0, [Set(A), Sleep(ms(10))], ms(8000));
+        let slow = world.call(2, [Read(A), Sleep(ms(30)), Append(A), Append(B)]);
+        for attempt in 2..=4 {
+            world.run_until("a rerun", |world| the_call(world, slow).attempts.len() == attempt)?;
+            world.inflict(Fault::PauseWorker(2));
+            world.run_for(ms(400));
+            world.inflict(Fault::ResumeWorker(2));
+        }
+        world.run_until("its commit", |world| the_call(world, slow).end.is_some())?;
+        world.inflict(Fault::KillWorker(2));
+        world.inflict(Fault::PowerOff(NodeId(3)));
+        let committed = world.now();
+        world.run_until("the wake", |world| the_call(world, parked).end.is_some())?;
+        let took = world.now() - committed;
+        assert!(took < ms(1000), "the wake took {took:?}");
+        Ok(())
+    });
+}
+
 #[test]
 fn a_call_that_cannot_hear_a_host_soon_loses_its_turns() {
     let [two, three] = [NodeId(2), NodeId(3)];

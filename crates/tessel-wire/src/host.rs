@@ -50,6 +50,8 @@ pub enum Request {
     Probe,
     /// As `Renew`, but from now on the ticket's lease is this long. It need have no turn yet.
     Prolong(Ticket, Duration),
+    /// As `Inquire` if the host has a record. If not, it gets `Done`, and nothing is fenced out.
+    Glance(TxId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -350,6 +350,7 @@ impl Gateway {
                         self.convoys.gather(convoy, host, answer)
                     }
                     (Purpose::Vote(id), Reply::Vote(vote)) => self.count_vote(id, vote, now),
+                    (Purpose::Vote(id), Reply::Done) => self.end_glance(id, now),
                     (Purpose::Decide(id), Reply::Done) => self.count_decided(id, now),
                     (Purpose::Watch, Reply::Versions(changes)) => {
                         self.note_changes(term, &changes, now)

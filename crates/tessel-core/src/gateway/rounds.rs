@@ -8,7 +8,8 @@
 //!
 //! A transaction is committed exactly when every participant has durably voted yes, so any gateway
 //! can work out its outcome by inquiring, and all that do so agree on it. Recovery is the same
-//! round, begun with inquiries instead of prepares. A one-host commit ends at its vote.
+//! round, begun with inquiries instead of prepares. A **glance** is one that fences nothing out, and
+//! so may come to nothing. A one-host commit ends at its vote.
 //!
 //! - A worker is told of a failure only if nothing was sent, or on a host's word that it will never
 //!   vote yes.
@@ -57,8 +58,13 @@ impl Round {
     }
 
     fn inquire(&mut self, id: TxId, links: &mut Links, now: Time) {
-        let inquire = |&host| links.ask(host, Request::Inquire(id), Purpose::Vote(id), now);
-        self.requests = self.hosts.iter().map(inquire).collect();
+        self.ask_all(Request::Inquire, id, links, now);
+    }
+
+    fn ask_all(&mut self, about: fn(TxId) -> Request, id: TxId, links: &mut Links, now: Time) {
+        self.requests.drain(..).for_each(|request| links.cancel(request));
+        let ask = |&host| links.ask(host, about(id), Purpose::Vote(id), now);
+        self.requests = self.hosts.iter().map(ask).collect();
         self.phase = Phase::Voting { missing: self.hosts.len(), stamp: Stamp::NEVER };
     }
 }
@@ -225,6 +231,25 @@ impl Gateway {
                 self.fail(id, None, Response::Refused(Refusal::Conflict), now);
             }
             _ => round.callers.extend(caller),
+        }
+    }
+
+    /// As [`Self::recover`], unless some participant has no record of it yet.
+    pub fn glance(&mut self, id: TxId, hosts: Vec<HostId>, now: Time) {
+        hosts.iter().for_each(|&host| self.links.probe_copy(self.node, host));
+        self.rounds.rounds.entry(id).or_insert_with(|| {
+            let mut round = Round::new(hosts, Phase::Riding);
+            round.ask_all(Request::Glance, id, &mut self.links, now);
+            round
+        });
+    }
+
+    /// A participant has no record. A worker that has asked meanwhile needs more than that.
+    pub(super) fn end_glance(&mut self, id: TxId, now: Time) {
+        match self.rounds.rounds.get_mut(&id) {
+            Some(round) if !round.callers.is_empty() => round.inquire(id, &mut self.links, now),
+            Some(_) => self.fail(id, None, Response::Again, now),
+            None => {}
         }
     }
 

@@ -92,6 +92,8 @@ pub enum Output {
     SendLater(NodeId, FromHost),
     /// Have the gateway find out what became of a transaction, and tell its participants.
     Recover(TxId, Vec<HostId>),
+    /// The same, but only if every participant has a record of it already.
+    Glance(TxId, Vec<HostId>),
     /// Have the gateway see that a convoy is forgotten.
     Release(TxId, Arc<Arrival>),
 }
@@ -170,7 +172,10 @@ impl Leader {
             }
             Request::Query(ticket, query) => self.begin(asker, Work::Query(ticket, query), step),
             Request::Commit(proposal) => self.begin(asker, Work::Commit(proposal), step),
-            Request::Inquire(id) => self.inquire(asker, id, step),
+            Request::Glance(id) if step.state().outcome(id).is_none() => {
+                self.outbox.now(asker, Reply::Done)
+            }
+            Request::Inquire(id) | Request::Glance(id) => self.inquire(asker, id, step),
             Request::Decide(id, decision) => self.decide(asker, id, decision, step),
             Request::Forget(_) if self.pause.stops_forgetting(step.now) => {
                 self.outbox.now(asker, Reply::Busy);

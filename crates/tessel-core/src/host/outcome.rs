@@ -33,6 +33,8 @@ pub struct Undecided {
     /// Nothing if an earlier leader prepared it.
     pub prepared: Option<Time>,
     recover_at: Time,
+    /// Until then its other prepares may only be slow, and recovery must not fence them out.
+    spared_until: Time,
 }
 
 impl Leader {
@@ -66,13 +68,14 @@ impl Leader {
             }
         }
         self.riders.add(proposal);
-        // Recovery fences out a prepare that is slow to reach another host, so it too must wait longer.
-        let patience = RECOVER_AFTER.max(self.lines.lease_length(proposal.ticket) * 2);
-        let recover_at = prepared.map_or(now, |at| at + patience);
+        let after = |wait| prepared.map_or(now, |at| at + wait);
+        let recover_at = after(RECOVER_AFTER);
+        let spared_until = after(self.lines.lease_length(proposal.ticket) * 2);
         self.recover_at = self.recover_at.min(recover_at);
+        let (id, proposal) = (proposal.id, proposal.clone());
         self.undecided.insert(
-            proposal.id,
-            Undecided { proposal: proposal.clone(), claims, vote: None, prepared, recover_at },
+            id,
+            Undecided { proposal, claims, vote: None, prepared, recover_at, spared_until },
         );
     }
 
@@ -151,7 +154,8 @@ impl Leader {
         }
         for (&id, undecided) in self.undecided.iter_mut().filter(|(_, it)| it.recover_at <= now) {
             undecided.recover_at = now + RECOVER_AFTER;
-            out.push(Output::Recover(id, undecided.proposal.hosts.clone()));
+            let seek = if now < undecided.spared_until { Output::Glance } else { Output::Recover };
+            out.push(seek(id, undecided.proposal.hosts.clone()));
             // A gateway does not say when it gives a request up.
             self.riders.drain().for_each(|asker| self.outbox.now(asker, Reply::Busy));
         }

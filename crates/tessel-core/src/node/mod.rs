@@ -387,6 +387,10 @@ impl Node {
                     self.gateway.release(id, arrival.hosts.clone(), arrival.stamp, now);
                     continue;
                 }
+                Output::Glance(id, hosts) => {
+                    self.gateway.glance(id, hosts, now);
+                    continue;
+                }
                 Output::Recover(id, hosts) => {
                     self.gateway.seek_help(id, &hosts, now);
                     self.gateway.recover(id, hosts, now);

@@ -91,6 +91,7 @@ impl Packet {
             (Some(Request::Commit(proposal)), _) if proposal.hosts.len() > 1 => "sent: prepare",
             (Some(Request::Commit(_)), _) => "sent: one-host commit",
             (Some(Request::Inquire(_)), _) => "sent: inquiry",
+            (Some(Request::Glance(_)), _) => "sent: glance",
             (Some(Request::Decide(..)), _) => "sent: decision",
             (Some(Request::Forget(_)), _) => "sent: forget",
             (Some(Request::Watch(_)), _) => "sent: watch",
