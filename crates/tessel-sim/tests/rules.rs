@@ -296,7 +296,7 @@ fn escrow() {
 
 // Convoys. The model check has the rules for their riders.
 
-/// Has these calls of node 3 all lose `A` to a slow one, which is about to commit. They then go as a convoy.
+/// Has these calls of node 3 all lose `A` to a slow one. They then go as a convoy.
 fn line_up(world: &mut World, bodies: &[Vec<Step>]) -> Verdict {
     let holder = world.call(0, [Read(A), Sleep(ms(60)), Append(A)]);
     // This sets the worker's clock, so that its tickets are the younger.
@@ -308,7 +308,8 @@ fn line_up(world: &mut World, bodies: &[Vec<Step>]) -> Verdict {
         world.call(2, steps.clone());
         world.run_for(ms(1));
     }
-    world.run_for(ms(52));
+    // They are in line by now, and the slow one is still well short of its commit.
+    world.run_for(ms(40));
     Ok(())
 }
 
@@ -329,7 +330,7 @@ fn snapshot_is_one_state() {
         world.hold(|packet| {
             packet.from == NodeId(3) && matches!(packet.request(), Some(Request::Query(..)))
         });
-        world.run_for(ms(38));
+        world.run_for(ms(50));
         world.release();
         Ok(())
     });
@@ -345,7 +346,7 @@ fn drafts_come_alone() {
         let fickle =
             Catch(vec![OrElse(vec![AwaitChange(A), Fail], vec![Append(A)])], vec![Read(A2)]);
         line_up(world, &[vec![Append(A), Append(A2)], vec![fickle], vec![Append(A)]])?;
-        world.run_for(ms(150));
+        world.run_for(ms(162));
         world.release();
         Ok(())
     });
