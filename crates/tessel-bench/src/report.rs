@@ -47,7 +47,7 @@ pub struct Check {
     pub claim: &'static str,
     /// How it was false, if it was.
     pub failure: Option<String>,
-    /// It is about speed, so a slow enough machine fails it. That still fails the run.
+    /// It is about speed and no promise, so a slow enough machine fails it. That still fails the run.
     pub timed: bool,
 }
 

@@ -128,7 +128,6 @@ impl Jobs {
             })
         });
         Check::none_of("no worker stayed parked for a second beside a job it could take", faults)
-            .timed()
     }
 }
 

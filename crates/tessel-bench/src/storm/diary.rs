@@ -131,8 +131,7 @@ impl Diary {
         report.set("spurious_wakeups", self.spurious().count());
         report.set("jobs", self.offered);
         report.checks.extend([
-            Check::none_of("every parked worker reran within a second of a change", self.missed())
-                .timed(),
+            Check::none_of("every parked worker reran within a second of a change", self.missed()),
             Check::none_of("no worker was woken by nothing", self.spurious()),
             Check::none_of("every job was taken once", self.mistaken()),
         ]);

@@ -1,4 +1,4 @@
-//! What a test may ask of a benchmark, on a machine of any speed.
+//! What a test may ask of a benchmark: the promises, but no speed.
 
 use std::process::Output;
 
