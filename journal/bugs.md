@@ -39,6 +39,7 @@ With `--reshape`, where nodes come and go:
 | A worker whose clock was ahead drew tickets that every later one was older than. | starvation under steady writes (P6) | A gateway's clock follows the tickets that it is shown. |
 | **(safety)** A disk from when its copy was the host's only one served old data while it was cut off. | known from the design, and then shown by a story | It waits for witnesses. |
 | **(safety)** It still did if its map named no witness, or if they had all slept through the growth. | known from the design; now two stories and a test of real processes | Its `--peers` are witnesses too, and it [grows only once they all know](membership.md#whom-an-old-disk-asks). |
+| Once recovery waited for twice a call's lease, a slow call whose node died just after its commit kept its marks that long, and woke no one. | found by reading; the story's wake took 1.58 s (P4) | After 200 ms its hosts *glance* at each other, which fences nothing out. |
 | A gateway dropped the releases that came on a connection that a trace had made it forget. | a story of reclaiming | It passes them on. |
 
 ## The replica's own seeds and stories
@@ -125,9 +126,12 @@ The simulator told cut-off leaders' lost commits apart by their stamps, which ca
 sound attempt, and would have accepted a mix of two leaders' commits. It now goes by the node.
 
 Two tests of real processes asserted `dispatch`'s backlog check, which is a claim about speed. Beside 150 busy loops on two cores
-its workers, which are niced, ran for one round trip in 450 ms, and did 150 of the 300 transactions offered a second. The three
-checks with a rate or a second in them are now marked `timed`, and tests assert the rest. A job that is lost, or a worker that is
-never woken, still fails one of those.
+its workers, which are niced, ran for one round trip in 450 ms, and did 150 of the 300 transactions offered a second. That
+check is now marked `timed`, and tests assert the rest. The two checks of P4's second were excused along with it for a while,
+so that no test would have noticed a late wake while nodes were replaced or killed under those benchmarks. They are asserted again.
+
+The story for `SnapshotIsOneState` began to hold messages within a millisecond of when its convoy set out, and in one seed of
+eight it was too late, so that nothing went wrong with the rule off. It now begins well before.
 
 ## Not explained
 

@@ -79,6 +79,7 @@ worker paused on its tenth such attempt would have held everyone up for 16 s. An
 
 Growing the leases was not enough for a commit on two hosts. The one that heard first sought recovery after 200 ms, which
 fenced out the prepare that was still on its way to the other, every time. It now waits for twice the lease.
+That alone made wakes late when the gateway died, so meanwhile it *glances*: it finishes a commit that every host has.
 
 ## What failed, and wrong guesses
 
