@@ -115,6 +115,7 @@ requests, either.
 | A request that was cancelled while it waited for admission stayed in line, outside its connection's limits, and ran in place of a later one with the same id. | It leaves the line at once. |
 | Requests that also needed a dead host filled a busier live host's window, and held up calls that needed only that one (P6). | They count against the host that seems to be down. |
 | A dead host's line moved one window in 400 ms, so a long one delayed `Unreachable` without bound. | Nothing waits for a host that is unreachable. |
+| A local worker could fill its bell and make it blocking, and the node's event loop then waited for ever to ring it. | A ring adds nothing to the count, so it always has room. |
 | On more than nine nodes, a route for marks that might not open yet left its timer in the past. The event loop spun through every rest of the marking. | It sets no timer until it may open. |
 
 ## In the checkers

@@ -13,8 +13,10 @@
 //! The node also holds off a **watchdog**, a timer that all its workers wait on. So they learn that
 //! it has stalled without ever asking.
 //!
-//! Only the node's own user is given a lane. Even so, nothing that is written to shared memory can
-//! take the other side outside it.
+//! - Nothing that a worker does to its memory or its descriptors can crash or block the node.
+//! - A worker that is slow, floods, or is killed at any moment hurts no other.
+//! - All share the board, the node's bell and the watchdog, so one that tampers with those can delay
+//!   the others. Only the node's own user is given a lane, and could as well kill the node.
 
 mod board;
 mod memory;
@@ -47,19 +49,19 @@ pub use self::ring::{Gauge, Moved, Reader, Writer};
 /// How many descriptors go with a lane.
 const DESCRIPTORS: usize = 5;
 
-/// Wakes whoever waits on it. Each ring is a new edge, so it is never read.
+/// Wakes whoever waits on it. It is never read, so it is always ready, and each ring is a new edge.
 #[derive(Clone, Debug)]
 pub struct Bell(Arc<OwnedFd>);
 
 impl Bell {
     fn new() -> io::Result<Self> {
-        Ok(Self(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?.into()))
+        Ok(Self(eventfd(1, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?.into()))
     }
 
     /// Takes some microseconds, if it wakes a core.
     pub fn ring(&self) {
-        // It fails only if the other side has filled it on purpose.
-        _ = rustix::io::write(&self.0, &1_u64.to_ne_bytes());
+        // There is always room to add nothing. A worker could fill it, and make any other write block.
+        _ = rustix::io::write(&self.0, &0_u64.to_ne_bytes());
     }
 }
 

@@ -3,7 +3,7 @@
 use std::os::unix::net::UnixStream;
 use std::thread;
 
-use rustix::event::{PollFd, PollFlags, poll};
+use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
 
 use super::ring::RING_BYTES;
 use super::*;
@@ -19,11 +19,22 @@ fn lane() -> (Hub, NodeEnd, WorkerEnd) {
     (hub, node, WorkerEnd::join(descriptors, SEAT).unwrap())
 }
 
-/// Whether it went off within `time`. If so, it is reset.
-fn goes_off(alarm: impl AsFd, time: Duration) -> bool {
-    let time = Timespec::try_from(time).unwrap();
-    poll(&mut [PollFd::new(&alarm, PollFlags::IN)], Some(&time)).unwrap();
-    rustix::io::read(&alarm, &mut [0; 8]).is_ok()
+/// Waits for edges, as a node and a worker do.
+struct Ear(OwnedFd);
+
+impl Ear {
+    /// It hears only what comes from now on.
+    fn on(alarm: impl AsFd) -> Self {
+        let ear = Self(epoll::create(CreateFlags::CLOEXEC).unwrap());
+        epoll::add(&ear.0, alarm, EventData::new_u64(0), EventFlags::IN | EventFlags::ET).unwrap();
+        ear.hears(Duration::ZERO);
+        ear
+    }
+
+    fn hears(&self, within: Duration) -> bool {
+        let (events, time) = (&mut [MaybeUninit::uninit()], Timespec::try_from(within).unwrap());
+        !epoll::wait(&self.0, events, Some(&time)).unwrap().0.is_empty()
+    }
 }
 
 fn byte(at: usize) -> u8 {
@@ -35,6 +46,7 @@ fn byte(at: usize) -> u8 {
 fn an_echo_of_pieces_of_every_size_comes_back_whole() {
     const TOTAL: usize = 200 * RING_BYTES;
     let (hub, mut node, mut worker) = lane();
+    let (node_bell, worker_bell) = (Ear::on(hub.bell()), Ear::on(&worker.bell));
     let echo = thread::spawn(move || {
         let (mut held, mut echoed, mut buffer) = (Vec::new(), 0, [0; 5_003]);
         while echoed < TOTAL {
@@ -47,7 +59,7 @@ fn an_echo_of_pieces_of_every_size_comes_back_whole() {
                 node.bell.ring();
             }
             if read.bytes + wrote.bytes == 0 {
-                assert!(!hub.may_sleep(SEAT + 1) || goes_off(hub.bell(), MINUTE));
+                assert!(!hub.may_sleep(SEAT + 1) || node_bell.hears(MINUTE));
                 hub.awake();
                 assert!(hub.take_calls(SEAT + 1).all(|seat| seat == SEAT));
             }
@@ -66,7 +78,7 @@ fn an_echo_of_pieces_of_every_size_comes_back_whole() {
         if back == TOTAL {
             break;
         }
-        assert!(wrote.bytes + read.bytes > 0 || goes_off(&worker.bell, MINUTE));
+        assert!(wrote.bytes + read.bytes > 0 || worker_bell.hears(MINUTE));
     }
     echo.join().unwrap();
 }
@@ -74,25 +86,27 @@ fn an_echo_of_pieces_of_every_size_comes_back_whole() {
 #[test]
 fn only_a_sleeping_node_is_rung_for_and_only_a_reader_that_has_looked() {
     let (hub, mut node, mut worker) = lane();
+    let bell = Ear::on(hub.bell());
     assert!(worker.requests.write(b"a").alert);
     assert!(!worker.requests.write(b"b").alert);
     worker.caller.call();
-    assert!(!goes_off(hub.bell(), Duration::ZERO) && !hub.may_sleep(SEAT + 1));
+    assert!(!bell.hears(Duration::ZERO) && !hub.may_sleep(SEAT + 1));
     assert_eq!(hub.take_calls(SEAT + 1).collect::<Vec<_>>(), [SEAT]);
     assert_eq!(node.requests.read(&mut [0; 9]), Moved { bytes: 2, alert: false });
     assert!(hub.may_sleep(SEAT + 1) && worker.requests.write(b"c").alert);
     worker.caller.call();
-    assert!(goes_off(hub.bell(), Duration::ZERO));
+    assert!(bell.hears(Duration::ZERO));
 }
 
 #[test]
 fn the_watchdog_goes_off_unless_it_is_held_off() {
     let (hub, _node, worker) = lane();
+    let watchdog = Ear::on(&worker.watchdog);
     hub.hold_off_watchdog(Duration::from_nanos(1));
     hub.hold_off_watchdog(60 * MINUTE);
-    assert!(!goes_off(&worker.watchdog, Duration::from_millis(20)));
+    assert!(!watchdog.hears(Duration::from_millis(20)));
     hub.hold_off_watchdog(Duration::from_millis(1));
-    assert!(goes_off(&worker.watchdog, MINUTE));
+    assert!(watchdog.hears(MINUTE));
 }
 
 #[test]
@@ -106,4 +120,18 @@ fn a_worker_that_scribbles_on_its_lane_only_garbles_it() {
         assert!(node.responses.write(&[0; 3 * RING_BYTES]).bytes <= RING_BYTES);
         _ = node.requests.read(&mut [0; 3 * RING_BYTES]);
     }
+}
+
+/// Whether a descriptor blocks is shared with all who are given it.
+#[test]
+fn no_worker_can_make_a_bell_block() {
+    let (_hub, node, worker) = lane();
+    for bell in [&worker.bell, &worker.caller.bell.0] {
+        _ = rustix::io::read(bell, &mut [0; 8]);
+        rustix::io::write(bell, &(u64::MAX - 1).to_ne_bytes()).unwrap();
+        rustix::io::ioctl_fionbio(bell, false).unwrap();
+    }
+    let (rung, heard) = std::sync::mpsc::channel();
+    thread::spawn(move || rung.send([node.bell, worker.caller.bell].map(|bell| bell.ring())));
+    heard.recv_timeout(MINUTE / 6).expect("a ring never ended");
 }
