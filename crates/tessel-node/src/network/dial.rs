@@ -64,7 +64,7 @@ impl Dialler {
 
 pub enum Progress {
     Pending,
-    Linked(Connection, LinkId),
+    Linked(Box<Connection>, LinkId),
     /// The peer is not there, and messages for it were dropped. Dialling goes on.
     Refused,
     /// There has been no traffic for a while.
@@ -150,7 +150,8 @@ impl Dial {
             match connection.receive_opening()? {
                 None => {}
                 Some(Greeting::Peer(link)) => {
-                    return Ok(Progress::Linked(self.hailing.take().expect("it greeted"), link));
+                    let connection = self.hailing.take().expect("it greeted");
+                    return Ok(Progress::Linked(connection.into(), link));
                 }
                 // The peer's own dial is on its way.
                 Some(Greeting::Refused(Rejection::Duplicate)) => self.rest(now),

@@ -204,7 +204,8 @@ impl Links {
             Progress::Refused => inputs.push(Input::PeerLost(peer)),
             Progress::Unwanted => drop(self.dials.remove(&peer)),
             Progress::Linked(connection, theirs) => {
-                self.establish(peer, Link { connection, theirs, confirmed: true }, inputs);
+                let link = Link { connection: *connection, theirs, confirmed: true };
+                self.establish(peer, link, inputs);
             }
         }
     }
