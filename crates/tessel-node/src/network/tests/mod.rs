@@ -1,5 +1,6 @@
 //! The network on real sockets, turned by hand so that each test picks its own interleaving.
 
+mod lanes;
 mod links;
 mod workers;
 

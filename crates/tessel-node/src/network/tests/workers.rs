@@ -8,11 +8,11 @@ use tessel_wire::{HostId, RequestId, SessionId, Stamp, TxId};
 
 use super::*;
 
-fn ping(id: u64) -> FromWorker {
+pub fn ping(id: u64) -> FromWorker {
     FromWorker { id: RequestId(id), request: Request::Ping }
 }
 
-fn response(bytes: usize) -> ToWorker {
+pub fn response(bytes: usize) -> ToWorker {
     ToWorker { id: RequestId(1), clock: Stamp(1), response: Response::Invalid("x".repeat(bytes)) }
 }
 
@@ -24,7 +24,7 @@ impl Rig {
         (remote, id)
     }
 
-    fn requests(&self) -> Vec<&FromWorker> {
+    pub fn requests(&self) -> Vec<&FromWorker> {
         let requests = self.inputs.iter().filter_map(|input| match input {
             Input::Worker(_, request) => Some(request),
             _ => None,
@@ -32,7 +32,7 @@ impl Rig {
         requests.collect()
     }
 
-    fn left(&self) -> usize {
+    pub fn left(&self) -> usize {
         self.count(|input| matches!(input, Input::WorkerLeft(_)))
     }
 }
