@@ -191,7 +191,7 @@ impl Write {
 }
 
 /// One host's part of a transaction. Its variables are created first, then its writes are applied
-/// in order. A key has at most one `Set`, `Add` or `Take`.
+/// in order. A key has at most one `Set`, `Add` or `Take`, but in a convoy a `Set` for each rider.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Share {
     pub facts: Vec<Fact>,

@@ -2,8 +2,8 @@
 //!
 //! It finds each host's leader (`links`, `route`), sends out a worker's queries and gathers the
 //! answers (`queries`), runs commit `rounds`, keeps `turns` alive, forms each `convoy`, and holds
-//! `parks`. A worker thus
-//! talks to one nearby process, and a host to a few dozen gateways rather than thousands of workers.
+//! `parks`. A worker thus talks to one nearby process, and a host to a few dozen gateways rather than
+//! thousands of workers.
 //!
 //! - A gateway logs nothing. Whatever it was doing when it died, the hosts and workers can finish
 //!   through another.
