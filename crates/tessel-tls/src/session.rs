@@ -27,7 +27,7 @@ impl From<TlsError> for io::Error {
     }
 }
 
-/// See the [module](self).
+/// Takes and gives bytes, and so suits any socket.
 pub struct Session {
     connection: Box<Connection>,
     has_heard: bool,

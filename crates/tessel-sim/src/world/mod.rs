@@ -67,7 +67,7 @@ pub(crate) struct Sighting {
     pub nodes: [NodeId; 2],
 }
 
-/// See the [module](self).
+/// A simulated cluster and its workers.
 pub struct World {
     hardware: Hardware,
     /// The newest that any node has seen.
