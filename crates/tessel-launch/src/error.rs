@@ -45,9 +45,7 @@ pub enum Error {
     NodeStopped { node: NodeId, last_words: String, log: PathBuf },
     #[error("the cluster was not ready after {} s: {why}", waited.as_secs())]
     NotReady { waited: Duration, why: String },
-    #[error(
-        "no node answers at {addresses} ({why}); check the address, or start one with `tessel up`"
-    )]
+    #[error("could not connect to {addresses}: {why}")]
     NoNode { addresses: String, why: String },
     #[error("could not use {}: {error}", path.display())]
     Io { path: PathBuf, error: io::Error },

@@ -17,8 +17,8 @@ use crate::system;
 #[derive(Debug, thiserror::Error)]
 pub enum CallError {
     /// Nothing listens there, or the connection broke.
-    #[error(transparent)]
-    Unreachable(#[from] io::Error),
+    #[error("{}", with_advice(.0))]
+    Unreachable(io::Error),
     /// It is paused, overloaded or still reading its folder.
     #[error("the node did not answer in time")]
     Timeout,
@@ -31,6 +31,23 @@ pub enum CallError {
     /// Its greeting does not go with the hello.
     #[error("the node answered a different question")]
     Unexpected,
+}
+
+impl From<io::Error> for CallError {
+    fn from(error: io::Error) -> Self {
+        Self::Unreachable(error)
+    }
+}
+
+/// Why a node could not be dialled, and what to do where the system's own words do not say.
+pub fn with_advice(error: &io::Error) -> String {
+    match error.kind() {
+        ErrorKind::ConnectionRefused => {
+            "nothing listens there; check the address, and that the node is running".to_owned()
+        }
+        ErrorKind::InvalidInput => format!("{error}; write it as HOST:PORT"),
+        _ => error.to_string(),
+    }
 }
 
 /// Asks one node, once, for the newest map that it has seen.

@@ -28,7 +28,7 @@ mod restoring;
 mod seeds;
 mod system;
 
-pub use call::{CallError, fetch_map};
+pub use call::{CallError, fetch_map, with_advice};
 pub use error::NodeError;
 pub use founding::{FoundError, found_cluster};
 pub use listener::Listener;

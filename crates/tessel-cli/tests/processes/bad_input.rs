@@ -32,6 +32,10 @@ fn an_address_with_no_node_is_named() {
     tessel(&["status", "--address", &address]).fails_with(&address);
     tessel(&["get", "stock", "--address", &address]).fails_with(&address);
     tessel(&["init", &address, "--timeout", "0.1"]).fails_with(&address);
+    for ask in [&["status"][..], &["get", "stock"]] {
+        tessel(&[ask, &["--address", &address]].concat()).fails_with("nothing listens there");
+        tessel(&[ask, &["--address", "localhost"]].concat()).fails_with("HOST:PORT");
+    }
 }
 
 #[test]

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use tessel_node::Node;
+use tessel_node::{Node, with_advice};
 use tessel_wire::HostId;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -183,7 +183,7 @@ async fn race(
             Err(error) => errors[which] = Some(error),
         }
         if give_up.is_some_and(|at| at <= Instant::now()) && errors.iter().all(Option::is_some) {
-            let mut reasons: Vec<_> = errors.iter().flatten().map(io::Error::to_string).collect();
+            let mut reasons: Vec<_> = errors.iter().flatten().map(with_advice).collect();
             reasons.dedup();
             return Err(Error::Connect {
                 address: addresses.join(", "),
