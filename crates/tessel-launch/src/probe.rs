@@ -9,12 +9,12 @@ use std::time::Duration;
 
 use tessel_tls::Stream;
 use tessel_wire::frame::{self, FrameError};
-use tessel_wire::handshake::{self, Greeting, Hello};
+use tessel_wire::handshake::{self, Greeting, Hello, Rejection};
 use tessel_wire::limits::FRAME_BYTES;
 use tessel_wire::reclaim::{Residence, Why};
 use tessel_wire::status::NodeStatus;
 use tessel_wire::worker::{FromWorker, Request, Response, ToWorker};
-use tessel_wire::{ClusterId, HostId, NodeId, RequestId, VarId};
+use tessel_wire::{ClusterId, HostId, NodeId, RequestId, Role, VarId};
 
 /// How many variables one request asks after. The node commits nothing while it looks them up.
 const RESIDENCES: usize = 64;
@@ -132,6 +132,11 @@ impl Line {
         loop {
             match self.receive(|input| frame::take::<ToWorker>(input, FRAME_BYTES))?.response {
                 Response::RollCall(_) => {}
+                Response::Invalid(why)
+                    if why == Rejection::NeedsRole(Role::Operator).to_string() =>
+                {
+                    return Err(io::Error::new(ErrorKind::PermissionDenied, why));
+                }
                 Response::Invalid(why) => return Err(io::Error::other(why)),
                 response => return Ok(response),
             }

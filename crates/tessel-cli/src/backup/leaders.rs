@@ -110,5 +110,13 @@ impl Leaders for Cut {
 }
 
 fn lost(host: HostId) -> impl Fn(io::Error) -> anyhow::Error {
-    move |why| anyhow!("the leader of host {host} gave no answer: {}", in_plain_words(why))
+    move |why| match why.kind() {
+        io::ErrorKind::PermissionDenied => why.into(),
+        _ => anyhow!("the leader of host {host} gave no answer: {}", in_plain_words(why)),
+    }
+}
+
+/// Whether this process may not take a backup at all, so that trying again is of no use.
+pub fn is_forbidden(why: &anyhow::Error) -> bool {
+    why.downcast_ref::<io::Error>().is_some_and(|it| it.kind() == io::ErrorKind::PermissionDenied)
 }

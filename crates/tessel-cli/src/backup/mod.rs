@@ -15,7 +15,7 @@ use tessel_node::Restoring;
 use tessel_store::archive::{self, Archive, Contents};
 use tessel_wire::ClusterMap;
 
-use self::leaders::Cut;
+use self::leaders::{Cut, is_forbidden};
 use self::transplant::Transplant;
 use crate::client::{Client, seconds};
 use crate::output::{counted, note, say};
@@ -57,7 +57,7 @@ impl Backup {
         let deadline = Instant::now() + self.client.timeout;
         loop {
             match Cut::take(&self.client.survey()?, self.client.timeout) {
-                Err(why) if Instant::now() < deadline => {
+                Err(why) if Instant::now() < deadline && !is_forbidden(&why) => {
                     note(format_args!("Trying again, since {why}."));
                     thread::sleep(RETRY_AFTER);
                 }

@@ -179,7 +179,7 @@ fn an_operator_can_back_up_and_restore_and_a_worker_cannot() {
     let (file, new) = (dir.path().join("backup"), dir.path().join("new"));
     cluster.run("worker", &["set", "dock", "7"]).ok();
     let backup = |timeout| ["backup", text(&file), "--timeout", timeout];
-    cluster.run("worker", &backup("2")).fails_with("the role of operator");
+    cluster.run("worker", &backup("3600")).fails_with("the role of operator");
     cluster.run("operator", &backup("50")).ok();
 
     let tls = cluster.certs.folder("node");
