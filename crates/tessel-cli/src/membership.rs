@@ -22,6 +22,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(200);
 #[derive(clap::Args)]
 struct Subject {
     /// The node's number, as `tessel status` shows it
+    #[arg(value_parser = number)]
     node: u32,
     /// Give the order, and do not wait for the copies to move
     #[arg(long)]
@@ -56,8 +57,12 @@ pub struct Replace {
     #[command(flatten)]
     removal: Remove,
     /// The node that takes its place, which must have joined
-    #[arg(long, value_name = "NODE")]
+    #[arg(long, value_name = "NODE", value_parser = number)]
     with: u32,
+}
+
+fn number(text: &str) -> Result<u32, &'static str> {
+    text.parse().or(Err("expected a node's number, which `tessel status` shows"))
 }
 
 impl Drain {
@@ -140,6 +145,11 @@ fn check_room(map: &ClusterMap, node: NodeId) -> Result<(), String> {
 }
 
 fn bequeath(map: &mut ClusterMap, node: NodeId, heir: NodeId) -> Result<(), String> {
+    if !map.members.contains_key(&heir) {
+        return Err(format!(
+            "the cluster has no node {heir}; add it first, with `tessel node --join`"
+        ));
+    }
     if !map.is_active(heir) || !map.members[&heir].permanent {
         return Err(format!("node {heir} is not a permanent member that is in service"));
     }

@@ -110,7 +110,7 @@ impl Identity {
             self.verifier.verify_client_cert(own, rest, UnixTime::now())?;
             match role_of(own) {
                 Some(Role::Node) => Ok(()),
-                _ => Err("a node needs a node's certificate, and this is not one".into()),
+                _ => Err("a node needs a node's certificate; check --tls and $TESSEL_TLS".into()),
             }
         })
     }

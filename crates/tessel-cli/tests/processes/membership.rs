@@ -103,6 +103,7 @@ async fn one_node_grows_to_three_and_is_then_done_without() {
     give_peers(&mut rig);
     assert!(rig.settle().map.hosts.values().all(|copies| copies.len() == 3));
     rig.tessel(&["remove", "1"]).fails_with("add one first");
+    rig.tessel(&["drain", rig.node(0).address()]).fails_with("a node's number");
     ledger.expect_progress();
     assert_eq!(ledger.failures(), 0);
 
