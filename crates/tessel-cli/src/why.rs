@@ -22,6 +22,8 @@ pub struct Why {
 
 /// To look up a name would take a hold, so that is left to another command.
 fn variable(id: &str) -> Result<VarId> {
+    // `tessel status` names elements too, and one lasts as long as its array.
+    let id = id.split_once('[').map_or(id, |(array, _)| array);
     match id.parse::<Id>().or_else(|error| format!("var:{id}").parse().or(Err(error))) {
         Ok(id) => Ok(id.variable()),
         Err(error) => bail!("{error}; `tessel names` gives the id for each name"),
@@ -158,5 +160,6 @@ fn presence_name(presence: Presence) -> &'static str {
 #[test]
 fn an_id_needs_no_kind_and_a_name_is_no_id() {
     assert_eq!(variable("2.9f.7").unwrap(), variable("counter:2.9f.7:15").unwrap());
+    assert_eq!(variable("2.9f.7").unwrap(), variable("2.9f.7[22060]").unwrap());
     assert!(variable("dock/7").unwrap_err().to_string().contains("tessel names"));
 }
