@@ -7,7 +7,7 @@ use std::str::FromStr;
 use tessel_core::worker::{self, Stop};
 use tessel_wire::{ClusterId, HostId, Key};
 
-use crate::{Id, Kind};
+use crate::{Id, Kind, export};
 
 /// The result of a call outside a transaction.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -43,7 +43,7 @@ pub enum Error {
     #[error("the call was cancelled, and nothing was applied")]
     Cancelled,
 
-    #[error("nothing is registered as {0:?}")]
+    #[error("{}", not_found(.0))]
     NotFound(String),
     #[error("the name {0:?} is taken; unregister it first, or use `replace`")]
     NameTaken(String),
@@ -59,7 +59,9 @@ pub enum Error {
     WrongType { id: Id, expected: &'static str, reason: String },
     #[error("the value cannot be stored: {0}")]
     Unencodable(String),
-    #[error("a size of {size} is over the limit of {limit}; split it among several variables")]
+    #[error(
+        "a size of {size} is over the limit of {limit}; split it among variables or transactions"
+    )]
     TooLarge { size: usize, limit: usize },
     #[error("there is no element {index} in an array of {len}")]
     OutOfRange { index: u64, len: u64 },
@@ -70,10 +72,17 @@ pub enum Error {
 
     #[error("the transaction retried without reading anything, so nothing could ever wake it")]
     EmptyRetry,
-    #[error("`atomically` was called inside a transaction; pass `tx` along instead")]
+    #[error("a connection was used inside a transaction; use its `tx` instead")]
     Nested,
     #[error("{0}")]
     Invalid(String),
+}
+
+fn not_found(text: &str) -> String {
+    match text.starts_with(export::PREFIX) {
+        true => format!("{text:?} has expired, or is not an export of this cluster"),
+        false => format!("nothing is registered as {text:?}"),
+    }
 }
 
 impl Error {

@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 use crate::link::random;
 use crate::{AnyHandle, Error, Handle, Id, Kind, Result, TVar, Tessel};
 
+pub(crate) const PREFIX: &str = "export:";
+
 #[derive(Serialize, Deserialize)]
 struct Voucher {
     secret: u64,
@@ -43,7 +45,7 @@ impl Tessel {
         let voucher = self.on(handle.host()).var(Voucher { secret, expires, handle }).await?;
         let var = voucher.id().var;
         self.link().worker.export(var, life).await.map_err(Error::from_core)?;
-        Ok(format!("export:{var}:{secret:016x}"))
+        Ok(format!("{PREFIX}{var}:{secret:016x}"))
     }
 
     /// The handle that was [exported](Self::export) as `text`. Fails with [`Error::NotFound`] if
@@ -66,7 +68,7 @@ impl Tessel {
 }
 
 fn parse(text: &str) -> Option<(Id, u64)> {
-    let (var, secret) = text.strip_prefix("export:")?.split_once(':')?;
+    let (var, secret) = text.strip_prefix(PREFIX)?.split_once(':')?;
     Some((format!("{}:{var}", Kind::Var).parse().ok()?, u64::from_str_radix(secret, 16).ok()?))
 }
 

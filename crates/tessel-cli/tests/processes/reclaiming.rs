@@ -152,6 +152,7 @@ fn an_export_keeps_its_variable_for_its_time_and_no_other_text_leads_anywhere() 
     let imported: TVar<u32> = tessel.import(&text).unwrap();
     assert_eq!(tessel.atomically(|tx| imported.read(tx).wait()).unwrap(), 7);
 
+    assert!(tessel.import::<TVar<u32>>(&expired).unwrap_err().to_string().contains("has expired"));
     let (voucher, secret) = text.rsplit_once(':').unwrap();
     let not_a_voucher = format!("export:{}:{secret}", lasting.id().variable());
     for wrong in
