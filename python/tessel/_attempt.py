@@ -4,10 +4,10 @@ from __future__ import annotations
 
 from abc import abstractmethod
 from collections.abc import Callable, Iterable
-from contextvars import ContextVar
+from types import CoroutineType, FunctionType, MethodType
 
 from . import _native
-from ._errors import WrongType
+from ._errors import Misuse, WrongType
 from ._handle import Handle, reference_of
 from ._typing import Any, Literal, NoReturn
 from ._values import revive
@@ -15,8 +15,8 @@ from ._variables import Variables
 
 Then = Callable[[Any], Any] | None
 
-#: The attempt whose body this thread or task is in, or was started from.
-running: ContextVar[Attempt | None] = ContextVar("running", default=None)
+#: These are always true, so to check one is to have forgotten a call or an `await`.
+_NOT_YET_VALUES = (FunctionType, MethodType, CoroutineType)
 
 
 def _forward(verb: str) -> Callable[..., Any]:
@@ -71,6 +71,8 @@ class Attempt(Variables):
 
     def check(self, condition: object) -> Any:
         """Retries unless `condition` holds."""
+        if isinstance(condition, _NOT_YET_VALUES):
+            raise Misuse("`check` needs a value; call or await this first")
         return self._DONE if condition else self.retry()
 
     def after_commit(self, action: Callable[..., object], /, *args: Any, **kwargs: Any) -> Any:

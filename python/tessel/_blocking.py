@@ -6,10 +6,11 @@ import threading
 from collections.abc import Callable, Coroutine, Iterable
 
 from . import _native
-from ._attempt import Attempt, Then, running
+from ._attempt import Attempt, Then
 from ._client import COMMITTED, Addresses, Client, Folder, raise_doubt, routes
 from ._errors import Misuse
 from ._kinds import TChan, TCounter, TMVar, TVar
+from ._running import running
 from ._typing import Any, TypeVar, overload
 
 T = TypeVar("T")

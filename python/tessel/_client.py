@@ -15,10 +15,11 @@ from abc import abstractmethod
 from collections.abc import Callable, Iterable
 
 from . import _native
-from ._attempt import Attempt, Then, running
+from ._attempt import Attempt, Then
 from ._errors import Closed, Error, InDoubt, Interrupted, Misuse
 from ._handle import Handle, reference_of
 from ._kinds import Delay
+from ._running import in_body, running
 from ._typing import Any, Concatenate, ParamSpec, TypeVar
 from ._variables import Variables
 
@@ -93,9 +94,8 @@ class Client(Variables):
             self._open.pop().close()
 
     def _call(self, timeout: float | None) -> _native.Call:
-        outer = running.get()
-        if outer is not None and not outer._ended:
-            raise Misuse("`atomically` was called inside a transaction; use its `tx` instead")
+        if in_body():
+            raise Misuse("a connection was used inside a transaction; use its `tx` instead")
         return self._connection().call(timeout)
 
     def _create(self, kind: str, host: int | None, args: list[Any], *types: Any) -> Any:

@@ -6,7 +6,9 @@ import operator
 from collections.abc import Callable, Iterator
 
 from . import _native
+from ._errors import Misuse
 from ._handle import Handle
+from ._running import in_body
 from ._typing import TYPE_CHECKING, Any, Generic, TypeVar
 from ._values import frozen, revive
 
@@ -280,13 +282,15 @@ class TSem(Handle):
 class Delay:
     """A span of time that starts now, and that a branch of `or_else` can wait for.
 
-    Make it outside the body, or each rerun would start it afresh. It is kept by this process, so it
-    costs no commit and cannot be stored.
+    It must be made outside the body, or each rerun would start it afresh. It is kept by this
+    process, so it costs no commit and cannot be stored.
     """
 
     __slots__ = ("_native",)
 
     def __init__(self, seconds: float) -> None:
+        if in_body():
+            raise Misuse("make a `Delay` outside the body, or each rerun would start it afresh")
         self._native = _native.Delay(seconds)
 
     def is_over(self, tx: Attempt) -> bool:

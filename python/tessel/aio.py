@@ -24,11 +24,12 @@ from typing import Any, TypeVar, overload
 import tessel
 
 from . import _native
-from ._attempt import Attempt, Then, running
+from ._attempt import Attempt, Then
 from ._bell import complete
 from ._client import COMMITTED, Addresses, Client, Folder, raise_doubt, routes, transactional
 from ._errors import InDoubt
 from ._kinds import TChan, TCounter, TMVar, TVar
+from ._running import running
 from ._scope import Scopes
 
 __all__ = ["Cancelled", "Tessel", "Tx", "connect", "open", "transactional"]

@@ -109,6 +109,21 @@ async def test_catch_delays_async_actions_and_nesting(t, cluster):
 
 
 @asynchronous
+async def test_a_check_of_a_read_that_was_not_awaited_does_not_pass(t, cluster):
+    is_open = await t.var(False)
+
+    async def enter(tx):
+        read = tx.read(is_open)
+        try:
+            tx.check(read)
+        finally:
+            read.close()
+
+    with pytest.raises(tessel.Misuse, match="await"):
+        await t.atomically(enter)
+
+
+@asynchronous
 async def test_a_cancelled_taker_never_loses_a_job(t, cluster):
     jobs, taken = await t.queue(), []
     await t.atomically(lambda tx: [jobs.push(tx, job) for job in range(100)])
