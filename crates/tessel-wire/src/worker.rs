@@ -121,7 +121,7 @@ pub enum Response {
     /// In the order of the queries.
     Answers(Vec<Answer>),
     /// The query left its line because this worker seemed paused, or the gateway has yet to catch up
-    /// with what the worker knows. Send it again, as on a new connection.
+    /// with what the worker knows, or the worker with its responses. Send it again, as on a new connection.
     Again,
     Committed(Stamp),
     Refused(Refusal),

@@ -23,6 +23,7 @@ use tessel_wire::peer::PeerMessage;
 use tessel_wire::{ClusterId, ClusterMap, NodeId, frame, limits};
 
 use super::addresses::Addresses;
+use super::bulk::Siding;
 use super::dial::{Dial, Dialler, Progress, STALL};
 use crate::connection::{Broken, Connection};
 use crate::mailbox::Mailbox;
@@ -32,13 +33,33 @@ use crate::system;
 const READ_BYTES: usize = 256 << 10;
 /// With this much unsent, further messages for a peer are dropped.
 const BACKLOG_BYTES: usize = 2 * limits::FRAME_BYTES;
+/// With this much unsent, large answers wait for other messages to go first.
+const BUSY_BYTES: usize = 256 << 10;
 
 struct Link {
     connection: Connection,
+    siding: Siding,
     /// The peer's name for it.
     theirs: LinkId,
     /// Whether the peer is known to use it. If not, it may be a dial that the peer had given up.
     confirmed: bool,
+}
+
+impl Link {
+    fn new(connection: Connection, theirs: LinkId, confirmed: bool) -> Self {
+        Self { connection, siding: Siding::default(), theirs, confirmed }
+    }
+
+    /// Writes once, and tops up from the siding. So that is empty if nothing is unsent.
+    fn flush(&mut self) -> Result<(), Broken> {
+        self.connection.flush()?;
+        while self.connection.unsent() < BUSY_BYTES
+            && let Some(answer) = self.siding.pop()
+        {
+            frame::put(&answer, self.connection.outbox());
+        }
+        Ok(())
+    }
 }
 
 pub struct Links {
@@ -136,7 +157,7 @@ impl Links {
             && watched.and_then(|()| connection.hand_to(Owner::Peer(peer))).is_ok()
         {
             connection.queue_opening(&Greeting::Peer(self.dialler.next_link()));
-            self.establish(peer, Link { connection, theirs, confirmed: false }, inputs);
+            self.establish(peer, Link::new(connection, theirs, false), inputs);
         }
     }
 
@@ -177,7 +198,7 @@ impl Links {
     }
 
     pub fn next_timer(&self, now: Instant) -> Option<Instant> {
-        if self.ready.is_empty() { self.dials_due } else { Some(now) }
+        if self.ready.is_empty() && self.unflushed.is_empty() { self.dials_due } else { Some(now) }
     }
 
     fn receive(&mut self, peer: NodeId, now: Instant, inputs: &mut Vec<Input>) {
@@ -204,8 +225,7 @@ impl Links {
             Progress::Refused => inputs.push(Input::PeerLost(peer)),
             Progress::Unwanted => drop(self.dials.remove(&peer)),
             Progress::Linked(connection, theirs) => {
-                let link = Link { connection: *connection, theirs, confirmed: true };
-                self.establish(peer, link, inputs);
+                self.establish(peer, Link::new(*connection, theirs, true), inputs);
             }
         }
     }
@@ -231,7 +251,11 @@ impl Links {
     /// Queues a message for the next flush, or drops it.
     pub fn send(&mut self, peer: NodeId, message: &PeerMessage, now: Instant) {
         let (backlog, out) = match self.links.get_mut(&peer) {
-            Some(Link { connection, .. }) => {
+            Some(Link { connection, siding, .. }) => {
+                let is_busy = connection.unsent() >= BUSY_BYTES || !siding.is_empty();
+                if is_busy && siding.divert(message) {
+                    return;
+                }
                 if connection.unsent() == 0 {
                     self.unflushed.push(peer);
                 }
@@ -254,12 +278,14 @@ impl Links {
     }
 
     pub fn flush(&mut self, now: Instant, inputs: &mut Vec<Input>) {
+        let mut topped_up = BTreeSet::new();
         while let Some(peer) = self.unflushed.pop() {
-            if let Some(link) = self.links.get_mut(&peer)
-                && let Err(why) = link.connection.flush()
-            {
-                self.unlink(peer, &why, now, inputs);
+            let Some(link) = self.links.get_mut(&peer) else { continue };
+            match link.flush() {
+                Ok(()) => topped_up.extend(link.connection.can_flush().then_some(peer)),
+                Err(why) => self.unlink(peer, &why, now, inputs),
             }
         }
+        self.unflushed.extend(topped_up);
     }
 }

@@ -5,6 +5,7 @@
 //! replication.
 
 mod addresses;
+mod bulk;
 mod dial;
 mod lanes;
 mod links;

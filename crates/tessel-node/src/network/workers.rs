@@ -16,6 +16,7 @@ use tessel_wire::handshake::Greeting;
 use tessel_wire::worker::{Response, ToWorker};
 use tessel_wire::{RequestId, Stamp, frame, limits};
 
+use super::bulk;
 use super::lanes::Lanes;
 use crate::connection::{Broken, Connection};
 use crate::door::Caller;
@@ -26,7 +27,9 @@ const READ_BYTES: usize = 32 << 10;
 const REQUEST_BYTES: usize = limits::TRANSACTION_BYTES + (64 << 10);
 /// With this much unsent, a worker's requests are left unread.
 const PAUSE_BYTES: usize = 1 << 20;
-/// With this much unsent, in answer to what had been read already, the worker is dropped.
+/// With this much, in answer to what had been read already, it is to ask again for large values.
+const SPARE_BYTES: usize = limits::TRANSACTION_BYTES;
+/// With this much even so, it is dropped.
 const DROP_BYTES: usize = 16 * limits::TRANSACTION_BYTES;
 
 struct Worker {
@@ -157,7 +160,9 @@ impl Workers {
             tracing::warn!("dropped a worker that does not read its responses");
             return self.remove(id, &Broken::Closed, inputs);
         }
-        frame::put(message, worker.connection.outbox());
+        let is_behind = worker.connection.unsent() >= SPARE_BYTES;
+        let lighter = is_behind.then(|| bulk::spare(message)).flatten();
+        frame::put(lighter.as_ref().unwrap_or(message), worker.connection.outbox());
         self.rota.enter(id, worker);
     }
 

@@ -2,7 +2,9 @@
 
 use socket2::SockFilter;
 use tessel_wire::handshake::{LinkId, Rejection};
+use tessel_wire::host::{FromHost, Reply};
 use tessel_wire::peer::PeerMessage;
+use tessel_wire::{HostId, RequestId};
 
 use super::*;
 
@@ -251,6 +253,34 @@ fn what_a_peer_cannot_take_is_dropped_whole() {
     let arrived = two.count(|input| matches!(input, Input::Peer(_, message) if *message == large));
     assert!(arrived <= 8, "{arrived} were kept");
     assert!(arrived == 8 || one.linked() > 1, "only {arrived} came over an unbroken link");
+}
+
+#[test]
+fn large_answers_let_other_messages_pass_and_go_once_however_often_they_are_asked_for() {
+    let [mut one, mut two] = pair();
+    one.say(TWO, 0);
+    until(|| {
+        one.turn();
+        two.turn().heard() == [0]
+    });
+    let reply = Reply::Answer(heavy_answer());
+    for id in (0..100).chain(1..=100).map(RequestId) {
+        let (host, term, clock, reply) = (HostId(1), Term(1), Stamp(1), reply.clone());
+        let answer = PeerMessage::FromHost(FromHost { host, id, term, clock, reply });
+        one.network.send_to_peer(TWO, &answer, Instant::now());
+    }
+    one.say(TWO, 1);
+    let mut arrived = Vec::new();
+    two.inputs.clear();
+    until(|| {
+        one.turn();
+        arrived.extend(two.turn().inputs.drain(..).map(|input| match input {
+            Input::Peer(_, PeerMessage::FromHost(answer)) => Some(answer.id.0),
+            _ => None,
+        }));
+        arrived.len() > 101 || arrived.len() > 1 && arrived[1].is_some()
+    });
+    assert!(arrived.into_iter().eq([Some(0), None].into_iter().chain((1..=100).map(Some))));
 }
 
 #[test]

@@ -15,7 +15,9 @@ use tessel_core::node::Input;
 use tessel_core::placement;
 use tessel_wire::frame::{self, FrameError};
 use tessel_wire::handshake::{self, Greeting, Hello};
-use tessel_wire::{ClusterId, ClusterMap, Member, NodeId, limits};
+use tessel_wire::{
+    Answer, ClusterId, ClusterMap, Found, Member, NodeId, Seen, Stamp, Term, Value, limits,
+};
 
 use super::Network;
 use crate::door::Door;
@@ -159,6 +161,13 @@ impl Remote {
             !self.fill()
         });
     }
+}
+
+/// A read of a value of the largest size.
+fn heavy_answer() -> Answer {
+    let found = Found::Value(Value::from(&vec![7; limits::VALUE_BYTES][..]));
+    let seen = Seen { found, version: Stamp(1), since: Stamp(1), durable: true };
+    Answer::Read { seen: vec![seen], clock: Stamp(1), term: Term(1) }
 }
 
 fn framed(message: &impl Serialize) -> Vec<u8> {

@@ -3,8 +3,8 @@
 use socket2::SockAddr;
 use tessel_core::node::ConnId;
 use tessel_wire::handshake::Rejection;
-use tessel_wire::worker::{FromWorker, Request, Response, ToWorker};
-use tessel_wire::{HostId, RequestId, SessionId, Stamp, TxId};
+use tessel_wire::worker::{FromWorker, Reason, Request, Response, ToWorker};
+use tessel_wire::{HostId, RequestId, SessionId, TxId};
 
 use super::*;
 
@@ -156,6 +156,24 @@ fn a_worker_that_is_owed_too_much_is_dropped() {
     (0..20).for_each(|_| rig.network.send_to_worker(id, &large));
     remote.expect_close(&mut rig);
     assert_eq!(rig.left(), 1);
+}
+
+#[test]
+fn a_worker_that_is_behind_is_told_to_ask_again_for_large_values_and_is_still_woken() {
+    let mut rig = Rig::first(&[]);
+    let (mut remote, id) = rig.worker();
+    let read = Response::Answers(vec![heavy_answer()]);
+    let light = Response::Answers(vec![Answer::Conflict]);
+    let wake = |answers| Response::Rerun(Reason::Woken, answers);
+    for response in
+        [vec![read.clone(); 200], vec![wake(vec![heavy_answer()]), light.clone()]].concat()
+    {
+        rig.network.send_to_worker(id, &ToWorker { id: RequestId(1), clock: Stamp(1), response });
+    }
+    assert_eq!(rig.turn().left(), 0);
+    for due in [vec![read; 8], vec![Response::Again; 192], vec![wake(Vec::new()), light]].concat() {
+        assert!(remote.message::<ToWorker>(&mut rig).response == due);
+    }
 }
 
 #[test]
