@@ -21,7 +21,7 @@ pub struct FromWorker {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
-    /// At most one query for each host. Gets `Answers`, `Again` or `Unreachable`.
+    /// At most one query for each host. Gets `Answers`, `Again`, `Later` or `Unreachable`.
     /// `attempt` counts from 1 for each ticket.
     Query { ticket: Ticket, attempt: u32, queries: Vec<(HostId, Query)> },
     /// Gets `Committed` or `Refused`, or if no host was sent anything, `Unreachable` or `Invalid`.
@@ -121,7 +121,7 @@ pub enum Response {
     /// In the order of the queries.
     Answers(Vec<Answer>),
     /// The query left its line because this worker seemed paused, or the gateway has yet to catch up
-    /// with what the worker knows, or the worker with its responses. Send it again, as on a new connection.
+    /// with what the worker knows. Send it again, as on a new connection.
     Again,
     Committed(Stamp),
     Refused(Refusal),
@@ -141,6 +141,8 @@ pub enum Response {
     Why(Box<Why>),
     /// Nothing for a variable whose host this node does not lead.
     Residences(Vec<Option<Residence>>),
+    /// The answers are large, and the worker has many still to read. Send it again, a few at a time.
+    Later,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

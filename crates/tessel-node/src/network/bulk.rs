@@ -65,7 +65,7 @@ impl Siding {
 /// What to tell a worker in place of a heavy message, so that it asks for the values later.
 pub fn spare(message: &ToWorker) -> Option<ToWorker> {
     let (answers, response) = match &message.response {
-        Response::Answers(answers) => (answers, Response::Again),
+        Response::Answers(answers) => (answers, Response::Later),
         Response::Rerun(reason, answers) => (answers, Response::Rerun(*reason, Vec::new())),
         _ => return None,
     };

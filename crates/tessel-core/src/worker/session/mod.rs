@@ -12,6 +12,7 @@ mod names;
 mod open;
 mod releases;
 mod sending;
+mod shelf;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
@@ -30,6 +31,7 @@ use self::keeper::Keeper;
 use self::names::Names;
 use self::open::{Open, Stage};
 use self::releases::Releases;
+use self::shelf::Shelf;
 use super::forecast::Habits;
 use super::recall::Recall;
 use super::{Error, InDoubt};
@@ -62,6 +64,8 @@ pub struct Session {
     open: BTreeMap<RequestId, Open>,
     last_id: RequestId,
     unsent: VecDeque<RequestId>,
+    /// Unsent too, but not yet in that line.
+    shelf: Shelf,
     /// How many requests are [`Stage::Sent`]: parks, and the others.
     parks: usize,
     awaited: usize,
@@ -96,6 +100,7 @@ impl Session {
             open: BTreeMap::new(),
             last_id: NO_ID,
             unsent: VecDeque::new(),
+            shelf: Shelf::default(),
             parks: 0,
             awaited: 0,
             notices: Vec::new(),
@@ -172,6 +177,7 @@ impl Session {
 
     fn cancel(&mut self, id: RequestId) -> Option<Open> {
         let open = self.open.remove(&id)?;
+        self.shelf.cancel(id);
         match open.stage {
             Stage::Unsent => self.unsent.retain(|&unsent| unsent != id),
             Stage::Sent => {
@@ -220,6 +226,7 @@ impl Session {
         (self.lost, self.parks, self.awaited) = (now, 0, 0);
         self.notices.clear();
         self.unsent.clear();
+        self.shelf = Shelf::default();
         self.releases.disconnected();
         for (&id, open) in &mut self.open {
             if !matches!(open.stage, Stage::Ended(_)) {
@@ -246,6 +253,7 @@ impl Session {
         }
         self.names.clock.observe(clock, now);
         self.health.heard(now);
+        self.shelf.let_go(&mut self.unsent, now);
         Ok(())
     }
 
@@ -272,7 +280,13 @@ impl Session {
         if let Response::Committed(stamp) = response {
             self.names.clock.observe(stamp, now);
         }
+        self.shelf.note_back(id);
         let stage = match response {
+            Response::Later => {
+                self.open.get_mut(&id).expect("it is open").stage = Stage::Unsent;
+                self.shelf.put(id);
+                return Ok(());
+            }
             Response::Again => Stage::Unsent,
             Response::Unreachable(host) => Stage::Ended(Err(Error::Unreachable(Some(host)))),
             Response::Invalid(why) => Stage::Ended(Err(Error::Invalid(why))),

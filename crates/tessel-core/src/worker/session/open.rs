@@ -98,6 +98,7 @@ impl Open {
                 Request::Query { .. } | Request::Park(_) | Request::Resolve { .. },
                 Response::Again,
             )
+            | (Request::Query { .. }, Response::Later)
             | (Request::Ping, Response::Pong)
             | (Request::Map, Response::Map(_))
             | (Request::Why(_), Response::Why(_))

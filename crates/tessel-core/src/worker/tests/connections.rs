@@ -65,6 +65,34 @@ fn queries_and_parks_are_repeated() {
 }
 
 #[test]
+fn queries_that_are_put_off_are_repeated_a_few_at_a_time_unless_those_are_stuck() {
+    let mut s = Script::<()>::new();
+    let call = |_| {
+        let worker = s.worker.clone();
+        Task::new(async move { worker.atomically(wait, pending()).await })
+    };
+    let mut calls: Vec<_> = (0..20).map(call).collect();
+    calls.iter_mut().for_each(Task::run);
+    s.settle();
+    let sent = |s: &mut Script<()>| {
+        let queries = s.sent.drain(..).filter(|it| matches!(it.request, Request::Query { .. }));
+        queries.map(|it| it.id).collect::<Vec<_>>()
+    };
+    let ids = sent(&mut s);
+    ids.iter().for_each(|&id| s.deliver(id, Response::Later).unwrap());
+    assert_eq!(sent(&mut s), ids[..6]);
+
+    s.deliver(ids[0], Response::Answers(vec![text("x", 5, 10)])).unwrap();
+    assert_eq!(sent(&mut s), [ids[6]]);
+    drop((calls.remove(7), calls.remove(1)));
+    s.settle();
+    assert_eq!(sent(&mut s), [ids[8]]);
+    s.wait_ms(1000);
+    s.deliver(RequestId(0), Response::Pong).unwrap();
+    assert_eq!(sent(&mut s), ids[9..]);
+}
+
+#[test]
 fn without_a_connection_an_unsent_commit_fails_and_is_never_sent() {
     let mut s = Script::new();
     s.disconnect();

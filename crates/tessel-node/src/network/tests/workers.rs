@@ -171,7 +171,7 @@ fn a_worker_that_is_behind_is_told_to_ask_again_for_large_values_and_is_still_wo
         rig.network.send_to_worker(id, &ToWorker { id: RequestId(1), clock: Stamp(1), response });
     }
     assert_eq!(rig.turn().left(), 0);
-    for due in [vec![read; 8], vec![Response::Again; 192], vec![wake(Vec::new()), light]].concat() {
+    for due in [vec![read; 8], vec![Response::Later; 192], vec![wake(Vec::new()), light]].concat() {
         assert!(remote.message::<ToWorker>(&mut rig).response == due);
     }
 }

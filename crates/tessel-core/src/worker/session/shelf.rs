@@ -1,0 +1,52 @@
+//! Asking again, a few at a time, for large answers that the node had no room for.
+//!
+//! Asked for all at once they would all be fetched again, and most of them turned away again.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tessel_wire::RequestId;
+
+use crate::Time;
+
+/// So many of the largest values fit in what a node keeps for a worker.
+const AT_ONCE: usize = 6;
+/// A query that is out for this long is waiting for something else, so the rest go without it.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Shelf {
+    waiting: VecDeque<RequestId>,
+    /// Oldest first, with when each was let go.
+    out: VecDeque<(RequestId, Time)>,
+}
+
+impl Shelf {
+    pub fn put(&mut self, id: RequestId) {
+        self.waiting.push_back(id);
+    }
+
+    /// The request has had a response, or is no longer wanted.
+    pub fn note_back(&mut self, id: RequestId) {
+        self.out.retain(|&(out, _)| out != id);
+    }
+
+    pub fn cancel(&mut self, id: RequestId) {
+        self.waiting.retain(|&waiting| waiting != id);
+        self.note_back(id);
+    }
+
+    /// Moves those whose turn has come to `unsent`.
+    pub fn let_go(&mut self, unsent: &mut VecDeque<RequestId>, now: Time) {
+        if self.out.front().is_some_and(|&(_, since)| now - since >= PATIENCE) {
+            self.out.clear();
+            unsent.append(&mut self.waiting);
+        }
+        while self.out.len() < AT_ONCE
+            && let Some(id) = self.waiting.pop_front()
+        {
+            self.out.push_back((id, now));
+            unsent.push_back(id);
+        }
+    }
+}
