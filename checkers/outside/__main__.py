@@ -19,7 +19,9 @@ from time import monotonic, sleep
 import tessel
 
 from . import load, safety, specialists, timing
+from .backups import Backups
 from .faults import PATIENCE, Nodes, Stuck, Workers, ask, holding, line_from, until
+from .growth import ELDER, GrownNodes
 from .load import persist
 from .record import Journal, Record, events_in
 from .worker import meter
@@ -33,6 +35,7 @@ def parse():
     add("--tessel", default="tessel", help="the command")
     add("--address", help="drive this running cluster, whose faults are yours to inject")
     add("--nodes", type=int, default=5, help="or else start this many")
+    add("--grown", action="store_true", help="found one of them alone, and have the others join")
     add("--workers", type=int, default=5)
     add("--seconds", type=float, default=60, help="at least: each fault is dealt once")
     add("--faults", nargs="+", default=[], help="deal nodes only these, such as kill_node old_disk")
@@ -65,8 +68,11 @@ class Run:
         watch_machine(self.journal, folder)
         self.nodes, prefix = None, f"outside/{random.getrandbits(32):x}/"
         if not options.address:
-            self.nodes = Nodes(self.journal, options.seed, options.tessel, folder, options.nodes)
+            kind = GrownNodes if options.grown else Nodes
+            self.nodes = kind(self.journal, options.seed, options.tessel, folder, options.nodes)
             stack.enter_context(closing(self.nodes)).heal()
+            if options.grown:
+                self.nodes.grow()
         self.addresses = self.nodes.addresses if self.nodes else options.address.split(",")
         self.workers = Workers(self.journal, options.seed, folder, self.addresses, prefix + "world")
         stack.enter_context(closing(self.workers))
@@ -76,6 +82,8 @@ class Run:
             program = {"folder": str(folder / "program"), "listen": free_address()}
             hosts.add(int(line_from(self.workers.start("work", program))))
         self.world = persist(t.atomically, load.make_world, sorted(hosts), prefix)
+        if options.grown:
+            self.world["registers"]["elder"] = persist(t.lookup, ELDER)
         persist(t.atomically, lambda tx: tx.register(prefix + "world", tx.var(self.world)))
 
     def go(self):
@@ -85,14 +93,19 @@ class Run:
             sleeper.send_signal(signal.SIGSTOP)
         for role in ["flood", "crowd", *specialists.ROLES] + ["work"] * self.options.workers:
             self.workers.start(role)
+        if self.options.grown:
+            self.workers.start("elder")
         print(f"running with seed {self.options.seed}, in {self.folder}", file=sys.stderr)
-        self.deal_faults()
+        backups = Backups(self.options.tessel, self.addresses, self.folder)
+        with backups.taking():
+            self.deal_faults()
         print("the faults should end now; letting the calls end", file=sys.stderr)
         is_overdue = monotonic() - began > RECLAIMED_WITHIN
         self.await_states(held, ["dormant"] if is_overdue else ["dormant", "live"])
         for sleeper in sleepers:
             sleeper.send_signal(signal.SIGCONT)
         self.end_calls()
+        backups.restore(self.journal, self.workers.name)
         if not self.nodes:
             self.journal.note("fault", kind="unknown", began=began, excuses=["all"])
         with ThreadPoolExecutor(1) as pool, self.t:

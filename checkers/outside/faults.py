@@ -108,12 +108,15 @@ class Nodes(Faults):
         self.deck += [self.kill_seat, self.pause_seat]
         self.seat = min(self.nodes, key=lambda node: node["address"])
 
+    def status(self):
+        return ask(self.binary, self.addresses, "status")
+
     def heal(self):
         def healthy():
             for node in self.nodes:
                 if not is_running(node["pid"]):
                     raise Stuck(f"a node stopped by itself: see {node['log']}")
-            return ask(self.binary, self.addresses, "status").get("healthy")
+            return self.status().get("healthy")
 
         until(healthy, "becoming healthy")
 
@@ -124,16 +127,22 @@ class Nodes(Faults):
                 shutil.copytree(node["dir"], node["dir"] + ".old")
         return []
 
-    @contextmanager
-    def down(self, nodes, how):
+    def start(self, node):
+        with open(node["log"], "a") as log:
+            self.children.append(subprocess.Popen(node["command"], stdout=log, stderr=log))
+        node["pid"] = self.children[-1].pid
+
+    def stop(self, nodes, how):
         for node in nodes:
             os.kill(node["pid"], how)
         until(lambda: not any(is_running(node["pid"]) for node in nodes), "stopping a node")
+
+    @contextmanager
+    def down(self, nodes, how):
+        self.stop(nodes, how)
         yield
         for node in nodes:
-            with open(node["log"], "a") as log:
-                self.children.append(subprocess.Popen(node["command"], stdout=log, stderr=log))
-            node["pid"] = self.children[-1].pid
+            self.start(node)
         self.heal()
 
     def restart(self, count, how=signal.SIGKILL):

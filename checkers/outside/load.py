@@ -136,6 +136,10 @@ def hot(tx, world, seen, rng, slot):
     update(tx, world, seen, ["hot"], ["hot"] if rng.random() < 0.8 else [])
 
 
+def elder(tx, world, seen, rng, slot):
+    update(tx, world, seen, ["elder"], ["elder"] if rng.random() < 0.5 else [])
+
+
 def kinds(tx, world, seen, rng, slot):
     """Any operations on any kinds. Each call takes the turn, which gives their order away."""
     steps = seen["steps"] = []

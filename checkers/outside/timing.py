@@ -100,7 +100,7 @@ def late_wakes(record):
 def progress(record):
     """P6: unless excused, a call ends soon, after few attempts, and not as `Unreachable`."""
     for call in record.calls.values():
-        if call.outcome == "open" or call.load == "flood":
+        if call.outcome == "open" or call.load in ("flood", "backup"):
             continue
         span = (call.began, call.ended, call.worker, call.via)
         if call.ended - call.began > CALL:

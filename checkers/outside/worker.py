@@ -258,6 +258,8 @@ class Worker:
         print(held.id, flush=True)
         if role == "flood":
             threads.append(self.repeat(self.overload))
+        elif role == "elder":
+            threads += [self.repeat(lambda: self.transact(load.elder)) for _ in range(2)]
         elif role == "work":
             self.spawn(meter, self.journal, self.number, lambda: sleep(0.02))
             other = persist(tessel.connect, self.addresses[::-1])
