@@ -8,8 +8,6 @@ import shutil
 import signal
 from time import sleep
 
-import tessel
-
 from .faults import Nodes, ask, until
 
 ELDER = "outside/elder"
@@ -23,8 +21,8 @@ class GrownNodes(Nodes):
 
     def grow(self):
         founder = self.founder
-        with tessel.connect(self.addresses) as t:
-            t.register(ELDER, t.var(None))
+        # By a process that exits: a goodbye is lost with a node that is killed before it traces.
+        ask(self.binary, self.addresses, "set", ELDER, "null")
         with self.down([founder], signal.SIGKILL):
             shutil.copytree(founder["dir"], founder["dir"] + ".alone")
         port = founder["address"].split(":")[1]
