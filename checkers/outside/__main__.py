@@ -80,7 +80,8 @@ class Run:
         hosts = set(t.hosts())
         if self.nodes:
             program = {"folder": str(folder / "program"), "listen": free_address()}
-            hosts.add(int(line_from(self.workers.start("work", program))))
+            self.nodes.program = self.workers.start("work", program)
+            hosts.add(int(line_from(self.nodes.program)))
         self.world = persist(t.atomically, load.make_world, sorted(hosts), prefix)
         if options.grown:
             self.world["registers"]["elder"] = persist(t.lookup, ELDER)

@@ -96,6 +96,8 @@ class Nodes(Faults):
     def __init__(self, journal, seed, binary, folder, count):
         super().__init__(journal, seed)
         self.binary, self.children = binary, []
+        #: The worker that has joined as one more node.
+        self.program = None
         command = [binary, "up", "--json", "--nodes", str(count), "--dir", folder / "cluster"]
         # Frequent traces and snapshots, so that faults land in the middle of them.
         os.environ.update(TESSEL_RECLAIM_EVERY="2", TESSEL_LOG_LIMIT="16MiB")

@@ -48,11 +48,13 @@ class GrownNodes(Nodes):
         """The founder comes back with that folder, and for a while is the only node running."""
         founder = self.founder
         with self.down(self.nodes[1:], signal.SIGKILL):
+            self.program.send_signal(signal.SIGSTOP)
             self.stop([founder], signal.SIGKILL)
             shutil.rmtree(founder["dir"])
             shutil.copytree(founder["dir"] + ".alone", founder["dir"])
             self.start(founder)
-            sleep(6)
+            sleep(10)
+            self.program.send_signal(signal.SIGCONT)
         return ["all"]
 
     def drain_node(self):
