@@ -116,5 +116,5 @@ async fn connecting_to_no_node_says_what_was_tried() {
     assert_fails!(Tessel::connect(" "), Error::NoAddress);
     let unused = Claim::any(1).unwrap();
     let error = in_time(Tessel::connect(unused[0].address())).await.unwrap_err().to_string();
-    assert!(error.contains(&unused[0].address()) && error.contains("refused"), "{error}");
+    assert!(error.contains(&unused[0].address()) && error.contains("nothing listens"), "{error}");
 }
