@@ -107,6 +107,11 @@ pub struct Disjoint {
 }
 
 impl StoredCopy {
+    /// Whether it has yet to take part in anything.
+    pub fn is_newly_founded(&self) -> bool {
+        self.snapshot.is_some() && self.ballot == Ballot::default() && self.entries.is_empty()
+    }
+
     /// Rebuilds a copy from its newest snapshot and its records, oldest first. The earliest
     /// records may be missing, if the snapshot covers their entries and a later one has the ballot.
     pub fn replay(

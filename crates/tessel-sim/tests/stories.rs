@@ -70,6 +70,34 @@ fn a_slow_body_keeps_its_turn_for_longer_each_time() {
 }
 
 #[test]
+fn a_call_keeps_its_place_in_a_long_line_when_its_worker_moves() {
+    const THREE: NodeId = NodeId(3);
+    for fault in [Fault::Kill(THREE), Fault::PowerOff(THREE), Fault::Pause(THREE)] {
+        tell(|world| {
+            // Twice round, so that every worker has heard the fastest clock.
+            for worker in [0, 1, 2].repeat(2) {
+                world.complete(worker, [Set(A)])?;
+            }
+            let slow = [Read(A), Sleep(ms(200)), Append(A)];
+            let join = |world: &mut World, worker, count| {
+                let calls: Vec<_> = (0..count).map(|_| world.call(worker, slow.clone())).collect();
+                world.run_for(ms(300));
+                calls
+            };
+            join(world, 0, 25);
+            let mover = join(world, 2, 1)[0];
+            let later = join(world, 1, 5);
+            world.run_for(ms(500));
+            world.inflict(fault.clone());
+            world.run_for(ms(12_000));
+            let ended = |call| the_call(world, call).ended();
+            assert!(later.iter().all(|&call| ended(mover) < ended(call)), "after {fault:?}");
+            Ok(())
+        });
+    }
+}
+
+#[test]
 fn convoys_commit_many_times_a_round_and_starve_no_one() {
     for load in [vec![Rewrite(A), Set(A)], vec![Rewrite(A), Set(A), Rewrite(B), Set(B)]] {
         tell(|world| {

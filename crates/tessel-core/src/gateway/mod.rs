@@ -122,6 +122,8 @@ pub struct Gateway {
     pub(crate) holds: Holds,
     /// When to see whether parks are `stranded`.
     next_look: Option<Time>,
+    /// Whether its node was adrift when last asked. Nothing until it first was not.
+    was_adrift: Option<bool>,
     responses: Vec<(ConnId, ToWorker)>,
     commits: u64,
     conflicts: u64,
@@ -147,6 +149,7 @@ impl Gateway {
             waves: Waves::default(),
             holds: Holds::default(),
             next_look: None,
+            was_adrift: None,
             responses: Vec::new(),
             commits: 0,
             conflicts: 0,
@@ -364,7 +367,10 @@ impl Gateway {
                     changes.iter().for_each(|change| self.watches.note_news(change, now));
                     self.note_changes(term, &changes, now);
                 }
-                Event::NewTerm(host) => self.watches.start_over(host),
+                Event::NewTerm(host) => {
+                    self.watches.start_over(host);
+                    self.expect_movers(now);
+                }
                 Event::Unreachable(id, host) => self.gather(id, Err(host), now),
             }
         }

@@ -4,6 +4,8 @@
 //!
 //! - Hosts know a call by its **rank**: its ticket, unless that is older than can be believed of a
 //!   newcomer. So whoever has waited that long is ahead of every forgery that is yet to come.
+//! - Any age is believed just after an **upset**, which no worker can cause: a restart or a change of
+//!   leader. Workers then move between nodes, and would lose their places in line each time.
 //! - Its turns outlast any silence shorter than its **grace**. An attempt that lasts longer than that
 //!   and fails may have lost them, so the next has twice as much. No machine or link is too slow.
 //! - It may work with turns for its **allowance**. Then it goes to the back of every line, with four
@@ -17,6 +19,8 @@ use crate::{Clock, Time};
 
 /// How old a ticket may be when the gateway first sees it.
 const BELIEVED_AGE: Duration = Duration::from_millis(250);
+/// For this long after an upset there is no such limit. A clock that leapt would defeat any.
+const MOVING_TIME: Duration = Duration::from_secs(10);
 /// Three missed signs of life.
 const FIRST_GRACE: Duration = Duration::from_millis(65);
 const FIRST_ALLOWANCE: Duration = Duration::from_secs(1);
@@ -26,17 +30,29 @@ const FIRST_ALLOWANCE: Duration = Duration::from_secs(1);
 pub struct Registrar {
     /// The last stamp that it put in place of a ticket's own.
     last: Stamp,
+    moving_until: Time,
 }
 
 impl Registrar {
-    pub fn rank(&mut self, ticket: Ticket, clock: Stamp) -> Ticket {
-        let oldest = Stamp(clock.0.saturating_sub(BELIEVED_AGE.as_micros() as u64));
-        if ticket.drawn >= oldest {
+    pub fn note_upset(&mut self, now: Time) {
+        self.moving_until = now + MOVING_TIME;
+    }
+
+    pub fn believes(&self, ticket: Ticket, clock: Stamp, now: Time) -> bool {
+        now < self.moving_until || ticket.drawn >= oldest_believed(clock)
+    }
+
+    pub fn rank(&mut self, ticket: Ticket, clock: Stamp, now: Time) -> Ticket {
+        if self.believes(ticket, clock, now) {
             return ticket;
         }
-        self.last = oldest.max(self.last.next());
+        self.last = oldest_believed(clock).max(self.last.next());
         Ticket { drawn: self.last, ..ticket }
     }
+}
+
+fn oldest_believed(clock: Stamp) -> Stamp {
+    Stamp(clock.0.saturating_sub(BELIEVED_AGE.as_micros() as u64))
 }
 
 #[derive(Clone, Debug)]
@@ -79,4 +95,13 @@ impl Standing {
         self.rank.drawn = clock.draw(now);
         (self.allowance, self.worked) = (self.allowance * 4, Duration::ZERO);
     }
+}
+
+#[test]
+fn an_old_ticket_is_believed_only_just_after_an_upset() {
+    let (mut registrar, ticket, clock) = (Registrar::default(), Ticket::default(), Stamp(1 << 40));
+    assert_ne!(registrar.rank(ticket, clock, Time(0)), ticket);
+    registrar.note_upset(Time(0));
+    assert_eq!(registrar.rank(ticket, clock, Time(0) + MOVING_TIME / 2), ticket);
+    assert_ne!(registrar.rank(ticket, clock, Time(0) + MOVING_TIME), ticket);
 }

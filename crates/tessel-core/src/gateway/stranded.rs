@@ -19,6 +19,10 @@ const LOOK_EVERY: Duration = Duration::from_secs(2);
 impl Gateway {
     /// Says whether the node has any reason to think that it is cut off.
     pub fn set_adrift(&mut self, is_adrift: bool, now: Time) {
+        if self.was_adrift == Some(!is_adrift) {
+            self.expect_movers(now);
+        }
+        self.was_adrift = (self.was_adrift.is_some() || !is_adrift).then_some(is_adrift);
         let should_look = is_adrift && self.parks.len() > 0;
         self.next_look = should_look.then(|| self.next_look.unwrap_or(now + LOOK_EVERY));
     }

@@ -33,6 +33,8 @@ struct Call {
     began: Time,
     /// How many turns it has asked for.
     asked: usize,
+    /// Whether its ticket was too old to believe, and it has had no answer since.
+    is_doubted: bool,
     open: u32,
     answered: Time,
 }
@@ -57,6 +59,7 @@ impl Turns {
     pub fn note_response(&mut self, ticket: Ticket, now: Time) {
         if let Some(call) = self.calls.get_mut(&ticket) {
             (call.open, call.answered) = (call.open.saturating_sub(1), now);
+            call.is_doubted = false;
         }
     }
 
@@ -104,7 +107,8 @@ impl Turns {
 impl Call {
     fn new(conn: ConnId, standing: Standing, now: Time) -> Self {
         let (hosts, needs) = Default::default();
-        Self { conn, standing, hosts, needs, began: now, asked: 0, open: 0, answered: now }
+        let (asked, open, is_doubted) = Default::default();
+        Self { conn, standing, hosts, needs, began: now, asked, is_doubted, open, answered: now }
     }
 
     /// Whether its body runs or its reads flow. If not, it is being kept waiting.
@@ -124,11 +128,16 @@ fn add_once<T: PartialEq>(list: &mut Vec<T>, item: T) {
 }
 
 impl Gateway {
+    /// Workers may be about to move here, with calls that have long stood in line.
+    pub fn expect_movers(&mut self, now: Time) {
+        self.turns.registrar.note_upset(now);
+    }
+
     /// The ticket that hosts know a call by.
     pub(super) fn rank(&mut self, ticket: Ticket, now: Time) -> Ticket {
         match self.turns.calls.get(&ticket) {
             Some(call) => call.standing.rank,
-            None => self.turns.registrar.rank(ticket, self.clock.read(now)),
+            None => self.turns.registrar.rank(ticket, self.clock.read(now), now),
         }
     }
 
@@ -171,7 +180,7 @@ impl Gateway {
     /// those who are about to commit.
     pub(super) fn note_woken(&mut self, ticket: Ticket, now: Time) {
         if let Some(call) = self.turns.calls.get_mut(&ticket) {
-            call.standing.rank.drawn = self.clock.draw(now);
+            (call.standing.rank.drawn, call.is_doubted) = (self.clock.draw(now), false);
         }
     }
 
@@ -199,6 +208,7 @@ impl Gateway {
             return;
         }
         self.turns.swept = now;
+        self.reconsider(now);
         self.renew(now);
         let (mut silent, mut overrun) = (BTreeSet::new(), BTreeSet::new());
         for (&ticket, call) in &mut self.turns.calls {
@@ -228,13 +238,25 @@ impl Gateway {
 
     fn enlist(&mut self, conn: ConnId, (ticket, attempt): (Ticket, u32), now: Time) -> &mut Call {
         let Turns { calls, lapsed, registrar, .. } = &mut self.turns;
-        calls.entry(ticket).or_insert_with(|| {
-            let standing = match lapsed.remove(&ticket) {
-                Some((_, earned)) => earned,
-                None => Standing::new(registrar.rank(ticket, self.clock.read(now)), attempt, now),
-            };
-            Call::new(conn, standing, now)
+        calls.entry(ticket).or_insert_with(|| match lapsed.remove(&ticket) {
+            Some((_, earned)) => Call::new(conn, earned, now),
+            None => {
+                let rank = registrar.rank(ticket, self.clock.read(now), now);
+                let call = Call::new(conn, Standing::new(rank, attempt, now), now);
+                Call { is_doubted: rank != ticket, ..call }
+            }
         })
+    }
+
+    /// A worker may notice an upset before its new node does. Its calls then start afresh.
+    fn reconsider(&mut self, now: Time) {
+        let (Turns { calls, registrar, .. }, clock) = (&self.turns, self.clock.read(now));
+        let doubted = calls.iter().filter(|(_, call)| call.is_doubted);
+        let wronged = doubted.filter(|&(&ticket, _)| registrar.believes(ticket, clock, now));
+        for (ticket, conn) in wronged.map(|(&it, call)| (it, call.conn)).collect::<Vec<_>>() {
+            self.bounce(conn, |of, _| of == ticket, now);
+            self.turns.lapsed.remove(&ticket);
+        }
     }
 
     fn renew(&mut self, now: Time) {

@@ -27,7 +27,7 @@ pub(crate) use self::copy::HostCopy;
 use self::post::Post;
 use self::steward::Steward;
 use crate::Time;
-use crate::disk::{DiskEvent, DiskJob, Stored};
+use crate::disk::{DiskEvent, DiskJob, Stored, StoredCopy};
 use crate::gateway::{Gateway, Outgoing};
 use crate::host::Output;
 use crate::reclaim::{Pace, Reclaimer, Site};
@@ -119,7 +119,10 @@ impl Node {
         now: Time,
     ) -> Self {
         let saved_epoch = map.epoch;
-        let gateway = Gateway::new(id, map, seed);
+        let mut gateway = Gateway::new(id, map, seed);
+        if stored.is_empty() || !stored.values().all(StoredCopy::is_newly_founded) {
+            gateway.expect_movers(now);
+        }
         let (copies, post, directory_version, from_leaders, from_gateway) = Default::default();
         let reclaimer = Reclaimer::new(id, seed);
         let mut node = Self {
