@@ -115,6 +115,17 @@ fn convoys_commit_many_times_a_round_and_starve_no_one() {
     }
 }
 
+#[test]
+fn a_body_that_is_too_slow_for_a_convoy_tries_only_one() {
+    tell(|world| {
+        let calls = line_up(world, &vec![vec![Read(A), Sleep(ms(50)), Append(A)]; 10])?;
+        world.run_for(ms(2000));
+        let attempts: Vec<_> = calls.iter().map(|&it| the_call(world, it).attempts.len()).collect();
+        assert_eq!(attempts.iter().max(), Some(&3), "{attempts:?}");
+        Ok(())
+    });
+}
+
 /// Has these calls of node 3 all lose `A` to a slow one. They then go as a convoy.
 fn line_up(world: &mut World, bodies: &[Vec<Step>]) -> Verdict<Vec<usize>> {
     let holder = world.call(0, [Read(A), Sleep(ms(30)), Append(A)]);

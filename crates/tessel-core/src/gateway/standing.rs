@@ -61,6 +61,8 @@ pub struct Standing {
     pub attempt: u32,
     attempt_began: Time,
     pub grace: Duration,
+    /// Whether a convoy has had to leave without it. Each later one would too.
+    pub is_slow: bool,
     allowance: Duration,
     worked: Duration,
 }
@@ -68,7 +70,7 @@ pub struct Standing {
 impl Standing {
     pub fn new(rank: Ticket, attempt: u32, now: Time) -> Self {
         let (grace, allowance, worked) = (FIRST_GRACE, FIRST_ALLOWANCE, Duration::ZERO);
-        Self { rank, attempt, attempt_began: now, grace, allowance, worked }
+        Self { rank, attempt, attempt_began: now, grace, is_slow: false, allowance, worked }
     }
 
     pub fn note_attempt(&mut self, attempt: u32, now: Time) {

@@ -67,6 +67,16 @@ impl Turns {
         self.calls.contains_key(&ticket)
     }
 
+    pub fn is_slow(&self, ticket: Ticket) -> bool {
+        self.calls.get(&ticket).is_some_and(|call| call.standing.is_slow)
+    }
+
+    pub fn note_slow(&mut self, ticket: Ticket) {
+        if let Some(call) = self.calls.get_mut(&ticket) {
+            call.standing.is_slow = true;
+        }
+    }
+
     pub fn of(&self, conn: ConnId) -> Vec<Ticket> {
         let calls = self.calls.iter().map(|(&ticket, call)| (ticket, call.conn));
         let lapsed = self.lapsed.iter().map(|(&ticket, &(conn, _))| (ticket, conn));

@@ -12,7 +12,7 @@
 //!
 //! - No safety rule rests on the turns. The hosts check the snapshot, as they would any read.
 //! - A call stays in its lines until it is shown something, so one that is left behind loses nothing.
-//!   One that keeps losing in convoys stops offering to join them.
+//!   One whose body is too slow for a convoy, or that keeps losing in them, goes alone from then on.
 //! - A convoy's life is short, and no worker can lengthen it.
 
 mod platform;
@@ -155,7 +155,7 @@ impl Gateway {
         now: Time,
     ) {
         self.convoys.go_on_without(ticket);
-        if platform::is_offer(queries) {
+        if platform::is_offer(queries) && !self.turns.is_slow(ticket) {
             let rank = self.rank(ticket, now);
             self.convoys.platform.join(caller, (ticket, rank), queries.to_vec());
         }
@@ -277,6 +277,7 @@ impl Gateway {
                 Load::default()
             }
             Stage::Running(Running { bodies, load, .. }) => {
+                bodies.keys().for_each(|&call| self.turns.note_slow(call));
                 // First, or the hosts would give the next turns to calls that no longer want them.
                 bodies.into_keys().chain(load.tickets()).for_each(|call| self.lapse(call));
                 load
