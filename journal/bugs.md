@@ -40,6 +40,7 @@ With `--reshape`, where nodes come and go:
 | **(safety)** A disk from when its copy was the host's only one served old data while it was cut off. | known from the design, and then shown by a story | It waits for witnesses. |
 | **(safety)** It still did if its map named no witness, or if they had all slept through the growth. | known from the design; now two stories and a test of real processes | Its `--peers` are witnesses too, and it [grows only once they all know](membership.md#whom-an-old-disk-asks). |
 | Once recovery waited for twice a call's lease, a slow call whose node died just after its commit kept its marks that long, and woke no one. | found by reading; the story's wake took 1.58 s (P4) | After 200 ms its hosts *glance* at each other, which fences nothing out. |
+| A rerun whose other host was down was taken into every convoy on its node, and each waited 50 ms for a snapshot that never came. | found by reading; 30 calls that did not need that host took 1.5 s (P6) | A convoy that gives up on a host sounds it out, and later ones leave such calls behind: 0.12 s. |
 | A gateway dropped the releases that came on a connection that a trace had made it forget. | a story of reclaiming | It passes them on. |
 
 ## The replica's own seeds and stories

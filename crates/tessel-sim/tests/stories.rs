@@ -190,6 +190,21 @@ fn a_convoy_commits_whole_or_not_at_all_and_is_forgotten() {
 }
 
 #[test]
+fn a_call_whose_other_host_has_gone_silent_holds_up_few_convoys() {
+    tell(|world| {
+        let mut bodies = vec![vec![Append(A)]; 30];
+        bodies.push(vec![Append(A), Append(B)]);
+        let calls = line_up(world, &bodies)?;
+        world.run_for(ms(18));
+        world.hold(|it| it.from == NodeId(3) && it.to == NodeId(2) && it.request().is_some());
+        world.run_for(ms(250));
+        assert!(calls[..30].iter().all(|&call| the_call(world, call).end.is_some()));
+        world.release();
+        Ok(())
+    });
+}
+
+#[test]
 fn a_call_that_waits_for_one_host_does_not_hold_up_another() {
     tell(|world| {
         world.call(1, [Read(A), Sleep(ms(200)), Append(A)]);

@@ -193,9 +193,14 @@ impl Links {
     /// Wants a word from `host`, unless one is wanted already.
     pub fn sound_out(&mut self, host: HostId, now: Time) {
         if !self.route(host).is_expected() {
-            self.route(host).expect_answer(now);
-            self.ask(host, Request::Watch(Vec::new()), Purpose::Watch, now);
+            self.ask_for_a_word(host, now);
         }
+    }
+
+    /// Its silence is counted until it answers, whatever else is cancelled.
+    pub fn ask_for_a_word(&mut self, host: HostId, now: Time) {
+        self.route(host).expect_answer(now);
+        self.ask(host, Request::Watch(Vec::new()), Purpose::Watch, now);
     }
 
     pub fn is_unreachable(&mut self, host: HostId, now: Time) -> bool {

@@ -166,7 +166,7 @@ impl Gateway {
         let Some(seat @ Seat { rank, .. }) = self.convoys.platform.take_lead(leader) else {
             return false;
         };
-        let calls = self.convoys.platform.company(&[seat], rank);
+        let calls = self.company(&[seat], rank, now);
         if calls.len() < FEWEST {
             return false;
         }
@@ -200,6 +200,17 @@ impl Gateway {
         }
     }
 
+    /// One call whose other host is down would keep every convoy waiting for its snapshot.
+    fn company(&mut self, first: &[Seat], rank: Ticket, now: Time) -> Vec<Seat> {
+        let (platform, links) = (&self.convoys.platform, &mut self.links);
+        let mut seats = platform.company(first, rank);
+        seats.retain(|&seat| {
+            let mut parts = platform.get(seat).into_iter().flat_map(|call| &call.queries);
+            parts.all(|&(host, _)| links.is_sound(host, now))
+        });
+        seats
+    }
+
     /// Says whether it has anything left to wait for.
     fn advance(&mut self, ticket: Ticket, convoy: &mut Convoy, now: Time) -> bool {
         if let Stage::Boarding(Boarding { reads, parts }) = &mut convoy.stage {
@@ -210,7 +221,7 @@ impl Gateway {
                 // It had to wait, so more calls have come.
                 let reads = *reads + 1;
                 self.convoys.platform.unbook(&convoy.calls, ticket);
-                convoy.calls = self.convoys.platform.company(&convoy.calls, ticket);
+                convoy.calls = self.company(&convoy.calls, ticket, now);
                 if reads > MOST_READS || convoy.calls.is_empty() {
                     return false;
                 }
@@ -273,7 +284,11 @@ impl Gateway {
         self.convoys.platform.unbook(&convoy.calls, ticket);
         let load = match convoy.stage {
             Stage::Boarding(Boarding { parts, .. }) => {
-                parts.into_values().for_each(|(request, ..)| self.links.cancel(request));
+                for (host, (request, ..)) in parts.into_iter().filter(|(_, it)| it.2.is_none()) {
+                    self.links.cancel(request);
+                    // No convoy waits long enough to find out that a host is down.
+                    self.links.ask_for_a_word(host, now);
+                }
                 Load::default()
             }
             Stage::Running(Running { bodies, load, .. }) => {
