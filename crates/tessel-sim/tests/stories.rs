@@ -223,6 +223,21 @@ fn a_call_that_waits_for_one_host_does_not_hold_up_another() {
     });
 }
 
+/// Each of them gives `B` back while it waits for `A`, and then takes it from the younger call.
+#[test]
+fn a_call_does_not_lose_an_attempt_to_each_of_a_long_line_of_older_ones() {
+    tell(|world| {
+        for _ in 0..100 {
+            world.call(2, [Read(A), Sleep(ms(8)), Append(A), Set(B)]);
+        }
+        world.run_for(ms(50));
+        let call = world.complete(2, [Read(B), Sleep(ms(12)), Append(B)])?;
+        let attempts = the_call(world, call).attempts.len();
+        assert!(attempts <= 16, "{attempts} attempts");
+        Ok(())
+    });
+}
+
 #[test]
 fn readers_of_a_variable_do_not_hold_up_the_vote_of_its_writer() {
     tell(|world| {

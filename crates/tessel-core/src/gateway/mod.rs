@@ -20,6 +20,7 @@ mod links;
 mod parks;
 mod pool;
 mod queries;
+mod respite;
 mod riders;
 mod rounds;
 mod route;
@@ -49,6 +50,7 @@ pub use self::links::Outgoing;
 use self::links::{Event, Links, Purpose};
 use self::parks::Parks;
 use self::queries::Queries;
+use self::respite::Respites;
 use self::rounds::Rounds;
 use self::turns::Turns;
 use self::watches::Watches;
@@ -95,6 +97,8 @@ impl Conn {
 enum Open {
     /// A query or a commit that has not been admitted yet.
     Waiting(HostId, admission::Place),
+    /// A rerun's first query, which is put off until then.
+    Resting(Time),
     Query(Ticket),
     Commit(Ticket, TxId),
     Resolve(TxId),
@@ -114,6 +118,7 @@ pub struct Gateway {
     links: Links,
     queries: Queries,
     turns: Turns,
+    respites: Respites,
     convoys: Convoys,
     rounds: Rounds,
     parks: Parks,
@@ -142,6 +147,7 @@ impl Gateway {
             links: Links::new(map, seed),
             queries: Queries::default(),
             turns: Turns::default(),
+            respites: Respites::default(),
             convoys: Convoys::new(seed),
             rounds: Rounds::default(),
             parks: Parks::default(),
@@ -223,7 +229,9 @@ impl Gateway {
         }
         match message.request {
             request @ (Request::Query { .. } | Request::Commit { .. }) => {
-                self.admit(caller, request, now)
+                if let Some(request) = self.unless_resting(caller, request, now) {
+                    self.admit(caller, request, now);
+                }
             }
             Request::Resolve { id, hosts } => {
                 self.open(caller, Open::Resolve(id));
@@ -291,6 +299,7 @@ impl Gateway {
         self.links.poll(now);
         self.handle_events(now);
         self.poll_turns(now);
+        self.poll_respites(now);
         self.poll_convoys(now);
         self.poll_straddles(now);
         self.poll_rounds(now);
@@ -303,6 +312,7 @@ impl Gateway {
     pub fn next_timer(&self) -> Time {
         (self.links.next_timer().min(self.turns.next_timer()))
             .min(self.admission.next_timer())
+            .min(self.respites.next_timer())
             .min(self.convoys.next_timer())
             .min(self.rounds.next_timer())
             .min(self.parks.next_timer())
@@ -419,6 +429,7 @@ impl Gateway {
                 self.turns.note_response(ticket, now);
             }
             Open::Waiting(host, place) => drop(self.admission.withdraw(host, place)),
+            Open::Resting(until) => self.respites.end(until, caller),
             Open::Resolve(_) => {}
         }
         self.admission.note_closed(caller, now);
@@ -439,7 +450,7 @@ impl Gateway {
             }
             Some(Open::Park(park)) => self.cancel_park(park),
             Some(Open::Commit(_, id) | Open::Resolve(id)) => self.leave_round(caller, id, now),
-            Some(Open::Waiting(..)) | None => {}
+            Some(Open::Waiting(..) | Open::Resting(_)) | None => {}
         }
     }
 }

@@ -82,6 +82,12 @@ impl Standing {
         }
     }
 
+    /// The wait is part of neither attempt, and so earns no grace.
+    pub fn put_off(&mut self, attempt: u32, until: Time, now: Time) {
+        self.note_attempt(attempt, now);
+        self.attempt_began = until;
+    }
+
     /// The lease that hosts are to give it, if their usual one is too short.
     pub fn long_lease(&self) -> Option<Duration> {
         (self.grace > FIRST_GRACE).then_some(self.grace * 3 / 2)

@@ -67,6 +67,18 @@ impl Turns {
         self.calls.contains_key(&ticket)
     }
 
+    /// Has an attempt count as begun at `until`. Says whether it had yet to begin.
+    pub fn put_off_attempt(
+        &mut self,
+        ticket: Ticket,
+        attempt: u32,
+        until: Time,
+        now: Time,
+    ) -> bool {
+        let call = self.calls.get_mut(&ticket).filter(|call| call.standing.attempt != attempt);
+        call.map(|call| call.standing.put_off(attempt, until, now)).is_some()
+    }
+
     pub fn is_slow(&self, ticket: Ticket) -> bool {
         self.calls.get(&ticket).is_some_and(|call| call.standing.is_slow)
     }
