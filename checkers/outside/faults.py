@@ -252,7 +252,7 @@ class Workers(Faults):
 
     def kill(self, worker):
         if worker.poll() is not None:
-            raise Stuck(f"worker {worker.number} stopped by itself: see its log")
+            raise Stuck(f"worker {worker.number} stopped by itself ({worker.poll()}): see its log")
         worker.kill()
         worker.wait()
         self.live.remove(worker)
@@ -298,7 +298,7 @@ class Workers(Faults):
             what = f"ending the calls of worker {worker.number}"
             until(lambda it=worker: it.poll() is not None, what, patience)
             if worker.returncode:
-                raise Stuck(f"worker {worker.number} failed: see its log")
+                raise Stuck(f"worker {worker.number} failed ({worker.returncode}): see its log")
 
     def close(self):
         for worker in self.live:
