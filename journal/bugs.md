@@ -69,6 +69,7 @@ The first three were found by `tessel torture`.
 | Once `--peers` were witnesses, the last node of two waited for the removed one at each `up`. | reading that change again | `up` leaves removed nodes out. |
 | `tessel status` counted root arrays as variables. | its test | They are left out. |
 | Names shared 4,096 buckets, so a call that waited for one was woken by others (P4), and they conflicted. | the second check had to excuse it | Each has [a key of its own](library.md#names-have-their-own-keys). |
+| Admission counts requests, not bytes. Answers of 1 MB filled the links, so heartbeats were late or dropped and healthy leaders fell. Each was asked for again after 200 ms, and their worker was dropped at 128 MiB and began afresh. | P4, by the second check: 7 wakes of up to 3.6 s (`--seed 4125987498`). With no fault at all, 1,000 such reads took 70 s. | Large answers wait aside, once each, and a worker that is behind is told to ask later. That took 20 s, most of it in fetching what was then turned away, so it now asks six at a time: 4 s, and no lead moves. |
 
 ## Benchmarks
 
@@ -135,10 +136,15 @@ so that no test would have noticed a late wake while nodes were replaced or kill
 The story for `SnapshotIsOneState` began to hold messages within a millisecond of when its convoy set out, and in one seed of
 eight it was too late, so that nothing went wrong with the rule off. It now begins well before.
 
+The second check's first try at an old folder passed with `--peers` taken away, since a program that had joined was still running
+and told the node at once. That program is now paused meanwhile, and without `--peers` the run fails.
+
 ## Not explained
 
 | what was seen | what is known |
 | --- | --- |
 | The [second check](../docs/promises.md) saw one wake in about 27,000 take 1.28 s (P4). One of three nodes was down, and the other two each gave up their leads for want of an answer from the other. | **Open.** By the logs, each one's event loop stood still in turn, for 0.4 and 1.3 s, on a machine with a load average of about 80. The check's own meters saw no stall. A node then wrote its log lines from that loop, so a blocked write is one suspect, now removed, and the scheduler another. Two more runs of that seed did not repeat it. |
 | On real machines, the second check saw a call that waited for a name woken before the name was registered (P4). | `tessel torture` was changing names on the same cluster, and names that shared a bucket did wake each other. That is fixed, but the collision could not be shown afterwards. |
+| In one run of the second check (`--seed 3931881778`), the ten workers that had been paused throughout all ended as they were resumed. | **Open.** They wrote nothing and the kernel logged no fault, which suggests a signal from outside, on a shared machine. The same seed then passed. The check now gives the exit code. |
+| Six tests of real processes, neighbours in their order, failed together once, at a load average of about 50. | **Open.** Their messages were not kept. They passed in the next two runs. |
 | One benchmark with TLS ended after 3 s with no result. | **Open.** Its error was not kept. |
