@@ -17,6 +17,7 @@ marked **(safety)**. Most of those were found by reading; the worst took the sim
 | A trace never ended if a node restarted after answering a step, since another kept sending it marks. | nothing more was reclaimed | A long step is put to every node again. |
 | **(safety)** When the directory's leader began to hand over and then served again, its conductor started afresh and repeated the numbers of its traces. A node mixed two of them, sent no marks to a host that had been absent from the first, and reachable variables were deleted. | P5; 3 in 140,000 | A conductor lasts as long as its term. |
 | A fence stayed if the next leader of an idle host was never shown the time. | nothing left behind; 1 in 100,000 | A new leader's clock follows the fences that it inherits. |
+| An idle worker stayed on a dead connection until its socket noticed. It counted as silent, so older garbage stayed. | P5; 1 in 20,000 | A holder that misses three roll calls pings its node. |
 | A write that was taken back left a page behind, so equal copies compared unequal. | copies must converge | Arrays are compared by their elements. |
 
 With `--reshape`, where nodes come and go:
@@ -68,6 +69,7 @@ The first three were found by `tessel torture`.
 | `tessel up` would not start again after one of its nodes was removed. | trying it as a new user | It does. |
 | Once `--peers` were witnesses, the last node of two waited for the removed one at each `up`. | reading that change again | `up` leaves removed nodes out. |
 | `tessel status` counted root arrays as variables. | its test | They are left out. |
+| A call lost its place in line whenever a fault moved its worker. Another lost an attempt to each of many older ones. | P6, in `tessel torture` with four times the usual workers | [It keeps its age, and reruns are spaced out](progress.md#long-lines). |
 | Names shared 4,096 buckets, so a call that waited for one was woken by others (P4), and they conflicted. | the second check had to excuse it | Each has [a key of its own](library.md#names-have-their-own-keys). |
 | Admission counts requests, not bytes. Answers of 1 MB filled the links, so heartbeats were late or dropped and healthy leaders fell. Each was asked for again after 200 ms, and their worker was dropped at 128 MiB and began afresh. | P4, by the second check: 7 wakes of up to 3.6 s (`--seed 4125987498`). With no fault at all, 1,000 such reads took 70 s. | Large answers wait aside, once each, and a worker that is behind is told to ask later. That took 20 s, most of it in fetching what was then turned away, so it now asks six at a time: 4 s, and no lead moves. |
 
@@ -135,6 +137,9 @@ so that no test would have noticed a late wake while nodes were replaced or kill
 
 The story for `SnapshotIsOneState` began to hold messages within a millisecond of when its convoy set out, and in one seed of
 eight it was too late, so that nothing went wrong with the rule off. It now begins well before.
+
+The simulator wanted one stamp for every commit on one host. But such a rider may be in a convoy of several, on which a new leader
+votes afresh; 2 seeds in 20,000 failed for that. A second stamp is now allowed only for what was prepared, and only after a change of leader.
 
 The second check's first try at an old folder passed with `--peers` taken away, since a program that had joined was still running
 and told the node at once. That program is now paused meanwhile, and without `--peers` the run fails.

@@ -43,14 +43,17 @@ a busy machine, in the test profile.
 | `overtaken` (by a one-host commit) | `failover crash` | 4,196,583 | 34 |
 | `lost-update` (two rivals, three hosts) | `--any 1` | 1,256,218 | in the tests |
 | `lost-update` | `failover timeout` | 3,354,444 | 25 |
+| `one-host-convoy` (two riders) | `--any 2` | 6,997,348 | 50 |
+| `convoy` (two riders, two hosts) | `--any 1` | 740,224 | in the tests |
+| `convoy` | `sweep timeout` | 1,556,940 | 13 |
 
-Three more were stopped unfinished after about two minutes, with nothing found, and prove nothing:
-`three-hosts failover recovery`, `two-hosts failover failover recovery` and `overtaken failover recovery`.
+Four more were stopped unfinished after about two minutes, with nothing found, and prove nothing:
+`convoy failover move`, `three-hosts failover recovery`, `two-hosts failover failover recovery` and `overtaken failover recovery`.
 The tests take 14 s on two cores.
 
 ## That it can fail
 
-`tests/commit.rs` switches off fourteen rules in turn, and demands a counterexample to a named promise for
+`tests/commit.rs` switches off seventeen rules in turn, and demands a counterexample to a named promise for
 each; `--without RULE` prints one. The deepest is for `AbsenceChecksLead`, at about 19 steps. No rule guards
 liveness, so that promise was tried by hand: a leader that never asks for recovery fails it in 8 steps, and
 a gateway that ignores an early release in 9.
@@ -74,5 +77,5 @@ a gateway that ignores an early release in 9.
   shipped one does so only for a few seconds. So a record can stay for good, unseen by this check, if a gateway
   dies holding a release that it has long been unable to pass on.
 - **Reads** are tried against every state but leave no trace, so what they do to clocks and lines is not explored.
-- Turns, parks, bags, queues, escrow under contention, overload, more than two transactions or gateways.
+- Turns, the forming of a convoy, parks, bags, queues, escrow under contention, overload, more than two transactions or gateways.
 - States are told apart by 64-bit hashes, so there is a very small chance that one was skipped.

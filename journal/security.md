@@ -63,6 +63,9 @@ only *on entry*: a ticket is believed up to 250 ms old when its gateway first se
 Whoever has waited 250 ms is then ahead of every forgery to come. Sealed tickets would have needed a round trip to
 draw, or a key shared by all gateways, and a forger could have drawn them and kept them.
 
+That cost an honest call its place [whenever its worker moved](progress.md#long-lines). So for 10 s after a node restarts
+or sees a leader change, it believes any ticket. A forger can go first then, but cannot bring that about.
+
 How long a call may work with turns is now counted by the gateway too, over all its attempts and its reads. After
 a second it goes to the back of the line, with four times as long. A body of 1 to 4 s thus costs one more attempt
 than it did. See `gateway/standing.rs`, and `forged_tickets_and_attempts_keep_no_one_from_a_variable`.
