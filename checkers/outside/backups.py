@@ -9,7 +9,7 @@ from time import monotonic
 import tessel
 
 from . import load
-from .faults import ask, line_from
+from .faults import ask, line_from, until
 
 EVERY = 15
 
@@ -18,23 +18,29 @@ class Backups:
     def __init__(self, binary, addresses, folder):
         self.binary, self.addresses, self.folder, self.taken = binary, addresses, folder, []
 
+    def take(self):
+        file, began = self.folder / f"{len(self.taken)}.tessel", monotonic()
+        ask(self.binary, self.addresses, "backup", str(file))
+        if is_whole := file.exists():
+            self.taken.append((file, began, monotonic()))
+        return is_whole
+
     @contextmanager
     def taking(self):
-        def take():
+        """A fault may spoil any of them but the last, which comes after the faults."""
+
+        def keep_trying():
             while not stop.wait(EVERY):
-                began = monotonic()
-                file = self.folder / f"{began:.0f}.tessel"
-                ask(self.binary, self.addresses, "backup", str(file))
-                if file.exists():
-                    self.taken.append((file, began, monotonic()))
+                self.take()
 
         stop = Event()
-        (thread := Thread(target=take, daemon=True)).start()
+        (thread := Thread(target=keep_trying, daemon=True)).start()
         try:
             yield
         finally:
             stop.set()
         thread.join()
+        until(self.take, "a backup")
 
     def restore(self, journal, name):
         def read(tx):
