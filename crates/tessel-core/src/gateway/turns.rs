@@ -243,17 +243,21 @@ impl Gateway {
             }
         }
         for (ticket, conn) in overrun {
-            self.bounce(conn, |of, _| of == ticket, now);
+            self.bounce(conn, [ticket].into(), now);
             let (_, standing) = self.turns.lapsed.get_mut(&ticket).expect("it has just lapsed");
             standing.go_to_the_back(&mut self.clock, now);
         }
         // Its calls that are only in line go too, or each would hold that line up in its turn.
-        for conn in silent {
-            let quiet = now - self.conns[&conn].heard;
-            self.bounce(conn, |_, call| quiet > call.standing.grace, now);
+        // On a starved machine most workers are silent at once, so one pass finds the calls of all.
+        let mut unheard = BTreeMap::<ConnId, BTreeSet<Ticket>>::new();
+        for (&ticket, Call { conn, standing, .. }) in &self.turns.calls {
+            if silent.contains(conn) && now - self.conns[conn].heard > standing.grace {
+                unheard.entry(*conn).or_default().insert(ticket);
+            }
         }
+        unheard.into_iter().for_each(|(conn, tickets)| self.bounce(conn, tickets, now));
         for conn in self.turns.greedy() {
-            self.bounce(conn, |_, _| true, now);
+            self.bounce(conn, self.turns.of(conn).into_iter().collect(), now);
             self.turns.lapsed.retain(|_, (of, _)| *of != conn);
         }
     }
@@ -276,7 +280,7 @@ impl Gateway {
         let doubted = calls.iter().filter(|(_, call)| call.is_doubted);
         let wronged = doubted.filter(|&(&ticket, _)| registrar.believes(ticket, clock, now));
         for (ticket, conn) in wronged.map(|(&it, call)| (it, call.conn)).collect::<Vec<_>>() {
-            self.bounce(conn, |of, _| of == ticket, now);
+            self.bounce(conn, [ticket].into(), now);
             self.turns.lapsed.remove(&ticket);
         }
     }
@@ -297,10 +301,7 @@ impl Gateway {
     }
 
     /// Takes some of a connection's calls out of line, and their turns away. They keep their standing.
-    fn bounce(&mut self, conn: ConnId, is_chosen: impl Fn(Ticket, &Call) -> bool, now: Time) {
-        let calls = self.turns.calls.iter();
-        let chosen = calls.filter(|&(&ticket, call)| call.conn == conn && is_chosen(ticket, call));
-        let chosen: BTreeSet<_> = chosen.map(|(&ticket, _)| ticket).collect();
+    fn bounce(&mut self, conn: ConnId, chosen: BTreeSet<Ticket>, now: Time) {
         let in_line = self.conns[&conn].open.iter().filter_map(|(&id, open)| match open {
             Open::Query(ticket) if chosen.contains(ticket) => Some(Caller { conn, id }),
             _ => None,
