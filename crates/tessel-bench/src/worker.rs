@@ -68,6 +68,9 @@ pub fn main() -> Result<()> {
         if let Some(cores) = assignment.cores {
             Cores(cores).pin().context("--worker-cores")?;
         }
+        if assignment.is_crowded {
+            give_way().context("lowering a worker's priority")?;
+        }
         let process = Rc::new(Process::new(receive(&mut from).await?));
         let first = assignment.workers.first().map_or(0, |(number, _)| *number);
         for (number, seat) in assignment.workers {
@@ -79,6 +82,16 @@ pub fn main() -> Result<()> {
             _ = process.report(to, first) => Ok(()),
         }
     })
+}
+
+/// As `chrt --idle` does. A node that wakes then takes this worker's core as if it were free.
+#[allow(unsafe_code)]
+fn give_way() -> std::io::Result<()> {
+    // SAFETY: the parameters are plain numbers, for which zero is right.
+    match unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed()) } {
+        0 => Ok(()),
+        _ => Err(std::io::Error::last_os_error()),
+    }
 }
 
 impl Process {

@@ -55,6 +55,8 @@ pub struct Roster {
 pub struct Assignment {
     pub workers: Vec<(u32, Seat)>,
     pub cores: Option<Vec<usize>>,
+    /// Whether its machine has many more worker processes than cores.
+    pub is_crowded: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -18,6 +18,9 @@ use crate::Common;
 use crate::record::Record;
 use crate::site::Seat;
 
+/// With more worker processes than this for each core, being nice no longer leaves a node its core.
+const CROWD: usize = 16;
+
 /// Dropping it kills and reaps the processes.
 #[derive(Default)]
 pub struct Team {
@@ -43,13 +46,16 @@ impl Team {
         let workers: Vec<_> = (0..plan.roster.workers).filter_map(seated).collect();
         let plan = frame(plan)?;
 
+        let processes = workers.len().div_ceil(common.workers_per_process);
+        let is_crowded = processes > CROWD * std::thread::available_parallelism()?.get();
+
         let mut team = Self::default();
         for seat in seats {
             team.tasks.spawn(monitor(seat.clone(), post.clone()));
         }
         for workers in workers.chunks(common.workers_per_process) {
             let cores = common.worker_cores.clone().map(|cores| cores.0);
-            let assignment = frame(&Assignment { workers: workers.to_vec(), cores })?;
+            let assignment = frame(&Assignment { workers: workers.to_vec(), cores, is_crowded })?;
             let link = team.spawn(workers.len(), post).context(
                 "starting a worker process; --workers-per-process makes do with fewer of them",
             )?;
