@@ -56,29 +56,32 @@ Since 5d3101b, in place of chains. A gateway reads [one snapshot](../docs/archit
 waiting reruns want, runs them against it, and commits them as one ordinary transaction. A body sees a real state plus
 whole commits, on any number of keys and hosts. A busy key waits for a flush and a vote once a convoy, and a yes means what it did.
 
-These are all the runs of this comparison. **Other work shared the machine**, at times all of it, so only the large ratios mean much.
+**Other work shared the machine** in this comparison, so only the large ratios mean much. It was at least half idle
+as each of these began, except for the first two rows with chains and `dispatch --plain`.
 
-| run | target | chains (003e116) | convoys (cc074f1 to 49e935f) |
+| run | target | chains (003e116) | convoys (49e935f) |
 | --- | --- | --- | --- |
-| `transfer --workers 1024` | 9,000 | 2,224 and 3,649; p99 1.9 to 2.6 s | 11,002, 12,495 and 19,349; p99 0.19 to 0.46 s. Once **540**, at a load average of 128 |
-| the same, with 16, 64 and 256 workers | 1,024 keep 80% | 3,342, 2,721, 2,562 | 4,358, 5,276, 7,814 |
-| `dispatch --plain`, 256 workers | | 10,998, 12,719, 21,400; p99 180 to 411 ms | 29,903, 33,413, 34,774; p99 42 to 63 ms |
-| `hot --kind var`, 5,000 workers | 3,000 | 1,152, 1,409, 1,487, 1,880, 4,393 | 626, 792, 1,218, 2,069, 2,168, 2,210, 2,850, 3,081, 6,716 |
-| `hot --kind queue` (and its takes) | 3,000 | 5,993 (2,955) | 5,335 (2,226) |
-| `hot --kind bag`, `counter` | 50,000, 100,000 | 25,196, 88,761 | 94,102, 51,378 |
-| `long`, 1,024 workers | 5 attempts, 2 s, 80% | 2 attempts, 179 ms, 97% | 3 attempts, 685 ms, 99% |
-| `dispatch`, 256 workers | no slower | 17,787, 21,407, 31,067, 58,073 | 24,089, 24,165, 24,612, 28,201 |
+| `transfer --workers 1024` | 9,000 | 2,224 and 3,649; p99 1.9 to 2.6 s | 9,996, 11,002 and 14,931; p99 0.23 to 0.44 s |
+| the same, with other numbers of workers | 1,024 keep 80% | 16: 3,342; 256: 2,562 | 512: 11,256; 2,048: 9,722; 4,096: 6,982 |
+| `dispatch --plain`, 256 workers | | 10,998 to 21,400; p99 180 to 411 ms | 29,903 to 34,774; p99 42 to 63 ms |
+| `hot --kind var`, 5,000 workers | 3,000 | 3,527 and 4,510 | 3,800 and 3,807; 2.0 attempts |
+| `hot --kind queue` | 3,000 | | 5,174, **of which only 2,106 are takes** |
+| `hot --kind bag`, and `counter` | 50,000 and 100,000 | | 69,923 and 110,637 |
+| `long`, 1,024 workers | 5 attempts, 2 s, 80% | | 2 attempts, 333 ms, 99% |
+| `dispatch`, 256 workers | no slower | 65,470 and 72,887 | 65,755 and 89,126 |
 
-Queues, bags and counters never ride, so their rows show the noise. One variable suffers most from a busy machine, since
-each handover waits for a core: in the four runs under 1,250 a second, some workers had no turn in the 4 s.
+So on one variable a convoy is no faster than a chain: both wait for each worker to wake in turn. With the machine busier,
+`hot --kind var` gave 626 to 6,716 with convoys and 1,152 to 4,393 with chains, and in the four runs under 1,250 some workers had no
+turn in the 4 s. `transfer --workers 1024` then gave 11,002 to 19,349, and once **540**, at a load average of 128. With 16, 64 and 256
+workers it gave 4,358, 5,276 and 7,814.
 
 In one traced run of `transfer`, 1,066 convoys committed 49,168 riders, and 201 with 1,663 riders were refused. Another 972
 gave up before they had a snapshot. A full one ran 126 bodies in 11 ms, and committed them in 1.3. So what is left is the handover
-between a gateway and its workers. More workers make fuller convoys, which is why the rate now rises with them.
+between a gateway and its workers. More workers make fuller convoys, so the rate now rises up to about 1,000 of them.
 
 What they cost:
 
-- A call needs more attempts (1.65 against 1.25 in `transfer`), and the median call waits longer: 23 to 33 ms, not 2 to 4.
+- A call needs more attempts (1.65 against 1.25 in `transfer`), and the median call waits longer: 23 to 39 ms, not 2 to 4.
 - Riders share their hosts' fate. If one host loses its majority in mid-commit, they all wait.
 - Three more rules for recovery, which [the model](model-check.md) checks, and three for what a body is shown.
 - A body that takes over 15 ms may miss its convoy, and so an attempt.
