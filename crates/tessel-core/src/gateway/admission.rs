@@ -7,6 +7,8 @@
 //! - Only a call's first request waits. One that holds turns, or has read something that may go
 //!   stale, is let through to finish.
 //! - A request that is slow gives up its place, so those stuck on one key do not shut out the rest.
+//! - A refusal is quick too, and makes a rerun, which does not wait here. So while many reruns stand in a
+//!   host's lines, its window is narrow.
 //! - One that needs a host that seems to be down waits for that host, and so holds up no other.
 //! - A request that waits has had no effect. To drop it is as if it had never been read.
 
@@ -131,6 +133,9 @@ impl Gateway {
     }
 
     fn window(&self, host: HostId) -> usize {
+        if self.turns.is_crowded(host) {
+            return window::NARROWEST;
+        }
         let is_home = self.map().hosts.get(&host).is_some_and(|it| it.first() == Some(&self.node));
         let extra = self.admission.windows.get(&host).map_or(0, |window| window.extra());
         window::share(self.map().members.len(), is_home) + extra
@@ -265,6 +270,28 @@ mod tests {
         let (mut gateway, _) = swamped();
         commit(&mut gateway, 1000, IDLE);
         assert!(matches!(commits(&mut gateway, Time(0))[..], [ToHost { host: IDLE, .. }]));
+    }
+
+    #[test]
+    fn a_host_with_a_crowd_of_reruns_is_sent_few_new_calls_until_they_have_gone() {
+        let (mut gateway, _) = swamped();
+        let reruns = (2000..2200).map(RequestId);
+        for id in reruns.clone() {
+            let ask = Ask { key: VarId::root(IDLE).head(), want: Want::Exact, turn: Turn::Sole };
+            let queries = vec![(IDLE, Query::Read { asks: vec![ask], at: Stamp::NEVER })];
+            let ticket = Ticket { drawn: Stamp(id.0), session: SessionId(1) };
+            let request = Request::Query { ticket, attempt: 2, queries };
+            gateway.handle_worker(CONN, FromWorker { id, request }, Time(0));
+        }
+        gateway.poll(Time(0) + SWEEP);
+        (3000..3020).for_each(|number| commit(&mut gateway, number, IDLE));
+        assert_eq!(commits(&mut gateway, Time(0) + SWEEP).len(), window::NARROWEST);
+
+        for RequestId(number) in reruns {
+            let ticket = Ticket { drawn: Stamp(number), session: SessionId(1) };
+            gateway.end_turns(ticket, &[]);
+        }
+        assert_eq!(commits(&mut gateway, Time(0) + SWEEP).len(), 20 - window::NARROWEST);
     }
 
     #[test]

@@ -21,6 +21,8 @@ use crate::Time;
 use crate::node::ConnId;
 
 const RENEW_EVERY: Duration = Duration::from_millis(20);
+/// With more of this gateway's reruns than this in its lines, a host is sent fewer new calls.
+const CROWD: usize = 128;
 
 /// A call that may hold turns.
 #[derive(Clone, Debug)]
@@ -46,6 +48,8 @@ pub struct Turns {
     lapsed: FxHashMap<Ticket, (ConnId, Standing)>,
     registrar: Registrar,
     swept: Time,
+    /// As of the last sweep.
+    crowded: Vec<HostId>,
 }
 
 impl Turns {
@@ -104,6 +108,18 @@ impl Turns {
             stage: if call.open == 0 { Stage::Body } else { Stage::Reading },
             hosts: &call.needs,
         })
+    }
+
+    /// The hosts at which many reruns have turns, or stand in line for them.
+    fn crowded(&self) -> Vec<HostId> {
+        let mut reruns = BTreeMap::<HostId, usize>::new();
+        let calls = self.calls.values().filter(|call| call.standing.attempt > 1);
+        calls.flat_map(|call| &call.hosts).for_each(|&host| *reruns.entry(host).or_default() += 1);
+        reruns.into_iter().filter(|&(_, count)| count > CROWD).map(|(host, _)| host).collect()
+    }
+
+    pub fn is_crowded(&self, host: HostId) -> bool {
+        self.calls.len() > CROWD && self.crowded.contains(&host)
     }
 
     /// The connections that have more than their share.
@@ -229,7 +245,7 @@ impl Gateway {
         if now < self.turns.next_timer() {
             return;
         }
-        self.turns.swept = now;
+        (self.turns.swept, self.turns.crowded) = (now, self.turns.crowded());
         self.reconsider(now);
         self.renew(now);
         let (mut silent, mut overrun) = (BTreeSet::new(), BTreeSet::new());

@@ -13,6 +13,8 @@ pub const HOST_WINDOW: usize = 384;
 /// However many gateways there are, each has this many, or this many at its own node's host.
 const LEAST_SHARE: usize = 8;
 const LEAST_HOME_SHARE: usize = 128;
+/// While a host's lines are crowded. Calls that have nothing to do with them still get through.
+pub const NARROWEST: usize = 4;
 /// Far enough under the time after which a request is taken for lost.
 pub const QUICK: Duration = Duration::from_millis(40);
 /// So it grows by a quarter in a round trip.
