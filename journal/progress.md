@@ -75,6 +75,9 @@ So on one variable a convoy is no faster than a chain: both wait for each worker
 turn in the 4 s. `transfer --workers 1024` then gave 11,002 to 19,349, and once **540**, at a load average of 128. With 16, 64 and 256
 workers it gave 4,358, 5,276 and 7,814.
 
+On real machines, `hot --kind var` with convoys gave **3,018** a second on 8 with 2,400 workers (2.0 attempts, no one starved), which is
+within the range of chains on 6. On 80, with 24,000 workers, it gave 1,595, and a call waited 14 s. `transfer --workers 1024` gave 4,816 on 8.
+
 In one traced run of `transfer`, 1,066 convoys committed 49,168 riders, and 201 with 1,663 riders were refused. Another 972
 gave up before they had a snapshot. A full one ran 126 bodies in 11 ms, and committed them in 1.3. So what is left is the handover
 between a gateway and its workers. More workers make fuller convoys, so the rate now rises up to about 1,000 of them.
