@@ -11,6 +11,10 @@ use super::{Leader, Step};
 use crate::Time;
 use crate::state::Items;
 
+/// A taker with no free item looks for a younger borrower among this many. Thousands may be out, and
+/// the oldest ticket is older than any of them.
+const LATEST_LOANS: usize = 8;
+
 impl Leader {
     /// The item's index and the start of its span, or nothing if the attempt has taken them all.
     pub(super) fn lend(
@@ -85,7 +89,7 @@ impl Leader {
         };
         let mut free =
             items.items.range(*lent_below..).map(|(&index, _)| index).filter(is_free).peekable();
-        *lent_below = *free.peek()?;
+        *lent_below = free.peek().copied().or(items.items.get_max().map(|(last, _)| *last))?;
         free.find(|index| !taken.contains(index))
     }
 
@@ -96,11 +100,12 @@ impl Leader {
         items: &Items,
         taken: &[u64],
     ) -> Option<u64> {
-        (items.items.keys())
+        (items.items.keys().rev())
             .filter(|&index| {
                 !taken.contains(index) && self.lines.marks(bag.at(*index)).next().is_none()
             })
             .filter_map(|&index| Some((self.lines.holder(bag.at(index))?, index)))
+            .take(LATEST_LOANS)
             .max()
             .and_then(|(borrower, index)| (borrower > ticket).then_some(index))
     }
