@@ -272,26 +272,35 @@ mod tests {
         assert!(matches!(commits(&mut gateway, Time(0))[..], [ToHost { host: IDLE, .. }]));
     }
 
-    #[test]
-    fn a_host_with_a_crowd_of_reruns_is_sent_few_new_calls_until_they_have_gone() {
+    /// How many of 20 new commits go to a host at which so many connections have 200 reruns in line.
+    fn sent_beside_reruns(conns: u64) -> (Gateway, usize) {
         let (mut gateway, _) = swamped();
-        let reruns = (2000..2200).map(RequestId);
-        for id in reruns.clone() {
+        (0..conns).for_each(|conn| gateway.handle_joined(ConnId(2 + conn), Role::Worker, Time(0)));
+        for number in 2000..2200 {
             let ask = Ask { key: VarId::root(IDLE).head(), want: Want::Exact, turn: Turn::Sole };
             let queries = vec![(IDLE, Query::Read { asks: vec![ask], at: Stamp::NEVER })];
-            let ticket = Ticket { drawn: Stamp(id.0), session: SessionId(1) };
+            let ticket = Ticket { drawn: Stamp(number), session: SessionId(1) };
             let request = Request::Query { ticket, attempt: 2, queries };
-            gateway.handle_worker(CONN, FromWorker { id, request }, Time(0));
+            let message = FromWorker { id: RequestId(number), request };
+            gateway.handle_worker(ConnId(2 + number % conns), message, Time(0));
         }
         gateway.poll(Time(0) + SWEEP);
         (3000..3020).for_each(|number| commit(&mut gateway, number, IDLE));
-        assert_eq!(commits(&mut gateway, Time(0) + SWEEP).len(), window::NARROWEST);
+        let sent = commits(&mut gateway, Time(0) + SWEEP).len();
+        (gateway, sent)
+    }
 
-        for RequestId(number) in reruns {
-            let ticket = Ticket { drawn: Stamp(number), session: SessionId(1) };
-            gateway.end_turns(ticket, &[]);
-        }
-        assert_eq!(commits(&mut gateway, Time(0) + SWEEP).len(), 20 - window::NARROWEST);
+    #[test]
+    fn a_host_with_a_crowd_of_reruns_is_sent_few_new_calls_until_they_have_gone() {
+        let (mut gateway, sent) = sent_beside_reruns(50);
+        assert_eq!(sent, window::NARROWEST);
+        (0..50).for_each(|conn| gateway.handle_left(ConnId(2 + conn), Time(0) + SWEEP));
+        assert_eq!(commits(&mut gateway, Time(0) + SWEEP).len(), 20 - sent);
+    }
+
+    #[test]
+    fn one_connection_is_no_crowd() {
+        assert_eq!(sent_beside_reruns(1).1, 20);
     }
 
     #[test]

@@ -23,6 +23,8 @@ use crate::node::ConnId;
 const RENEW_EVERY: Duration = Duration::from_millis(20);
 /// With more of this gateway's reruns than this in its lines, a host is sent fewer new calls.
 const CROWD: usize = 128;
+/// The most that one connection counts for, so that it cannot slow the others by itself.
+const MOST_OF_A_CROWD: usize = 8;
 
 /// A call that may hold turns.
 #[derive(Clone, Debug)]
@@ -112,9 +114,14 @@ impl Turns {
 
     /// The hosts at which many reruns have turns, or stand in line for them.
     fn crowded(&self) -> Vec<HostId> {
+        let mut of_conn = FxHashMap::<(HostId, ConnId), usize>::default();
+        for call in self.calls.values().filter(|call| call.standing.attempt > 1) {
+            call.hosts.iter().for_each(|&host| *of_conn.entry((host, call.conn)).or_default() += 1);
+        }
         let mut reruns = BTreeMap::<HostId, usize>::new();
-        let calls = self.calls.values().filter(|call| call.standing.attempt > 1);
-        calls.flat_map(|call| &call.hosts).for_each(|&host| *reruns.entry(host).or_default() += 1);
+        for ((host, _), count) in of_conn {
+            *reruns.entry(host).or_default() += count.min(MOST_OF_A_CROWD);
+        }
         reruns.into_iter().filter(|&(_, count)| count > CROWD).map(|(host, _)| host).collect()
     }
 
