@@ -22,7 +22,6 @@ use tessel_tls::FOLDER_VARIABLE;
 use crate::console::Console;
 use crate::logging::{self, Spool};
 use crate::memory;
-use crate::output::note;
 use crate::settings::{DEFAULT_ADDRESS, Settings};
 
 #[derive(clap::Args)]
@@ -55,17 +54,11 @@ impl Node {
         }
         let ended = serve(settings);
         log.finish();
-        match ended? {
-            // It is what the operator asked for, so a supervisor should not start it again.
-            Err(removed @ NodeError::Dismissed(_)) => note(removed),
-            ended => ended?,
-        }
-        Ok(())
+        ended
     }
 }
 
-/// Fails if the node does not start, and otherwise says how it ended.
-fn serve(settings: Settings) -> Result<Result<(), NodeError>> {
+fn serve(settings: Settings) -> Result<()> {
     tessel_node::raise_file_limit();
 
     let (node, console) = start(settings)?;
@@ -81,7 +74,12 @@ fn serve(settings: Settings) -> Result<Result<(), NodeError>> {
     if let (Some(console), Ok((cluster, id))) = (console, node.wait_serving()) {
         console.note_serving(cluster, id);
     }
-    Ok(node.wait())
+    match node.wait() {
+        // It is what the operator asked for, so a supervisor should not start it again.
+        Err(removed @ NodeError::Dismissed(_)) => tracing::warn!("{removed}"),
+        ended => ended?,
+    }
+    Ok(())
 }
 
 fn start(settings: Settings) -> Result<(tessel_node::Node, Option<Arc<Console>>)> {
