@@ -6,7 +6,7 @@
 use std::cell::{Cell, RefCell};
 use std::os::fd::AsFd;
 use std::rc::Rc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use rand::SeedableRng;
@@ -31,6 +31,7 @@ use crate::{Cores, dispatch, hot, transfer};
 /// How long to wait before trying an unreachable host again.
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 const RESOLVING: Duration = Duration::from_secs(30);
+const SEATING: Duration = Duration::from_secs(20);
 
 /// A scenario, and the ids of the variables that its conductor made.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -164,10 +165,18 @@ pub struct Worker {
 }
 
 impl Worker {
-    /// The node names others to fall back on.
+    /// A node names others to fall back on, and one that stalls while hundreds of processes start
+    /// beside it loses some to those. They try again, so that the run is the one that was planned.
     async fn connect(process: Rc<Process>, number: u32, seat: &Seat) -> Result<Self> {
-        let tessel = Tessel::connect(seat.address.as_str()).await?;
-        ensure!(tessel.node() == seat.node, "node {} did not take its worker", seat.node);
+        let give_up = Instant::now() + SEATING;
+        let tessel = loop {
+            let tessel = Tessel::connect(seat.address.as_str()).await?;
+            if tessel.node() == seat.node {
+                break tessel;
+            }
+            ensure!(Instant::now() < give_up, "node {} did not take its worker", seat.node);
+            tessel.close().await;
+        };
         let seed = process.plan.seed.rotate_left(32) ^ u64::from(number);
         let rng = RefCell::new(SmallRng::seed_from_u64(seed));
         Ok(Self { number, tessel, process, rng, serials: Cell::new(0) })
