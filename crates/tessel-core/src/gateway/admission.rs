@@ -133,12 +133,12 @@ impl Gateway {
     }
 
     fn window(&self, host: HostId) -> usize {
-        if self.turns.is_crowded(host) {
+        let is_home = self.map().hosts.get(&host).is_some_and(|it| it.first() == Some(&self.node));
+        let share = window::share(self.map().members.len(), is_home);
+        if window::is_crowd(self.turns.crowd(host), share) {
             return window::NARROWEST;
         }
-        let is_home = self.map().hosts.get(&host).is_some_and(|it| it.first() == Some(&self.node));
-        let extra = self.admission.windows.get(&host).map_or(0, |window| window.extra());
-        window::share(self.map().members.len(), is_home) + extra
+        share + self.admission.windows.get(&host).map_or(0, |window| window.extra())
     }
 
     fn is_new(&self, request: &Request) -> bool {

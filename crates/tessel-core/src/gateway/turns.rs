@@ -21,9 +21,7 @@ use crate::Time;
 use crate::node::ConnId;
 
 const RENEW_EVERY: Duration = Duration::from_millis(20);
-/// With more of this gateway's reruns than this in its lines, a host is sent fewer new calls.
-const CROWD: usize = 128;
-/// The most that one connection counts for, so that it cannot slow the others by itself.
+/// The most that one connection counts for in a crowd, so that it cannot slow the others by itself.
 const MOST_OF_A_CROWD: usize = 8;
 
 /// A call that may hold turns.
@@ -50,8 +48,8 @@ pub struct Turns {
     lapsed: FxHashMap<Ticket, (ConnId, Standing)>,
     registrar: Registrar,
     swept: Time,
-    /// As of the last sweep.
-    crowded: Vec<HostId>,
+    /// How many reruns have turns at each host, or stand in line for them, as of the last sweep.
+    crowds: BTreeMap<HostId, usize>,
 }
 
 impl Turns {
@@ -112,8 +110,7 @@ impl Turns {
         })
     }
 
-    /// The hosts at which many reruns have turns, or stand in line for them.
-    fn crowded(&self) -> Vec<HostId> {
+    fn count_crowds(&self) -> BTreeMap<HostId, usize> {
         let mut of_conn = FxHashMap::<(HostId, ConnId), usize>::default();
         for call in self.calls.values().filter(|call| call.standing.attempt > 1) {
             call.hosts.iter().for_each(|&host| *of_conn.entry((host, call.conn)).or_default() += 1);
@@ -122,11 +119,11 @@ impl Turns {
         for ((host, _), count) in of_conn {
             *reruns.entry(host).or_default() += count.min(MOST_OF_A_CROWD);
         }
-        reruns.into_iter().filter(|&(_, count)| count > CROWD).map(|(host, _)| host).collect()
+        reruns
     }
 
-    pub fn is_crowded(&self, host: HostId) -> bool {
-        self.calls.len() > CROWD && self.crowded.contains(&host)
+    pub fn crowd(&self, host: HostId) -> usize {
+        self.crowds.get(&host).map_or(0, |&crowd| crowd.min(self.calls.len()))
     }
 
     /// The connections that have more than their share.
@@ -252,7 +249,7 @@ impl Gateway {
         if now < self.turns.next_timer() {
             return;
         }
-        (self.turns.swept, self.turns.crowded) = (now, self.turns.crowded());
+        (self.turns.swept, self.turns.crowds) = (now, self.turns.count_crowds());
         self.reconsider(now);
         self.renew(now);
         let (mut silent, mut overrun) = (BTreeSet::new(), BTreeSet::new());

@@ -13,6 +13,8 @@ pub const HOST_WINDOW: usize = 384;
 /// However many gateways there are, each has this many, or this many at its own node's host.
 const LEAST_SHARE: usize = 8;
 const LEAST_HOME_SHARE: usize = 128;
+/// Of one gateway's reruns. Among many gateways, fewer make one.
+const CROWD: usize = 128;
 /// While a host's lines are crowded. Calls that have nothing to do with them still get through.
 pub const NARROWEST: usize = 4;
 /// Far enough under the time after which a request is taken for lost.
@@ -50,4 +52,9 @@ impl Window {
             (self.earned, self.cut) = (self.earned / 2, now);
         }
     }
+}
+
+/// Whether this many of a gateway's reruns in a host's lines are too many.
+pub fn is_crowd(reruns: usize, share: usize) -> bool {
+    reruns > CROWD.min(3 * share)
 }

@@ -98,6 +98,10 @@ impl Leader {
         if !claims::keeps_order(state, &claims) {
             return Err(Refusal::Conflict.into());
         }
+        let is_barred = |it: &Claim| self.lines.is_barred(it.key, it.access, proposal.ticket);
+        if is_prepare(proposal) && claims.iter().any(is_barred) {
+            return Err(Refusal::Conflict.into());
+        }
         for claim in &claims {
             match self.make_way(claim, proposal.ticket, &preview) {
                 Err(Obstacle::Wait(_)) if !patient => Err(Refusal::Conflict)?,

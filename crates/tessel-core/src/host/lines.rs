@@ -1,13 +1,15 @@
 //! Who is using each key, and who is next.
 //!
-//! A key has a line only while it is in use. Three things can be in it:
+//! A key has a line only while it is in use. Four things can be in it:
 //! - **Marks**, of undecided commits. Safety rests on them, and only a decision ends one. A mark
 //!   keeps rivals out from the start, but some readers only once it has [voted](super::vote).
 //! - **Turns**, held by tickets. They are leases, and an older ticket takes one from a younger.
 //!   No two tickets have turns that conflict.
 //! - **Waiters**. One *in line* keeps out younger tickets that conflict with it; one *aside* does not.
+//! - **Bars**, of readers that cannot get past a count's marks. They keep out new turns, and the
+//!   prepares that have none. A bar waits for marks only, and takes nothing from anyone.
 //!
-//! Whatever ends a mark or a turn *stirs* its key, so that the waiters try again.
+//! Whatever ends a mark, a turn or a bar *stirs* its key, so that the waiters try again.
 //!
 //! Turns and waiters are sorted by access and then by age, so that among thousands it takes a few
 //! steps to find the oldest that conflicts.
@@ -28,6 +30,11 @@ use crate::Time;
 /// How long turns and places in line outlast their gateway's last word, unless it asks for more.
 const LEASE: Duration = Duration::from_millis(90);
 const SWEEP: Duration = Duration::from_millis(10);
+
+/// More than this many aside at one key are a crowd, which rests for this long each between tries.
+const CROWD: usize = 16;
+const REST_EACH: Duration = Duration::from_micros(50);
+const MOST_REST: Duration = Duration::from_millis(25);
 
 const YOUNGEST: Ticket = Ticket { drawn: Stamp(u64::MAX), session: SessionId(u64::MAX) };
 
@@ -82,7 +89,9 @@ struct Line {
     marks: SmallVec<[(TxId, Claim); 1]>,
     turns: Ranks,
     waiters: Ranks,
+    bars: u32,
     aside: BTreeSet<Asker>,
+    aside_rests_until: Time,
 }
 
 /// A ticket that has turns or places in line here.
@@ -105,8 +114,11 @@ impl Lease {
 pub struct Lines {
     lines: FxHashMap<Key, Line>,
     leases: FxHashMap<Ticket, Lease>,
+    barred: FxHashMap<Asker, Vec<Key>>,
     /// Keys whose waiters may now be able to go on.
     stirred: Vec<Key>,
+    /// Keys that were stirred while their crowds rested, and until when.
+    rested: BTreeSet<(Time, Key)>,
     swept: Time,
 }
 
@@ -138,6 +150,29 @@ impl Lines {
     }
 }
 
+/// Bars.
+impl Lines {
+    pub fn bar(&mut self, reader: Asker, keys: &[Key]) {
+        if let Entry::Vacant(entry) = self.barred.entry(reader) {
+            keys.iter().for_each(|&key| self.lines.entry(key).or_default().bars += 1);
+            entry.insert(keys.to_vec());
+        }
+    }
+
+    pub fn unbar(&mut self, reader: Asker) {
+        for key in self.barred.remove(&reader).into_iter().flatten() {
+            self.lines.get_mut(&key).expect("a bar keeps its line").bars -= 1;
+            self.stirred.push(key);
+        }
+    }
+
+    pub fn is_barred(&self, key: Key, access: Access, ticket: Ticket) -> bool {
+        self.lines.get(&key).is_some_and(|line| line.bars > 0)
+            && access.conflicts_with(Access::READ)
+            && !self.turns_of(ticket).any(|held| held == key)
+    }
+}
+
 /// Turns.
 impl Lines {
     /// Whether an older ticket has, or is waiting for, a turn that conflicts.
@@ -155,7 +190,7 @@ impl Lines {
         ticket: Ticket,
         now: Time,
     ) -> Result<(), Wait> {
-        if self.has_older(key, access, ticket) {
+        if self.has_older(key, access, ticket) || self.is_barred(key, access, ticket) {
             return Err(Wait::InLine(key, access));
         }
         let line = self.lines.entry(key).or_default();
@@ -211,7 +246,7 @@ impl Lines {
 
     /// A silent node's tickets expire together, so it holds up each line once, not once for each.
     pub fn expired(&mut self, now: Time) -> Vec<Ticket> {
-        if now < self.next_timer() {
+        if now < self.next_sweep() {
             return Vec::new();
         }
         self.swept = now;
@@ -220,6 +255,10 @@ impl Lines {
     }
 
     pub fn next_timer(&self) -> Time {
+        self.rested.first().map_or(Time::NEVER, |&(until, _)| until).min(self.next_sweep())
+    }
+
+    fn next_sweep(&self) -> Time {
         if self.leases.is_empty() { Time::NEVER } else { self.swept + SWEEP }
     }
 
@@ -278,12 +317,23 @@ impl Lines {
         }
     }
 
-    pub fn next_stirred(&mut self) -> Option<Key> {
-        self.stirred.pop()
+    pub fn next_stirred(&mut self, now: Time) -> Option<Key> {
+        let has_rested = self.rested.first().is_some_and(|&(until, _)| until <= now);
+        if has_rested { self.rested.pop_first().map(|(_, key)| key) } else { self.stirred.pop() }
     }
 
-    pub fn take_aside(&mut self, key: Key) -> BTreeSet<Asker> {
-        self.lines.get_mut(&key).map(|line| std::mem::take(&mut line.aside)).unwrap_or_default()
+    /// Those aside, to be tried again. A busy count is stirred thousands of times a second, so unless
+    /// the key `is_clear` for reading, a crowd is tried only as often as the host can afford.
+    pub fn take_aside(&mut self, key: Key, is_clear: bool, now: Time) -> BTreeSet<Asker> {
+        let Some(line) = self.lines.get_mut(&key) else { return BTreeSet::new() };
+        if line.aside.len() > CROWD && !is_clear {
+            if now < line.aside_rests_until {
+                self.rested.insert((line.aside_rests_until, key));
+                return BTreeSet::new();
+            }
+            line.aside_rests_until = now + MOST_REST.min(REST_EACH * line.aside.len() as u32);
+        }
+        std::mem::take(&mut line.aside)
     }
 
     /// The oldest waiter in line whose access is none of `stuck`.
@@ -297,9 +347,9 @@ impl Lines {
     /// Removes the key's line if it is unused. Says whether anyone is waiting in it.
     pub fn tidy(&mut self, key: Key) -> bool {
         let Entry::Occupied(line) = self.lines.entry(key) else { return false };
-        let Line { marks, turns, waiters, aside } = line.get();
+        let Line { marks, turns, waiters, bars, aside, .. } = line.get();
         let has_waiters = !waiters.0.is_empty() || !aside.is_empty();
-        if !has_waiters && marks.is_empty() && turns.0.is_empty() {
+        if !has_waiters && marks.is_empty() && turns.0.is_empty() && *bars == 0 {
             line.remove();
         }
         has_waiters

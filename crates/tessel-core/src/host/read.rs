@@ -16,8 +16,10 @@ use crate::rules::Rule;
 use crate::state::{Position, Variable};
 
 /// A query without a turn that has waited this long, and still meets new marks, is told to get one.
-/// That is a last resort: a turn on a busy count sends everyone who changes it to get turns too.
 const PATIENCE: Duration = Duration::from_millis(800);
+/// A reader of counts never is, since on a busy count each such turn would stop all changes for two
+/// round trips. If gaps have failed it for this long, it bars its keys until it and all like it are served.
+const GAP_PATIENCE: Duration = Duration::from_millis(200);
 const GUESS_PATIENCE: Duration = Duration::from_millis(90);
 
 /// Until when a query with guesses waits for an item, rather than take another's loan or leave a guess
@@ -37,14 +39,17 @@ impl Leader {
         step: &mut Step,
     ) -> Result<(), Wait> {
         let answer = match self.answer(ticket, query, arrived, step) {
-            Err(Wait::Aside(key)) if self.is_overtaken(key, arrived, step.now) => Answer::Conflict,
-            Err(Wait::Aside(key)) => {
-                self.adjust_gap(asker, key, query, arrived, step);
+            Err(Wait::Aside(key)) if self.make_room(asker, key, query, arrived, step) => {
                 return Err(Wait::Aside(key));
             }
-            answer => answer?,
+            Err(Wait::Aside(_)) => Answer::Conflict,
+            Err(wait) => {
+                self.lines.unbar(asker);
+                return Err(wait);
+            }
+            Ok(answer) => answer,
         };
-        self.votes.close_gap(asker);
+        self.stop_making_room(asker);
         match (query, &answer) {
             (_, Answer::Conflict) => self.outbox.now(asker, Reply::Answer(answer)),
             (Query::Confirm { .. }, _) => self.confirm(asker, Reply::Answer(answer), step),
@@ -57,29 +62,39 @@ impl Leader {
         Ok(())
     }
 
+    /// Helps a query that waits for marks, and says whether it is worth its waiting on.
+    ///
     /// Only a count is read past marks that have not voted. Anyone else who waits for such a mark
     /// would be waiting for the very vote that its gap holds.
-    fn adjust_gap(
+    fn make_room(
         &mut self,
         asker: Asker,
         blocked: Key,
         query: &Query,
         arrived: Time,
         step: &Step,
-    ) {
-        let counts = exact_counts(query, step);
-        match counts.contains(&blocked) {
-            true => self.open_gap(asker, blocked, counts, arrived, step.now),
-            false => self.votes.close_gap(asker),
+    ) -> bool {
+        let (counts, waited) = (exact_counts(query, step), step.now - arrived);
+        if !counts.contains(&blocked) {
+            self.stop_making_room(asker);
+            return waited <= PATIENCE || !self.is_overtaken(blocked, arrived);
         }
+        if waited > GAP_PATIENCE && self.is_overtaken(blocked, arrived) {
+            self.lines.bar(asker, &counts);
+        }
+        self.open_gap(asker, blocked, counts, arrived, step.now);
+        true
     }
 
-    fn is_overtaken(&self, key: Key, arrived: Time, now: Time) -> bool {
-        now - arrived > PATIENCE
-            && self
-                .lines
-                .markers(key, Access::READ)
-                .all(|id| self.undecided[&id].prepared.is_some_and(|at| at > arrived))
+    pub(super) fn stop_making_room(&mut self, reader: Asker) {
+        self.votes.close_gap(reader);
+        self.lines.unbar(reader);
+    }
+
+    /// Whether all the marks in a reader's way came after it did.
+    fn is_overtaken(&self, key: Key, arrived: Time) -> bool {
+        let mut markers = self.lines.markers(key, Access::READ);
+        markers.all(|id| self.undecided[&id].prepared.is_some_and(|at| at > arrived))
     }
 
     fn confirm(&mut self, asker: Asker, reply: Reply, step: &Step) {

@@ -1,51 +1,146 @@
-//! What a leader holds on to while another participant is down.
+//! A leader on its own, and readers that meet its marks.
 
 use std::time::Duration;
 
-use tessel_wire::host::Proposal;
+use tessel_wire::host::{Decision, Proposal, Vote};
+use tessel_wire::log::Edit;
 use tessel_wire::*;
 
 use super::*;
 
 const HOST: HostId = HostId(1);
-const KEY: Key = VarId::root(HOST).head();
+const VALUE: Key = VarId::root(HOST).head();
+const COUNT: Key = VarId { host: HOST, maker: 1, serial: 1 }.head();
+
+/// Its disk takes no time. Request `n` has the `n`th oldest ticket.
+struct Bench {
+    overlay: Overlay,
+    leader: Leader,
+    now: Time,
+    out: Vec<Output>,
+}
+
+fn ticket(n: u64) -> Ticket {
+    Ticket { drawn: Stamp(n), session: SessionId(1) }
+}
+
+fn id(n: u64) -> TxId {
+    TxId::new(Stamp(n), SessionId(1), [HOST, HostId(2)])
+}
+
+impl Bench {
+    fn new() -> Self {
+        let mut state = State::founding(HOST);
+        state.apply(Edit::Create(COUNT.var, Shape::One(Content::Count(0)), Stamp(1)));
+        let mut overlay = Overlay::new(state);
+        let leader =
+            Leader::new(HOST, Term(1), 0, &mut Step { overlay: &mut overlay, now: Time(0) });
+        Self { overlay, leader, now: Time(0), out: Vec::new() }
+    }
+
+    fn send(&mut self, n: u64, request: Request) {
+        let message = ToHost { host: HOST, id: RequestId(n), clock: Stamp::NEVER, request };
+        let step = &mut Step { overlay: &mut self.overlay, now: self.now };
+        self.leader.handle(NodeId(1), message, step);
+        self.wait_ms(1);
+    }
+
+    fn prepare(&mut self, n: u64, write: Write) {
+        let proposal = Proposal {
+            id: id(n),
+            ticket: ticket(n),
+            hosts: vec![HOST, HostId(2)],
+            share: Share { writes: vec![write], ..Share::default() },
+            riders: Vec::new(),
+            trace: Default::default(),
+        };
+        self.send(n, Request::Commit(proposal.into()));
+    }
+
+    fn decide(&mut self, n: u64) {
+        self.send(0, Request::Decide(id(n), Decision::Commit(Stamp(n))));
+    }
+
+    fn ask(&mut self, n: u64, key: Key, want: Want, turn: Turn) {
+        let read = Query::Read { asks: vec![Ask { key, want, turn }], at: Stamp::NEVER };
+        self.send(n, Request::Query(ticket(n), read.into()));
+    }
+
+    fn wait_ms(&mut self, ms: u64) {
+        for _ in 0..ms {
+            let step = &mut Step { overlay: &mut self.overlay, now: self.now };
+            self.leader.poll(0, step, &mut self.out);
+            step.overlay.settle(step.overlay.head());
+            self.leader.release(0, step, &mut self.out);
+            self.now = self.now + Duration::from_millis(1);
+        }
+    }
+
+    fn reply(&self, n: u64) -> Option<&Reply> {
+        self.out.iter().find_map(|output| match output {
+            Output::Send(_, message) if message.id == RequestId(n) => Some(&message.reply),
+            _ => None,
+        })
+    }
+
+    fn count_read_by(&self, n: u64) -> Option<&Found> {
+        let Reply::Answer(Answer::Read { seen, .. }) = self.reply(n)? else { return None };
+        Some(&seen[0].found)
+    }
+}
 
 #[test]
 fn reads_that_were_given_up_do_not_pile_up_behind_a_mark() {
-    let mut overlay = Overlay::new(State::founding(HOST));
-    let mut step = Step { overlay: &mut overlay, now: Time(0) };
-    let mut leader = Leader::new(HOST, Term(1), 0, &mut step);
-
-    let (id, ticket) = (TxId::new(Stamp(2), SessionId(1), [HOST]), Ticket::default());
-    let share = Share { writes: vec![Write::Set(KEY, Value::default())], ..Share::default() };
-    let prepare = Proposal {
-        id,
-        ticket,
-        hosts: vec![HOST, HostId(2)],
-        share,
-        riders: Vec::new(),
-        trace: Default::default(),
-    };
-    let asks = vec![Ask { key: KEY, want: Want::Exact, turn: Turn::None }];
-    let read = Query::Read { asks, at: Stamp::NEVER };
-    for (id, request) in
-        (1..).zip([Request::Commit(prepare.into()), Request::Query(ticket, read.into())])
-    {
-        let message = ToHost { host: HOST, id: RequestId(id), clock: Stamp::NEVER, request };
-        leader.handle(NodeId(1), message, &mut step);
-    }
-    assert_eq!(leader.status().waiting, 1);
-
-    let mut out = Vec::new();
-    while step.now < Time(0) + Duration::from_secs(3) {
-        leader.poll(0, &mut step, &mut out);
-        leader.release(0, &step, &mut out);
-        step.now = leader.next_timer();
-    }
-    assert_eq!(leader.status().waiting, 0);
+    let mut b = Bench::new();
+    b.prepare(2, Write::Set(VALUE, Value::default()));
+    b.ask(3, VALUE, Want::Exact, Turn::None);
+    assert_eq!(b.leader.status().waiting, 1);
+    b.wait_ms(3000);
+    assert_eq!(b.leader.status().waiting, 0);
     // A gateway that does still want it is asked to send it again.
-    assert!(out.iter().any(|output| matches!(
-        output,
-        Output::Send(_, FromHost { id: RequestId(2), reply: Reply::Busy, .. })
-    )));
+    assert_eq!(b.reply(3), Some(&Reply::Busy));
+}
+
+#[test]
+fn a_reader_that_gaps_have_failed_bars_the_count_until_all_its_readers_are_served() {
+    let mut b = Bench::new();
+    b.prepare(10, Write::Add(COUNT, 1));
+    b.ask(100, COUNT, Want::Exact, Turn::None);
+    // Each mark outlasts a gap, and the next has voted by the time that it ends.
+    for n in 11..=13 {
+        b.prepare(n, Write::Add(COUNT, 1));
+        b.wait_ms(90);
+        b.decide(n - 1);
+    }
+    b.ask(101, COUNT, Want::Exact, Turn::None);
+    b.prepare(14, Write::Add(COUNT, 1));
+    b.ask(15, COUNT, Want::Turn(Access::CHANGE), Turn::Shared);
+    assert_eq!(b.reply(14), Some(&Reply::Vote(Vote::No(Refusal::Conflict))));
+    assert_eq!([100, 101, 15].map(|n| b.reply(n)), [None; 3]);
+
+    b.decide(13);
+    assert_eq!([100, 101].map(|n| b.count_read_by(n)), [Some(&Found::Count(4)); 2]);
+    assert_eq!(b.count_read_by(15), Some(&Found::Turn));
+}
+
+#[test]
+fn a_reader_bars_nothing_for_a_mark_that_was_stuck_before_it_came() {
+    let mut b = Bench::new();
+    b.prepare(10, Write::Add(COUNT, 1));
+    b.ask(100, COUNT, Want::Exact, Turn::None);
+    for n in 11..=15 {
+        b.prepare(n, Write::Add(COUNT, 1));
+        b.wait_ms(90);
+        assert!(matches!(b.reply(n), Some(Reply::Vote(Vote::Yes(_)))));
+        b.decide(n);
+    }
+}
+
+#[test]
+fn a_crowd_that_rests_is_still_served_as_soon_as_the_count_is_clear() {
+    let mut b = Bench::new();
+    (10..13).for_each(|n| b.prepare(n, Write::Add(COUNT, 1)));
+    (100..300).for_each(|n| b.ask(n, COUNT, Want::Exact, Turn::None));
+    (10..13).for_each(|n| b.decide(n));
+    assert!((100..300).all(|n| b.count_read_by(n) == Some(&Found::Count(3))));
 }

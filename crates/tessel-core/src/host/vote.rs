@@ -25,10 +25,10 @@ use crate::Time;
 use crate::rules::Rule;
 use crate::state::Position;
 
-/// A gap holds votes for as long as its reader has waited already, within these bounds. The longer is
-/// less than the time after which a participant has its commit recovered.
+/// A gap holds votes for as long as its reader has waited already, within these bounds. A held vote
+/// keeps marks on other hosts, whose own gaps then last longer, so a long gap feeds itself.
 const LEAST_GAP: Duration = Duration::from_millis(30);
-const MOST_GAP: Duration = Duration::from_millis(150);
+const MOST_GAP: Duration = Duration::from_millis(60);
 /// A mark this old that the reader found there may be waiting for a failover. Holding votes for it would
 /// only spread the delay.
 const STUCK_AFTER: Duration = Duration::from_millis(60);

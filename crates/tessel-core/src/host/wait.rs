@@ -112,12 +112,12 @@ impl Leader {
 
     /// Gives every waiter that something has changed for another try.
     pub(super) fn serve_lines(&mut self, step: &mut Step) {
-        while let Some(key) = self.lines.next_stirred() {
+        while let Some(key) = self.lines.next_stirred(step.now) {
             self.notice_loan_ended(key, step);
             if !self.lines.tidy(key) {
                 continue;
             }
-            for asker in self.lines.take_aside(key) {
+            for asker in self.lines.take_aside(key, !self.has_voted_change(key), step.now) {
                 self.retry(asker, step);
             }
             self.serve_in_order(key, step);
@@ -211,7 +211,7 @@ impl Leader {
     }
 
     fn dismiss(&mut self, asker: Asker) -> bool {
-        self.votes.close_gap(asker);
+        self.stop_making_room(asker);
         self.remove_waiter(asker).map(|waiter| self.lines.stir(waiter.wait.key())).is_some()
     }
 
