@@ -143,8 +143,7 @@ impl Leader {
         if claim.bounds == Bounds::ANY {
             return Ok(());
         }
-        let claim = Claim { bounds: self.lines.sparing_older(key, claim.bounds, ticket), ..*claim };
-        match escrow::judge(&claim, preview.count(key)?, self.lines.marks(key)) {
+        match escrow::judge(claim, preview.count(key)?, self.lines.marks(key)) {
             Verdict::Fits => Ok(()),
             // In line it would have every other change refused, even those that would settle it.
             Verdict::Unsure => Err(Obstacle::Wait(Wait::Aside(key))),
@@ -163,10 +162,7 @@ impl Leader {
         // A prepare's stamp is settled later, but the ceiling for it may as well share this flush.
         let stamp = self.clock.next(proposal.id.born, step.now);
         self.clock.raise(stamp, step);
-        for claim in &claims {
-            self.note_admitted(claim, step);
-            self.lines.promise(claim.key, proposal.ticket, 0);
-        }
+        claims.iter().for_each(|claim| self.note_admitted(claim, step));
         if is_prepare(proposal) {
             step.overlay
                 .edit(Edit::Outcome(proposal.id, Some(Outcome::Prepared(proposal.clone()))));

@@ -2,17 +2,13 @@
 //!
 //! A change relies on bounds, not on a version. It is admitted if its bounds, and those of every
 //! undecided commit, hold whichever of those commit and in whatever order.
-//!
-//! When a busy count runs low, every waiter would be told of the same few units, and all but one refused.
-//! So what a rerun is told of is **promised** to it, for as long as its turn. Only progress rests on that.
 
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tessel_wire::{Bounds, Content, Key, Stamp, Ticket};
+use tessel_wire::{Bounds, Content, Key, Stamp};
 
 use super::claims::Claim;
-use super::lines::Wait;
 use super::{Leader, Step};
 use crate::Time;
 use crate::rules::Rule;
@@ -106,20 +102,6 @@ impl Leader {
     pub(super) fn within_since(&self, key: Key, bounds: Bounds, step: &Step) -> Option<Stamp> {
         let (version, range) = self.range(key, step)?;
         bounds.covers(range).then(|| self.history.since(key, bounds).unwrap_or(version))
-    }
-
-    /// Keeps what a rerun asked for from younger takers, once the older ones have left it enough.
-    pub(super) fn set_aside(
-        &mut self,
-        ticket: Ticket,
-        key: Key,
-        bounds: Bounds,
-        step: &Step,
-    ) -> Result<(), Wait> {
-        let needed = self.lines.sparing_older(key, bounds, ticket);
-        self.range(key, step).filter(|&(_, range)| needed.covers(range)).ok_or(Wait::Aside(key))?;
-        self.lines.promise(key, ticket, bounds.min);
-        Ok(())
     }
 
     /// Records where a count may go, now that `claim` is admitted.

@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use tessel_wire::{Access, Bounds, Key, SessionId, Stamp, Ticket, TxId};
+use tessel_wire::{Access, Key, SessionId, Stamp, Ticket, TxId};
 
 use super::Asker;
 use super::claims::Claim;
@@ -89,8 +89,6 @@ struct Line {
     marks: SmallVec<[(TxId, Claim); 1]>,
     turns: Ranks,
     waiters: Ranks,
-    /// How much of a count the holders of turns were told is there.
-    promised: Vec<(Ticket, i64)>,
     bars: u32,
     aside: BTreeSet<Asker>,
     aside_rests_until: Time,
@@ -205,21 +203,6 @@ impl Lines {
         if self.is_marked_against(key, access) { Err(Wait::InLine(key, access)) } else { Ok(()) }
     }
 
-    /// Notes what the holder of a turn on a count means to take from it.
-    pub fn promise(&mut self, key: Key, ticket: Ticket, amount: i64) {
-        if let Some(line) = self.lines.get_mut(&key) {
-            line.promised.retain(|&(other, _)| other != ticket);
-            line.promised.extend((amount > 0).then_some((ticket, amount)));
-        }
-    }
-
-    /// `bounds`, raised so as to leave what older tickets were promised.
-    pub fn sparing_older(&self, key: Key, bounds: Bounds, ticket: Ticket) -> Bounds {
-        let promised = self.lines.get(&key).into_iter().flat_map(|line| &line.promised);
-        let older = promised.filter(|&&(other, _)| other < ticket && bounds.min > 0);
-        Bounds { min: older.fold(bounds.min, |min, &(_, it)| min.saturating_add(it)), ..bounds }
-    }
-
     /// Some ticket that has a turn on `key`.
     pub fn holder(&self, key: Key) -> Option<Ticket> {
         self.lines.get(&key)?.turns.0.first().map(|&(_, ticket, _)| ticket)
@@ -289,7 +272,6 @@ impl Lines {
         for (key, access) in turns {
             if let Some(line) = self.lines.get_mut(&key) {
                 line.turns.0.remove(&(access, ticket, Asker::default()));
-                line.promised.retain(|&(other, _)| other != ticket);
                 self.stirred.push(key);
             }
         }

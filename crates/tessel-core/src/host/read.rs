@@ -255,9 +255,6 @@ impl Leader {
             (&Want::Within(bounds), _) => {
                 let Some(since) = self.within_since(ask.key, bounds, step) else { return Ok(None) };
                 self.enter(ticket, ask, Access::CHANGE, step.now)?;
-                if ask.turn == Turn::Shared {
-                    self.set_aside(ticket, ask.key, bounds, step)?;
-                }
                 Ok(Some((Found::Within, since)))
             }
             (Want::Item { .. } | Want::Guess, _) => {
