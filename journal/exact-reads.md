@@ -59,6 +59,40 @@ needed, and each of these then kept the line alive:
 With bins that start at 100 units, to make it worse, ten seconds of 200,000 offered gave 87,000 falling to 40,000 a second
 before, and 121,000 to 164,000 with no trend after. That is one run of each, on a machine whose other load was not the same.
 
+## One bin that everyone uses
+
+On 80 machines, `--skew global` at 200,000 a second sank to 1,000 in 14 s. Its hottest bin takes 8,000 prepares and 1,300
+looks a second, so it has some 200 marks, and a gap must outlast the slowest of them. The same happened on one machine with 16
+nodes, 16,000 bins, and two nodes stopped for a third of the time in spells of about 15 ms. Counting why requests waited showed:
+
+1. **A herd.** Every decision on the bin had all its waiting readers tried again: up to 6 million tries a second.
+2. **Gaps that fed each other.** A held vote keeps marks on other hot bins, whose gaps then last longer. Past 200 ms the
+   commits were recovered too, 10,000 a second.
+3. **A turn for each look.** Those that gave up came back for the bin alone, and were served one by one, 100 a second,
+   with all changes refused meanwhile. One bad second left 13 s of line.
+
+| offered 80,000 a second, one run each on a busy machine | commits a second |
+| --- | --- |
+| before | 38,000, falling to 11,000 |
+| a crowd of waiters rests between tries; a look that is 200 ms late takes a shared turn at the host | 73,000, falling to 18,000 |
+| and is never sent away for a turn of its own | 25,000 to 79,000; on a quieter machine 73,000, p99 5 s |
+| a **bar** in place of that turn, and gaps of at most 60 ms (kept) | 80,000 twice, p99 73 and 84 ms |
+
+The shared turn had the look's age, so it took the turns of younger reruns. They lost attempts to it until they asked for the
+bin alone, and a few dozen of those a second are enough to stop it. A bar takes nothing from anyone, and only waits for marks.
+
+| offered 120,000, in turn, two runs each | the last three seconds of twelve |
+| --- | --- |
+| before | 22,000 to 39,000; 14,000 to 25,000 |
+| kept | 110,000 to 117,000; 91,000 to 99,000 |
+| with gaps of up to 150 ms | 91,000 to 96,000; 74,000 to 102,000 |
+| without the narrow window for a crowd of reruns ([dispatch.md](dispatch.md#overload)) | 45,000 to 61,000; 82,000 to 90,000 |
+| with changes sharing their turns until the twelfth attempt | 92,000 to 99,000; 94,000 to 104,000 |
+
+What is left is a bin that runs low. Many reruns are told of the same few units, all but one are refused, and those that keep
+losing take the bin alone. Promising each rerun what it was told of (77080c0) did end those turns, but the takers then
+queued for seconds, and it fell to between 46,000 and 77,000 in two runs where a run without it held 93,000 or more. It was removed.
+
 ## Wrong guesses
 
 - The design was expected to serve exact reads by turns, like any other conflict. It does, but it is the refusals
