@@ -42,6 +42,7 @@ impl Bench {
         let message = ToHost { host: HOST, id: RequestId(n), clock: Stamp::NEVER, request };
         let step = &mut Step { overlay: &mut self.overlay, now: self.now };
         self.leader.handle(NodeId(1), message, step);
+        self.poll();
         self.wait_ms(1);
     }
 
@@ -66,12 +67,19 @@ impl Bench {
         self.send(n, Request::Query(ticket(n), read.into()));
     }
 
+    fn poll(&mut self) {
+        let step = &mut Step { overlay: &mut self.overlay, now: self.now };
+        self.leader.poll(0, step, &mut self.out);
+        step.overlay.settle(step.overlay.head());
+        self.leader.release(0, step, &mut self.out);
+    }
+
+    /// Polls only when the leader asks, so that a timer that it forgot to set is missed.
     fn wait_ms(&mut self, ms: u64) {
         for _ in 0..ms {
-            let step = &mut Step { overlay: &mut self.overlay, now: self.now };
-            self.leader.poll(0, step, &mut self.out);
-            step.overlay.settle(step.overlay.head());
-            self.leader.release(0, step, &mut self.out);
+            if self.leader.next_timer() <= self.now {
+                self.poll();
+            }
             self.now = self.now + Duration::from_millis(1);
         }
     }
@@ -143,4 +151,16 @@ fn a_crowd_that_rests_is_still_served_as_soon_as_the_count_is_clear() {
     (100..300).for_each(|n| b.ask(n, COUNT, Want::Exact, Turn::None));
     (10..13).for_each(|n| b.decide(n));
     assert!((100..300).all(|n| b.count_read_by(n) == Some(&Found::Count(3))));
+}
+
+#[test]
+fn a_crowd_that_was_stirred_while_it_rested_is_tried_when_the_rest_ends() {
+    let mut b = Bench::new();
+    (10..13).for_each(|n| b.prepare(n, Write::Add(COUNT, 1)));
+    let two_or_more = Bounds { min: 2, ..Bounds::ANY };
+    (100..200).for_each(|n| b.ask(n, COUNT, Want::Within(two_or_more), Turn::None));
+    (10..12).for_each(|n| b.decide(n));
+    assert_eq!(b.reply(100), None);
+    b.wait_ms(5);
+    assert!((100..200).all(|n| b.count_read_by(n) == Some(&Found::Within)));
 }
