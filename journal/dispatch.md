@@ -55,6 +55,48 @@ went by delay alone would on a slow disk, where fewer requests are no quicker.
 Overload still ended in collapse, more slowly: from 103,000 a second to 25,000 in 14 s, with a quarter of the cores idle. That
 was a line on the busiest bins, and is in [exact-reads.md](exact-reads.md#under-overload).
 
+A third collapse came when the nodes themselves were short of CPU: from about 100,000 a second to under 20,000 within 25 s. A
+sample of requests showed some 100 looks a second coming back for turns on the busiest bins. Each had every change refused, and a
+refusal is a quick answer, so it let the next new call in. Its rerun was not subject to admission, and tens of thousands of
+reruns stood in line. Now a host with over 128 of a gateway's reruns in its lines has a window of four. One connection counts for
+eight at most, so it cannot do that alone; a variable that is hot for many does narrow its host's window for everyone on their
+nodes. Offered 240,000 with the nodes starved on purpose, the old code sank to 19,000 a second in 22 s. In two runs beside it the
+new one dipped to about 50,000, and ended at 127,000 and 165,000.
+
+Two guesses were wrong. The gateway went through all its calls once for each silent worker; mending that changed nothing. It also
+took workers for silent when it was only late in reading them, and sent back up to 70,000 queries a second. Excusing them ended
+that, with or without more time for reading, and the collapse was as deep, so it was not kept.
+
+## The tail was the scheduler
+
+With 2,400 workers on 32 cores the tail was blamed on flushes, and on our own snapshots. So every append, flush and turn over 4 ms
+was logged. Slow appends did not follow the snapshots, and with the log in memory an overloaded run was as bad. But the event loops
+waited for a core for a quarter of their time and the ringers for more, with a sixth of the machine idle. Seventy-five runnable
+workers at niceness 10 outweigh a node eight times over, so a backlog starved the very threads that could clear it.
+
+One run each, offered 130,000 a second, on a virtual machine that was losing 7 to 17% of its time to its host:
+
+| | committed | event loops waiting for a core, in cores |
+| --- | ---: | ---: |
+| workers at niceness 10 | 91,752 | 2.0 |
+| at 19 | 111,028 | 1.9 |
+| in `SCHED_BATCH`, or with slices of 20 ms | 101,631 and 96,892 | 2.5 and 3.5 |
+| short slices for the node's threads | 98,067 | 2.9 |
+| the node does not linger, or does not yield as it does | 95,795 and 111,572 | 3.9 and 2.0 |
+| **workers in `SCHED_IDLE`** (kept, for crowds) | 127,848 | 0.9 |
+| nodes on 12 cores and workers on 20 | 130,164 | 1.3 |
+
+Near the limit a tenth less CPU is half the tail. At 120,000 a second, one unit of fat link-time optimisation took the worst p99
+from 300, 42 and 39 ms to 37, 23 and 18, in three pairs of runs. It is now the `production` profile. Running all the workers at one
+address (`setarch -R`) saved about 5% more CPU, and is not used: the benchmark should not need a defence switched off. At 180,000 a
+second, making the loop nap for 0.5 or 1 ms between turns, or the log between flushes, gained nothing that could be told from noise.
+
+## A bag whose items are all out
+
+`hot --kind bag` had two speeds. Once 2,500 takers had caught up with the putters, each request went through every lent item twice,
+and the host stayed too slow for the putters to get ahead again. It now remembers that all are lent, and looks for a younger borrower
+among the latest eight. In three alternating pairs of runs that was 17,000 to 24,000 commits a second before, and 134,000 to 202,000 after.
+
 ## Fewer wakes
 
 Five commits woke workers 11.25 times: three timers, three answers, a quarter of a confirmation, and five for each job (the

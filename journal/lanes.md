@@ -63,6 +63,7 @@ The bare wake is 11 to 17 µs, and ours was 40 to 57. A worker that never sleeps
   1,500 jumps added 9 µs to a wake when packed into 47 pages, 22 µs over 400 and 75 µs over 1,500. Built with no link-time
   optimisation, a worker took 200 µs a commit and not 150.
 - One unit of fat link-time optimisation at a fixed address took it from 195 to 152, and code in huge pages on to 140. But on
-  an idle machine the closed loop gained 4, 10 and 8% in three noisy runs, and the build took 6 minutes and not 2. Neither is kept.
+  an idle machine the closed loop gained 4, 10 and 8% in three noisy runs, and the build took 6 minutes and not 2. The optimisation
+  [was later kept](dispatch.md#the-tail-was-the-scheduler) as a profile of its own; the fixed address and the huge pages were not.
 
 What was left was to wake workers less often: see [dispatch.md](dispatch.md#fewer-wakes).

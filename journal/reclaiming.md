@@ -70,6 +70,10 @@ in three runs beside `churn --hold 10`, which was killing and pausing holders. I
 median of each second's p99 was about 22, 14 and 7 ms; beside it, 35, 49 and 48 ms. We have not found how
 much of that is tracing, and how much is churn's own commits.
 
+It still does not with smaller slices and a longer log: at 58,000 a second with 2,400 workers, 39 ms alone and 111 beside 300 s of
+churn. The worst second in each five was 5 to 16 ms in some stretches and 100 to 750 ms in others, so the cost comes in bursts, and
+not from churn's steady commits. Snapshots, which take 0.3 to 0.9 s there, and traces are the suspects. They were not told apart.
+
 With 30 million bins under `dispatch`, a trace took 32 to 87 ms: an array that has never held a reference
 is one step. With nothing to mark, a trace is nine small orders to each node and two log entries a host.
 
