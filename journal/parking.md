@@ -22,13 +22,14 @@ to 247 ms after a write that suits all, and the last rerun of any phase, across 
 The last wave was moved from 750 to 690 ms, because at 750 it missed the second on an overloaded machine. It still can:
 at a load average near 100, one run with `--seconds 3` ended at 879 ms, and four of 10 s at 1,056 to 1,345 ms.
 
-## Bystanders: not solved
+## Bystanders
 
 With `--seconds 4`, other transactions' p99 on that host goes from 1.6 ms to 7.2 to 9.2 ms, a ratio of 4.6 to 5.8 where
 the goal is 2. The guess was the burst of news, watches and reads that 80 nodes make at each change. Telling the nodes
 one after another (0.25 ms apart, and 2.5 ms if the key keeps changing) gave 3.4, 5.0 and 7.5, so it was taken out.
 In one traced run, half of the calls slower than 3 ms fell in the 400 ms after the write that lets all go on, when
-80 nodes and all their workers want the one machine's cores. The default of 10 s is unmeasured on a quiet machine.
+80 nodes and all their workers want the one machine's cores. With the default of 10 s, and news paced as it now is,
+the ratio was 1.96 in one run, and 1.39 to 1.60 in three with the `production` profile. Runs of 4 s were not repeated.
 
 ## A claim
 

@@ -72,7 +72,9 @@ much of that is tracing, and how much is churn's own commits.
 
 It still does not with smaller slices and a longer log: at 58,000 a second with 2,400 workers, 39 ms alone and 111 beside 300 s of
 churn. The worst second in each five was 5 to 16 ms in some stretches and 100 to 750 ms in others, so the cost comes in bursts, and
-not from churn's steady commits. Snapshots, which take 0.3 to 0.9 s there, and traces are the suspects. They were not told apart.
+not from churn's steady commits. Snapshots, which take 0.3 to 0.9 s there, and traces are the suspects. They were not told apart:
+three shorter runs that logged each were on a machine that lost 16 to 23% of its CPU to its host, where dispatch alone was already
+slow. Their ratios were 6.6, 3.4 and 0.5. One failed the backlog check, and in another a worker stayed parked for 1.2 s beside a job.
 
 With 30 million bins under `dispatch`, a trace took 32 to 87 ms: an array that has never held a reference
 is one step. With nothing to mark, a trace is nine small orders to each node and two log entries a host.
