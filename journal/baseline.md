@@ -1,6 +1,6 @@
 # The baseline
 
-Commit `3d71beb`, tagged `baseline`, is the first that ran dispatch from end to end on replicated hosts, with
+Commit `3d71beb`, the baseline, is the first that ran dispatch from end to end on replicated hosts, with
 the simulator, the commands and the README. Later versions are measured against it, so `dispatch --plain` and
 its flags must keep working. Counters, bags and turns were in the protocol from the start, so it has them too.
 

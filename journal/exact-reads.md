@@ -89,6 +89,9 @@ bin alone, and a few dozen of those a second are enough to stop it. A bar takes 
 | without the narrow window for a crowd of reruns ([dispatch.md](dispatch.md#overload)) | 45,000 to 61,000; 82,000 to 90,000 |
 | with changes sharing their turns until the twelfth attempt | 92,000 to 99,000; 94,000 to 104,000 |
 
+A reader bars all its counts, so if a mark on one of them then sticks, the others stay barred until its query is handed back,
+in up to two seconds. That was found by reading, and has not been seen.
+
 What is left is a bin that runs low. Many reruns are told of the same few units, all but one are refused, and those that keep
 losing take the bin alone. Promising each rerun what it was told of (77080c0) did end those turns, but the takers then
 queued for seconds, and it fell to between 46,000 and 77,000 in two runs where a run without it held 93,000 or more. It was removed.

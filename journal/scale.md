@@ -80,7 +80,7 @@ until the first trace. Counting messages by kind, and which of them began a pack
 | probing a silent leader alone, before its mirrors | never measured alone | dropped |
 
 One entry in flight makes every commit on a long link wait for the round trip before it. So what was kept spaces small entries
-2 ms apart, which should be nearly the same on these machines, and is no change for a full batch. **That form has not run on them.**
+2 ms apart, which should be nearly the same on these machines, and is no change for a full batch. That form is in all the runs [below](#two-hundred-thousand-a-second), but was not compared alone.
 On one machine the stricter form cost 0.1 ms at the median, and gave 136,000 transfers a second against 116,000 to 154,000.
 
 Linux acknowledges a second small segment as soon as it is read, whatever `TCP_QUICKACK` says, which is the likely reason
@@ -90,9 +90,29 @@ of the simulator's stories stopped showing its bug, and that gave it away.
 Not built: letting decisions ride on other packets. It would save about one packet in eight, but marks would last
 five times as long, and looks, the slowest kind already, wait for marks.
 
+## Two hundred thousand a second
+
+With those changes 80 machines keep up with the peak; [the figures](../docs/performance.md#on-real-machines) are with the others. What
+that batch of runs taught:
+
+- **Starting is the hardest moment.** While 300 processes start beside it, a node on a slow machine can stall for over half a second. Its
+  workers then move to another, as they should, and the benchmark gave up on six runs of nine for it. It now seats them again.
+  In the first four seconds of load a machine also sends half as many packets again as later. What they are is not known.
+- **More load is cheaper.** A commit costs the nodes 1,178 µs at 20,000 a second, 205 at 200,000 and 138 at 370,000, as batches fill.
+  At the low rate a claim takes 5 attempts, since every parked worker must rerun within a second of any job that passed through its queue.
+- **The slowest machines set the tail.** At a tenth of the load the p99 was still 103 ms. Three machines had lost over two of their four
+  cores, and a bare round trip from them had a p99 of 40 to 61 ms. Nothing moves a lead away from a machine that is slow but alive, and
+  a commit must be on its leader's disk. That is the next thing to try.
+- **One very hot bin collapsed it.** That is in [exact-reads.md](exact-reads.md#one-bin-that-everyone-uses). With bars, `--skew global`
+  held 165,000 to 188,000 for 15 s and then fell to 107,000, where it had been 1,000.
+- **Plain variables do not scale this far.** Their closed loop sinks to 4,000 a second. The likely reason is that a convoy joins the reruns of one
+  node, and among 80 few share a key, so every worker ends up in some hot bin's line. It was not profiled.
+
+Not built: datagrams between nodes. A third of the packets are TCP's bare acknowledgements, and the protocols already survive loss.
+
 ## A thousand nodes
 
-**The run on 250 machines has not been made**, since that many could not be had. Nor has the present code run on 80.
+**The run on 250 machines has not been made**, since that many could not be had.
 
 | | |
 | --- | --- |
