@@ -86,6 +86,10 @@ One run each, offered 130,000 a second, on a virtual machine that was losing 7 t
 | **workers in `SCHED_IDLE`** (kept, for crowds) | 127,848 | 0.9 |
 | nodes on 12 cores and workers on 20 | 130,164 | 1.3 |
 
+`SCHED_IDLE` is only safe where the nodes leave most cores free. With 80 nodes and 2,400 processes on 32 cores, and eight nodes stopped
+briefly as they started, two runs had a p99 of 3.3 and 2.3 s and 207 and 118 late wakes. Between them, two at niceness 10 had 84 and 66 ms
+and none. By the kernel's own count, every late worker had been ready to run, and waiting for a core, for longer than it was late.
+
 Near the limit a tenth less CPU is half the tail. At 120,000 a second, one unit of fat link-time optimisation took the worst p99
 from 300, 42 and 39 ms to 37, 23 and 18, in three pairs of runs. It is now the `production` profile. Running all the workers at one
 address (`setarch -R`) saved about 5% more CPU, and is not used: the benchmark should not need a defence switched off. At 180,000 a

@@ -20,6 +20,9 @@ use crate::site::Seat;
 
 /// With more worker processes than this for each core, being nice no longer leaves a node its core.
 const CROWD: usize = 16;
+/// With fewer cores than this for each node, or on a small machine, a worker that gave way to
+/// everything else could wait seconds for a core.
+const FAIR_CORES: usize = 4;
 
 /// Dropping it kills and reaps the processes.
 #[derive(Default)]
@@ -47,7 +50,8 @@ impl Team {
         let plan = frame(plan)?;
 
         let processes = workers.len().div_ceil(common.workers_per_process);
-        let is_crowded = processes > CROWD * std::thread::available_parallelism()?.get();
+        let cores = std::thread::available_parallelism()?.get();
+        let is_crowded = processes > CROWD * cores && cores >= FAIR_CORES * seats.len().max(2);
 
         let mut team = Self::default();
         for seat in seats {
