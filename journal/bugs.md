@@ -154,6 +154,6 @@ No test of a leader noticed if a resting crowd set no timer, since they polled i
 | On real machines, the second check saw a call that waited for a name woken before the name was registered (P4). | `tessel torture` was changing names on the same cluster, and names that shared a bucket did wake each other. That is fixed, but the collision could not be shown afterwards. |
 | In one run of the second check (`--seed 3931881778`), the ten workers that had been paused throughout all ended as they were resumed. | **Open.** They wrote nothing and the kernel logged no fault, which suggests a signal. Stopped workers elsewhere were seen to get `SIGHUP` when the shell that had started them ended. The same seed then passed. The check now gives the exit code. |
 | `dispatch --nodes 8 --bins 16000 --skew global --workers 1024 --workers-per-process 32 --rate 200000 --seconds 15 --kill-at 5 --restart-at 10` left about 300,000 calls unended a minute after the load, twice, at `f9f24f2` (P6). Every bin was right. | **Open.** It looks like a backlog and not a hang, but those two runs were not watched. In two that were, the cluster did 100,000 to 130,000 a second until the kill and about half that afterwards, even with the node back; one node's commits never stopped, and the backlog drained in time. The rate stays low because transfers that have lost eight times take a hot bin alone, which has others refused until they do the same ([exact-reads.md](exact-reads.md#one-bin-that-everyone-uses)). Before bars it sank to 1,000. At 60,000 a second the same run passes. |
-| On 80 machines, six runs of `dispatch` in seven that ended found 37 to 621 workers parked for over a second beside a job (P4). So did one run on one machine that had lost 23% of its CPU. | **Open.** In each of the six, the first was beside some worker's very first job, so it begins as the load does; when the others came was not kept. Some of those machines lost over half their CPU, and the workers run at the lowest priority, but one late worker was on a healthy machine. None was seen on 10 to 40 machines, nor with 2,400 and 4,800 workers overloading 8 cores. |
+| On 80 machines, most runs of `dispatch` found 37 to 621 workers parked for over a second beside a job (P4), and one with `--skew global` 6,285. So did one run on one machine that had lost 23% of its CPU. | **Open in part.** A build that read the kernel's count of each worker's wait for a core explained all 245 in one run on 80 machines, and all 325 in two on one: the worker had been woken, and was not run. On the 80 they all came as the load began. The other runs did not keep that count. In the one with `--skew global` a node's own loop fell seconds behind, which no promise excuses. |
 | Six tests of real processes, neighbours in their order, failed together once, at a load average of about 50. | **Open.** Their messages were not kept. They passed in the next two runs. |
 | One benchmark with TLS ended after 3 s with no result. | **Open.** Its error was not kept. |

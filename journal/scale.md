@@ -96,15 +96,18 @@ With those changes 80 machines keep up with the peak; [the figures](../docs/perf
 that batch of runs taught:
 
 - **Starting is the hardest moment.** While 300 processes start beside it, a node on a slow machine can stall for over half a second. Its
-  workers then move to another, as they should, and the benchmark gave up on six runs of nine for it. It now seats them again.
+  workers then move to another, as they should, and the benchmark gave up on six runs for it. It now seats them again.
   In the first four seconds of load a machine also sends half as many packets again as later. What they are is not known.
+- **The benchmark starved its own workers.** `SCHED_IDLE` had helped on 32 cores, and was carried to machines of 4. Without it the worst p99 at
+  peak was 165 ms and not 898, though on other machines. A run of `cc074f1`, from before it, had given 270.
 - **More load is cheaper.** A commit costs the nodes 1,178 µs at 20,000 a second, 205 at 200,000 and 138 at 370,000, as batches fill.
   At the low rate a claim takes 5 attempts, since every parked worker must rerun within a second of any job that passed through its queue.
 - **The slowest machines set the tail.** At a tenth of the load the p99 was still 103 ms. Three machines had lost over two of their four
   cores, and a bare round trip from them had a p99 of 40 to 61 ms. Nothing moves a lead away from a machine that is slow but alive, and
   a commit must be on its leader's disk. That is the next thing to try.
 - **One very hot bin collapsed it.** That is in [exact-reads.md](exact-reads.md#one-bin-that-everyone-uses). With bars, `--skew global`
-  held 165,000 to 188,000 for 15 s and then fell to 107,000, where it had been 1,000.
+  held 165,000 to 188,000 for 15 s and then fell to 107,000, where it had been 1,000. A run at 100,000 kept its rate, but the
+  backlog behind the bin grew until a node's loop was always busy and its lead moved. What it was busy with was not profiled.
 - **Plain variables do not scale this far.** Their closed loop sinks to 4,000 a second. The likely reason is that a convoy joins the reruns of one
   node, and among 80 few share a key, so every worker ends up in some hot bin's line. It was not profiled.
 
