@@ -132,8 +132,9 @@ sound attempt, and would have accepted a mix of two leaders' commits. It now goe
 
 Two tests of real processes asserted `dispatch`'s backlog check, which is a claim about speed. Beside 150 busy loops on two cores
 its workers, which are niced, ran for one round trip in 450 ms, and did 150 of the 300 transactions offered a second. That
-check is now marked `timed`, and tests assert the rest. The two checks of P4's second were excused along with it for a while,
-so that no test would have noticed a late wake while nodes were replaced or killed under those benchmarks. They are asserted again.
+check was then excused in tests, and so were the two checks of P4's second,
+so that no test would have noticed a late wake while nodes were replaced or killed under those benchmarks.
+That left a test of faults less strict than it had been, so all three are asserted again. A machine as starved as that one will fail them.
 
 The story for `SnapshotIsOneState` began to hold messages within a millisecond of when its convoy set out, and in one seed of
 eight it was too late, so that nothing went wrong with the rule off. It now begins well before.

@@ -47,8 +47,6 @@ pub struct Check {
     pub claim: &'static str,
     /// How it was false, if it was.
     pub failure: Option<String>,
-    /// It is about speed and no promise, so a slow enough machine fails it. That still fails the run.
-    pub timed: bool,
 }
 
 impl Check {
@@ -59,11 +57,7 @@ impl Check {
             0 => first,
             more => format!("{first}, and {more} more"),
         });
-        Self { claim, failure, timed: false }
-    }
-
-    pub(crate) fn timed(self) -> Self {
-        Self { timed: true, ..self }
+        Self { claim, failure }
     }
 
     /// Whether the claim was true.

@@ -1,4 +1,4 @@
-//! Every benchmark, run tiny. They must pass their own checks, all but those that are only about speed.
+//! Every benchmark, run tiny. They must pass their own checks, however slowly.
 
 mod verdict;
 

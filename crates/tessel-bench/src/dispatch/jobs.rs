@@ -151,7 +151,7 @@ pub fn check_backlog(timeline: &[Second], in_flight: i64) -> Check {
         }
         _ => None,
     };
-    Check::none_of("the backlog of jobs did not keep growing", fault).timed()
+    Check::none_of("the backlog of jobs did not keep growing", fault)
 }
 
 #[cfg(test)]
