@@ -19,6 +19,7 @@ mod harness;
 mod options;
 mod record;
 mod report;
+mod run_queue;
 mod site;
 mod warehouse;
 mod worker;

@@ -135,6 +135,8 @@ pub struct Park {
     pub queue: QueueId,
     pub since: Micros,
     pub until: Micros,
+    /// For how much of that, under load, it was ready to run and had no core.
+    pub without_core: Option<Micros>,
 }
 
 /// What a node's process had used by some moment.

@@ -25,6 +25,7 @@ use crate::arrivals::{closed_loop, open_loop};
 use crate::clock::{Micros, now, until};
 use crate::crew::{Assignment, Order, Plan, Roster, Round, receive, send};
 use crate::record::{Call, Deed, Outcome, Record, Serial, Timing};
+use crate::run_queue::RunQueue;
 use crate::site::Seat;
 use crate::{Cores, dispatch, hot, transfer};
 
@@ -51,6 +52,7 @@ struct Process {
     urgent: Notify,
     round: watch::Sender<Option<Round>>,
     stop: CancellationToken,
+    run_queue: RunQueue,
 }
 
 /// Thousands of runnable workers would otherwise leave a node on the same machine almost no CPU.
@@ -98,7 +100,7 @@ fn give_way() -> std::io::Result<()> {
 impl Process {
     fn new(plan: Plan) -> Self {
         let (records, written, urgent, round, stop) = Default::default();
-        Self { plan, records, written, urgent, round, stop }
+        Self { plan, records, written, urgent, round, stop, run_queue: RunQueue::of_this_thread() }
     }
 
     async fn obey(&self, mut from: OwnedReadHalf) -> Result<()> {
@@ -184,6 +186,11 @@ impl Worker {
 
     pub fn roster(&self) -> &Roster {
         &self.process.plan.roster
+    }
+
+    /// How long its process has waited for a core so far.
+    pub fn waited_for_core(&self) -> Option<Micros> {
+        self.process.run_queue.waited()
     }
 
     /// Makes a random choice, by the run's seed.

@@ -14,7 +14,8 @@ const BINARY: &str = env!("CARGO_BIN_EXE_tessel");
 const TINY: &str = "--workers 6 --warm-up 0 --json";
 const EVERY_RESULT: &str =
     "seed tps p50_ms p99_ms p999_ms max_ms attempts_per_commit node_cpu_us_per_commit";
-const DISPATCH: &str = "jobs_per_s claim_p99_ms worst_kind_p99_ms node_rss_bytes_per_bin";
+const DISPATCH: &str =
+    "late_wakes jobs_per_s claim_p99_ms worst_kind_p99_ms node_rss_bytes_per_bin";
 const FAILOVER: &str = "failover_ms bystander_p99_ms";
 
 fn start(command: &mut Command, flags: &str) -> Child {

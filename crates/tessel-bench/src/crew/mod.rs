@@ -140,6 +140,12 @@ impl Crew {
         self.team.order(order).await
     }
 
+    pub fn place_of(&self, worker: u32) -> usize {
+        // Place 0's seats come first, and then each other's in turn.
+        let from_end = self.roster.homes.len() - 1 - self.roster.seat_of(worker);
+        self.places.of_each_seat().nth_back(from_end).unwrap_or(0)
+    }
+
     /// The next batch of records. Cancel safe.
     pub async fn records(&mut self) -> Result<Vec<Record>> {
         self.records.recv().await.context("every worker has gone")

@@ -108,6 +108,10 @@ impl Places {
         self.places.values().flat_map(|place| &place.seats)
     }
 
+    pub fn of_each_seat(&self) -> impl DoubleEndedIterator<Item = usize> {
+        self.places.iter().flat_map(|(&number, place)| place.seats.iter().map(move |_| number))
+    }
+
     /// Has each place start its workers. Their seats stand in the roster from `first_seat` on.
     pub async fn assign(&self, plan: &Plan, mut first_seat: usize) -> Result<()> {
         for place in self.places.values() {

@@ -3,8 +3,9 @@
 
 use rustc_hash::FxHashMap;
 
+use super::late::LateWake;
 use super::queue::OVERFLOW;
-use crate::clock::{Micros, SECOND, in_ms};
+use crate::clock::{Micros, SECOND};
 use crate::harness::{Ledger, Wait};
 use crate::record::{Call, Deed, Outcome, Park, QueueId, Serial};
 use crate::{Check, Second};
@@ -108,7 +109,7 @@ impl Jobs {
     }
 
     /// Counts only the time in which a job was certainly there.
-    pub fn check_parks(&self, clock_error: Micros) -> Check {
+    pub fn late_wakes(&self, clock_error: Micros) -> Vec<LateWake> {
         let mut lingerers = FxHashMap::<QueueId, Vec<_>>::default();
         for (serial, life) in self.lives() {
             let there =
@@ -117,17 +118,16 @@ impl Jobs {
                 lingerers.entry(queue).or_default().push((serial, there));
             }
         }
-        let faults = self.parks.iter().filter_map(|park| {
+        let late = |&park: &Park| {
             let queues = [park.queue, QueueId { index: OVERFLOW, ..park.queue }];
-            let mut jobs = queues.iter().filter_map(|queue| lingerers.get(queue)).flatten();
-            jobs.find_map(|(serial, there)| {
-                let beside = park.until.min(there.end) - park.since.max(there.start);
-                (beside > SECOND + clock_error).then(|| {
-                    format!("worker {} was for {} ms, by job {serial}", park.worker, in_ms(beside))
-                })
-            })
-        });
-        Check::none_of("no worker stayed parked for a second beside a job it could take", faults)
+            let jobs = queues.iter().filter_map(|queue| lingerers.get(queue)).flatten();
+            let wakes = jobs.map(|(job, there)| {
+                let from = park.since.max(there.start);
+                LateWake { park, job: *job, from, beside: park.until.min(there.end) - from }
+            });
+            wakes.max_by_key(|wake| wake.beside).filter(|wake| wake.beside > SECOND + clock_error)
+        };
+        self.parks.iter().filter_map(late).collect()
     }
 }
 
@@ -206,8 +206,14 @@ mod tests {
         let passes = |deeds: &[Deed], index, since| {
             let mut jobs = after(deeds);
             let queue = QueueId { index, ..QUEUE };
-            jobs.enter_park(Park { worker: 0, queue, since, until: 9 * SECOND });
-            jobs.check_parks(0).ok()
+            jobs.enter_park(Park {
+                worker: 0,
+                queue,
+                since,
+                until: 9 * SECOND,
+                without_core: None,
+            });
+            crate::dispatch::late::check(&jobs.late_wakes(0)).ok()
         };
         assert!(!passes(&[SUBMIT, CLAIM], 3, 0));
         assert!(!passes(&[SUBMIT], 3, 7 * SECOND), "the job is never claimed");

@@ -2,6 +2,7 @@
 //! they can claim one, pick the stock that it names, and meanwhile move stock and look at it.
 
 mod jobs;
+mod late;
 mod queue;
 mod work;
 
@@ -136,12 +137,13 @@ impl<'a> Dispatch<'a> {
         report.set("variables", if options.plain { "plain" } else { "counters and bags" });
 
         harness.stage("reading every bin back");
-        let clock_error = harness.clock_error();
+        let late = harness.ledger.jobs.late_wakes(harness.clock_error());
+        late::explain(&late, harness.load_began, |worker| harness.place_of(worker), &mut report);
         let Books { stock, jobs } = harness.ledger;
         report.set("jobs", jobs.submitted());
         report.checks.push(stock.check(&harness.site, &self.bins).await?);
         report.checks.push(jobs.check_once());
-        report.checks.push(jobs.check_parks(clock_error));
+        report.checks.push(late::check(&late));
         let in_flight = if rate.is_none() { work::CREDITS * options.common.workers } else { 0 };
         report.checks.push(jobs::check_backlog(&report.timeline, in_flight.into()));
         Ok(report)

@@ -53,6 +53,8 @@ struct Post {
     own: QueueId,
     hand: TVar<Option<Job>>,
     credits: Semaphore,
+    /// The worker's wait for a core as of its last park, or the start of the round if that is later.
+    waited_for_core: Cell<Option<Micros>>,
 }
 
 impl Work {
@@ -73,6 +75,7 @@ impl Work {
             own: queue_of(worker.roster(), worker.number),
             hand: tessel.var(None).await?,
             credits: Semaphore::new(0),
+            waited_for_core: Cell::default(),
         });
         let errands = worker.rounds(async |round| post.play(round).await);
         let serving = spawn_local(post.clone().serve());
@@ -144,6 +147,7 @@ impl Post {
 
     async fn play(&self, round: &Round) -> Result<()> {
         let (worker, picker) = (&*self.worker, &self.picker);
+        self.waited_for_core.set(worker.waited_for_core());
         self.credits.forget_permits(usize::MAX);
         self.credits.add_permits(CREDITS as usize);
         let errands = worker.offer(round, f64::from(ERRANDS) / 100.0, |due| {
@@ -198,14 +202,13 @@ impl Post {
         let parked = Cell::new(None);
         let wake = || {
             if let Some(since) = parked.take().filter(|since| now() - since >= SECOND) {
-                let park =
-                    Park { worker: self.worker.number, queue: self.own, since, until: now() };
-                self.worker.record(Record::Parked(park));
+                self.record_park(since, now());
             }
         };
         let body = async |tx: &Tx| {
             wake();
             let park = async |tx: &Tx| {
+                self.waited_for_core.set(self.worker.waited_for_core());
                 parked.set(Some(now()));
                 tx.retry()
             };
@@ -218,6 +221,13 @@ impl Post {
             self.worker.record_call(claim, Some(Outcome::Done), timing);
         }
         Ok(job)
+    }
+
+    fn record_park(&self, since: Micros, until: Micros) {
+        let readings = self.worker.waited_for_core().zip(self.waited_for_core.get());
+        let without_core = readings.map(|(after, before)| after - before);
+        let park = Park { worker: self.worker.number, queue: self.own, since, until, without_core };
+        self.worker.record(Record::Parked(park));
     }
 
     async fn take_in_hand(&self, tx: &Tx) -> Attempt<Job> {

@@ -82,6 +82,8 @@ pub struct Harness<'a, L> {
     crew: Crew,
     pub site: Site,
     pub ledger: L,
+    /// When the first round's warm-up began.
+    pub load_began: Micros,
     common: &'a Common,
     observer: Observer<'a>,
     tally: Tally,
@@ -110,6 +112,7 @@ impl<'a, L: Ledger> Harness<'a, L> {
             crew,
             site,
             ledger,
+            load_began: Micros::MAX,
             common,
             observer,
             tally,
@@ -134,6 +137,7 @@ impl<'a, L: Ledger> Harness<'a, L> {
     pub async fn round(&mut self, load: Load) -> Result<Tally> {
         ensure!(self.stopped == 0, "the calls of an earlier round never ended");
         let begin = now() + DELIVERY;
+        self.load_began = self.load_began.min(begin);
         let start = begin + Micros::from(self.common.warm_up) * SECOND;
         let end = start + Micros::from(load.seconds) * SECOND;
         self.tally = Tally::new(start..end, self.common.workers);
@@ -243,6 +247,11 @@ impl<'a, L: Ledger> Harness<'a, L> {
     /// The time given to a call that never ended. None that did can have taken as long.
     fn slowest(&self) -> Micros {
         now() - self.tally.window.start
+    }
+
+    /// The machine that `worker` runs on.
+    pub fn place_of(&self, worker: u32) -> usize {
+        self.crew.place_of(worker)
     }
 
     /// The most by which a time that spans two machines may be wrong.
