@@ -28,7 +28,7 @@ impl Authority {
     /// Makes a new authority in `folder`, which must not exist.
     pub fn create(folder: &Path) -> Result<Self, FolderError> {
         FolderError::catch(folder, || {
-            let key = KeyPair::generate()?;
+            let key = new_key()?;
             let certificate = describe(&key).self_signed(&key)?.pem();
             save(folder, &[(AUTHORITY_FILE, &certificate), (KEY_FILE, &key.serialize_pem())])?;
             Ok(Self { issuer: Issuer::new(describe(&key), key), certificate })
@@ -55,7 +55,7 @@ impl Authority {
             params.use_authority_key_identifier_extension = true;
             params.extended_key_usages = vec![ClientAuth];
             params.extended_key_usages.extend((role == Role::Node).then_some(ServerAuth));
-            let key = KeyPair::generate()?;
+            let key = new_key()?;
             let (certificate, key) = (params.signed_by(&key, &self.issuer)?, key.serialize_pem());
             let files = [
                 (AUTHORITY_FILE, &*self.certificate),
@@ -65,6 +65,12 @@ impl Authority {
             save(folder, &files)
         })
     }
+}
+
+/// Not the default curve, P-384. A node shakes hands on its event loop, with every worker and every
+/// other node, and `ring` is ten times as quick with this one.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
 /// An authority's name follows from its key, so that no two share one.
@@ -89,4 +95,15 @@ fn save(folder: &Path, files: &[(&str, &str)]) -> Step<()> {
         file.sync_all()?;
     }
     Ok(())
+}
+
+#[test]
+fn every_key_is_on_the_quick_curve() {
+    let dir = tempfile::tempdir().unwrap();
+    let [authority, node] = ["authority", "node"].map(|name| dir.path().join(name));
+    Authority::create(&authority).unwrap().issue(&node, Role::Node, SystemTime::now()).unwrap();
+    for folder in [authority, node] {
+        let key = KeyPair::from_pem(&fs::read_to_string(folder.join(KEY_FILE)).unwrap()).unwrap();
+        assert_eq!(key.algorithm(), &rcgen::PKCS_ECDSA_P256_SHA256);
+    }
 }

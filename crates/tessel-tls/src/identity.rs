@@ -7,7 +7,7 @@ use std::{env, fmt};
 
 use rustls::client::{Resumption, verify_server_name};
 use rustls::crypto::CryptoProvider;
-use rustls::crypto::ring::{self, cipher_suite};
+use rustls::crypto::ring::{self, cipher_suite, kx_group};
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
@@ -154,7 +154,9 @@ fn server_name(role: Role) -> ServerName<'static> {
 fn provider() -> CryptoProvider {
     let cipher_suites =
         vec![cipher_suite::TLS13_AES_128_GCM_SHA256, cipher_suite::TLS13_CHACHA20_POLY1305_SHA256];
-    CryptoProvider { cipher_suites, ..ring::default_provider() }
+    // P-384 is chosen whenever it is offered. It is by far the slowest, and AES-128 gains nothing by it.
+    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
+    CryptoProvider { cipher_suites, kx_groups, ..ring::default_provider() }
 }
 
 fn certificates(path: PathBuf) -> Result<Vec<CertificateDer<'static>>, pem::Error> {

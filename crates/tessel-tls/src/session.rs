@@ -155,6 +155,15 @@ mod tests {
     }
 
     #[test]
+    fn keys_are_exchanged_on_the_quick_curve() {
+        let [worker, node] = identities([Role::Worker, Role::Node]);
+        let mut answerer = node.accept();
+        call(&mut worker.dial(), &mut answerer, b"secret").unwrap();
+        let group = answerer.connection.negotiated_key_exchange_group().unwrap();
+        assert_eq!(group.name(), rustls::NamedGroup::X25519);
+    }
+
+    #[test]
     fn only_a_node_can_answer() {
         for role in [Role::Worker, Role::Operator] {
             let [node, impostor] = identities([Role::Node, role]);
