@@ -19,7 +19,8 @@ use crate::state::{Position, Variable};
 const PATIENCE: Duration = Duration::from_millis(800);
 /// A reader of counts never is, since on a busy count each such turn would stop all changes for two
 /// round trips. If gaps have failed it for this long, it bars its keys until it and all like it are served.
-const GAP_PATIENCE: Duration = Duration::from_millis(200);
+/// That is a last resort, as each prepare that a bar refuses comes back as three requests.
+const GAP_PATIENCE: Duration = Duration::from_millis(600);
 const GUESS_PATIENCE: Duration = Duration::from_millis(90);
 
 /// Until when a query with guesses waits for an item, rather than take another's loan or leave a guess

@@ -47,9 +47,13 @@ impl Bench {
     }
 
     fn prepare(&mut self, n: u64, write: Write) {
+        self.prepare_with(ticket(n), n, write);
+    }
+
+    fn prepare_with(&mut self, ticket: Ticket, n: u64, write: Write) {
         let proposal = Proposal {
             id: id(n),
-            ticket: ticket(n),
+            ticket,
             hosts: vec![HOST, HostId(2)],
             share: Share { writes: vec![write], ..Share::default() },
             riders: Vec::new(),
@@ -110,6 +114,19 @@ fn reads_that_were_given_up_do_not_pile_up_behind_a_mark() {
 }
 
 #[test]
+fn a_gap_holds_the_vote_of_a_rerun_however_old_its_ticket() {
+    let mut b = Bench::new();
+    b.prepare(10, Write::Add(COUNT, 1));
+    b.ask(100, COUNT, Want::Exact, Turn::None);
+    b.prepare_with(ticket(5), 11, Write::Add(COUNT, 1));
+    assert_eq!(b.reply(11), None);
+
+    b.decide(10);
+    assert_eq!(b.count_read_by(100), Some(&Found::Count(1)));
+    assert!(matches!(b.reply(11), Some(Reply::Vote(Vote::Yes(_)))));
+}
+
+#[test]
 fn a_reader_that_gaps_have_failed_bars_the_count_until_all_its_readers_are_served() {
     let mut b = Bench::new();
     b.prepare(10, Write::Add(COUNT, 1));
@@ -117,7 +134,7 @@ fn a_reader_that_gaps_have_failed_bars_the_count_until_all_its_readers_are_serve
     // Each mark outlasts a gap, and the next has voted by the time that it ends.
     for n in 11..=13 {
         b.prepare(n, Write::Add(COUNT, 1));
-        b.wait_ms(90);
+        b.wait_ms(210);
         b.decide(n - 1);
     }
     b.ask(101, COUNT, Want::Exact, Turn::None);
@@ -136,7 +153,7 @@ fn a_reader_bars_nothing_for_a_mark_that_was_stuck_before_it_came() {
     let mut b = Bench::new();
     b.prepare(10, Write::Add(COUNT, 1));
     b.ask(100, COUNT, Want::Exact, Turn::None);
-    for n in 11..=15 {
+    for n in 11..=20 {
         b.prepare(n, Write::Add(COUNT, 1));
         b.wait_ms(90);
         assert!(matches!(b.reply(n), Some(Reply::Vote(Vote::Yes(_)))));

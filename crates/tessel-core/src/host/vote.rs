@@ -8,8 +8,8 @@
 //! decided. Nothing is refused, and the held prepares are being flushed meanwhile.
 //!
 //! - A yes leaves only once its prepare is durable, and proposes a stamp above all that was shown.
-//! - A vote is held only for transactions with older tickets, on every host, so these waits cannot form
-//!   a circle.
+//! - A vote is held only for commits that set out before it. Every host has that [order](Departure), so
+//!   these waits cannot form a circle.
 //! - Proposals are not logged. A new leader takes every prepare for voted, and proposes afresh. So
 //!   after a failover, hosts may apply one commit at different stamps.
 
@@ -17,27 +17,40 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tessel_wire::host::{Reply, Vote};
-use tessel_wire::{Access, Key, Stamp, Ticket, TxId};
+use tessel_wire::host::{Proposal, Reply, Vote};
+use tessel_wire::{Access, Key, Stamp, TxId};
 
 use super::{Asker, Leader, Step};
 use crate::Time;
 use crate::rules::Rule;
 use crate::state::Position;
 
-/// A gap holds votes for as long as its reader has waited already, within these bounds. A held vote
-/// keeps marks on other hosts, whose own gaps then last longer, so a long gap feeds itself.
+/// A gap holds votes for as long as its reader has waited already, within these bounds. Much longer,
+/// and their gateways would take them for lost.
 const LEAST_GAP: Duration = Duration::from_millis(30);
-const MOST_GAP: Duration = Duration::from_millis(60);
+const MOST_GAP: Duration = Duration::from_millis(150);
 /// A mark this old that the reader found there may be waiting for a failover. Holding votes for it would
 /// only spread the delay.
 const STUCK_AFTER: Duration = Duration::from_millis(60);
 
+/// When a commit left its gateway, as near as all its hosts can agree.
+///
+/// Its id is as old as its wait for admission, and a rerun's rank as old as its first attempt. By either
+/// alone, a busy count's commits would come through every gap.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Departure(Stamp, TxId);
+
+impl Departure {
+    fn of(proposal: &Proposal) -> Self {
+        Self(proposal.id.born.max(proposal.ticket.drawn), proposal.id)
+    }
+}
+
 #[derive(Clone, Debug)]
 struct Gap {
     keys: Vec<Key>,
-    /// The votes of later transactions are held.
-    last: Ticket,
+    /// The votes of later commits are held.
+    last: Departure,
     until: Time,
 }
 
@@ -48,8 +61,8 @@ pub struct Votes {
     gaps: FxHashMap<Asker, Gap>,
     /// The readers that have a gap on each key.
     readers: FxHashMap<Key, Vec<Asker>>,
-    /// The youngest whose yes has left.
-    last: Option<Ticket>,
+    /// The latest whose yes has left.
+    last: Option<Departure>,
     /// When a held vote may next be free.
     review_at: Option<Time>,
 }
@@ -93,12 +106,13 @@ impl Votes {
     /// The end of a gap that holds this vote, if one does.
     fn held_until(
         &self,
-        ticket: Ticket,
+        departure: Departure,
         keys: impl Iterator<Item = Key>,
         now: Time,
     ) -> Option<Time> {
-        let gaps = keys.filter_map(|key| self.readers.get(&key)).flatten().map(|it| &self.gaps[it]);
-        gaps.filter(|gap| gap.last < ticket && now < gap.until).map(|gap| gap.until).max()
+        let mut gaps =
+            keys.filter_map(|key| self.readers.get(&key)).flatten().map(|it| &self.gaps[it]);
+        gaps.find(|gap| gap.last < departure && now < gap.until).map(|gap| gap.until)
     }
 }
 
@@ -154,8 +168,8 @@ impl Leader {
         // It has been decided meanwhile. A gateway that does not know how will inquire.
         let Some(undecided) = self.undecided.get(&id) else { return };
         let changes = undecided.claims.iter().filter(|claim| claim.access != Access::READ);
-        match self.votes.held_until(undecided.proposal.ticket, changes.map(|claim| claim.key), now)
-        {
+        let departure = Departure::of(&undecided.proposal);
+        match self.votes.held_until(departure, changes.map(|claim| claim.key), now) {
             Some(until) if undecided.vote.is_none() => {
                 self.votes.held.push((id, asker));
                 self.votes.review_at = Some(self.votes.next_timer().min(until));
@@ -170,7 +184,7 @@ impl Leader {
     /// The stamp that an undecided transaction's yes proposes. From now on readers wait for it.
     pub(super) fn cast_vote(&mut self, id: TxId, now: Time) -> Stamp {
         let undecided = self.undecided.get_mut(&id).expect("only an undecided transaction votes");
-        self.votes.last = self.votes.last.max(Some(undecided.proposal.ticket));
+        self.votes.last = self.votes.last.max(Some(Departure::of(&undecided.proposal)));
         *undecided.vote.get_or_insert_with(|| self.clock.next(id.born, now))
     }
 }
