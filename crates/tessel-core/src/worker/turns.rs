@@ -10,9 +10,11 @@ use tessel_wire::{Access, Ask, Found, Key, Ticket, Turn, Want, limits};
 
 /// From this attempt on, no turn is shared,
 const SOLE_FROM: u32 = 4;
-/// but for changes to counts, which are until this one. Such a change most often loses to a sole
-/// turn, so on a busy count each that took one would drive many more to do the same.
-const SOLE_CHANGES_FROM: u32 = 8;
+/// but on counts. A change to one most often loses to a sole turn, so on a busy count each that took
+/// one would drive many more to do the same. It first takes only those counts whose bounds it relies on,
+const SOLE_BOUNDS_FROM: u32 = 8;
+/// since one that it merely adds to is seldom why it lost.
+const SOLE_CHANGES_FROM: u32 = 12;
 /// From this attempt on, it joins no convoy.
 const ALONE_FROM: u32 = 7;
 
@@ -72,7 +74,8 @@ impl Turns {
             (1, _) => Turn::None,
             // Takers often lose an item to one another. A turn on "empty" would hold up every put.
             (2, Want::Item { .. }) => Turn::None,
-            (..SOLE_CHANGES_FROM, Want::Within(_) | Want::Turn(Access::CHANGE)) => Turn::Shared,
+            (..SOLE_BOUNDS_FROM, Want::Within(_)) => Turn::Shared,
+            (..SOLE_CHANGES_FROM, Want::Turn(Access::CHANGE)) => Turn::Shared,
             (SOLE_FROM.., _) => Turn::Sole,
             // Two who share a key and then both write it would only collide again.
             (_, Want::Exact) if !self.saw_the_end || self.changed.contains(&key) => Turn::Sole,

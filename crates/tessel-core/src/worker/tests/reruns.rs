@@ -15,9 +15,9 @@ fn a_rerun_gets_its_reads_and_turns_in_one_round_and_shares_fewer_as_it_keeps_lo
     s.serve(X, Want::Exact, text("x", 5, 10));
     s.serve(Y, Want::Exact, text("y", 5, 10));
     let (shared, sole) = ((Turn::Shared, Access::CHANGE), (Turn::Sole, Access::WRITE));
-    for attempt in 2..=8 {
+    for attempt in 2..=12 {
         let read = if attempt < 4 { Turn::Shared } else { Turn::Sole };
-        let (turn, access) = if attempt < 8 { shared } else { sole };
+        let (turn, access) = if attempt < 12 { shared } else { sole };
         s.shares();
         s.respond(CONFLICT);
         let (x, y) = (ask(X, Want::Exact, Turn::Sole), ask(Y, Want::Exact, read));
@@ -26,8 +26,25 @@ fn a_rerun_gets_its_reads_and_turns_in_one_round_and_shares_fewer_as_it_keeps_lo
     }
     s.shares();
     s.respond(Response::Committed(Stamp(20)));
-    assert_eq!(s.outcome().attempts, 8);
+    assert_eq!(s.outcome().attempts, 12);
     s.assert_silent();
+}
+
+#[test]
+fn a_move_that_keeps_losing_takes_for_itself_the_count_that_it_takes_from() {
+    let mut s = start!(async |tx| {
+        tx.take(X, 1).await?;
+        tx.add(Z, 1)
+    });
+    let enough = Want::Within(Bounds { min: 1, ..Bounds::ANY });
+    s.serve(X, enough.clone(), found([(Found::Within, 5)], 10));
+    for attempt in 2..=8 {
+        s.shares();
+        s.respond(CONFLICT);
+        let from = ask(X, enough.clone(), if attempt < 8 { Turn::Shared } else { Turn::Sole });
+        assert_eq!(s.asks(), [from, ask(Z, Want::Turn(Access::CHANGE), Turn::Shared)]);
+        s.answer([found([(Found::Within, 5), TURN], 10)]);
+    }
 }
 
 #[test]
