@@ -96,9 +96,34 @@ What is left is a bin that runs low. Many reruns are told of the same few units,
 losing take the bin alone. Promising each rerun what it was told of (77080c0) did end those turns, but the takers then
 queued for seconds, and it fell to between 46,000 and 77,000 in two runs where a run without it held 93,000 or more. It was removed.
 
+## Reruns came through the gaps
+
+Bars stopped the collapse, but on 80 machines the backlog behind the bin still grew at 100,000 a second. Counting on 11 real machines
+showed bars refusing 15,000 prepares a second, while no bin was low. A gap held votes by rank, and a rerun keeps the rank of its first attempt. So
+every rerun came through every gap, the reader ran out of patience and barred the bin, and the prepares that this refused came back as reruns.
+
+The order only has to be the same on every host. It is now the later of a commit's rank and its id's stamp, which is fresh for a rerun. With that, long
+gaps no longer feed themselves: that had been the reruns too. They last up to 150 ms again, and a bar comes after 600 ms.
+
+| 28 real machines, 140,000 bins, `--skew global`, one run each with one seed | p99 at 70,000 a second, ms: transfer, look, claim | done, of 160,000 offered |
+| --- | --- | --- |
+| before | 962, 305, 382 | not run |
+| kept | 147, 87, 44 | 120,000 to 140,000 |
+| and a count rests between gaps (3c248da) | 144, 127, 109 | 111,000 to 144,000 |
+
+The rest was meant to shorten the chains in which one held vote keeps another host's gap open. It only made looks wait, and was removed.
+
+Promises were tried again, now that gaps worked, and with a variant in which an older taker is promised units before they are there. On four cores, with bins
+that start at 50 units and 11,000 offered, two runs each gave 9,900 and 10,300 a second without them, 7,500 and 7,700 with, and 8,100 and 7,800 with the variant. The likely
+reason is that a transfer that waits for one bin withholds its additions from the others.
+
+The sole turns that remained were mostly needless. A transfer that kept losing at a low bin took all its bins alone, the busiest too, to which it only
+added: seven of every eight sole turns. It now takes only the one that it takes from, until its twelfth attempt.
+
 ## Wrong guesses
 
 - The design was expected to serve exact reads by turns, like any other conflict. It does, but it is the refusals
   around a turn that cost, not the turn.
 - The first version opened a gap for plain variables too. Their readers wait for every mark, so a reader held the
   very vote that it was waiting for, and `transfer` fell from about 3,000 commits a second to 940.
+- The hot bin's backlog was put down to its running low. That was the lesser cause, and two attempts at promises went on it.

@@ -61,10 +61,6 @@ pub struct Votes {
     gaps: FxHashMap<Asker, Gap>,
     /// The readers that have a gap on each key.
     readers: FxHashMap<Key, Vec<Asker>>,
-    /// Since when each key has had a gap, and until when it is to have no new one.
-    opened: FxHashMap<Key, Time>,
-    rests: FxHashMap<Key, Time>,
-    now: Time,
     /// The latest whose yes has left.
     last: Option<Departure>,
     /// When a held vote may next be free.
@@ -84,9 +80,6 @@ impl Votes {
             readers.retain(|&other| other != reader);
             if readers.is_empty() {
                 self.readers.remove(&key);
-                if let Some(at) = self.opened.remove(&key) {
-                    self.rests.insert(key, self.now + (self.now - at).min(STUCK_AFTER) * 2);
-                }
             }
         }
         self.review_at = self.review_at.and(Some(Time(0)));
@@ -146,15 +139,7 @@ impl Leader {
             return;
         }
         let Some(last) = self.votes.last else { return };
-        self.votes.now = now;
-        self.votes.rests.retain(|_, until| now < *until);
-        let is_first =
-            !self.votes.gaps.contains_key(&reader) && !self.votes.readers.contains_key(&blocked);
-        if is_first && self.votes.rests.contains_key(&blocked) {
-            return;
-        }
         self.votes.close_gap(reader);
-        keys.iter().for_each(|&key| _ = self.votes.opened.entry(key).or_insert(now));
         keys.sort();
         keys.dedup();
         keys.iter().for_each(|&key| self.votes.readers.entry(key).or_default().push(reader));
@@ -166,7 +151,6 @@ impl Leader {
 
     /// Sends each yes that is durable and that no gap holds.
     pub(super) fn release_votes(&mut self, step: &Step) {
-        self.votes.now = step.now;
         if self.votes.review_at.take_if(|at| *at <= step.now).is_some() {
             for (id, asker) in std::mem::take(&mut self.votes.held) {
                 self.release_vote(id, asker, step.now);
