@@ -11,13 +11,15 @@ use crate::Time;
 
 /// After this much silence, all the copies are asked who leads.
 const PROBE_AFTER: Duration = Duration::from_millis(50);
-const PROBE_EVERY: Duration = Duration::from_millis(20);
+/// A silent leader is mostly just busy, and every gateway is asking. If it is replaced, its successor
+/// answers the last probe again.
+const PROBE_EVERY: Duration = Duration::from_millis(100);
+const PROBE_EVERY_WHEN_LOST: Duration = Duration::from_millis(20);
 /// After this much, new prepares are held back, so as not to leave marks on healthy hosts.
 const SUSPECT_AFTER: Duration = Duration::from_millis(100);
 /// After this much, probes slow down and even a leader of an earlier term is believed: an operator
 /// may have brought the host back from an old disk.
 const LONG: Duration = Duration::from_secs(1);
-const PROBE_EVERY_WHEN_LONG: Duration = Duration::from_millis(100);
 /// After this much, what can safely fail does.
 const UNREACHABLE_AFTER: Duration = Duration::from_secs(5);
 
@@ -65,7 +67,8 @@ impl Route {
 
     /// Whether to ask the copies who leads. If so, they count as asked.
     pub fn start_probe(&mut self, now: Time) -> bool {
-        let every = if self.is_long_silent(now) { PROBE_EVERY_WHEN_LONG } else { PROBE_EVERY };
+        let is_just_lost = self.leader.is_none() && !self.is_long_silent(now);
+        let every = if is_just_lost { PROBE_EVERY_WHEN_LOST } else { PROBE_EVERY };
         let in_doubt = self.leader.is_none() || self.silence(now) > PROBE_AFTER;
         let due = self.silent_since.is_some()
             && in_doubt

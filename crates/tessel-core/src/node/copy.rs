@@ -1,5 +1,6 @@
 //! A node's copy of one host: a replica always, and a leader for as long as Raft says so.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tessel_wire::activity::Hot;
@@ -21,6 +22,8 @@ use crate::replica::{Lead, Replica};
 const FREED_BYTES: usize = 32 << 20;
 /// It waits this long, for the sweep to end.
 const SHRINK_AFTER: Duration = Duration::from_secs(5);
+/// A gateway that has not probed for this long has found its leader.
+const SEEKS_FOR: Duration = Duration::from_millis(250);
 
 pub struct HostCopy {
     host: HostId,
@@ -33,6 +36,8 @@ pub struct HostCopy {
     /// The epoch of the last map that this leader was shown.
     epoch: u64,
     shrink_at: Time,
+    /// Each node's last probe that was handed back, and when. A new leader here answers them.
+    seekers: BTreeMap<NodeId, (ToHost, Time)>,
 }
 
 impl HostCopy {
@@ -46,6 +51,7 @@ impl HostCopy {
             round: 0,
             epoch: 0,
             shrink_at: Time::NEVER,
+            seekers: BTreeMap::new(),
         }
     }
 
@@ -79,7 +85,12 @@ impl HostCopy {
                     &mut Step { overlay: self.replica.overlay_mut(), now },
                 );
             }
-            _ => out.push(bounce(from, &message, self.replica.term())),
+            _ => {
+                out.push(bounce(from, &message, self.replica.term()));
+                if message.request == Request::Probe {
+                    self.seekers.insert(from, (message, now));
+                }
+            }
         }
     }
 
@@ -184,7 +195,12 @@ impl HostCopy {
         }
         let (None, Lead::Serving(term)) = (&self.leader, lead) else { return false };
         self.epoch = 0;
-        self.leader = Some(Leader::new(self.host, term, self.round, &mut step));
+        let leader = self.leader.insert(Leader::new(self.host, term, self.round, &mut step));
+        for (node, (probe, at)) in std::mem::take(&mut self.seekers) {
+            if now - at < SEEKS_FOR {
+                leader.handle(node, probe, &mut step);
+            }
+        }
         true
     }
 }
