@@ -115,6 +115,7 @@ impl Driver {
                     }
                     self.network.send_to_worker(id, &message);
                 }
+                Effect::Expect(peer) => self.network.expect_peer(peer),
                 Effect::Suspect(holder) => suspects.push(holder),
                 Effect::Disk(job) => {
                     if let DiskJob::Map(map) = &job {

@@ -7,8 +7,9 @@ use tessel_sim::Step::*;
 use tessel_sim::check::Verdict;
 use tessel_sim::check::residue::Fences;
 use tessel_sim::history::{Call, End};
-use tessel_sim::{Comeback, Fault, Patience, Step, World, ms};
+use tessel_sim::{Comeback, Fault, Packet, Patience, Step, World, ms};
 use tessel_wire::host::{Reply, Request};
+use tessel_wire::peer::PeerMessage;
 use tessel_wire::worker::Reason;
 use tessel_wire::{Content, HostId, Key, NodeId, Shape, VarId};
 
@@ -568,4 +569,27 @@ fn a_fence_is_swept_by_a_later_leader_that_no_one_speaks_to() {
         world.inflict(Fault::Restart(NodeId(2), Comeback::Intact));
         world.run_until("the fence to go", |world| outcomes(world) == 0)
     });
+}
+
+#[test]
+fn a_silent_leader_is_seldom_probed_and_its_successor_answers_unasked() -> Verdict {
+    let mut world = World::ready(5, 5, 0)?;
+    let has_no_copy = |node: &NodeId| world.map().holders(HostId(1)).all(|it| it != *node);
+    let stranger = world.nodes().into_iter().find(has_no_copy).expect("two nodes have none");
+    let is_probe = move |packet: &Packet| {
+        let is_for_host =
+            matches!(&packet.message, PeerMessage::ToHost(it) if it.host == HostId(1));
+        packet.from == stranger && is_for_host && packet.request() == Some(&Request::Probe)
+    };
+    world.inflict(Fault::PowerOff(ONE));
+    world.hold(is_probe);
+    let call = world.call(stranger.0 as usize - 1, [Set(A)]);
+    world.run_for(ms(200));
+    let probes = std::mem::take(world.held());
+    assert_eq!(probes.len(), 2 * 3, "each copy is asked twice");
+    // No election is over yet, and no later probe arrives.
+    probes.into_iter().for_each(|probe| world.pass(probe));
+    world.run_for(ms(400));
+    assert!(matches!(the_call(&world, call).end, Some((_, End::Done))));
+    Ok(())
 }

@@ -2,13 +2,32 @@
 
 use tessel_wire::reclaim::{TraceId, Why};
 use tessel_wire::worker::{FromWorker, Request, Response};
-use tessel_wire::{RequestId, SessionId, VarId};
+use tessel_wire::{NodeId, RequestId, SessionId, VarId};
 
 use super::Gateway;
 use crate::Time;
+use crate::node::ConnId;
 use crate::reclaim::Statement;
 
 impl Gateway {
+    /// A worker that holds a variable is likely to use it, and the next trace will mark it anyway.
+    pub(super) fn change_holds(&mut self, conn: ConnId, taken: Vec<VarId>, dropped: Vec<VarId>) {
+        for &VarId { host, .. } in &taken {
+            if !self.held_on.contains(&host)
+                && let Some(copies) = self.links.map.hosts.get(&host)
+            {
+                self.held_on.insert(host);
+                self.expected.extend(copies.first().filter(|&&home| home != self.node));
+            }
+        }
+        self.holds.change(conn, taken, dropped);
+    }
+
+    /// The nodes that it has lately come to expect requests for. Each host's is given only once.
+    pub(crate) fn take_expected(&mut self) -> impl Iterator<Item = NodeId> {
+        self.expected.drain(..)
+    }
+
     /// Hears of a trace, and calls the roll if it has missed one.
     pub(crate) fn catch_up(&mut self, trace: TraceId, now: Time) {
         if self.holds.learn(trace) {

@@ -34,7 +34,7 @@ mod window;
 
 use std::sync::Arc;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tessel_wire::activity::Histogram;
 use tessel_wire::host::{FromHost, Reply};
 use tessel_wire::peer::PeerMessage;
@@ -125,6 +125,9 @@ pub struct Gateway {
     watches: Watches,
     waves: Waves,
     pub(crate) holds: Holds,
+    /// The hosts that a worker has held a variable on, and the homes of the latest.
+    held_on: FxHashSet<HostId>,
+    expected: Vec<NodeId>,
     /// When to see whether parks are `stranded`.
     next_look: Option<Time>,
     /// Whether its node was adrift when last asked. Nothing until it first was not.
@@ -154,6 +157,8 @@ impl Gateway {
             watches: Watches::default(),
             waves: Waves::default(),
             holds: Holds::default(),
+            held_on: FxHashSet::default(),
+            expected: Vec::new(),
             next_look: None,
             was_adrift: None,
             responses: Vec::new(),
@@ -249,7 +254,7 @@ impl Gateway {
             }
             Request::Ping => self.answer_ping(caller, now),
             Request::Map => self.respond(conn, message.id, Response::Map(self.map().clone()), now),
-            Request::Holds { taken, dropped } => self.holds.change(conn, taken, dropped),
+            Request::Holds { taken, dropped } => self.change_holds(conn, taken, dropped),
             Request::Attach(holder) => self.holds.attach(conn, holder),
             Request::Here(trace) => state.answered = trace,
             Request::Goodbye => self.holds.goodbye(conn),

@@ -72,6 +72,8 @@ pub enum Input {
 pub enum Effect {
     /// Send this, or drop it if the peer cannot be reached or is not keeping up. Never send it twice.
     Peer(NodeId, PeerMessage),
+    /// There may soon be messages for this peer, so get a link ready. A hint.
+    Expect(NodeId),
     /// Send this, or end the connection.
     Worker(ConnId, ToWorker),
     /// Start this work. A [`DiskJob::Map`] also brings the peers' addresses up to date.
@@ -218,6 +220,7 @@ impl Node {
         self.follow_directory(now);
         self.gateway.set_adrift(self.is_adrift(), now);
         self.post.flush(now, effects, first);
+        effects.extend(self.gateway.take_expected().map(Effect::Expect));
         effects.extend(
             self.gateway.take_responses().map(|(conn, message)| Effect::Worker(conn, message)),
         );

@@ -1,4 +1,5 @@
-//! The links to other nodes: one connection a pair, made when there is first something to send.
+//! The links to other nodes: one connection a pair, made when there is first something to send,
+//! or soon may be.
 //!
 //! - A message is encoded once, into one buffer, and a connection's buffer dies with it. So a
 //!   message may be lost but is never sent twice.
@@ -12,7 +13,7 @@ use std::collections::BTreeSet;
 use std::mem;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use mio::event::Event;
 use rustc_hash::FxHashMap;
@@ -35,6 +36,8 @@ const READ_BYTES: usize = 256 << 10;
 const BACKLOG_BYTES: usize = 2 * limits::FRAME_BYTES;
 /// With this much unsent, large answers wait for other messages to go first.
 const BUSY_BYTES: usize = 256 << 10;
+/// Between dials that no message is waiting for. Every node may expect every other at one moment.
+const DIAL_AHEAD_EVERY: Duration = Duration::from_millis(8);
 
 struct Link {
     connection: Connection,
@@ -68,6 +71,9 @@ pub struct Links {
     dials: FxHashMap<NodeId, Dial>,
     /// No dial is due before this.
     dials_due: Option<Instant>,
+    /// Peers to dial ahead of need, and when the next may be.
+    expected: BTreeSet<NodeId>,
+    dial_ahead_at: Instant,
     /// Peers whose sockets have news.
     ready: BTreeSet<NodeId>,
     unflushed: Vec<NodeId>,
@@ -94,6 +100,8 @@ impl Links {
             links: FxHashMap::default(),
             dials: FxHashMap::default(),
             dials_due: None,
+            expected: BTreeSet::new(),
+            dial_ahead_at: Instant::now(),
             ready: BTreeSet::new(),
             unflushed: Vec::new(),
             buffer: vec![0; READ_BYTES].into(),
@@ -167,6 +175,7 @@ impl Links {
             link.connection.outbox().append(&mut dial.held);
         }
         self.links.insert(peer, link);
+        self.expected.remove(&peer);
         self.ready.insert(peer);
         self.unflushed.push(peer);
         inputs.push(Input::PeerLinked(peer));
@@ -186,6 +195,7 @@ impl Links {
 
     /// Reads once from each link that has input, and moves the dials along.
     pub fn poll(&mut self, now: Instant, inputs: &mut Vec<Input>) {
+        self.dial_ahead(now);
         if self.dials_due.is_some_and(|due| due <= now) {
             self.dials_due = self.dials.values().map(|dial| dial.due).filter(|&at| now < at).min();
             let due = self.dials.iter().filter(|(_, dial)| dial.due <= now);
@@ -198,7 +208,26 @@ impl Links {
     }
 
     pub fn next_timer(&self, now: Instant) -> Option<Instant> {
-        if self.ready.is_empty() && self.unflushed.is_empty() { self.dials_due } else { Some(now) }
+        let is_idle = self.ready.is_empty() && self.unflushed.is_empty();
+        let ahead = (!self.expected.is_empty()).then_some(self.dial_ahead_at);
+        if is_idle { self.dials_due.into_iter().chain(ahead).min() } else { Some(now) }
+    }
+
+    pub fn expect(&mut self, peer: NodeId) {
+        if !self.links.contains_key(&peer) {
+            self.expected.insert(peer);
+        }
+    }
+
+    /// Each node goes round the others from its own place.
+    fn dial_ahead(&mut self, now: Instant) {
+        if self.dial_ahead_at <= now
+            && let Some(&peer) = self.expected.range(self.dialler.me..).chain(&self.expected).next()
+        {
+            self.dial_ahead_at = now + DIAL_AHEAD_EVERY;
+            self.dial(peer, now);
+            self.expected.remove(&peer);
+        }
     }
 
     fn receive(&mut self, peer: NodeId, now: Instant, inputs: &mut Vec<Input>) {

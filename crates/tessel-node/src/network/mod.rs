@@ -141,6 +141,10 @@ impl Network {
         self.links.send(peer, message, now);
     }
 
+    pub fn expect_peer(&mut self, peer: NodeId) {
+        self.links.expect(peer);
+    }
+
     pub fn send_to_worker(&mut self, id: ConnId, message: &ToWorker) {
         self.workers.send(id, message, &mut self.inputs);
     }

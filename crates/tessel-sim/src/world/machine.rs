@@ -141,7 +141,7 @@ impl World {
                 self.after_disk(id, takes, Event::Saved);
             }
             Effect::Disk(DiskJob::Shelve(bundle)) => self.shelve(&bundle),
-            Effect::Disk(DiskJob::Dispose(_)) => {}
+            Effect::Disk(DiskJob::Dispose(_)) | Effect::Expect(_) => {}
             Effect::Suspect(holder) => self.look_for(id, &holder),
             Effect::Disk(DiskJob::Map(map)) => {
                 self.machine(id).disk.next_map = Some(map.clone());

@@ -290,3 +290,11 @@ fn dialling_ends_when_the_traffic_does() {
     one.say(TWO, 1);
     until(|| one.turn().network.next_timer().is_none());
 }
+
+#[test]
+fn a_peer_that_is_expected_is_dialled_with_nothing_to_send() {
+    let listener = listener();
+    let mut rig = Rig::first(&[listener.address()]);
+    rig.network.expect_peer(TWO);
+    rig.answer(&listener, 1);
+}
