@@ -53,6 +53,9 @@ pub enum Command {
     /// One of churn's processes. Its conductor is on its standard input
     #[command(hide = true)]
     Holder,
+    /// One of storm's processes on a fleet. Its conductor is on its standard input
+    #[command(hide = true)]
+    Sleeper,
     /// One worker process. Its conductor is on its standard input
     #[command(hide = true)]
     Worker,
@@ -68,8 +71,13 @@ pub fn run(command: Command) -> Result<ExitCode> {
         Command::Transfer(options) => conduct(&options.common, transfer::run(options, show)),
         Command::Hot(options) => conduct(&options.common, hot::run(options, show)),
         Command::Long(options) => conduct(&options.common, long::run(options, show)),
+        Command::Storm(options) if options.common.place != 0 => {
+            options.common.validate()?;
+            interruptible(storm::lend(options)).map(|()| ExitCode::SUCCESS)
+        }
         Command::Storm(options) => conduct(&options.common, storm::run(options, show)),
         Command::Churn(options) => conduct(&options.common, churn::run(options, show)),
+        Command::Sleeper => storm::room_main().map(|()| ExitCode::SUCCESS),
         Command::Holder => churn::holder::main().map(|()| ExitCode::SUCCESS),
         Command::Worker => worker::main().map(|()| ExitCode::SUCCESS),
     }

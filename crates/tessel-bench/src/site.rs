@@ -21,6 +21,7 @@ use crate::{Common, Event, Observer, Report};
 
 const SETTLING: Duration = Duration::from_secs(120);
 const SURVEYING: Duration = Duration::from_secs(10);
+const SEATING: Duration = Duration::from_secs(20);
 const PROBES: usize = 51;
 
 /// A node that workers attach to.
@@ -28,6 +29,22 @@ const PROBES: usize = 51;
 pub struct Seat {
     pub node: NodeId,
     pub address: String,
+}
+
+impl Seat {
+    /// A node names others to fall back on, and one that stalls while hundreds of processes start
+    /// beside it loses some to those. They try again, so that the run is the one that was planned.
+    pub async fn connect(&self) -> Result<Tessel> {
+        let give_up = Instant::now() + SEATING;
+        loop {
+            let tessel = Tessel::connect(self.address.as_str()).await?;
+            if tessel.node() == self.node {
+                return Ok(tessel);
+            }
+            ensure!(Instant::now() < give_up, "node {} did not take its worker", self.node);
+            tessel.close().await;
+        }
+    }
 }
 
 /// A host that holds some of the run's data.

@@ -6,9 +6,9 @@
 use std::cell::{Cell, RefCell};
 use std::os::fd::AsFd;
 use std::rc::Rc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use serde::{Deserialize, Serialize};
@@ -32,7 +32,6 @@ use crate::{Cores, dispatch, hot, transfer};
 /// How long to wait before trying an unreachable host again.
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 const RESOLVING: Duration = Duration::from_secs(30);
-const SEATING: Duration = Duration::from_secs(20);
 
 /// A scenario, and the ids of the variables that its conductor made.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -56,7 +55,7 @@ struct Process {
 }
 
 /// Thousands of runnable workers would otherwise leave a node on the same machine almost no CPU.
-const NICENESS: i32 = 10;
+pub const NICENESS: i32 = 10;
 
 pub fn main() -> Result<()> {
     rustix::process::nice(NICENESS)?;
@@ -167,18 +166,8 @@ pub struct Worker {
 }
 
 impl Worker {
-    /// A node names others to fall back on, and one that stalls while hundreds of processes start
-    /// beside it loses some to those. They try again, so that the run is the one that was planned.
     async fn connect(process: Rc<Process>, number: u32, seat: &Seat) -> Result<Self> {
-        let give_up = Instant::now() + SEATING;
-        let tessel = loop {
-            let tessel = Tessel::connect(seat.address.as_str()).await?;
-            if tessel.node() == seat.node {
-                break tessel;
-            }
-            ensure!(Instant::now() < give_up, "node {} did not take its worker", seat.node);
-            tessel.close().await;
-        };
+        let tessel = seat.connect().await?;
         let seed = process.plan.seed.rotate_left(32) ^ u64::from(number);
         let rng = RefCell::new(SmallRng::seed_from_u64(seed));
         Ok(Self { number, tessel, process, rng, serials: Cell::new(0) })

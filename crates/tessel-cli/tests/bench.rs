@@ -125,8 +125,8 @@ fn a_node_that_is_killed_from_outside_is_noticed() {
     assert_eq!(passes(run, FAILOVER)["lost_node"], 2);
 }
 
-#[test]
-fn a_fleet_merges_its_machines() {
+/// Runs on three machines, which are all this one.
+fn passes_on_a_fleet(flags: &str, figures: &str) -> Value {
     let dir = tempfile::tempdir().unwrap();
     let in_a_row = |ports: &Vec<Claim>| ports[0].port() + 3 == ports[3].port();
     let ports = std::iter::repeat_with(|| Claim::any(4).unwrap()).find(in_a_row).unwrap();
@@ -134,13 +134,26 @@ fn a_fleet_merges_its_machines() {
         let mut fleet = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/fleet"));
         fleet.env("TESSEL", BINARY).args(["--port", &ports[1].port().to_string()]);
         fleet.args(["127.0.0.1,127.0.0.1,127.0.0.1", place]).arg(dir.path().join(place));
-        start(&mut fleet, "dispatch --bins 5000 --rate 300 --seconds 2")
+        start(&mut fleet, flags)
     };
     let [first, others @ ..] = ["0", "1", "2"].map(machine);
-    assert_eq!(passes(first, "clock_error_ms")["nodes"], 3);
+    let result = passes(first, figures);
+    assert_eq!(result["nodes"], 3);
     for output in others.map(|other| other.wait_with_output().unwrap()) {
         assert!(output.status.success() && output.stdout.is_empty(), "{output:?}");
     }
+    result
+}
+
+#[test]
+fn a_fleet_merges_its_machines() {
+    passes_on_a_fleet("dispatch --bins 5000 --rate 300 --seconds 2", "clock_error_ms");
+}
+
+#[test]
+fn a_fleet_runs_every_phase_of_a_storm() {
+    let result = passes_on_a_fleet("storm --seconds 1", "failover_last_rerun_ms clock_error_ms");
+    assert_eq!(result["workers_per_process"], 1);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Messages on a stream: each is its length, and then itself.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -26,4 +26,17 @@ pub async fn receive<T: DeserializeOwned>(from: &mut (impl AsyncRead + Unpin)) -
     let mut bytes = vec![0; len];
     from.read_exact(&mut bytes).await?;
     Ok(postcard::from_bytes(&bytes)?)
+}
+
+/// Sends the outcome of a request, for [`receive_reply`].
+pub async fn reply<T: Serialize>(
+    to: &mut (impl AsyncWrite + Unpin),
+    outcome: Result<T>,
+) -> Result<()> {
+    send(to, &outcome.map_err(|error| format!("{error:#}"))).await
+}
+
+pub async fn receive_reply<T: DeserializeOwned>(from: &mut (impl AsyncRead + Unpin)) -> Result<T> {
+    let outcome: Result<T, String> = receive(from).await.context("its process has ended")?;
+    outcome.map_err(anyhow::Error::msg)
 }

@@ -9,6 +9,7 @@
 //! outlives the conductor, however that ends.
 
 mod link;
+pub mod meeting;
 mod monitor;
 mod relay;
 mod team;
@@ -19,10 +20,11 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
-pub use self::link::{receive, send};
+pub use self::link::{receive, receive_reply, reply, send};
 use self::relay::Places;
 pub use self::relay::relay;
 use self::team::Team;
+pub use self::team::raise_file_limit;
 use crate::clock::{MILLISECOND, Micros, SECOND};
 use crate::record::{HostIndex, Record};
 use crate::site::{Seat, Site};
@@ -118,7 +120,7 @@ impl Crew {
         let mut own: Vec<_> = site.hosts.iter().map(|host| host.home.clone()).collect();
         if common.machines > 1 {
             observer(Event::Stage(format!("waiting for {} more machines", common.machines - 1)));
-            own = relay::seats_at(&common.address).await?;
+            own = meeting::seats_at(&common.address).await?;
             places = Places::gather(common, &site.tessel, &post).await?;
         }
         let home = |seat: &Seat| {

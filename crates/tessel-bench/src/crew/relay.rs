@@ -5,20 +5,20 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use tessel::Tessel;
+use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
-use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Mutex, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::link::{receive, send};
+use super::meeting::{self, Hello};
 use super::team::Team;
 use super::{Order, Plan, Post, WAITING_BATCHES};
 use crate::Common;
@@ -26,19 +26,10 @@ use crate::clock::{Micros, Offset, now};
 use crate::record::Record;
 use crate::site::Seat;
 
-const DEFAULT_PORT: u16 = 7399;
-/// How long machines wait for one another to start.
-const GATHERING: Duration = Duration::from_secs(300);
 /// How often a relay sends its records and compares clocks.
 const PERIOD: Duration = Duration::from_millis(100);
 /// A machine that says nothing for this long has lost its power or its network.
 const SILENCE: Duration = Duration::from_secs(60);
-
-#[derive(Serialize, Deserialize)]
-struct Hello {
-    place: usize,
-    seats: Vec<Seat>,
-}
 
 #[derive(Serialize, Deserialize)]
 enum Up {
@@ -68,31 +59,13 @@ struct Place {
 impl Places {
     /// Waits for every other place to connect.
     pub async fn gather(common: &Common, tessel: &Tessel, post: &Post) -> Result<Self> {
-        let meet = meeting_point(common, tessel).await?;
-        let listener = listen(&meet).await.with_context(|| format!("listening for {meet}"))?;
         let mut this = Self::default();
-        let all = async {
-            while this.places.len() + 1 < common.machines {
-                this.admit(listener.accept().await?.0, common.machines, post).await?;
-            }
-            anyhow::Ok(())
-        };
-        let Ok(gathered) = timeout(GATHERING, all).await else {
-            let is_absent = |place: &usize| !this.places.contains_key(place);
-            let absent: Vec<_> = (1..common.machines).filter(is_absent).collect();
-            bail!("places {absent:?} did not connect to {meet}");
-        };
-        gathered.map(|()| this)
+        meeting::gather(common, tessel, |hello, stream| this.admit(hello, stream, post)).await?;
+        Ok(this)
     }
 
-    async fn admit(&mut self, stream: TcpStream, machines: usize, post: &Post) -> Result<()> {
-        stream.set_nodelay(true)?;
-        let (mut from, to) = stream.into_split();
-        let Ok(Ok(Hello { place, seats })) = timeout(SILENCE, receive(&mut from)).await else {
-            return Ok(());
-        };
-        ensure!((1..machines).contains(&place), "place {place} has a different --machines");
-        ensure!(!self.places.contains_key(&place), "two machines have --place {place}");
+    fn admit(&mut self, Hello { place, seats }: Hello, stream: TcpStream, post: &Post) {
+        let (from, to) = stream.into_split();
         let link = Arc::new(Mutex::new(to));
         self.places.insert(place, Place { seats, link: link.clone() });
         let post = post.clone();
@@ -101,7 +74,6 @@ impl Places {
             let failure = format!("lost place {place}, and its workers' last records: {error}");
             drop(post.send(vec![Record::Failed(failure)]).await);
         });
-        Ok(())
     }
 
     pub fn seats(&self) -> impl Iterator<Item = &Seat> {
@@ -147,13 +119,8 @@ async fn attend(
 
 /// Runs this machine's workers for place 0, and returns when place 0 has its result.
 pub async fn relay(common: &Common) -> Result<()> {
-    let seats = seats_at(&common.address).await?;
-    let meet = meeting_point(common, &Tessel::connect(common.address.clone()).await?).await?;
-    let dialled = timeout(GATHERING, dial(&meet)).await;
-    let stream = dialled.with_context(|| format!("place 0 is not listening at {meet}"))?;
-    stream.set_nodelay(true)?;
+    let (seats, stream) = meeting::join(common).await?;
     let (mut from, mut to) = stream.into_split();
-    send(&mut to, &Hello { place: common.place, seats: seats.clone() }).await?;
 
     let offset = RefCell::new(Offset::default());
     let (post, records) = mpsc::channel(WAITING_BATCHES);
@@ -205,49 +172,5 @@ async fn forward(
             send(to, &Up::Records(records)).await?;
         }
         sleep(PERIOD / 2).await;
-    }
-}
-
-/// The nodes at `addresses`, once their cluster has been founded.
-pub async fn seats_at(addresses: &[String]) -> Result<Vec<Seat>> {
-    let mut seats = Vec::new();
-    let began = tokio::time::Instant::now();
-    for address in addresses {
-        let node = loop {
-            match Tessel::connect(address.as_str()).await {
-                Ok(tessel) => break tessel.node(),
-                Err(_) if began.elapsed() < GATHERING => sleep(PERIOD).await,
-                Err(error) => return Err(error.into()),
-            }
-        };
-        seats.push(Seat { node, address: address.clone() });
-    }
-    Ok(seats)
-}
-
-async fn meeting_point(common: &Common, tessel: &Tessel) -> Result<String> {
-    if let Some(meet) = &common.meet {
-        return Ok(meet.clone());
-    }
-    let map = tessel.map().await?;
-    let first = map.members.values().next().and_then(|member| member.address.rsplit_once(':'));
-    let (host, _) = first.context("node 1 has no address, so give --meet")?;
-    Ok(format!("{host}:{DEFAULT_PORT}"))
-}
-
-/// A name may mean another interface here than on other machines, so for a name it listens on all.
-async fn listen(meet: &str) -> Result<TcpListener> {
-    let (host, port) = meet.rsplit_once(':').context("--meet must be HOST:PORT")?;
-    let is_exact = host == "localhost" || host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok();
-    let host = if is_exact { host } else { "0.0.0.0" };
-    Ok(TcpListener::bind(format!("{host}:{port}")).await?)
-}
-
-async fn dial(address: &str) -> TcpStream {
-    loop {
-        match TcpStream::connect(address).await {
-            Ok(stream) => return stream,
-            Err(_) => sleep(PERIOD).await,
-        }
     }
 }

@@ -118,7 +118,7 @@ async fn listen(mut from: OwnedReadHalf, mut workers: usize, post: Post) {
 }
 
 /// Each process takes a socket, and the usual limit is 1,024.
-fn raise_file_limit() -> Result<()> {
+pub fn raise_file_limit() -> Result<()> {
     let mut limit = getrlimit(Resource::Nofile);
     limit.current = limit.maximum;
     Ok(setrlimit(Resource::Nofile, limit)?)

@@ -25,13 +25,14 @@ impl Version {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Phase {
     Release,
     Stream,
     Failover,
 }
 
+#[derive(Serialize, Deserialize)]
 struct Nap {
     saw: Version,
     since: Micros,
@@ -40,7 +41,7 @@ struct Nap {
     found: Option<Version>,
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Diary {
     parked: Option<(Version, Micros)>,
     naps: Vec<Nap>,
@@ -88,6 +89,12 @@ impl Diary {
         self.naps.extend(other.naps);
         self.changes.extend(other.changes);
         self.taken.extend(other.taken);
+    }
+
+    /// Puts it on another clock.
+    pub fn move_times(&mut self, moved: impl Fn(Micros) -> Micros) {
+        let naps = self.naps.iter_mut().flat_map(|nap| [&mut nap.since, &mut nap.until]);
+        naps.chain(self.changes.values_mut()).for_each(|time| *time = moved(*time));
     }
 
     /// For each nap that was owed a rerun: the change that made it so, and how long it then went on.

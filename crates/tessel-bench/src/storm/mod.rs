@@ -1,25 +1,31 @@
 //! `tessel bench storm`: many workers parked on one variable, and how soon each sees it change.
 //!
-//! The workers are tasks of this process, with one connection to each node. Each writes down its
+//! The workers are tasks of this process, or on a fleet processes of their own. Each writes down its
 //! naps, and the conductor and the takers of jobs write down their changes. Only at the end are the
 //! two compared, so that a wakeup that was late, or had no cause, cannot go unseen.
 
 mod bystander;
+mod crowd;
 mod diary;
+mod house;
+mod room;
 mod sleeper;
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tessel::{TVar, Tessel, Tx};
-use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use self::crowd::Crowd;
 use self::diary::{Diary, Phase};
-use self::sleeper::{Board, Job, Shared};
+use self::house::Request;
+pub(crate) use self::house::lend;
+use self::room::Wish;
+pub(crate) use self::room::main as room_main;
+use self::sleeper::{Board, Calls, Job, Shared};
 use crate::clock::{Micros, SECOND, in_ms, now};
 use crate::site::{Site, survey};
 use crate::{Common, Event, Observer, Report};
@@ -34,18 +40,28 @@ const PATIENCE: Duration = Duration::from_secs(60);
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "storm")]
 pub struct Options {
+    /// The process of the last node in --address, which the run may kill if it is the busiest
+    #[arg(long, value_name = "PID", requires_all = ["address", "restart_with"])]
+    #[arg(value_parser = clap::value_parser!(i32).range(2..), help_heading = "A running cluster")]
+    pub node_pid: Option<i32>,
+    /// A shell command that starts that node again, and returns
+    #[arg(long, value_name = "COMMAND", requires = "node_pid", help_heading = "A running cluster")]
+    pub restart_with: Option<String>,
     /// The flags that every scenario takes. `seconds` and `rate` are those of each stream of jobs.
     #[command(flatten)]
     pub common: Common,
 }
 
 struct Storm<'a> {
-    sleepers: JoinSet<Result<Diary>>,
+    crowd: Crowd,
     site: Site,
     common: &'a Common,
     observer: Observer<'a>,
     board: TVar<Board>,
-    shared: Arc<Shared>,
+    /// Counts the conductor's own calls.
+    shared: Shared,
+    /// Whom each job was for.
+    offers: Vec<u32>,
     diary: Diary,
     rng: SmallRng,
 }
@@ -53,22 +69,23 @@ struct Storm<'a> {
 /// Runs the scenario. Dropping the future ends its processes.
 pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
     let common = &options.common;
-    ensure!(common.machines == 1, "storm's workers are tasks, all on one machine");
     let mut storm = Storm::start(common, observer).await?;
     let mut report = storm.site.describe("storm", common)?;
-    report.set("workers_per_process", common.workers);
+    if common.machines == 1 {
+        report.set("workers_per_process", common.workers);
+    }
 
     storm.isolated_write(&mut report).await?;
     storm.stream_beside_bystander(&mut report).await?;
-    if storm.site.is_local() && storm.site.hosts[0].copies > 1 {
+    let host = &storm.site.hosts[0];
+    if host.copies > 1 && (storm.site.is_local() || storm.crowd.controls(host.home.node)) {
         storm.failover().await?;
     } else {
-        storm.stage("no kill: that takes a cluster of its own, of three nodes or more");
+        storm.stage("no kill: that takes three nodes or more, and the means to restart one");
+        report.set("failover_last_rerun_ms", "not run");
     }
-    storm.shared.stop.cancel();
-    while let Some(diary) = storm.sleepers.join_next().await {
-        storm.diary.merge(diary??);
-    }
+    storm.diary.merge(storm.crowd.grant(Wish::Stopped).await?.diary);
+    storm.crowd.report(&mut report);
     storm.diary.report(&mut report);
     Ok(report)
 }
@@ -78,19 +95,10 @@ impl<'a> Storm<'a> {
         let site = Site::open(common, observer).await?;
         let board = site.tessel.on(site.hosts[0].id).var(Board::default()).await?;
         observer(Event::Stage(format!("parking {} workers", common.workers)));
-        let mut seats = Vec::new();
-        for host in &site.hosts {
-            let tessel = Tessel::connect(host.home.address.as_str()).await?;
-            let board: TVar<Board> = tessel.handle(board.id())?.cast()?;
-            seats.push((tessel, board));
-        }
-        let shared = Arc::new(Shared::default());
-        let mut sleepers = JoinSet::new();
-        for (number, (tessel, board)) in (0..common.workers).zip(seats.iter().cloned().cycle()) {
-            sleepers.spawn(sleeper::run(number, tessel, board, shared.clone()));
-        }
-        let (diary, rng) = (Diary::default(), SmallRng::seed_from_u64(site.seed));
-        let mut this = Self { sleepers, site, common, observer, board, shared, diary, rng };
+        let crowd = Crowd::park(board.id().to_string(), &site, common).await?;
+        let (shared, offers, diary) = Default::default();
+        let rng = SmallRng::seed_from_u64(site.seed);
+        let mut this = Self { crowd, site, common, observer, board, shared, offers, diary, rng };
         this.settle().await?;
         Ok(this)
     }
@@ -117,15 +125,15 @@ impl<'a> Storm<'a> {
         let quiet = bystander::time(host.clone(), seconds).await?;
 
         self.stage("another such write, then a stream of jobs that each suit one");
-        let (began, cpu_before, before) = (now(), self.cpu_us().await?, self.shared.calls());
+        let (began, cpu_before, before) = (now(), self.cpu_us().await?, self.calls().await?);
         let phase = async {
             self.open_gate(Phase::Stream).await?;
             self.wait_for_all_to_pass().await?;
-            self.shared.resume();
+            self.crowd.grant(Wish::Resumed).await?;
             self.stream(Phase::Stream, Micros::from(seconds) * SECOND).await
         };
         let (stormy, ()) = tokio::try_join!(bystander::time(host, seconds), phase)?;
-        let (took, cpu_us, after) = (now() - began, self.cpu_us().await?, self.shared.calls());
+        let (took, cpu_us, after) = (now() - began, self.cpu_us().await?, self.calls().await?);
 
         let commits = (after.commits - before.commits) as f64;
         report.set_ratio("tps", commits, in_ms(took) / 1000.0);
@@ -145,8 +153,12 @@ impl<'a> Storm<'a> {
     async fn failover(&mut self) -> Result<()> {
         self.stage("the same, with the host killed right after the write");
         self.open_gate(Phase::Failover).await?;
-        let killed = self.site.kill_busiest()?;
-        (self.observer)(Event::Killed(killed));
+        let node = self.site.hosts[0].home.node;
+        match self.site.is_local() {
+            true => drop(self.site.kill_busiest()?),
+            false => self.crowd.command(node, Request::Kill).await?,
+        }
+        (self.observer)(Event::Killed(node));
         self.wait_for_all_to_pass().await?;
         self.park_again().await?;
         let half = Micros::from(self.common.seconds) * SECOND / 2;
@@ -154,8 +166,11 @@ impl<'a> Storm<'a> {
         self.settle().await?;
 
         // Nothing changes while the node comes back and takes over, so no one may wake.
-        let restarted = self.site.restart_busiest()?;
-        (self.observer)(Event::Restarted(restarted));
+        match self.site.is_local() {
+            true => drop(self.site.restart_busiest()?),
+            false => self.crowd.command(node, Request::Restart).await?,
+        }
+        (self.observer)(Event::Restarted(node));
         let handed_back = async {
             while self.host_messages().await.is_err() {
                 sleep(HUSH / 10).await;
@@ -180,7 +195,7 @@ impl<'a> Storm<'a> {
             ticks.tick().await;
             let worker = self.rng.random_range(0..self.common.workers);
             let job = Job { number: self.diary.offer(), worker };
-            self.shared.offer();
+            self.offers.push(worker);
             self.change(phase, move |board| board.jobs.push(job)).await?;
         }
         Ok(())
@@ -204,34 +219,25 @@ impl<'a> Storm<'a> {
     }
 
     async fn wait_for_all_to_pass(&mut self) -> Result<()> {
-        let workers = self.common.workers;
-        self.wait("pass the gate", |shared| shared.passed() == workers).await
+        self.crowd.grant(Wish::Passed).await.map(drop)
     }
 
     async fn park_again(&mut self) -> Result<()> {
-        self.shared.resume();
+        self.crowd.grant(Wish::Resumed).await?;
         self.settle().await
     }
 
     /// Waits until every job is taken and every worker has been parked for a while.
     async fn settle(&mut self) -> Result<()> {
-        let workers = self.common.workers;
-        self.wait("take their jobs and park", |shared| shared.is_idle(workers)).await?;
+        self.crowd.grant(Wish::Settled(self.offers.clone())).await?;
         sleep(HUSH).await;
-        Ok(())
+        self.crowd.compare_clocks().await
     }
 
-    async fn wait(&mut self, to: &str, is_done: impl Fn(&Shared) -> bool) -> Result<()> {
-        let done = async {
-            while !is_done(&self.shared) {
-                if let Some(ended) = self.sleepers.try_join_next() {
-                    ended??;
-                }
-                sleep(Duration::from_millis(10)).await;
-            }
-            Ok(())
-        };
-        timeout(PATIENCE, done).await.with_context(|| format!("some workers failed to {to}"))?
+    async fn calls(&mut self) -> Result<Calls> {
+        let mut calls = self.crowd.grant(Wish::Counted).await?.calls;
+        calls.add(self.shared.calls());
+        Ok(calls)
     }
 
     /// Fails unless the host is led by its home.

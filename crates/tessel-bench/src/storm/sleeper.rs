@@ -1,7 +1,7 @@
 //! One of the storm's workers. It parks on the board until the gate opens or a job suits it.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicI64, AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -36,7 +36,7 @@ impl Board {
     }
 }
 
-/// What the conductor can see of the workers while they run.
+/// What can be seen of a room's workers while they run.
 #[derive(Default)]
 pub struct Shared {
     pub stop: CancellationToken,
@@ -44,14 +44,22 @@ pub struct Shared {
     resumed: watch::Sender<u32>,
     passed: AtomicU32,
     parked: AtomicU32,
-    open_jobs: AtomicI64,
+    taken: AtomicUsize,
     attempts: AtomicU64,
     commits: AtomicU64,
 }
 
+#[derive(Default, Serialize, Deserialize)]
 pub struct Calls {
     pub attempts: u64,
     pub commits: u64,
+}
+
+impl Calls {
+    pub fn add(&mut self, other: Self) {
+        self.attempts += other.attempts;
+        self.commits += other.commits;
+    }
 }
 
 impl Shared {
@@ -66,12 +74,8 @@ impl Shared {
         self.resumed.send_modify(|gates| *gates += 1);
     }
 
-    pub fn offer(&self) {
-        self.open_jobs.fetch_add(1, Relaxed);
-    }
-
-    pub fn is_idle(&self, workers: u32) -> bool {
-        self.open_jobs.load(Relaxed) <= 0 && self.parked.load(Relaxed) == workers
+    pub fn is_idle(&self, workers: u32, jobs: usize) -> bool {
+        self.taken.load(Relaxed) >= jobs && self.parked.load(Relaxed) == workers
     }
 
     pub fn count_attempt(&self) {
@@ -115,7 +119,7 @@ pub async fn run(
             }
             Some(Errand::Took(job, version)) => {
                 sleeper.diary().took(job.number, version, now());
-                shared.open_jobs.fetch_sub(1, Relaxed);
+                shared.taken.fetch_add(1, Relaxed);
             }
             None => break,
         }
