@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use tessel::TVar;
+use tessel::{NodeId, TVar, Tessel};
 use tokio::net::UnixStream;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -61,6 +61,7 @@ pub struct Room {
     /// In order.
     numbers: Vec<u32>,
     shared: Arc<Shared>,
+    connections: BTreeMap<NodeId, (Tessel, TVar<Board>)>,
 }
 
 impl Room {
@@ -78,7 +79,16 @@ impl Room {
             let (tessel, board) = connections[&seat.node].clone();
             sleepers.spawn(sleeper::run(*number, tessel, board, shared.clone()));
         }
-        Ok(Self { sleepers, numbers: workers.iter().map(|(number, _)| *number).collect(), shared })
+        let numbers = workers.iter().map(|(number, _)| *number).collect();
+        Ok(Self { sleepers, numbers, shared, connections })
+    }
+
+    /// A connection is enrolled at a host when its first call ends, which is no cost of a wake.
+    async fn warm_up(self) -> Result<Self> {
+        for (tessel, board) in self.connections.values() {
+            tessel.atomically(async |tx| board.read(tx).await).await?;
+        }
+        Ok(self)
     }
 
     pub async fn grant(&mut self, wish: &Wish) -> Result<News> {
@@ -128,7 +138,8 @@ pub fn main() -> Result<()> {
         link.local_addr().context("only `tessel bench` itself starts sleepers")?;
         link.set_nonblocking(true)?;
         let mut link = UnixStream::from_std(link)?;
-        let mut room = match Room::fill(receive(&mut link).await?).await {
+        let guests = receive(&mut link).await?;
+        let mut room = match async { Room::fill(guests).await?.warm_up().await }.await {
             Ok(room) => room,
             Err(error) => return reply::<()>(&mut link, Err(error)).await,
         };
