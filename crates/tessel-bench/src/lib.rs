@@ -24,6 +24,7 @@ mod site;
 mod warehouse;
 mod worker;
 
+use std::ffi::CStr;
 use std::process::ExitCode;
 
 use anyhow::{Result, anyhow, bail};
@@ -31,6 +32,9 @@ use tokio::signal::unix::{SignalKind, signal};
 
 pub use crate::options::{Common, Cores};
 pub use crate::report::{Check, Event, Observer, Report, Second};
+
+/// It is set for worker processes. They use the system's allocator, as the library's users mostly do.
+pub const WORKER_VARIABLE: &CStr = c"TESSEL_BENCH_WORKER";
 
 /// The conductor mostly waits, and must not take the machine from what it measures.
 const CONDUCTOR_THREADS: usize = 8;
@@ -56,7 +60,7 @@ pub enum Command {
     /// One of storm's processes on a fleet. Its conductor is on its standard input
     #[command(hide = true)]
     Sleeper,
-    /// One worker process. Its conductor is on its standard input
+    /// Forks worker processes. Its conductor is on its standard input
     #[command(hide = true)]
     Worker,
 }

@@ -38,6 +38,9 @@ pub struct Common {
     /// Put several workers in each process
     #[arg(long, default_value_t = 1, value_name = "N", help_heading = "This machine")]
     pub workers_per_process: usize,
+    /// Start each worker process afresh, and do not fork them all from one
+    #[arg(long, help_heading = "This machine")]
+    pub unrelated: bool,
     /// Where to make the nodes' data folder, which is deleted afterwards
     /// [default: the system's temporary folder]
     #[arg(long, help_heading = "This machine")]

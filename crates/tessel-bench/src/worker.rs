@@ -4,7 +4,6 @@
 //! known outcome: one that is in doubt when the run stops is resolved first.
 
 use std::cell::{Cell, RefCell};
-use std::os::fd::AsFd;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -23,7 +22,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::arrivals::{closed_loop, open_loop};
 use crate::clock::{Micros, now, until};
-use crate::crew::{Assignment, Order, Plan, Roster, Round, receive, send};
+use crate::crew::{Assignment, Order, Plan, Roster, Round, fork_each, receive, send};
 use crate::record::{Call, Deed, Outcome, Record, Serial, Timing};
 use crate::run_queue::RunQueue;
 use crate::site::Seat;
@@ -58,12 +57,10 @@ struct Process {
 pub const NICENESS: i32 = 10;
 
 pub fn main() -> Result<()> {
+    let Some(link) = fork_each()? else { return Ok(()) };
     rustix::process::nice(NICENESS)?;
     let runtime = Builder::new_current_thread().enable_all().build_local(LocalOptions::default())?;
     runtime.block_on(async {
-        let link = std::io::stdin().as_fd().try_clone_to_owned()?;
-        let link = std::os::unix::net::UnixStream::from(link);
-        link.local_addr().context("only `tessel bench` itself starts workers")?;
         link.set_nonblocking(true)?;
         let (mut from, to) = UnixStream::from_std(link)?.into_split();
         let assignment: Assignment = receive(&mut from).await?;

@@ -8,6 +8,7 @@
 //! [`Order`]s go down and [`Record`]s come up. A process exits when its link closes, so none
 //! outlives the conductor, however that ends.
 
+mod brood;
 mod link;
 pub mod meeting;
 mod monitor;
@@ -20,6 +21,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
+pub use self::brood::fork_each;
 pub use self::link::{receive, receive_reply, reply, send};
 use self::relay::Places;
 pub use self::relay::relay;

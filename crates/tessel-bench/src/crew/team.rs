@@ -1,9 +1,5 @@
 //! The worker processes of one machine.
 
-use std::os::fd::OwnedFd;
-use std::os::unix::process::CommandExt;
-use std::process::{Child, Command, Stdio};
-
 use anyhow::{Context, Result};
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::io::AsyncWriteExt;
@@ -11,6 +7,7 @@ use tokio::net::UnixStream;
 use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::task::JoinSet;
 
+use super::brood::Brood;
 use super::link::{frame, receive};
 use super::monitor::monitor;
 use super::{Assignment, Order, Plan, Post};
@@ -27,7 +24,7 @@ const FAIR_CORES: usize = 4;
 /// Dropping it kills and reaps the processes.
 #[derive(Default)]
 pub struct Team {
-    processes: Vec<Child>,
+    broods: Vec<Brood>,
     links: Vec<OwnedWriteHalf>,
     tasks: JoinSet<()>,
 }
@@ -57,33 +54,30 @@ impl Team {
         for seat in seats {
             team.tasks.spawn(monitor(seat.clone(), post.clone()));
         }
-        for workers in workers.chunks(common.workers_per_process) {
+        let assign = |workers: &[_]| {
             let cores = common.worker_cores.clone().map(|cores| cores.0);
-            let assignment = frame(&Assignment { workers: workers.to_vec(), cores, is_crowded })?;
-            let link = team.spawn(workers.len(), post).context(
-                "starting a worker process; --workers-per-process makes do with fewer of them",
+            Assignment { workers: workers.to_vec(), cores, is_crowded }
+        };
+        let assignments: Vec<_> = workers.chunks(common.workers_per_process).map(assign).collect();
+        for assignments in assignments.chunks(if common.unrelated { 1 } else { usize::MAX }) {
+            team.spawn(assignments, &plan, post).await.context(
+                "starting worker processes; --workers-per-process makes do with fewer of them",
             )?;
-            link.write_all(&[assignment.as_slice(), &plan].concat()).await?;
         }
         Ok(team)
     }
 
-    fn spawn(&mut self, workers: usize, post: &Post) -> Result<&mut OwnedWriteHalf> {
-        let (ours, theirs) = std::os::unix::net::UnixStream::pair()?;
-        let tls = tessel_tls::identity()?.map(|it| (tessel_tls::FOLDER_VARIABLE, it.folder()));
-        let process = Command::new(std::env::current_exe()?)
-            .args(["bench", "worker"])
-            .envs(tls)
-            .stdin(OwnedFd::from(theirs))
-            .stdout(Stdio::null())
-            // Ctrl-C is for the conductor alone.
-            .process_group(0)
-            .spawn()?;
-        self.processes.push(process);
-        ours.set_nonblocking(true)?;
-        let (from, to) = UnixStream::from_std(ours)?.into_split();
-        self.tasks.spawn(listen(from, workers, post.clone()));
-        Ok(self.links.push_mut(to))
+    async fn spawn(&mut self, assignments: &[Assignment], plan: &[u8], post: &Post) -> Result<()> {
+        let brood = self.broods.push_mut(Brood::new()?);
+        for assignment in assignments {
+            let link = brood.add()?;
+            link.set_nonblocking(true)?;
+            let (from, mut to) = UnixStream::from_std(link)?.into_split();
+            self.tasks.spawn(listen(from, assignment.workers.len(), post.clone()));
+            to.write_all(&[&frame(assignment)?, plan].concat()).await?;
+            self.links.push(to);
+        }
+        brood.complete()
     }
 
     pub async fn order(&mut self, order: &Order) -> Result<()> {
@@ -92,14 +86,6 @@ impl Team {
             link.write_all(&order).await.context("a worker process has ended")?;
         }
         Ok(())
-    }
-}
-
-impl Drop for Team {
-    fn drop(&mut self) {
-        // These fail only for a process that has ended already.
-        self.processes.iter_mut().for_each(|process| drop(process.kill()));
-        self.processes.iter_mut().for_each(|process| drop(process.wait()));
     }
 }
 

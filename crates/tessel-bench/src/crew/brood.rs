@@ -1,0 +1,101 @@
+//! Worker processes that are forked from one parent, as a server's usually are.
+//!
+//! Their code is then at the same addresses, and they share its tables. So a worker that has just
+//! been woken finds the processor's caches and predictions as the last one left them, and not cold.
+//!
+//! The parent forks once for each link that it is sent. When it has gone its children are ours.
+
+use std::io::{self, IoSlice, IoSliceMut};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, Stdio};
+
+use anyhow::{Context, Result, ensure};
+use rustix::io::retry_on_intr;
+use rustix::net::{
+    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
+    SendAncillaryMessage, SendFlags, recvmsg, sendmsg,
+};
+use rustix::process::{
+    Pid, Signal, WaitOptions, getpid, kill_process_group, set_child_subreaper, waitpgid,
+};
+
+/// Dropping it kills and reaps the processes.
+pub struct Brood {
+    /// Its id is also that of the group that they are all in.
+    parent: Child,
+    orders: Option<UnixStream>,
+}
+
+impl Brood {
+    pub fn new() -> Result<Self> {
+        set_child_subreaper(Some(getpid()))?;
+        let (orders, theirs) = UnixStream::pair()?;
+        let tls = tessel_tls::identity()?.map(|it| (tessel_tls::FOLDER_VARIABLE, it.folder()));
+        let parent = Command::new(std::env::current_exe()?)
+            .args(["bench", "worker"])
+            .envs(tls)
+            .env(crate::WORKER_VARIABLE.to_str()?, "1")
+            .stdin(OwnedFd::from(theirs))
+            .stdout(Stdio::null())
+            // Ctrl-C is for the conductor alone.
+            .process_group(0)
+            .spawn()?;
+        Ok(Self { parent, orders: Some(orders) })
+    }
+
+    /// Has one more process forked, and returns the link to it.
+    pub fn add(&mut self) -> Result<UnixStream> {
+        let orders = self.orders.as_ref().context("the brood is complete")?;
+        let (ours, theirs) = UnixStream::pair()?;
+        let link = [theirs.as_fd()];
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let mut enclosed = SendAncillaryBuffer::new(&mut space);
+        enclosed.push(SendAncillaryMessage::ScmRights(&link));
+        sendmsg(orders, &[IoSlice::new(&[0])], &mut enclosed, SendFlags::NOSIGNAL)?;
+        Ok(ours)
+    }
+
+    /// Waits until all have been forked, and lets their parent go.
+    pub fn complete(&mut self) -> Result<()> {
+        self.orders = None;
+        ensure!(self.parent.wait()?.success(), "not all could be forked");
+        Ok(())
+    }
+}
+
+impl Drop for Brood {
+    fn drop(&mut self) {
+        let group = Pid::from_child(&self.parent);
+        // These fail once there is no process left.
+        _ = kill_process_group(group, Signal::KILL);
+        while retry_on_intr(|| waitpgid(group, WaitOptions::empty())).is_ok() {}
+    }
+}
+
+/// The parent's part, which must come before it starts any thread. It returns in each child with
+/// that one's link, and at last in the parent with none.
+#[allow(unsafe_code)]
+pub fn fork_each() -> Result<Option<UnixStream>> {
+    while let Some(link) = next_link().context("only `tessel bench` itself starts workers")? {
+        // SAFETY: there is no other thread, so the child is a whole copy.
+        match unsafe { libc::fork() } {
+            -1 => return Err(io::Error::last_os_error().into()),
+            0 => return Ok(Some(link.into())),
+            _ => {}
+        }
+    }
+    Ok(None)
+}
+
+fn next_link() -> io::Result<Option<OwnedFd>> {
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+    let mut enclosed = RecvAncillaryBuffer::new(&mut space);
+    recvmsg(io::stdin(), &mut [IoSliceMut::new(&mut [0])], &mut enclosed, RecvFlags::empty())?;
+    Ok(match enclosed.drain().next() {
+        Some(RecvAncillaryMessage::ScmRights(mut links)) => links.next(),
+        _ => None,
+    })
+}
