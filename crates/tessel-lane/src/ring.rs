@@ -4,6 +4,8 @@
 //!   stream and does nothing worse.
 //! - A side that finds nothing to read, or no room to write, is alerted when that changes. It says so
 //!   first and then looks once more, so no alert is lost.
+//! - A writer that finds the ring empty goes back to its beginning, and both rings begin in the page of
+//!   the counts. So a lane that is keeping up uses one page, and the same few cache lines.
 //!
 //! Bytes are moved in atomic words, since the other side could be changing them. A word that is half
 //! written is written again later, with the same first half.
@@ -12,34 +14,32 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
+use prefetch_index::prefetch_index;
+
 use crate::memory::Shared;
 
 pub const RING_BYTES: usize = 32 << 10;
 const WORD: usize = size_of::<u64>();
+/// The two rings take turns at this many bytes.
+const STRIPE: usize = 1 << 10;
+const LINE: usize = 64;
 
-/// The counts share a page, and each has a cache line to itself.
 #[repr(C)]
 pub struct Rings {
     counts: [Counts; 2],
-    words: [[AtomicU64; RING_BYTES / WORD]; 2],
-}
-
-#[repr(C)]
-struct Counts {
-    front: Front,
-    read: Line<AtomicU64>,
+    stripes: [[[AtomicU64; STRIPE / WORD]; 2]; RING_BYTES / STRIPE],
 }
 
 #[repr(C, align(64))]
-struct Front {
+struct Counts {
     written: AtomicU64,
+    read: AtomicU64,
+    /// The count at which the writer last went back. It changes only while nothing is unread.
+    origin: AtomicU64,
     /// The reader has been alerted, and has not looked since.
     alerted: AtomicU32,
     wants_room: AtomicU32,
 }
-
-#[repr(C, align(64))]
-struct Line<T>(T);
 
 /// What came of a read or a write.
 #[must_use]
@@ -70,8 +70,7 @@ pub struct Gauge(Ring);
 pub struct Writer {
     ring: Ring,
     written: u64,
-    /// No more than the reader's count.
-    read: u64,
+    origin: u64,
 }
 
 pub fn node_ends(rings: Shared<Rings>) -> (Reader, Writer) {
@@ -85,7 +84,7 @@ pub fn worker_ends(rings: Shared<Rings>) -> (Reader, Writer) {
 fn ends(rings: Shared<Rings>, incoming: usize, outgoing: usize) -> (Reader, Writer) {
     let rings = Arc::new(rings);
     let reader = Reader { ring: Ring { rings: rings.clone(), which: incoming }, read: 0 };
-    (reader, Writer { ring: Ring { rings, which: outgoing }, written: 0, read: 0 })
+    (reader, Writer { ring: Ring { rings, which: outgoing }, written: 0, origin: 0 })
 }
 
 impl Ring {
@@ -93,14 +92,23 @@ impl Ring {
         &self.rings.counts[self.which]
     }
 
+    /// Starts to fetch the counts, and where a short message will be.
+    fn prefetch(&self) {
+        prefetch_index(&self.rings.counts, self.which);
+        for line in 0..3 {
+            prefetch_index(&self.rings.stripes[0][self.which], line * LINE / WORD);
+        }
+    }
+
     /// Shows `visit` each word that holds some of `len` bytes from `start`, with where those are in
     /// the word and among the `len`.
     fn each_word(&self, start: u64, len: usize, mut visit: impl FnMut(&AtomicU64, Part, Part)) {
-        let (words, mut done) = (&self.rings.words[self.which], 0);
+        let mut done = 0;
         while done < len {
             let at = (start as usize).wrapping_add(done) % RING_BYTES;
             let (skip, count) = (at % WORD, (WORD - at % WORD).min(len - done));
-            visit(&words[at / WORD], skip..skip + count, done..done + count);
+            let word = &self.rings.stripes[at / STRIPE][self.which][at % STRIPE / WORD];
+            visit(word, skip..skip + count, done..done + count);
             done += count;
         }
     }
@@ -111,8 +119,8 @@ type Part = std::ops::Range<usize>;
 impl Gauge {
     /// Whether there are bytes that the reader has not taken.
     pub fn has_unread(&self) -> bool {
-        let Counts { front, read } = self.0.counts();
-        front.written.load(SeqCst) != read.0.load(SeqCst)
+        let Counts { written, read, .. } = self.0.counts();
+        written.load(SeqCst) != read.load(SeqCst)
     }
 }
 
@@ -122,53 +130,70 @@ impl Reader {
         Gauge(self.ring.clone())
     }
 
+    /// Makes a read that comes soon quicker.
+    pub fn prefetch(&self) {
+        self.ring.prefetch();
+    }
+
     /// Fills as much of `buffer` as it can.
     pub fn read(&mut self, buffer: &mut [u8]) -> Moved {
-        let Counts { front, read } = self.ring.counts();
-        front.alerted.store(0, SeqCst);
-        let unread = front.written.load(SeqCst).wrapping_sub(self.read);
+        self.prefetch();
+        let Counts { written, read, origin, alerted, wants_room } = self.ring.counts();
+        alerted.store(0, SeqCst);
+        let unread = written.load(SeqCst).wrapping_sub(self.read);
         let bytes = unread.min(buffer.len() as u64) as usize;
         if bytes == 0 {
             return Moved { bytes, alert: false };
         }
-        self.ring.each_word(self.read, bytes, |word, within, among| {
+        let start = self.read.wrapping_sub(origin.load(SeqCst));
+        self.ring.each_word(start, bytes, |word, within, among| {
             copy(&word.load(Relaxed).to_ne_bytes()[within], &mut buffer[among]);
         });
         self.read += bytes as u64;
-        read.0.store(self.read, SeqCst);
-        let alert = front.wants_room.load(SeqCst) != 0 && front.wants_room.swap(0, SeqCst) != 0;
+        read.store(self.read, SeqCst);
+        let alert = wants_room.load(SeqCst) != 0 && wants_room.swap(0, SeqCst) != 0;
         Moved { bytes, alert }
     }
 }
 
 impl Writer {
+    /// Makes a write that comes soon quicker.
+    pub fn prefetch(&self) {
+        self.ring.prefetch();
+    }
+
     /// Takes as much of `input` as there is room for.
     pub fn write(&mut self, input: &[u8]) -> Moved {
-        let Counts { front, read } = self.ring.counts();
-        if self.room() < input.len() {
-            self.read = read.0.load(SeqCst);
+        self.prefetch();
+        let Counts { written, origin, alerted, wants_room, .. } = self.ring.counts();
+        let mut room = self.room();
+        if room < input.len() {
+            wants_room.store(1, SeqCst);
+            room = self.room();
         }
-        if self.room() < input.len() {
-            front.wants_room.store(1, SeqCst);
-            self.read = read.0.load(SeqCst);
-        }
-        let bytes = self.room().min(input.len());
+        let bytes = room.min(input.len());
         if bytes == 0 {
             return Moved { bytes, alert: false };
         }
-        self.ring.each_word(self.written, bytes, |word, within, among| {
+        if room == RING_BYTES {
+            self.origin = self.written;
+            // The reader looks at it only after the count that follows.
+            origin.store(self.origin, Relaxed);
+        }
+        self.ring.each_word(self.written - self.origin, bytes, |word, within, among| {
             let old = if within.len() < WORD { word.load(Relaxed) } else { 0 };
             let mut new = old.to_ne_bytes();
             copy(&input[among], &mut new[within]);
             word.store(u64::from_ne_bytes(new), Relaxed);
         });
         self.written += bytes as u64;
-        front.written.store(self.written, SeqCst);
-        Moved { bytes, alert: front.alerted.swap(1, SeqCst) == 0 }
+        written.store(self.written, SeqCst);
+        Moved { bytes, alert: alerted.swap(1, SeqCst) == 0 }
     }
 
     fn room(&self) -> usize {
-        (RING_BYTES as u64).saturating_sub(self.written.wrapping_sub(self.read)) as usize
+        let unread = self.written.wrapping_sub(self.ring.counts().read.load(SeqCst));
+        (RING_BYTES as u64).saturating_sub(unread) as usize
     }
 }
 

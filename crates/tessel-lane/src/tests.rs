@@ -110,6 +110,23 @@ fn the_watchdog_goes_off_unless_it_is_held_off() {
 }
 
 #[test]
+fn a_lane_that_keeps_up_uses_one_page() {
+    let (hub, (ours, theirs)) = (Hub::new().unwrap(), UnixStream::pair().unwrap());
+    let (mut node, mut descriptors) = (hub.open(&ours, b"x").unwrap(), Vec::new());
+    receive(&theirs, &mut [0], &mut descriptors).unwrap();
+    let rings = descriptors[0].try_clone().unwrap();
+    let mut worker = WorkerEnd::join(descriptors, SEAT).unwrap();
+    let used = || rustix::fs::fstat(&rings).unwrap().st_blocks;
+    let mut first = None;
+    for round in 0..1000 {
+        let (sent, mut got) = ([byte(round); 301], [0; 301]);
+        _ = (worker.requests.write(&sent), node.requests.read(&mut got));
+        _ = (node.responses.write(&got), worker.responses.read(&mut got));
+        assert_eq!((got, used()), (sent, *first.get_or_insert_with(used)));
+    }
+}
+
+#[test]
 fn a_worker_that_scribbles_on_its_lane_only_garbles_it() {
     let (hub, (ours, theirs)) = (Hub::new().unwrap(), UnixStream::pair().unwrap());
     let (mut node, mut descriptors) = (hub.open(&ours, b"x").unwrap(), Vec::new());

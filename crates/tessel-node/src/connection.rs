@@ -117,6 +117,7 @@ impl Connection {
     /// The other end of the lane has written something, or made room.
     pub fn note_call(&mut self) {
         (self.readable, self.writable) = (true, true);
+        self.lane.iter().for_each(|lane| lane.requests.prefetch());
     }
 
     /// The bell to ring for what has been read and written, if the other side is waiting for it.
@@ -281,6 +282,7 @@ impl Connection {
 
     /// Where to append frames, for the next flush.
     pub fn outbox(&mut self) -> &mut Vec<u8> {
+        self.lane.iter().for_each(|lane| lane.responses.prefetch());
         if self.session.is_some() { &mut self.unsealed } else { &mut self.outbox }
     }
 
