@@ -105,7 +105,8 @@ fn start(settings: Settings) -> Result<(tessel_node::Node, Option<Arc<Console>>)
     let pace = settings
         .reclaim_every
         .map_or(Pace::default(), |seconds| Pace(Duration::from_secs_f64(seconds)));
-    let config = Config { listener: Some(listener), machine: settings.machine, zone, seeds, pace };
+    let Settings { machine, core, .. } = settings;
+    let config = Config { listener: Some(listener), machine, zone, seeds, pace, core };
     Ok((tessel_node::Node::start(folder, config)?, console))
 }
 

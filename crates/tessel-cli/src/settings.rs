@@ -61,6 +61,10 @@ pub struct Settings {
     /// How often to look for variables that no one can reach. The same on every node [default: 20]
     #[arg(long, env = "TESSEL_RECLAIM_EVERY", value_name = "SECONDS", value_parser = period)]
     pub reclaim_every: Option<f64>,
+    /// Run the event loop on this core alone. Keep everything else off it, the node's other threads
+    /// too: it need not be among those that `taskset` gives the node
+    #[arg(long, env = "TESSEL_CORE", value_name = "NUMBER")]
+    pub core: Option<usize>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, clap::ValueEnum, Deserialize)]
@@ -106,6 +110,7 @@ impl Settings {
             log_format: self.log_format.or(fallback.log_format),
             log_limit: self.log_limit.or(fallback.log_limit),
             reclaim_every: self.reclaim_every.or(fallback.reclaim_every),
+            core: self.core.or(fallback.core),
         }
     }
 

@@ -43,6 +43,9 @@ pub enum NodeError {
          to add this machine back, empty the folder and join as a new node"
     )]
     Dismissed(NodeId),
+    /// The core that it was given is not one that it may use.
+    #[error("the node cannot run on core {0}; give --core one that this machine lets it use")]
+    NoSuchCore(usize),
     /// The operating system refused something that a node cannot do without.
     #[error("the node's event loop failed: {0}")]
     System(Arc<io::Error>),

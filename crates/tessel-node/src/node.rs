@@ -32,6 +32,8 @@ pub struct Config {
     pub seeds: Vec<String>,
     /// How often what no one can reach is looked for. It should be the same on every node.
     pub pace: Pace,
+    /// A core that has been set aside for its event loop.
+    pub core: Option<usize>,
 }
 
 /// A node, running on a thread of its own. Dropping this stops it, and waits.
@@ -52,7 +54,8 @@ impl Node {
     pub fn start(folder: Folder, config: Config) -> Result<Self, NodeError> {
         system::raise_file_limit();
         let is_member = folder.membership().is_some();
-        let reactor = Reactor::new()?;
+        let mut reactor = Reactor::new()?;
+        reactor.has_cores_to_spare |= config.core.is_some();
         let (mailbox, life) = (reactor.mailbox.clone(), Arc::<Life>::default());
         thread::Builder::new().name("tessel-node".into()).spawn({
             let (mailbox, life) = (mailbox.clone(), life.clone());
@@ -125,7 +128,7 @@ fn run(
     mut reactor: Reactor,
     life: &Life,
 ) -> Result<Infallible, NodeError> {
-    let Config { listener, machine, zone, mut seeds, pace } = config;
+    let Config { listener, machine, zone, mut seeds, pace, core } = config;
     let address = listener.as_ref().map_or("", Listener::address).to_owned();
     let bound = listener.as_ref().map(|listener| listener.local_addr().to_string());
     seeds.retain(|seed| *seed != address && Some(seed) != bound.as_ref());
@@ -145,6 +148,8 @@ fn run(
     let _hearing = seeds::hear_all(&seeds, cluster, mailbox.clone())?;
     let _asking = seeds::check_cluster(&seeds, cluster, mailbox)?;
     let driver = Driver::start(folder, node, map, witnesses, pace, reactor, door)?;
+    // Only now, so that the disk's threads and the ringer stay off it.
+    core.map(system::settle_on).transpose()?;
     tracing::info!(%node, %cluster, "serving");
     life.serving.get_or_init(|| Ok((cluster, node)));
     driver.run()

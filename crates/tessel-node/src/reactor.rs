@@ -104,15 +104,17 @@ pub struct Reactor {
     pub mailbox: Arc<Mailbox>,
     /// [`LINGER`] while sleeps turn out shorter than that, and fading to nothing otherwise.
     linger: Duration,
-    may_linger: bool,
+    /// Whether the node may spend CPU to save time.
+    pub has_cores_to_spare: bool,
 }
 
 impl Reactor {
     pub fn new() -> io::Result<Self> {
         let poll = Poll::new()?;
         let mailbox = Arc::new(Mailbox::new(Waker::new(poll.registry(), Owner::Mailbox.token())?));
-        let (events, may_linger) = (Events::with_capacity(EVENTS), system::has_cores_to_spare());
-        Ok(Self { poll, events, mailbox, linger: Duration::ZERO, may_linger })
+        let events = Events::with_capacity(EVENTS);
+        let has_cores_to_spare = system::has_cores_to_spare();
+        Ok(Self { poll, events, mailbox, linger: Duration::ZERO, has_cores_to_spare })
     }
 
     pub fn registry(&self) -> io::Result<Registry> {
@@ -133,7 +135,7 @@ impl Reactor {
             let sleeps = timeout != Some(Duration::ZERO) && callers().all(Callers::may_sleep);
             self.look(if sleeps { timeout } else { Some(Duration::ZERO) })?;
             callers().for_each(Callers::awake);
-            if sleeps && self.may_linger {
+            if sleeps && self.has_cores_to_spare {
                 self.linger = if began.elapsed() < LINGER { LINGER } else { self.linger / 2 };
             }
         }

@@ -4,8 +4,11 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::{fs, io};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::thread::{CpuSet, sched_setaffinity};
 use rustix::time::{ClockId, clock_gettime};
 use tessel_wire::status::ProcessStatus;
+
+use crate::NodeError;
 
 /// A name for this machine that survives a reboot.
 ///
@@ -30,6 +33,15 @@ pub fn raise_file_limit() {
 /// Whether a node may spend CPU to save time. On a small machine that would come out of its workers'.
 pub(crate) fn has_cores_to_spare() -> bool {
     std::thread::available_parallelism().is_ok_and(|cores| cores.get() >= 8)
+}
+
+/// Confines this thread to `core`.
+pub(crate) fn settle_on(core: usize) -> Result<(), NodeError> {
+    let mut cores = CpuSet::new();
+    if core < CpuSet::MAX_CPU {
+        cores.set(core);
+    }
+    sched_setaffinity(None, &cores).map_err(|_| NodeError::NoSuchCore(core))
 }
 
 pub(crate) fn file_limit() -> u64 {

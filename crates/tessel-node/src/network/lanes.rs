@@ -13,7 +13,6 @@ use tessel_lane::{Bell, Hub, NodeEnd, SEATS};
 use tessel_wire::handshake::{self, Greeting};
 
 use crate::reactor::Callers;
-use crate::system;
 
 /// The ringer has to be woken itself, so this few are rung sooner without it.
 const FEW_BELLS: usize = 2;
@@ -38,8 +37,8 @@ pub struct Lanes {
 }
 
 impl Lanes {
-    pub fn new() -> io::Result<Self> {
-        let ringer = system::has_cores_to_spare().then(start_ringer).transpose()?;
+    pub fn new(has_ringer: bool) -> io::Result<Self> {
+        let ringer = has_ringer.then(start_ringer).transpose()?;
         let (seats, vacant, to_ring) = Default::default();
         Ok(Self { hub: Hub::new()?, seats, vacant, held_off: Instant::now(), to_ring, ringer })
     }

@@ -45,7 +45,7 @@ impl Network {
     pub fn new(me: NodeId, map: Arc<ClusterMap>, reactor: Reactor, door: Door) -> io::Result<Self> {
         let links =
             Links::new(me, map, reactor.registry()?, reactor.mailbox.clone(), door.identity());
-        let workers = Workers::new(&reactor.registry()?)?;
+        let workers = Workers::new(&reactor.registry()?, reactor.has_cores_to_spare)?;
         Ok(Self { reactor, door, links, workers, inputs: Vec::new() })
     }
 

@@ -71,8 +71,8 @@ pub struct Workers {
 }
 
 impl Workers {
-    pub fn new(registry: &Registry) -> io::Result<Self> {
-        let (lanes, buffer) = (Lanes::new()?, vec![0; READ_BYTES].into());
+    pub fn new(registry: &Registry, has_ringer: bool) -> io::Result<Self> {
+        let (lanes, buffer) = (Lanes::new(has_ringer)?, vec![0; READ_BYTES].into());
         registry.add_bell(lanes.hub().bell())?;
         Ok(Self { workers: FxHashMap::default(), rota: Rota::default(), lanes, joined: 0, buffer })
     }

@@ -260,6 +260,7 @@ impl Start {
             zone: member.zone.clone(),
             seeds: options.seeds,
             pace: options.pace,
+            core: None,
         };
         let node = Arc::new(unblock(move || Ok(Node::start(folder, config)?)).await?);
         let routes = Routes::inside(Arc::downgrade(&node), address);
