@@ -16,6 +16,7 @@ mod arrivals;
 mod clock;
 mod crew;
 mod harness;
+mod layout;
 mod options;
 mod record;
 mod report;

@@ -17,6 +17,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use crate::clock::{Micros, in_ms, now};
+use crate::layout::Layout;
 use crate::{Common, Event, Observer, Report};
 
 const SETTLING: Duration = Duration::from_secs(120);
@@ -61,6 +62,8 @@ pub struct Site {
     /// node on a fleet spares the conductor's machine.
     pub hosts: Vec<Host>,
     pub seed: u64,
+    pub layout: Option<Layout>,
+    cores: usize,
     flush: Micros,
     round_trip: Micros,
     local: Option<Local>,
@@ -75,7 +78,12 @@ struct Local {
 impl Site {
     /// Starts a local cluster, unless there is an `--address`.
     pub async fn open(common: &Common, observer: Observer<'_>) -> Result<Self> {
-        Self::open_behind(None, common, observer).await
+        Self::open_behind(None, None, common, observer).await
+    }
+
+    /// The same, but a crowd of worker processes and their nodes are given their cores.
+    pub async fn open_laid_out(common: &Common, observer: Observer<'_>) -> Result<Self> {
+        Self::open_behind(None, Layout::choose(common)?, common, observer).await
     }
 
     /// The same, but the nodes of a local cluster talk through proxies that can be made to fail.
@@ -84,11 +92,12 @@ impl Site {
         observer: Observer<'_>,
     ) -> Result<(Self, Option<Network>)> {
         let network = common.address.is_empty().then(Network::default);
-        Ok((Self::open_behind(network.clone(), common, observer).await?, network))
+        Ok((Self::open_behind(network.clone(), None, common, observer).await?, network))
     }
 
     async fn open_behind(
         network: Option<Network>,
+        layout: Option<Layout>,
         common: &Common,
         observer: Observer<'_>,
     ) -> Result<Self> {
@@ -98,12 +107,14 @@ impl Site {
         let dir = common.parent_dir();
         let flush = flush_time(&dir).with_context(|| format!("writing in {}", dir.display()))?;
 
+        let cores = std::thread::available_parallelism()?.get();
+        layout.iter().try_for_each(Layout::make_way)?;
         let mut local = None;
         let mut addresses = common.address.clone();
         if addresses.is_empty() {
             observer(Event::Stage(format!("starting {} nodes", common.nodes)));
-            let common = common.clone();
-            let started = spawn_blocking(move || Local::start(&common, network)).await??;
+            let (common, layout) = (common.clone(), layout.clone());
+            let started = spawn_blocking(move || Local::start(&common, network, layout)).await??;
             if let Some(page) = started.cluster.node(0).page() {
                 observer(Event::Stage(format!("watch it live at {page}")));
             }
@@ -114,7 +125,7 @@ impl Site {
         let tessel = Tessel::connect(addresses).await?;
         let hosts = hosts_of(&*tessel.map().await?);
         let round_trip = round_trip(&tessel).await?;
-        Ok(Self { tessel, hosts, seed, flush, round_trip, local })
+        Ok(Self { tessel, hosts, seed, layout, cores, flush, round_trip, local })
     }
 
     /// Whether the run started the cluster, and so can kill its nodes.
@@ -163,7 +174,8 @@ impl Site {
         report.set("seconds", common.seconds);
         report.set("rate", common.rate);
         report.set("machines", common.machines);
-        report.set("cores", std::thread::available_parallelism()?);
+        report.set("cores", self.cores);
+        report.set("pinned", self.layout.is_some());
         report.set("flush_ms", in_ms(self.flush));
         report.set("round_trip_ms", in_ms(self.round_trip));
         Ok(report)
@@ -171,7 +183,7 @@ impl Site {
 }
 
 impl Local {
-    fn start(common: &Common, network: Option<Network>) -> Result<Self> {
+    fn start(common: &Common, network: Option<Network>, layout: Option<Layout>) -> Result<Self> {
         let folder =
             tempfile::Builder::new().prefix("tessel-bench-").tempdir_in(common.parent_dir())?;
         let mut plan = Plan::new(std::env::current_exe()?, folder.path(), common.nodes);
@@ -188,6 +200,9 @@ impl Local {
         for ((node, listener), target) in proxies.into_iter().enumerate().zip(cluster.addresses()) {
             let door = Door { listener, node, target, guest: None };
             runtime.spawn(network.clone().unwrap_or_default().serve(door));
+        }
+        for (node, core) in layout.iter().flat_map(|layout| &layout.loops).enumerate() {
+            cluster.node_mut(node).add_flags(&["--core", &core.to_string()]);
         }
         cluster.start()?;
         cluster.wait_until_settled(SETTLING)?;

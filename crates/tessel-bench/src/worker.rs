@@ -22,7 +22,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::arrivals::{closed_loop, open_loop};
 use crate::clock::{Micros, now, until};
-use crate::crew::{Assignment, Order, Plan, Roster, Round, fork_each, receive, send};
+use crate::crew::{Assignment, Manner, Order, Plan, Roster, Round, fork_each, receive, send};
 use crate::record::{Call, Deed, Outcome, Record, Serial, Timing};
 use crate::run_queue::RunQueue;
 use crate::site::Seat;
@@ -67,9 +67,7 @@ pub fn main() -> Result<()> {
         if let Some(cores) = assignment.cores {
             Cores(cores).pin().context("--worker-cores")?;
         }
-        if assignment.is_crowded {
-            give_way().context("lowering a worker's priority")?;
-        }
+        give_way(assignment.manner).context("lowering a worker's priority")?;
         let process = Rc::new(Process::new(receive(&mut from).await?));
         let first = assignment.workers.first().map_or(0, |(number, _)| *number);
         for (number, seat) in assignment.workers {
@@ -83,11 +81,15 @@ pub fn main() -> Result<()> {
     })
 }
 
-/// As `chrt --idle` does. A node that wakes then takes this worker's core as if it were free.
 #[allow(unsafe_code)]
-fn give_way() -> std::io::Result<()> {
+fn give_way(manner: Manner) -> std::io::Result<()> {
+    let policy = match manner {
+        Manner::Nice => return Ok(()),
+        Manner::InTurn => libc::SCHED_BATCH,
+        Manner::Idle => libc::SCHED_IDLE,
+    };
     // SAFETY: the parameters are plain numbers, for which zero is right.
-    match unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed()) } {
+    match unsafe { libc::sched_setscheduler(0, policy, &std::mem::zeroed()) } {
         0 => Ok(()),
         _ => Err(std::io::Error::last_os_error()),
     }

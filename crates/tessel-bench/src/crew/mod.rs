@@ -59,8 +59,17 @@ pub struct Roster {
 pub struct Assignment {
     pub workers: Vec<(u32, Seat)>,
     pub cores: Option<Vec<usize>>,
-    /// Whether its machine has many more worker processes than cores.
-    pub is_crowded: bool,
+    pub manner: Manner,
+}
+
+/// How far a worker process gives way to others.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Manner {
+    Nice,
+    /// As with `chrt --batch`, too: when it wakes, it lets whoever has its core finish.
+    InTurn,
+    /// As with `chrt --idle`: a node that wakes takes its core as if that were free.
+    Idle,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -135,7 +144,7 @@ impl Crew {
 
         observer(Event::Stage(format!("starting {} workers", common.workers)));
         places.assign(&plan, own.len()).await?;
-        let team = Team::start(common, &plan, &own, 0, &post).await?;
+        let team = Team::start(common, &plan, &own, 0, site.layout.as_ref(), &post).await?;
         Ok(Self { roster: plan.roster, team, places, records })
     }
 

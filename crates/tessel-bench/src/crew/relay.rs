@@ -130,7 +130,7 @@ pub async fn relay(common: &Common) -> Result<()> {
             match down {
                 Down::Pong { sent, theirs } => offset.borrow_mut().add(sent, theirs, now()),
                 Down::Assign { plan, first_seat } => {
-                    team = Team::start(common, &plan, &seats, first_seat, &post).await?;
+                    team = Team::start(common, &plan, &seats, first_seat, None, &post).await?;
                 }
                 Down::Order(mut order) => {
                     let ahead = offset.borrow().best().ahead;

@@ -10,16 +10,11 @@ use tokio::task::JoinSet;
 use super::brood::Brood;
 use super::link::{frame, receive};
 use super::monitor::monitor;
-use super::{Assignment, Order, Plan, Post};
+use super::{Assignment, Manner, Order, Plan, Post};
 use crate::Common;
+use crate::layout::{Layout, is_crowded};
 use crate::record::Record;
 use crate::site::Seat;
-
-/// With more worker processes than this for each core, being nice no longer leaves a node its core.
-const CROWD: usize = 16;
-/// With fewer cores than this for each node, or on a small machine, a worker that gave way to
-/// everything else could wait seconds for a core.
-const FAIR_CORES: usize = 4;
 
 /// Dropping it kills and reaps the processes.
 #[derive(Default)]
@@ -36,6 +31,7 @@ impl Team {
         plan: &Plan,
         seats: &[Seat],
         first_seat: usize,
+        layout: Option<&Layout>,
         post: &Post,
     ) -> Result<Self> {
         raise_file_limit()?;
@@ -47,18 +43,23 @@ impl Team {
         let plan = frame(plan)?;
 
         let processes = workers.len().div_ceil(common.workers_per_process);
-        let cores = std::thread::available_parallelism()?.get();
-        let is_crowded = processes > CROWD * cores && cores >= FAIR_CORES * seats.len().max(2);
+        let manner = match layout {
+            Some(_) => Manner::InTurn,
+            None if is_crowded(processes, seats.len())? => Manner::Idle,
+            None => Manner::Nice,
+        };
 
         let mut team = Self::default();
         for seat in seats {
             team.tasks.spawn(monitor(seat.clone(), post.clone()));
         }
-        let assign = |workers: &[_]| {
-            let cores = common.worker_cores.clone().map(|cores| cores.0);
-            Assignment { workers: workers.to_vec(), cores, is_crowded }
+        let assign = |(process, workers): (usize, &[_])| {
+            let own = layout.map(|layout| vec![layout.core_of(process, processes)]);
+            let cores = own.or(common.worker_cores.clone().map(|cores| cores.0));
+            Assignment { workers: workers.to_vec(), cores, manner }
         };
-        let assignments: Vec<_> = workers.chunks(common.workers_per_process).map(assign).collect();
+        let assignments: Vec<_> =
+            workers.chunks(common.workers_per_process).enumerate().map(assign).collect();
         for assignments in assignments.chunks(if common.unrelated { 1 } else { usize::MAX }) {
             team.spawn(assignments, &plan, post).await.context(
                 "starting worker processes; --workers-per-process makes do with fewer of them",

@@ -99,7 +99,7 @@ async fn name_all(site: &Site, bins: &Bins, queues: &[Vec<Queue>]) -> Result<()>
 
 impl<'a> Dispatch<'a> {
     pub async fn start(options: &'a Options, observer: Observer<'a>) -> Result<Self> {
-        let site = Site::open(&options.common, observer).await?;
+        let site = Site::open_laid_out(&options.common, observer).await?;
         let shape = Shape::new(options.bins, &site)?;
         observer(Event::Stage(format!("loading {} bins", options.bins)));
         let began = now();
