@@ -83,7 +83,11 @@ pub fn fork_each() -> Result<Option<UnixStream>> {
         // SAFETY: there is no other thread, so the child is a whole copy.
         match unsafe { libc::fork() } {
             -1 => return Err(io::Error::last_os_error().into()),
-            0 => return Ok(Some(link.into())),
+            0 => {
+                // Or the conductor would not notice if the parent gave up.
+                rustix::stdio::dup2_stdin(&link)?;
+                return Ok(Some(link.into()));
+            }
             _ => {}
         }
     }
