@@ -256,3 +256,45 @@ impl Array {
         page.get_or_insert_with(|| Page::new(&self.fill)).get_mut(index % PAGE_CELLS, &self.fill)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tessel_wire::HostId;
+
+    use super::*;
+
+    /// The references that a trace finds, and the steps that it takes.
+    fn trace(variable: &Variable) -> (Vec<VarId>, usize) {
+        let mut found = Vec::new();
+        let next = |&first: &u64| variable.scan(first, |refs| found.extend(refs));
+        let steps = std::iter::successors(Some(0), next).count();
+        (found, steps)
+    }
+
+    #[test]
+    fn a_trace_finds_every_reference_in_a_collection_of_many_pages() {
+        let refs: Vec<_> =
+            (1..=1000).map(|serial| VarId { host: HostId(1), maker: 1, serial }).collect();
+        let array = Shape::Array { len: 1 << 20, fill: Content::Value(Value::default()) };
+        for shape in [array, Shape::Table, Shape::Bag] {
+            let mut variable = Variable::new(shape, Stamp(1));
+            for &var in &refs {
+                let (index, value) = (u64::from(var.serial) * 7, Value::new(&[1], vec![var]));
+                variable.set_item(index, Some(value.clone()));
+                variable.swap_cell(
+                    index,
+                    &mut Cell { version: Stamp(2), content: Content::Value(value) },
+                );
+            }
+            assert_eq!(trace(&variable).0, refs);
+        }
+    }
+
+    #[test]
+    fn an_array_that_has_never_held_a_reference_is_one_step_of_a_trace() {
+        let shape = Shape::Array { len: 30_000_000, fill: Content::Count(0) };
+        let mut bins = Variable::new(shape, Stamp(1));
+        bins.swap_cell(29_999_999, &mut Cell { version: Stamp(2), content: Content::Count(1) });
+        assert_eq!(trace(&bins), (Vec::new(), 1));
+    }
+}
