@@ -9,7 +9,7 @@ use std::sync::Arc;
 use tessel_wire::log::{Ballot, Entry, Point, Record};
 use tessel_wire::{ClusterMap, HostId, Term};
 
-use crate::state::{Bundle, State};
+use crate::state::{Bundle, Fetch, Fetched, State};
 
 /// Work for the disk.
 #[derive(Debug)]
@@ -30,6 +30,8 @@ pub enum DiskJob {
     Map(Arc<ClusterMap>),
     /// Moves dormant variables out of memory, with [`Bundle::shelve`]. It need not be durable.
     Shelve(Arc<Bundle>),
+    /// Calls [`Fetch::read`], without waiting for appends or snapshots.
+    Fetch(HostId, Fetch),
     /// Drops this, at any time and on any thread but the node's own.
     Dispose(Litter),
     /// Deletes the node's copy of the host, once every earlier job is done. A crash may leave its
@@ -53,7 +55,7 @@ impl std::fmt::Debug for Litter {
 }
 
 /// News from the disk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum DiskEvent {
     /// The host's appends up to this number are durable.
     Flushed(HostId, u64),
@@ -61,6 +63,8 @@ pub enum DiskEvent {
     Saved(HostId, Point),
     /// A new snapshot of this host would let the log shrink. Repeated while that is so.
     WantSnapshot(HostId),
+    /// Some of the host's dormant variables have been read back.
+    Fetched(HostId, Fetched),
     /// The copy is deleted, and there will be no more news of it.
     Discarded(HostId),
     /// The map of this epoch is durable.

@@ -303,6 +303,29 @@ fn a_worker_paused_for_an_hour_finds_what_it_held_and_meanwhile_that_is_dormant(
     });
 }
 
+/// They are woken by a new leader's watch, by a read, by a commit and by a trace, on every copy.
+#[test]
+fn no_node_waits_for_its_disk_to_wake_a_variable() {
+    holds(3, |world| {
+        let vars = [make(world, 2, 2)?, make(world, 2, 2)?, make(world, 2, 2)?, make(world, 2, 2)?];
+        world.call(2, [AwaitChange(vars[0].head())]);
+        world.run_for(ms(20));
+        world.inflict(Fault::PauseWorker(2));
+        world.run_for(PROMISED);
+        world.inflict(Fault::Kill(TWO));
+        world.inflict(Fault::Restart(TWO, Comeback::Intact));
+        world.run_for(PROMISED);
+        assert_eq!(vars.map(|var| world.residence(var)), [Residence::Dormant; 4]);
+        world.inflict(Fault::ResumeWorker(2));
+        transact(world, 2, [Visit(1)])?;
+        transact(world, 2, [Tie(1, 2)])?;
+        world.run_for(MINUTE);
+        assert_eq!(vars.map(|var| world.residence(var)), [Residence::Live; 4]);
+        assert_eq!(world.dormant_stalls(), 0);
+        Ok(())
+    });
+}
+
 #[test]
 fn a_machine_cut_off_for_an_hour_keeps_what_it_held_but_no_later_garbage() {
     holds(3, |world| {

@@ -1,9 +1,10 @@
-//! The three threads that write to a data folder. Each sleeps until it has work.
+//! The four threads that use a data folder. Each sleeps until it has work.
 //!
 //! One appends to the log and does nothing else. One saves snapshots and dormant variables, and drops
-//! litter. The *keeper* does the log's slow chores ahead of need, and saves the map.
+//! litter. The *keeper* does the log's slow chores ahead of need, and saves the map. The last reads
+//! dormant variables back.
 //!
-//! An order to discard a copy goes round all three, and so follows whatever each had been given. The
+//! An order to discard a copy goes round the first three, and so follows whatever each had been given. The
 //! keeper saves the map, the log drops the entries, and the keeper then deletes the snapshot.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -13,7 +14,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use tessel_core::disk::{DiskEvent, DiskJob, Litter, Snapshot};
-use tessel_core::state::Bundle;
+use tessel_core::state::{Bundle, Fetch};
 use tessel_wire::log::{Point, Record};
 use tessel_wire::{ClusterMap, HostId};
 
@@ -44,8 +45,9 @@ pub struct Store {
     appends: Arc<Sender<Vec<Append>>>,
     snapshots: Sender<Bulk>,
     chores: Sender<Chore>,
+    fetches: Sender<(HostId, Fetch)>,
     ledger: SharedLedger,
-    _threads: [Joined; 3],
+    _threads: [Joined; 4],
     _lock: Lock,
 }
 
@@ -78,10 +80,11 @@ impl Store {
         let crew =
             Arc::new(Crew { shelf, ledger: ledger.clone(), notify: Mutex::new(Some(notify)) });
         // Declared first so that, if a thread cannot be started, the queues close before the wait.
-        let (appending, saving, keeping);
+        let (appending, saving, keeping, fetching);
         let (appends, append_queue) = channel();
         let (snapshots, snapshot_queue) = channel();
         let (chores, chore_queue) = channel();
+        let (fetches, fetch_queue) = channel();
         let (after_append, after_save) = (chores.clone(), chores.clone());
         let appends = Arc::new(appends);
         let (to_log, discards) = (Arc::downgrade(&appends), snapshots.clone());
@@ -89,8 +92,9 @@ impl Store {
             .spawn("tessel-log", |crew| crew.append(log, append_queue, discards, after_append))?;
         saving = crew.spawn("tessel-snapshot", |crew| crew.save(snapshot_queue, after_save))?;
         keeping = crew.spawn("tessel-keeper", |crew| crew.keep(keeper, chore_queue, to_log))?;
-        let threads = [appending, saving, keeping];
-        Ok(Self { appends, snapshots, chores, ledger, _threads: threads, _lock: lock })
+        fetching = crew.spawn("tessel-fetch", |crew| crew.fetch(fetch_queue))?;
+        let threads = [appending, saving, keeping, fetching];
+        Ok(Self { appends, snapshots, chores, fetches, ledger, _threads: threads, _lock: lock })
     }
 
     /// Hands over jobs, without waiting for the disk. The appends among them share one flush.
@@ -108,6 +112,7 @@ impl Store {
                     _ = self.snapshots.send(Bulk::Snapshot(host, snapshot));
                 }
                 DiskJob::Shelve(bundle) => _ = self.snapshots.send(Bulk::Dormant(bundle)),
+                DiskJob::Fetch(host, fetch) => _ = self.fetches.send((host, fetch)),
                 DiskJob::Dispose(litter) => _ = self.snapshots.send(Bulk::Litter(litter)),
                 DiskJob::Map(map) => _ = self.chores.send(Chore::Map(map)),
             }
@@ -209,17 +214,25 @@ impl Crew {
                     continue;
                 }
             };
-            // It reads the dormant variables back, which panics if the disk has lost one.
-            let saved =
-                catch_unwind(AssertUnwindSafe(|| snapshot::save(&self.shelf, host, snapshot)))
-                    .map_err(|_| {
-                    StoreError::damaged(&self.shelf.path, "a dormant variable is unreadable")
-                })??;
+            let saved = self.reading_dormant(|| snapshot::save(&self.shelf, host, snapshot))??;
             self.ledger.lock().end_saving(host, saved);
             self.report([DiskEvent::Saved(host, saved.point)]);
             _ = chores.send(Chore::Look);
         }
         Ok(())
+    }
+
+    fn fetch(&self, queue: Receiver<(HostId, Fetch)>) -> Result<()> {
+        for (host, fetch) in queue.iter().take_while(|_| !self.has_failed()) {
+            self.report([DiskEvent::Fetched(host, self.reading_dormant(|| fetch.read())?)]);
+        }
+        Ok(())
+    }
+
+    /// Reading a dormant variable back panics if the disk has lost it.
+    fn reading_dormant<T>(&self, work: impl FnOnce() -> T) -> Result<T> {
+        catch_unwind(AssertUnwindSafe(work))
+            .map_err(|_| StoreError::damaged(&self.shelf.path, "a dormant variable is unreadable"))
     }
 
     fn keep(

@@ -50,6 +50,7 @@ use self::lines::Lines;
 use self::outbox::{Outbox, Then};
 use self::outcome::Undecided;
 use self::pause::Pause;
+pub(crate) use self::reclaim::rouse;
 use self::riders::Riders;
 use self::vote::Votes;
 use self::wait::{Waiting, Work};
@@ -181,6 +182,11 @@ impl Leader {
                 self.outbox.now(asker, Reply::Busy);
             }
             Request::Forget(ids) => self.forget(asker, ids, step),
+            Request::Watch(ref keys) | Request::StandBy(ref keys)
+                if !rouse(keys.iter().map(|key| key.var), step) =>
+            {
+                self.outbox.now(asker, Reply::Busy);
+            }
             Request::Watch(keys) => {
                 let versions = self.watches.set(asker, keys, step);
                 self.outbox.when_shown_is_durable(asker, Reply::Versions(versions), step);

@@ -1,13 +1,13 @@
 //! A leader's part in reclaiming: what it logs for a trace, and what it lets a sweep do.
 //!
-//! - Whatever a request names is awake before the request is tried.
+//! - Whatever a request names is awake before the request is tried. Until then it is sent back.
 //! - What an undecided commit touches is live, and stays so.
 //! - After a freeze, no reference is stored by a commit that the trace may not have counted.
 
 use rustc_hash::FxHashSet;
 use tessel_wire::host::Proposal;
 use tessel_wire::log::Edit;
-use tessel_wire::reclaim::{Holder, Residence, TraceId};
+use tessel_wire::reclaim::{Holder, TraceId};
 use tessel_wire::{Answer, Query, Stamp, VarId};
 
 use super::wait::Work;
@@ -65,29 +65,33 @@ pub(super) fn is_behind(proposal: &Proposal, step: &Step) -> bool {
         && Rule::LateRefsAreRefused.kept()
 }
 
-/// Wakes the dormant variables that `work` is about.
-pub(super) fn rouse(work: &Work, step: &mut Step) {
-    let heap = step.state().heap();
-    if heap.dormant_count() == 0 {
-        return;
-    }
-    let is_dormant = |var: &VarId| heap.residence(*var) == Residence::Dormant;
-    let sleepers: Vec<_> = match work {
+/// Wakes the dormant variables that `work` is about, as [`rouse`] does.
+pub(super) fn rouse_for(work: &Work, step: &mut Step) -> bool {
+    match work {
         Work::Commit(proposal) => {
             let created = proposal.share.creates.iter().map(|(var, _)| *var);
-            proposal.share.touched().chain(created).filter(is_dormant).collect()
+            rouse(proposal.share.touched().chain(created), step)
         }
         Work::Query(_, query) => match &**query {
-            Query::Read { asks, .. } => {
-                asks.iter().map(|ask| ask.key.var).filter(is_dormant).collect()
-            }
+            Query::Read { asks, .. } => rouse(asks.iter().map(|ask| ask.key.var), step),
             Query::Extend { facts, .. } | Query::Confirm { facts, .. } => {
-                facts.iter().map(|fact| fact.key().var).filter(is_dormant).collect()
+                rouse(facts.iter().map(|fact| fact.key().var), step)
             }
-            Query::Enrol(_) | Query::Export(..) => return,
+            Query::Enrol(_) | Query::Export(..) => true,
         },
-    };
-    if !sleepers.is_empty() {
+    }
+}
+
+/// Says whether none of `vars` is dormant any more. Otherwise they wake when the disk has read them.
+pub fn rouse(vars: impl Iterator<Item = VarId>, step: &mut Step) -> bool {
+    let heap = step.state().heap();
+    if heap.dormant_count() == 0 {
+        return true;
+    }
+    let sleepers: Vec<_> = vars.filter(|&var| heap.is_dormant(var)).collect();
+    let can_wake = step.overlay.can_wake(&sleepers);
+    if can_wake && !sleepers.is_empty() {
         step.overlay.edit(Edit::Wake(sleepers));
     }
+    can_wake
 }

@@ -186,7 +186,11 @@ impl Leader {
         arrived: Time,
         step: &mut Step,
     ) -> Option<Wait> {
-        reclaim::rouse(&work, step);
+        if !reclaim::rouse_for(&work, step) {
+            self.stop_making_room(asker);
+            self.outbox.now(asker, Reply::Busy);
+            return None;
+        }
         let wait = match &work {
             Work::Query(ticket, query) => self.query(asker, *ticket, query, arrived, step).err()?,
             Work::Commit(proposal) => self.commit(asker, proposal, arrived, step).err()?,

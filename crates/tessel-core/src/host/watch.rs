@@ -229,11 +229,16 @@ impl Watches {
         self.swept = step.now;
         // A watch is left behind if its gateway restarts, or if its withdrawal overtakes it. News of
         // the same version wakes no one, and has the gateway set again those that it still wants.
-        for key in self.watchers.keys().copied().collect::<Vec<_>>() {
+        // A dormant variable's versions are on the disk, so its watches wait for it to wake or go.
+        let is_awake = |key: &Key| !step.state().heap().is_dormant(key.var);
+        for key in self.watchers.keys().copied().filter(is_awake).collect::<Vec<_>>() {
             self.end_watches(key, None, step);
         }
         // An offer of nothing has it withdraw the standbys that it does not want.
-        let standbys = self.offers.all().filter(|(_, asker)| !self.subscribers[&asker.node].deaf);
+        let standbys = self
+            .offers
+            .all()
+            .filter(|(key, asker)| is_awake(key) && !self.subscribers[&asker.node].deaf);
         for (key, asker) in standbys.collect::<Vec<_>>() {
             let change = Change { stands: true, ..current(key, asker, step) };
             self.announce(asker, (change, None), step.now, step);

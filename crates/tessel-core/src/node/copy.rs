@@ -6,7 +6,7 @@ use std::time::Duration;
 use tessel_wire::activity::Hot;
 use tessel_wire::backup::{Order, Report};
 use tessel_wire::host::{Request, ToHost};
-use tessel_wire::log::Outcome;
+use tessel_wire::log::{Edit, Outcome};
 use tessel_wire::status::CopyStatus;
 use tessel_wire::{Ask, ClusterMap, HostId, Key, NodeId, Query, VarId, Write};
 
@@ -17,6 +17,7 @@ use crate::backup::Images;
 use crate::disk::{DiskEvent, DiskJob, Litter};
 use crate::host::{Leader, Output, Step};
 use crate::replica::{Lead, Replica};
+use crate::state::Fetched;
 
 /// Once this much has been deleted, a snapshot gives the disk's space back.
 const FREED_BYTES: usize = 32 << 20;
@@ -91,6 +92,15 @@ impl HostCopy {
                     self.seekers.insert(from, (message, now));
                 }
             }
+        }
+    }
+
+    /// A leader wakes them for the requests that it has sent back. A mirror goes on with its log.
+    pub fn handle_fetched(&mut self, fetched: Fetched, now: Time) {
+        let vars = self.replica.handle_fetched(fetched);
+        match self.reign(now).filter(|_| !vars.is_empty()) {
+            Some((_, step)) => step.overlay.edit(Edit::Wake(vars)),
+            None => self.replica.overlay_mut().shelve_again(&vars),
         }
     }
 
@@ -176,6 +186,8 @@ impl HostCopy {
     }
 
     fn start_chores(&mut self, now: Time, effects: &mut Vec<Effect>) {
+        let fetch = self.replica.overlay_mut().start_fetch();
+        effects.extend(fetch.map(|fetch| Effect::Disk(DiskJob::Fetch(self.host, fetch))));
         let chores = self.replica.overlay_mut().chores();
         effects.extend(chores.unshelved.drain(..).map(DiskJob::Shelve).map(Effect::Disk));
         effects

@@ -274,7 +274,12 @@ impl Node {
         match event {
             DiskEvent::MapSaved(epoch) => {
                 self.saved_epoch = epoch;
-                self.copies.values_mut().for_each(|copy| copy.replica.handle_disk(event, now));
+                self.copies
+                    .values_mut()
+                    .for_each(|copy| copy.replica.handle_disk(event.clone(), now));
+            }
+            DiskEvent::Fetched(host, fetched) => {
+                self.copies.entry(host).and_modify(|copy| copy.handle_fetched(fetched, now));
             }
             DiskEvent::Discarded(host) => {
                 self.discarding.remove(&host);

@@ -14,11 +14,9 @@ use super::effort::Effort;
 use super::marker::Marked;
 use super::{Site, Vars};
 use crate::Time;
-use crate::host::{Leader, Step};
+use crate::host::{Leader, Step, rouse};
 use crate::state::Position;
 
-/// Reading a variable back from the disk costs as much as deleting this many.
-const WAKE_COST: usize = 8;
 const UNFLUSHED_SLICES: usize = 16;
 
 pub struct Sweeper {
@@ -66,7 +64,7 @@ impl Sweeper {
                 // One that is past the head was taken back by a failover.
                 let (durable, head) = (step.overlay.durable(), step.overlay.head());
                 left.unflushed.retain(|&slice| durable < slice && slice <= head);
-                if left.unflushed.len() >= UNFLUSHED_SLICES {
+                if left.unflushed.len() >= UNFLUSHED_SLICES || step.overlay.awaits_fetch() {
                     return true;
                 }
                 let more = left.retire(&self.order, &mut step)
@@ -98,8 +96,8 @@ impl Left {
             vars.retain(|var| !in_doubt.contains(var));
             vars
         };
-        if let Some(vars) = next(&mut self.wake, size / WAKE_COST) {
-            step.overlay.edit(Edit::Wake(vars));
+        if let Some(vars) = next(&mut self.wake, size) {
+            rouse(vars.into_iter(), step);
         } else if let Some(vars) = next(&mut self.free, size).map(spare_doubts) {
             leader.free(vars, clock.min(Stamp::LIMIT), step);
         } else if let Some(vars) = next(&mut self.sleep, size).map(spare_doubts) {

@@ -34,11 +34,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use raft::{Raft, StateRole};
-use tessel_wire::log::Point;
+use tessel_wire::log::{Edit, Point};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::replica::{Body, Life, Message};
 use tessel_wire::status::{ReplicaStatus, Role};
-use tessel_wire::{HostId, NodeId, Term};
+use tessel_wire::{HostId, NodeId, Term, VarId};
 
 use self::log::Log;
 use self::office::Office;
@@ -52,7 +52,7 @@ use self::writer::Writer;
 use crate::Time;
 use crate::disk::{DiskEvent, StoredCopy};
 use crate::node::Effect;
-use crate::state::Overlay;
+use crate::state::{Fetched, Overlay};
 
 /// The time between heartbeats. Every timeout counts ticks, and ticks that were missed count as
 /// one, so a copy never takes its own pause for another's silence.
@@ -102,6 +102,8 @@ pub struct Replica {
     saved_epoch: u64,
     writer: Writer,
     unpacker: Unpacker,
+    /// The next entry to apply wakes variables that are still on the disk.
+    awaits_fetch: bool,
     /// Exactly while Raft says that this copy leads.
     office: Option<Office>,
     incoming: Option<Incoming>,
@@ -152,6 +154,7 @@ impl Replica {
             writer: Writer::new(stored.ballot, &log),
             raft: election::member(me, log, sizes),
             unpacker: Unpacker::default(),
+            awaits_fetch: false,
             office: None,
             incoming: None,
             lost_races: 0,
@@ -203,9 +206,18 @@ impl Replica {
             DiskEvent::Saved(_, point) => self.handle_saved(point),
             DiskEvent::WantSnapshot(_) => self.save_own_snapshot(),
             DiskEvent::MapSaved(epoch) => self.saved_epoch = epoch,
-            DiskEvent::Discarded(_) => {}
+            DiskEvent::Fetched(..) | DiskEvent::Discarded(_) => {}
         }
         self.keep_up();
+    }
+
+    /// Goes on with the entry that was waiting for these, if one was. Returns those still dormant.
+    pub fn handle_fetched(&mut self, fetched: Fetched) -> Vec<VarId> {
+        let mut vars = self.overlay.end_fetch(fetched);
+        self.awaits_fetch = false;
+        self.keep_up();
+        vars.retain(|&var| self.overlay.state().heap().is_dormant(var));
+        vars
     }
 
     /// Takes the hint that `node` has died. If it led, an election need not wait for its silence.
@@ -255,7 +267,7 @@ impl Replica {
 
     /// When to poll again, if nothing else happens first. It may be in the past.
     pub fn next_timer(&self) -> Time {
-        match (self.has_backlog(), self.may_dawdle()) {
+        match (self.can_apply(), self.may_dawdle()) {
             (true, _) => Time::default(),
             (false, true) => self.next_tick,
             (false, false) => self.next_tick.min(self.proposal_due()),
@@ -377,7 +389,7 @@ impl Replica {
             self.office = leads.map(|term| Office::new(term, self.roster(), self.me));
         }
         self.rejoin.observe(self.end());
-        if self.has_backlog() {
+        if self.can_apply() {
             self.apply_some();
             self.trim_log();
         }
@@ -388,30 +400,40 @@ impl Replica {
         self.raft.raft_log.has_next_entries()
     }
 
+    fn can_apply(&self) -> bool {
+        self.has_backlog() && !(self.awaits_fetch && self.overlay.awaits_fetch())
+    }
+
     /// A restarted copy has its whole log to apply, and must not keep its node from other work.
     fn apply_some(&mut self) {
         let mut bytes = 0;
         while bytes < self.sizes.message_bytes && self.has_backlog() {
             let index = self.raft.raft_log.applied + 1;
             bytes += self.raft.store().entry(index).data.len();
-            self.apply(index);
+            self.awaits_fetch = !self.apply(index);
+            if self.awaits_fetch {
+                return;
+            }
             self.raft.commit_apply(index);
             self.raft.mut_store().note_applied(index);
         }
     }
 
-    fn apply(&mut self, index: u64) {
+    /// Says whether it could.
+    fn apply(&mut self, index: u64) -> bool {
         let entry = self.raft.store().entry(index);
         match &mut self.office {
             Some(office) if entry.point.term == office.term => {
                 office.settle(index, &mut self.overlay)
             }
             _ => match self.unpacker.edits(&entry.data) {
+                Ok(edits) if !self.overlay.can_wake(&woken_by(&edits)) => return false,
                 Ok(edits) => self.overlay.follow(edits),
                 // It was checked on arrival, so it came from the disk. To go on would split the copies.
                 Err(error) => panic!("entry {index} of host {} is unreadable: {error}", self.host),
             },
         }
+        true
     }
 
     fn trim_log(&mut self) {
@@ -447,4 +469,10 @@ impl Replica {
     fn send(&mut self, to: NodeId, message: Message) {
         self.outbox.push(Effect::Peer(to, PeerMessage::Replica(self.host, message)));
     }
+}
+
+fn woken_by(edits: &[Edit]) -> Vec<VarId> {
+    let woken =
+        edits.iter().flat_map(|edit| if let Edit::Wake(vars) = edit { &vars[..] } else { &[] });
+    woken.copied().collect()
 }

@@ -62,6 +62,10 @@ impl Bundle {
         Ok(())
     }
 
+    pub(super) fn is_shelved(&self) -> bool {
+        matches!(*self.body(), Body::Disk(_))
+    }
+
     pub(super) fn read(&self, slot: usize) -> Variable {
         let body = self.body().clone();
         match body {

@@ -11,7 +11,7 @@ use tessel_wire::log::Edit;
 use tessel_wire::reclaim::{Residence, TraceId};
 
 use super::living::{Live, Living};
-use super::{Bundle, Variable};
+use super::{Bundle, Fetch, Fetched, Variable};
 
 /// How many dormant variables of a snapshot share a bundle when it is read back.
 const BUNDLE_LEN: usize = 256;
@@ -79,6 +79,11 @@ impl Heap {
         }
     }
 
+    /// Whether a variable is dormant.
+    pub fn is_dormant(&self, var: VarId) -> bool {
+        self.dormant.contains_key(&var)
+    }
+
     /// How many are in memory. An array, bag, queue or table counts as one.
     pub fn live_count(&self) -> usize {
         self.live.len()
@@ -106,6 +111,40 @@ impl Heap {
     pub fn extract(&mut self, var: VarId) -> Option<Scan> {
         // Even a removal that finds nothing copies what it shares.
         self.scan(var).inspect(|_| drop(self.take(var)))
+    }
+
+    /// Whether waking `var` would read the disk.
+    pub(super) fn is_shelved(&self, var: VarId) -> bool {
+        self.dormant.get(&var).is_some_and(|sleeper| sleeper.bundle.is_shelved())
+    }
+
+    /// Nothing if none of them is dormant.
+    pub(super) fn fetch(&self, vars: impl IntoIterator<Item = VarId>) -> Option<Fetch> {
+        let sleepers =
+            vars.into_iter().filter_map(|var| Some((var, self.dormant.get(&var)?.clone())));
+        Some(Fetch(sleepers.collect())).filter(|fetch| !fetch.0.is_empty())
+    }
+
+    /// Returns those that it now has in memory. One that has woken meanwhile may have changed.
+    pub(super) fn take_in(&mut self, Fetched { sleepers, bundle }: Fetched) -> Vec<VarId> {
+        let mut taken = Vec::new();
+        for (slot, (var, read)) in sleepers.into_iter().enumerate() {
+            let is_same =
+                |it: &Sleeper| Arc::ptr_eq(&it.bundle, &read.bundle) && it.slot == read.slot;
+            if self.dormant.get(&var).is_some_and(is_same) {
+                self.dormant.insert(var, Sleeper { bundle: bundle.clone(), slot, ..read });
+                taken.push(var);
+            }
+        }
+        taken
+    }
+
+    /// Sends a variable that was fetched back to the disk, with the rest of its bundle.
+    pub(super) fn shelve_again(&mut self, var: VarId) {
+        let bundle = self.dormant.get(&var).map(|sleeper| &sleeper.bundle);
+        let is_listed = |it| self.chores.unshelved.last().is_some_and(|last| Arc::ptr_eq(last, it));
+        let bundle = bundle.filter(|it| !it.is_shelved() && !is_listed(it)).cloned();
+        self.chores.unshelved.extend(bundle);
     }
 
     pub(super) fn live_mut(&mut self, var: VarId) -> Option<&mut Variable> {
@@ -138,6 +177,7 @@ impl Heap {
             Place::Live(live) => drop(self.live.insert(var, live)),
             Place::Dormant(sleeper) => drop(self.dormant.insert(var, sleeper)),
         }
+        self.shelve_again(var);
     }
 
     /// This and the next two return where the variables were.
@@ -202,7 +242,7 @@ impl Heap {
 }
 
 impl Sleeper {
-    fn read(&self) -> Variable {
+    pub(super) fn read(&self) -> Variable {
         self.bundle.read(self.slot)
     }
 }

@@ -5,6 +5,7 @@
 //! original, so a snapshot is written from a clone while commits go on.
 
 mod dormant;
+mod fetch;
 mod heap;
 mod living;
 mod overlay;
@@ -24,6 +25,7 @@ use tessel_wire::{
 };
 
 pub use dormant::{Bundle, Shelved};
+pub use fetch::{Fetch, Fetched};
 use heap::Place;
 pub use heap::{Chores, Heap, Scan};
 pub use overlay::{Overlay, Position};

@@ -4,12 +4,12 @@
 //! overlay keeps the inverse of every edit that is not yet durable, to take it back if the lead is
 //! lost. Reads then have one place to look, whatever kind of variable they ask about.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
-use tessel_wire::frame;
 use tessel_wire::log::Edit;
+use tessel_wire::{VarId, frame};
 
-use super::{Chores, State, Undo};
+use super::{Chores, Fetch, Fetched, State, Undo};
 
 /// A count of the edits made through an overlay.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,6 +25,9 @@ pub struct Overlay {
     /// The encoded edits that have not been handed to the log, and how many they are.
     batch: Vec<u8>,
     batched: usize,
+    /// The dormant variables for the next fetch. One is out at a time.
+    wanted: BTreeSet<VarId>,
+    is_fetching: bool,
     /// The outcomes recorded here, once a simulator has asked for them. It has no other way to learn
     /// of a commit that was applied, read and taken back within one poll.
     #[cfg(feature = "sabotage")]
@@ -103,6 +106,42 @@ impl Overlay {
         &mut self.state.variables.chores
     }
 
+    /// Whether these can be woken without reading the disk. If not, they are to be fetched.
+    pub fn can_wake(&mut self, vars: &[VarId]) -> bool {
+        let is_shelved = vars.iter().any(|&var| self.state.variables.is_shelved(var));
+        if is_shelved {
+            // All of them, or the rest could be shelved by the time that these are back.
+            self.wanted.extend(vars);
+        }
+        !is_shelved
+    }
+
+    /// Whether any variables are yet to be fetched.
+    pub fn awaits_fetch(&self) -> bool {
+        self.is_fetching || !self.wanted.is_empty()
+    }
+
+    /// The next work for the disk, if it has finished the last.
+    pub fn start_fetch(&mut self) -> Option<Fetch> {
+        if self.is_fetching || self.wanted.is_empty() {
+            return None;
+        }
+        let fetch = self.state.variables.fetch(std::mem::take(&mut self.wanted));
+        self.is_fetching = fetch.is_some();
+        fetch
+    }
+
+    /// Returns the dormant variables that can now be woken.
+    pub fn end_fetch(&mut self, fetched: Fetched) -> Vec<VarId> {
+        self.is_fetching = false;
+        self.state.variables.take_in(fetched)
+    }
+
+    /// For those of them that are not to be woken after all.
+    pub fn shelve_again(&mut self, vars: &[VarId]) {
+        vars.iter().for_each(|&var| self.state.variables.shelve_again(var));
+    }
+
     /// The state as of [`Self::durable`], for a snapshot.
     pub fn durable_state(&self) -> State {
         let mut state = self.state.clone();
@@ -113,7 +152,7 @@ impl Overlay {
 
 #[test]
 fn a_large_variable_is_left_for_the_driver_to_drop_once_its_deletion_is_durable() {
-    use tessel_wire::{Cell, Content, HostId, Shape, Stamp, VarId};
+    use tessel_wire::{Cell, Content, HostId, Shape, Stamp};
     let [small, large] = [1, 2].map(|serial| VarId { host: HostId(1), maker: 1, serial });
     let mut state = State::default();
     for (var, len) in [(small, 1), (large, 10_000)] {

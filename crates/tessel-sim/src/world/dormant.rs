@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use tessel_core::node::Input;
 use tessel_core::state::{Bundle, Shelved};
@@ -12,10 +13,25 @@ use tessel_wire::{NodeId, VarId, frame};
 
 use super::World;
 
-struct Records(Vec<Vec<u8>>);
+/// How often a dormant variable has been read from a disk.
+#[derive(Default)]
+pub struct DormantReads {
+    all: Arc<AtomicU64>,
+    /// Those that a node waited for.
+    pub by_nodes: u64,
+}
+
+impl DormantReads {
+    pub fn all(&self) -> u64 {
+        self.all.load(Ordering::Relaxed)
+    }
+}
+
+struct Records(Vec<Vec<u8>>, Arc<AtomicU64>);
 
 impl Shelved for Records {
     fn read(&self, slot: usize) -> Vec<u8> {
+        self.1.fetch_add(1, Ordering::Relaxed);
         self.0[slot].clone()
     }
 }
@@ -27,6 +43,11 @@ impl World {
         leader.expect("its host is led").state().heap().residence(var)
     }
 
+    /// How often a node has stood still to read a dormant variable from its disk.
+    pub fn dormant_stalls(&self) -> u64 {
+        self.dormant_reads.by_nodes
+    }
+
     /// Gives the first worker's node an operator's word that `machine` is gone for good.
     pub fn condemn(&mut self, machine: &str) {
         let request = Request::Condemn(machine.into());
@@ -34,8 +55,9 @@ impl World {
     }
 
     pub(super) fn shelve(&mut self, bundle: &Bundle) {
+        let reads = self.dormant_reads.all.clone();
         let Ok(()) =
-            bundle.shelve::<Infallible>(|records| Ok(Arc::new(Records(records.collect()))));
+            bundle.shelve::<Infallible>(|records| Ok(Arc::new(Records(records.collect(), reads))));
     }
 
     pub(super) fn look_for(&mut self, node: NodeId, holder: &Holder) {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tessel_core::Time;
-use tessel_core::disk::DiskJob;
+use tessel_core::disk::{DiskEvent, DiskJob};
 use tessel_core::node::{Effect, Input, Node};
 use tessel_wire::NodeId;
 
@@ -109,12 +109,14 @@ impl World {
             return;
         }
         let (local, had_input) = (process.clock.read(now), !process.inbox.is_empty());
+        let reads = self.dormant_reads.all();
         for input in process.inbox.drain(..) {
             self.trace.note(now, format_args!("node {id} takes {input:?}"));
             process.node.handle(input, local);
         }
         let mut effects = Vec::new();
         process.node.poll(local, &mut effects);
+        self.dormant_reads.by_nodes += self.dormant_reads.all() - reads;
         let timer = process.clock.reaches(process.node.next_timer());
         process.schedule.watch_for_spin(had_input, timer, now);
         self.note_shown_commits(id);
@@ -141,6 +143,11 @@ impl World {
                 self.after_disk(id, takes, Event::Saved);
             }
             Effect::Disk(DiskJob::Shelve(bundle)) => self.shelve(&bundle),
+            Effect::Disk(DiskJob::Fetch(host, fetch)) => {
+                let takes = self.dice.span(us(200), ms(30));
+                let event = DiskEvent::Fetched(host, fetch.read());
+                self.after_disk(id, takes, |id, life| Event::Fetched(id, life, event));
+            }
             Effect::Disk(DiskJob::Dispose(_)) | Effect::Expect(_) => {}
             Effect::Suspect(holder) => self.look_for(id, &holder),
             Effect::Disk(DiskJob::Map(map)) => {
@@ -177,7 +184,12 @@ impl World {
         }
     }
 
-    fn after_disk(&mut self, id: NodeId, takes: Duration, event: fn(NodeId, u32) -> Event) {
+    fn after_disk(
+        &mut self,
+        id: NodeId,
+        takes: Duration,
+        event: impl FnOnce(NodeId, u32) -> Event,
+    ) {
         let Machine { life, disk_stalled_until, .. } = *self.machine(id);
         self.agenda.at(self.now().max(disk_stalled_until) + takes, event(id, life));
     }

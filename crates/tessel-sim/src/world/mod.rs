@@ -20,6 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use tessel_core::disk::DiskEvent;
 use tessel_core::node::{ConnId, Input, Node};
 use tessel_core::reclaim::Pace;
 use tessel_core::worker::InDoubt;
@@ -30,6 +31,7 @@ use self::agenda::Agenda;
 use self::client::{Arrival, Client};
 use self::connection::Connection;
 use self::disk::Disk;
+use self::dormant::DormantReads;
 pub use self::fault::{Comeback, Fault};
 use self::health::Health;
 use self::machine::Machine;
@@ -52,6 +54,7 @@ enum Event {
     Flushed(NodeId, u32),
     Saved(NodeId, u32),
     Chores(NodeId, u32),
+    Fetched(NodeId, u32, DiskEvent),
     Lost {
         node: NodeId,
         peer: NodeId,
@@ -86,6 +89,7 @@ pub struct World {
     history: Rc<RefCell<History>>,
     /// The node, and its life, that each commit's release last reached.
     releases: FxHashMap<TxId, (NodeId, u32)>,
+    dormant_reads: DormantReads,
     /// During the last step.
     pub(crate) sightings: Vec<Sighting>,
     pub(crate) probes: Probes,
@@ -115,6 +119,7 @@ impl World {
             health: Health::default(),
             history: Rc::default(),
             releases: FxHashMap::default(),
+            dormant_reads: DormantReads::default(),
             sightings: Vec::new(),
             probes: Probes::default(),
             trace: Trace::default(),
@@ -222,7 +227,10 @@ impl World {
             Event::Chores(node, life) if self.machine(node).life == life => {
                 self.finish_chores(node)
             }
-            Event::Flushed(..) | Event::Saved(..) | Event::Chores(..) => {}
+            Event::Fetched(node, life, event) if self.machine(node).life == life => {
+                self.feed(node, Input::Disk(event))
+            }
+            Event::Flushed(..) | Event::Saved(..) | Event::Chores(..) | Event::Fetched(..) => {}
             Event::Lost { node, peer } => self.tell_lost(node, peer),
             Event::Fault(fault) => self.inflict(fault),
             Event::ReviewHealth => self.review_health_as_booked(),

@@ -49,7 +49,10 @@ impl Workload {
         match event {
             DiskEvent::Flushed(host, number) => self.story(host).flushed = number as usize,
             DiskEvent::Saved(host, point) => self.story(host).saved = point,
-            DiskEvent::WantSnapshot(_) | DiskEvent::Discarded(_) | DiskEvent::MapSaved(_) => {}
+            DiskEvent::WantSnapshot(_)
+            | DiskEvent::Fetched(..)
+            | DiskEvent::Discarded(_)
+            | DiskEvent::MapSaved(_) => {}
         }
     }
 

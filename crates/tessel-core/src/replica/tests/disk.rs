@@ -42,7 +42,11 @@ impl Disk {
             DiskJob::Snapshot(_, snapshot) => {
                 self.snapshots.push_back((now + 10 * takes, *snapshot))
             }
-            DiskJob::Map(_) | DiskJob::Shelve(_) | DiskJob::Dispose(_) | DiskJob::Discard(_) => {
+            DiskJob::Map(_)
+            | DiskJob::Shelve(_)
+            | DiskJob::Fetch(..)
+            | DiskJob::Dispose(_)
+            | DiskJob::Discard(_) => {
                 unreachable!("only a node asks for this")
             }
         }

@@ -1,0 +1,38 @@
+//! Reading dormant variables back, on any thread but the node's own.
+//!
+//! A fetch changes only which [`Bundle`] a copy keeps its dormant variables in, which is no part of
+//! the replicated state. Waking them is an edit like any other, and then finds them in memory.
+
+use std::sync::Arc;
+
+use tessel_wire::VarId;
+
+use super::Bundle;
+use super::heap::Sleeper;
+
+/// Dormant variables that a copy is about to wake.
+#[derive(Debug)]
+pub struct Fetch(pub(super) Vec<(VarId, Sleeper)>);
+
+/// The same, with a bundle in memory that has them in this order.
+#[derive(Clone, Debug)]
+pub struct Fetched {
+    pub(super) sleepers: Vec<(VarId, Sleeper)>,
+    pub(super) bundle: Arc<Bundle>,
+}
+
+impl Fetch {
+    /// Waits for the disk.
+    pub fn read(self) -> Fetched {
+        let bundle = Bundle::new(self.0.iter().map(|(_, sleeper)| sleeper.read()).collect());
+        Fetched { sleepers: self.0, bundle }
+    }
+}
+
+impl PartialEq for Fetched {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.bundle, &other.bundle)
+    }
+}
+
+impl Eq for Fetched {}
