@@ -69,7 +69,7 @@ fn churn_beside_dispatch() {
     let flags = "churn --seconds 2 --hold 1 --rate 600 --beside-dispatch 6 --bins 5000";
     let flags = format!("{flags} --dispatch-rate 300 --faults none --dir {}", dir.path().display());
     let run = start(Command::new(BINARY).arg("bench").env("TESSEL_RECLAIM_EVERY", "1"), &flags);
-    passes(run, "leaked dispatch_p99_alone_ms dispatch_p99_ms dispatch_p99_ratio");
+    passes(run, "leaked dispatch_p99_alone_ms dispatch_p99_ms dispatch_p99_ratio stolen_percent");
 }
 
 #[test]

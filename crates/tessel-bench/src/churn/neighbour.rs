@@ -9,6 +9,7 @@ use tokio::time::sleep;
 use crate::clock::{Micros, SECOND, until};
 use crate::dispatch::{self, Dispatch};
 use crate::harness::{Load, Tally};
+use crate::report::rounded;
 use crate::site::Site;
 use crate::{Common, Observer, Report};
 
@@ -54,6 +55,7 @@ pub struct Neighbour<'a> {
     top_tps: Option<f64>,
     load: Load,
     alone: Tally,
+    stolen_alone: Option<f64>,
 }
 
 impl<'a> Neighbour<'a> {
@@ -70,9 +72,10 @@ impl<'a> Neighbour<'a> {
             (top_tps, load.rate) = (Some(top), Some(top / 2.0));
         }
         harness.stage("dispatch alone");
-        let alone = harness.round(Load { seconds: load.seconds.min(ALONE), ..load }).await?;
+        let round = harness.round(Load { seconds: load.seconds.min(ALONE), ..load });
+        let (alone, stolen_alone) = with_stolen_percent(round).await?;
         harness.stage("dispatch beside churn");
-        Ok(Self { dispatch, common, top_tps, load, alone })
+        Ok(Self { dispatch, common, top_tps, load, alone, stolen_alone })
     }
 
     /// Runs the last round, and returns what is to be added to churn's report.
@@ -81,7 +84,7 @@ impl<'a> Neighbour<'a> {
     /// ends. They then read all that they hold at once, which is a check and no part of churn.
     pub async fn run_beside(mut self, start: Micros) -> Result<Report> {
         sleep(until(start - Micros::from(1 + self.common.warm_up) * SECOND)).await;
-        let beside = self.dispatch.harness.round(self.load).await?;
+        let (beside, stolen) = with_stolen_percent(self.dispatch.harness.round(self.load)).await?;
         let own = self.dispatch.finish("dispatch", &beside, self.load.rate).await?;
 
         let mut report = Report::default();
@@ -92,7 +95,28 @@ impl<'a> Neighbour<'a> {
         report.set("dispatch_p99_alone_ms", self.alone.p99_ms());
         report.set("dispatch_p99_ms", beside.p99_ms());
         report.set_ratio("dispatch_p99_ratio", beside.p99_ms(), self.alone.p99_ms());
+        report.set("stolen_alone_percent", self.stolen_alone);
+        report.set("stolen_percent", stolen);
         (report.timeline, report.checks) = (own.timeline, own.checks);
         Ok(report)
     }
+}
+
+/// Also says how much of this machine's CPU its host took meanwhile. A few percent of that do more
+/// to a p99 than churn does.
+async fn with_stolen_percent(
+    round: impl Future<Output = Result<Tally>>,
+) -> Result<(Tally, Option<f64>)> {
+    let (before, tally, after) = (stolen_and_all_ticks(), round.await?, stolen_and_all_ticks());
+    let percent = |(before, after): ([f64; 2], [f64; 2])| {
+        rounded(100.0 * (after[0] - before[0]) / (after[1] - before[1]))
+    };
+    Ok((tally, before.zip(after).map(percent)))
+}
+
+fn stolen_and_all_ticks() -> Option<[f64; 2]> {
+    let stat = std::fs::read_to_string("/proc/stat").ok()?;
+    // The eighth is the stolen time, and those after it are counted in the first two.
+    let ticks: Vec<f64> = stat.split_whitespace().skip(1).take(8).flat_map(str::parse).collect();
+    Some([*ticks.get(7)?, ticks.iter().sum()])
 }
