@@ -113,6 +113,17 @@ fn a_paused_holder_keeps_its_variable_on_disk_and_a_killed_one_does_not() {
 }
 
 #[test]
+fn an_idle_node_gives_back_the_disk_space_of_what_is_deleted() {
+    let rig = Rig::with_flags(1, &["--reclaim-every", "0.5", "--log-limit", "1MiB"]);
+    let tessel = Tessel::connect(rig.addresses()).unwrap();
+    let vars: Vec<_> = (0..100).map(|_| tessel.var("x".repeat(1 << 19)).unwrap()).collect();
+    let saved_mib = || rig.node(0).dir().join("store/snapshot-1").metadata().unwrap().len() >> 20;
+    eventually("they are in a snapshot", || (saved_mib() >= 45).then_some(()));
+    drop(vars);
+    eventually("the snapshot has shrunk", || (saved_mib() == 0).then_some(()));
+}
+
+#[test]
 fn a_holder_that_dies_while_its_node_is_down_is_proven_gone() {
     let (mut rig, tessel) = start(3);
     let (holder, id) = sole_holder(&rig, &tessel, 2, "held");

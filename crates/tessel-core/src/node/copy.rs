@@ -11,6 +11,7 @@ use tessel_wire::status::CopyStatus;
 use tessel_wire::{Ask, ClusterMap, HostId, Key, NodeId, Query, VarId, Write};
 
 use super::heat::Heat;
+use super::shrink::Shrink;
 use super::{ConnId, Effect, bounce};
 use crate::Time;
 use crate::backup::Images;
@@ -19,10 +20,6 @@ use crate::host::{Leader, Output, Step};
 use crate::replica::{Lead, Replica};
 use crate::state::Fetched;
 
-/// Once this much has been deleted, a snapshot gives the disk's space back.
-const FREED_BYTES: usize = 32 << 20;
-/// It waits this long, for the sweep to end.
-const SHRINK_AFTER: Duration = Duration::from_secs(5);
 /// A gateway that has not probed for this long has found its leader.
 const SEEKS_FOR: Duration = Duration::from_millis(250);
 
@@ -36,13 +33,13 @@ pub struct HostCopy {
     round: u64,
     /// The epoch of the last map that this leader was shown.
     epoch: u64,
-    shrink_at: Time,
+    shrink: Shrink,
     /// Each node's last probe that was handed back, and when. A new leader here answers them.
     seekers: BTreeMap<NodeId, (ToHost, Time)>,
 }
 
 impl HostCopy {
-    pub fn new(host: HostId, replica: Replica) -> Self {
+    pub fn new(host: HostId, node: NodeId, replica: Replica) -> Self {
         Self {
             host,
             replica,
@@ -51,7 +48,7 @@ impl HostCopy {
             heat: Heat::default(),
             round: 0,
             epoch: 0,
-            shrink_at: Time::NEVER,
+            shrink: Shrink::new(node),
             seekers: BTreeMap::new(),
         }
     }
@@ -141,12 +138,11 @@ impl HostCopy {
             self.replica.check_lead(round);
         }
         self.replica.set_awaited(self.leader.as_ref().is_none_or(Leader::is_awaited));
-        if self.shrink_at <= now {
-            self.shrink_at = Time::NEVER;
+        if self.shrink.poll(self.replica.overlay_mut().chores().freed_bytes, now) {
             self.replica.handle_disk(DiskEvent::WantSnapshot(self.host), now);
         }
         self.replica.poll(now, effects);
-        self.start_chores(now, effects);
+        self.start_chores(effects);
         if self.follow_lead(now, out) {
             self.replica.poll(now, effects);
         }
@@ -157,7 +153,7 @@ impl HostCopy {
     }
 
     pub fn next_timer(&self) -> Time {
-        let timer = self.replica.next_timer().min(self.shrink_at);
+        let timer = self.replica.next_timer().min(self.shrink.due);
         match (&self.leader, self.replica.lead()) {
             (Some(leader), Lead::Serving(_)) => leader.next_timer().min(timer),
             _ => timer,
@@ -185,16 +181,13 @@ impl HostCopy {
         }
     }
 
-    fn start_chores(&mut self, now: Time, effects: &mut Vec<Effect>) {
+    fn start_chores(&mut self, effects: &mut Vec<Effect>) {
         let fetch = self.replica.overlay_mut().start_fetch();
         effects.extend(fetch.map(|fetch| Effect::Disk(DiskJob::Fetch(self.host, fetch))));
         let chores = self.replica.overlay_mut().chores();
         effects.extend(chores.unshelved.drain(..).map(DiskJob::Shelve).map(Effect::Disk));
         effects
             .extend(chores.bulky.drain(..).map(Litter::of).map(DiskJob::Dispose).map(Effect::Disk));
-        if chores.freed_bytes >= FREED_BYTES {
-            (chores.freed_bytes, self.shrink_at) = (0, now + SHRINK_AFTER);
-        }
     }
 
     /// Makes or ends the leader to match the replica. Says whether it made one.

@@ -244,7 +244,7 @@ impl Node {
         if self.retiring {
             replica.retire();
         }
-        self.copies.insert(host, HostCopy::new(host, replica));
+        self.copies.insert(host, HostCopy::new(host, self.id, replica));
     }
 
     fn arrivals(&self) -> Vec<(HostId, Roster)> {

@@ -9,6 +9,7 @@ mod copy;
 mod heat;
 mod membership;
 mod post;
+mod shrink;
 mod steward;
 
 use std::collections::{BTreeMap, BTreeSet};

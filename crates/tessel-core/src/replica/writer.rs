@@ -149,6 +149,7 @@ impl Replica {
     pub(super) fn save(&mut self, snapshot: Snapshot) {
         assert!(snapshot.point.index > self.writer.saving.index, "snapshots only move forward");
         self.writer.saving = snapshot.point;
+        self.overlay.chores().freed_bytes = 0;
         self.outbox.push(Effect::Disk(DiskJob::Snapshot(self.host, snapshot.into())));
     }
 

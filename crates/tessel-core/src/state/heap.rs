@@ -48,7 +48,7 @@ pub struct Chores {
     pub unshelved: Vec<Arc<Bundle>>,
     /// Large variables that have left the heap, and that nothing will bring back.
     pub bulky: Vec<Variable>,
-    /// About how much smaller a new snapshot would be for what has been deleted.
+    /// About how much smaller a new snapshot would be for what has been deleted since the last.
     pub freed_bytes: usize,
 }
 

@@ -1,0 +1,49 @@
+//! When a copy takes a snapshot only to give back the disk space of deleted variables.
+//!
+//! A sweep deletes on every copy at once, and snapshots everywhere at once are felt by every commit.
+//! So each node waits for a time of its own, and a busy log's ordinary snapshots serve instead.
+
+use std::time::Duration;
+
+use tessel_wire::NodeId;
+
+use crate::Time;
+
+/// So much must have been deleted since the last snapshot.
+const FREED_BYTES: usize = 32 << 20;
+/// For the sweep to end.
+const LEAST_WAIT: Duration = Duration::from_secs(5);
+/// Nodes with consecutive numbers are this far apart, up to so many.
+const APART: Duration = Duration::from_secs(4);
+const PLACES: u32 = 8;
+
+pub struct Shrink {
+    wait: Duration,
+    pub due: Time,
+}
+
+impl Shrink {
+    pub fn new(node: NodeId) -> Self {
+        Self { wait: LEAST_WAIT + APART * (node.0 % PLACES), due: Time::NEVER }
+    }
+
+    /// Says whether to take one now.
+    pub fn poll(&mut self, freed_bytes: usize, now: Time) -> bool {
+        let is_worthwhile = freed_bytes >= FREED_BYTES;
+        let is_due = is_worthwhile && self.due <= now;
+        self.due =
+            if is_worthwhile && !is_due { self.due.min(now + self.wait) } else { Time::NEVER };
+        is_due
+    }
+}
+
+#[test]
+fn nodes_shrink_one_after_another_and_not_if_a_snapshot_came_first() {
+    let second = |node, saved_at| {
+        let mut shrink = Shrink::new(NodeId(node));
+        let freed = |second| if second < saved_at { FREED_BYTES } else { 0 };
+        (0..60).find(|&second| shrink.poll(freed(second), Time(0) + Duration::from_secs(second)))
+    };
+    assert_eq!([1, 2, 3].map(|node| second(node, 60)), [9, 13, 17].map(Some));
+    assert_eq!([1, 2, 3].map(|node| second(node, 10)), [Some(9), None, None]);
+}
