@@ -1,5 +1,7 @@
 //! Promises about load, crowds and long waits, which random seeds are too short or too small to try.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use tessel_core::worker::Items;
@@ -201,6 +203,86 @@ fn a_call_whose_other_host_has_gone_silent_holds_up_few_convoys() {
         world.run_for(ms(250));
         assert!(calls[..30].iter().all(|&call| the_call(world, call).end.is_some()));
         world.release();
+        Ok(())
+    });
+}
+
+/// Has `worker` keep the turn on `key` for `span`, with a ticket older than any that follows.
+fn occupy(world: &mut World, worker: usize, key: Key, span: Duration) -> Verdict<usize> {
+    let first = OrElse(vec![AwaitChange(key), Fail], vec![Sleep(ms(10)), Append(key)]);
+    let holder = world.call(worker, [Catch(vec![first], vec![Sleep(span), Append(key)])]);
+    world.run_for(ms(3));
+    world.complete(worker, [Set(key)])?;
+    world.run_until("a rerun", |world| the_call(world, holder).attempts.len() == 2)?;
+    world.complete(2, [Read(key)])?;
+    Ok(holder)
+}
+
+#[test]
+fn a_convoy_of_one_busy_key_among_several_does_not_wait_for_the_others() {
+    let [b2, c2] = [B, C].map(|key| key.var.at(1));
+    tell(|world| {
+        occupy(world, 1, B, ms(400))?;
+        occupy(world, 1, b2, ms(400))?;
+        for _ in 0..8 {
+            world.call(2, [ReadMany(vec![b2, c2]), Append(b2), Append(c2)]);
+        }
+        let mut bodies = vec![vec![Append(A)]; 5];
+        bodies.push(vec![ReadMany(vec![A, B]), Append(A), Append(B)]);
+        let calls = line_up(world, &bodies)?;
+        world.run_for(ms(55));
+        assert!(calls[..5].iter().all(|&call| the_call(world, call).end.is_some()));
+        assert_eq!(world.history().attempts().filter(|(_, it)| !it.drafts.is_empty()).count(), 4);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_call_that_stands_in_one_line_keeps_no_other_key_of_that_host() {
+    let a2 = A.var.at(1);
+    tell(|world| {
+        occupy(world, 1, a2, ms(400))?;
+        let both = world.call(2, [ReadMany(vec![A, a2]), Append(A), Append(a2)]);
+        world.run_for(ms(20));
+        world.complete(2, [Append(A)])?;
+        assert!(the_call(world, both).end.is_none());
+        Ok(())
+    });
+}
+
+#[test]
+fn calls_that_stand_in_line_cost_few_messages() {
+    tell(|world| {
+        occupy(world, 0, A, ms(950))?;
+        let calls = [0; 5].map(|_| world.call(2, [Append(A), Append(B)]));
+        world.run_for(ms(300));
+        let sent = Rc::new(Cell::new(0));
+        let count = sent.clone();
+        world.hold(move |it| {
+            let is_upkeep = matches!(it.request(), Some(Request::Renew(_) | Request::Probe));
+            count.set(count.get() + u32::from(is_upkeep && it.from == NodeId(3)));
+            false
+        });
+        world.run_for(ms(600));
+        assert!(sent.get() <= 6, "{} renewals and probes", sent.get());
+        assert!(calls.iter().all(|&call| the_call(world, call).end.is_none()));
+        world.release();
+        Ok(())
+    });
+}
+
+#[test]
+fn the_calls_of_a_silent_node_hold_up_a_line_once_and_not_once_each() {
+    tell(|world| {
+        let holder = occupy(world, 0, A, ms(400))?;
+        (0..20).for_each(|_| _ = world.call(2, [Append(A)]));
+        world.run_for(ms(50));
+        world.inflict(Fault::PauseWorker(2));
+        world.inflict(Fault::Pause(NodeId(3)));
+        world.complete(1, [Read(A)])?;
+        let call = world.complete(1, [Append(A)])?;
+        let took = the_call(world, call).ended() - the_call(world, holder).ended();
+        assert!(took < ms(120), "{took:?}");
         Ok(())
     });
 }

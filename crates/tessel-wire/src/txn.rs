@@ -81,6 +81,9 @@ pub enum Want {
     Turn(Access),
     /// Which values are not empty in the table whose head this is, from this index on.
     Listing(u64),
+    /// As `Exact`, or else [`Found::Busy`] if it would have to wait, or take another's turn. Only a
+    /// gateway may ask this, for a convoy.
+    IfFree,
 }
 
 /// How firmly a read keeps younger transactions from spoiling its answer.
@@ -143,6 +146,8 @@ pub enum Found {
         by: TxId,
     },
     Listing(Box<Listing>),
+    /// Others are using the key. It says nothing of the content.
+    Busy,
 }
 
 /// The indexes of a table's values that are not empty, in order, up to but not including `next`.

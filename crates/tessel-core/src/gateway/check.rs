@@ -102,7 +102,7 @@ impl Demand {
         self.last_stamp = queries.iter().map(|(_, it)| it.at()).fold(ticket.drawn, Stamp::max);
         for (_, query) in queries {
             match query {
-                Query::Read { asks, .. } => asks.iter().for_each(|ask| self.add_ask(ask)),
+                Query::Read { asks, .. } => asks.iter().try_for_each(|ask| self.add_ask(ask))?,
                 Query::Extend { facts, .. } | Query::Confirm { facts, .. } => {
                     self.keys += facts.len();
                 }
@@ -113,11 +113,12 @@ impl Demand {
         self.add_hosts(queries.iter().map(|(host, _)| *host))
     }
 
-    fn add_ask(&mut self, ask: &Ask) {
+    fn add_ask(&mut self, ask: &Ask) -> Verdict {
         self.keys += 1;
         if let Want::Item { taken } = &ask.want {
             self.bytes += size_of_val(&taken[..]);
         }
+        require(ask.want != Want::IfFree, "only a convoy asks whether a key is free")
     }
 
     fn add_park(&mut self, Park { reads, next, forecast, .. }: &Park) -> Verdict {

@@ -23,6 +23,9 @@ const SWEEP: Duration = Duration::from_millis(10);
 /// How long a request goes unanswered before it is taken for lost. It doubles, up to the most.
 const FIRST_PATIENCE: Duration = Duration::from_millis(200);
 const MOST_PATIENCE: Duration = Duration::from_millis(800);
+/// A host has nothing to say to those in its lines, so for them its silence counts only after this.
+/// Otherwise each node would probe the copies of every busy host fifteen times a second.
+const LINE_SILENCE: Duration = Duration::from_millis(200);
 /// A host that has been silent for long gets this much more time for each new query. It covers an
 /// election, in case the host's majority has only just come back.
 pub const LAST_CHANCE: Duration = Duration::from_secs(1);
@@ -83,6 +86,11 @@ impl Pending {
         !matches!(self.purpose, Purpose::Decide(_) | Purpose::Tidy)
             || self.sent.is_none()
             || self.patience > FIRST_PATIENCE
+    }
+
+    /// A query that has had to be repeated is most likely waiting for a turn.
+    fn is_in_line(&self) -> bool {
+        matches!(self.purpose, Purpose::Query(_)) && self.patience > FIRST_PATIENCE
     }
 
     /// It may or may not have arrived.
@@ -274,7 +282,10 @@ impl Links {
             if pending.sent.is_none() {
                 unsent.push(id);
             }
-            if pending.is_awaited() {
+            let is_lively = |route: &Route| route.was_heard_within(LINE_SILENCE, now);
+            let is_excused =
+                pending.is_in_line() && self.routes.get(&pending.host).is_some_and(is_lively);
+            if pending.is_awaited() && !is_excused {
                 awaited.insert(pending.host);
             }
         }

@@ -146,6 +146,7 @@ impl Gateway {
         let keys: Vec<_> = straddle.to_give_back(slot).collect();
         keys.into_iter().for_each(|key| self.return_turn(ticket, key));
         for (slot, host, query) in again {
+            self.turns.note_through(ticket);
             let id = self.fetch((caller, slot), ticket, host, Arc::new(query), None, now);
             let gather = self.queries.gathers.get_mut(&caller).expect("it is there");
             (gather.fetches[slot], gather.answers[slot]) = (id, None);

@@ -30,18 +30,19 @@ pub struct Route {
     /// Since when an answer has been wanted and none has come from a leader.
     silent_since: Option<Time>,
     probed: Option<Time>,
+    heard: Option<Time>,
 }
 
 impl Route {
     pub fn new(home: Option<NodeId>) -> Self {
-        Self { leader: home, term: Term(0), silent_since: None, probed: None }
+        Self { leader: home, term: Term(0), silent_since: None, probed: None, heard: None }
     }
 
     /// `node` has answered as the leader in `term`. Says whether it is believed.
     pub fn hear_leader(&mut self, node: NodeId, term: Term, now: Time) -> bool {
         let believed = term >= self.term || self.is_long_silent(now);
         if believed {
-            *self = Self { leader: Some(node), term, silent_since: None, probed: None };
+            *self = Self { leader: Some(node), term, heard: Some(now), ..Self::new(None) };
         }
         believed
     }
@@ -55,6 +56,10 @@ impl Route {
 
     pub fn expect_answer(&mut self, now: Time) {
         self.silent_since.get_or_insert(now);
+    }
+
+    pub fn was_heard_within(&self, span: Duration, now: Time) -> bool {
+        self.leader.is_some() && self.heard.is_some_and(|at| now - at < span)
     }
 
     pub fn is_expected(&self) -> bool {

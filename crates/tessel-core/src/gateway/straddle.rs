@@ -34,14 +34,8 @@ type Answers<'a> = &'a [Option<Answer>];
 impl Straddle {
     /// Nothing for any other request. One that has read already may rely on the turns that it has.
     pub fn of(queries: &[(HostId, Query)]) -> Option<Self> {
-        let stands = |ask: &Ask| ask.turn != Turn::None && !matches!(ask.want, Want::Item { .. });
-        let part = |(host, query): &(HostId, Query)| match query {
-            Query::Read { asks, at: Stamp::NEVER } if asks.iter().all(stands) => {
-                Some((*host, asks.clone()))
-            }
-            _ => None,
-        };
-        let parts = (queries.len() > 1).then(|| queries.iter().map(part).collect()).flatten()?;
+        let part = |(host, query): &(HostId, Query)| Some((*host, first_asks(query)?.to_vec()));
+        let parts = is_straddle(queries).then(|| queries.iter().map(part).collect()).flatten()?;
         Some(Self { parts, stage: Stage::Holding })
     }
 
@@ -77,6 +71,17 @@ impl Straddle {
         };
         again.map(ask).collect()
     }
+}
+
+pub fn is_straddle(queries: &[(HostId, Query)]) -> bool {
+    queries.len() > 1 && queries.iter().all(|(_, query)| first_asks(query).is_some())
+}
+
+/// The asks of a first read, if each takes a turn that it could give back.
+fn first_asks(query: &Query) -> Option<&[Ask]> {
+    let Query::Read { asks, at: Stamp::NEVER } = query else { return None };
+    let stands = |ask: &Ask| ask.turn != Turn::None && !matches!(ask.want, Want::Item { .. });
+    asks.iter().all(stands).then_some(asks)
 }
 
 /// Where the latest of an answer's spans starts.

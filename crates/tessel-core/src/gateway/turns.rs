@@ -4,6 +4,8 @@
 //! the call is waiting for a host or its worker is being heard from, so a paused or dead worker
 //! soon loses them. So does a call whose host has gone silent, since others may still reach theirs,
 //! and a body that never ends. How soon depends on the call's [standing](super::standing).
+//!
+//! A call that only stands in line needs no renewing: its query is repeated, and that keeps its place.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -12,11 +14,11 @@ use rustc_hash::FxHashMap;
 use tessel_wire::activity::Stage;
 use tessel_wire::host::Request;
 use tessel_wire::worker::Response;
-use tessel_wire::{Ask, HostId, Key, Query, Ticket, Turn, Want, limits};
+use tessel_wire::{Ask, HostId, Key, Query, Stamp, Ticket, Turn, Want, limits};
 
 use super::activity::Glimpse;
 use super::standing::{Registrar, Standing};
-use super::{Caller, Gateway, Open};
+use super::{Caller, Gateway, Open, straddle};
 use crate::Time;
 use crate::node::ConnId;
 
@@ -37,6 +39,8 @@ struct Call {
     asked: usize,
     /// Whether its ticket was too old to believe, and it has had no answer since.
     is_doubted: bool,
+    /// Whether it has no turn to keep, but only a query in its hosts' lines.
+    is_in_line: bool,
     open: u32,
     answered: Time,
 }
@@ -55,7 +59,7 @@ pub struct Turns {
 impl Turns {
     pub fn note_request<T>(&mut self, ticket: Ticket, parts: &[(HostId, T)]) {
         if let Some(call) = self.calls.get_mut(&ticket) {
-            call.open += 1;
+            (call.open, call.is_in_line) = (call.open + 1, false);
             parts.iter().for_each(|&(host, _)| add_once(&mut call.needs, host));
         }
     }
@@ -63,7 +67,14 @@ impl Turns {
     pub fn note_response(&mut self, ticket: Ticket, now: Time) {
         if let Some(call) = self.calls.get_mut(&ticket) {
             (call.open, call.answered) = (call.open.saturating_sub(1), now);
-            call.is_doubted = false;
+            (call.is_doubted, call.is_in_line) = (false, false);
+        }
+    }
+
+    /// It keeps what it has been granted, while it asks for more.
+    pub fn note_through(&mut self, ticket: Ticket) {
+        if let Some(call) = self.calls.get_mut(&ticket) {
+            call.is_in_line = false;
         }
     }
 
@@ -149,8 +160,9 @@ impl Turns {
 impl Call {
     fn new(conn: ConnId, standing: Standing, now: Time) -> Self {
         let (hosts, needs) = Default::default();
-        let (asked, open, is_doubted) = Default::default();
-        Self { conn, standing, hosts, needs, began: now, asked, is_doubted, open, answered: now }
+        let (asked, open, is_doubted, is_in_line) = Default::default();
+        let (began, answered) = (now, now);
+        Self { conn, standing, hosts, needs, began, asked, is_doubted, is_in_line, open, answered }
     }
 
     /// Whether its body runs or its reads flow. If not, it is being kept waiting.
@@ -161,6 +173,13 @@ impl Call {
 
 fn wants_turn(ask: &Ask) -> bool {
     ask.turn != Turn::None || matches!(ask.want, Want::Item { .. } | Want::Guess | Want::Turn(_))
+}
+
+/// Whether a call with turns at no host but `hosts` has none to renew until these are answered.
+fn holds_nothing_meanwhile(queries: &[(HostId, Query)], hosts: &[HostId]) -> bool {
+    let is_first = |(_, query): &(_, Query)| matches!(query, Query::Read { at: Stamp::NEVER, .. });
+    (matches!(queries, [only] if is_first(only)) || straddle::is_straddle(queries))
+        && queries.iter().filter(|(host, _)| hosts.contains(host)).count() == hosts.len()
 }
 
 fn add_once<T: PartialEq>(list: &mut Vec<T>, item: T) {
@@ -215,7 +234,9 @@ impl Gateway {
             let prolong = Request::Prolong(call.standing.rank, length);
             queries.iter().for_each(|&(host, _)| self.links.tell(host, prolong.clone()));
         }
+        let is_in_line = call.open == 0 && holds_nothing_meanwhile(queries, &call.hosts);
         self.turns.note_request(ticket, queries);
+        self.turns.calls.entry(ticket).and_modify(|call| call.is_in_line = is_in_line);
     }
 
     /// A rerun's ticket was drawn when it parked. If it were that old, it would take the loans of
@@ -307,7 +328,8 @@ impl Gateway {
 
     fn renew(&mut self, now: Time) {
         let mut renewals = BTreeMap::<HostId, Vec<Ticket>>::new();
-        for call in self.turns.calls.values().filter(|call| now - call.began >= RENEW_EVERY) {
+        let is_due = |call: &&Call| !call.is_in_line && now - call.began >= RENEW_EVERY;
+        for call in self.turns.calls.values().filter(is_due) {
             if call.open > 0 && !call.needs.iter().all(|&host| self.links.is_sound(host, now)) {
                 continue;
             }

@@ -21,14 +21,16 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use tessel_wire::{Access, Key, SessionId, Stamp, Ticket, TxId};
+use tessel_wire::{Access, Key, NodeId, SessionId, Stamp, Ticket, TxId};
 
 use super::Asker;
 use super::claims::Claim;
 use crate::Time;
 
-/// How long turns and places in line outlast their gateway's last word, unless it asks for more.
+/// How long turns outlast their gateway's last word, unless it asks for more.
 const LEASE: Duration = Duration::from_millis(90);
+/// The same, while a query of theirs waits here. Its gateway repeats that, and need say nothing else.
+const WAITING_LEASE: Duration = Duration::from_secs(2);
 const SWEEP: Duration = Duration::from_millis(10);
 
 /// More than this many aside at one key are a crowd, which rests for this long each between tries.
@@ -102,11 +104,33 @@ struct Lease {
     /// Some may have been taken from it since.
     turns: Vec<(Key, Access)>,
     waiters: Vec<Asker>,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stage {
+    Working,
+    /// It has a query in line, from this node.
+    Waiting(NodeId),
+    /// That has been answered, and the node has said nothing of it since.
+    Called(NodeId),
 }
 
 impl Lease {
     fn new(now: Time) -> Self {
-        Self { length: LEASE, expires: now + LEASE, turns: Vec::new(), waiters: Vec::new() }
+        let (turns, waiters) = Default::default();
+        Self { length: LEASE, expires: now + LEASE, turns, waiters, stage: Stage::Working }
+    }
+
+    fn has_expired(&self, now: Time) -> bool {
+        let is_waiting = matches!(self.stage, Stage::Waiting(_));
+        self.expires + if is_waiting { WAITING_LEASE } else { Duration::ZERO } <= now
+    }
+
+    /// The node that has let its turns go to waste, after they were waited for.
+    fn absentee(&self) -> Option<NodeId> {
+        let Stage::Called(node) = self.stage else { return None };
+        (!self.turns.is_empty()).then_some(node)
     }
 }
 
@@ -182,6 +206,14 @@ impl Lines {
         })
     }
 
+    /// Whether a turn could be had at once, and from no one.
+    pub fn is_free(&self, key: Key, access: Access, ticket: Ticket) -> bool {
+        let is_rival = |(other, holder, _)| holder != ticket && access.conflicts_with(other);
+        !self.lines.get(&key).is_some_and(|line| line.turns.fronts().any(is_rival))
+            && !self.has_older(key, access, ticket)
+            && !self.is_marked_against(key, access)
+    }
+
     /// Takes a turn, from younger tickets if need be, and then waits for conflicting marks to end.
     pub fn take_turn(
         &mut self,
@@ -217,6 +249,9 @@ impl Lines {
         for ticket in tickets {
             if let Some(lease) = self.leases.get_mut(ticket) {
                 lease.expires = now + lease.length;
+                if let Stage::Called(_) = lease.stage {
+                    lease.stage = Stage::Working;
+                }
             }
         }
     }
@@ -250,8 +285,13 @@ impl Lines {
             return Vec::new();
         }
         self.swept = now;
-        let expired = self.leases.iter().filter(|(_, lease)| lease.expires <= now);
-        expired.map(|(&ticket, _)| ticket).collect()
+        let expired = self.leases.values().filter(|lease| lease.has_expired(now));
+        let absent: BTreeSet<_> = expired.filter_map(Lease::absentee).collect();
+        let ends = |lease: &Lease| match lease.stage {
+            Stage::Waiting(node) if absent.contains(&node) => lease.expires <= now,
+            _ => lease.has_expired(now),
+        };
+        self.leases.iter().filter(|(_, lease)| ends(lease)).map(|(&ticket, _)| ticket).collect()
     }
 
     pub fn next_timer(&self) -> Time {
@@ -293,6 +333,16 @@ impl Lines {
         let lease = self.leases.entry(ticket).or_insert_with(|| Lease::new(now));
         if !lease.waiters.contains(&asker) {
             lease.waiters.push(asker);
+        }
+        lease.stage = Stage::Waiting(asker.node);
+    }
+
+    /// A query that has waited is answered, so its gateway must renew the ticket's turns again.
+    pub fn call_up(&mut self, ticket: Ticket, now: Time) {
+        if let Some(lease) = self.leases.get_mut(&ticket)
+            && let Stage::Waiting(node) = lease.stage
+        {
+            (lease.stage, lease.expires) = (Stage::Called(node), now + lease.length);
         }
     }
 

@@ -210,7 +210,8 @@ impl Leader {
     /// would come on those keys, and it would wait for each in turn.
     fn claim_ahead(&mut self, ticket: Ticket, asks: &[Ask], wait: Wait, step: &Step) -> Wait {
         if self.lines.holder(wait.key()) == Some(ticket) {
-            for ask in asks.iter().filter(|ask| ask.turn == Turn::Convoy) {
+            for ask in asks.iter().filter(|ask| ask.turn == Turn::Convoy && ask.want == Want::Exact)
+            {
                 _ = self.lines.take_turn(ask.key, Access::WRITE, ticket, step.now);
             }
         }
@@ -250,6 +251,11 @@ impl Leader {
             (&Want::Turn(access), _) => {
                 self.lines.take_turn(ask.key, access, ticket, step.now)?;
                 Ok(Some((Found::Turn, Stamp::NEVER)))
+            }
+            (Want::IfFree, _) => {
+                let access = if ask.turn == Turn::Shared { Access::READ } else { Access::WRITE };
+                let is_free = self.lines.is_free(ask.key, access, ticket);
+                Ok((!is_free).then_some((Found::Busy, Stamp::NEVER)))
             }
             (Want::Exact | Want::Listing(_), _) => Ok(None),
             (_, Content::Value(_)) => wrong_kind,

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tessel_wire::host::{Proposal, Reply};
-use tessel_wire::{Access, Key, Query, Share, Ticket, Write};
+use tessel_wire::{Access, Key, Query, Share, Stamp, Ticket, Turn, Write, limits};
 
 use super::lines::Wait;
 use super::{Asker, Leader, Step, commit, read, reclaim};
@@ -104,8 +104,10 @@ impl Leader {
     pub(super) fn begin(&mut self, asker: Asker, work: Work, step: &mut Step) {
         if let Some(delay) = self.push_delay(&work) {
             self.waiting.put_off.insert((step.now + delay, asker), work);
-        // A gateway repeats a query that has gone long unanswered.
-        } else if !self.waiting.waiters.contains_key(&asker) {
+        } else if self.waiting.waiters.contains_key(&asker) {
+            // A gateway repeats a query that has gone long unanswered.
+            self.lines.renew(&[work.ticket()], step.now);
+        } else {
             self.attempt(asker, work, step.now, step);
         }
     }
@@ -133,7 +135,8 @@ impl Leader {
         }
         for asker in lapsed {
             // If its gateway still wants it, it will ask again and get its place back.
-            if self.dismiss(asker) {
+            if let Some(ticket) = self.dismiss(asker) {
+                self.lines.call_up(ticket, step.now);
                 self.outbox.now(asker, Reply::Busy);
             }
         }
@@ -198,25 +201,45 @@ impl Leader {
         self.lines.join(wait, work.ticket(), asker);
         let deadline = work.deadline(arrived).filter(|&deadline| step.now < deadline);
         self.waiting.deadlines.extend(deadline.map(|deadline| (deadline, asker)));
-        if let (Work::Query(ticket, _), Wait::InLine(..)) = (&work, wait) {
+        if let (Work::Query(ticket, query), Wait::InLine(key, access)) = (&work, wait) {
+            if self.lines.has_older(key, access, *ticket) {
+                self.give_back(*ticket, query);
+            }
             self.lines.tie_to_lease(*ticket, asker, step.now);
         }
         self.waiting.waiters.insert(asker, Waiter { work, arrived, wait, deadline });
         Some(wait)
     }
 
+    /// A rerun that could ride has read nothing yet, so it keeps no turn while it stands behind an older
+    /// one. Otherwise a line would form at each of its keys, as long as the longest.
+    fn give_back(&mut self, ticket: Ticket, query: &Query) {
+        if let Query::Read { asks, at: Stamp::NEVER } = query
+            && asks.len() <= limits::RIDER_KEYS
+            && asks.iter().any(|ask| ask.turn == Turn::Convoy)
+        {
+            asks.iter().for_each(|ask| self.lines.end_turn(ticket, ask.key));
+        }
+    }
+
     fn retry(&mut self, asker: Asker, step: &mut Step) -> Option<Wait> {
         let Waiter { work, arrived, wait, .. } = self.remove_waiter(asker)?;
+        let ticket = work.ticket();
         let next = self.attempt(asker, work, arrived, step);
+        if next.is_none() {
+            self.lines.call_up(ticket, step.now);
+        }
         if next != Some(wait) {
             self.lines.stir(wait.key());
         }
         next
     }
 
-    fn dismiss(&mut self, asker: Asker) -> bool {
+    fn dismiss(&mut self, asker: Asker) -> Option<Ticket> {
         self.stop_making_room(asker);
-        self.remove_waiter(asker).map(|waiter| self.lines.stir(waiter.wait.key())).is_some()
+        let waiter = self.remove_waiter(asker)?;
+        self.lines.stir(waiter.wait.key());
+        Some(waiter.work.ticket())
     }
 
     fn remove_waiter(&mut self, asker: Asker) -> Option<Waiter> {

@@ -120,7 +120,7 @@ fn access_of(ask: &Ask) -> Access {
         (&Want::Turn(access), _) => access,
         (_, Turn::Sole | Turn::Convoy) => Access::WRITE,
         (Want::Item { .. } | Want::Guess, _) | (_, Turn::None) => Access::empty(),
-        (Want::Exact | Want::Listing(_), Turn::Shared) => Access::READ,
+        (Want::Exact | Want::IfFree | Want::Listing(_), Turn::Shared) => Access::READ,
         (Want::Within(_), Turn::Shared) => Access::CHANGE,
     }
 }

@@ -13,6 +13,7 @@
 //! - No safety rule rests on the turns. The hosts check the snapshot, as they would any read.
 //! - A call stays in its lines until it is shown something, so one that is left behind loses nothing.
 //!   One whose body is too slow for a convoy, or that keeps losing in them, goes alone from then on.
+//! - Where many keys are busy, each has its own convoys, which [keep out of each other's way](Reach).
 //! - A convoy's life is short, and no worker can lengthen it.
 
 mod platform;
@@ -27,7 +28,7 @@ use tessel_wire::host::Request;
 use tessel_wire::worker::Response;
 use tessel_wire::*;
 
-use self::platform::{Platform, Seat, asks};
+use self::platform::{Platform, Reach, Seat, asks};
 use self::snapshot::Snapshot;
 use super::links::Purpose;
 use super::riders::Load;
@@ -48,6 +49,7 @@ const FEWEST: usize = 3;
 struct Convoy {
     /// The calls that it has yet to show anything, oldest first. Some may have gone since.
     calls: Vec<Seat>,
+    reach: Reach,
     /// The hosts at which it may have turns.
     hosts: Vec<HostId>,
     stage: Stage,
@@ -166,7 +168,8 @@ impl Gateway {
         let Some(seat @ Seat { rank, .. }) = self.convoys.platform.take_lead(leader) else {
             return false;
         };
-        let calls = self.company(&[seat], rank, now);
+        let reach = self.convoys.platform.reach(seat);
+        let calls = self.company(&[seat], rank, &reach, now);
         if calls.len() < FEWEST {
             return false;
         }
@@ -175,6 +178,7 @@ impl Gateway {
         let ticket = Ticket { drawn, session: self.convoys.last_secret.session() };
         let mut convoy = Convoy {
             calls,
+            reach,
             hosts: Vec::new(),
             stage: Stage::Boarding(Boarding::default()),
             deadline: now + BOARDING,
@@ -201,9 +205,9 @@ impl Gateway {
     }
 
     /// One call whose other host is down would keep every convoy waiting for its snapshot.
-    fn company(&mut self, first: &[Seat], rank: Ticket, now: Time) -> Vec<Seat> {
+    fn company(&mut self, first: &[Seat], rank: Ticket, reach: &Reach, now: Time) -> Vec<Seat> {
         let (platform, links) = (&self.convoys.platform, &mut self.links);
-        let mut seats = platform.company(first, rank);
+        let mut seats = platform.company(first, rank, reach);
         seats.retain(|&seat| {
             let mut parts = platform.get(seat).into_iter().flat_map(|call| &call.queries);
             parts.all(|&(host, _)| links.is_sound(host, now))
@@ -215,19 +219,23 @@ impl Gateway {
     fn advance(&mut self, ticket: Ticket, convoy: &mut Convoy, now: Time) -> bool {
         if let Stage::Boarding(Boarding { reads, parts }) = &mut convoy.stage {
             let answers = std::mem::take(parts).into_values();
-            let Some(snapshot) =
+            let Some((snapshot, is_whole)) =
                 Snapshot::of(answers.filter_map(|(_, asks, it)| Some((asks, it?))))
             else {
+                return false;
+            };
+            if !is_whole && matches!(convoy.reach, Reach::All) && *reads < MOST_READS {
                 // It had to wait, so more calls have come.
                 let reads = *reads + 1;
                 self.convoys.platform.unbook(&convoy.calls, ticket);
-                convoy.calls = self.company(&convoy.calls, ticket, now);
-                if reads > MOST_READS || convoy.calls.is_empty() {
+                convoy.calls = self.company(&convoy.calls, ticket, &convoy.reach, now);
+                if convoy.calls.is_empty() {
                     return false;
                 }
                 self.read_snapshot(ticket, convoy, reads, now);
                 return true;
-            };
+            }
+            self.convoys.platform.leave_behind(&mut convoy.calls, ticket, |key| snapshot.has(key));
             let (bodies, load) = Default::default();
             convoy.stage = Stage::Running(Running { snapshot, bodies, load });
             convoy.deadline = now + RUN + LAST_CALL;
@@ -248,7 +256,7 @@ impl Gateway {
             }
         }
         let (mut parts, at) = (BTreeMap::new(), self.clock.read(now));
-        for (host, asks) in self.convoys.platform.union(&convoy.calls) {
+        for (host, asks) in self.convoys.platform.union(&convoy.calls, &convoy.reach) {
             let read = Request::Query(ticket, Arc::new(Query::Read { asks: asks.clone(), at }));
             let request = self.links.ask(host, read, Purpose::Snapshot(ticket), now);
             parts.insert(host, (request, asks, None));

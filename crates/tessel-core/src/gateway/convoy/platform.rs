@@ -10,6 +10,19 @@ use crate::gateway::Caller;
 
 /// The most calls in one convoy.
 const MOST_CALLS: usize = 128;
+/// A key holds the whole cluster back if this share of the calls here want it.
+const BOTTLENECK_IS_ONE_IN: usize = 4;
+
+/// How far a convoy goes for its keys.
+#[derive(Clone, Debug)]
+pub enum Reach {
+    /// One of its leader's keys holds the cluster back. It takes whoever is linked to them, and waits
+    /// for every key, or takes it from a younger call.
+    All,
+    /// Other keys may be as busy, with convoys of their own. It takes only the calls that write one of
+    /// these, its leader's, and does without those that need some other key which is in use.
+    Only(Vec<Key>),
+}
 
 /// One query's stay here. The order is that of the lines.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,6 +48,8 @@ pub struct Platform {
     calls: FxHashMap<Caller, Call>,
     /// No set is empty.
     writers: FxHashMap<Key, BTreeSet<Seat>>,
+    /// How many of the calls span hosts.
+    spanning: usize,
     numbered: u64,
 }
 
@@ -61,6 +76,10 @@ impl Call {
         self.booked.is_none_or(|convoy| rank <= convoy)
     }
 
+    fn spans_hosts(&self) -> bool {
+        self.queries.len() > 1
+    }
+
     fn written(&self) -> impl Iterator<Item = Key> {
         asks(&self.queries).filter(|ask| ask.turn == Turn::Convoy).map(|ask| ask.key)
     }
@@ -77,11 +96,13 @@ impl Platform {
         let seat = Seat { rank, number: self.numbered, caller };
         let call = Call { ticket, queries, seat, has_led: false, booked: None };
         call.written().for_each(|key| _ = self.writers.entry(key).or_default().insert(seat));
+        self.spanning += usize::from(call.spans_hosts());
         self.calls.insert(caller, call);
     }
 
     pub fn leave(&mut self, caller: Caller) {
         let Some(call) = self.calls.remove(&caller) else { return };
+        self.spanning -= usize::from(call.spans_hosts());
         for key in call.written() {
             let Some(seats) = self.writers.get_mut(&key) else { continue };
             seats.remove(&call.seat);
@@ -115,9 +136,36 @@ impl Platform {
         }
     }
 
+    pub fn reach(&self, leader: Seat) -> Reach {
+        let call = self.get(leader).expect("it has just taken the lead");
+        // Calls on one host are not counted: a node's own may crowd a key that few others want.
+        let many = self.spanning.div_ceil(BOTTLENECK_IS_ONE_IN);
+        let is_bottleneck = |key| {
+            let seats = self.writers[&key].iter();
+            seats.filter(|it| self.calls[&it.caller].spans_hosts()).take(many).count() == many
+        };
+        match call.written().any(is_bottleneck) {
+            true => Reach::All,
+            false => Reach::Only(asks(&call.queries).map(|ask| ask.key).collect()),
+        }
+    }
+
+    /// Takes out of a convoy's `seats` those that ask for a key which it lacks.
+    pub fn leave_behind(
+        &mut self,
+        seats: &mut Vec<Seat>,
+        convoy: Ticket,
+        has: impl Fn(Key) -> bool,
+    ) {
+        let lacks = |call: &Call| !asks(&call.queries).all(|ask| has(ask.key));
+        let left: Vec<_> =
+            seats.extract_if(.., |seat| self.get(*seat).is_some_and(lacks)).collect();
+        self.unbook(&left, convoy);
+    }
+
     /// Those of `first` that are still here, and whoever is linked to them by written keys, oldest
     /// first. A call that wants what one older than `rank` wants is left for that one's convoy.
-    pub fn company(&self, first: &[Seat], rank: Ticket) -> Vec<Seat> {
+    pub fn company(&self, first: &[Seat], rank: Ticket, reach: &Reach) -> Vec<Seat> {
         let mut found: Vec<_> = first
             .iter()
             .filter_map(|&seat| self.get(seat))
@@ -135,6 +183,7 @@ impl Platform {
                         && other.may_go_with(rank)
                         && asks(&other.queries).all(|ask| is_free(ask.key))
                         && seats.insert(other.seat)
+                        && matches!(reach, Reach::All)
                     {
                         found.push(other);
                     }
@@ -146,7 +195,7 @@ impl Platform {
 
     /// All that these calls ask. A host grants turns in order until it must wait, so the keys that
     /// most of them want come first.
-    pub fn union(&self, seats: &[Seat]) -> BTreeMap<HostId, Vec<Ask>> {
+    pub fn union(&self, seats: &[Seat], reach: &Reach) -> BTreeMap<HostId, Vec<Ask>> {
         let mut wanted = BTreeMap::<Key, (usize, Turn)>::new();
         let calls = seats.iter().filter_map(|&seat| self.get(seat));
         for ask in calls.flat_map(|call| asks(&call.queries)) {
@@ -157,7 +206,9 @@ impl Platform {
         wanted.sort_by_key(|&(_, (count, _))| Reverse(count));
         let mut union = BTreeMap::<_, Vec<_>>::new();
         for (key, (_, turn)) in wanted {
-            union.entry(key.host()).or_default().push(Ask { key, want: Want::Exact, turn });
+            let is_spare = matches!(reach, Reach::Only(own) if !own.contains(&key));
+            let want = if is_spare { Want::IfFree } else { Want::Exact };
+            union.entry(key.host()).or_default().push(Ask { key, want, turn });
         }
         union
     }

@@ -1,6 +1,6 @@
 //! One state of a convoy's keys, and what its riders have made of it.
 //!
-//! - The hosts' answers share a stamp, so they were all true at once.
+//! - The answers that it keeps share a stamp, so they were all true at once.
 //! - A commit is taken whole, and only if all that it read still stands here. So the snapshot and its
 //!   **drafts** are always a state that running those commits in turn would leave.
 
@@ -18,17 +18,26 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
-    /// Nothing unless the answers are of one state.
-    pub fn of(parts: impl Iterator<Item = (Vec<Ask>, Answer)>) -> Option<Self> {
+    /// Leaves out the keys that were busy, and those that changed after some host had answered.
+    /// Says whether it left none out.
+    pub fn of(parts: impl Iterator<Item = (Vec<Ask>, Answer)>) -> Option<(Self, bool)> {
         let mut snapshot = Self { cells: FxHashMap::default(), hosts: FxHashMap::default() };
         for (asks, answer) in parts {
             let Answer::Read { seen, clock, term } = answer else { return None };
             snapshot.hosts.insert(asks.first()?.key.host(), (clock, term));
             snapshot.cells.extend(asks.iter().zip(seen).map(|(ask, it)| (ask.key, (it, None))));
         }
-        let start = snapshot.cells.values().map(|(seen, _)| seen.since).max()?;
-        let overlaps = snapshot.hosts.values().all(|&(until, _)| start <= until);
-        (overlaps || !Rule::SnapshotIsOneState.kept()).then_some(snapshot)
+        let end = snapshot.hosts.values().map(|&(until, _)| until).min()?;
+        let read = snapshot.cells.len();
+        snapshot.cells.retain(|_, (seen, _)| {
+            seen.found != Found::Busy && (seen.since <= end || !Rule::SnapshotIsOneState.kept())
+        });
+        let is_whole = snapshot.cells.len() == read;
+        Some((snapshot, is_whole))
+    }
+
+    pub fn has(&self, key: Key) -> bool {
+        self.cells.contains_key(&key)
     }
 
     /// Nothing if it lacks a key.
