@@ -101,6 +101,23 @@ fn a_call_keeps_its_place_in_a_long_line_when_its_worker_moves() {
 }
 
 #[test]
+fn a_call_keeps_the_age_of_a_slow_first_attempt() {
+    tell(|world| {
+        for worker in [0, 1, 2].repeat(2) {
+            world.complete(worker, [Set(A)])?;
+        }
+        occupy(world, 0, A, ms(900))?;
+        let dawdle = (0..10).flat_map(|at| [Read(B.var.at(at)), Sleep(ms(60))]);
+        let slow = world.call(2, Vec::from_iter(dawdle.chain([Append(A)])));
+        world.run_for(ms(100));
+        let later = world.call(1, [Append(A)]);
+        world.run_for(ms(3000));
+        assert!(the_call(world, slow).ended() < the_call(world, later).ended());
+        Ok(())
+    });
+}
+
+#[test]
 fn convoys_commit_many_times_a_round_and_starve_no_one() {
     for load in [vec![Rewrite(A), Set(A)], vec![Rewrite(A), Set(A), Rewrite(B), Set(B)]] {
         tell(|world| {

@@ -99,8 +99,9 @@ enum Open {
     Waiting(HostId, admission::Place),
     /// A rerun's first query, which is put off until then.
     Resting(Time),
-    Query(Ticket),
-    Commit(Ticket, TxId),
+    /// These two have when they began.
+    Query(Ticket, Time),
+    Commit(Ticket, TxId, Time),
     Resolve(TxId),
     Park(parks::ParkId),
     /// A park that is over, but for fetching what its rerun will ask.
@@ -396,13 +397,13 @@ impl Gateway {
             Request::Query { ticket, attempt, queries } => {
                 // If its worker's clock is ahead, every new ticket would otherwise be the older.
                 self.clock.observe(ticket.drawn, now);
-                self.open(caller, Open::Query(ticket));
+                self.open(caller, Open::Query(ticket, now));
                 self.note_query(caller.conn, (ticket, attempt), &queries, now);
                 self.await_convoy(caller, ticket, &queries, now);
                 self.scatter(caller, ticket, queries, now);
             }
             Request::Commit { id, ticket, shares } => {
-                self.open(caller, Open::Commit(ticket, id));
+                self.open(caller, Open::Commit(ticket, id, now));
                 self.turns.note_request(ticket, &shares);
                 self.waves.note_commit(ticket, &shares);
                 self.commit(caller, id, ticket, shares, now);
@@ -427,7 +428,9 @@ impl Gateway {
         let open = conn.open.remove(&caller.id)?;
         conn.weight -= conn.heavy.remove(&caller.id).unwrap_or(0);
         match open {
-            Open::Query(ticket) | Open::Commit(ticket, _) => self.turns.note_response(ticket, now),
+            Open::Query(ticket, since) | Open::Commit(ticket, _, since) => {
+                self.note_answer(ticket, since, now)
+            }
             Open::Park(_) => conn.parked -= 1,
             Open::Waking(ticket, _) => {
                 conn.parked -= 1;
@@ -450,11 +453,11 @@ impl Gateway {
 
     fn cancel(&mut self, caller: Caller, now: Time) {
         match self.close(caller, now) {
-            Some(Open::Query(_) | Open::Waking(..)) => {
+            Some(Open::Query(..) | Open::Waking(..)) => {
                 self.queries.abandon(caller, &mut self.links)
             }
             Some(Open::Park(park)) => self.cancel_park(park),
-            Some(Open::Commit(_, id) | Open::Resolve(id)) => self.leave_round(caller, id, now),
+            Some(Open::Commit(_, id, _) | Open::Resolve(id)) => self.leave_round(caller, id, now),
             Some(Open::Waiting(..) | Open::Resting(_)) | None => {}
         }
     }

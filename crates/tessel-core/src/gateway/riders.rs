@@ -78,7 +78,7 @@ impl Gateway {
                 shares.iter().flat_map(|it| it.1.facts.clone()),
             );
             load.add(id, ticket, &shares, facts.collect());
-            self.open(caller, super::Open::Commit(ticket, id));
+            self.open(caller, super::Open::Commit(ticket, id, now));
             self.begin_ride(caller, id, ticket, &shares, now);
         }
         self.ship(Ticket::default(), load, &[], now);

@@ -4,6 +4,8 @@
 //!
 //! - Hosts know a call by its **rank**: its ticket, unless that is older than can be believed of a
 //!   newcomer. So whoever has waited that long is ahead of every forgery that is yet to come.
+//! - A first attempt takes no turns, and may be slow. A ticket that was believed as one of its requests
+//!   came is still believed for a while after the answer.
 //! - Any age is believed just after an **upset**, which no worker can cause: a restart or a change of
 //!   leader. Workers then move between nodes, and would lose their places in line each time.
 //! - Its turns outlast any silence shorter than its **grace**. An attempt that lasts longer than that
@@ -13,6 +15,7 @@
 
 use std::time::Duration;
 
+use rustc_hash::FxHashSet;
 use tessel_wire::{Stamp, Ticket};
 
 use crate::{Clock, Time};
@@ -21,16 +24,20 @@ use crate::{Clock, Time};
 const BELIEVED_AGE: Duration = Duration::from_millis(250);
 /// For this long after an upset there is no such limit. A clock that leapt would defeat any.
 const MOVING_TIME: Duration = Duration::from_secs(10);
+/// A ticket that has aged here is remembered for this long after its last answer, or up to twice as long.
+const MEMORY: Duration = Duration::from_secs(1);
 /// Three missed signs of life.
 const FIRST_GRACE: Duration = Duration::from_millis(65);
 const FIRST_ALLOWANCE: Duration = Duration::from_secs(1);
 
 /// Gives newcomers their ranks.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Registrar {
     /// The last stamp that it put in place of a ticket's own.
     last: Stamp,
     moving_until: Time,
+    /// The tickets that it has seen grow old, each set until its time. The later set is first.
+    aged: [(Time, FxHashSet<Ticket>); 2],
 }
 
 impl Registrar {
@@ -39,7 +46,25 @@ impl Registrar {
     }
 
     pub fn believes(&self, ticket: Ticket, clock: Stamp, now: Time) -> bool {
-        now < self.moving_until || ticket.drawn >= oldest_believed(clock)
+        now < self.moving_until || ticket.drawn >= oldest_believed(clock) || self.knows(ticket, now)
+    }
+
+    /// A request with this ticket has ended, which came at `since`.
+    pub fn note_answer(&mut self, ticket: Ticket, since: Time, clock: Stamp, now: Time) {
+        let age = Duration::from_micros(clock.0.saturating_sub(ticket.drawn.0));
+        if age > BELIEVED_AGE / 2
+            && (age <= BELIEVED_AGE + (now - since) || self.knows(ticket, now))
+        {
+            if self.aged[0].0 < now + MEMORY {
+                self.aged[1] = std::mem::take(&mut self.aged[0]);
+                self.aged[0].0 = now + 2 * MEMORY;
+            }
+            self.aged[0].1.insert(ticket);
+        }
+    }
+
+    fn knows(&self, ticket: Ticket, now: Time) -> bool {
+        self.aged.iter().any(|(until, tickets)| now < *until && tickets.contains(&ticket))
     }
 
     pub fn rank(&mut self, ticket: Ticket, clock: Stamp, now: Time) -> Ticket {
@@ -112,4 +137,15 @@ fn an_old_ticket_is_believed_only_just_after_an_upset() {
     registrar.note_upset(Time(0));
     assert_eq!(registrar.rank(ticket, clock, Time(0) + MOVING_TIME / 2), ticket);
     assert_ne!(registrar.rank(ticket, clock, Time(0) + MOVING_TIME), ticket);
+}
+
+#[test]
+fn a_ticket_is_believed_for_a_while_if_it_grew_old_during_a_request() {
+    let (mut registrar, now, clock) = (Registrar::default(), Time(900_000), Stamp(1 << 40));
+    let aged = |micros| Ticket { drawn: Stamp(clock.0 - micros), ..Ticket::default() };
+    let (honest, forged) = (aged(1_000_000), aged(1_200_000));
+    [honest, forged].into_iter().for_each(|it| registrar.note_answer(it, Time(0), clock, now));
+    assert!(registrar.believes(honest, clock, now + MEMORY));
+    assert!(!registrar.believes(honest, clock, now + 2 * MEMORY));
+    assert!(!registrar.believes(forged, clock, now));
 }

@@ -194,6 +194,14 @@ impl Gateway {
         self.turns.registrar.note_upset(now);
     }
 
+    /// A query or a commit has ended, which began at `since`.
+    pub(super) fn note_answer(&mut self, ticket: Ticket, since: Time, now: Time) {
+        match self.turns.has(ticket) {
+            true => self.turns.note_response(ticket, now),
+            false => self.turns.registrar.note_answer(ticket, since, self.clock.read(now), now),
+        }
+    }
+
     /// The ticket that hosts know a call by.
     pub(super) fn rank(&mut self, ticket: Ticket, now: Time) -> Ticket {
         match self.turns.calls.get(&ticket) {
@@ -345,7 +353,7 @@ impl Gateway {
     /// Takes some of a connection's calls out of line, and their turns away. They keep their standing.
     fn bounce(&mut self, conn: ConnId, chosen: BTreeSet<Ticket>, now: Time) {
         let in_line = self.conns[&conn].open.iter().filter_map(|(&id, open)| match open {
-            Open::Query(ticket) if chosen.contains(ticket) => Some(Caller { conn, id }),
+            Open::Query(ticket, _) if chosen.contains(ticket) => Some(Caller { conn, id }),
             _ => None,
         });
         for caller in in_line.collect::<Vec<_>>() {
