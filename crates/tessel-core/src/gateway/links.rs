@@ -24,7 +24,7 @@ const SWEEP: Duration = Duration::from_millis(10);
 const FIRST_PATIENCE: Duration = Duration::from_millis(200);
 const MOST_PATIENCE: Duration = Duration::from_millis(800);
 /// A host has nothing to say to those in its lines, so for them its silence counts only after this.
-/// Otherwise each node would probe the copies of every busy host fifteen times a second.
+/// Otherwise each node would be for ever probing the copies of every busy host.
 const LINE_SILENCE: Duration = Duration::from_millis(200);
 /// A host that has been silent for long gets this much more time for each new query. It covers an
 /// election, in case the host's majority has only just come back.
