@@ -10,7 +10,7 @@ the wrong guesses. Figures are of the commit and the machine that the entry name
 | [exact-reads](exact-reads.md) | reading a counter that is never at rest |
 | [progress](progress.md) | turns, convoys and queues, and the speed of hot data |
 | [parking](parking.md) | waking thousands on time, without a herd |
-| [reclaiming](reclaiming.md) | tracing, and why no list of holders is kept |
+| [reclaiming](reclaiming.md) | tracing, why no list of holders is kept, and what churn costs its neighbours |
 | [replication](replication.md) | Raft when a disk may be old, and quick elections |
 | [membership](membership.md) | moving copies while that is so |
 | [backup](backup.md) | one state of a running cluster, and seeing inside a node |

@@ -115,7 +115,7 @@ requests, either.
 | Every host number that a worker named got a route for good. | Numbers far beyond the map's are refused. |
 | A worker moved to any process that listened under its node's Unix name. | It checks the user. There is no test. |
 | The wire and the disk changed after the baseline and kept its version numbers, so its peers and folders were not refused. | Both are version 2. |
-| The event loop wrote its own log lines, so a full pipe or a slow disk under standard error stopped the node (P4, P6). It also read `/proc` for suspected workers, and closed the files of dormant variables. | Other threads do all three. It **still** reads a dormant variable back itself, when one is woken. |
+| The event loop wrote its own log lines, so a full pipe or a slow disk under standard error stopped the node (P4, P6). It also read `/proc` for suspected workers, and closed the files of dormant variables. | Other threads do all three. Another [reads dormant variables back](reclaiming.md#waking-without-a-stall), except for a refill or a backup. |
 | A request that was cancelled while it waited for admission stayed in line, outside its connection's limits, and ran in place of a later one with the same id. | It leaves the line at once. |
 | Requests that also needed a dead host filled a busier live host's window, and held up calls that needed only that one (P6). | They count against the host that seems to be down. |
 | A dead host's line moved one window in 400 ms, so a long one delayed `Unreachable` without bound. | Nothing waits for a host that is unreachable. |

@@ -64,23 +64,82 @@ Neither freed anything in use or leaked. The second had the new allocator. Memor
 
 From the third quarter to the fourth, memory moved by +3% and -5%, and disk fell a little in both.
 
-**`dispatch` beside it does not keep its p99 within 20%.** On a 32-core machine that ran nothing else, with 8
-nodes and 512 workers at half their top rate (about 28,000 a second), its p99 over 20 s was 59, 67 and 68 ms
-in three runs beside `churn --hold 10`, which was killing and pausing holders. In the seconds before, alone, the
-median of each second's p99 was about 22, 14 and 7 ms; beside it, 35, 49 and 48 ms. We have not found how
-much of that is tracing, and how much is churn's own commits.
-
-It still does not with smaller slices and a longer log: at 58,000 a second with 2,400 workers, 39 ms alone and 111 beside 300 s of
-churn. The worst second in each five was 5 to 16 ms in some stretches and 100 to 750 ms in others, so the cost comes in bursts, and
-not from churn's steady commits. Snapshots, which take 0.3 to 0.9 s there, and traces are the suspects. They were not told apart:
-three shorter runs that logged each were on a machine that lost 16 to 23% of its CPU to its host, where dispatch alone was already
-slow. Their ratios were 6.6, 3.4 and 0.5. One failed the backlog check, and in another a worker stayed parked for 1.2 s beside a job.
-
 With 30 million bins under `dispatch`, a trace took 32 to 87 ms: an array that has never held a reference
 is one step. With nothing to mark, a trace is nine small orders to each node and two log entries a host.
+
+## What it costs `dispatch`
+
+**`dispatch` beside churn does not keep its p99 within 20%.** Early runs went from about 14 ms to 48, and from 39 to 111, in bursts,
+and we suspected traces or snapshots. So a scratch build logged every trace, sweep, snapshot, slow turn and slow flush, the CPU that
+the machine's host took, and the p99 of the calls that were due in each 100 ms. These are all of its runs on a 32-core machine that
+ran nothing else (`--nodes 8 --faults holders --beside-dispatch 2400`, but only 30 to 60 s alone).
+
+| run | calls a second | seconds beside | p99 alone, ms | beside | CPU taken by the host, alone and beside |
+| --- | ---: | ---: | ---: | ---: | --- |
+| 1 | 66,000 | 140 | 8.7 | 5.9 | 2.1% and none |
+| 2 | 75,000 | 300 | 7.8 | 11.6 | 0.9% and 0.3% |
+| 3, after the fix below | 69,000 | 300 | 5.9 | 158 | 0.1% and 3.0% |
+| 4, the same, with cheaper workers | 88,000 | 205 | 6.7 | 11.4 | 0.5% and 0.2% |
+
+The median of those p99s, in ms, by what went on in the 100 ms. In brackets is its share of the time; the rows overlap.
+
+| | run 2 | run 4 |
+| --- | ---: | ---: |
+| alone | 5.9 | 5.9 |
+| beside churn, with no trace or snapshot | 6.2 (36%) | 7.1 (36%) |
+| marking | 6.9 (27%) | 7.7 (22%) |
+| sweeping | 7.2 (4%) | 8.6 (3%) |
+| some node saves a snapshot | 7.2 (33%) | 8.5 (39%) |
+| **four or more do** | 36 (2.6%) | 29 (0.25%) |
+| **a paused holder has just been resumed** | not logged | 57 (1.6%) |
+| **the host takes 5% or more** | 29 (3%) | too rare to say; 76 in run 3 |
+
+**Traces are not the bursts.** Marking adds a tenth, and sweeping a fifth. Reclaiming was about 3% of the time in turns over 2 ms,
+and the longest turn of any kind was 37 ms. The bursts have three causes.
+
+*Snapshots in step* were ours. A copy that has deleted 32 MiB takes a snapshot to give the disk back. Sweeps delete everywhere at
+once, so at 222 s all 24 copies did, although their logs were forcing one every half minute anyway. Half a minute later six nodes
+were still in step. Now any snapshot restarts the count, and nodes wait 4 s apart (`node/shrink.rs`). Run 4 is too short to
+have met that moment. In run 3 four nodes still overlapped for 6% of the time, but it was stretching its snapshots, as follows.
+
+Resting between a snapshot's chunks, for twice as long as each took, was tried in every other 20 s of run 3. Where the host took
+little, 2.0% of calls took over 10 ms with it and 1.4% without. It was not kept.
+
+*A resumed holder* makes all the calls that it missed at once, up to 2,000 commits of 16 or 32 new variables. A commit with
+references does not wait for admission, since its worker's word that it has dropped them must not overtake it. So they all reach
+the hosts, and others wait behind them. That explanation is from the code; only the coincidence was measured. It is **not fixed**. We
+would next have the library keep only a few such commits in flight.
+
+*The machine's host* decides the ratio whenever it takes a few percent, in either direction, as in runs 1 and 3. The benchmark now
+reports what it took.
+
+Without any burst, run 4 would still have been at the limit. Churn's own commits use about 2 of the 8 cores that dispatch leaves
+idle. In a smaller run, two fifths of that was the benchmark's own processes, and holders run at ordinary priority, ahead of
+dispatch's workers. The comparison is also harder than it looks: dispatch runs alone first, and for two minutes at most, so the
+growth of its own snapshots counts against churn. We changed neither.
+
+## Waking without a stall
+
+Waking a dormant variable used to read the disk on the event loop, of the leader and then of each mirror. Now a copy asks its disk
+to **fetch** the variables, and gets back a bundle in memory. Copies may bundle differently, so that needs no edit.
+
+A leader sends back a request that names one, as it does when overloaded, and wakes them when they come. That costs the caller
+up to 10 ms, and needs no new kind of waiting. A mirror stops applying its log at an entry that wakes one, and goes on acknowledging
+later ones. A watch needs a version, so setting one now wakes its variable, until the next trace. Old watches, which a leader reviews
+each minute, had been reading theirs each time; those are now left alone.
+
+## A killed worker's last outcomes stay
+
+They cannot be freed in general. A worker hands out an `InDoubt` without telling anyone, since it does so just when it cannot be
+heard, and its program may store the id anywhere. To the cluster, a worker that then dies looks like one that died a moment before
+the answer came. With the record gone, `resolve` would say that an applied commit was not.
+
+Only a Rust call with no deadline can never be in doubt; any Python call can be interrupted. To free those, every commit would have
+to say so, each record would have to keep its participants, and workers that hold no reference would need proof of death too.
+That is a cost to every commit, to save a few dozen bytes for each that a worker had not yet released. It was not built.
 
 ## Known costs
 
 - A dormant variable leaves its id and its references in memory, so a tiny one saves little.
-- Waking reads the disk on the node's own thread. For a huge array that stalls the node.
+- Refilling a copy, and a backup, still read dormant variables on the event loop. For a huge array that stalls the node.
 - Every snapshot rewrites the dormant variables, and a restart reads them all in before shelving them.
