@@ -19,6 +19,7 @@ use crate::mailbox::Mail;
 use crate::network::Network;
 use crate::process::{self, Coroner};
 use crate::reactor::Reactor;
+use crate::stalls::{Stall, Stalls};
 use crate::{NodeError, Pace, system};
 
 /// The longest that a node spends on handing over before it stops anyway.
@@ -78,13 +79,18 @@ impl Driver {
     pub fn run(mut self) -> Result<Infallible, NodeError> {
         let started = self.started;
         let time = |now: Instant| Time(0) + (now - started);
+        let (mut stalls, mut wake_at) = (Stalls::new(started), None);
         loop {
             let now = Instant::now();
+            if let Some(Stall { length, cpu }) = stalls.check(now, wake_at) {
+                tracing::warn!(?length, ?cpu, "the node stood still");
+            }
             self.core.poll(time(now), &mut self.effects);
             self.carry_out(now);
             let timer = started.checked_add(self.core.next_timer() - Time(0));
             let deadline = self.check_ending(now)?;
-            self.network.wait(timer.into_iter().chain(deadline).min())?;
+            wake_at = timer.into_iter().chain(deadline).min();
+            self.network.wait(wake_at)?;
             self.network.receive(|input, now| self.core.handle(input, time(now)))?;
         }
     }

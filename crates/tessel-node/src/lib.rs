@@ -26,6 +26,7 @@ mod process;
 mod reactor;
 mod restoring;
 mod seeds;
+mod stalls;
 mod system;
 
 pub use call::{CallError, fetch_map, with_advice};

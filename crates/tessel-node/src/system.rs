@@ -1,6 +1,7 @@
 //! What a node asks of its machine.
 
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::time::Duration;
 use std::{fs, io};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -57,6 +58,10 @@ pub(crate) fn process_status() -> ProcessStatus {
         cpu_us: (cpu.tv_sec * 1_000_000 + cpu.tv_nsec / 1_000) as u64,
         rss_bytes: pages * rustix::param::page_size() as u64,
     }
+}
+
+pub(crate) fn thread_cpu() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 pub(crate) fn host_name() -> String {
