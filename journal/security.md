@@ -66,6 +66,10 @@ draw, or a key shared by all gateways, and a forger could have drawn them and ke
 That cost an honest call its place [whenever its worker moved](progress.md#long-lines). So for 10 s after a node restarts
 or sees a leader change, it believes any ticket. A forger can go first then, but cannot bring that about.
 
+A slow first attempt takes no turns, so its gateway remembers a ticket that it has seen grow old. At first it went on
+remembering, and a worker could take a turn, leave and come back for ever, each time the oldest and with a fresh
+allowance. The memory now serves one call. Tickets can still be kept in stock, but each has then truly waited.
+
 How long a call may work with turns is now counted by the gateway too, over all its attempts and its reads. After
 a second it goes to the back of the line, with four times as long. A body of 1 to 4 s thus costs one more attempt
 than it did. See `gateway/standing.rs`, and `forged_tickets_and_attempts_keep_no_one_from_a_variable`.

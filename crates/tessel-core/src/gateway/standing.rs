@@ -5,7 +5,7 @@
 //! - Hosts know a call by its **rank**: its ticket, unless that is older than can be believed of a
 //!   newcomer. So whoever has waited that long is ahead of every forgery that is yet to come.
 //! - A first attempt takes no turns, and may be slow. A ticket that was believed as one of its requests
-//!   came is still believed for a while after the answer.
+//!   came is still believed for a while after the answer, but for one call only.
 //! - Any age is believed just after an **upset**, which no worker can cause: a restart or a change of
 //!   leader. Workers then move between nodes, and would lose their places in line each time.
 //! - Its turns outlast any silence shorter than its **grace**. An attempt that lasts longer than that
@@ -61,6 +61,11 @@ impl Registrar {
             }
             self.aged[0].1.insert(ticket);
         }
+    }
+
+    /// Its call has its rank. Otherwise it could leave and come back for ever, each time the oldest.
+    pub fn forget(&mut self, ticket: Ticket) {
+        self.aged.iter_mut().for_each(|(_, tickets)| _ = tickets.remove(&ticket));
     }
 
     fn knows(&self, ticket: Ticket, now: Time) -> bool {

@@ -317,6 +317,7 @@ impl Gateway {
             Some((_, earned)) => Call::new(conn, earned, now),
             None => {
                 let rank = registrar.rank(ticket, self.clock.read(now), now);
+                registrar.forget(ticket);
                 let call = Call::new(conn, Standing::new(rank, attempt, now), now);
                 Call { is_doubted: rank != ticket, ..call }
             }
@@ -370,5 +371,33 @@ impl Gateway {
             self.links.tell(host, Request::Leave(call.standing.rank));
         }
         Some(call)
+    }
+}
+
+#[test]
+fn a_ticket_that_has_left_cannot_go_first_again() {
+    use tessel_wire::worker::{FromWorker, Request};
+    use tessel_wire::{ClusterMap, NodeId, RequestId, Role, VarId};
+
+    let (host, conn, ticket) = (HostId(1), ConnId(1), Ticket::default());
+    let map = ClusterMap { hosts: [(host, vec![NodeId(1)])].into(), ..ClusterMap::default() };
+    let mut gateway = Gateway::new(NodeId(2), map.into(), 0);
+    gateway.handle_joined(conn, Role::Worker, Time(0));
+    let query = |turn| {
+        let asks = vec![Ask { key: VarId::root(host).head(), want: Want::Exact, turn }];
+        let queries = vec![(host, Query::Read { asks, at: Stamp::NEVER })];
+        Request::Query { ticket, attempt: 1, queries }
+    };
+    let mut goes_first_after = |request, now| {
+        gateway.handle_worker(conn, FromWorker { id: RequestId(1), request }, now);
+        gateway.rank(ticket, now) == ticket
+    };
+    assert!(goes_first_after(query(Turn::None), Time(0)));
+    let later = Time(0) + Duration::from_secs(1);
+    for request in [Request::Cancel, query(Turn::Sole), Request::Cancel] {
+        assert!(goes_first_after(request, later));
+    }
+    for request in [Request::Leave(ticket), query(Turn::None), Request::Cancel, query(Turn::Sole)] {
+        assert!(!goes_first_after(request, later));
     }
 }
