@@ -29,8 +29,9 @@ use crate::Time;
 
 /// How long turns outlast their gateway's last word, unless it asks for more.
 const LEASE: Duration = Duration::from_millis(90);
-/// The same, while a query of theirs waits here. Its gateway repeats that, and need say nothing else.
-const WAITING_LEASE: Duration = Duration::from_secs(2);
+/// How much longer while a query of theirs waits here. Its gateway repeats that at least every 800 ms,
+/// and need say nothing else.
+const WAITING_LEASE: Duration = Duration::from_millis(1200);
 const SWEEP: Duration = Duration::from_millis(10);
 
 /// More than this many aside at one key are a crowd, which rests for this long each between tries.

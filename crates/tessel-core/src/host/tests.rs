@@ -114,6 +114,22 @@ fn reads_that_were_given_up_do_not_pile_up_behind_a_mark() {
 }
 
 #[test]
+fn a_query_in_line_keeps_its_other_turns_only_while_it_is_repeated() {
+    let (mut b, other) = (Bench::new(), VarId::root(HOST).at(1));
+    let asks = [other, COUNT].map(|key| Ask { key, want: Want::Exact, turn: Turn::Sole }).into();
+    let both = Request::Query(ticket(100), Query::Read { asks, at: Stamp::NEVER }.into());
+    b.prepare(10, Write::Add(COUNT, 1));
+    for _ in 0..3 {
+        b.send(100, both.clone());
+        b.wait_ms(800);
+        b.ask(101, other, Want::Exact, Turn::Sole);
+        assert_eq!([100, 101].map(|n| b.reply(n)), [None; 2]);
+    }
+    b.wait_ms(500);
+    assert!(matches!(b.reply(101), Some(Reply::Answer(Answer::Read { .. }))));
+}
+
+#[test]
 fn a_gap_holds_the_vote_of_a_rerun_however_old_its_ticket() {
     let mut b = Bench::new();
     b.prepare(10, Write::Add(COUNT, 1));
