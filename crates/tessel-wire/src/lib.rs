@@ -13,9 +13,9 @@
 //! - [`log`]: what a copy keeps on disk.
 //! - [`limits`]: how large any of it may be.
 //!
-//! The encoding is `postcard`, which goes by position: add enum variants at the end, and raise
-//! [`frame::VERSION`] for any other change, with the store's own if the type reaches the disk. No
-//! type here is recursive, so no input can exhaust a decoder's stack.
+//! The encoding is `postcard`, which goes by position. Raise [`frame::VERSION`] for any change that an
+//! older peer could be sent, and the store's own if what is on disk would no longer be read rightly.
+//! No type here is recursive, so no input can exhaust a decoder's stack.
 
 // A field is documented when its name and its type's comment leave something unsaid.
 #![allow(missing_docs)]
