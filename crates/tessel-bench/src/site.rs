@@ -170,7 +170,6 @@ impl Site {
         report.set("copies", self.hosts[0].copies);
         report.set("workers", common.workers);
         report.set("workers_per_process", common.workers_per_process);
-        report.set("forked", !common.unrelated);
         report.set("seconds", common.seconds);
         report.set("rate", common.rate);
         report.set("machines", common.machines);

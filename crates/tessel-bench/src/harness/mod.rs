@@ -268,6 +268,7 @@ impl<'a, L: Ledger> Harness<'a, L> {
     /// The figures and checks that every scenario has.
     pub fn report(&self, scenario: &str, tally: &Tally) -> Result<Report> {
         let mut report = self.site.describe(scenario, self.common)?;
+        report.set("forked", !self.common.unrelated);
         if self.common.machines > 1 {
             report.set("round_trip_ms", in_ms(median(self.round_trips.clone())));
         }
