@@ -9,8 +9,9 @@
 //! - Each undecided transaction has marked every key that it relies on or changes, and no two
 //!   marks on a key conflict.
 //! - Only a read's answer, or word of a conflict, may depend on edits that are not yet durable.
-//! - Tickets wait only for older tickets and for marks. A prepare waits for neither, and its vote
-//!   only for the decisions of transactions with older tickets. So nothing waits in a circle.
+//! - Tickets wait only for older tickets, for marks, and for bars, which wait only for marks. A prepare
+//!   waits for none of these, and its vote only for the decisions of commits that set out before it.
+//!   So nothing waits in a circle.
 //!
 //! A query goes through `read`, and a commit through `claims`, `commit`, `vote` and `outcome`.
 //! Either may `wait` in the `lines`. Every reply leaves by the `outbox`. A convoy

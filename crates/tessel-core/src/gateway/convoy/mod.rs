@@ -3,7 +3,7 @@
 //! Reruns that only read plain variables and write them back stand in their hosts' lines like any
 //! other. But when one is through and has company on this [`platform`], they go as a **convoy**:
 //!
-//! 1. It takes the turns on all their keys, just ahead of that call, and reads a [`snapshot`].
+//! 1. It takes the turns on their keys, just ahead of that call, and reads a [`snapshot`].
 //! 2. For a moment the gateway plays host. It shows each call the snapshot as the commits so far
 //!    have left it, and takes that call's commit aboard. Calls that share no key run side by side.
 //! 3. Those commits, its **riders**, go to the hosts [as one](super::riders).
