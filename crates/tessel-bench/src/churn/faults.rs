@@ -3,9 +3,7 @@
 //! Each kind of fault comes round on a clock of its own, so they overlap in every combination.
 
 use std::collections::BTreeMap;
-use std::os::fd::OwnedFd;
-use std::os::unix::process::CommandExt;
-use std::process::{Child, Command, Stdio};
+use std::process::Child;
 
 use anyhow::Result;
 use rand::rngs::SmallRng;
@@ -20,7 +18,7 @@ use tokio::sync::mpsc;
 use super::holder::{Brief, Note};
 use super::ledger::Ledger;
 use crate::clock::{Micros, SECOND, now};
-use crate::crew::{receive, send};
+use crate::crew::{child, receive, send};
 use crate::{Common, Cores, Report};
 
 /// In seconds: how often each comes, and for how long. The longer ones outlast a minute's silence.
@@ -69,13 +67,7 @@ impl Holders {
     }
 
     async fn hire(&mut self, seat: usize) -> Result<()> {
-        let (ours, theirs) = std::os::unix::net::UnixStream::pair()?;
-        let process = Command::new(std::env::current_exe()?)
-            .args(["bench", "holder"])
-            .stdin(OwnedFd::from(theirs))
-            .stdout(Stdio::null())
-            .process_group(0)
-            .spawn()?;
+        let (process, ours) = child::start("holder", &[])?;
         (self.brief.number, self.brief.seat) = (self.brief.number + 1, seat);
         let (number, notes, pid) =
             (self.brief.number, self.notes.clone(), Pid::from_child(&process));

@@ -4,10 +4,9 @@
 //! likeliest to show.
 
 use std::cell::{Cell, RefCell};
-use std::os::fd::AsFd;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use rand::rngs::SmallRng;
@@ -15,13 +14,12 @@ use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 use tessel::{Attempt, Error, HostId, TBag, TVar, Tessel, Tx};
 use tessel_wire::VarId;
-use tokio::net::UnixStream;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use crate::arrivals::open_loop;
 use crate::clock::{Micros, SECOND, now, until};
-use crate::crew::{receive, send};
+use crate::crew::{child, receive, send};
 
 /// How many references travel together.
 pub const PARCEL: usize = 16;
@@ -95,11 +93,7 @@ struct Holder {
 pub fn main() -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
-        let link =
-            std::os::unix::net::UnixStream::from(std::io::stdin().as_fd().try_clone_to_owned()?);
-        link.local_addr().context("only `tessel bench` itself starts holders")?;
-        link.set_nonblocking(true)?;
-        let (mut from, mut to) = UnixStream::from_std(link)?.into_split();
+        let (mut from, mut to) = child::own_link()?.into_split();
         let (brief, (notes, mut outbox)) = (receive(&mut from).await?, mpsc::unbounded_channel());
         let work = async {
             let Err(error) = Holder::run(brief, notes.clone()).await;

@@ -9,8 +9,7 @@ use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
-use std::os::unix::process::CommandExt;
-use std::process::{Child, Command, Stdio};
+use std::process::Child;
 
 use anyhow::{Context, Result, ensure};
 use rustix::io::retry_on_intr;
@@ -22,6 +21,8 @@ use rustix::process::{
     Pid, Signal, WaitOptions, getpid, kill_process_group, set_child_subreaper, waitpgid,
 };
 
+use super::child;
+
 /// Dropping it kills and reaps the processes.
 pub struct Brood {
     /// Its id is also that of the group that they are all in.
@@ -32,17 +33,7 @@ pub struct Brood {
 impl Brood {
     pub fn new() -> Result<Self> {
         set_child_subreaper(Some(getpid()))?;
-        let (orders, theirs) = UnixStream::pair()?;
-        let tls = tessel_tls::identity()?.map(|it| (tessel_tls::FOLDER_VARIABLE, it.folder()));
-        let parent = Command::new(std::env::current_exe()?)
-            .args(["bench", "worker"])
-            .envs(tls)
-            .env(crate::WORKER_VARIABLE.to_str()?, "1")
-            .stdin(OwnedFd::from(theirs))
-            .stdout(Stdio::null())
-            // Ctrl-C is for the conductor alone.
-            .process_group(0)
-            .spawn()?;
+        let (parent, orders) = child::start("worker", &[(crate::WORKER_VARIABLE.to_str()?, "1")])?;
         Ok(Self { parent, orders: Some(orders) })
     }
 

@@ -9,6 +9,7 @@
 //! outlives the conductor, however that ends.
 
 mod brood;
+pub mod child;
 mod link;
 pub mod meeting;
 mod monitor;

@@ -1,8 +1,6 @@
 //! The storm's worker processes on one machine of a fleet, and that machine's end of its connection
 //! to place 0.
 
-use std::os::fd::OwnedFd;
-use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
@@ -17,7 +15,7 @@ use super::room::{Guests, News, Wish};
 use crate::Common;
 use crate::clock::now;
 use crate::crew::meeting::{self, GATHERING};
-use crate::crew::{raise_file_limit, receive, receive_reply, reply, send};
+use crate::crew::{child, raise_file_limit, receive, receive_reply, reply, send};
 
 /// Asking wakes every process, which must not get in the way of the wakes that are being timed.
 const RELEASE: Duration = Duration::from_millis(500);
@@ -57,16 +55,7 @@ impl House {
     }
 
     fn spawn(&mut self, common: &Common) -> Result<&mut UnixStream> {
-        let (ours, theirs) = std::os::unix::net::UnixStream::pair()?;
-        let tls = tessel_tls::identity()?.map(|it| (tessel_tls::FOLDER_VARIABLE, it.folder()));
-        let process = Command::new(std::env::current_exe()?)
-            .args(["bench", "sleeper"])
-            .envs(tls)
-            .stdin(OwnedFd::from(theirs))
-            .stdout(Stdio::null())
-            // Ctrl-C is for the conductor alone.
-            .process_group(0)
-            .spawn()?;
+        let (process, ours) = child::start("sleeper", &[])?;
         let pid = Pid::from_child(self.processes.push_mut(process));
         common.worker_cores.iter().try_for_each(|cores| cores.pin_process(Some(pid)))?;
         ours.set_nonblocking(true)?;

@@ -2,21 +2,19 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tessel::{NodeId, TVar, Tessel};
-use tokio::net::UnixStream;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::PATIENCE;
 use super::diary::Diary;
 use super::sleeper::{self, Board, Calls, Shared};
-use crate::crew::{receive, reply};
+use crate::crew::{child, receive, reply};
 use crate::site::Seat;
 use crate::worker::NICENESS;
 
@@ -133,11 +131,7 @@ impl Room {
 pub fn main() -> Result<()> {
     rustix::process::nice(NICENESS)?;
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-        let link = std::io::stdin().as_fd().try_clone_to_owned()?;
-        let link = std::os::unix::net::UnixStream::from(link);
-        link.local_addr().context("only `tessel bench` itself starts sleepers")?;
-        link.set_nonblocking(true)?;
-        let mut link = UnixStream::from_std(link)?;
+        let mut link = child::own_link()?;
         let guests = receive(&mut link).await?;
         let mut room = match async { Room::fill(guests).await?.warm_up().await }.await {
             Ok(room) => room,
