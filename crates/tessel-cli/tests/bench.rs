@@ -80,6 +80,21 @@ fn dispatch() {
 }
 
 #[test]
+fn dispatch_with_workers_that_are_not_forked_from_one() {
+    let flags = "dispatch --bins 5000 --rate 300 --seconds 1 --unrelated";
+    assert_eq!(passes_alone(flags, DISPATCH)["forked"], false);
+}
+
+#[test]
+fn a_crowd_is_pinned_if_there_are_cores_enough() {
+    let cores = std::thread::available_parallelism().unwrap().get();
+    let flags = "bench dispatch --nodes 2 --bins 5000 --rate 300 --seconds 1 --warm-up 0 --json";
+    let mut run = Command::new(BINARY);
+    run.args(flags.split(' ')).args(["--workers", &(17 * cores).to_string()]);
+    assert_eq!(verdict::of_benchmark(&run.output().unwrap())["pinned"], cores >= 8);
+}
+
+#[test]
 fn dispatch_across_a_kill_and_a_restart() {
     let flags = "dispatch --bins 5000 --rate 300 --seconds 4 --kill-at 1 --restart-at 2.5";
     passes_alone(flags, FAILOVER);

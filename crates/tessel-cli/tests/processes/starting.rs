@@ -3,11 +3,12 @@
 use std::fs;
 use std::io::{self, Write};
 use std::net::TcpStream;
+use std::path::Path;
 
 use rustix::process::Signal;
 use tessel_launch::Claim;
 
-use crate::rig::{Process, Up, command, eventually, signal, tessel, text};
+use crate::rig::{Process, Rig, Up, command, eventually, signal, tessel, text};
 
 fn is_listening(address: &str) -> bool {
     TcpStream::connect(address).is_ok()
@@ -59,6 +60,34 @@ fn nodes_do_not_outlive_an_up_that_is_killed() {
     for node in &up.nodes {
         eventually("the node exits", || (!is_listening(&node.address)).then_some(()));
     }
+}
+
+#[test]
+fn a_core_is_for_the_event_loop_alone() {
+    let allowed = |task: &Path| {
+        let status = fs::read_to_string(task.join("status")).unwrap_or_default();
+        status.lines().find_map(|line| line.strip_prefix("Cpus_allowed_list:\t")).map(String::from)
+    };
+    let ours = allowed(Path::new("/proc/self")).unwrap();
+    let core = ours.split([',', '-']).next().unwrap();
+    let mut rig = Rig::with_flags(1, &["--core", core]);
+    let node = rig.node_mut(0);
+    let mut seen = 0;
+    for task in fs::read_dir(format!("/proc/{}/task", node.pid().unwrap())).unwrap() {
+        let task = task.unwrap().path();
+        let expected = match fs::read_to_string(task.join("comm")).unwrap_or_default().trim() {
+            "tessel-node" => core,
+            "tessel-log" | "tessel-snapshot" | "tessel-ringer" => &ours,
+            _ => continue,
+        };
+        assert_eq!(allowed(&task).unwrap(), expected);
+        seen += 1;
+    }
+    assert_eq!(seen, 4);
+
+    node.kill();
+    tessel(&["node", "--dir", text(node.dir()), "--listen", node.address(), "--core", "99999"])
+        .fails_with("cannot run on core 99999");
 }
 
 #[test]
