@@ -176,17 +176,18 @@ impl Call {
         mut cancel: Pin<&mut impl Future<Output = ()>>,
     ) -> Result<T, Failure<E>> {
         loop {
-            let tx = until(cancel.as_mut(), self.begin()).await??;
+            let tx = until(cancel.as_mut(), pin!(self.begin())).await??;
             let result = {
                 let body = body.clone();
-                let mut body = pin!(async { body(&tx).await });
-                until(cancel.as_mut(), poll_fn(|cx| as_body(|| body.as_mut().poll(cx)))).await?
+                let mut body = pin!(as_body(|| body(&tx)));
+                until(cancel.as_mut(), pin!(poll_fn(|cx| as_body(|| body.as_mut().poll(cx)))))
+                    .await?
             };
             // A body that overran its deadline can still be stopped without any doubt.
             if poll_fn(|cx| Poll::Ready(cancel.as_mut().poll(cx).is_ready())).await {
                 return Err(Error::Timeout.into());
             }
-            match until(cancel.as_mut(), self.finish(result.is_ok())).await?? {
+            match until(cancel.as_mut(), pin!(self.finish(result.is_ok()))).await?? {
                 Finish::Done => return result.map_err(Failure::Body),
                 Finish::InDoubt(doubt) => return Err(Failure::InDoubt(doubt)),
                 Finish::Rerun => {}
@@ -356,12 +357,11 @@ impl Drop for Call {
     }
 }
 
-/// Runs `work`, unless `cancel` is ready while it waits.
+/// Runs `work`, unless `cancel` is ready while it waits. It comes pinned, to save copying it.
 async fn until<T>(
     mut cancel: Pin<&mut impl Future<Output = ()>>,
-    work: impl Future<Output = T>,
+    mut work: Pin<&mut impl Future<Output = T>>,
 ) -> Result<T, Error> {
-    let mut work = pin!(work);
     poll_fn(|cx| match work.as_mut().poll(cx) {
         Poll::Ready(result) => Poll::Ready(Ok(result)),
         Poll::Pending => cancel.as_mut().poll(cx).map(|()| Err(Error::Timeout)),

@@ -7,6 +7,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use smallvec::SmallVec;
+use tessel_wire::HostId;
 use tessel_wire::worker::{Receipt, Request};
 
 use crate::Time;
@@ -20,25 +22,29 @@ const MOST_KEPT: usize = 4_000;
 
 #[derive(Default)]
 pub struct Releases {
-    /// Oldest first, each with when its commit was known.
-    recent: VecDeque<(Time, Receipt)>,
+    /// Oldest first, each with when its commit was known. Its hosts are kept beside it: memory that
+    /// is freed seconds later has left the cache, and is the next to be handed out.
+    recent: VecDeque<(Time, Receipt, SmallVec<[HostId; 4]>)>,
     /// How many of them have been sent on this connection.
     sent: usize,
 }
 
 impl Releases {
-    pub fn push(&mut self, receipt: Receipt, now: Time) {
-        self.recent.push_back((now, receipt));
+    pub fn push(&mut self, mut receipt: Receipt, now: Time) {
+        let hosts = SmallVec::from_slice(&std::mem::take(&mut receipt.hosts));
+        self.recent.push_back((now, receipt, hosts));
     }
 
     /// When the oldest unsent release has waited long enough.
     pub fn due(&self) -> Time {
-        self.recent.get(self.sent).map_or(Time::NEVER, |&(known, _)| known + WAIT)
+        self.recent.get(self.sent).map_or(Time::NEVER, |&(known, ..)| known + WAIT)
     }
 
     pub fn take_unsent(&mut self) -> impl Iterator<Item = Request> {
         let first = std::mem::replace(&mut self.sent, self.recent.len());
-        self.recent.range(first..).map(|(_, receipt)| Request::Release(receipt.clone()))
+        self.recent.range(first..).map(|(_, receipt, hosts)| {
+            Request::Release(Receipt { hosts: hosts.to_vec(), ..*receipt })
+        })
     }
 
     /// The node has brought a host's answer. Its own word is not enough: it may have been removed.
