@@ -26,10 +26,12 @@ where
 /// all have ended.
 ///
 /// A slow call holds up no other until several seconds' worth are open. Later ones then wait for
-/// room, and since they are timed from when they were due, the wait shows.
+/// room, and since they are timed from when they were due, the wait shows. So it does if
+/// the timer has a `grain`, which is what its moments are rounded up to.
 pub async fn open_loop<F>(
     span: Range<Micros>,
     per_second: f64,
+    grain: Micros,
     mut rng: SmallRng,
     mut call: impl FnMut(Micros) -> F,
 ) -> Result<()>
@@ -50,10 +52,11 @@ where
             tokio::select! {
                 biased;
                 Some(ended) = open.next() => ended?,
-                rung = alarm.wait(due), if open.len() < room => break rung?,
+                rung = alarm.wait(due + (-due).rem_euclid(grain)), if open.len() < room => break rung?,
             }
         }
-        open.push(call(due));
+        // Boxed, or it would be copied three times, and it is some kilobytes.
+        open.push(Box::pin(call(due)));
     }
     while let Some(ended) = open.next().await {
         ended?;
@@ -79,7 +82,7 @@ mod tests {
             let mut watched = watched.clone();
             async move { Ok(watched.wait_for(|&count| count >= 100).await.map(drop)?) }
         };
-        open_loop(span.clone(), 5_000.0, SmallRng::seed_from_u64(1), call).await.unwrap();
+        open_loop(span.clone(), 5_000.0, 500, SmallRng::seed_from_u64(1), call).await.unwrap();
         assert!((900..1100).contains(&*watched.borrow()));
     }
 }

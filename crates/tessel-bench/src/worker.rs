@@ -30,6 +30,9 @@ use crate::{Cores, dispatch, hot, transfer};
 
 /// How long to wait before trying an unreachable host again.
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
+/// The timers of the workers on one core go off together, since each interrupt is dear. A call may
+/// therefore be made this much after it is due, and is still timed from when it was.
+const CROWD_GRAIN: Micros = 500;
 const RESOLVING: Duration = Duration::from_secs(30);
 
 /// A scenario, and the ids of the variables that its conductor made.
@@ -51,10 +54,12 @@ struct Process {
     round: watch::Sender<Option<Round>>,
     stop: CancellationToken,
     run_queue: RunQueue,
+    grain: Micros,
 }
 
 /// Thousands of runnable workers would otherwise leave a node on the same machine almost no CPU.
 pub const NICENESS: i32 = 10;
+const NICEST: i32 = 19;
 
 pub fn main() -> Result<()> {
     let Some(link) = fork_each()? else { return Ok(()) };
@@ -68,7 +73,7 @@ pub fn main() -> Result<()> {
             Cores(cores).pin().context("--worker-cores")?;
         }
         give_way(assignment.manner).context("lowering a worker's priority")?;
-        let process = Rc::new(Process::new(receive(&mut from).await?));
+        let process = Rc::new(Process::new(receive(&mut from).await?, assignment.manner));
         let first = assignment.workers.first().map_or(0, |(number, _)| *number);
         for (number, seat) in assignment.workers {
             spawn_local(process.clone().work(number, seat));
@@ -85,7 +90,7 @@ pub fn main() -> Result<()> {
 fn give_way(manner: Manner) -> std::io::Result<()> {
     let policy = match manner {
         Manner::Nice => return Ok(()),
-        Manner::InTurn => libc::SCHED_BATCH,
+        Manner::InTurn => rustix::process::nice(NICEST - NICENESS).map(|_| libc::SCHED_BATCH)?,
         Manner::Idle => libc::SCHED_IDLE,
     };
     // SAFETY: the parameters are plain numbers, for which zero is right.
@@ -96,9 +101,11 @@ fn give_way(manner: Manner) -> std::io::Result<()> {
 }
 
 impl Process {
-    fn new(plan: Plan) -> Self {
+    fn new(plan: Plan, manner: Manner) -> Self {
         let (records, written, urgent, round, stop) = Default::default();
-        Self { plan, records, written, urgent, round, stop, run_queue: RunQueue::of_this_thread() }
+        let grain = if matches!(manner, Manner::InTurn) { CROWD_GRAIN } else { 1 };
+        let run_queue = RunQueue::of_this_thread();
+        Self { plan, records, written, urgent, round, stop, run_queue, grain }
     }
 
     async fn obey(&self, mut from: OwnedReadHalf) -> Result<()> {
@@ -216,7 +223,7 @@ impl Worker {
         let span = round.span.clone();
         let Some(rate) = round.rate else { return closed_loop(span, call).await };
         let rate = rate * share / f64::from(self.roster().workers);
-        open_loop(span, rate, self.draw(SmallRng::from_rng), call).await
+        open_loop(span, rate, self.process.grain, self.draw(SmallRng::from_rng), call).await
     }
 
     /// Runs `body` until it commits, or the run stops and it is known that it never will.

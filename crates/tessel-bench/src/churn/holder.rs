@@ -128,7 +128,10 @@ impl Holder {
         let (span, rate, gaps) =
             (now()..brief.end, brief.parcels_per_second, SmallRng::from_rng(&mut rng));
         let holder = Self { brief, tessel, inboxes, rng: rng.into(), notes };
-        tokio::try_join!(open_loop(span, rate, gaps, |due| holder.make(due)), holder.take_all())?;
+        tokio::try_join!(
+            open_loop(span, rate, 1, gaps, |due| holder.make(due)),
+            holder.take_all()
+        )?;
         holder.note(Note::Finished);
         std::future::pending().await
     }

@@ -67,7 +67,7 @@ pub struct Assignment {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Manner {
     Nice,
-    /// As with `chrt --batch`, too: when it wakes, it lets whoever has its core finish.
+    /// As with `nice -n 19 chrt --batch`: when it wakes, it lets whoever has its core finish.
     InTurn,
     /// As with `chrt --idle`: a node that wakes takes its core as if that were free.
     Idle,

@@ -35,6 +35,6 @@ async fn offer(host: &Host, seconds: u32) -> Result<Latency> {
         Ok(())
     };
     let span = now()..now() + Micros::from(seconds) * SECOND;
-    open_loop(span, RATE, SmallRng::seed_from_u64(0), call).await?;
+    open_loop(span, RATE, 1, SmallRng::seed_from_u64(0), call).await?;
     Ok(latency.take())
 }
