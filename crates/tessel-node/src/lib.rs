@@ -22,6 +22,7 @@ mod lobby;
 mod mailbox;
 mod network;
 mod node;
+mod peeker;
 mod process;
 mod reactor;
 mod restoring;

@@ -49,7 +49,8 @@ struct Link {
 }
 
 impl Link {
-    fn new(connection: Connection, theirs: LinkId, confirmed: bool) -> Self {
+    fn new(mut connection: Connection, theirs: LinkId, confirmed: bool) -> Self {
+        connection.spare_acknowledgements();
         Self { connection, siding: Siding::default(), theirs, confirmed }
     }
 
