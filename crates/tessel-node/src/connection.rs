@@ -24,7 +24,6 @@ use tessel_tls::{Session, TlsError};
 use tessel_wire::frame::{self, FrameError};
 use tessel_wire::{Role, handshake};
 
-use crate::peeker::Peeker;
 use crate::reactor::{Owner, Registry};
 
 /// The most that an empty send buffer holds on to.
@@ -76,7 +75,6 @@ pub struct Connection {
     lane: Option<NodeEnd>,
     /// Whether the lane's bell is due to be rung.
     alert: bool,
-    peeker: Option<Peeker>,
 }
 
 impl Connection {
@@ -103,7 +101,6 @@ impl Connection {
             unsealed: Vec::new(),
             lane: None,
             alert: false,
-            peeker: None,
         })
     }
 
@@ -115,11 +112,6 @@ impl Connection {
     /// Moves to shared memory, before any frame is sent.
     pub fn set_lane(&mut self, lane: NodeEnd) {
         self.lane = Some(lane);
-    }
-
-    /// Reads through a [`Peeker`] from now on. Only for a link: it is reset when it is closed.
-    pub fn spare_acknowledgements(&mut self) {
-        self.peeker = Some(Peeker::default());
     }
 
     /// The other end of the lane has written something, or made room.
@@ -250,16 +242,12 @@ impl Connection {
     }
 
     fn read<'a>(&mut self, buffer: &'a mut [u8]) -> Result<&'a [u8], Broken> {
-        let read = match &mut self.peeker {
-            Some(peeker) => peeker.read(&self.socket, buffer, self.hung_up),
-            None => self.read_raw(buffer).map(|count| 0..count),
-        };
-        match read {
-            Ok(fresh) if fresh.end == 0 => Err(Broken::Closed),
-            Ok(fresh) => {
+        match self.read_raw(buffer) {
+            Ok(0) => Err(Broken::Closed),
+            Ok(count) => {
                 // An end that came with the data brings no event of its own.
-                self.readable = fresh.end == buffer.len() || self.hung_up;
-                Ok(&buffer[fresh])
+                self.readable = count == buffer.len() || self.hung_up;
+                Ok(&buffer[..count])
             }
             Err(error) if error.kind() == ErrorKind::WouldBlock => {
                 (self.readable, self.hung_up) = (false, false);
@@ -313,7 +301,6 @@ impl Connection {
             self.unsealed.shrink_to(SPARE_BYTES);
         }
         self.sent += self.write_raw()?;
-        self.peeker.iter_mut().for_each(Peeker::note_sent);
         if self.sent >= self.unsent() {
             self.outbox.drain(..self.sent);
             self.sent = 0;

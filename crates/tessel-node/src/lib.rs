@@ -22,7 +22,6 @@ mod lobby;
 mod mailbox;
 mod network;
 mod node;
-mod peeker;
 mod process;
 mod reactor;
 mod restoring;

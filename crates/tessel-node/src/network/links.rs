@@ -49,8 +49,7 @@ struct Link {
 }
 
 impl Link {
-    fn new(mut connection: Connection, theirs: LinkId, confirmed: bool) -> Self {
-        connection.spare_acknowledgements();
+    fn new(connection: Connection, theirs: LinkId, confirmed: bool) -> Self {
         Self { connection, siding: Siding::default(), theirs, confirmed }
     }
 
