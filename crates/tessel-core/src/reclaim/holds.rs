@@ -20,6 +20,9 @@ use crate::Time;
 use crate::node::ConnId;
 use crate::rules::Rule;
 
+/// Passing over this many holds costs about as much as marking one.
+const SKIPS: usize = 32;
+
 #[derive(Clone, Debug, Default)]
 struct Held {
     /// A trace takes a clone, and marks far faster in this order, which is the heap's.
@@ -147,12 +150,18 @@ impl Holds {
         self.reported = self.begun;
         let dropped = Box::new(self.dropped.take().unwrap_or_default().into_iter());
         let mut statement = Statement { bright: vec![dropped], ..Statement::default() };
+        let mut last_bright = OrdSet::new();
         for (&conn, held) in &self.conns {
             let is_quiet = now - held.closed.unwrap_or_else(|| heard(conn)) > self.pace.silence();
-            let vars = Box::new(held.vars.clone().into_iter());
+            let vars = held.vars.clone();
             match is_quiet {
-                false => statement.bright.push(vars),
-                true if Rule::QuietKeepsHolds.kept() => statement.dim.push(vars),
+                false => {
+                    let marked = std::mem::replace(&mut last_bright, vars.clone());
+                    statement.bright.push(Box::new(mostly_without(vars, marked)));
+                }
+                true if Rule::QuietKeepsHolds.kept() => {
+                    statement.dim.push(Box::new(vars.into_iter()));
+                }
                 true => {}
             }
             statement.attached.extend(held.holder.clone().map(|(holder, attached_in)| Attached {
@@ -204,5 +213,35 @@ impl Held {
             _ if is_quiet => Presence::Quiet,
             _ => Presence::Heard,
         }
+    }
+}
+
+/// Workers of one program hold much the same, and each mark is a step of a slow trace. So this gives
+/// all of `vars` that are not in `marked`, and just enough of the others to keep each step short.
+fn mostly_without(vars: OrdSet<VarId>, marked: OrdSet<VarId>) -> impl Iterator<Item = VarId> {
+    let (mut marked, mut skipped) = (marked.into_iter().peekable(), 0);
+    vars.into_iter().filter(move |var| {
+        let mut last = None;
+        while skipped < SKIPS
+            && let Some(other) = marked.next_if(|other| other <= var)
+        {
+            (last, skipped) = (Some(other), skipped + 1);
+        }
+        let is_given = last != Some(*var) || skipped == SKIPS;
+        if is_given {
+            skipped = 0;
+        }
+        is_given
+    })
+}
+
+#[test]
+fn what_another_worker_holds_too_is_mostly_left_out_and_nothing_else_is() {
+    let var = |serial| VarId { host: HostId(1), maker: 1, serial };
+    let every = |step| (0..3_200).step_by(step).map(var).collect::<OrdSet<_>>();
+    assert_eq!(mostly_without(every(1), every(1)).count(), 3_200 / SKIPS);
+    for (own, other) in [(1, 2), (2, 3), (100, 1), (101, 2), (1, 100), (7, 4_000)] {
+        let given: OrdSet<VarId> = mostly_without(every(own), every(other)).collect();
+        assert!(given.is_subset(every(own)) && every(own).is_subset(given + every(other)));
     }
 }
