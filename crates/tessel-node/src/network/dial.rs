@@ -4,6 +4,9 @@
 //! partition heals. So a dial starts a fresh connect every tenth of a second. It also keeps its
 //! oldest one going, for a peer that is merely far away.
 //!
+//! That haste would swamp a network that is only congested, so among hundreds of nodes these times
+//! are [stretched](Dialler::stretch).
+//!
 //! Messages are held here, and none is written before the peer's greeting. Giving up a dial in
 //! favour of the peer's own therefore loses nothing.
 
@@ -31,7 +34,9 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const HOLD: Duration = Duration::from_secs(1);
 /// How long a retransmission may go unacknowledged before a link is given up. It is the peer's
 /// kernel that acknowledges, so a peer that is only busy does not trip this.
-pub const STALL: Duration = Duration::from_millis(300);
+const STALL: Duration = Duration::from_millis(300);
+/// Those times are for a cluster of up to this many, and grow in proportion beyond.
+const NODES: u32 = 100;
 
 /// What all of a node's dials share.
 pub struct Dialler {
@@ -43,6 +48,15 @@ pub struct Dialler {
 }
 
 impl Dialler {
+    fn stretch(&self, time: Duration) -> Duration {
+        time * NODES.max(self.addresses.map.members.len() as u32) / NODES
+    }
+
+    /// Has the kernel end `connection` if it stalls.
+    pub fn watch(&self, connection: &Connection) -> io::Result<()> {
+        connection.socket().set_tcp_user_timeout(Some(self.stretch(STALL)))
+    }
+
     pub fn next_link(&mut self) -> LinkId {
         self.last_link.serial += 1;
         self.last_link
@@ -132,7 +146,7 @@ impl Dial {
         }
         self.step(dialler, now).unwrap_or_else(|why| {
             tracing::debug!(peer = %self.peer, %why, "could not link");
-            self.rest(now);
+            self.rest(dialler, now);
             if matches!(why, Broken::Failed(_)) || self.held.is_empty() {
                 return Progress::Pending;
             }
@@ -144,7 +158,7 @@ impl Dial {
     fn step(&mut self, dialler: &mut Dialler, now: Instant) -> Result<Progress, Broken> {
         if let Some(connection) = self.take_connected()? {
             self.hail(connection, dialler)?;
-            self.due = now + PATIENCE;
+            self.due = now + dialler.stretch(PATIENCE);
         }
         if let Some(connection) = &mut self.hailing {
             match connection.receive_opening()? {
@@ -154,7 +168,7 @@ impl Dial {
                     return Ok(Progress::Linked(connection.into(), link));
                 }
                 // The peer's own dial is on its way.
-                Some(Greeting::Refused(Rejection::Duplicate)) => self.rest(now),
+                Some(Greeting::Refused(Rejection::Duplicate)) => self.rest(dialler, now),
                 Some(greeting) => {
                     tracing::debug!(peer = %self.peer, ?greeting, "not the peer that was dialled");
                     return Err(Broken::Closed);
@@ -172,12 +186,13 @@ impl Dial {
 
     fn connect(&mut self, dialler: &mut Dialler, now: Instant) -> io::Result<()> {
         self.hailing = None;
-        self.due = now + CONNECT_EVERY;
+        self.due = now + dialler.stretch(CONNECT_EVERY);
         self.connecting.retain(|(_, deadline)| now < *deadline);
         self.connecting.truncate(1);
         if let Some(address) = dialler.addresses.pick(self.peer, self.tries, now) {
             self.tries += 1;
-            self.connecting.push((dialler.connect(self.peer, address)?, now + PATIENCE));
+            let deadline = now + dialler.stretch(PATIENCE);
+            self.connecting.push((dialler.connect(self.peer, address)?, deadline));
         }
         Ok(())
     }
@@ -199,7 +214,7 @@ impl Dial {
     }
 
     fn hail(&mut self, mut connection: Connection, dialler: &mut Dialler) -> Result<(), Broken> {
-        connection.socket().set_tcp_user_timeout(Some(STALL))?;
+        dialler.watch(&connection)?;
         connection.set_session(dialler.identity.map(Identity::dial));
         let (cluster, link) = (dialler.addresses.map.cluster, dialler.next_link());
         connection.queue_opening(&Hello::Peer { cluster, from: dialler.me, to: self.peer, link });
@@ -208,9 +223,9 @@ impl Dial {
         Ok(())
     }
 
-    fn rest(&mut self, now: Instant) {
+    fn rest(&mut self, dialler: &Dialler, now: Instant) {
         self.connecting.clear();
         self.hailing = None;
-        self.due = now + RETRY_AFTER;
+        self.due = now + dialler.stretch(RETRY_AFTER);
     }
 }

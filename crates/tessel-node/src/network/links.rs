@@ -25,7 +25,7 @@ use tessel_wire::{ClusterId, ClusterMap, NodeId, frame, limits};
 
 use super::addresses::Addresses;
 use super::bulk::Siding;
-use super::dial::{Dial, Dialler, Progress, STALL};
+use super::dial::{Dial, Dialler, Progress};
 use crate::connection::{Broken, Connection};
 use crate::mailbox::Mailbox;
 use crate::reactor::{Owner, Registry};
@@ -38,6 +38,8 @@ const BACKLOG_BYTES: usize = 2 * limits::FRAME_BYTES;
 const BUSY_BYTES: usize = 256 << 10;
 /// Between dials that no message is waiting for. Every node may expect every other at one moment.
 const DIAL_AHEAD_EVERY: Duration = Duration::from_millis(8);
+/// None is begun while this many are under way, so a slow network sets the pace.
+const FEW_DIALS: usize = 4;
 
 struct Link {
     connection: Connection,
@@ -159,7 +161,7 @@ impl Links {
         mut connection: Connection,
         inputs: &mut Vec<Input>,
     ) {
-        let watched = connection.socket().set_tcp_user_timeout(Some(STALL));
+        let watched = self.dialler.watch(&connection);
         // Dials that timed out while this node was paused are still in its backlog.
         if !connection.has_hung_up()
             && watched.and_then(|()| connection.hand_to(Owner::Peer(peer))).is_ok()
@@ -225,8 +227,10 @@ impl Links {
             && let Some(&peer) = self.expected.range(self.dialler.me..).chain(&self.expected).next()
         {
             self.dial_ahead_at = now + DIAL_AHEAD_EVERY;
-            self.dial(peer, now);
-            self.expected.remove(&peer);
+            if self.dials.len() < FEW_DIALS {
+                self.dial(peer, now);
+                self.expected.remove(&peer);
+            }
         }
     }
 

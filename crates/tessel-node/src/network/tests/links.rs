@@ -298,3 +298,17 @@ fn a_peer_that_is_expected_is_dialled_with_nothing_to_send() {
     rig.network.expect_peer(TWO);
     rig.answer(&listener, 1);
 }
+
+#[test]
+fn among_a_thousand_nodes_a_dial_is_repeated_a_tenth_as_often() {
+    let listener = listener();
+    let mut rig = Rig::first(&[listener.address(); 999]);
+    let (began, mut dials) = (Instant::now(), 0);
+    until(|| {
+        rig.say(TWO, 1);
+        rig.turn();
+        dials += usize::from(listener.tcp.accept().is_ok());
+        dials == 2
+    });
+    assert!(began.elapsed() >= Duration::from_millis(500));
+}
