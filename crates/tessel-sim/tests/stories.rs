@@ -692,3 +692,21 @@ fn a_silent_leader_is_seldom_probed_and_its_successor_answers_unasked() -> Verdi
     assert!(matches!(the_call(&world, call).end, Some((_, End::Done))));
     Ok(())
 }
+
+#[test]
+fn a_node_that_is_cut_off_from_many_hosts_says_little_and_is_soon_back() -> Verdict {
+    const NODES: u32 = 40;
+    let mut world = World::ready(NODES as usize, 1, 0)?;
+    let everywhere: Vec<_> = (1..=NODES).map(|host| VarId::root(HostId(host)).at(0)).collect();
+    world.hold(|packet| packet.from == ONE && packet.request().is_some());
+    let call = world.call(0, [ReadMany(everywhere)]);
+    world.run_for(ms(2000));
+    world.held().clear();
+    world.run_for(ms(1000));
+    let sent = std::mem::take(world.held()).len();
+    assert!(sent < 100, "{sent} requests in a second");
+    world.release();
+    world.run_for(ms(200));
+    assert!(matches!(the_call(&world, call).end, Some((_, End::Done))));
+    Ok(())
+}

@@ -15,6 +15,7 @@ use tessel_wire::peer::PeerMessage;
 use tessel_wire::{ClusterMap, HostId, NodeId, RequestId, Stamp, Term, Ticket, TxId};
 
 use super::queries::FetchId;
+use super::ration::Ration;
 use super::route::Route;
 use crate::Time;
 use crate::rules::Rule;
@@ -26,6 +27,9 @@ const MOST_PATIENCE: Duration = Duration::from_millis(800);
 /// A host has nothing to say to those in its lines, so for them its silence counts only after this.
 /// Otherwise each node would be for ever probing the copies of every busy host.
 const LINE_SILENCE: Duration = Duration::from_millis(200);
+const FEW_HOSTS: usize = 8;
+/// However many hosts are silent. Every gateway asks the same few nodes.
+const ASK_FOR_MAP_EVERY: Duration = Duration::from_millis(100);
 /// A host that has been silent for long gets this much more time for each new query. It covers an
 /// election, in case the host's majority has only just come back.
 pub const LAST_CHANCE: Duration = Duration::from_secs(1);
@@ -113,7 +117,11 @@ pub struct Links {
     wanted: BTreeSet<HostId>,
     /// Whether some route is counting its leader's silence, which a sweep must stop.
     awaiting: bool,
+    /// How many hosts were unsound at the last sweep.
+    unsound: usize,
+    ration: Ration,
     members_asked: usize,
+    ask_for_map_at: Time,
     last_id: RequestId,
     swept: Time,
     events: VecDeque<Event>,
@@ -130,7 +138,10 @@ impl Links {
             pending,
             wanted,
             awaiting: false,
+            unsound: 0,
+            ration: Ration::default(),
             members_asked: seed as u16 as usize,
+            ask_for_map_at: Time(0),
             last_id,
             swept: Time(0),
             events,
@@ -198,6 +209,12 @@ impl Links {
         sound
     }
 
+    /// Whether `host` is unsound. While many are, the network is more likely slow, so it takes longer.
+    pub fn seems_down(&mut self, host: HostId, now: Time) -> bool {
+        !self.is_sound(host, now)
+            && (self.unsound <= FEW_HOSTS || self.route(host).is_long_silent(now))
+    }
+
     /// Wants a word from `host`, unless one is wanted already.
     pub fn sound_out(&mut self, host: HostId, now: Time) {
         if !self.route(host).is_expected() {
@@ -223,6 +240,7 @@ impl Links {
         let FromHost { host, id, term, reply, .. } = message;
         let route = self.route(host);
         let (old_leader, old_term) = (route.leader, route.term);
+        let probed = route.probed;
         let is_current = match reply {
             Reply::NotLeader | Reply::Unknown => {
                 route.hear_denial(from, term);
@@ -230,6 +248,9 @@ impl Links {
             }
             _ => route.hear_leader(from, term, now),
         };
+        if let Some(probed) = probed.filter(|_| is_current) {
+            self.ration.note_answer(now - probed);
+        }
         match reply {
             Reply::Serving => {}
             Reply::News(news) => {
@@ -279,7 +300,9 @@ impl Links {
                 pending.patience = MOST_PATIENCE.min(pending.patience * 2);
                 pending.doubt();
             }
-            if pending.sent.is_none() {
+            // A host that has long been silent is only probed, until it speaks.
+            let is_gone = |route: &Route| route.is_long_silent(now);
+            if pending.sent.is_none() && !self.routes.get(&pending.host).is_some_and(is_gone) {
                 unsent.push(id);
             }
             let is_lively = |route: &Route| route.was_heard_within(LINE_SILENCE, now);
@@ -294,6 +317,9 @@ impl Links {
         for (_, route) in self.routes.iter_mut().filter(|(host, _)| !awaited.contains(host)) {
             route.expect_nothing();
         }
+        self.unsound = self.routes.values().filter(|route| !route.is_sound(now)).count();
+        let mut awaited = Vec::from_iter(awaited);
+        awaited.sort_by_key(|host| self.routes.get(host).and_then(|route| route.probed));
         for host in awaited {
             self.probe(host, now);
             self.fail_if_unreachable(host, now);
@@ -365,7 +391,8 @@ impl Links {
     fn probe(&mut self, host: HostId, now: Time) {
         self.awaiting = true;
         self.route(host).expect_answer(now);
-        if !self.route(host).start_probe(now) {
+        let route = self.routes.get_mut(&host).expect("it was just made");
+        if !route.start_probe(&mut self.ration, now) {
             return;
         }
         let map = self.map.clone();
@@ -373,9 +400,11 @@ impl Links {
             self.post(copy, host, RequestId::default(), Request::Probe);
         }
         // It may have joined, or moved, since this node last heard.
-        if !map.hosts.contains_key(&host) || self.route(host).is_long_silent(now) {
+        let is_lost = !map.hosts.contains_key(&host) || self.route(host).is_long_silent(now);
+        if is_lost && now >= self.ask_for_map_at {
+            self.ask_for_map_at = now + ASK_FOR_MAP_EVERY;
             self.tell_copies(HostId::DIRECTORY, PeerMessage::Epoch(map.epoch));
-            // So may the directory. Each probe tries another member too.
+            // So may the directory. Each time it tries another member too.
             self.members_asked += 1;
             let place = self.members_asked % map.members.len().max(1);
             let ask = |&to| Outgoing { to, message: PeerMessage::Epoch(map.epoch), urgent: true };

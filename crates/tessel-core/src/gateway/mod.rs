@@ -20,6 +20,7 @@ mod links;
 mod parks;
 mod pool;
 mod queries;
+mod ration;
 mod respite;
 mod riders;
 mod rounds;
@@ -294,7 +295,7 @@ impl Gateway {
     /// a link is down, they can reach it, and the marks need not outlast the fault.
     pub fn seek_help(&mut self, id: TxId, hosts: &[HostId], now: Time) {
         for &host in hosts {
-            if !self.links.is_sound(host, now) {
+            if self.links.seems_down(host, now) {
                 self.links.tell_copies(host, PeerMessage::Recover(id, hosts.to_vec()));
             }
         }

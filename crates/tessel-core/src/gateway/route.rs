@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use tessel_wire::{NodeId, Term};
 
+use super::ration::Ration;
 use crate::Time;
 
 /// After this much silence, all the copies are asked who leads.
@@ -29,7 +30,7 @@ pub struct Route {
     pub term: Term,
     /// Since when an answer has been wanted and none has come from a leader.
     silent_since: Option<Time>,
-    probed: Option<Time>,
+    pub probed: Option<Time>,
     heard: Option<Time>,
 }
 
@@ -71,13 +72,14 @@ impl Route {
     }
 
     /// Whether to ask the copies who leads. If so, they count as asked.
-    pub fn start_probe(&mut self, now: Time) -> bool {
+    pub fn start_probe(&mut self, ration: &mut Ration, now: Time) -> bool {
         let is_just_lost = self.leader.is_none() && !self.is_long_silent(now);
         let every = if is_just_lost { PROBE_EVERY_WHEN_LOST } else { PROBE_EVERY };
         let in_doubt = self.leader.is_none() || self.silence(now) > PROBE_AFTER;
         let due = self.silent_since.is_some()
             && in_doubt
-            && self.probed.is_none_or(|at| now - at >= every);
+            && self.probed.is_none_or(|at| now - at >= every)
+            && ration.take(now);
         if due {
             self.probed = Some(now);
         }

@@ -1,7 +1,6 @@
 //! A node's copy of one host: a replica always, and a leader for as long as Raft says so.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use tessel_wire::activity::Hot;
 use tessel_wire::backup::{Order, Report};
@@ -20,9 +19,6 @@ use crate::host::{Leader, Output, Step};
 use crate::replica::{Lead, Replica};
 use crate::state::Fetched;
 
-/// A gateway that has not probed for this long has found its leader.
-const SEEKS_FOR: Duration = Duration::from_millis(250);
-
 pub struct HostCopy {
     host: HostId,
     pub replica: Replica,
@@ -34,8 +30,8 @@ pub struct HostCopy {
     /// The epoch of the last map that this leader was shown.
     epoch: u64,
     shrink: Shrink,
-    /// Each node's last probe that was handed back, and when. A new leader here answers them.
-    seekers: BTreeMap<NodeId, (ToHost, Time)>,
+    /// Each node's last probe that was handed back. A new leader here answers them.
+    seekers: BTreeMap<NodeId, ToHost>,
 }
 
 impl HostCopy {
@@ -86,7 +82,7 @@ impl HostCopy {
             _ => {
                 out.push(bounce(from, &message, self.replica.term()));
                 if message.request == Request::Probe {
-                    self.seekers.insert(from, (message, now));
+                    self.seekers.insert(from, message);
                 }
             }
         }
@@ -201,10 +197,8 @@ impl HostCopy {
         let (None, Lead::Serving(term)) = (&self.leader, lead) else { return false };
         self.epoch = 0;
         let leader = self.leader.insert(Leader::new(self.host, term, self.round, &mut step));
-        for (node, (probe, at)) in std::mem::take(&mut self.seekers) {
-            if now - at < SEEKS_FOR {
-                leader.handle(node, probe, &mut step);
-            }
+        for (node, probe) in std::mem::take(&mut self.seekers) {
+            leader.handle(node, probe, &mut step);
         }
         true
     }
