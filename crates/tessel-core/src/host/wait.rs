@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tessel_wire::host::{Proposal, Reply};
-use tessel_wire::{Access, Key, Query, Share, Stamp, Ticket, Turn, Write, limits};
+use tessel_wire::{Access, Key, Query, Share, Stamp, Ticket, Turn, Want, Write, limits};
 
 use super::lines::Wait;
 use super::{Asker, Leader, Step, commit, read, reclaim};
@@ -195,16 +195,16 @@ impl Leader {
             return None;
         }
         let wait = match &work {
-            Work::Query(ticket, query) => self.query(asker, *ticket, query, arrived, step).err()?,
+            Work::Query(ticket, query) => match self.stand_back(*ticket, query) {
+                Some(wait) => wait,
+                None => self.query(asker, *ticket, query, arrived, step).err()?,
+            },
             Work::Commit(proposal) => self.commit(asker, proposal, arrived, step).err()?,
         };
         self.lines.join(wait, work.ticket(), asker);
         let deadline = work.deadline(arrived).filter(|&deadline| step.now < deadline);
         self.waiting.deadlines.extend(deadline.map(|deadline| (deadline, asker)));
-        if let (Work::Query(ticket, query), Wait::InLine(key, access)) = (&work, wait) {
-            if self.lines.has_older(key, access, *ticket) {
-                self.give_back(*ticket, query);
-            }
+        if let (Work::Query(ticket, _), Wait::InLine(..)) = (&work, wait) {
             self.lines.tie_to_lease(*ticket, asker, step.now);
         }
         self.waiting.waiters.insert(asker, Waiter { work, arrived, wait, deadline });
@@ -213,13 +213,23 @@ impl Leader {
 
     /// A rerun that could ride has read nothing yet, so it keeps no turn while it stands behind an older
     /// one. Otherwise a line would form at each of its keys, as long as the longest.
-    fn give_back(&mut self, ticket: Ticket, query: &Query) {
-        if let Query::Read { asks, at: Stamp::NEVER } = query
-            && asks.len() <= limits::RIDER_KEYS
+    ///
+    /// It looks before it takes any. To take one and give it back would stir that key, perhaps for ever.
+    fn stand_back(&mut self, ticket: Ticket, query: &Query) -> Option<Wait> {
+        let Query::Read { asks, at: Stamp::NEVER } = query else { return None };
+        let could_ride = asks.len() <= limits::RIDER_KEYS
             && asks.iter().any(|ask| ask.turn == Turn::Convoy)
-        {
-            asks.iter().for_each(|ask| self.lines.end_turn(ticket, ask.key));
-        }
+            && asks.iter().all(|ask| ask.want == Want::Exact);
+        let wait = asks.iter().filter(|_| could_ride).find_map(|ask| {
+            let access = match ask.turn {
+                Turn::None => return None,
+                Turn::Shared => Access::READ,
+                Turn::Sole | Turn::Convoy => Access::WRITE,
+            };
+            self.lines.has_older(ask.key, access, ticket).then_some(Wait::InLine(ask.key, access))
+        })?;
+        asks.iter().for_each(|ask| self.lines.end_turn(ticket, ask.key));
+        Some(wait)
     }
 
     fn retry(&mut self, asker: Asker, step: &mut Step) -> Option<Wait> {
