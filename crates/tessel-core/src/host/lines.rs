@@ -106,6 +106,7 @@ struct Lease {
     turns: Vec<(Key, Access)>,
     waiters: Vec<Asker>,
     stage: Stage,
+    gave_back: Option<Time>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -119,8 +120,15 @@ enum Stage {
 
 impl Lease {
     fn new(now: Time) -> Self {
-        let (turns, waiters) = Default::default();
-        Self { length: LEASE, expires: now + LEASE, turns, waiters, stage: Stage::Working }
+        let (turns, waiters, gave_back) = Default::default();
+        Self {
+            length: LEASE,
+            expires: now + LEASE,
+            turns,
+            waiters,
+            stage: Stage::Working,
+            gave_back,
+        }
     }
 
     fn has_expired(&self, now: Time) -> bool {
@@ -270,6 +278,15 @@ impl Lines {
         let Some(lease) = self.leases.get_mut(&ticket) else { return };
         let ended: Vec<_> = lease.turns.extract_if(.., |(held, _)| *held == key).collect();
         self.vacate(ticket, ended);
+    }
+
+    /// Ends these turns, but only once at a time. Another query of the same ticket may take them again,
+    /// and the two would stir each other for ever.
+    pub fn give_back(&mut self, ticket: Ticket, keys: impl Iterator<Item = Key>, now: Time) {
+        let Some(lease) = self.leases.get_mut(&ticket) else { return };
+        if !lease.turns.is_empty() && lease.gave_back.replace(now) != Some(now) {
+            keys.for_each(|key| self.end_turn(ticket, key));
+        }
     }
 
     /// Ends all of a ticket's turns, and returns the requests that it may still have waiting.

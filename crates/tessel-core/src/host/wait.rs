@@ -195,7 +195,7 @@ impl Leader {
             return None;
         }
         let wait = match &work {
-            Work::Query(ticket, query) => match self.stand_back(*ticket, query) {
+            Work::Query(ticket, query) => match self.stand_back(*ticket, query, step.now) {
                 Some(wait) => wait,
                 None => self.query(asker, *ticket, query, arrived, step).err()?,
             },
@@ -215,7 +215,7 @@ impl Leader {
     /// one. Otherwise a line would form at each of its keys, as long as the longest.
     ///
     /// It looks before it takes any. To take one and give it back would stir that key, perhaps for ever.
-    fn stand_back(&mut self, ticket: Ticket, query: &Query) -> Option<Wait> {
+    fn stand_back(&mut self, ticket: Ticket, query: &Query, now: Time) -> Option<Wait> {
         let Query::Read { asks, at: Stamp::NEVER } = query else { return None };
         let could_ride = asks.len() <= limits::RIDER_KEYS
             && asks.iter().any(|ask| ask.turn == Turn::Convoy)
@@ -228,7 +228,7 @@ impl Leader {
             };
             self.lines.has_older(ask.key, access, ticket).then_some(Wait::InLine(ask.key, access))
         })?;
-        asks.iter().for_each(|ask| self.lines.end_turn(ticket, ask.key));
+        self.lines.give_back(ticket, asks.iter().map(|ask| ask.key), now);
         Some(wait)
     }
 
