@@ -10,6 +10,8 @@
 //! - A refusal is quick too, and makes a rerun, which does not wait here. So while many reruns stand in a
 //!   host's lines, its window is narrow.
 //! - One that needs a host that seems to be down waits for that host, and so holds up no other.
+//! - Large commits fill a log and its links long before a window. They have a [`Gate`] of their own,
+//!   which counts bytes, so that small ones pass them.
 //! - A request that waits has had no effect. To drop it is as if it had never been read.
 
 use std::collections::BTreeMap;
@@ -17,7 +19,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tessel_wire::worker::Request;
-use tessel_wire::{Fact, HostId, Query, Share, Stamp, Turn, Want};
+use tessel_wire::{Fact, HostId, Query, Share, Stamp, Turn, Want, frame};
 
 use super::window::{self, Window};
 use super::{Caller, Gateway, Open};
@@ -26,33 +28,51 @@ use crate::Time;
 const SLOW_AFTER: Duration = Duration::from_millis(400);
 const SWEEP: Duration = Duration::from_millis(50);
 
+const LARGE_BYTES: usize = 32 << 10;
+/// No more large commits go to a host while this much of them is on its way.
+const FREIGHT_BYTES: usize = 4 << 20;
+
+/// Where a request waits, and what it counts against.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Gate {
+    host: HostId,
+    is_for_freight: bool,
+}
+
 /// In the order of arrival.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Place(u64);
 
 #[derive(Clone, Debug, Default)]
 pub struct Admission {
-    admitted: FxHashMap<Caller, (HostId, Time)>,
+    /// Each with its bytes, if it is freight.
+    admitted: FxHashMap<Caller, (HostId, Time, Option<usize>)>,
     windows: FxHashMap<HostId, Window>,
+    freight: FxHashMap<HostId, usize>,
     /// Only open requests, so the limits on connections bound it. No line is empty.
-    waiting: BTreeMap<HostId, BTreeMap<Place, (Caller, Request)>>,
+    waiting: BTreeMap<Gate, BTreeMap<Place, (Caller, Request)>>,
     last: Place,
     swept: Time,
 }
 
 impl Admission {
     pub fn note_closed(&mut self, caller: Caller, now: Time) {
-        if let Some((host, since)) = self.admitted.remove(&caller) {
-            let window = self.windows.get_mut(&host).expect("an admitted request is counted");
-            window.note_left(since, self.waiting.contains_key(&host), now);
+        let counted = "an admitted request is counted";
+        match self.admitted.remove(&caller) {
+            Some((host, _, Some(bytes))) => *self.freight.get_mut(&host).expect(counted) -= bytes,
+            Some((host, since, None)) => {
+                let others_wait = self.waiting.contains_key(&Gate { host, is_for_freight: false });
+                self.windows.get_mut(&host).expect(counted).note_left(since, others_wait, now);
+            }
+            None => {}
         }
     }
 
-    pub fn withdraw(&mut self, host: HostId, place: Place) -> (Caller, Request) {
-        let line = self.waiting.get_mut(&host).expect("a waiting request has a line");
+    pub fn withdraw(&mut self, gate: Gate, place: Place) -> (Caller, Request) {
+        let line = self.waiting.get_mut(&gate).expect("a waiting request has a line");
         let waiter = line.remove(&place).expect("a waiting request has a place");
         if line.is_empty() {
-            self.waiting.remove(&host);
+            self.waiting.remove(&gate);
         }
         waiter
     }
@@ -61,9 +81,12 @@ impl Admission {
         if self.waiting.is_empty() { Time::NEVER } else { self.swept + SWEEP }
     }
 
-    fn admit(&mut self, caller: Caller, host: HostId, now: Time) {
-        self.admitted.insert(caller, (host, now));
-        self.windows.entry(host).or_default().in_flight += 1;
+    fn admit(&mut self, caller: Caller, host: HostId, freight: Option<usize>, now: Time) {
+        self.admitted.insert(caller, (host, now, freight));
+        match freight {
+            Some(bytes) => *self.freight.entry(host).or_default() += bytes,
+            None => self.windows.entry(host).or_default().in_flight += 1,
+        }
     }
 
     fn in_flight(&self, host: HostId) -> usize {
@@ -71,16 +94,17 @@ impl Admission {
     }
 
     fn load(&self, host: HostId) -> usize {
-        self.in_flight(host) + self.waiting.get(&host).map_or(0, BTreeMap::len)
+        let line = self.waiting.get(&Gate { host, is_for_freight: false });
+        self.in_flight(host) + line.map_or(0, BTreeMap::len)
     }
 
-    fn first_place(&self, host: HostId) -> Option<Place> {
-        self.waiting.get(&host)?.keys().next().copied()
+    fn first_place(&self, gate: Gate) -> Option<Place> {
+        self.waiting.get(&gate)?.keys().next().copied()
     }
 
     fn pass_over_slow(&mut self, now: Time) {
         self.swept = now;
-        let slow = self.admitted.iter().filter(|(_, (_, since))| now - *since > SLOW_AFTER);
+        let slow = self.admitted.iter().filter(|(_, (_, since, _))| now - *since > SLOW_AFTER);
         for caller in slow.map(|(&caller, _)| caller).collect::<Vec<_>>() {
             self.note_closed(caller, now);
         }
@@ -90,13 +114,15 @@ impl Admission {
 impl Gateway {
     /// Starts a query or a commit, now or when its host has room.
     pub(super) fn admit(&mut self, caller: Caller, request: Request, now: Time) {
-        if self.is_new(&request) {
-            let host = self.bottleneck(&request, now);
-            if self.admission.load(host) >= self.window(host) {
+        let freight = self.freight(caller, &request);
+        if freight.is_some() || self.is_new(&request) {
+            let host = self.bottleneck(&request, freight.is_some(), now);
+            let gate = Gate { host, is_for_freight: freight.is_some() };
+            if self.admission.waiting.contains_key(&gate) || !self.has_room_at(gate) {
                 self.admission.last.0 += 1;
-                return self.wait(host, self.admission.last, caller, request);
+                return self.wait(gate, self.admission.last, caller, request);
             }
-            self.admission.admit(caller, host, now);
+            self.admission.admit(caller, host, freight, now);
         }
         self.start(caller, request, now);
     }
@@ -105,31 +131,45 @@ impl Gateway {
         if now >= self.admission.next_timer() {
             self.admission.pass_over_slow(now);
         }
-        for host in self.admission.waiting.keys().copied().collect::<Vec<_>>() {
+        for gate in self.admission.waiting.keys().copied().collect::<Vec<_>>() {
             // Those for a host that cannot be reached go on, to be told so.
-            while (self.admission.in_flight(host) < self.window(host)
-                || self.links.is_unreachable(host, now))
-                && let Some(place) = self.admission.first_place(host)
+            while (self.has_room_at(gate) || self.links.is_unreachable(gate.host, now))
+                && let Some(place) = self.admission.first_place(gate)
             {
-                self.let_in(host, place, now);
+                self.let_in(gate, place, now);
             }
         }
     }
 
-    fn wait(&mut self, host: HostId, place: Place, caller: Caller, request: Request) {
-        self.open(caller, Open::Waiting(host, place));
-        self.admission.waiting.entry(host).or_default().insert(place, (caller, request));
+    fn wait(&mut self, gate: Gate, place: Place, caller: Caller, request: Request) {
+        self.open(caller, Open::Waiting(gate, place));
+        self.admission.waiting.entry(gate).or_default().insert(place, (caller, request));
     }
 
     /// Another of its hosts may have gone down while it waited.
-    fn let_in(&mut self, host: HostId, place: Place, now: Time) {
-        let (caller, request) = self.admission.withdraw(host, place);
-        let worst = self.bottleneck(&request, now);
-        if !self.links.is_sound(worst, now) && self.links.is_sound(host, now) {
-            return self.wait(worst, place, caller, request);
+    fn let_in(&mut self, gate: Gate, place: Place, now: Time) {
+        let (caller, request) = self.admission.withdraw(gate, place);
+        let worst = self.bottleneck(&request, gate.is_for_freight, now);
+        if !self.links.is_sound(worst, now) && self.links.is_sound(gate.host, now) {
+            return self.wait(Gate { host: worst, ..gate }, place, caller, request);
         }
-        self.admission.admit(caller, host, now);
+        self.admission.admit(caller, gate.host, self.freight(caller, &request), now);
         self.start(caller, request, now);
+    }
+
+    fn has_room_at(&self, Gate { host, is_for_freight }: Gate) -> bool {
+        match is_for_freight {
+            true => self.admission.freight.get(&host).is_none_or(|&bytes| bytes < FREIGHT_BYTES),
+            false => self.admission.in_flight(host) < self.window(host),
+        }
+    }
+
+    /// What a large commit weighs, if it may wait: it holds no turn, and has no references.
+    fn freight(&self, caller: Caller, request: &Request) -> Option<usize> {
+        let Request::Commit { ticket, shares, .. } = request else { return None };
+        let bytes = *self.conns[&caller.conn].heavy.get(&caller.id)?;
+        let may_wait = || shares.iter().all(|(_, it)| has_no_refs(it)) && !self.turns.has(*ticket);
+        (bytes >= LARGE_BYTES && may_wait()).then_some(bytes)
     }
 
     fn window(&self, host: HostId) -> usize {
@@ -153,12 +193,20 @@ impl Gateway {
         }
     }
 
-    /// The one host that a request counts against: one that seems to be down, or else the busiest.
-    fn bottleneck(&mut self, request: &Request, now: Time) -> HostId {
-        let strain = |&host: &HostId| (!self.links.is_sound(host, now), self.admission.load(host));
+    /// The one host that a request counts against: one that seems to be down, or else the busiest,
+    /// or for freight the one that is sent most.
+    fn bottleneck(&mut self, request: &Request, is_freight: bool, now: Time) -> HostId {
+        let mut strain = |host, share: Option<&Share>| {
+            let load = share.filter(|_| is_freight).map(frame::encoded_len);
+            (!self.links.is_sound(host, now), load.unwrap_or_else(|| self.admission.load(host)))
+        };
         let host = match request {
-            Request::Query { queries, .. } => queries.iter().map(|it| it.0).max_by_key(strain),
-            Request::Commit { shares, .. } => shares.iter().map(|it| it.0).max_by_key(strain),
+            Request::Query { queries, .. } => {
+                queries.iter().map(|it| it.0).max_by_key(|&host| strain(host, None))
+            }
+            Request::Commit { shares, .. } => {
+                shares.iter().max_by_key(|(host, share)| strain(*host, Some(share))).map(|it| it.0)
+            }
             _ => None,
         };
         host.expect("a query or a commit names a host")
@@ -172,9 +220,13 @@ fn is_first_read(query: &Query) -> bool {
         .all(|ask| ask.turn == Turn::None && matches!(ask.want, Want::Exact | Want::Within(_)))
 }
 
-/// One with references must not be overtaken by its worker's word that it has dropped them.
 fn is_blind(share: &Share) -> bool {
-    share.facts.iter().all(|fact| matches!(fact, Fact::Within(..))) && share.refs().next().is_none()
+    share.facts.iter().all(|fact| matches!(fact, Fact::Within(..))) && has_no_refs(share)
+}
+
+/// One with references must not be overtaken by its worker's word that it has dropped them.
+fn has_no_refs(share: &Share) -> bool {
+    share.refs().next().is_none()
 }
 
 #[cfg(test)]
@@ -263,6 +315,28 @@ mod tests {
             sizes.push(sent.len() - HOST_WINDOW);
         }
         assert_eq!(sizes, [96, 216, 108, 54, 27, 13, 6, 3, 1, 0]);
+    }
+
+    #[test]
+    fn large_commits_go_a_few_at_a_time_and_small_ones_pass_them() {
+        let (mut gateway, _) = swamped();
+        let value = Value::from(&vec![0; FREIGHT_BYTES / 4][..]);
+        for number in 1000..1010 {
+            let writes = vec![Write::Set(VarId::root(IDLE).head(), value.clone())];
+            let shares = vec![(IDLE, Share { writes, ..Share::default() })];
+            let id = TxId::new(Stamp(number), SessionId(1), [IDLE]);
+            let request = Request::Commit { id, ticket: Ticket::default(), shares };
+            gateway.handle_worker(CONN, FromWorker { id: RequestId(number), request }, Time(0));
+        }
+        let sent = commits(&mut gateway, Time(0));
+        assert_eq!(sent.len(), 4);
+        commit(&mut gateway, 2000, IDLE);
+        assert_eq!(commits(&mut gateway, Time(0)).len(), 1);
+
+        let reply = Reply::Vote(Vote::Committed(Stamp(9)));
+        let vote = FromHost { host: IDLE, id: sent[0].id, term: Term(2), clock: Stamp(9), reply };
+        gateway.handle_host(NodeId(2), vote, Time(0));
+        assert_eq!(commits(&mut gateway, Time(0)).len(), 1);
     }
 
     #[test]

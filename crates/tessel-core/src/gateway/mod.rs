@@ -97,7 +97,7 @@ impl Conn {
 #[derive(Clone, Copy, Debug)]
 enum Open {
     /// A query or a commit that has not been admitted yet.
-    Waiting(HostId, admission::Place),
+    Waiting(admission::Gate, admission::Place),
     /// A rerun's first query, which is put off until then.
     Resting(Time),
     /// These two have when they began.
@@ -437,7 +437,7 @@ impl Gateway {
                 conn.parked -= 1;
                 self.turns.note_response(ticket, now);
             }
-            Open::Waiting(host, place) => drop(self.admission.withdraw(host, place)),
+            Open::Waiting(gate, place) => drop(self.admission.withdraw(gate, place)),
             Open::Resting(until) => self.respites.end(until, caller),
             Open::Resolve(_) => {}
         }
