@@ -16,8 +16,8 @@ const BOTTLENECK_IS_ONE_IN: usize = 4;
 /// How far a convoy goes for its keys.
 #[derive(Clone, Debug)]
 pub enum Reach {
-    /// One of its leader's keys holds the cluster back. It takes whoever is linked to them, and waits
-    /// for every key, or takes it from a younger call.
+    /// One key holds the whole cluster back. It takes whoever is linked to its leader, and waits for
+    /// every key, or takes it from a younger call.
     All,
     /// Other keys may be as busy, with convoys of their own. It takes only the calls that write one of
     /// these, its leader's, and does without those that need some other key which is in use.
@@ -50,6 +50,8 @@ pub struct Platform {
     writers: FxHashMap<Key, BTreeSet<Seat>>,
     /// How many of the calls span hosts.
     spanning: usize,
+    /// The key that last held the cluster back.
+    bottleneck: Option<Key>,
     numbered: u64,
 }
 
@@ -136,18 +138,25 @@ impl Platform {
         }
     }
 
-    pub fn reach(&self, leader: Seat) -> Reach {
+    pub fn reach(&mut self, leader: Seat) -> Reach {
         let call = self.get(leader).expect("it has just taken the lead");
         // Calls on one host are not counted: a node's own may crowd a key that few others want.
         let many = self.spanning.div_ceil(BOTTLENECK_IS_ONE_IN);
-        let is_bottleneck = |key| {
-            let seats = self.writers[&key].iter();
+        let is_bottleneck = |key: &Key| {
+            let seats = self.writers.get(key).into_iter().flatten();
             seats.filter(|it| self.calls[&it.caller].spans_hosts()).take(many).count() == many
         };
-        match call.written().any(is_bottleneck) {
-            true => Reach::All,
-            false => Reach::Only(asks(&call.queries).map(|ask| ask.key).collect()),
-        }
+        let Some(key) = self
+            .bottleneck
+            .into_iter()
+            .chain(call.written())
+            .filter(is_bottleneck)
+            .max_by_key(|key| self.writers.get(key).map(BTreeSet::len))
+        else {
+            return Reach::Only(asks(&call.queries).map(|ask| ask.key).collect());
+        };
+        self.bottleneck = Some(key);
+        Reach::All
     }
 
     /// Takes out of a convoy's `seats` those that ask for a key which it lacks.
