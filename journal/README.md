@@ -9,6 +9,7 @@ the wrong guesses. Figures are of the commit and the machine that the entry name
 | [commit](commit.md) | one round across hosts, edits in the log, clocks, and when a host may forget |
 | [exact-reads](exact-reads.md) | reading a counter that is never at rest |
 | [progress](progress.md) | turns, convoys and queues, and the speed of hot data |
+| [plain](plain.md) | why plain variables collapsed on many machines, and their ceiling |
 | [parking](parking.md) | waking thousands on time, without a herd |
 | [reclaiming](reclaiming.md) | tracing, why no list of holders is kept, and what churn costs its neighbours |
 | [replication](replication.md) | Raft when a disk may be old, and quick elections |

@@ -73,10 +73,26 @@ The first three were found by `tessel torture`.
 | Names shared 4,096 buckets, so a call that waited for one was woken by others (P4), and they conflicted. | the second check had to excuse it | Each has [a key of its own](library.md#names-have-their-own-keys). |
 | Admission counts requests, not bytes. Answers of 1 MB filled the links, so heartbeats were late or dropped and healthy leaders fell. Each was asked for again after 200 ms, and their worker was dropped at 128 MiB and began afresh. | P4, by the second check: 7 wakes of up to 3.6 s (`--seed 4125987498`). With no fault at all, 1,000 such reads took 70 s. | Large answers wait aside, once each, and a worker that is behind is told to ask later. That took 20 s, most of it in fetching what was then turned away, so it now asks six at a time: 4 s, and no lead moves. |
 
+### A fault test that still fails
+
+`tessel torture --nodes 5 --workers 40`, on four cores that it shares with eight busy loops, fails P6. A commit takes 30 ms there. At `fd54eea`
+seeds 1714031309, 829534432 and 192283011 had 335, 163 and 105 violations, all of time. One was a wake of 1,002 ms (P4). By their journals:
+
+- Two were long transactions that stood still for 2 and 5.5 s. Their first attempts had taken over 250 ms, so their gateway did not believe their
+  age, and a line that crawled put them behind calls that had begun 200 ms later. That is [fixed](security.md#forged-tickets).
+- **Open.** The rest were calls in a queue's line, for up to 3.4 s. A queue hands on once a commit, 20 times a second there, and 120 takers
+  share nine chests. Those lines moved: some older call committed at least every 0.9 s, but for one taker that had been woken and ranked from then.
+  The check allows for the older calls in the lines of lists and accounts, and not of chests. It has been left as strict as it is. To
+  pass it, takers would have to ride in convoys.
+
+@RERUN@
+
 ## Benchmarks
 
 | what was wrong | how it showed | the fix |
 | --- | --- | --- |
+| Convoys stood in each other's lines, and calls that only waited were renewed and probed for at every host. | `dispatch --plain` on 80 machines sank from 34,000 a second to 4,000 | [They keep out of each other's way, and waiting is quiet](plain.md). |
+| Admission counted large commits as it did small ones. | 480 of 1 MB held others up for 2.3 s; 0.42 to 0.87 s in five later runs, and a sixth gave no result | They are admitted by their bytes: 0.13 to 0.22 s in six runs between those, and no slower themselves. |
 | On a starved machine, waiting workers' pings took the CPU that the line needed, and workers hung up on their nodes by the hundred. | 5,000 workers at a load average of 180 committed almost nothing for a minute (P6) | Pings back off to 1.6 s, and hang-ups have jitter. That run was not repeated. |
 | Turns' leases were fixed, so a worker that seldom ran, or a slow link, lost every turn before it could commit. So did a prepare that recovery always fenced out. | Reading, after the run above; then two stories in the simulator (P6) | [Leases double](progress.md#leases-that-grow), and recovery waits with them. |
 | A prepare that was aborted before its flush was answered `Unknown`, as a deposed leader would. The gateway forgot who led, and dropped its aborts and ends of turns until a probe came back. Marks then stayed for 200 ms, and turns for 90. | A trace of [convoys](progress.md), in which the whole cluster stood still behind one mark | Nothing is sent. |

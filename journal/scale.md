@@ -108,8 +108,7 @@ that batch of runs taught:
 - **One very hot bin collapsed it.** That is in [exact-reads.md](exact-reads.md#one-bin-that-everyone-uses). With bars, `--skew global`
   held 165,000 to 188,000 for 15 s and then fell to 107,000, where it had been 1,000. A run at 100,000 kept its rate, but the
   backlog behind the bin grew until a node's loop was always busy and its lead moved. What it was busy with was not profiled.
-- **Plain variables do not scale this far.** Their closed loop sinks to 4,000 a second. The likely reason is that a convoy joins the reruns of one
-  node, and among 80 few share a key, so every worker ends up in some hot bin's line. It was not profiled.
+- **Plain variables do not scale this far.** Their closed loop sinks to 4,000 a second. [plain.md](plain.md) has why, and what was changed since.
 
 Not built: datagrams between nodes. A third of the packets are TCP's bare acknowledgements, and the protocols already survive loss.
 
