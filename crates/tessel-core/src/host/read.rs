@@ -248,7 +248,11 @@ impl Leader {
     ) -> Result<Option<(Found, Stamp)>, Wait> {
         let wrong_kind = Ok(Some((Found::WrongKind, Stamp::NEVER)));
         match (&ask.want, &cell.content) {
-            (&Want::Turn(access), _) => {
+            (&Want::Turn(access), content) => {
+                // Whether an addition overflows may hang on others' marks, so it must wait for them.
+                let is_near_brim =
+                    matches!(*content, Content::Count(count) if count > i64::MAX / 2);
+                let access = if is_near_brim { access | Access::WRITE } else { access };
                 self.lines.take_turn(ask.key, access, ticket, step.now)?;
                 Ok(Some((Found::Turn, Stamp::NEVER)))
             }

@@ -197,3 +197,15 @@ fn a_crowd_that_was_stirred_while_it_rested_is_tried_when_the_rest_ends() {
     b.wait_ms(5);
     assert!((100..200).all(|n| b.count_read_by(n) == Some(&Found::Within)));
 }
+
+#[test]
+fn a_turn_to_add_to_a_count_that_may_overflow_waits_for_its_marks() {
+    let mut b = Bench::new();
+    b.prepare(10, Write::Add(COUNT, i64::MAX - 2));
+    b.decide(10);
+    b.prepare(11, Write::Add(COUNT, 2));
+    b.ask(12, COUNT, Want::Turn(Access::CHANGE), Turn::Shared);
+    assert_eq!(b.reply(12), None);
+    b.decide(11);
+    assert_eq!(b.count_read_by(12), Some(&Found::Turn));
+}
