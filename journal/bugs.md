@@ -18,6 +18,8 @@ marked **(safety)**. Most of those were found by reading; the worst took the sim
 | **(safety)** When the directory's leader began to hand over and then served again, its conductor started afresh and repeated the numbers of its traces. A node mixed two of them, sent no marks to a host that had been absent from the first, and reachable variables were deleted. | P5; 3 in 140,000 | A conductor lasts as long as its term. |
 | A fence stayed if the next leader of an idle host was never shown the time. | nothing left behind; 1 in 100,000 | A new leader's clock follows the fences that it inherits. |
 | An idle worker stayed on a dead connection until its socket noticed. It counted as silent, so older garbage stayed. | P5; 1 in 20,000 | A holder that misses three roll calls pings its node. |
+| A query that stood behind an older call gave back its ticket's turns, another of the same ticket took them again, and each stirred the other. | a leader's loop never returned; 1 seed, after 5,500 had passed | A ticket gives back once at a time. |
+| Once additions shared their turns until the twelfth attempt, one that might overflow was refused for as long as another's mark was stuck. | P6; 1 in 3,000 | Near the brim its turn is sole, and so waits for the mark. |
 | A write that was taken back left a page behind, so equal copies compared unequal. | copies must converge | Arrays are compared by their elements. |
 
 With `--reshape`, where nodes come and go:
@@ -84,8 +86,6 @@ seeds 1714031309, 829534432 and 192283011 had 335, 163 and 105 violations, all o
   share nine chests. Those lines moved: some older call committed at least every 0.9 s, but for one taker that had been woken and ranked from then.
   The check allows for the older calls in the lines of lists and accounts, and not of chests. It has been left as strict as it is. To
   pass it, takers would have to ride in convoys.
-
-@RERUN@
 
 ## Benchmarks
 

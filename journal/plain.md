@@ -45,17 +45,17 @@ No one design suits both. Where one key holds everything back, its convoy should
 needs its own. Calls on one host are left out of the quarter: a busy node's own picks made its bin look like the only one, and the
 rate fell to 12,000. Deciding by the leader's keys alone (a54e845) cost `transfer` 8 to 13%.
 
-A place in line now lasts for 2 s, and the query's own repeats renew it. If a call lets its turn lapse when it comes, the host drops
+A place in line now lasts for over a second, and the query's own repeats renew it. If a call lets its turn lapse when it comes, the host drops
 the other places of that node, so a dead one still holds a line up only once.
 
 | 80 nodes | before | after |
 | --- | --- | --- |
-| closed loop | 54,000, falling to 18,000 | @CLOSED@ |
-| its packets a commit | 56 | @PK@ |
+| closed loop | 54,000, falling to 18,000 | 61,000 to 73,000, and 66,000 at the end |
+| its packets a commit | 56 | 14 |
 | offered 30,000 | kept up; worst p99 79 ms | 77 ms † |
-| offered 45,000 | kept up; 343 ms | @45@ |
+| offered 45,000 | kept up; 343 ms | 268 ms |
 | offered 60,000 | 59,100; 1.7 s | 59,700; 1.5 s † |
-| offered 90,000 | 77,000, falling to 27,000 | @90@ |
+| offered 90,000 | 77,000, falling to 27,000 | 80,000, falling to 67,000 |
 
 † Before the last change to how a convoy chooses. So the collapse is gone, but the rate that can be had with a short tail is what it was.
 

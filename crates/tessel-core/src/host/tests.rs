@@ -209,3 +209,19 @@ fn a_turn_to_add_to_a_count_that_may_overflow_waits_for_its_marks() {
     b.decide(11);
     assert_eq!(b.count_read_by(12), Some(&Found::Turn));
 }
+
+/// One takes again what the other gives back. If that went on, the leader would never return.
+#[test]
+fn two_queries_of_one_ticket_do_not_stir_each_other_for_ever() {
+    let mut b = Bench::new();
+    b.prepare(2, Write::Set(VALUE, Value::default()));
+    b.ask(5, COUNT, Want::Exact, Turn::Shared);
+    for (n, turn) in [(10, Turn::Shared), (11, Turn::Convoy)] {
+        let asks = [COUNT, VALUE].map(|key| Ask { key, want: Want::Exact, turn }).into();
+        b.send(n, Request::Query(ticket(9), Query::Read { asks, at: Stamp::NEVER }.into()));
+    }
+    b.decide(2);
+    assert!(b.reply(10).is_some());
+    b.send(0, Request::Leave(ticket(5)));
+    assert!(b.reply(11).is_some());
+}
