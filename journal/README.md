@@ -37,5 +37,6 @@ the wrong guesses. Figures are of the commit and the machine that the entry name
 | [dispatch](dispatch.md) | making the main benchmark fast |
 | [lanes](lanes.md) | shared memory for local workers, and what it costs to wake one |
 | [cores](cores.md) | giving event loops and workers their cores, and a cheaper wake |
+| [cold start](cold-start.md) | slow handshakes, storms of probes, congestion and bare acknowledgements |
 | [scale](scale.md) | tens of machines and a thousand nodes: packets, stragglers and a collapse |
 | [node-cost](node-cost.md) | what a commit costs a node, and waiting less for memory |

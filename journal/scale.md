@@ -97,7 +97,7 @@ that batch of runs taught:
 
 - **Starting is the hardest moment.** While 300 processes start beside it, a node on a slow machine can stall for over half a second. Its
   workers then move to another, as they should, and the benchmark gave up on six runs for it. It now seats them again.
-  In the first four seconds of load a machine also sends half as many packets again as later. What they are is not known.
+  In the first four seconds of load a machine also sends half as many packets again as later. Slow handshakes [set off probes](cold-start.md).
 - **The benchmark starved its own workers.** `SCHED_IDLE` had helped on 32 cores, and was carried to machines of 4. Without it the worst p99 at
   peak was 165 ms and not 898, though on other machines. A run of `cc074f1`, from before it, had given 270.
 - **More load is cheaper.** A commit costs the nodes 1,178 µs at 20,000 a second, 205 at 200,000 and 138 at 370,000, as batches fill.
