@@ -46,6 +46,20 @@ nor sorting its sections changed that. The price of building for size is a slowe
 minutes on this machine, against 49 s. The margin is thin: a program that imports `typing` adds 1.3 MiB,
 `dataclasses` 2.8 and `asyncio` 11, so the package itself imports none of them for a blocking program.
 
+The peak later crept up to 15.0 to 15.2. The kernel maps 64 KiB around each page that is run, and the worker's functions
+lay scattered among the node's. So `python/layout.ld` gives what a worker seldom runs sections of its own.
+
+| kept apart | resident, of 4,184 KiB of code | the benchmark's peak, MiB |
+| --- | --- | --- |
+| nothing | 3,356 | 14.9 to 15.1, in 5 runs |
+| the node, TLS and backtraces | 2,776 | 14.4, in 1 |
+| and sorting (chosen) | 2,520 | 14.1 to 14.3, in 5 |
+| and B-trees | 2,520 | 14.1, in 1 |
+
+The five runs of each were alternated, on a busy machine, against one node with its folder in memory. They made 3,100 to
+5,500 transfers a second, which is too rough to tell the two apart. The pages saved are the file's, which
+a machine's workers share, so this lowers each one's resident size and not its private memory. A worker that uses TLS, or is a node, gains less.
+
 ## Maps
 
 A key must conflict and park alone, even while it is missing. Buckets in an array cannot give that, and an
