@@ -73,6 +73,8 @@ class Attempt(Variables):
         """Retries unless `condition` holds."""
         if isinstance(condition, _NOT_YET_VALUES):
             raise Misuse("`check` needs a value; call or await this first")
+        if isinstance(condition, Handle):
+            raise Misuse("`check` needs a value, and this is a variable; read it first")
         return self._DONE if condition else self.retry()
 
     def after_commit(self, action: Callable[..., object], /, *args: Any, **kwargs: Any) -> Any:
@@ -83,6 +85,8 @@ class Attempt(Variables):
         that is logged and goes no further, as the caller would take it that nothing was applied.
         """
         self._admit()
+        if not callable(action):
+            raise Misuse("`after_commit` needs a function and its arguments, not a call's result")
         self._actions.append(lambda: action(*args, **kwargs))
         return self._DONE
 

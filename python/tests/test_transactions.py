@@ -173,6 +173,8 @@ def test_mistakes_are_clear_errors(t, tmp_path):
         (lambda tx: t.atomically(a.read), tessel.Misuse, "inside a transaction"),
         (lambda tx: tessel.Delay(0).wait(tx), tessel.Misuse, "outside the body"),
         (lambda tx: tx.check(a.read), tessel.Misuse, "needs a value"),
+        (lambda tx: tx.check(a), tessel.Misuse, "read it first"),
+        (lambda tx: tx.after_commit(None), tessel.Misuse, "needs a function"),
         (lambda tx: a.read(t), tessel.Misuse, "needs a transaction"),
         (lambda tx: a.write(t, 1), tessel.Misuse, "needs a transaction"),
         (lambda tx: leaked.read(a), tessel.Misuse, "after its attempt"),
