@@ -42,6 +42,7 @@ impl Node {
         let from_file = self.config.as_deref().map(Settings::read).transpose()?;
         let settings = self.settings.or(from_file.unwrap_or_default());
         settings.check_addresses()?;
+        settings.core.map(tessel_node::check_core).transpose()?;
         if let (None, None, Some(folder)) =
             (tls, env::var_os(FOLDER_VARIABLE), &settings.tls_folder)
         {

@@ -68,7 +68,7 @@ impl Why {
             return Ok(say(found.to_json(&self.id, state))?);
         }
         say(format_args!("{} is {state}.", self.id))?;
-        Ok(found.lines().into_iter().try_for_each(|line| say(format_args!("  {line}")))?)
+        Ok(found.lines(var).into_iter().try_for_each(|line| say(format_args!("  {line}")))?)
     }
 }
 
@@ -90,9 +90,12 @@ impl Findings {
         self.partial |= why.partial;
     }
 
-    fn lines(&self) -> Vec<String> {
+    fn lines(&self, var: VarId) -> Vec<String> {
         let mut lines: Vec<_> =
             self.names.iter().map(|name| format!("It is named {name:?}.")).collect();
+        if [VarId::root(var.host), VarId::names(var.host)].contains(&var) {
+            lines.push("It is part of its host, and is never deleted.".to_owned());
+        }
         lines.extend((self.exports > 0).then(|| "It has been exported.".to_owned()));
         lines.extend(self.referrers.iter().map(|var| format!("Variable {var} refers to it.")));
         lines.extend(self.holders.iter().map(|(holder, presence)| {

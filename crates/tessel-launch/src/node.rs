@@ -185,7 +185,8 @@ impl Node {
             return Ok(());
         }
         let log = fs::read_to_string(&self.log).unwrap_or_default();
-        let complaint = log.lines().last().and_then(|line| line.strip_prefix("error: "));
+        let last = log.lines().last().unwrap_or_default();
+        let complaint = ["error: ", "taskset: "].iter().find_map(|who| last.strip_prefix(who));
         if complaint == Some(&tessel_node::NodeError::Dismissed(self.id).to_string()) {
             // It was removed in an earlier run, and the others go on without it.
             return Ok(());

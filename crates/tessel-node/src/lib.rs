@@ -36,5 +36,5 @@ pub use listener::Listener;
 pub use node::{Config, Node};
 pub use process::this_process;
 pub use restoring::Restoring;
-pub use system::{machine_identity, raise_file_limit};
+pub use system::{check_core, machine_identity, raise_file_limit};
 pub use tessel_core::reclaim::Pace;

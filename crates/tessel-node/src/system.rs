@@ -45,6 +45,12 @@ pub(crate) fn settle_on(core: usize) -> Result<(), NodeError> {
     sched_setaffinity(None, &cores).map_err(|_| NodeError::NoSuchCore(core))
 }
 
+/// Tries `core` on a spare thread. A node takes it only once it is a member, which is late to fail.
+pub fn check_core(core: usize) -> Result<(), NodeError> {
+    let trial = std::thread::Builder::new().spawn(move || settle_on(core))?;
+    trial.join().expect("setting an affinity does not panic")
+}
+
 pub(crate) fn file_limit() -> u64 {
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }

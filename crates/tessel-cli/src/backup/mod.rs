@@ -34,6 +34,9 @@ pub struct Backup {
 impl Backup {
     pub fn run(self) -> Result<()> {
         ensure!(!self.file.exists(), "{} exists already; name a new file", self.file.display());
+        if let Some(folder) = self.file.parent().filter(|it| !it.as_os_str().is_empty()) {
+            ensure!(folder.is_dir(), "there is no folder {}; make it first", folder.display());
+        }
         let mut cut = self.cut().context("no backup was taken")?;
         let taken_at = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs());
         let contents = Contents { cluster: cut.cluster, hosts: cut.hosts(), taken_at };

@@ -7,7 +7,9 @@ use std::time::Duration;
 use tessel::{AnyHandle, Kind};
 use tessel_launch::{Line, Probe, Survey};
 use tessel_wire::worker::{Request, Response};
-use tessel_wire::{Answer, Ask, Found, Key, Query, Stamp, Ticket, Turn, Value, VarId, Want};
+use tessel_wire::{
+    Answer, Ask, ClusterMap, Found, Key, Query, Stamp, Ticket, Turn, Value, VarId, Want,
+};
 
 #[derive(Default)]
 pub struct Names {
@@ -29,6 +31,7 @@ impl Names {
         match (self.cells.get(&key), self.arrays.get(&var)) {
             (Some(name), _) => name.clone(),
             (None, Some(array)) => format!("{array}[{index}]"),
+            _ if key == ClusterMap::KEY => "(the cluster's map)".into(),
             _ if var == VarId::names(var.host) && index == 0 => "(the list of names)".into(),
             _ if var == VarId::names(var.host) => "(a name that nothing has)".into(),
             _ if index == 0 => var.to_string(),

@@ -113,6 +113,7 @@ fn a_damaged_backup_restores_nothing_and_a_whole_one_replaces_nothing() {
     back_up(&rig, &file);
     tessel(&["restore", text(&file), "--check"]).ok();
     rig.tessel(&["backup", text(&file)]).fails_with("exists already");
+    rig.tessel(&["backup", text(&bad.join("backup"))]).fails_with("there is no folder");
     tessel(&["restore", text(&file), &rig.addresses().join(",")]).fails_with("already in cluster");
 
     let dir = tempfile::tempdir().unwrap();

@@ -17,6 +17,7 @@ fn bad_flags_and_files_are_explained() {
     tessel(&["node"]).fails_with("--dir");
     tessel(&["node", "--dir", text(&data), "--listen", "7400"]).fails_with("HOST:PORT");
     tessel(&["node", "--dir", text(&data), "--log-limit", "lots"]).fails_with("such as 64MiB");
+    tessel(&["node", "--dir", text(&data), "--core", "99999"]).fails_with("core 99999");
     tessel(&["node", "--config", text(&file)]).fails_with("could not read");
     fs::write(&file, "folder = 'data'").unwrap();
     tessel(&["node", "--config", text(&file)]).fails_with("unknown field `folder`");
@@ -100,4 +101,10 @@ async fn a_node_whose_disk_fails_exits_with_an_error() {
     let status = eventually("it exits", || rig.node_mut(0).exit_status());
     assert_eq!(status.code(), Some(1));
     assert!(fs::read_to_string(rig.node(0).log()).unwrap().contains("error: "));
+}
+
+#[test]
+fn the_map_is_not_taken_for_garbage() {
+    let said = Rig::new(1).tessel(&["why", "0.0.0"]).ok();
+    assert!(said.contains("never deleted") && !said.contains("soon be deleted"), "{said}");
 }
