@@ -19,7 +19,7 @@ marked **(safety)**. Most of those were found by reading; the worst took the sim
 | A fence stayed if the next leader of an idle host was never shown the time. | nothing left behind; 1 in 100,000 | A new leader's clock follows the fences that it inherits. |
 | An idle worker stayed on a dead connection until its socket noticed. It counted as silent, so older garbage stayed. | P5; 1 in 20,000 | A holder that misses three roll calls pings its node. |
 | A query that stood behind an older call gave back its ticket's turns, another of the same ticket took them again, and each stirred the other. | a leader's loop never returned; 1 seed, after 5,500 had passed | A ticket gives back once at a time. |
-| Once additions shared their turns until the twelfth attempt, one that might overflow was refused for as long as another's mark was stuck. | P6; 1 in 3,000 | Near the brim its turn is sole, and so waits for the mark. |
+| Once additions shared their turns until the twelfth attempt, one that might overflow, or break a mark's bound, was refused for as long as that mark was stuck. | P6; 2 in 16,000 | Its turn is then sole, and so waits for the mark. |
 | A write that was taken back left a page behind, so equal copies compared unequal. | copies must converge | Arrays are compared by their elements. |
 
 With `--reshape`, where nodes come and go:

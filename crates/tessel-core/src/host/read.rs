@@ -22,6 +22,8 @@ const PATIENCE: Duration = Duration::from_millis(800);
 /// That is a last resort, as each prepare that a bar refuses comes back as three requests.
 const GAP_PATIENCE: Duration = Duration::from_millis(600);
 const GUESS_PATIENCE: Duration = Duration::from_millis(90);
+/// A count below this is far from overflowing, and a bound above it is only against that.
+const ROOMY: i64 = i64::MAX / 2;
 
 /// Until when a query with guesses waits for an item, rather than take another's loan or leave a guess
 /// unanswered. It is of a first attempt that has nothing yet, so no one can be waiting for it.
@@ -249,10 +251,10 @@ impl Leader {
         let wrong_kind = Ok(Some((Found::WrongKind, Stamp::NEVER)));
         match (&ask.want, &cell.content) {
             (&Want::Turn(access), content) => {
-                // Whether an addition overflows may hang on others' marks, so it must wait for them.
-                let is_near_brim =
-                    matches!(*content, Content::Count(count) if count > i64::MAX / 2);
-                let access = if is_near_brim { access | Access::WRITE } else { access };
+                // An addition that could overflow, or break a mark's bound, must wait for the marks.
+                let is_tight = matches!(*content, Content::Count(count) if count > ROOMY)
+                    || self.lines.marks(ask.key).any(|mark| mark.bounds.max < ROOMY);
+                let access = if is_tight { access | Access::WRITE } else { access };
                 self.lines.take_turn(ask.key, access, ticket, step.now)?;
                 Ok(Some((Found::Turn, Stamp::NEVER)))
             }

@@ -51,11 +51,15 @@ impl Bench {
     }
 
     fn prepare_with(&mut self, ticket: Ticket, n: u64, write: Write) {
+        self.prepare_share(ticket, n, Share { writes: vec![write], ..Share::default() });
+    }
+
+    fn prepare_share(&mut self, ticket: Ticket, n: u64, share: Share) {
         let proposal = Proposal {
             id: id(n),
             ticket,
             hosts: vec![HOST, HostId(2)],
-            share: Share { writes: vec![write], ..Share::default() },
+            share,
             riders: Vec::new(),
             trace: Default::default(),
         };
@@ -224,4 +228,15 @@ fn two_queries_of_one_ticket_do_not_stir_each_other_for_ever() {
     assert!(b.reply(10).is_some());
     b.send(0, Request::Leave(ticket(5)));
     assert!(b.reply(11).is_some());
+}
+
+#[test]
+fn a_turn_to_add_to_a_count_waits_for_a_mark_that_needs_it_low() {
+    let mut b = Bench::new();
+    let facts = vec![Fact::Within(COUNT, Bounds::exactly(0))];
+    b.prepare_share(ticket(11), 11, Share { facts, ..Share::default() });
+    b.ask(12, COUNT, Want::Turn(Access::CHANGE), Turn::Shared);
+    assert_eq!(b.reply(12), None);
+    b.decide(11);
+    assert_eq!(b.count_read_by(12), Some(&Found::Turn));
 }
