@@ -37,7 +37,7 @@ const SWEEP: Duration = Duration::from_millis(10);
 /// More than this many aside at one key are a crowd, which rests for this long each between tries.
 const CROWD: usize = 16;
 const REST_EACH: Duration = Duration::from_micros(50);
-const MOST_REST: Duration = Duration::from_millis(25);
+const MOST_REST: Duration = Duration::from_millis(100);
 
 const YOUNGEST: Ticket = Ticket { drawn: Stamp(u64::MAX), session: SessionId(u64::MAX) };
 
@@ -390,11 +390,12 @@ impl Lines {
         if has_rested { self.rested.pop_first().map(|(_, key)| key) } else { self.stirred.pop() }
     }
 
-    /// Those aside, to be tried again. A busy count is stirred thousands of times a second, so unless
-    /// the key `is_clear` for reading, a crowd is tried only as often as the host can afford.
-    pub fn take_aside(&mut self, key: Key, is_clear: bool, now: Time) -> BTreeSet<Asker> {
+    /// Those aside, to be tried again. A busy count is stirred thousands of times a second, so while
+    /// it has marks a crowd is tried only as often as the host can afford.
+    pub fn take_aside(&mut self, key: Key, now: Time) -> BTreeSet<Asker> {
+        let is_marked = self.is_marked_against(key, Access::READ);
         let Some(line) = self.lines.get_mut(&key) else { return BTreeSet::new() };
-        if line.aside.len() > CROWD && !is_clear {
+        if line.aside.len() > CROWD && is_marked {
             if now < line.aside_rests_until {
                 self.rested.insert((line.aside_rests_until, key));
                 return BTreeSet::new();

@@ -85,6 +85,11 @@ impl Votes {
         self.review_at = self.review_at.and(Some(Time(0)));
     }
 
+    /// Those who have a gap on `key`.
+    pub fn readers(&self, key: Key) -> &[Asker] {
+        self.readers.get(&key).map_or(&[], Vec::as_slice)
+    }
+
     /// Those who are still owed a yes.
     pub fn drain(&mut self) -> impl Iterator<Item = Asker> {
         let for_disk = self.for_disk.drain(..).map(|(.., asker)| asker);

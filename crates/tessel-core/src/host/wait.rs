@@ -119,9 +119,10 @@ impl Leader {
             if !self.lines.tidy(key) {
                 continue;
             }
-            for asker in self.lines.take_aside(key, !self.has_voted_change(key), step.now) {
+            for asker in self.lines.take_aside(key, step.now) {
                 self.retry(asker, step);
             }
+            self.serve_gap(key, step);
             self.serve_in_order(key, step);
             self.lines.tidy(key);
         }
@@ -169,6 +170,20 @@ impl Leader {
         let takers = self.lines.waiting_for(queue.head(), Access::POP).checked_sub(FEW_TAKERS)?;
         let has_turns = self.lines.turns_of(*ticket).next().is_some();
         (!has_turns).then(|| MOST_PUSH_DELAY.min(PUSH_DELAY * takers as u32))
+    }
+
+    /// Votes are being held for these readers, so they do not rest with their crowd once they can read.
+    fn serve_gap(&mut self, key: Key, step: &mut Step) {
+        if self.votes.readers(key).is_empty() || self.has_voted_change(key) {
+            return;
+        }
+        let waits_here = |reader: &Asker| {
+            self.waiting.waiters.get(reader).is_some_and(|waiter| waiter.wait == Wait::Aside(key))
+        };
+        let readers: Vec<_> = self.votes.readers(key).iter().copied().filter(waits_here).collect();
+        for reader in readers {
+            self.retry(reader, step);
+        }
     }
 
     /// Whatever stops the oldest with some access stops the younger ones too, so they are not tried.
