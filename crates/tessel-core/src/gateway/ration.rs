@@ -10,7 +10,8 @@ use crate::Time;
 const ONE_EVERY: Duration = Duration::from_millis(40);
 /// Enough to look for one lost leader at full speed throughout an election.
 const MOST_SAVED: u32 = 16;
-const QUICK: Duration = Duration::from_millis(40);
+/// Above any sound round trip, so that after a partition all the hosts are found in a few of them.
+const QUICK: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Ration {
