@@ -195,9 +195,14 @@ impl Links {
         self.out.extend(self.map.holders(host).map(copy));
     }
 
-    /// Asks whether `node` leads `host`.
-    pub fn probe_copy(&mut self, node: NodeId, host: HostId) {
-        self.post(node, host, RequestId::default(), Request::Probe);
+    /// Asks whether `node` leads any of `hosts`, where it may and is not known to.
+    pub fn probe_copies_on(&mut self, node: NodeId, hosts: &[HostId]) {
+        for &host in hosts {
+            if self.route(host).leader != Some(node) && self.map.holders(host).any(|it| it == node)
+            {
+                self.post(node, host, RequestId::default(), Request::Probe);
+            }
+        }
     }
 
     /// Whether `host` seems well enough to prepare at. If not, it is looked for.

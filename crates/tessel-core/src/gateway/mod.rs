@@ -38,7 +38,6 @@ use std::sync::Arc;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tessel_wire::activity::Histogram;
 use tessel_wire::host::{FromHost, Reply};
-use tessel_wire::peer::PeerMessage;
 use tessel_wire::reclaim::TraceId;
 use tessel_wire::status::GatewayStatus;
 use tessel_wire::worker::{FromWorker, Reason, Receipt, Request, Response, ToWorker, Welcome};
@@ -287,18 +286,8 @@ impl Gateway {
     /// Finds out what became of a transaction, and tells its participants.
     pub fn recover(&mut self, id: TxId, hosts: Vec<HostId>, now: Time) {
         // An abort is sent only once, to the known leader, and must reach the one here that asked.
-        hosts.iter().for_each(|&host| self.links.probe_copy(self.node, host));
+        self.links.probe_copies_on(self.node, &hosts);
         self.resolve(None, id, hosts, now);
-    }
-
-    /// Has the copies of each participant that seems to be down [recover](Self::recover) too. If only
-    /// a link is down, they can reach it, and the marks need not outlast the fault.
-    pub fn seek_help(&mut self, id: TxId, hosts: &[HostId], now: Time) {
-        for &host in hosts {
-            if self.links.seems_down(host, now) {
-                self.links.tell_copies(host, PeerMessage::Recover(id, hosts.to_vec()));
-            }
-        }
     }
 
     /// Runs the timers, and sends what it has been gathering since the last poll.

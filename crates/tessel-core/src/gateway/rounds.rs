@@ -22,6 +22,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use tessel_wire::activity::Stage;
 use tessel_wire::host::{Decision, Proposal, Request, Vote};
+use tessel_wire::peer::PeerMessage;
 use tessel_wire::worker::Response;
 use tessel_wire::*;
 
@@ -36,6 +37,9 @@ const RECHECK_HELD: Duration = Duration::from_millis(10);
 const FORGET_EVERY: Duration = Duration::from_millis(50);
 /// How long a decided round waits for its release. A later one only costs deciding it again.
 const AWAIT_RELEASE: Duration = Duration::from_secs(2);
+/// A host that seems to be down is often only swamped, and every participant of every commit that it has
+/// yet to vote on is asking its copies for help. One that has been asked keeps at it.
+const SEEK_HELP_EVERY: Duration = Duration::from_secs(1);
 /// With this many rounds, a release begins no more. A host then only remembers that commit.
 const CROWDED: usize = 1 << 18;
 
@@ -50,11 +54,13 @@ struct Round {
     requests: Vec<RequestId>,
     /// If this gateway made it as a convoy: its ticket, and its [riders](super::riders).
     convoy: Option<(Ticket, Vec<TxId>)>,
+    seek_help_at: Time,
 }
 
 impl Round {
     fn new(hosts: Vec<HostId>, phase: Phase) -> Self {
-        Self { hosts, phase, callers: Vec::new(), call: None, requests: Vec::new(), convoy: None }
+        let (callers, call, requests, convoy, seek_help_at) = Default::default();
+        Self { hosts, phase, callers, call, requests, convoy, seek_help_at }
     }
 
     fn inquire(&mut self, id: TxId, links: &mut Links, now: Time) {
@@ -234,9 +240,22 @@ impl Gateway {
         }
     }
 
+    /// Has the copies of each participant that seems to be down [recover](Self::recover) what this node
+    /// is recovering. If only a link is down, they can reach it, and the marks need not outlast the fault.
+    pub fn seek_help(&mut self, id: TxId, now: Time) {
+        let is_due = |round: &&mut Round| round.seek_help_at <= now;
+        let Some(round) = self.rounds.rounds.get_mut(&id).filter(is_due) else { return };
+        for &host in &round.hosts {
+            if self.links.seems_down(host, now) {
+                round.seek_help_at = now + SEEK_HELP_EVERY;
+                self.links.tell_copies(host, PeerMessage::Recover(id, round.hosts.clone()));
+            }
+        }
+    }
+
     /// As [`Self::recover`], unless some participant has no record of it yet.
     pub fn glance(&mut self, id: TxId, hosts: Vec<HostId>, now: Time) {
-        hosts.iter().for_each(|&host| self.links.probe_copy(self.node, host));
+        self.links.probe_copies_on(self.node, &hosts);
         self.rounds.rounds.entry(id).or_insert_with(|| {
             let mut round = Round::new(hosts, Phase::Riding);
             round.ask_all(Request::Glance, id, &mut self.links, now);
@@ -465,4 +484,23 @@ impl Gateway {
         let round = self.rounds.rounds.remove(&id).expect("only a round is forgotten");
         self.rounds.forget(id, &round.hosts);
     }
+}
+
+#[test]
+fn a_silent_hosts_copies_are_seldom_asked_for_help_with_one_commit() {
+    let (hosts, copies) = (vec![HostId(1), HostId(2)], |host: &HostId| vec![NodeId(host.0)]);
+    let map = ClusterMap {
+        hosts: hosts.iter().map(|host| (*host, copies(host))).collect(),
+        ..ClusterMap::default()
+    };
+    let mut gateway = Gateway::new(NodeId(1), Arc::new(map), 0);
+    let (id, mut sent) = (TxId::new(Stamp(1), SessionId(1), hosts.clone()), Vec::new());
+    for now in (0..15).map(|step| Time(0) + Duration::from_millis(200) * step) {
+        gateway.recover(id, hosts.clone(), now);
+        gateway.seek_help(id, now);
+        gateway.poll(now);
+        gateway.take_outgoing(now, &mut sent);
+    }
+    sent.retain(|it| it.to == NodeId(2) && matches!(it.message, PeerMessage::Recover(..)));
+    assert_eq!(sent.len(), 3);
 }

@@ -404,8 +404,8 @@ impl Node {
                     continue;
                 }
                 Output::Recover(id, hosts) => {
-                    self.gateway.seek_help(id, &hosts, now);
                     self.gateway.recover(id, hosts, now);
+                    self.gateway.seek_help(id, now);
                     continue;
                 }
             };
