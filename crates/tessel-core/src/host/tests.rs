@@ -169,6 +169,27 @@ fn a_reader_that_gaps_have_failed_bars_the_count_until_all_its_readers_are_serve
 }
 
 #[test]
+fn a_reader_that_stands_behind_an_older_call_bars_nothing() {
+    let mut b = Bench::new();
+    let ask = |(key, turn)| Ask { key, want: Want::Exact, turn };
+    let asks = [(COUNT, Turn::None), (VALUE, Turn::Convoy)].map(ask).into();
+    b.prepare(10, Write::Add(COUNT, 1));
+    b.send(100, Request::Query(ticket(100), Query::Read { asks, at: Stamp::NEVER }.into()));
+    for n in 11..=13 {
+        b.prepare(n, Write::Add(COUNT, 1));
+        b.wait_ms(210);
+        b.decide(n - 1);
+    }
+    b.ask(5, VALUE, Want::Exact, Turn::Sole);
+    b.prepare(14, Write::Add(COUNT, 1));
+    assert_eq!(b.reply(14), Some(&Reply::Vote(Vote::No(Refusal::Conflict))));
+    b.decide(13);
+    b.prepare(15, Write::Add(COUNT, 1));
+    b.wait_ms(1);
+    assert!(!matches!(b.reply(15), Some(Reply::Vote(Vote::No(_)))));
+}
+
+#[test]
 fn a_reader_bars_nothing_for_a_mark_that_was_stuck_before_it_came() {
     let mut b = Bench::new();
     b.prepare(10, Write::Add(COUNT, 1));

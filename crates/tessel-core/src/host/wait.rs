@@ -211,7 +211,11 @@ impl Leader {
         }
         let wait = match &work {
             Work::Query(ticket, query) => match self.stand_back(*ticket, query, step.now) {
-                Some(wait) => wait,
+                Some(wait) => {
+                    // The older call may be waiting for its bar.
+                    self.lines.unbar(asker);
+                    wait
+                }
                 None => self.query(asker, *ticket, query, arrived, step).err()?,
             },
             Work::Commit(proposal) => self.commit(asker, proposal, arrived, step).err()?,
