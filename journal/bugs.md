@@ -87,6 +87,8 @@ seeds 1714031309, 829534432 and 192283011 had 335, 163 and 105 violations, all o
   The check allows for the older calls in the lines of lists and accounts, and not of chests. It has been left as strict as it is. To
   pass it, takers would have to ride in convoys.
 
+At `6b9bb07` the third seed failed again, with 101 violations, all of takers in lines that moved.
+
 ## Benchmarks
 
 | what was wrong | how it showed | the fix |

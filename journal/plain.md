@@ -62,6 +62,8 @@ the other places of that node, so a dead one still holds a line up only once.
 On 8 nodes, `hot --kind var` (5,000 a second), `dispatch --plain` with 256 workers (26,000 to 28,000) and `long` did not change, and `transfer` with short links
 went from 14,500 to 14,100. Real processes on a machine with a load average of 100 could not tell the two apart, except that `long`
 failed a check in two runs of three with the change, and in none without. Its rate is half of a top rate that swung threefold, and was higher in those two.
+At one fixed rate both failed twice, with 3 attempts and 3.6 to 3.8 s before, and 4 or 5 and 4.4 to 5.1 s after. Simulated with round trips of 1.5 ms, where
+500 chained reads outlast a call's first second with turns, both take up to 5 s: 4 or 5 attempts at worst before, and 3 to 6 after.
 
 Not built: reading a transfer's other bins while the one before it is voted on. It might save a third of each turn, but those answers would
 end before the hot bin's begins, and extending them is the round that was to be saved.
