@@ -65,8 +65,8 @@ A thousand nodes on a few real machines collapsed when the network dropped packe
 inquiries about every slow commit. Having one ask first is the next thing to try. With room for only 35,000, a trace's marks alone tipped
 it over; that was not run again after the last two changes.
 
-The price is a slower heal. Beyond 100 nodes, a stalled link is noticed and redialled in proportion later: 3 s and 1 s among 1,000. And where a round
-trip takes over 40 ms no probe counts as quick, so a node that was cut off finds only 25 hosts a second.
+The price is a slower heal. Beyond 100 nodes, a stalled link is noticed and redialled in proportion later: 3 s and 1 s among 1,000. A probe counted
+as quick within 40 ms in these runs. On a longer link a node that had been cut off would then have found only 25 hosts a second, too few for P4, so it is now 200 ms. That was not measured under congestion.
 
 ## Bare acknowledgements
 

@@ -112,6 +112,29 @@ that batch of runs taught:
 
 Not built: datagrams between nodes. A third of the packets are TCP's bare acknowledgements, and the protocols already survive loss.
 
+## A storm of recoveries
+
+With [reruns held in gaps](exact-reads.md#reruns-came-through-the-gaps), `--skew global` kept its rate, but past capacity the busiest nodes still fell seconds behind.
+A node now logs each turn of its loop that takes over 250 ms, with the CPU that it used. On 80 machines, offered 160,000 a second, they took up to 3.3 s, nearly all of it work.
+
+The first guess came from reading: while a gap holds every vote, each change to the count had its whole crowd of waiters tried again. That was
+real, and is fixed, but the busiest hosts still stopped after 16 s. A profile of them showed something else.
+
+Once a host is 200 ms behind, every participant of every commit that it has yet to vote on takes it for down, and asked its three copies for help, five times a second. For each such
+request the node then probed itself about each of the commit's hosts. So a host that was a little behind was sent many times its load, and its buffers grew.
+Half of its time went in page faults, since memory that a virtual machine touches for the first time is very slow there.
+
+Help is now asked once a second for a commit, and a node probes only the copies that it has and is not known to lead.
+
+| 80 machines, 160,000 offered for 20 s, the same seed, one run each on its own machines | done a second, at the end | longest turn | |
+| --- | --- | --- | --- |
+| before; run twice, once for 15 s | 119,000 and 131,000 | 2.9 and 3.3 s | stopped, undrained, after 80 and 44 s |
+| a crowd rests while a gap holds the votes | 112,000 | 0.5 s | stopped, undrained, after 58 s |
+| and help is asked seldom | 150,000 | 0.6 s | drained, with no late wake and no error; one lead still moved |
+
+Every participant still makes its own inquiries about a slow commit. Having one go first would cut those fivefold, but a partial decision can leave
+any one of them as the only one that is waiting, and P4 leaves it little time to wait its turn.
+
 ## A thousand nodes
 
 **The run on 250 machines has not been made**, since that many could not be had.
