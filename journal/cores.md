@@ -84,3 +84,7 @@ for whatever else takes its core, and a thread of the kernel's was seen to take 
 cores was tried only on a machine too busy to tell.
 
 Near 200,000 a second the busiest node's loop seems to be the limit, since calls queue while cores are idle. [Its profile is flat](node-cost.md#what-is-left).
+
+**Pinning seems to cost the tail at lower rates**, which the runs above, all at 120,000 and more, could not show. In
+[the final figures](../docs/performance.md#latency-against-load), 100,000 a second had a p99 of 103, 38 and 136 ms pinned, and 24, 105 and 21 neither pinned nor forked.
+At 50,000 it was 55, 35 and 13 with nothing stolen, where `f9f24f2` had 5 to 10.
