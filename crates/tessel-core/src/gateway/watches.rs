@@ -23,7 +23,7 @@ use crate::Time;
 /// This many readers or fewer are woken all at once.
 const FEW: usize = 16;
 /// The rest of the second is for the handover, the delivery and a busy machine.
-const LAST_WAVE: Duration = Duration::from_millis(690);
+const LAST_WAVE: Duration = Duration::from_millis(590);
 const WAVES: u32 = 3;
 /// Takers hear of items by offers, so theirs is a watch that can wait. Their deadlines run meanwhile.
 const TAKERS_WATCH_AFTER: Duration = Duration::from_millis(250);
