@@ -27,7 +27,7 @@ The node's part is `tessel node --core`. The rest is the benchmark's, and [anyon
 Setting two or three more cores aside for the disk's threads and the ringers gained nothing that could be told from noise.
 
 **It needs the machine to itself.** What is pinned cannot get away from another program. Beside someone else's load a loop had 57% of
-its core, and the p99 was 2 s. Use `--unpinned` there. A thread that a loop starts later, to look up a name say, shares its core.
+its core, and the p99 was 2 s. Pinning was the default then, and `--unpinned` turned it off. A thread that a loop starts later, to look up a name say, shares its core.
 
 ## A cheaper wake
 

@@ -31,12 +31,12 @@ pub struct Layout {
 }
 
 impl Layout {
-    /// None if there is no crowd, or the flags say where things run.
+    /// None unless it is asked for, or if there is no crowd, or other flags say where things run.
     pub fn choose(common: &Common) -> Result<Option<Self>> {
         let processes = (common.workers as usize).div_ceil(common.workers_per_process);
-        let is_told =
-            common.unpinned || common.node_cores.is_some() || common.worker_cores.is_some();
-        if is_told || !common.address.is_empty() || !is_crowded(processes, common.nodes)? {
+        let is_told = common.node_cores.is_some() || common.worker_cores.is_some();
+        let is_wanted = common.pinned && !is_told && common.address.is_empty();
+        if !is_wanted || !is_crowded(processes, common.nodes)? {
             return Ok(None);
         }
         let ours = sched_getaffinity(None)?;

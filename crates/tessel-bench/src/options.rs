@@ -51,9 +51,9 @@ pub struct Common {
     /// Keep the workers on these cores, such as 8-15,24-31
     #[arg(long, value_name = "CORES", help_heading = "This machine")]
     pub worker_cores: Option<Cores>,
-    /// Leave it to the kernel where a crowd of workers and their nodes run
+    /// Give a crowd of workers and their nodes a core each: a higher top rate, but a longer tail below it
     #[arg(long, help_heading = "This machine")]
-    pub unpinned: bool,
+    pub pinned: bool,
 
     /// Drive a running cluster. With --machines, these are the nodes for this machine's workers
     #[arg(long, value_delimiter = ',', help_heading = "A running cluster")]
