@@ -105,6 +105,8 @@ At `6b9bb07` the third seed failed again, with 101 violations, all of takers in 
 | Changes to a busy count took sole turns from their fourth attempt, and each refused many more. | 80 machines fell from 175,000 a second to 63,000; this is one of [four causes](scale.md#the-collapse) | They share until the eighth. |
 | A reader of a plain variable opened a gap, and so held the very vote that it waited for. | `transfer` fell from 2,700 to 940 a second; no test noticed | Only readers of counts open gaps. |
 | Under overload, looks and shorts still fell back to turns, and the line fed itself. | 200,000 offered sank from 103,000 a second to 25,000 in 14 s; so did 80 machines | [Gaps that work then too](exact-reads.md#under-overload). |
+| A rerun's vote came through every reader's gap, so readers barred busy bins, which made more reruns. | `--skew global` on many machines | [Gaps go by when a commit set out](exact-reads.md#reruns-came-through-the-gaps). |
+| A host that fell 200 ms behind was asked for help with each of its commits, five times a second by every participant. | turns of 3 s and thousands of late wakes on 80 machines (P4) | [Once a second](scale.md#a-storm-of-recoveries). |
 | Woken takers took each other's loans, and then turns that held up every put. | a submit's p99 was four times a move's | [They wait in line](dispatch.md#fewer-wakes). |
 
 ## The model check and fuzzing
@@ -173,6 +175,8 @@ No test of a leader noticed if a resting crowd set no timer, since they polled i
 | On real machines, the second check saw a call that waited for a name woken before the name was registered (P4). | `tessel torture` was changing names on the same cluster, and names that shared a bucket did wake each other. That is fixed, but the collision could not be shown afterwards. |
 | In one run of the second check (`--seed 3931881778`), the ten workers that had been paused throughout all ended as they were resumed. | **Open.** They wrote nothing and the kernel logged no fault, which suggests a signal. Stopped workers elsewhere were seen to get `SIGHUP` when the shell that had started them ended. The same seed then passed. The check now gives the exit code. |
 | `dispatch --nodes 8 --bins 16000 --skew global --workers 1024 --workers-per-process 32 --rate 200000 --seconds 15 --kill-at 5 --restart-at 10` left about 300,000 calls unended a minute after the load, twice, at `f9f24f2` (P6). Every bin was right. | **Open.** It looks like a backlog and not a hang, but those two runs were not watched. In two that were, the cluster did 100,000 to 130,000 a second until the kill and about half that afterwards, even with the node back; one node's commits never stopped, and the backlog drained in time. The rate stays low because transfers that have lost eight times take a hot bin alone, which has others refused until they do the same ([exact-reads.md](exact-reads.md#one-bin-that-everyone-uses)). Before bars it sank to 1,000. At 60,000 a second the same run passes. |
-| On 80 machines, most runs of `dispatch` found 37 to 621 workers parked for over a second beside a job (P4), and one with `--skew global` 6,285. So did one run on one machine that had lost 23% of its CPU. | **Open in part.** A build that read the kernel's count of each worker's wait for a core explained all 245 in one run on 80 machines, and all 325 in two on one: the worker had been woken, and was not run. On the 80 they all came as the load began. The other runs did not keep that count. In the one with `--skew global` a node's own loop fell seconds behind, which no promise excuses. |
+| On 80 machines, `dispatch --plain` in a closed loop had 2 and then 4 wakes of 1,007 to 1,070 ms (P4). | Half were of workers that had been woken and had no core. The rest are not explained. The last wave now comes [100 ms sooner](parking.md). The hundreds that every run once had came from [slow handshakes](cold-start.md) and [a storm of recoveries](scale.md#a-storm-of-recoveries). |
+| 1,000 nodes that are offered more than their machines can carry commit almost nothing, and do not catch up. | **Open.** See [a thousand nodes](scale.md#a-thousand-nodes). |
+| Past capacity on 80 machines, with `--skew global`, a busy node's loop still takes up to 0.6 s over a turn, and may lose its lead. | **Open.** Those turns were not profiled. |
 | Six tests of real processes, neighbours in their order, failed together once, at a load average of about 50. | **Open.** Their messages were not kept. They passed in the next two runs. |
 | One benchmark with TLS ended after 3 s with no result. | **Open.** Its error was not kept. |

@@ -137,7 +137,16 @@ any one of them as the only one that is waiting, and P4 leaves it little time to
 
 ## A thousand nodes
 
-**The run on 250 machines has not been made**, since that many could not be had.
+**On 250 machines of 2 cores it collapsed**; [the figures](../docs/performance.md#a-thousand-nodes) are with the others. Three things are known.
+
+- **The load is beyond those machines.** At 40,000 a second they had 0.56 of a core idle, and packets and the kernel took most of the rest.
+- **Past capacity it does not slow down, but stops.** Round trips pass the times after which requests are repeated and commits recovered, and a machine then sends
+  48,000 packets a second in place of 18,000. Admission does not help, since each gateway has a window of 8 at each of 1,000 hosts and never fills one. It needs a limit on
+  all that a gateway has in flight, and patience that follows the measured round trip. [Rationing probes and dials](cold-start.md) was not enough. The same happened to 1,001 nodes on 77 machines of 4 cores, and to 1,008 on 12 of 8.
+- **The first machines are a hot spot.** At 40,000, after 18 s, machines 0 to 3 and 249 sent three to five times the packets of the rest, and stayed so. The likely cause is that the directory's copies are
+  among them: once one of their hosts is silent, every gateway asks those copies for the map ten times a second. That was not traced.
+
+These came earlier:
 
 | | |
 | --- | --- |
