@@ -88,7 +88,8 @@ fn dispatch_with_workers_that_are_not_forked_from_one() {
 #[test]
 fn a_crowd_is_pinned_if_there_are_cores_enough() {
     let cores = std::thread::available_parallelism().unwrap().get();
-    let flags = "bench dispatch --nodes 2 --bins 5000 --rate 300 --seconds 1 --warm-up 0 --json";
+    let flags =
+        "bench dispatch --pinned --nodes 2 --bins 5000 --rate 300 --seconds 1 --warm-up 0 --json";
     let mut run = Command::new(BINARY);
     run.args(flags.split(' ')).args(["--workers", &(17 * cores).to_string()]);
     assert_eq!(verdict::of_benchmark(&run.output().unwrap())["pinned"], cores >= 8);
