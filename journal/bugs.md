@@ -34,6 +34,7 @@ With `--reshape`, where nodes come and go:
 | A stand-in never got an abort while its own gateway still routed that host to the dead home. | a mark left for ever | A new leader announces itself to its own gateway. |
 | A lone copy that was told to stay put waited for witnesses, and had no timer to ask them by. | a move never ended; 1 in 20,000, before it was merged | Only an order that adds a copy waits. |
 | A removed node that knows only removed nodes never learns of it, and loses the releases that it is given. | a commit's record stays; 1 in 20,000 | A worker keeps a release until its node has brought a host's answer, and a node asks its `--peers` for their maps. |
+| Two waiting queries of one ticket took turns from each other and gave them back, so a leader looped for ever. It was in a54e845. | `--reshape --seed 1471`, and the test that sends nonsense, 8 runs of 20 | A ticket gives back once at any moment (4d07aa1). |
 
 ## Simulator stories
 
