@@ -88,3 +88,6 @@ Near 200,000 a second the busiest node's loop seems to be the limit, since calls
 **Pinning seems to cost the tail at lower rates**, which the runs above, all at 120,000 and more, could not show. In
 [the final figures](../docs/performance.md#latency-against-load), 100,000 a second had a p99 of 103, 38 and 136 ms pinned, and 24, 105 and 21 neither pinned nor forked.
 At 50,000 it was 55, 35 and 13 with nothing stolen, where `f9f24f2` had 5 to 10.
+
+**So pinning is now opt-in** (`--pinned`), as the figure that matters most is the rate within 20 ms. Forked but not pinned, on another machine, 100,000 a second had
+6 to 8 ms. Pinning is kept for the top rate: in three pairs of runs at 200,000 it kept up each time, where unpinned runs did 178,000 to 197,000 and fell seconds behind.
