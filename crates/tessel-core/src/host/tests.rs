@@ -92,6 +92,15 @@ impl Bench {
         }
     }
 
+    /// Each mark outlasts a gap, and the next has voted by the time that it ends.
+    fn outlast_gaps(&mut self) {
+        for n in 11..=13 {
+            self.prepare(n, Write::Add(COUNT, 1));
+            self.wait_ms(210);
+            self.decide(n - 1);
+        }
+    }
+
     fn reply(&self, n: u64) -> Option<&Reply> {
         self.out.iter().find_map(|output| match output {
             Output::Send(_, message) if message.id == RequestId(n) => Some(&message.reply),
@@ -151,12 +160,7 @@ fn a_reader_that_gaps_have_failed_bars_the_count_until_all_its_readers_are_serve
     let mut b = Bench::new();
     b.prepare(10, Write::Add(COUNT, 1));
     b.ask(100, COUNT, Want::Exact, Turn::None);
-    // Each mark outlasts a gap, and the next has voted by the time that it ends.
-    for n in 11..=13 {
-        b.prepare(n, Write::Add(COUNT, 1));
-        b.wait_ms(210);
-        b.decide(n - 1);
-    }
+    b.outlast_gaps();
     b.ask(101, COUNT, Want::Exact, Turn::None);
     b.prepare(14, Write::Add(COUNT, 1));
     b.ask(15, COUNT, Want::Turn(Access::CHANGE), Turn::Shared);
@@ -175,11 +179,7 @@ fn a_reader_that_stands_behind_an_older_call_bars_nothing() {
     let asks = [(COUNT, Turn::None), (VALUE, Turn::Convoy)].map(ask).into();
     b.prepare(10, Write::Add(COUNT, 1));
     b.send(100, Request::Query(ticket(100), Query::Read { asks, at: Stamp::NEVER }.into()));
-    for n in 11..=13 {
-        b.prepare(n, Write::Add(COUNT, 1));
-        b.wait_ms(210);
-        b.decide(n - 1);
-    }
+    b.outlast_gaps();
     b.ask(5, VALUE, Want::Exact, Turn::Sole);
     b.prepare(14, Write::Add(COUNT, 1));
     assert_eq!(b.reply(14), Some(&Reply::Vote(Vote::No(Refusal::Conflict))));

@@ -1,0 +1,129 @@
+//! Convoys, and the calls that they leave behind.
+
+use super::*;
+
+#[test]
+fn convoys_commit_many_times_a_round_and_starve_no_one() {
+    for load in [vec![Rewrite(A), Set(A)], vec![Rewrite(A), Set(A), Rewrite(B), Set(B)]] {
+        tell(|world| {
+            for worker in [1, 2].repeat(20) {
+                world.repeat(worker, load.clone(), ms(200));
+            }
+            let call =
+                commits_under(world, &[Append(A)], ms(200), &[Read(B), Append(A), Append(C)])?;
+            assert!(call.attempts.len() <= 3, "{call:?}");
+            let attempts: Vec<_> = world.history().attempts().map(|(_, it)| it.clone()).collect();
+            let drafts = attempts.iter().filter(|it| !it.drafts.is_empty()).count();
+            assert!(drafts * 3 > attempts.len(), "{drafts} drafts in {} attempts", attempts.len());
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_body_that_is_too_slow_for_a_convoy_tries_only_one() {
+    tell(|world| {
+        let calls = line_up(world, &vec![vec![Read(A), Sleep(ms(50)), Append(A)]; 10])?;
+        world.run_for(ms(2000));
+        let attempts: Vec<_> = calls.iter().map(|&it| the_call(world, it).attempts.len()).collect();
+        assert_eq!(attempts.iter().max(), Some(&3), "{attempts:?}");
+        Ok(())
+    });
+}
+
+/// Has these calls of node 3 all lose `A` to a slow one. They then go as a convoy.
+fn line_up(world: &mut World, bodies: &[Vec<Step>]) -> Verdict<Vec<usize>> {
+    let holder = world.call(0, [Read(A), Sleep(ms(30)), Append(A)]);
+    // This sets the worker's clock, so that its tickets are the younger.
+    world.call(2, [Read(A)]);
+    world.run_for(ms(10));
+    world.complete(1, [Set(A)])?;
+    world.run_until("a rerun", |world| the_call(world, holder).attempts.len() == 2)?;
+    Ok(bodies.iter().map(|steps| world.call(2, steps.clone())).collect())
+}
+
+#[test]
+fn a_call_that_does_otherwise_with_a_draft_runs_again() {
+    for otherwise in [vec![], vec![Read(B)], vec![Set(B)], vec![Retry], vec![Fail]] {
+        tell(|world| {
+            let first = vec![Append(A)];
+            let fickle = Catch(vec![OrElse(vec![AwaitChange(A), Fail], first)], otherwise.clone());
+            let calls = line_up(world, &[vec![Append(A)], vec![Append(A)], vec![fickle]])?;
+            world.run_for(ms(200));
+            let call = the_call(world, calls[2]);
+            assert!(!call.attempts[1].drafts.is_empty(), "{call:?}");
+            assert_eq!(call.attempts.len(), 3);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_change_that_its_convoy_undoes_still_wakes() {
+    tell(|world| {
+        let ten = Shape::One(Content::Value("10".as_bytes().into()));
+        let accounts = world.create(0, vec![Create(HostId(2), ten); 2])?;
+        let (x, y) = (accounts[0].head(), accounts[1].head());
+        let parked = world.call(1, [AwaitChange(x)]);
+        let there_and_back = [(x, y), (y, x), (x, y), (y, x)];
+        line_up(world, &there_and_back.map(|(from, to)| vec![Append(A), Transfer(from, to, 1)]))?;
+        world.run_for(ms(1000));
+        assert_eq!(world.history().riders.len(), 4);
+        assert_eq!(the_call(world, parked).attempts.len(), 2);
+        Ok(())
+    });
+}
+
+/// Its gateway, or one of its hosts, fails at each moment of its round.
+#[test]
+fn a_convoy_commits_whole_or_not_at_all_and_is_forgotten() {
+    let faults = |node| [Fault::PowerOff(node), Fault::Pause(node), Fault::Isolate(node)];
+    for fault in [ONE, NodeId(3)].into_iter().flat_map(faults) {
+        for delay in (0..8).map(|step| ms(step) / 4) {
+            tell(|world| {
+                line_up(
+                    world,
+                    &[vec![Append(A), Append(B)], vec![Append(A)], vec![Append(A), Read(B)]],
+                )?;
+                world.run_until("its prepare", |world| !world.history().riders.is_empty())?;
+                world.inflict_after(delay, fault.clone());
+                world.run_for(ms(12_000));
+                Ok(())
+            });
+        }
+    }
+}
+
+#[test]
+fn a_call_whose_other_host_has_gone_silent_holds_up_few_convoys() {
+    tell(|world| {
+        let mut bodies = vec![vec![Append(A)]; 30];
+        bodies.push(vec![Append(A), Append(B)]);
+        let calls = line_up(world, &bodies)?;
+        world.run_for(ms(18));
+        world.hold(|it| it.from == NodeId(3) && it.to == NodeId(2) && it.request().is_some());
+        world.run_for(ms(250));
+        assert!(calls[..30].iter().all(|&call| the_call(world, call).end.is_some()));
+        world.release();
+        Ok(())
+    });
+}
+
+#[test]
+fn a_convoy_of_one_busy_key_among_several_does_not_wait_for_the_others() {
+    let [b2, c2] = [B, C].map(|key| key.var.at(1));
+    tell(|world| {
+        occupy(world, 1, B, ms(400))?;
+        occupy(world, 1, b2, ms(400))?;
+        for _ in 0..8 {
+            world.call(2, [ReadMany(vec![b2, c2]), Append(b2), Append(c2)]);
+        }
+        let mut bodies = vec![vec![Append(A)]; 5];
+        bodies.push(vec![ReadMany(vec![A, B]), Append(A), Append(B)]);
+        let calls = line_up(world, &bodies)?;
+        world.run_for(ms(55));
+        assert!(calls[..5].iter().all(|&call| the_call(world, call).end.is_some()));
+        assert_eq!(world.history().attempts().filter(|(_, it)| !it.drafts.is_empty()).count(), 4);
+        Ok(())
+    });
+}

@@ -1,0 +1,70 @@
+//! Promises about load, crowds and long waits, which random seeds are too short or too small to try.
+
+mod convoys;
+mod faults;
+mod lines;
+mod turns;
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use tessel_core::worker::Items;
+use tessel_sim::Step::*;
+use tessel_sim::check::Verdict;
+use tessel_sim::check::residue::Fences;
+use tessel_sim::history::{Call, End};
+use tessel_sim::{Comeback, Fault, Packet, Patience, Step, World, ms};
+use tessel_wire::host::{Reply, Request};
+use tessel_wire::peer::PeerMessage;
+use tessel_wire::worker::Reason;
+use tessel_wire::{Content, HostId, Key, NodeId, Shape, VarId};
+
+const A: Key = VarId::root(HostId(1)).at(0);
+const B: Key = VarId::root(HostId(2)).at(0);
+const C: Key = VarId::root(HostId(3)).at(0);
+const ONE: NodeId = NodeId(1);
+
+/// Tells a story on three nodes, each with a worker, and holds it to every promise.
+fn tell(story: impl Fn(&mut World) -> Verdict) {
+    for seed in 0..4 {
+        let verdict = World::ready(3, 3, seed).and_then(|mut world| {
+            story(&mut world)?;
+            world.judge(Fences::MustGo)
+        });
+        verdict.unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    }
+}
+
+fn the_call(world: &World, call: usize) -> Call {
+    world.history().calls[call].clone()
+}
+
+/// Every worker runs `load` flat out for `span`, and `steps` must commit before that is over.
+fn commits_under(
+    world: &mut World,
+    load: &[Step],
+    span: Duration,
+    steps: &[Step],
+) -> Verdict<Call> {
+    let over = world.now() + span;
+    for worker in [0, 1, 1, 2] {
+        world.repeat(worker, load, span);
+    }
+    world.run_for(ms(20));
+    let call = world.complete(2, steps)?;
+    assert!(world.now() < over, "it starved until the load was over");
+    world.run_for(over - world.now());
+    Ok(the_call(world, call))
+}
+
+/// Has `worker` keep the turn on `key` for `span`, with a ticket older than any that follows.
+fn occupy(world: &mut World, worker: usize, key: Key, span: Duration) -> Verdict<usize> {
+    let first = OrElse(vec![AwaitChange(key), Fail], vec![Sleep(ms(10)), Append(key)]);
+    let holder = world.call(worker, [Catch(vec![first], vec![Sleep(span), Append(key)])]);
+    world.run_for(ms(3));
+    world.complete(worker, [Set(key)])?;
+    world.run_until("a rerun", |world| the_call(world, holder).attempts.len() == 2)?;
+    world.complete(2, [Read(key)])?;
+    Ok(holder)
+}

@@ -1,0 +1,67 @@
+//! Keeping a turn and a place, however slow the call.
+
+use super::*;
+
+#[test]
+fn a_long_transaction_commits_under_writes() {
+    tell(|world| {
+        let long =
+            [Read(A), Sleep(ms(10)), Choose(B, vec![Read(C), Read(A)]), Sleep(ms(10)), Append(C)];
+        let call = commits_under(world, &[Append(A), Set(B), Set(C)], ms(300), &long)?;
+        assert!(call.attempts.len() <= 5, "{call:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_slow_body_keeps_its_turn_for_longer_each_time() {
+    tell(|world| {
+        let slow = [Read(A), Sleep(ms(4500)), Append(A)];
+        commits_under(world, &[Sleep(ms(100)), Set(A)], ms(20_000), &slow).map(drop)
+    });
+}
+
+#[test]
+fn a_call_keeps_its_place_in_a_long_line_when_its_worker_moves() {
+    const THREE: NodeId = NodeId(3);
+    for fault in [Fault::Kill(THREE), Fault::PowerOff(THREE), Fault::Pause(THREE)] {
+        tell(|world| {
+            // Twice round, so that every worker has heard the fastest clock.
+            for worker in [0, 1, 2].repeat(2) {
+                world.complete(worker, [Set(A)])?;
+            }
+            let slow = [Read(A), Sleep(ms(200)), Append(A)];
+            let join = |world: &mut World, worker, count| {
+                let calls: Vec<_> = (0..count).map(|_| world.call(worker, slow.clone())).collect();
+                world.run_for(ms(300));
+                calls
+            };
+            join(world, 0, 25);
+            let mover = join(world, 2, 1)[0];
+            let later = join(world, 1, 5);
+            world.run_for(ms(500));
+            world.inflict(fault.clone());
+            world.run_for(ms(12_000));
+            let ended = |call| the_call(world, call).ended();
+            assert!(later.iter().all(|&call| ended(mover) < ended(call)), "after {fault:?}");
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_call_keeps_the_age_of_a_slow_first_attempt() {
+    tell(|world| {
+        for worker in [0, 1, 2].repeat(2) {
+            world.complete(worker, [Set(A)])?;
+        }
+        occupy(world, 0, A, ms(900))?;
+        let dawdle = (0..10).flat_map(|at| [Read(B.var.at(at)), Sleep(ms(60))]);
+        let slow = world.call(2, Vec::from_iter(dawdle.chain([Append(A)])));
+        world.run_for(ms(100));
+        let later = world.call(1, [Append(A)]);
+        world.run_for(ms(3000));
+        assert!(the_call(world, slow).ended() < the_call(world, later).ended());
+        Ok(())
+    });
+}
