@@ -55,9 +55,10 @@ pub fn run(seed: u64, options: Options) -> Report {
     let plan = if options.hours { Plan::draw_hours(&mut dice) } else { Plan::draw(&mut dice) };
     let plan = Plan { reshapes: options.reshapes, ..plan };
     let mut world = World::new(plan.hardware.clone(), dice.seed());
-    world.trace.0 = options.trace.then(|| format!("{plan:?}\n{:?}\n", world.map().hosts));
+    world.trace.lines = options.trace.then(|| format!("{plan:?}\n{:?}\n", world.map().hosts));
     let verdict = catching(|| play(&mut world, &plan, &mut dice));
-    Report { verdict, probes: world.probes, trace: world.trace.0.unwrap_or_default() }
+    let (trace, digest) = (world.trace.lines.unwrap_or_default(), world.trace.digest);
+    Report { verdict, probes: world.probes, trace, digest }
 }
 
 /// Turns a failed assertion into a verdict.

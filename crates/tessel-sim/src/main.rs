@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use rayon::prelude::*;
 use tessel_core::rules::Rule;
+use tessel_sim::check::Violation;
 use tessel_sim::{Options, Probes, Report, run};
 
 /// Runs Tessel's protocols under seeded faults, and checks every promise.
@@ -94,21 +95,36 @@ fn run_one(seed: u64, options: Options) -> bool {
     report.verdict.is_ok()
 }
 
+/// What several seeds add up to.
+#[derive(Default)]
+struct Totals {
+    probes: Probes,
+    failures: Vec<(u64, Violation)>,
+    digest: u64,
+}
+
+impl Totals {
+    fn of(seed: u64, Report { verdict, probes, digest, .. }: Report) -> Self {
+        let failures = Vec::from_iter(verdict.err().map(|violation| (seed, violation)));
+        Self { probes, failures, digest }
+    }
+
+    fn merge(mut self, other: Self) -> Self {
+        self.probes.merge(other.probes);
+        self.failures.extend(other.failures);
+        self.digest = self.digest.wrapping_add(other.digest);
+        self
+    }
+}
+
 fn run_many(start: u64, count: u64, options: Options) -> bool {
     // A panic is reported with its seed. Replaying that seed shows where it was.
     std::panic::set_hook(Box::new(|_| {}));
     let began = Instant::now();
-    let (probes, failures) = (start..start.saturating_add(count))
+    let Totals { probes, failures, digest } = (start..start.saturating_add(count))
         .into_par_iter()
-        .map(|seed| {
-            let report = run_watched(seed, options);
-            (report.probes, Vec::from_iter(report.verdict.err().map(|violation| (seed, violation))))
-        })
-        .reduce(<(Probes, Vec<_>)>::default, |(mut probes, mut failures), (more, failed)| {
-            probes.merge(more);
-            failures.extend(failed);
-            (probes, failures)
-        });
+        .map(|seed| Totals::of(seed, run_watched(seed, options)))
+        .reduce(Totals::default, Totals::merge);
     for (path, times) in &probes.0 {
         println!("{times:>12}  {path}");
     }
@@ -116,6 +132,7 @@ fn run_many(start: u64, count: u64, options: Options) -> bool {
         let summary = violation.to_string();
         println!("seed {seed} failed: {:.160}", summary.lines().next().unwrap_or_default());
     }
+    println!("The digest of their histories is {digest:016x}.");
     println!("{} of {count} seeds failed, in {:.1?}", failures.len(), began.elapsed());
     if !failures.is_empty() {
         println!("Replay one with --seed SEED --trace.");

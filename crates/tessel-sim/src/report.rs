@@ -16,6 +16,8 @@ pub struct Report {
     pub probes: Probes,
     /// Every event, a line each, if that was asked for.
     pub trace: String,
+    /// A hash of when each event happened. A change that only moves code leaves it as it was.
+    pub digest: u64,
 }
 
 /// How often each rare path was taken. Faults that reach none of them prove nothing.
@@ -35,13 +37,19 @@ impl Probes {
     }
 }
 
-/// Costs nothing unless it is on.
+/// The events of a run.
 #[derive(Default)]
-pub(crate) struct Trace(pub Option<String>);
+pub(crate) struct Trace {
+    /// The events as text, if that was asked for.
+    pub lines: Option<String>,
+    pub digest: u64,
+}
 
 impl Trace {
     pub fn note(&mut self, now: Time, event: fmt::Arguments) {
-        if let Some(lines) = &mut self.0 {
+        const FNV_PRIME: u64 = 0x100_0000_01b3;
+        self.digest = (self.digest ^ now.0).wrapping_mul(FNV_PRIME);
+        if let Some(lines) = &mut self.lines {
             writeln!(lines, "{:>9} {event}", now.0).expect("a string takes anything");
         }
     }

@@ -179,7 +179,7 @@ impl World {
 
     /// Returns the events since this was last called, a line each. None are kept until it first is.
     pub fn take_trace(&mut self) -> String {
-        self.trace.0.replace(String::new()).unwrap_or_default()
+        self.trace.lines.replace(String::new()).unwrap_or_default()
     }
 
     /// Holds back, from now on, the messages between nodes that `filter` picks.
