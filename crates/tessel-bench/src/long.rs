@@ -87,7 +87,7 @@ pub(crate) async fn play(
         worker.record_call(Deed::Long(vec![survey.restock()]), ran.map(|()| Outcome::Done), timing);
         anyhow::Ok(())
     };
-    let seconds = (worker.number..).step_by(worker.roster().workers as usize);
+    let seconds = (worker.number..).step_by(worker.configuration().workers as usize);
     let dues = seconds.map(|n| (n, round.span.start + Micros::from(n) * SECOND + SECOND / 2));
     let own = dues.take_while(|(_, due)| round.span.contains(due));
     try_join_all(own.map(|(second, due)| start(second, due))).await.map(drop)

@@ -22,7 +22,9 @@ use tokio_util::sync::CancellationToken;
 
 use crate::arrivals::{closed_loop, open_loop};
 use crate::clock::{Micros, now, until};
-use crate::crew::{Assignment, Manner, Order, Plan, Roster, Round, fork_each, receive, send};
+use crate::crew::{
+    Assignment, Configuration, Manner, Order, Plan, Round, fork_each, receive, send,
+};
 use crate::record::{Call, Deed, Outcome, Record, Serial, Timing};
 use crate::run_queue::RunQueue;
 use crate::site::Seat;
@@ -119,9 +121,9 @@ impl Process {
 
     /// Each process reports at its own point in the period, so that they do not all at once.
     async fn report(&self, mut to: OwnedWriteHalf, first_worker: u32) -> Result<()> {
-        let roster = &self.plan.roster;
-        let period = roster.report_period();
-        let phase = period * Micros::from(first_worker) / Micros::from(roster.workers);
+        let configuration = &self.plan.configuration;
+        let period = configuration.report_period();
+        let phase = period * Micros::from(first_worker) / Micros::from(configuration.workers);
         loop {
             self.written.notified().await;
             let next = ((now() - phase) / period + 1) * period + phase;
@@ -179,8 +181,8 @@ impl Worker {
         Ok(Self { number, tessel, process, rng, serials: Cell::new(0) })
     }
 
-    pub fn roster(&self) -> &Roster {
-        &self.process.plan.roster
+    pub fn configuration(&self) -> &Configuration {
+        &self.process.plan.configuration
     }
 
     /// How long its process has waited for a core so far.
@@ -222,7 +224,7 @@ impl Worker {
     {
         let span = round.span.clone();
         let Some(rate) = round.rate else { return closed_loop(span, call).await };
-        let rate = rate * share / f64::from(self.roster().workers);
+        let rate = rate * share / f64::from(self.configuration().workers);
         open_loop(span, rate, self.process.grain, self.draw(SmallRng::from_rng), call).await
     }
 

@@ -217,7 +217,7 @@ fn is_still(map: &ClusterMap) -> bool {
 fn is_handing_over(survey: &Survey) -> bool {
     survey.map.hosts.iter().any(|(&host, copies)| {
         let is_ready =
-            survey.copy(host, copies[0]).is_some_and(|it| it.replica.role == Role::Mirror);
+            survey.copy(host, copies[0]).is_some_and(|it| it.replica.role == Role::Follower);
         is_ready && survey.leader(host).is_some()
     })
 }

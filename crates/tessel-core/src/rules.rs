@@ -26,7 +26,7 @@ rules! {
     ConfirmWaitsForMarks,
     /// A confirmation raises the host's clock.
     ConfirmRaisesClock,
-    /// Every participant raises its clock to the final stamp before it unmarks.
+    /// Every participant raises its clock to the final timestamp before it unmarks.
     DecisionRaisesClock,
     /// A clock stays under a durable ceiling, and a new leader starts above it.
     ClockUnderCeiling,
@@ -66,20 +66,20 @@ rules! {
     /// A count's change is admitted only if all bounds hold whichever way undecided commits go.
     Escrow,
 
-    // Convoys.
+    // Batches.
 
-    /// A convoy shows nothing until its hosts' answers share a stamp.
+    /// A batch shows nothing until its hosts' answers share a timestamp.
     SnapshotIsOneState,
     /// A body that sees a draft sees only what came with it.
     DraftsComeAlone,
-    /// A commit that read a draft is accepted only in that convoy.
+    /// A commit that read a draft is accepted only in that batch.
     DraftIsChecked,
-    /// A convoy is refused if one of its riders would be.
-    RidersAreFenced,
-    /// No inquiry after a rider is answered while its convoy is undecided.
-    RidersAwaitConvoy,
-    /// If hosts have no record of a convoy, each rider is asked after for itself.
-    RidersOutliveConvoy,
+    /// A batch is refused if one of its members would be.
+    MembersAreFenced,
+    /// No inquiry after a member is answered while its batch is undecided.
+    MembersAwaitBatch,
+    /// If hosts have no record of a batch, each member is asked after for itself.
+    MembersOutliveBatch,
 
     // Backing up.
 
@@ -100,8 +100,8 @@ rules! {
     AskUntilCaughtUp,
     /// A leader forgets what a restarted copy had acknowledged.
     LeaderForgetsAcks,
-    /// A message from or to a copy's earlier life is dropped.
-    OldLivesAreIgnored,
+    /// A message from or to a copy's earlier incarnation is dropped.
+    OldIncarnationsAreIgnored,
     /// A copy acknowledges an entry, or casts a vote, only once it is flushed.
     AckWaitsForDisk,
 
@@ -109,11 +109,11 @@ rules! {
 
     /// A restarted copy asks the copies that there are now, not those that its disk remembers.
     AskCurrentCopies,
-    /// A leader changes the roster only once its last change is applied, and on every voter.
+    /// A leader changes the configuration only once its last change is applied, and on every voter.
     OneStepAtATime,
     /// A lead check needs a majority of the voters: a learner is none, and of four it takes three.
     CheckNeedsMajority,
-    /// A map older than a copy's roster neither moves nor deletes that copy.
+    /// A map older than a copy's configuration neither moves nor deletes that copy.
     OldMapsAreIgnored,
     /// A copy that comes back from when it was the only one is discarded, once that is known.
     LoneCopyGivesWay,

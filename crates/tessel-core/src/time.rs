@@ -3,7 +3,7 @@
 use std::ops::{Add, Sub};
 use std::time::Duration;
 
-use tessel_wire::Stamp;
+use tessel_wire::Timestamp;
 
 /// Microseconds on one process's monotonic clock. No safety rule rests on it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -44,30 +44,30 @@ impl Sub for Time {
     }
 }
 
-/// A logical clock that keeps running between the stamps it is shown.
+/// A logical clock that keeps running between the timestamps it is shown.
 ///
 /// Every message carries one, so the clocks of processes that talk stay within a message's delay
 /// of each other, whatever their wall clocks say.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Clock {
-    stamp: Stamp,
+    timestamp: Timestamp,
     at: Time,
 }
 
 impl Clock {
-    /// Never less than a stamp that it has been shown.
-    pub fn read(&self, now: Time) -> Stamp {
-        Stamp(self.stamp.0 + now.0.saturating_sub(self.at.0))
+    /// Never less than a timestamp that it has been shown.
+    pub fn read(&self, now: Time) -> Timestamp {
+        Timestamp(self.timestamp.0 + now.0.saturating_sub(self.at.0))
     }
 
-    /// Moves up to `stamp`, if it is behind.
-    pub fn observe(&mut self, stamp: Stamp, now: Time) {
-        *self = Self { stamp: self.read(now).max(stamp.min(Stamp::LIMIT)), at: now };
+    /// Moves up to `timestamp`, if it is behind.
+    pub fn observe(&mut self, timestamp: Timestamp, now: Time) {
+        *self = Self { timestamp: self.read(now).max(timestamp.min(Timestamp::LIMIT)), at: now };
     }
 
-    /// A stamp later than any that it has shown or been shown.
-    pub fn draw(&mut self, now: Time) -> Stamp {
-        *self = Self { stamp: self.read(now).next(), at: now };
-        self.stamp
+    /// A timestamp later than any that it has shown or been shown.
+    pub fn draw(&mut self, now: Time) -> Timestamp {
+        *self = Self { timestamp: self.read(now).next(), at: now };
+        self.timestamp
     }
 }

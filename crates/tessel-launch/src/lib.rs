@@ -5,7 +5,7 @@
 //! let mut cluster = tessel_launch::Plan::new("target/release/tessel", "data", 3).start()?;
 //! cluster.node_mut(0).kill();
 //! let survey = cluster.wait_until_served(std::time::Duration::from_secs(10))?;
-//! println!("{} variables, and a mirror has stood in", survey.live_variables());
+//! println!("{} variables, and a follower has stood in", survey.live_variables());
 //! # Ok::<(), tessel_launch::Error>(())
 //! ```
 

@@ -134,7 +134,7 @@ impl Survey {
 }
 
 fn takes_part(role: &Role) -> bool {
-    matches!(role, Role::Leader | Role::Mirror)
+    matches!(role, Role::Leader | Role::Follower)
 }
 
 /// The newest map that any of `addresses` has, of the cluster that the first to answer is in.

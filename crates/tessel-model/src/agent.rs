@@ -37,16 +37,16 @@ pub enum Input {
     /// The gateway gives up on what it has sent to that leader, and then hears from it.
     Timeout(HostId, Term),
     Recover(Known<(TxId, Vec<HostId>)>),
-    Release(Known<(TxId, Vec<HostId>)>, Stamp),
-    /// These commits go as one convoy.
-    Convoy([Known<Message>; TRANSACTIONS]),
+    Release(Known<(TxId, Vec<HostId>)>, Timestamp),
+    /// These commits go as one batch.
+    Batch([Known<Message>; TRANSACTIONS]),
     Restart,
 }
 
 pub enum Output {
     Send(Known<Message>),
-    /// A commit's stamp, or nothing for an error.
-    Tell(ConnId, Option<Stamp>),
+    /// A commit's timestamp, or nothing for an error.
+    Tell(ConnId, Option<Timestamp>),
 }
 
 impl Agent {
@@ -101,7 +101,7 @@ impl Agent {
         });
         let tells = self.gateway.take_responses().filter_map(|(conn, it)| match it.response {
             Response::Welcome(_) => None,
-            Response::Committed(stamp) => Some(Output::Tell(conn, Some(stamp))),
+            Response::Committed(timestamp) => Some(Output::Tell(conn, Some(timestamp))),
             Response::Refused(_) | Response::Unreachable(_) => Some(Output::Tell(conn, None)),
             other => panic!("a commit was answered with {other:?}"),
         });
@@ -124,10 +124,10 @@ impl Machine for Agent {
                 self.hear(host, term);
             }
             Input::Recover(doubt) => self.gateway.recover(doubt.0, doubt.1.clone(), self.now),
-            Input::Release(convoy, stamp) => {
-                self.gateway.release(convoy.0, convoy.1.clone(), stamp, self.now)
+            Input::Release(batch, timestamp) => {
+                self.gateway.release(batch.0, batch.1.clone(), timestamp, self.now)
             }
-            Input::Convoy(commits) => {
+            Input::Batch(commits) => {
                 let commits = commits.map(|it| self.receive((*it).clone()));
                 self.gateway.commit_together(commits.into(), self.now);
             }

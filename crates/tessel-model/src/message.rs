@@ -1,12 +1,12 @@
 //! What is on the network.
 //!
-//! The clocks that messages carry only keep hosts' stamps close, so they are wiped. Otherwise every
+//! The clocks that messages carry only keep hosts' timestamps close, so they are wiped. Otherwise every
 //! order of delivery would leave different numbers behind.
 
 use tessel_core::node::ConnId;
 use tessel_wire::host::{FromHost, ToHost};
 use tessel_wire::worker::Request;
-use tessel_wire::{HostId, NodeId, Stamp, Term};
+use tessel_wire::{HostId, NodeId, Term, Timestamp};
 
 use crate::known::Known;
 
@@ -24,11 +24,11 @@ pub enum Message {
 impl Message {
     pub fn to_host(gateway: NodeId, copy: NodeId, message: ToHost) -> Known<Self> {
         let term = Term((copy.0 % 10).into());
-        Known::new(Self::ToHost(gateway, term, ToHost { clock: Stamp::NEVER, ..message }))
+        Known::new(Self::ToHost(gateway, term, ToHost { clock: Timestamp::NEVER, ..message }))
     }
 
     pub fn from_host(gateway: NodeId, message: FromHost) -> Known<Self> {
-        let message = FromHost { clock: Stamp::NEVER, ..message };
+        let message = FromHost { clock: Timestamp::NEVER, ..message };
         Known::new(Self::FromHost(gateway, message.term, message))
     }
 }

@@ -4,7 +4,7 @@
 //! has ever durably voted yes. A check of "not committed" in every later state means "never".
 
 use tessel_wire::log::Outcome;
-use tessel_wire::{Content, Stamp, Term};
+use tessel_wire::{Content, Term, Timestamp};
 
 use crate::reign::{Input, Output};
 use crate::script::{self, FIRST};
@@ -21,14 +21,14 @@ const HEALING_ROUNDS: usize = 3;
 pub enum Promise {
     /// Each participant's log holds a committed transaction exactly once, and applies no other.
     Atomic,
-    /// A success is of a committed transaction and has its stamp. An error means never.
+    /// A success is of a committed transaction and has its timestamp. An error means never.
     Truthful,
     /// No leader, past or present, shows a cross-host transaction that is not committed, or a state
-    /// at or after its stamp without one that is.
+    /// at or after its timestamp without one that is.
     ShownWhole,
     /// Once a worker has been told of success, no leader confirms a read from before it.
     Fresh,
-    /// Of two committed transactions, one that read what the other replaced has the earlier stamp.
+    /// Of two committed transactions, one that read what the other replaced has the earlier timestamp.
     Serializable,
     /// Once faults stop, every worker is answered and every host forgets everything.
     Settles,
@@ -49,7 +49,7 @@ impl Promise {
         match self {
             Self::Atomic => workers.all(|worker| is_atomic(worker, world)),
             Self::Truthful => workers
-                .all(|worker| worker.told.is_none_or(|told| is_its_stamp(told, worker, world))),
+                .all(|worker| worker.told.is_none_or(|told| is_its_timestamp(told, worker, world))),
             Self::ShownWhole => workers.all(|worker| is_shown_whole(worker, world, setting)),
             Self::Fresh => workers.all(|worker| is_fresh(worker, world, setting)),
             Self::Serializable => workers.all(|worker| is_in_order(worker, world)),
@@ -59,33 +59,34 @@ impl Promise {
     }
 }
 
-/// A new leader votes afresh, so after a failover a cross-host commit may also have a later stamp.
-fn is_its_stamp(claimed: Option<Stamp>, worker: &Worker, world: &World) -> bool {
-    let first = stamp(worker, world);
+/// A new leader votes afresh, so after a failover a cross-host commit may also have a later timestamp.
+fn is_its_timestamp(claimed: Option<Timestamp>, worker: &Worker, world: &World) -> bool {
+    let first = timestamp(worker, world);
     let failed_over = worker.script.voters().any(|host| world.latest(host).term > Term(1));
     let may_be_later = first.is_some() && failed_over && worker.script.voters().count() > 1;
     claimed == first || (may_be_later && claimed > first)
 }
 
 /// Its place in the serial order. Nothing unless it is committed.
-fn stamp(worker: &Worker, world: &World) -> Option<Stamp> {
+fn timestamp(worker: &Worker, world: &World) -> Option<Timestamp> {
     let mut proposals = worker.script.voters().map(|it| world.latest(it).log.proposed[worker.tx]);
-    proposals.try_fold(Stamp::NEVER, |highest, proposed| Some(highest.max(proposed?)))
+    proposals.try_fold(Timestamp::NEVER, |highest, proposed| Some(highest.max(proposed?)))
 }
 
 fn is_atomic(worker: &Worker, world: &World) -> bool {
-    let stamp = stamp(worker, world);
+    let timestamp = timestamp(worker, world);
     worker.script.hosts().all(|host| {
         let state = &world.latest(host).log.state;
         let tally = &state.cell(script::tally(host, worker.tx)).expect("it is never freed").content;
         let carries_it =
-            |(_, it): &(_, &Outcome)| matches!(it, Outcome::Prepared(it) if !it.riders.is_empty());
-        let convoy = state.outcomes().find(carries_it).map(|(_, outcome)| outcome);
-        match convoy.or(state.outcome(script::id(worker.tx, worker.script))) {
+            |(_, it): &(_, &Outcome)| matches!(it, Outcome::Prepared(it) if !it.members.is_empty());
+        let batch = state.outcomes().find(carries_it).map(|(_, outcome)| outcome);
+        match batch.or(state.outcome(script::id(worker.tx, worker.script))) {
             Some(Outcome::Prepared(..)) => *tally == Content::Count(0),
-            Some(Outcome::Committed(at)) if !is_its_stamp(Some(*at), worker, world) => false,
+            Some(Outcome::Committed(at)) if !is_its_timestamp(Some(*at), worker, world) => false,
             _ => {
-                *tally == Content::Count((stamp.is_some() && worker.script.writes_to(host)).into())
+                *tally
+                    == Content::Count((timestamp.is_some() && worker.script.writes_to(host)).into())
             }
         }
     })
@@ -96,9 +97,9 @@ fn is_shown_whole(worker: &Worker, world: &World, setting: &Setting) -> bool {
     if worker.script.voters().count() == 1 {
         return true;
     }
-    let stamp = stamp(worker, world);
-    let read = Input::Read(worker.tx, stamp.unwrap_or(FIRST));
-    shown(read, worker, world, setting).all(|tally| tally == i64::from(stamp.is_some()))
+    let timestamp = timestamp(worker, world);
+    let read = Input::Read(worker.tx, timestamp.unwrap_or(FIRST));
+    shown(read, worker, world, setting).all(|tally| tally == i64::from(timestamp.is_some()))
 }
 
 fn is_fresh(worker: &Worker, world: &World, setting: &Setting) -> bool {
@@ -120,10 +121,10 @@ fn shown(
 }
 
 fn is_in_order(worker: &Worker, world: &World) -> bool {
-    let Some(own) = stamp(worker, world) else { return true };
+    let Some(own) = timestamp(worker, world) else { return true };
     (world.workers.iter())
         .filter(|other| other.tx != worker.tx && worker.script.must_precede(other.script))
-        .all(|other| stamp(other, world).is_none_or(|later| own < later))
+        .all(|other| timestamp(other, world).is_none_or(|later| own < later))
 }
 
 /// Lets every timer fire in turn, and loses nothing.

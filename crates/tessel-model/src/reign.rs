@@ -1,6 +1,6 @@
-//! The shipped [`Leader`] and [`Overlay`] for one term, over a stand-in for Raft.
+//! The shipped [`Leader`] and [`SpeculativeState`] for one term, over a stand-in for Raft.
 //!
-//! A leader that is in touch with its mirrors flushes and passes its lead checks at once. Doing so
+//! A leader that is in touch with its followers flushes and passes its lead checks at once. Doing so
 //! later would only delay its replies, which the network does anyway. Once it is *cut off* it does
 //! neither, but goes on taking requests, and any prefix of what it then logs may reach its
 //! successor. It lingers under that successor for as long as it likes.
@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use tessel_core::Time;
 use tessel_core::host::{self, Leader, Step};
-use tessel_core::state::{Overlay, State};
+use tessel_core::state::{SpeculativeState, State};
 use tessel_wire::host::{FromHost, Reply, Request, ToHost, Vote};
-use tessel_wire::log::{Edit, Outcome};
+use tessel_wire::log::{Mutation, Outcome};
 use tessel_wire::*;
 
 use crate::known::{Known, Machine};
@@ -27,11 +27,11 @@ pub struct Reign {
     pub term: Term,
     /// Nothing once it has resigned.
     leader: Option<Leader>,
-    overlay: Overlay,
+    speculative: SpeculativeState,
     now: Time,
     checked: u64,
     pub cut_off: bool,
-    pub unflushed: Vec<Vec<Edit>>,
+    pub unflushed: Vec<Vec<Mutation>>,
     pub log: Log,
 }
 
@@ -39,7 +39,7 @@ pub struct Reign {
 #[derive(Clone, Debug)]
 pub struct Log {
     pub state: State,
-    pub proposed: [Option<Stamp>; TRANSACTIONS],
+    pub proposed: [Option<Timestamp>; TRANSACTIONS],
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -51,8 +51,8 @@ pub enum Input {
     Succeed(usize),
     /// Lets enough time pass for the fences to be swept.
     Wait,
-    /// Reads a transaction's tally, as of a stamp.
-    Read(usize, Stamp),
+    /// Reads a transaction's tally, as of a timestamp.
+    Read(usize, Timestamp),
     /// Ends a transaction that only read a tally, and saw zero.
     Confirm(usize),
 }
@@ -60,24 +60,24 @@ pub enum Input {
 pub enum Output {
     Send(Known<Message>),
     Recover(Known<(TxId, Vec<HostId>)>),
-    Release(Known<(TxId, Vec<HostId>)>, Stamp),
+    Release(Known<(TxId, Vec<HostId>)>, Timestamp),
     /// What a reader was shown.
     Tally(i64),
 }
 
 impl Log {
-    fn propose(&mut self, id: TxId, stamp: Stamp) {
+    fn propose(&mut self, id: TxId, timestamp: Timestamp) {
         for (tx, place) in script::members(id) {
-            self.proposed[tx].get_or_insert(Stamp(stamp.0 + place));
+            self.proposed[tx].get_or_insert(Timestamp(timestamp.0 + place));
         }
     }
 
-    fn append(&mut self, edits: Vec<Edit>) {
-        for edit in edits {
-            if let Edit::Outcome(id, Some(Outcome::Committed(stamp))) = edit {
-                self.propose(id, stamp);
+    fn append(&mut self, mutations: Vec<Mutation>) {
+        for mutation in mutations {
+            if let Mutation::Outcome(id, Some(Outcome::Committed(timestamp))) = mutation {
+                self.propose(id, timestamp);
             }
-            self.state.apply(edit);
+            self.state.apply(mutation);
         }
     }
 }
@@ -88,10 +88,12 @@ impl Reign {
     }
 
     fn begin(host: HostId, term: Term, log: Log) -> Self {
-        let (mut overlay, now) = (Overlay::new(log.state.clone()), Time(0));
-        let leader = Some(Leader::new(host, term, 0, &mut Step { overlay: &mut overlay, now }));
+        let (mut speculative, now) = (SpeculativeState::new(log.state.clone()), Time(0));
+        let leader =
+            Some(Leader::new(host, term, 0, &mut Step { speculative: &mut speculative, now }));
         let (checked, cut_off, unflushed) = Default::default();
-        let mut reign = Self { host, term, leader, overlay, now, checked, cut_off, unflushed, log };
+        let mut reign =
+            Self { host, term, leader, speculative, now, checked, cut_off, unflushed, log };
         reign.run(&mut Vec::new());
         reign
     }
@@ -102,38 +104,40 @@ impl Reign {
         if let Some(round) = leader.start_check().filter(|_| !self.cut_off) {
             self.checked = round;
         }
-        let mut step = Step { overlay: &mut self.overlay, now: self.now };
+        let mut step = Step { speculative: &mut self.speculative, now: self.now };
         leader.poll(self.checked, &mut step, out);
-        if let Some((entry, position)) = step.overlay.take_batch() {
-            let edits = frame::decode(&entry).expect("a batch decodes");
+        if let Some((entry, position)) = step.speculative.take_batch() {
+            let mutations = frame::decode(&entry).expect("a batch decodes");
             if self.cut_off {
-                self.unflushed.push(edits);
+                self.unflushed.push(mutations);
             } else {
-                self.log.append(edits);
-                step.overlay.settle(position);
+                self.log.append(mutations);
+                step.speculative.settle(position);
             }
         }
         leader.release(self.checked, &step, out);
         self.note_votes();
     }
 
-    /// The log does not hold the stamp that a yes proposes, so a copy of the leader is asked.
+    /// The log does not hold the timestamp that a yes proposes, so a copy of the leader is asked.
     fn note_votes(&mut self) {
         let is_prepared = |(_, outcome): &(_, &Outcome)| matches!(outcome, Outcome::Prepared(_));
         let prepared = self.log.state.outcomes().filter(is_prepared).map(|(id, _)| id);
         let unnoted = prepared.filter(|&id| self.log.proposed[script::members(id)[0].0].is_none());
         for id in unnoted.collect::<Vec<_>>() {
             let mut copy = self.clone();
-            copy.log.proposed = [Some(Stamp::NEVER); _];
-            let Some(Reply::Vote(Vote::Yes(stamp))) = copy.ask(Request::Inquire(id)) else {
+            copy.log.proposed = [Some(Timestamp::NEVER); _];
+            let Some(Reply::Vote(Vote::Yes(timestamp))) = copy.ask(Request::QueryAndFence(id))
+            else {
                 unreachable!("a prepare that has just become durable has a yes");
             };
-            self.log.propose(id, stamp);
+            self.log.propose(id, timestamp);
         }
     }
 
     fn ask(mut self, request: Request) -> Option<Reply> {
-        let message = ToHost { host: self.host, id: RequestId(1), clock: Stamp::NEVER, request };
+        let message =
+            ToHost { host: self.host, id: RequestId(1), clock: Timestamp::NEVER, request };
         let mut out = Vec::new();
         self.handle(NodeId::default(), message, &mut out);
         out.into_iter().find_map(|output| match output {
@@ -148,13 +152,17 @@ impl Reign {
             let bounce = FromHost { host, id, term, clock, reply: Reply::NotLeader };
             return out.push(host::Output::Send(from, bounce));
         };
-        leader.handle(from, message, &mut Step { overlay: &mut self.overlay, now: self.now });
+        leader.handle(
+            from,
+            message,
+            &mut Step { speculative: &mut self.speculative, now: self.now },
+        );
         self.run(out);
     }
 
     /// What a reader would be shown now, if it is not kept waiting. It leaves no trace.
     fn show(&self, query: Query) -> Option<Output> {
-        match self.clone().ask(Request::Query(Ticket::default(), query.into()))? {
+        match self.clone().ask(Request::Query(Priority::default(), query.into()))? {
             Reply::Answer(Answer::Read { seen, .. }) => match seen[0].found {
                 Found::Count(count) => Some(Output::Tally(count)),
                 _ => unreachable!("a tally is a count"),
@@ -179,14 +187,17 @@ impl Machine for Reign {
             }
             Input::CutOff => self.cut_off = true,
             Input::Resign => {
-                self.overlay.roll_back();
+                self.speculative.roll_back();
                 if let Some(leader) = self.leader.take() {
-                    leader.depose(&Step { overlay: &mut self.overlay, now: self.now }, &mut out);
+                    leader.depose(
+                        &Step { speculative: &mut self.speculative, now: self.now },
+                        &mut out,
+                    );
                 }
             }
             Input::Succeed(entries) => {
                 let mut log = self.log.clone();
-                self.unflushed.drain(..entries).for_each(|edits| log.append(edits));
+                self.unflushed.drain(..entries).for_each(|mutations| log.append(mutations));
                 *self = Self::begin(self.host, Term(self.term.0 + 1), log);
             }
             Input::Wait => {
@@ -195,12 +206,12 @@ impl Machine for Reign {
             }
             Input::Read(tx, at) => {
                 let key = script::tally(self.host, tx);
-                let asks = vec![Ask { key, want: Want::Exact, turn: Turn::None }];
+                let asks = vec![Ask { key, want: Want::Exact, lock: Lock::None }];
                 return self.show(Query::Read { asks, at }).into_iter().collect();
             }
             Input::Confirm(tx) => {
-                let facts = vec![Fact::Version(script::tally(self.host, tx), FIRST)];
-                return self.show(Query::Confirm { facts, at: FIRST }).into_iter().collect();
+                let conditions = vec![ReadCondition::Version(script::tally(self.host, tx), FIRST)];
+                return self.show(Query::Confirm { conditions, at: FIRST }).into_iter().collect();
             }
         }
         let output = |output| match output {
@@ -210,7 +221,7 @@ impl Machine for Reign {
             host::Output::Recover(id, hosts) => Output::Recover(Known::new((id, hosts))),
             host::Output::Glance(..) => unreachable!("no lease here is ever lengthened"),
             host::Output::Release(id, it) => {
-                Output::Release(Known::new((id, it.hosts.clone())), it.stamp)
+                Output::Release(Known::new((id, it.hosts.clone())), it.timestamp)
             }
         };
         out.into_iter().map(output).collect()

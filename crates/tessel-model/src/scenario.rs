@@ -17,11 +17,11 @@ pub enum Fault {
     Crash,
     /// A worker goes to the other gateway.
     Move,
-    /// A leader is cut off from its mirrors, and in time succeeded.
+    /// A leader is cut off from its followers, and in time succeeded.
     Failover,
     /// A leader that is cut off notices.
     Resignation,
-    /// A host sweeps its fences, and has its convoys released.
+    /// A host sweeps its fences, and has its batches released.
     Sweep,
 }
 
@@ -74,37 +74,37 @@ pub enum Cast {
     Overtaken,
     /// Two that read and write the same value, each with another host of its own.
     LostUpdate,
-    /// A convoy of two on two hosts, of which the second has only one.
-    Convoy,
-    /// A convoy of two on one host.
-    OneHostConvoy,
+    /// A batch of two on two hosts, of which the second has only one.
+    Batch,
+    /// A batch of two on one host.
+    OneHostBatch,
 }
 
 impl Cast {
     fn scripts(self) -> &'static [Script] {
         match self {
-            Self::OneHost => &[Script { reads: &[], writes: &[1], convoy: &[] }],
-            Self::TwoHosts => &[Script { reads: &[], writes: &[1, 2], convoy: &[] }],
-            Self::ThreeHosts => &[Script { reads: &[], writes: &[1, 2, 3], convoy: &[] }],
+            Self::OneHost => &[Script { reads: &[], writes: &[1], batch: &[] }],
+            Self::TwoHosts => &[Script { reads: &[], writes: &[1, 2], batch: &[] }],
+            Self::ThreeHosts => &[Script { reads: &[], writes: &[1, 2, 3], batch: &[] }],
             Self::WriteSkew => &[
-                Script { reads: &[1], writes: &[2], convoy: &[] },
-                Script { reads: &[2], writes: &[1], convoy: &[] },
+                Script { reads: &[1], writes: &[2], batch: &[] },
+                Script { reads: &[2], writes: &[1], batch: &[] },
             ],
             Self::Overtaken => &[
-                Script { reads: &[1], writes: &[2], convoy: &[] },
-                Script { reads: &[], writes: &[1], convoy: &[] },
+                Script { reads: &[1], writes: &[2], batch: &[] },
+                Script { reads: &[], writes: &[1], batch: &[] },
             ],
-            Self::Convoy => &[
-                Script { reads: &[1], writes: &[1, 2], convoy: &[1, 2] },
-                Script { reads: &[], writes: &[1], convoy: &[1, 2] },
+            Self::Batch => &[
+                Script { reads: &[1], writes: &[1, 2], batch: &[1, 2] },
+                Script { reads: &[], writes: &[1], batch: &[1, 2] },
             ],
-            Self::OneHostConvoy => &[
-                Script { reads: &[1], writes: &[1], convoy: &[1] },
-                Script { reads: &[], writes: &[1], convoy: &[1] },
+            Self::OneHostBatch => &[
+                Script { reads: &[1], writes: &[1], batch: &[1] },
+                Script { reads: &[], writes: &[1], batch: &[1] },
             ],
             Self::LostUpdate => &[
-                Script { reads: &[1], writes: &[1, 2], convoy: &[] },
-                Script { reads: &[1], writes: &[1, 3], convoy: &[] },
+                Script { reads: &[1], writes: &[1, 2], batch: &[] },
+                Script { reads: &[1], writes: &[1, 3], batch: &[] },
             ],
         }
     }

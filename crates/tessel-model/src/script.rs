@@ -4,13 +4,13 @@
 //! a counter that it adds one to if it writes there, and so says how often it was applied.
 
 use tessel_core::state::State;
-use tessel_wire::log::Edit;
+use tessel_wire::log::Mutation;
 use tessel_wire::*;
 
 /// The most transactions in one check.
 pub const TRANSACTIONS: usize = 2;
 /// The version that every variable starts with, and that every transaction has read.
-pub const FIRST: Stamp = Stamp(1);
+pub const FIRST: Timestamp = Timestamp(1);
 
 /// A transaction, by the numbers of its hosts.
 #[derive(Clone, Copy, Debug)]
@@ -19,8 +19,8 @@ pub struct Script {
     pub reads: &'static [u32],
     /// Those whose value it sets.
     pub writes: &'static [u32],
-    /// Those of its convoy, if it rides in one. Its number is then its place.
-    pub convoy: &'static [u32],
+    /// Those of its batch, if it rides in one. Its number is then its place.
+    pub batch: &'static [u32],
 }
 
 impl Script {
@@ -29,14 +29,13 @@ impl Script {
     }
 
     pub fn rides(self) -> bool {
-        !self.convoy.is_empty()
+        !self.batch.is_empty()
     }
 
     /// The hosts whose votes decide it.
     pub fn voters(self) -> impl Iterator<Item = HostId> {
-        let votes = move |host: &HostId| {
-            self.convoy.contains(&host.0) || self.hosts().any(|it| it == *host)
-        };
+        let votes =
+            move |host: &HostId| self.batch.contains(&host.0) || self.hosts().any(|it| it == *host);
         (1..=3).map(HostId).filter(votes)
     }
 
@@ -49,12 +48,13 @@ impl Script {
         self.reads.iter().any(|host| other.writes.contains(host))
     }
 
-    pub fn share(self, tx: usize, host: HostId) -> Share {
-        let read = self.reads.contains(&host.0).then_some(Fact::Version(value(host), FIRST));
+    pub fn part(self, tx: usize, host: HostId) -> Part {
+        let read =
+            self.reads.contains(&host.0).then_some(ReadCondition::Version(value(host), FIRST));
         let set = Write::Set(value(host), Value::from(&[b'a' + tx as u8][..]));
         let add = Write::Add(tally(host, tx), 1);
         let writes = if self.writes_to(host) { vec![set, add] } else { Vec::new() };
-        Share { facts: read.into_iter().collect(), creates: Vec::new(), writes }
+        Part { conditions: read.into_iter().collect(), creates: Vec::new(), writes }
     }
 }
 
@@ -66,7 +66,7 @@ pub fn id(tx: usize, script: Script) -> TxId {
     TxId::new(FIRST.next(), secret(tx).session(), script.hosts())
 }
 
-/// The transactions that `id` stands for, each with its place: its own, or all of them if it is a convoy's.
+/// The transactions that `id` stands for, each with its place: its own, or all of them if it is a batch's.
 pub fn members(id: TxId) -> Vec<(usize, u64)> {
     match (0..TRANSACTIONS).find(|&tx| secret(tx).session() == id.session) {
         Some(tx) => vec![(tx, 0)],
@@ -74,8 +74,8 @@ pub fn members(id: TxId) -> Vec<(usize, u64)> {
     }
 }
 
-pub fn ticket(tx: usize) -> Ticket {
-    Ticket { drawn: FIRST, session: secret(tx).session() }
+pub fn priority(tx: usize) -> Priority {
+    Priority { drawn: FIRST, session: secret(tx).session() }
 }
 
 pub fn tally(host: HostId, tx: usize) -> Key {
@@ -90,8 +90,8 @@ pub fn first_state(host: HostId) -> State {
     let tallies = (0..TRANSACTIONS).map(|tx| (tally(host, tx), Content::Count(0)));
     let mut state = State::default();
     for (key, content) in tallies.chain([(value(host), Content::Value(Value::default()))]) {
-        state.apply(Edit::Create(key.var, Shape::One(content), FIRST));
+        state.apply(Mutation::Create(key.var, Shape::One(content), FIRST));
     }
-    state.apply(Edit::Ceiling(FIRST));
+    state.apply(Mutation::TimestampBound(FIRST));
     state
 }

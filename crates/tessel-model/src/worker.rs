@@ -3,7 +3,7 @@
 
 use tessel_core::node::ConnId;
 use tessel_wire::worker::{Receipt, Request};
-use tessel_wire::{NodeId, Stamp};
+use tessel_wire::{NodeId, Timestamp};
 
 use crate::known::{Known, Machine};
 use crate::message::Message;
@@ -15,8 +15,8 @@ pub struct Worker {
     pub tx: usize,
     pub script: Script,
     moves: usize,
-    /// Once it has been answered: its commit's stamp, or nothing for an error.
-    pub told: Option<Option<Stamp>>,
+    /// Once it has been answered: its commit's timestamp, or nothing for an error.
+    pub told: Option<Option<Timestamp>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -24,12 +24,12 @@ pub enum Input {
     Commit,
     /// It goes to the next gateway. What it sent to the last may still arrive.
     Move,
-    Told(Option<Stamp>),
+    Told(Option<Timestamp>),
 }
 
 impl Worker {
     pub fn new(tx: usize, script: Script) -> Self {
-        // Riders all start at the first gateway.
+        // Members all start at the first gateway.
         Self { tx, script, moves: if script.rides() { tx } else { 0 }, told: None }
     }
 
@@ -56,14 +56,14 @@ impl Machine for Worker {
         let (id, hosts) = (script::id(self.tx, self.script), self.script.hosts());
         let request = match self.told {
             None if input == Input::Commit => {
-                let shares = hosts.map(|host| (host, self.script.share(self.tx, host))).collect();
-                Request::Commit { id, ticket: script::ticket(self.tx), shares }
+                let parts = hosts.map(|host| (host, self.script.part(self.tx, host))).collect();
+                Request::Commit { id, priority: script::priority(self.tx), parts }
             }
             None => Request::Resolve { id, hosts: hosts.collect() },
-            Some(Some(stamp)) => Request::Release(Receipt {
+            Some(Some(timestamp)) => Request::Release(Receipt {
                 id,
                 hosts: hosts.collect(),
-                stamp,
+                timestamp,
                 secret: script::secret(self.tx),
             }),
             Some(None) => return Vec::new(),

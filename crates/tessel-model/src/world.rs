@@ -68,7 +68,7 @@ pub enum Action {
     /// A leader that is cut off is succeeded by one with this many of its unflushed entries.
     Elect(HostId, usize),
     Resign(HostId, Term),
-    /// A leader sweeps its fences, and has its convoys released.
+    /// A leader sweeps its fences, and has its batches released.
     Sweep(HostId),
 }
 
@@ -109,7 +109,7 @@ impl World {
                 if let Message::FromWorker(_, conn, _) = **it { Some(conn) } else { None }
             });
             let commits = commits.try_into().expect("each worker has sent one");
-            world.step_agent(0, agent::Input::Convoy(commits), setting);
+            world.step_agent(0, agent::Input::Batch(commits), setting);
         }
         world
     }
@@ -187,7 +187,7 @@ impl World {
         }
     }
 
-    /// A convoy is released through the gateway that did not make it.
+    /// A batch is released through the gateway that did not make it.
     fn sweep(&mut self, host: HostId, setting: &Setting) {
         let old = self.latest(host);
         let (new, outputs) = setting.reigns.step(old, reign::Input::Wait);
@@ -195,8 +195,8 @@ impl World {
             self.step_reign(host, old.term, reign::Input::Wait, setting);
         }
         for output in outputs {
-            if let reign::Output::Release(convoy, stamp) = *output {
-                self.step_agent(1, agent::Input::Release(convoy, stamp), setting);
+            if let reign::Output::Release(batch, timestamp) = *output {
+                self.step_agent(1, agent::Input::Release(batch, timestamp), setting);
             }
         }
     }

@@ -42,9 +42,9 @@ fn write_skew_is_refused_across_a_crash_or_a_failover() {
 }
 
 #[test]
-fn convoys_survive_any_fault() {
-    holds(OneHostConvoy, Budget::any(1));
-    holds(Convoy, Budget::any(1));
+fn batches_survive_any_fault() {
+    holds(OneHostBatch, Budget::any(1));
+    holds(Batch, Budget::any(1));
 }
 
 /// Each rule, the least that shows why it is there, and a promise that is broken without it.
@@ -63,9 +63,9 @@ const NEEDED: &[(Rule, Cast, &[Fault], Promise)] = &[
     (Rule::RememberForWorker, TwoHosts, &[Move], Promise::Truthful),
     (Rule::RememberForHosts, TwoHosts, &[Recovery], Promise::Atomic),
     (Rule::AbsenceChecksLead, TwoHosts, &[Failover, Recovery], Promise::ShownWhole),
-    (Rule::RidersAreFenced, OneHostConvoy, &[Move], Promise::Truthful),
-    (Rule::RidersAwaitConvoy, Convoy, &[Move], Promise::Truthful),
-    (Rule::RidersOutliveConvoy, OneHostConvoy, &[Sweep, Timeout], Promise::Truthful),
+    (Rule::MembersAreFenced, OneHostBatch, &[Move], Promise::Truthful),
+    (Rule::MembersAwaitBatch, Batch, &[Move], Promise::Truthful),
+    (Rule::MembersOutliveBatch, OneHostBatch, &[Sweep, Timeout], Promise::Truthful),
 ];
 
 #[test]

@@ -154,9 +154,9 @@ fn receive_charter(founder: &mut Connection, stock: &mut Stock) -> Result<Option
     while charter.is_none() && founder.can_receive() {
         founder.receive(&mut [0; READ_BYTES], limits::FRAME_BYTES, |message| match message {
             Founding::Charter(new) => charter = Some(new),
-            Founding::Stock(host, edits) => {
+            Founding::Stock(host, mutations) => {
                 let founding = stock.entry(host).or_insert_with(|| Snapshot::founding(host));
-                edits.into_iter().for_each(|edit| founding.state.apply(edit));
+                mutations.into_iter().for_each(|mutation| founding.state.apply(mutation));
             }
         })?;
     }

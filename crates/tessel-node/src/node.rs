@@ -39,11 +39,11 @@ pub struct Config {
 /// A node, running on a thread of its own. Dropping this stops it, and waits.
 pub struct Node {
     mailbox: Arc<Mailbox>,
-    life: Arc<Life>,
+    life: Arc<Incarnation>,
 }
 
 #[derive(Default)]
-struct Life {
+struct Incarnation {
     serving: OnceLock<Result<(ClusterId, NodeId), NodeError>>,
     ended: OnceLock<NodeError>,
 }
@@ -56,7 +56,7 @@ impl Node {
         let is_member = folder.membership().is_some();
         let mut reactor = Reactor::new()?;
         reactor.has_cores_to_spare |= config.core.is_some();
-        let (mailbox, life) = (reactor.mailbox.clone(), Arc::<Life>::default());
+        let (mailbox, life) = (reactor.mailbox.clone(), Arc::<Incarnation>::default());
         thread::Builder::new().name("tessel-node".into()).spawn({
             let (mailbox, life) = (mailbox.clone(), life.clone());
             move || {
@@ -126,7 +126,7 @@ fn run(
     mut folder: Folder,
     config: Config,
     mut reactor: Reactor,
-    life: &Life,
+    life: &Incarnation,
 ) -> Result<Infallible, NodeError> {
     let Config { listener, machine, zone, mut seeds, pace, core } = config;
     let address = listener.as_ref().map_or("", Listener::address).to_owned();

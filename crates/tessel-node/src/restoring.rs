@@ -1,6 +1,6 @@
 //! Founding a cluster whose hosts start with data.
 //!
-//! Each node is sent its copies' edits before any is sent a charter, and keeps them in memory until
+//! Each node is sent its copies' mutations before any is sent a charter, and keeps them in memory until
 //! then. So nothing is changed until the very end. The map does not carry the nodes' own tokens, so
 //! a node that misses its charter and finds the map by its seeds starts blank, never founded empty.
 
@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tessel_wire::handshake::{Charter, Founding};
-use tessel_wire::log::Edit;
+use tessel_wire::log::Mutation;
 use tessel_wire::{ClusterMap, HostId, NodeId, frame};
 
 use crate::FoundError;
@@ -52,10 +52,10 @@ impl Restoring {
         &self.map
     }
 
-    /// Applies edits to every copy of `host`, which starts as a new host does.
-    pub fn stock(&mut self, host: HostId, edits: Vec<Edit>) -> Result<(), FoundError> {
+    /// Applies mutations to every copy of `host`, which starts as a new host does.
+    pub fn stock(&mut self, host: HostId, mutations: Vec<Mutation>) -> Result<(), FoundError> {
         let mut bytes = Vec::new();
-        frame::put(&Founding::Stock(host, edits), &mut bytes);
+        frame::put(&Founding::Stock(host, mutations), &mut bytes);
         self.map.hosts[&host].iter().try_for_each(|node| {
             let (address, call) = self.calls.get_mut(node).expect("every member is held");
             call.send(&bytes, TIMEOUT).map_err(|why| FoundError::Unavailable(address.clone(), why))

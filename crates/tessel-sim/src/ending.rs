@@ -5,7 +5,7 @@ use std::time::Duration;
 use tessel_core::Time;
 use tessel_core::worker::Error;
 use tessel_wire::worker::Reason;
-use tessel_wire::{Stamp, VarId};
+use tessel_wire::{Timestamp, VarId};
 
 use crate::check::residue::{self, Fences};
 use crate::check::{self, Promise, Serial, Verdict, reclaimed, saved, woken};
@@ -146,8 +146,12 @@ impl World {
     fn idle_until_reclaimed(&mut self) -> Verdict {
         self.scrap_removed_machines();
         let history = self.history();
-        let reachable =
-            reclaimed::reachable(&history, &Serial::replay(&history)?, Time::NEVER, Stamp::LIMIT);
+        let reachable = reclaimed::reachable(
+            &history,
+            &Serial::replay(&history)?,
+            Time::NEVER,
+            Timestamp::LIMIT,
+        );
         drop(history);
         let limit = self.now() + self.pace().0 * TRACES_TO_RECLAIM;
         while reclaimed::nothing_else(self, &reachable).is_err() && self.now() < limit {
@@ -176,7 +180,7 @@ impl World {
                 End::Error(Error::Unreachable(_)) => "call: unreachable",
                 End::Error(Error::Overflow(_)) => "call: overflowed",
                 End::Error(_) => "call: other error",
-                End::InDoubt(id) if history.commits.get(id)?.stamp().is_some() => {
+                End::InDoubt(id) if history.commits.get(id)?.timestamp().is_some() => {
                     "call: in doubt, and applied"
                 }
                 End::InDoubt(_) => "call: in doubt, and not applied",
@@ -190,24 +194,25 @@ impl World {
         }));
         let drafts = history.attempts().flat_map(|(_, it)| &it.drafts);
         let drafts = drafts.map(|id| &history.commits[id]);
-        paths.extend(drafts.map(|writer| match writer.stamp() {
+        paths.extend(drafts.map(|writer| match writer.timestamp() {
             Some(_) => "draft shown, and committed",
             None => "draft shown, then dropped",
         }));
-        paths.extend(history.riders.keys().map(|id| match &history.commits[id] {
-            rider if rider.stamp().is_none() => "rider across hosts: refused",
-            rider
+        paths.extend(history.members.keys().map(|id| match &history.commits[id] {
+            member if member.timestamp().is_none() => "rider across hosts: refused",
+            member
                 if history.troubles.is_calm(
-                    history.calls[rider.attempt.0].worker,
-                    rider.sent,
-                    rider.verdicts[0].0,
+                    history.calls[member.attempt.0].worker,
+                    member.sent,
+                    member.verdicts[0].0,
                 ) =>
             {
                 "rider across hosts: committed"
             }
             _ => "rider across hosts: committed amid faults",
         }));
-        let dropped = history.commits.values().filter(|c| c.shown.is_some() && c.stamp().is_none());
+        let dropped =
+            history.commits.values().filter(|c| c.shown.is_some() && c.timestamp().is_none());
         paths.extend(dropped.map(|_| "commit shown by a leader, then dropped"));
         drop(history);
         paths.into_iter().for_each(|path| self.probes.hit(path));

@@ -29,24 +29,24 @@ pub struct History {
     pub troubles: Troubles,
     /// When a worker last ran.
     pub now: Time,
-    /// Every ticket that an attempt ran with.
-    pub draws: BTreeMap<Ticket, Draw>,
-    /// The convoy and the place of each commit that was prepared in one.
-    pub riders: BTreeMap<TxId, (TxId, u64)>,
+    /// Every priority that an attempt ran with.
+    pub draws: BTreeMap<Priority, Draw>,
+    /// The batch and the place of each commit that was prepared in one.
+    pub members: BTreeMap<TxId, (TxId, u64)>,
     /// When some host last had a new leader, or a node last started.
     pub elected: Time,
     /// The latest term in which each host has had a leader.
     terms: FxHashMap<HostId, Term>,
     /// When each worker was last sent anything.
     heard: FxHashMap<usize, Time>,
-    /// The latest attempt with each ticket.
-    tickets: FxHashMap<Ticket, AttemptId>,
+    /// The latest attempt with each priority.
+    priorities: FxHashMap<Priority, AttemptId>,
     /// The commit that each worker's unanswered request is about.
     asked: FxHashMap<(usize, RequestId), TxId>,
-    /// The ticket of each worker's unanswered query.
-    queried: FxHashMap<(usize, RequestId), Ticket>,
+    /// The priority of each worker's unanswered query.
+    queried: FxHashMap<(usize, RequestId), Priority>,
     /// The drafts that were fetched ahead, for attempts that have not yet begun.
-    drafts: FxHashMap<Ticket, Vec<TxId>>,
+    drafts: FxHashMap<Priority, Vec<TxId>>,
 }
 
 /// A call's place in the history, and an attempt's place in the call.
@@ -63,7 +63,7 @@ pub struct Handle {
     pub until: Time,
 }
 
-/// How a ticket came to be.
+/// How a priority came to be.
 #[derive(Clone, Copy, Debug)]
 pub struct Draw {
     /// Its first attempt.
@@ -111,8 +111,8 @@ pub struct Attempt {
     pub ops: Vec<Op>,
     /// When the body retried, if it ended so.
     pub retried: Option<Time>,
-    /// The stamp at which it asked to have its reads confirmed.
-    pub confirmed: Option<Stamp>,
+    /// The timestamp at which it asked to have its reads confirmed.
+    pub confirmed: Option<Timestamp>,
     /// What it asked to park on.
     pub parked: Vec<Parked>,
     /// The commits whose drafts its worker was sent for it.
@@ -128,22 +128,22 @@ pub struct Commit {
     pub hosts: Vec<HostId>,
     /// When it left the worker.
     pub sent: Time,
-    /// Each time that any worker was told its outcome: its stamp, or that it will never commit.
-    pub verdicts: Vec<(Time, Option<Stamp>)>,
-    /// The lowest stamp with which some leader applied it, perhaps only ahead of its log.
-    pub shown: Option<Stamp>,
+    /// Each time that any worker was told its outcome: its timestamp, or that it will never commit.
+    pub verdicts: Vec<(Time, Option<Timestamp>)>,
+    /// The lowest timestamp with which some leader applied it, perhaps only ahead of its log.
+    pub shown: Option<Timestamp>,
 }
 
 impl Commit {
     /// Its place in the serial order, if a worker was told that it committed. A new leader votes
-    /// afresh, so one that spans hosts may have several stamps, and must fit in at the lowest.
-    pub fn stamp(&self) -> Option<Stamp> {
+    /// afresh, so one that spans hosts may have several timestamps, and must fit in at the lowest.
+    pub fn timestamp(&self) -> Option<Timestamp> {
         self.verdicts.first()?.1?;
-        self.verdicts.iter().filter_map(|(_, stamp)| *stamp).chain(self.shown).min()
+        self.verdicts.iter().filter_map(|(_, timestamp)| *timestamp).chain(self.shown).min()
     }
 
-    fn show(&mut self, stamp: Stamp) {
-        self.shown = Some(self.shown.map_or(stamp, |earlier| earlier.min(stamp)));
+    fn show(&mut self, timestamp: Timestamp) {
+        self.shown = Some(self.shown.map_or(timestamp, |earlier| earlier.min(timestamp)));
     }
 }
 
@@ -184,17 +184,17 @@ impl History {
     pub(crate) fn begin_attempt(
         &mut self,
         call: usize,
-        ticket: Ticket,
+        priority: Priority,
         reason: Reason,
     ) -> AttemptId {
         let attempts = &mut self.calls[call].attempts;
         let (ops, retried, confirmed, parked) = Default::default();
-        let drafts = self.drafts.remove(&ticket).unwrap_or_default();
+        let drafts = self.drafts.remove(&priority).unwrap_or_default();
         attempts.push(Attempt { reason, began: self.now, ops, retried, confirmed, parked, drafts });
         let id = (call, attempts.len() - 1);
-        self.tickets.insert(ticket, id);
+        self.priorities.insert(priority, id);
         let heard = self.heard.get(&self.calls[call].worker).copied().unwrap_or_default();
-        self.draws.entry(ticket).or_insert(Draw { attempt: id, heard });
+        self.draws.entry(priority).or_insert(Draw { attempt: id, heard });
         id
     }
 
@@ -213,22 +213,22 @@ impl History {
 
     pub(crate) fn sent(&mut self, worker: usize, message: &FromWorker) {
         match &message.request {
-            Request::Commit { id, ticket, shares } => {
-                let hosts = shares.iter().map(|(host, _)| *host).collect();
-                let (attempt, sent) = (self.tickets[ticket], self.now);
+            Request::Commit { id, priority, parts } => {
+                let hosts = parts.iter().map(|(host, _)| *host).collect();
+                let (attempt, sent) = (self.priorities[priority], self.now);
                 let commit = Commit { attempt, hosts, sent, verdicts: Vec::new(), shown: None };
                 self.commits.entry(*id).or_insert(commit);
                 self.asked.insert((worker, message.id), *id);
             }
             Request::Resolve { id, .. } => drop(self.asked.insert((worker, message.id), *id)),
-            Request::Query { ticket, queries, .. } => {
-                self.queried.insert((worker, message.id), *ticket);
+            Request::Query { priority, queries, .. } => {
+                self.queried.insert((worker, message.id), *priority);
                 if let Some((_, Query::Confirm { at, .. })) = queries.first() {
-                    self.attempt_mut(self.tickets[ticket]).confirmed = Some(*at);
+                    self.attempt_mut(self.priorities[priority]).confirmed = Some(*at);
                 }
             }
-            Request::Park(Park { ticket, reads, .. }) => {
-                self.attempt_mut(self.tickets[ticket]).parked.clone_from(reads);
+            Request::Park(Park { priority, reads, .. }) => {
+                self.attempt_mut(self.priorities[priority]).parked.clone_from(reads);
             }
             _ => {}
         }
@@ -236,13 +236,13 @@ impl History {
 
     pub(crate) fn got(&mut self, worker: usize, message: &ToWorker) {
         self.heard.insert(worker, self.now);
-        if let Some(ticket) = self.queried.remove(&(worker, message.id))
+        if let Some(priority) = self.queried.remove(&(worker, message.id))
             && let Response::Answers(answers) = &message.response
         {
-            self.drafts.insert(ticket, drafts_in(answers));
+            self.drafts.insert(priority, drafts_in(answers));
         }
         let verdict = match &message.response {
-            Response::Committed(stamp) => Some(*stamp),
+            Response::Committed(timestamp) => Some(*timestamp),
             Response::Refused(_) | Response::Unreachable(_) => None,
             Response::Invalid(why) => panic!("a worker's request was invalid: {why}"),
             _ => return,
@@ -253,12 +253,12 @@ impl History {
     }
 
     /// Notes what a worker was told of a commit, unless that commit never left its own worker.
-    pub(crate) fn told(&mut self, id: TxId, verdict: Option<Stamp>) {
+    pub(crate) fn told(&mut self, id: TxId, verdict: Option<Timestamp>) {
         match self.commits.get_mut(&id) {
             Some(commit) => commit.verdicts.push((self.now, verdict)),
             None => assert!(verdict.is_none(), "a commit that was never sent has a stamp"),
         }
-        verdict.inspect(|&stamp| self.stamp_convoy_of(id, stamp));
+        verdict.inspect(|&timestamp| self.timestamp_batch_of(id, timestamp));
     }
 
     pub(crate) fn led(&mut self, host: HostId, term: Term, now: Time) {
@@ -270,28 +270,29 @@ impl History {
 
     pub(crate) fn recorded(&mut self, node: NodeId, id: TxId, outcome: &Outcome) {
         match outcome {
-            &Outcome::Committed(stamp) => self.shown(node, id, stamp),
+            &Outcome::Committed(timestamp) => self.shown(node, id, timestamp),
             Outcome::Prepared(proposal) => {
-                self.riders.extend(proposal.riders.iter().map(|it| (it.id, (id, it.place.into()))));
+                self.members
+                    .extend(proposal.members.iter().map(|it| (it.id, (id, it.place.into()))));
             }
             Outcome::Arrived(_) | Outcome::Fenced => {}
         }
     }
 
-    /// A convoy is one commit to its hosts, so a stamp for one rider is a stamp for them all.
-    fn stamp_convoy_of(&mut self, rider: TxId, stamp: Stamp) {
-        let Some(&(convoy, place)) = self.riders.get(&rider) else { return };
-        for (id, &(_, other)) in self.riders.iter().filter(|(_, it)| it.0 == convoy) {
+    /// A batch is one commit to its hosts, so a timestamp for one member is a timestamp for them all.
+    fn timestamp_batch_of(&mut self, member: TxId, timestamp: Timestamp) {
+        let Some(&(batch, place)) = self.members.get(&member) else { return };
+        for (id, &(_, other)) in self.members.iter().filter(|(_, it)| it.0 == batch) {
             let commit = self.commits.get_mut(id).expect("a rider has left its worker");
-            commit.show(Stamp(stamp.0 - place + other));
+            commit.show(Timestamp(timestamp.0 - place + other));
         }
     }
 
-    fn shown(&mut self, node: NodeId, id: TxId, stamp: Stamp) {
+    fn shown(&mut self, node: NodeId, id: TxId, timestamp: Timestamp) {
         let Some(commit) = self.commits.get_mut(&id) else { return };
         self.applied.entry(node).or_default().push(id);
-        commit.show(stamp);
-        self.stamp_convoy_of(id, stamp);
+        commit.show(timestamp);
+        self.timestamp_batch_of(id, timestamp);
     }
 }
 

@@ -8,7 +8,7 @@ use tessel_sim::history::{Attempt, Call, Commit, Draw, End, History};
 use tessel_sim::model::{Act, Op, Thing};
 use tessel_sim::{Fault, Hardware, Step, World, ms};
 use tessel_wire::worker::{Parked, Reason};
-use tessel_wire::{HostId, Key, NodeId, SessionId, Stamp, Ticket, TxId, VarId};
+use tessel_wire::{HostId, Key, NodeId, Priority, SessionId, Timestamp, TxId, VarId};
 
 const X: Key = VarId::root(HostId(1)).at(0);
 const Y: Key = VarId::root(HostId(1)).at(1);
@@ -57,12 +57,12 @@ impl Story {
         self.0.calls.push_mut(call)
     }
 
-    fn commit(&mut self, at_ms: u64, stamp: u64, ops: &[Op]) -> &mut Commit {
+    fn commit(&mut self, at_ms: u64, timestamp: u64, ops: &[Op]) -> &mut Commit {
         let call = self.call(at_ms, ops, End::Done);
-        let (sent, verdicts) = (call.began, vec![(call.ended(), Some(Stamp(stamp)))]);
+        let (sent, verdicts) = (call.began, vec![(call.ended(), Some(Timestamp(timestamp)))]);
         let attempt = (self.0.calls.len() - 1, 0);
         let commit = Commit { attempt, hosts: vec![HostId(1)], sent, verdicts, shown: None };
-        self.0.commits.entry(TxId::new(Stamp(stamp), SessionId(0), [])).or_insert(commit)
+        self.0.commits.entry(TxId::new(Timestamp(timestamp), SessionId(0), [])).or_insert(commit)
     }
 
     /// A call that parks on `X` at 10 ms, and is woken.
@@ -70,7 +70,7 @@ impl Story {
         let call = self.call(10, &[read(X, "")], End::Abandoned);
         call.attempts[0].retried = Some(call.began);
         call.attempts[0].parked =
-            vec![Parked { key: X, version: Stamp(1), unsure_in: None, wants_item: false }];
+            vec![Parked { key: X, version: Timestamp(1), unsure_in: None, wants_item: false }];
         call.attempts.push(attempt(woken_ms, Reason::Woken, &[]));
     }
 
@@ -104,7 +104,7 @@ fn after_a_draft(story: &mut Story, did: &[Op], saw: &[Op]) {
     story.commit(0, 5, &[write(Y, "y"), write(Z, "z")]);
     story.commit(2, 6, did).verdicts[0].1 = None;
     story.0.calls[1].end = Some((Time(3000), End::Abandoned));
-    let draft = TxId::new(Stamp(6), SessionId(0), []);
+    let draft = TxId::new(Timestamp(6), SessionId(0), []);
     story.call(4, saw, End::Abandoned).attempts[0].drafts = vec![draft];
 }
 
@@ -125,19 +125,19 @@ fn a_draft_that_is_wrong_partial_or_of_another_state_is_noticed() {
 #[test]
 fn a_resolve_that_changes_its_mind_is_noticed() {
     tells_apart(Promise::Saved, |story, flawed| {
-        let again = (Time(9000), (!flawed).then_some(Stamp(5)));
+        let again = (Time(9000), (!flawed).then_some(Timestamp(5)));
         story.commit(0, 5, &[write(X, "a")]).verdicts.push(again);
     });
 }
 
 #[test]
-fn a_second_stamp_is_noticed_unless_a_new_leader_may_have_voted_afresh() {
+fn a_second_timestamp_is_noticed_unless_a_new_leader_may_have_voted_afresh() {
     let twice = |story: &mut Story, (hosts, rides, failover): (u32, bool, bool)| {
         let commit = story.commit(1, 5, &[write(X, "a")]);
         commit.hosts = (1..=hosts).map(HostId).collect();
-        commit.verdicts.push((Time(9000), Some(Stamp(6))));
-        let id = TxId::new(Stamp(5), SessionId(0), []);
-        story.0.riders.extend(rides.then_some((id, (id, 0))));
+        commit.verdicts.push((Time(9000), Some(Timestamp(6))));
+        let id = TxId::new(Timestamp(5), SessionId(0), []);
+        story.0.members.extend(rides.then_some((id, (id, 0))));
         story.0.elected = Time(if failover { 5000 } else { 0 });
     };
     for (sound, flaw) in [
@@ -199,7 +199,7 @@ fn a_success_whose_write_never_left_is_noticed() {
     });
 }
 
-/// The two writes have nothing in common, so their stamps may be in either order. But no one may
+/// The two writes have nothing in common, so their timestamps may be in either order. But no one may
 /// see the later without the earlier.
 #[test]
 fn a_causal_reverse_is_noticed() {
@@ -249,7 +249,7 @@ fn a_torn_read_is_noticed_in_an_attempt_that_came_to_nothing() {
 fn a_dropped_commit_may_be_seen_but_only_whole() {
     tells_apart(Promise::Consistent, |story, flawed| {
         let dropped = story.commit(0, 5, &[write(X, "a"), write(Y, "a")]);
-        (dropped.shown, dropped.verdicts[0].1) = (Some(Stamp(5)), None);
+        (dropped.shown, dropped.verdicts[0].1) = (Some(Timestamp(5)), None);
         story.0.applied.insert(NodeId(1), story.0.commits.keys().copied().collect());
         story.0.calls[0].end = Some((Time(1000), End::Abandoned));
         story.call(0, &[read(X, "a"), read(Y, if flawed { "" } else { "a" })], End::Abandoned);
@@ -259,9 +259,9 @@ fn a_dropped_commit_may_be_seen_but_only_whole() {
 #[test]
 fn dropped_commits_are_seen_together_only_if_one_leader_showed_them() {
     tells_apart(Promise::Consistent, |story, flawed| {
-        for (stamp, key) in [(5, X), (6, Y)] {
-            let dropped = story.commit(0, stamp, &[write(key, "a")]);
-            (dropped.shown, dropped.verdicts[0].1) = (Some(Stamp(stamp)), None);
+        for (timestamp, key) in [(5, X), (6, Y)] {
+            let dropped = story.commit(0, timestamp, &[write(key, "a")]);
+            (dropped.shown, dropped.verdicts[0].1) = (Some(Timestamp(timestamp)), None);
         }
         for (nth, &id) in (1..).zip(story.0.commits.keys()) {
             story.0.applied.entry(NodeId(if flawed { nth } else { 1 })).or_default().push(id);
@@ -305,12 +305,12 @@ fn later_calls_are_rivals_only_until_their_workers_have_heard() {
         let call = story.call(10, &[], End::Done);
         call.attempts.extend((11..30).map(|at| attempt(at, Reason::Conflict, &[])));
         call.end = None;
-        let ticket = |drawn| Ticket { drawn: Stamp(drawn), ..Ticket::default() };
-        story.0.draws.insert(ticket(100), Draw { attempt: (0, 0), heard: Time(0) });
+        let priority = |drawn| Priority { drawn: Timestamp(drawn), ..Priority::default() };
+        story.0.draws.insert(priority(100), Draw { attempt: (0, 0), heard: Time(0) });
         for rival in 1..=6 {
             story.call(12, &[], End::Abandoned);
             let heard = Time(if flawed { 11_000 } else { 9_000 });
-            story.0.draws.insert(ticket(rival as u64), Draw { attempt: (rival, 0), heard });
+            story.0.draws.insert(priority(rival as u64), Draw { attempt: (rival, 0), heard });
         }
     });
 }

@@ -153,7 +153,7 @@ fn undecided_are_roots() {
     needs(Rule::UndecidedAreRoots, 2, |world| {
         make(world, 0, 1)?;
         world.hold(|packet| {
-            matches!(packet.request(), Some(Request::Decide(..) | Request::Inquire(_)))
+            matches!(packet.request(), Some(Request::Decide(..) | Request::QueryAndFence(_)))
         });
         transact(world, 0, [Pass(0, B), Set(A), Discard(0)])?;
         world.run_for(2 * MINUTE);

@@ -138,7 +138,7 @@ fn confirm_raises_clock() {
     });
 }
 
-/// The write of `A` must follow the commit that read it. With a lower stamp it is seen without.
+/// The write of `A` must follow the commit that read it. With a lower timestamp it is seen without.
 #[test]
 fn decision_raises_clock() {
     story_needs(Rule::DecisionRaisesClock, 3, |world| {
@@ -151,7 +151,7 @@ fn decision_raises_clock() {
     });
 }
 
-/// Host 1 vouches for `A` up to a high stamp, restarts with a low clock, and commits below it.
+/// Host 1 vouches for `A` up to a high timestamp, restarts with a low clock, and commits below it.
 #[test]
 fn clock_under_ceiling() {
     story_needs(Rule::ClockUnderCeiling, 2, |world| {
@@ -294,12 +294,12 @@ fn escrow() {
     seeds_need(Rule::Escrow);
 }
 
-// Convoys. The model check has the rules for their riders.
+// Batches. The model check has the rules for their members.
 
-/// Has these calls of node 3 all lose `A` to a slow one. They then go as a convoy.
+/// Has these calls of node 3 all lose `A` to a slow one. They then go as a batch.
 fn line_up(world: &mut World, bodies: &[Vec<Step>]) -> Verdict {
     let holder = world.call(0, [Read(A), Sleep(ms(60)), Append(A)]);
-    // This sets the worker's clock, so that its tickets are the younger.
+    // This sets the worker's clock, so that its priorities are the younger.
     world.call(2, [Read(A)]);
     world.run_for(ms(10));
     world.complete(1, [Set(A)])?;
@@ -313,7 +313,7 @@ fn line_up(world: &mut World, bodies: &[Vec<Step>]) -> Verdict {
     Ok(())
 }
 
-/// An older call commits on two hosts while the convoy has read only one. The last call is then shown
+/// An older call commits on two hosts while the batch has read only one. The last call is then shown
 /// a draft that came of the old value, beside the new one.
 #[test]
 fn snapshot_is_one_state() {
@@ -336,12 +336,12 @@ fn snapshot_is_one_state() {
     });
 }
 
-/// The second call reads on after its draft, whose convoy never arrives.
+/// The second call reads on after its draft, whose batch never arrives.
 #[test]
 fn drafts_come_alone() {
     story_needs(Rule::DraftsComeAlone, 3, |world| {
         world.hold(
-            |packet| matches!(packet.request(), Some(Request::Commit(it)) if !it.riders.is_empty()),
+            |packet| matches!(packet.request(), Some(Request::Commit(it)) if !it.members.is_empty()),
         );
         let fickle =
             Catch(vec![OrElse(vec![AwaitChange(A), Fail], vec![Append(A)])], vec![Read(A2)]);
@@ -352,7 +352,7 @@ fn drafts_come_alone() {
     });
 }
 
-/// The second call is too slow for its convoy, and the third goes ahead of it.
+/// The second call is too slow for its batch, and the third goes ahead of it.
 #[test]
 fn draft_is_checked() {
     story_needs(Rule::DraftIsChecked, 3, |world| {

@@ -1,11 +1,11 @@
-//! A backup's file: a chunk with its [`Contents`], chunks of each host's edits, and one that says
+//! A backup's file: a chunk with its [`Contents`], chunks of each host's mutations, and one that says
 //! that it is whole. It is checksummed and versioned like a data folder's files.
 
 use std::fs;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
-use tessel_wire::log::Edit;
+use tessel_wire::log::Mutation;
 use tessel_wire::{ClusterId, HostId, frame};
 
 use crate::error::{Doing, Result, StoreError};
@@ -22,8 +22,8 @@ pub struct Contents {
     pub taken_at: u64,
 }
 
-/// Some of a host's edits. One host's parts are in order.
-pub type Part = (HostId, Vec<Edit>);
+/// Some of a host's mutations. One host's parts are in order.
+pub type Part = (HostId, Vec<Mutation>);
 
 /// Writes a backup, which appears at `path` only once it is whole and durable. Returns its size.
 pub fn write<E: From<StoreError>>(

@@ -22,7 +22,7 @@ use tessel_wire::{ClusterId, NodeId, frame};
 
 use crate::error::{Doing, Result, StoreError};
 
-/// The version of the disk format. It covers the encoding of the map, the records and the edits.
+/// The version of the disk format. It covers the encoding of the map, the records and the mutations.
 pub const VERSION: u32 = 3;
 
 const MAGIC: [u8; 8] = *b"TESSELDB";

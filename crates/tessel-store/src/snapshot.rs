@@ -1,4 +1,4 @@
-//! A host's snapshot: a chunk with its host and point, chunks of edits, and an empty chunk.
+//! A host's snapshot: a chunk with its host and point, chunks of mutations, and an empty chunk.
 
 use tessel_core::disk::Snapshot;
 use tessel_core::state::State;
@@ -9,7 +9,7 @@ use crate::error::Result;
 use crate::file::Shelf;
 
 const PREFIX: &str = "snapshot-";
-/// A chunk ends with the first edit that takes it past this size.
+/// A chunk ends with the first mutation that takes it past this size.
 const CHUNK_BYTES: usize = 256 << 10;
 
 /// What the log needs to know of a durable snapshot.
@@ -31,13 +31,13 @@ pub fn host_of(name: &str) -> Option<HostId> {
 pub fn save(shelf: &Shelf, host: HostId, Snapshot { point, state }: Snapshot) -> Result<Saved> {
     let bytes = shelf.replace(&name(host), |writer| {
         writer.put(&frame::encode(&(host, point)))?;
-        let mut edits = state.into_edits().fuse();
+        let mut mutations = state.into_mutations().fuse();
         let mut chunk = Vec::new();
         loop {
             while chunk.len() < CHUNK_BYTES
-                && let Some(edit) = edits.next()
+                && let Some(mutation) = mutations.next()
             {
-                frame::encode_into(&edit, &mut chunk);
+                frame::encode_into(&mutation, &mut chunk);
             }
             writer.put(&chunk)?;
             if chunk.is_empty() {
@@ -62,11 +62,11 @@ pub fn load(shelf: &Shelf, host: HostId) -> Result<(Snapshot, Saved)> {
     Ok((Snapshot { point, state }, Saved { point, bytes: reader.size()? }))
 }
 
-fn apply(state: &mut State, mut edits: &[u8]) -> postcard::Result<()> {
-    while !edits.is_empty() {
-        let (edit, rest) = postcard::take_from_bytes(edits)?;
-        state.apply(edit);
-        edits = rest;
+fn apply(state: &mut State, mut mutations: &[u8]) -> postcard::Result<()> {
+    while !mutations.is_empty() {
+        let (mutation, rest) = postcard::take_from_bytes(mutations)?;
+        state.apply(mutation);
+        mutations = rest;
     }
     Ok(())
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::log::Edit;
+use crate::log::Mutation;
 use crate::{HostId, Term, TxId};
 
 /// In the order that they are given. Each goes to every host before the next goes to any.
@@ -18,7 +18,7 @@ pub enum Order {
     Find(Vec<TxId>),
     /// Commits in the image all that it has prepared, other than these. Gets `Done`.
     Settle(Vec<TxId>),
-    /// Gets `Edits`: the next part of the image, or none at its end.
+    /// Gets `Mutations`: the next part of the image, or none at its end.
     Next,
 }
 
@@ -28,7 +28,7 @@ pub enum Report {
     /// With the image's undecided transactions, and their participants.
     Released(Term, Vec<(TxId, Vec<HostId>)>),
     Lacks(Vec<TxId>),
-    Edits(Vec<Edit>),
+    Mutations(Vec<Mutation>),
     /// The node does not lead the host, or not for this backup. It must start again.
     Lapsed,
 }

@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::frame::{self, FrameError, LENGTH_BYTES, PREAMBLE_BYTES};
-use crate::log::Edit;
+use crate::log::Mutation;
 use crate::{ClusterId, ClusterMap, HostId, Member, NodeId, Role};
 
 /// The most that a node will read from a stranger.
@@ -88,8 +88,8 @@ pub enum Rejection {
 pub enum Founding {
     /// The last message.
     Charter(Charter),
-    /// Edits that a host of a restored cluster starts with.
-    Stock(HostId, Vec<Edit>),
+    /// Mutations that a host of a restored cluster starts with.
+    Stock(HostId, Vec<Mutation>),
 }
 
 /// Makes a candidate a member. It answers with a `Result<(), Rejection>` once that is on its disk.

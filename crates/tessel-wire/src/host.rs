@@ -16,18 +16,18 @@ pub struct ToHost {
     #[serde(with = "crate::codec::fixed")]
     pub id: RequestId,
     /// The gateway's clock.
-    pub clock: Stamp,
+    pub clock: Timestamp,
     pub request: Request,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
     /// Gets `Answer`.
-    Query(Ticket, #[serde(deserialize_with = "crate::codec::shared")] Arc<Query>),
+    Query(Priority, #[serde(deserialize_with = "crate::codec::shared")] Arc<Query>),
     /// A one-host commit, or a prepare if there are several hosts. Gets `Vote`.
     Commit(#[serde(deserialize_with = "crate::codec::shared")] Arc<Proposal>),
     /// What became of this transaction here? If nothing, nothing ever will. Gets `Vote`.
-    Inquire(TxId),
+    QueryAndFence(TxId),
     /// A decision to commit gets `Done` once it is durable. A lost abort is only asked for again.
     Decide(TxId, Decision),
     /// No one will ask about these commits again. Gets `Done`.
@@ -40,46 +40,46 @@ pub enum Request {
     Unwatch(Vec<(Key, RequestId)>),
     /// Acknowledges the [`News`] of this term with this number.
     Heard(Term, u64),
-    /// Keeps these tickets' turns and places in line.
-    Renew(Vec<Ticket>),
-    /// Ends all of a ticket's turns and places in line.
-    Leave(Ticket),
-    /// Ends its turn on one key.
-    Return(Ticket, Key),
+    /// Keeps these priorities' locks and places in line.
+    Renew(Vec<Priority>),
+    /// Ends all of a priority's locks and places in line.
+    Leave(Priority),
+    /// Ends its lock on one key.
+    Return(Priority, Key),
     /// Who leads? Gets `Serving` from the leader.
     Probe,
-    /// As `Renew`, but from now on the ticket's lease is this long. It need have no turn yet.
-    Prolong(Ticket, Duration),
-    /// As `Inquire` if the host has a record. If not, it gets `Done`, and nothing is fenced out.
+    /// As `Renew`, but from now on the priority's lease is this long. It need have no lock yet.
+    Prolong(Priority, Duration),
+    /// As `QueryAndFence` if the host has a record. If not, it gets `Done`, and nothing is fenced out.
     Glance(TxId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Proposal {
     pub id: TxId,
-    pub ticket: Ticket,
+    pub priority: Priority,
     /// Every participant.
     pub hosts: Vec<HostId>,
-    pub share: Share,
+    pub part: Part,
     /// The last trace that is sure to count the holds of its worker.
     pub trace: TraceId,
-    /// If it is a convoy, the transactions in it that have this host, in order.
-    pub riders: Vec<Rider>,
+    /// If it is a batch, the transactions in it that have this host, in order.
+    pub members: Vec<BatchMember>,
 }
 
-/// A transaction that commits as part of a convoy.
+/// A transaction that commits as part of a batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Rider {
+pub struct BatchMember {
     pub id: TxId,
-    /// How many come before it in the whole convoy, and so how far its stamp is above the convoy's.
+    /// How many come before it in the whole batch, and so how far its timestamp is above the batch's.
     pub place: u32,
-    /// How many of the share's writes are its own. They follow those of the rider before.
+    /// How many of the part's writes are its own. They follow those of the member before.
     pub writes: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Decision {
-    Commit(Stamp),
+    Commit(Timestamp),
     /// A participant refused its prepare, so the others abort.
     Refused,
     /// A participant answered an inquiry with [`Vote::Absent`].
@@ -92,7 +92,7 @@ pub struct FromHost {
     #[serde(with = "crate::codec::fixed")]
     pub id: RequestId,
     pub term: Term,
-    pub clock: Stamp,
+    pub clock: Timestamp,
     pub reply: Reply,
 }
 
@@ -115,10 +115,10 @@ pub enum Reply {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Vote {
-    /// Durably prepared. The stamp is this leader's proposal, and the next may make another.
-    Yes(Stamp),
-    /// Durably committed, at this stamp.
-    Committed(Stamp),
+    /// Durably prepared. The timestamp is this leader's proposal, and the next may make another.
+    Yes(Timestamp),
+    /// Durably committed, at this timestamp.
+    Committed(Timestamp),
     No(Refusal),
     /// The host has no record of it, and has made sure that it will never accept it.
     Absent,
@@ -142,7 +142,7 @@ pub struct Change {
     pub watch: RequestId,
     /// Whether that stays set, as a standby does.
     pub stands: bool,
-    pub version: Stamp,
+    pub version: Timestamp,
     /// How long ago the key may first have changed, if the host knows.
     pub age_us: Option<u64>,
     /// How many of the node's parked takers could get an item.

@@ -50,7 +50,7 @@ number! {
 }
 number! {
     /// A reading of a logical clock. It tends to advance by one each microsecond.
-    Stamp(u64), "{}"
+    Timestamp(u64), "{}"
 }
 number! {
     /// One leader's reign over a host: Raft's term.
@@ -71,10 +71,10 @@ impl HostId {
     }
 }
 
-impl Stamp {
+impl Timestamp {
     /// The version of whatever does not exist.
     pub const NEVER: Self = Self(0);
-    /// No honest clock gets this far, so refusing larger stamps rules out overflow.
+    /// No honest clock gets this far, so refusing larger timestamps rules out overflow.
     pub const LIMIT: Self = Self(1 << 62);
 
     #[must_use]
@@ -104,7 +104,7 @@ impl VarId {
         Self { host, maker: 0, serial: 0 }
     }
 
-    /// The table that every host is born with, for its share of the names.
+    /// The table that every host is born with, for its part of the names.
     pub const fn names(host: HostId) -> Self {
         Self { host, maker: 0, serial: 1 }
     }
@@ -170,8 +170,8 @@ impl Key {
 /// One attempt to commit. It is submitted once and never again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TxId {
-    /// Later than every stamp the session has seen or used.
-    pub born: Stamp,
+    /// Later than every timestamp the session has seen or used.
+    pub born: Timestamp,
     #[serde(with = "crate::codec::fixed")]
     pub session: SessionId,
     /// A digest of the rest, and of the participants.
@@ -183,8 +183,8 @@ pub struct TxId {
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
-pub struct Ticket {
-    pub drawn: Stamp,
+pub struct Priority {
+    pub drawn: Timestamp,
     #[serde(with = "crate::codec::fixed")]
     pub session: SessionId,
 }

@@ -12,14 +12,14 @@ pub const ARRAY_LEN: u64 = 1 << 28;
 pub const OPEN_REQUESTS: usize = 8192;
 /// The keys that one request reads, relies on, writes or parks on.
 pub const KEYS: usize = 1 << 18;
-/// The keys of a transaction that may go in a convoy.
-pub const RIDER_KEYS: usize = 16;
+/// The keys of a transaction that may go in a batch.
+pub const BATCH_MEMBER_KEYS: usize = 16;
 /// The hosts of one request.
 pub const HOSTS: usize = 1024;
 /// What a node holds for one connection's open requests, counting only those that are not small.
 pub const CONNECTION_BYTES: usize = 256 << 20;
-/// The turns that one connection's calls have taken.
-pub const TURNS: usize = 1 << 20;
+/// The locks that one connection's calls have taken.
+pub const LOCKS: usize = 1 << 20;
 /// The variables that one connection holds references to.
 pub const HOLDS: usize = 1 << 23;
 /// The keys, commits or holds in one message, which keeps it well within a frame.

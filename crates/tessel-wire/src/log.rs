@@ -1,7 +1,7 @@
 //! What a copy of a host keeps on disk: a snapshot, and the Raft log that follows it.
 //!
-//! Both are made of [`Edit`]s. An edit is a plain assignment, so a mirror applies it without
-//! judgement, and a snapshot is just the edits that build a state from nothing.
+//! Both are made of [`Mutation`]s. A mutation is a plain assignment, so a follower applies it without
+//! judgement, and a snapshot is just the mutations that build a state from nothing.
 
 use std::sync::Arc;
 
@@ -13,8 +13,8 @@ use crate::reclaim::{Holder, TraceId};
 use crate::*;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Edit {
-    Create(VarId, Shape, Stamp),
+pub enum Mutation {
+    Create(VarId, Shape, Timestamp),
     Cell(Key, Cell),
     /// A run of elements, from this one on.
     Cells(Key, Vec<Cell>),
@@ -23,10 +23,10 @@ pub enum Edit {
     Outcome(TxId, Option<Outcome>),
     /// Adds or drops a node that has watches here, and that a new leader must announce itself to.
     Subscriber(NodeId, bool),
-    /// No leader so far has shown a stamp above this.
-    Ceiling(Stamp),
+    /// No leader so far has shown a timestamp above this.
+    TimestampBound(Timestamp),
     /// Transactions born before this are refused, so their fences can go.
-    Watermark(Stamp),
+    Watermark(Timestamp),
     /// The last trace that the host froze for, and for how many milliseconds it has been led.
     Trace(TraceId, u64),
     /// A variable is born in the host's last trace, unless this says that it was an earlier one.
@@ -41,12 +41,12 @@ pub enum Edit {
     /// Deletes these, whether live or dormant.
     Free(Vec<VarId>),
     /// Alone in its entry, and in force as soon as that is in a copy's log.
-    Roster(Box<Roster>),
+    Configuration(Box<Configuration>),
 }
 
 /// The members of a host's Raft group.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Roster {
+pub struct Configuration {
     /// The entry that holds it. The default, for a host that has never moved.
     pub at: Point,
     /// The [`Move::order`] that it is a step of.
@@ -57,7 +57,7 @@ pub struct Roster {
     pub learners: Vec<NodeId>,
 }
 
-impl Roster {
+impl Configuration {
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
         self.voters.iter().chain(&self.learners).copied()
     }
@@ -76,17 +76,17 @@ impl Roster {
 pub enum Outcome {
     /// Its vote is yes, whether or not that has left, and it has not heard the decision.
     Prepared(#[serde(deserialize_with = "crate::codec::shared")] Arc<Proposal>),
-    Committed(Stamp),
+    Committed(Timestamp),
     /// It was asked before the transaction arrived, and said no.
     Fenced,
-    /// A convoy has committed.
+    /// A batch has committed.
     Arrived(Arc<Arrival>),
 }
 
-/// All that it takes to have a convoy forgotten.
+/// All that it takes to have a batch forgotten.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Arrival {
-    pub stamp: Stamp,
+    pub timestamp: Timestamp,
     pub hosts: Vec<HostId>,
 }
 
@@ -100,7 +100,7 @@ pub struct Point {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     pub point: Point,
-    /// An encoded `Vec<Edit>`, or nothing for the entry that opens a term.
+    /// An encoded `Vec<Mutation>`, or nothing for the entry that opens a term.
     pub data: Bytes,
 }
 

@@ -60,7 +60,7 @@ pub struct Member {
     pub machine: String,
     /// The same for machines that may fail together, or empty.
     pub zone: String,
-    /// Whether it may be given mirrors of other hosts.
+    /// Whether it may be given followers of other hosts.
     pub permanent: bool,
     /// Drawn at random by the node, so that it can tell whether its joining went through.
     pub token: u64,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::host::{FromHost, ToHost};
-use crate::log::Roster;
+use crate::log::Configuration;
 use crate::{ClusterMap, HostId, TxId, reclaim, replica};
 
 /// May be lost, delayed or reordered, but is never delivered twice.
@@ -22,6 +22,6 @@ pub enum PeerMessage {
     Reclaim(reclaim::Message),
     /// From the directory's leader. Gets `Present`.
     RollCall,
-    /// The epoch of the sender's map, and the rosters by which its hosts have finished moving.
-    Present(u64, Vec<(HostId, Roster)>),
+    /// The epoch of the sender's map, and the configurations by which its hosts have finished moving.
+    Present(u64, Vec<(HostId, Configuration)>),
 }

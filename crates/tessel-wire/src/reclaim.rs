@@ -102,7 +102,7 @@ pub enum Shade {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Sweep {
     /// No host's clock was past this when it froze.
-    pub clock: Stamp,
+    pub clock: Timestamp,
     /// Whether what is dim goes dormant this time.
     pub sleep: bool,
     /// Sessions that have ended, to strike from the hosts here.
@@ -125,7 +125,7 @@ pub enum Answer {
         leads: Vec<(HostId, Term)>,
     },
     Done,
-    Frozen(Stamp),
+    Frozen(Timestamp),
     Report(Box<Report>),
     /// With how many batches of marks it has taken in so far.
     Idle(u64),

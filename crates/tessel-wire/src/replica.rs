@@ -7,17 +7,17 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::log::{Entry, Point, Roster};
+use crate::log::{Configuration, Entry, Point};
 use crate::{NodeId, Term};
 
 /// One run of a copy, from a start to a crash. Drawn at random, since the disk may be an old one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Life(#[serde(with = "crate::codec::fixed")] pub u64);
+pub struct Incarnation(#[serde(with = "crate::codec::fixed")] pub u64);
 
 /// Who a host's copies are, as far as one of them knows.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Company {
-    /// The newest roster known to be committed.
+    /// The newest configuration known to be committed.
     pub since: Point,
     /// Those that it names, and those that any later one does.
     pub nodes: BTreeSet<NodeId>,
@@ -34,8 +34,8 @@ impl Company {
     }
 }
 
-impl From<&Roster> for Company {
-    fn from(committed: &Roster) -> Self {
+impl From<&Configuration> for Company {
+    fn from(committed: &Configuration) -> Self {
         Self { since: committed.at, nodes: committed.nodes().collect() }
     }
 }
@@ -43,10 +43,17 @@ impl From<&Roster> for Company {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message {
     /// Asks for the other's term and the end of its log. Always answered.
-    Ask { life: Life, question: u64 },
+    Ask { incarnation: Incarnation, question: u64 },
     /// `end` counts unflushed entries too. `saved_epoch` is of the map on the sender's disk.
-    Answer { life: Life, question: u64, term: Term, end: Point, company: Company, saved_epoch: u64 },
-    /// Means something only between the two lives that `link` was made from.
+    Answer {
+        incarnation: Incarnation,
+        question: u64,
+        term: Term,
+        end: Point,
+        company: Company,
+        saved_epoch: u64,
+    },
+    /// Means something only between the two incarnations that `link` was made from.
     Linked {
         #[serde(with = "crate::codec::fixed")]
         link: u64,
@@ -127,6 +134,6 @@ pub struct Chunk {
     /// From 0.
     pub number: u64,
     pub last: bool,
-    /// An encoded `Vec<Edit>`.
+    /// An encoded `Vec<Mutation>`.
     pub data: Bytes,
 }

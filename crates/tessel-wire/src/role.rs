@@ -52,13 +52,13 @@ impl Request {
             Self::Override { .. } | Self::OverrideSeed(_) | Self::Condemn(_) | Self::Backup(..) => {
                 Role::Operator
             }
-            Self::Commit { shares, .. }
-                if shares.iter().any(|(host, _)| *host == HostId::DIRECTORY) =>
+            Self::Commit { parts, .. }
+                if parts.iter().any(|(host, _)| *host == HostId::DIRECTORY) =>
             {
                 Role::Operator
             }
-            // A read can take a turn, and so keep the map from changing.
-            Self::Query { queries, .. } | Self::Park(Park { forecast: queries, .. })
+            // A read can take a lock, and so keep the map from changing.
+            Self::Query { queries, .. } | Self::Park(Park { prefetch: queries, .. })
                 if queries
                     .iter()
                     .any(|it| matches!(it, (HostId::DIRECTORY, Query::Read { .. }))) =>

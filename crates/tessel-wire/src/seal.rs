@@ -10,7 +10,7 @@ use std::hash::Hasher;
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 
-use crate::{HostId, SessionId, Stamp, TxId};
+use crate::{HostId, SessionId, Timestamp, TxId};
 
 /// What a worker shows to prove which session it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,7 +24,11 @@ impl Secret {
 
 impl TxId {
     /// The id of a commit on `hosts`, in that order.
-    pub fn new(born: Stamp, session: SessionId, hosts: impl IntoIterator<Item = HostId>) -> Self {
+    pub fn new(
+        born: Timestamp,
+        session: SessionId,
+        hosts: impl IntoIterator<Item = HostId>,
+    ) -> Self {
         let mut seal = SipHasher13::new_with_keys(session.0, born.0);
         hosts.into_iter().for_each(|host| seal.write(&host.0.to_le_bytes()));
         Self { born, session, seal: seal.finish() }

@@ -59,7 +59,7 @@ pub struct ReplicaStatus {
     pub leader: Option<NodeId>,
     pub last_index: u64,
     pub applied_index: u64,
-    /// By the last roster in its log.
+    /// By the last configuration in its log.
     pub voters: Vec<NodeId>,
     /// The addresses that it is [waiting](Role::Waiting) for too, which are no member's.
     pub unheard_seeds: Vec<String>,
@@ -81,7 +81,7 @@ pub enum Role {
     Waiting(Vec<NodeId>),
     CatchingUp,
     #[default]
-    Mirror,
+    Follower,
     Leader,
     /// It has no data, and nor has any copy that it asked. Only a restored disk ends this.
     Blank,

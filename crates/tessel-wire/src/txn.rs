@@ -3,10 +3,10 @@
 use serde::{Deserialize, Serialize};
 
 use crate::reclaim::Holder;
-use crate::{Key, Shape, Stamp, Term, TxId, Value, VarId};
+use crate::{Key, Shape, Term, Timestamp, TxId, Value, VarId};
 
 bitflags::bitflags! {
-    /// How a transaction uses a key. Turns and marks both conflict by this.
+    /// How a transaction uses a key. Locks and marks both conflict by this.
     #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
     pub struct Access: u8 {
         /// Relies on exactly what is there.
@@ -62,7 +62,7 @@ impl Bounds {
 pub struct Ask {
     pub key: Key,
     pub want: Want,
-    pub turn: Turn,
+    pub lock: Lock,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,32 +72,32 @@ pub enum Want {
     /// Whether the count is within bounds: [`Found::Within`] if so, or else the exact count.
     Within(Bounds),
     /// An item of the bag or queue whose head this is, other than those the attempt has taken
-    /// already, or else the exact length. The item is lent whatever the ask's [`Turn`].
+    /// already, or else the exact length. The item is lent whatever the ask's [`Lock`].
     Item { taken: Vec<u64> },
     /// A first item that the attempt may turn out not to want. The answer stops short of this ask
     /// if an earlier one was given an item, or if it would have to wait long.
     Guess,
-    /// Only a turn, with this access, for a key that the attempt changes without reading it.
-    Turn(Access),
+    /// Only a lock, with this access, for a key that the attempt changes without reading it.
+    Lock(Access),
     /// Which values are not empty in the table whose head this is, from this index on.
     Listing(u64),
-    /// As `Exact`, or else [`Found::Busy`] if it would have to wait, or take another's turn. Only a
-    /// gateway may ask this, for a convoy.
+    /// As `Exact`, or else [`Found::Busy`] if it would have to wait, or take another's lock. Only a
+    /// gateway may ask this, for a batch.
     IfFree,
 }
 
 /// How firmly a read keeps younger transactions from spoiling its answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Turn {
+pub enum Lock {
     /// Not at all, as suits a first attempt.
     None,
     /// It shares the key with whoever uses it the same way: readers, or changers of a count.
     Shared,
     /// It has the key to itself.
-    Sole,
-    /// As `Sole`, for an attempt that expects only to read these keys and write some back. Its
+    Exclusive,
+    /// As `Exclusive`, for an attempt that expects only to read these keys and write some back. Its
     /// gateway may answer with a [`Found::Draft`].
-    Convoy,
+    Batch,
 }
 
 /// The answer to an [`Ask`].
@@ -106,9 +106,9 @@ pub struct Seen {
     pub found: Found,
     /// The version of the key that was asked about: what to park on, and for an exact answer
     /// what to rely on.
-    pub version: Stamp,
+    pub version: Timestamp,
     /// The start of the answer's span. The span ends at the clock in [`Answer::Read`].
-    pub since: Stamp,
+    pub since: Timestamp,
     /// Whether `version` is sure to outlive this leader.
     pub durable: bool,
 }
@@ -135,8 +135,8 @@ pub enum Found {
         index: u64,
         value: Value,
     },
-    Turn,
-    /// There is no such variable or element. Its version is [`Stamp::NEVER`].
+    Lock,
+    /// There is no such variable or element. Its version is [`Timestamp::NEVER`].
     Missing,
     /// It is not the kind of variable that the question suits.
     WrongKind,
@@ -160,15 +160,15 @@ pub struct Listing {
 
 /// Something an attempt saw, and that must still be true when it commits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Fact {
-    Version(Key, Stamp),
+pub enum ReadCondition {
+    Version(Key, Timestamp),
     /// The bounds are on the count before this transaction's own change.
     Within(Key, Bounds),
-    /// This transaction was the last in its convoy to write the key. Only that convoy can tell.
+    /// This transaction was the last in its batch to write the key. Only that batch can tell.
     LeftBy(Key, TxId),
 }
 
-impl Fact {
+impl ReadCondition {
     pub fn key(self) -> Key {
         let (Self::Version(key, _) | Self::Within(key, _) | Self::LeftBy(key, _)) = self;
         key
@@ -196,15 +196,15 @@ impl Write {
 }
 
 /// One host's part of a transaction. Its variables are created first, then its writes are applied
-/// in order. A key has at most one `Set`, `Add` or `Take`, but in a convoy a `Set` for each rider.
+/// in order. A key has at most one `Set`, `Add` or `Take`, but in a batch a `Set` for each member.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Share {
-    pub facts: Vec<Fact>,
+pub struct Part {
+    pub conditions: Vec<ReadCondition>,
     pub creates: Vec<(VarId, Shape)>,
     pub writes: Vec<Write>,
 }
 
-impl Share {
+impl Part {
     /// The variables that it creates or stores references to.
     pub fn refs(&self) -> impl Iterator<Item = VarId> {
         let created =
@@ -219,7 +219,7 @@ impl Share {
     /// The variables that it relies on or writes to.
     pub fn touched(&self) -> impl Iterator<Item = VarId> {
         let written = self.writes.iter().map(|write| write.cell().var);
-        self.facts.iter().map(|fact| fact.key().var).chain(written)
+        self.conditions.iter().map(|condition| condition.key().var).chain(written)
     }
 }
 
@@ -227,12 +227,12 @@ impl Share {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Query {
     /// Answers all the asks from one state, with a clock of at least `at`.
-    Read { asks: Vec<Ask>, at: Stamp },
-    /// Checks that the facts are true from `at` on, and raises the clock to `at`.
-    Extend { facts: Vec<Fact>, at: Stamp },
+    Read { asks: Vec<Ask>, at: Timestamp },
+    /// Checks that the conditions are true from `at` on, and raises the clock to `at`.
+    Extend { conditions: Vec<ReadCondition>, at: Timestamp },
     /// As `Extend`, but answers only once all that this leader has shown is durable and it is known
     /// to lead still. It ends a transaction that writes nothing.
-    Confirm { facts: Vec<Fact>, at: Stamp },
+    Confirm { conditions: Vec<ReadCondition>, at: Timestamp },
     /// Logs that this holder may have references. Gets `Holds` once that is durable.
     Enrol(Holder),
     /// Keeps a variable for at least this many milliseconds. Gets `Holds` once that is durable.
@@ -240,10 +240,10 @@ pub enum Query {
 }
 
 impl Query {
-    pub fn at(&self) -> Stamp {
+    pub fn at(&self) -> Timestamp {
         match *self {
             Self::Read { at, .. } | Self::Extend { at, .. } | Self::Confirm { at, .. } => at,
-            Self::Enrol(_) | Self::Export(..) => Stamp::NEVER,
+            Self::Enrol(_) | Self::Export(..) => Timestamp::NEVER,
         }
     }
 }
@@ -254,14 +254,14 @@ pub enum Answer {
     /// `seen` may stop short of the asks, to keep within the size limit. Ask again for the rest.
     Read {
         seen: Vec<Seen>,
-        clock: Stamp,
+        clock: Timestamp,
         term: Term,
     },
     Holds {
-        clock: Stamp,
+        clock: Timestamp,
         term: Term,
     },
-    /// A fact no longer holds, or a read without a turn keeps being overtaken. Rerun, with turns.
+    /// A condition no longer holds, or a read without a lock keeps being overtaken. Rerun, with locks.
     Conflict,
 }
 
@@ -276,6 +276,6 @@ pub enum Refusal {
     WrongKind(Key),
     /// It would take a count above the most that the count can hold.
     Overflow(Key),
-    /// It breaks a limit or a rule of [`Share`]; no correct worker sends this.
+    /// It breaks a limit or a rule of [`Part`]; no correct worker sends this.
     Malformed,
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Stamp, VarId};
+use crate::{Timestamp, VarId};
 
 /// Opaque bytes, and the variables they refer to. Cheap to clone.
 #[derive(Clone, PartialEq, Eq)]
@@ -124,7 +124,7 @@ impl Content {
 /// What a [`Key`](crate::Key) holds, and since when.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cell {
-    pub version: Stamp,
+    pub version: Timestamp,
     pub content: Content,
 }
 

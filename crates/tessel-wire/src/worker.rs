@@ -1,7 +1,7 @@
 //! Between a worker and the gateway in its node.
 //!
 //! A connection delivers in order until it breaks. The gateway then forgets the worker's requests,
-//! turns and parks. On its next connection the worker repeats its queries and parks, but for each
+//! locks and parks. On its next connection the worker repeats its queries and parks, but for each
 //! unanswered commit it sends [`Request::Resolve`]: a commit is never sent twice.
 
 use std::sync::Arc;
@@ -22,25 +22,25 @@ pub struct FromWorker {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
     /// At most one query for each host. Gets `Answers`, `Again`, `Later` or `Unreachable`.
-    /// `attempt` counts from 1 for each ticket.
-    Query { ticket: Ticket, attempt: u32, queries: Vec<(HostId, Query)> },
+    /// `attempt` counts from 1 for each priority.
+    Query { priority: Priority, attempt: u32, queries: Vec<(HostId, Query)> },
     /// Gets `Committed` or `Refused`, or if no host was sent anything, `Unreachable` or `Invalid`.
-    /// Success ends the ticket's turns. A refusal keeps them for the rerun.
-    Commit { id: TxId, ticket: Ticket, shares: Vec<(HostId, Share)> },
+    /// Success ends the priority's locks. A refusal keeps them for the rerun.
+    Commit { id: TxId, priority: Priority, parts: Vec<(HostId, Part)> },
     /// Learns a commit's outcome, making sure it can no longer change. Gets `Committed` or `Refused`.
     Resolve { id: TxId, hosts: Vec<HostId> },
-    /// Ends the ticket's turns, and gets `Rerun` once one of the keys has another version.
+    /// Ends the priority's locks, and gets `Rerun` once one of the keys has another version.
     Park(Park),
     /// Gives up the request with this message's id. A commit still runs to its end.
     Cancel,
-    /// Ends the ticket's turns and loans.
-    Leave(Ticket),
+    /// Ends the priority's locks and loans.
+    Leave(Priority),
     /// Ends one loan.
-    Return(Ticket, Key),
+    Return(Priority, Key),
     /// This session knows that its commit succeeded and has handed out no `InDoubt` for it, so no
     /// one will ask again and the hosts may forget it. May be repeated.
     Release(Receipt),
-    /// Keeps this connection's turns while a body runs. Any other request does as well.
+    /// Keeps this connection's locks while a body runs. Any other request does as well.
     Alive,
     /// Gets `Pong`: tells a stalled node from a slow answer.
     Ping,
@@ -75,12 +75,12 @@ pub enum Request {
 /// An attempt that has retried.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Park {
-    pub ticket: Ticket,
+    pub priority: Priority,
     pub reads: Vec<Parked>,
-    /// The rerun's ticket.
-    pub next: Ticket,
+    /// The rerun's priority.
+    pub next: Priority,
     /// The reads that the rerun is expected to begin with, which the gateway makes for it.
-    pub forecast: Vec<(HostId, Query)>,
+    pub prefetch: Vec<(HostId, Query)>,
     /// It was first sent on an earlier connection, so its rerun may be owed already.
     pub repeated: bool,
 }
@@ -89,7 +89,7 @@ pub struct Park {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Parked {
     pub key: Key,
-    pub version: Stamp,
+    pub version: Timestamp,
     /// The term that it was read in, unless that version is known to be durable.
     pub unsure_in: Option<Term>,
     /// It is a bag or queue that had no item to take.
@@ -101,7 +101,7 @@ pub struct Parked {
 pub struct Receipt {
     pub id: TxId,
     pub hosts: Vec<HostId>,
-    pub stamp: Stamp,
+    pub timestamp: Timestamp,
     /// That of the session that made it.
     pub secret: Secret,
 }
@@ -110,7 +110,7 @@ pub struct Receipt {
 pub struct ToWorker {
     pub id: RequestId,
     /// The gateway's clock, which the worker's follows.
-    pub clock: Stamp,
+    pub clock: Timestamp,
     pub response: Response,
 }
 
@@ -123,12 +123,12 @@ pub enum Response {
     /// The query left its line because this worker seemed paused, or the gateway has yet to catch up
     /// with what the worker knows. Send it again, as on a new connection.
     Again,
-    Committed(Stamp),
+    Committed(Timestamp),
     Refused(Refusal),
     /// Also in place of a `Pong`, to a `Ping` with no id, while other requests are open. And with no
     /// id, unprompted, to a worker that is parked on that host.
     Unreachable(HostId),
-    /// With the answers to the park's forecast, or none if they were slow to come.
+    /// With the answers to the park's prefetch, or none if they were slow to come.
     Rerun(Reason, Vec<Answer>),
     Pong,
     Map(Arc<ClusterMap>),

@@ -87,7 +87,7 @@ fuzz! {
     between_copies: replica::Message,
     between_nodes: peer::PeerMessage,
     record: log::Record,
-    edits: Vec<log::Edit>,
+    edits: Vec<log::Mutation>,
 }
 
 proptest! {

@@ -191,8 +191,8 @@ impl Tessel {
     ///
     /// It may be called any number of times, by any process, and is safe to drop.
     pub async fn resolve(&self, id: &DoubtId) -> Result<Outcome> {
-        let stamp = self.worker().resolve(&id.0).await.map_err(Error::from_core)?;
-        Ok(if stamp.is_some() { Outcome::Committed } else { Outcome::NotApplied })
+        let timestamp = self.worker().resolve(&id.0).await.map_err(Error::from_core)?;
+        Ok(if timestamp.is_some() { Outcome::Committed } else { Outcome::NotApplied })
     }
 
     async fn transact<T>(

@@ -44,12 +44,12 @@ type Post = mpsc::Sender<Vec<Record>>;
 pub struct Plan {
     pub work: Work,
     pub seed: u64,
-    pub roster: Roster,
+    pub configuration: Configuration,
 }
 
 /// Who sits where. Workers are dealt to the seats in turn.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Roster {
+pub struct Configuration {
     pub workers: u32,
     /// For each seat, the host that its node is the home of.
     pub homes: Vec<HostIndex>,
@@ -92,7 +92,7 @@ pub struct Round {
     pub with_long: bool,
 }
 
-impl Roster {
+impl Configuration {
     pub fn seat_of(&self, worker: u32) -> usize {
         worker as usize % self.homes.len()
     }
@@ -113,7 +113,7 @@ impl Roster {
 }
 
 pub struct Crew {
-    pub roster: Roster,
+    pub configuration: Configuration,
     team: Team,
     places: Places,
     records: mpsc::Receiver<Vec<Record>>,
@@ -140,13 +140,16 @@ impl Crew {
             Ok(found.with_context(|| format!("{} is no permanent node", seat.address))? as _)
         };
         let homes = own.iter().chain(places.seats()).map(home).collect::<Result<_>>()?;
-        let plan =
-            Plan { work, seed: site.seed, roster: Roster { workers: common.workers, homes } };
+        let plan = Plan {
+            work,
+            seed: site.seed,
+            configuration: Configuration { workers: common.workers, homes },
+        };
 
         observer(Event::Stage(format!("starting {} workers", common.workers)));
         places.assign(&plan, own.len()).await?;
         let team = Team::start(common, &plan, &own, 0, site.layout.as_ref(), &post).await?;
-        Ok(Self { roster: plan.roster, team, places, records })
+        Ok(Self { configuration: plan.configuration, team, places, records })
     }
 
     pub async fn order(&mut self, order: &Order) -> Result<()> {
@@ -156,7 +159,7 @@ impl Crew {
 
     pub fn place_of(&self, worker: u32) -> usize {
         // Place 0's seats come first, and then each other's in turn.
-        let from_end = self.roster.homes.len() - 1 - self.roster.seat_of(worker);
+        let from_end = self.configuration.homes.len() - 1 - self.configuration.seat_of(worker);
         self.places.of_each_seat().nth_back(from_end).unwrap_or(0)
     }
 

@@ -84,7 +84,7 @@ impl Places {
         self.places.iter().flat_map(|(&number, place)| place.seats.iter().map(move |_| number))
     }
 
-    /// Has each place start its workers. Their seats stand in the roster from `first_seat` on.
+    /// Has each place start its workers. Their seats stand in the configuration from `first_seat` on.
     pub async fn assign(&self, plan: &Plan, mut first_seat: usize) -> Result<()> {
         for place in self.places.values() {
             let assign = Down::Assign { plan: plan.clone(), first_seat };

@@ -25,7 +25,7 @@ pub struct Team {
 }
 
 impl Team {
-    /// Starts the workers of `seats`, which stand in the roster from `first_seat` on.
+    /// Starts the workers of `seats`, which stand in the configuration from `first_seat` on.
     pub async fn start(
         common: &Common,
         plan: &Plan,
@@ -36,10 +36,10 @@ impl Team {
     ) -> Result<Self> {
         raise_file_limit()?;
         let seated = |worker| {
-            let seat = seats.get(plan.roster.seat_of(worker).checked_sub(first_seat)?)?;
+            let seat = seats.get(plan.configuration.seat_of(worker).checked_sub(first_seat)?)?;
             Some((worker, seat.clone()))
         };
-        let workers: Vec<_> = (0..plan.roster.workers).filter_map(seated).collect();
+        let workers: Vec<_> = (0..plan.configuration.workers).filter_map(seated).collect();
         let plan = frame(plan)?;
 
         let processes = workers.len().div_ceil(common.workers_per_process);

@@ -17,7 +17,7 @@ use tokio::time::timeout;
 
 use super::queue::{Job, OVERFLOW, QUEUES, Queue};
 use crate::clock::{Micros, SECOND, now, until};
-use crate::crew::{Roster, Round};
+use crate::crew::{Configuration, Round};
 use crate::long;
 use crate::record::{Bin, Deed, HostIndex, Outcome, Park, QueueId, Record, Serial};
 use crate::warehouse::{Bins, Picker, share_out};
@@ -71,8 +71,8 @@ impl Work {
             picker: self.picker,
             bins: Bins::open(tessel, &self.bins)?.asking_first(self.ask_first),
             queues: self.queues.iter().map(open).collect::<Result<_>>()?,
-            staffed: staffed(worker.roster(), self.queues.len()),
-            own: queue_of(worker.roster(), worker.number),
+            staffed: staffed(worker.configuration(), self.queues.len()),
+            own: queue_of(worker.configuration(), worker.number),
             hand: tessel.var(None).await?,
             credits: Semaphore::new(0),
             waited_for_core: Cell::default(),
@@ -127,14 +127,16 @@ fn units(rng: &mut impl Rng) -> i8 {
     rng.random_range(1..=10)
 }
 
-fn queue_of(roster: &Roster, worker: u32) -> QueueId {
-    let index = (roster.rank_of(worker) % usize::from(QUEUES)) as u8;
-    QueueId { host: roster.home_of(worker), index }
+fn queue_of(configuration: &Configuration, worker: u32) -> QueueId {
+    let index = (configuration.rank_of(worker) % usize::from(QUEUES)) as u8;
+    QueueId { host: configuration.home_of(worker), index }
 }
 
-fn staffed(roster: &Roster, hosts: usize) -> Vec<u8> {
+fn staffed(configuration: &Configuration, hosts: usize) -> Vec<u8> {
     let mut staffed = vec![0; hosts];
-    for QueueId { host, index } in (0..roster.workers).map(|worker| queue_of(roster, worker)) {
+    for QueueId { host, index } in
+        (0..configuration.workers).map(|worker| queue_of(configuration, worker))
+    {
         staffed[usize::from(host)] = staffed[usize::from(host)].max(index + 1);
     }
     staffed
@@ -270,8 +272,8 @@ mod tests {
 
     #[test]
     fn errands_keep_the_mix_and_jobs_go_only_where_a_worker_is() {
-        let roster = Roster { workers: 3, homes: vec![5, 0] };
-        let staffed = staffed(&roster, 8);
+        let configuration = Configuration { workers: 3, homes: vec![5, 0] };
+        let staffed = staffed(&configuration, 8);
         assert_eq!(staffed, [1, 0, 0, 0, 0, 2, 0, 0]);
         let picker = Picker { shape: Shape { bins: 800, hosts: 8 }, skew: Skew::Host, seed: 1 };
         let rng = &mut SmallRng::seed_from_u64(1);

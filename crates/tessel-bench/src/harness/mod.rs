@@ -164,7 +164,7 @@ impl<'a, L: Ledger> Harness<'a, L> {
 
     fn cues(&self, start: Micros, load: Load) -> Vec<(Micros, Cue)> {
         let moment = |seconds: f64| start + (seconds * SECOND as f64) as Micros;
-        let lag = self.crew.roster.report_period() + DELIVERY;
+        let lag = self.crew.configuration.report_period() + DELIVERY;
         let show = |second| (moment(f64::from(second + 1)) + lag, Cue::Show(second as usize));
         let mut cues: Vec<_> = (0..load.seconds).map(show).collect();
         cues.extend(load.kill_at.map(|seconds| (moment(seconds), Cue::Kill)));
@@ -227,7 +227,7 @@ impl<'a, L: Ledger> Harness<'a, L> {
     }
 
     fn enter_call(&mut self, call: &Call) {
-        let roster = &self.crew.roster;
+        let configuration = &self.crew.configuration;
         self.tally.count(call);
         let kind = call.deed.kind();
         if kind != Kind::Claim {
@@ -236,11 +236,11 @@ impl<'a, L: Ledger> Harness<'a, L> {
                 _ => call.timing.ended - call.timing.due,
             };
             self.tally.time(kind, call.timing.due, took);
-            self.outage.enter(call, roster.home_of(call.worker));
+            self.outage.enter(call, configuration.home_of(call.worker));
         }
         if let Some(wait) = self.ledger.enter(call) {
             self.tally.time(Kind::Claim, wait.from, wait.until - wait.from);
-            self.outage.enter_wait(wait, roster.home_of(wait.submitter));
+            self.outage.enter_wait(wait, configuration.home_of(wait.submitter));
         }
     }
 

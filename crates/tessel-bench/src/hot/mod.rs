@@ -154,8 +154,12 @@ impl Work {
 
 /// One of each pair of workers, such that every node has both sorts.
 fn is_taker(worker: &Worker) -> bool {
-    let roster = worker.roster();
-    let flip = if roster.homes.len().is_multiple_of(2) { roster.rank_of(worker.number) } else { 0 };
+    let configuration = worker.configuration();
+    let flip = if configuration.homes.len().is_multiple_of(2) {
+        configuration.rank_of(worker.number)
+    } else {
+        0
+    };
     (worker.number as usize + flip) % 2 == 1
 }
 

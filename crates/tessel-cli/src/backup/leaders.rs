@@ -10,7 +10,7 @@ use tessel_launch::{Line, Probe, Survey, in_plain_words, newest_map};
 use tessel_store::archive::Part;
 use tessel_wire::backup::{Order, Report};
 use tessel_wire::worker::{Request, Response};
-use tessel_wire::{Answer, ClusterId, HostId, Query, Stamp, Term, Ticket};
+use tessel_wire::{Answer, ClusterId, HostId, Priority, Query, Term, Timestamp};
 
 /// One state of a cluster, which its nodes keep for as long as this lives.
 pub struct Cut {
@@ -65,8 +65,10 @@ impl Cut {
         let reports = self.order(hosts.iter().map(|&host| (host, Order::Next)).collect())?;
         for (host, report) in hosts.into_iter().zip(reports) {
             match report {
-                Report::Edits(edits) if edits.is_empty() => drop(self.lines.remove(&host)),
-                Report::Edits(edits) => parts.push((host, edits)),
+                Report::Mutations(mutations) if mutations.is_empty() => {
+                    drop(self.lines.remove(&host))
+                }
+                Report::Mutations(mutations) => parts.push((host, mutations)),
                 _ => bail!("the copy of host {host} that was being read has moved"),
             }
         }
@@ -98,8 +100,8 @@ impl Leaders for Cut {
     }
 
     fn confirm(&mut self, host: HostId) -> Result<Term> {
-        let queries = vec![(host, Query::Confirm { facts: Vec::new(), at: Stamp::NEVER })];
-        let request = Request::Query { ticket: Ticket::default(), attempt: 1, queries };
+        let queries = vec![(host, Query::Confirm { conditions: Vec::new(), at: Timestamp::NEVER })];
+        let request = Request::Query { priority: Priority::default(), attempt: 1, queries };
         match self.line(host).ask(request).map_err(lost(host))? {
             Response::Answers(answers) if let [Answer::Holds { term, .. }] = answers[..] => {
                 Ok(term)

@@ -118,9 +118,9 @@ pub fn restore(file: &Path, addresses: &[String], patience: Duration) -> Result<
     let mut archive = Archive::open(file).context(UNCHANGED)?;
     let mut restoring = Restoring::begin(addresses, patience).context(UNCHANGED)?;
     let mut transplant = Transplant::new(restoring.map().clone());
-    while let Some((_, edits)) = archive.next_part().context(UNCHANGED)? {
-        for (host, edits) in transplant.edits(edits) {
-            restoring.stock(host, edits)?;
+    while let Some((_, mutations)) = archive.next_part().context(UNCHANGED)? {
+        for (host, mutations) in transplant.mutations(mutations) {
+            restoring.stock(host, mutations)?;
         }
     }
     for (host, ceiling) in transplant.ceilings() {

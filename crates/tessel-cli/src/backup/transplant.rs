@@ -1,4 +1,4 @@
-//! Fitting a backup's edits to a new cluster.
+//! Fitting a backup's mutations to a new cluster.
 //!
 //! The new cluster has an identity of its own, so that no node or worker of the old one can mistake
 //! it for theirs, and every stored handle is rewritten to match. It may be of any size. A variable
@@ -8,46 +8,47 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tessel_wire::log::Edit;
-use tessel_wire::{Cell, ClusterMap, Content, HostId, Key, Shape, Stamp, Value, VarId};
+use tessel_wire::log::Mutation;
+use tessel_wire::{Cell, ClusterMap, Content, HostId, Key, Shape, Timestamp, Value, VarId};
 
 pub struct Transplant {
     map: Arc<ClusterMap>,
-    ceiling: Stamp,
+    ceiling: Timestamp,
 }
 
 impl Transplant {
     pub fn new(map: Arc<ClusterMap>) -> Self {
-        Self { map, ceiling: Stamp(1) }
+        Self { map, ceiling: Timestamp(1) }
     }
 
     /// What each of the new hosts is to apply.
-    pub fn edits(&mut self, old: Vec<Edit>) -> BTreeMap<HostId, Vec<Edit>> {
+    pub fn mutations(&mut self, old: Vec<Mutation>) -> BTreeMap<HostId, Vec<Mutation>> {
         let mut new = BTreeMap::<_, Vec<_>>::new();
-        let mut add = |host, edit| new.entry(host).or_default().push(edit);
-        for edit in old {
-            match edit {
-                Edit::Ceiling(ceiling) => self.ceiling = self.ceiling.max(ceiling),
-                Edit::Cell(key, cell) if key.var == VarId::names(key.host()) => {
+        let mut add = |host, mutation| new.entry(host).or_default().push(mutation);
+        for mutation in old {
+            match mutation {
+                Mutation::TimestampBound(ceiling) => self.ceiling = self.ceiling.max(ceiling),
+                Mutation::Cell(key, cell) if key.var == VarId::names(key.host()) => {
                     self.name(key.index, cell, &mut add)
                 }
-                Edit::Create(var, ..)
-                | Edit::Cell(Key { var, .. }, _)
-                | Edit::Cells(Key { var, .. }, _)
+                Mutation::Create(var, ..)
+                | Mutation::Cell(Key { var, .. }, _)
+                | Mutation::Cells(Key { var, .. }, _)
                     if var.is_inborn() => {}
-                Edit::Create(var, shape, stamp) => {
-                    add(self.host(var.host), Edit::Create(self.var(var), self.shape(shape), stamp))
+                Mutation::Create(var, shape, timestamp) => add(
+                    self.host(var.host),
+                    Mutation::Create(self.var(var), self.shape(shape), timestamp),
+                ),
+                Mutation::Cell(key, cell) => {
+                    add(self.host(key.host()), Mutation::Cell(self.key(key), self.cell(cell)))
                 }
-                Edit::Cell(key, cell) => {
-                    add(self.host(key.host()), Edit::Cell(self.key(key), self.cell(cell)))
-                }
-                Edit::Cells(first, cells) => {
+                Mutation::Cells(first, cells) => {
                     let cells = cells.into_iter().map(|cell| self.cell(cell)).collect();
-                    add(self.host(first.host()), Edit::Cells(self.key(first), cells))
+                    add(self.host(first.host()), Mutation::Cells(self.key(first), cells))
                 }
-                Edit::Item(key, item) => {
+                Mutation::Item(key, item) => {
                     let item = item.map(|value| self.value(value));
-                    add(self.host(key.host()), Edit::Item(self.key(key), item))
+                    add(self.host(key.host()), Mutation::Item(self.key(key), item))
                 }
                 // A backup has no others.
                 _ => {}
@@ -57,15 +58,15 @@ impl Transplant {
     }
 
     /// Starts each host's clock above every version that it was given.
-    pub fn ceilings(&self) -> impl Iterator<Item = (HostId, Edit)> {
-        self.map.name_hosts.iter().map(|&host| (host, Edit::Ceiling(self.ceiling)))
+    pub fn ceilings(&self) -> impl Iterator<Item = (HostId, Mutation)> {
+        self.map.name_hosts.iter().map(|&host| (host, Mutation::TimestampBound(self.ceiling)))
     }
 
     /// A name keeps its index, which says where it belongs. Nothing reads the tables' counts.
-    fn name(&self, index: u64, cell: Cell, add: &mut impl FnMut(HostId, Edit)) {
+    fn name(&self, index: u64, cell: Cell, add: &mut impl FnMut(HostId, Mutation)) {
         if matches!(&cell.content, Content::Value(entry) if !entry.bytes().is_empty()) {
             let host = HostId::of_name(index, &self.map.name_hosts);
-            add(host, Edit::Cell(VarId::names(host).at(index), self.cell(cell)));
+            add(host, Mutation::Cell(VarId::names(host).at(index), self.cell(cell)));
         }
     }
 

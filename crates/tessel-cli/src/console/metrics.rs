@@ -31,7 +31,7 @@ const GAUGES: [Metric<NodeStatus>; 6] = [
 const COPY_GAUGES: [Metric<CopyStatus>; 9] = [
     ("tessel_copy_leads", "Whether this copy leads its host", |it| it.leader.is_some().into()),
     ("tessel_copy_takes_part", "Whether it counts towards a majority", |it| {
-        matches!(it.replica.role, Role::Leader | Role::Mirror).into()
+        matches!(it.replica.role, Role::Leader | Role::Follower).into()
     }),
     ("tessel_copy_term", "Its Raft term, which rises with each election", |it| it.replica.term.0),
     ("tessel_copy_applied_index", "The last entry it applied", |it| it.replica.applied_index),

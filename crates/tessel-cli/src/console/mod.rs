@@ -136,7 +136,7 @@ impl Console {
 /// A ready node counts towards the majority of each of its hosts, so another may be restarted.
 fn check_ready(status: &NodeStatus) -> Result<(), String> {
     let behind = status.copies.iter().filter(|copy| {
-        !matches!(copy.replica.role, Role::Leader | Role::Mirror) || copy.replica.leader.is_none()
+        !matches!(copy.replica.role, Role::Leader | Role::Follower) || copy.replica.leader.is_none()
     });
     match behind.map(|copy| copy.host).collect::<Vec<_>>()[..] {
         [] => Ok(()),

@@ -201,7 +201,7 @@ fn role(survey: &Survey, host: HostId, node: NodeId) -> Option<&Role> {
 fn role_name(role: Option<&Role>) -> &'static str {
     match role {
         Some(Role::Leader) => "leader",
-        Some(Role::Mirror) => "mirror",
+        Some(Role::Follower) => "mirror",
         Some(Role::CatchingUp) => "catching up",
         Some(Role::Waiting(_)) => "waiting",
         Some(Role::Blank) => "blank",

@@ -1,4 +1,4 @@
-//! What to call a key. The names are read with a bare query, which takes no turn and holds nothing,
+//! What to call a key. The names are read with a bare query, which takes no lock and holds nothing,
 //! so looking disturbs no one.
 
 use std::collections::BTreeMap;
@@ -8,7 +8,7 @@ use tessel::{AnyHandle, Kind};
 use tessel_launch::{Line, Probe, Survey};
 use tessel_wire::worker::{Request, Response};
 use tessel_wire::{
-    Answer, Ask, ClusterMap, Found, Key, Query, Stamp, Ticket, Turn, Value, VarId, Want,
+    Answer, Ask, ClusterMap, Found, Key, Lock, Priority, Query, Timestamp, Value, VarId, Want,
 };
 
 #[derive(Default)]
@@ -86,18 +86,18 @@ fn read(line: &mut Line, wants: Vec<(Key, Want)>) -> Option<Vec<(Key, Found)>> {
     if wants.is_empty() {
         return Some(Vec::new());
     }
-    let shares = || wants.chunk_by(|(a, _), (b, _)| a.host() == b.host());
-    let queries = shares().map(|share| {
+    let parts = || wants.chunk_by(|(a, _), (b, _)| a.host() == b.host());
+    let queries = parts().map(|part| {
         let asks =
-            share.iter().map(|(key, want)| Ask { key: *key, want: want.clone(), turn: Turn::None });
-        (share[0].0.host(), Query::Read { asks: asks.collect(), at: Stamp::NEVER })
+            part.iter().map(|(key, want)| Ask { key: *key, want: want.clone(), lock: Lock::None });
+        (part[0].0.host(), Query::Read { asks: asks.collect(), at: Timestamp::NEVER })
     });
     let request =
-        Request::Query { ticket: Ticket::default(), attempt: 1, queries: queries.collect() };
+        Request::Query { priority: Priority::default(), attempt: 1, queries: queries.collect() };
     let Response::Answers(answers) = line.ask(request).ok()? else { return None };
-    let found = shares().zip(answers).flat_map(|(share, answer)| {
+    let found = parts().zip(answers).flat_map(|(part, answer)| {
         let seen = if let Answer::Read { seen, .. } = answer { seen } else { Vec::new() };
-        share.iter().zip(seen).map(|((key, _), seen)| (*key, seen.found))
+        part.iter().zip(seen).map(|((key, _), seen)| (*key, seen.found))
     });
     Some(found.collect())
 }

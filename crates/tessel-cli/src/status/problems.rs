@@ -60,7 +60,7 @@ fn returning_copies(survey: &Survey, node: NodeId) -> Vec<String> {
                 on.iter().for_each(|&other| waiting.entry(other).or_default().push(copy.host));
             }
             Role::CatchingUp => behind.push(copy.host),
-            Role::Mirror | Role::Leader | Role::Blank => {}
+            Role::Follower | Role::Leader | Role::Blank => {}
         }
     }
     let waiting = waiting.into_iter().map(|(other, hosts)| {
@@ -116,7 +116,7 @@ fn host_trouble(survey: &Survey, host: HostId) -> Option<String> {
         None => {
             let ready = survey
                 .copies(host)
-                .filter(|(_, copy)| matches!(copy.replica.role, Role::Leader | Role::Mirror));
+                .filter(|(_, copy)| matches!(copy.replica.role, Role::Leader | Role::Follower));
             let (ready, all) = (ready.count(), copies.len());
             let why = if ready > all / 2 {
                 "its copies are electing a leader. If this lasts, check the network between them"

@@ -15,41 +15,41 @@ const A: HostId = HostId(1);
 const B: HostId = HostId(2);
 
 fn id(born: u64, hosts: &[HostId]) -> TxId {
-    TxId::new(Stamp(born), SECRET.session(), hosts.iter().copied())
+    TxId::new(Timestamp(born), SECRET.session(), hosts.iter().copied())
 }
 
 fn resolve(born: u64, hosts: &[HostId]) -> Request {
     Request::Resolve { id: id(born, hosts), hosts: hosts.into() }
 }
 
-fn commit(born: u64, shares: Vec<(HostId, Share)>) -> Request {
-    let hosts: Vec<_> = shares.iter().map(|(host, _)| *host).collect();
-    Request::Commit { id: id(born, &hosts), ticket: Ticket::default(), shares }
+fn commit(born: u64, parts: Vec<(HostId, Part)>) -> Request {
+    let hosts: Vec<_> = parts.iter().map(|(host, _)| *host).collect();
+    Request::Commit { id: id(born, &hosts), priority: Priority::default(), parts }
 }
 
 fn spare(host: HostId) -> Key {
     VarId::root(host).at(VarId::ROOT_LEN - 1)
 }
 
-fn set(host: HostId, bytes: usize) -> (HostId, Share) {
+fn set(host: HostId, bytes: usize) -> (HostId, Part) {
     let writes = vec![Write::Set(spare(host), Value::from(&vec![1; bytes][..]))];
-    (host, Share { writes, ..Share::default() })
+    (host, Part { writes, ..Part::default() })
 }
 
 fn read(host: HostId, times: usize) -> (HostId, Query) {
-    let ask = Ask { key: spare(host), want: Want::Exact, turn: Turn::None };
-    (host, Query::Read { asks: vec![ask; times], at: Stamp::NEVER })
+    let ask = Ask { key: spare(host), want: Want::Exact, lock: Lock::None };
+    (host, Query::Read { asks: vec![ask; times], at: Timestamp::NEVER })
 }
 
 fn query(queries: Vec<(HostId, Query)>) -> Request {
-    Request::Query { ticket: Ticket::default(), attempt: 1, queries }
+    Request::Query { priority: Priority::default(), attempt: 1, queries }
 }
 
 fn park(keys: impl Iterator<Item = Key>) -> Request {
-    let version = Stamp(Stamp::LIMIT.0 - 1);
+    let version = Timestamp(Timestamp::LIMIT.0 - 1);
     let reads = keys.map(|key| Parked { key, version, unsure_in: None, wants_item: false });
-    let (ticket, next, forecast) = (Ticket::default(), Ticket::default(), vec![read(A, 1)]);
-    Request::Park(Park { ticket, reads: reads.collect(), next, forecast, repeated: false })
+    let (priority, next, prefetch) = (Priority::default(), Priority::default(), vec![read(A, 1)]);
+    Request::Park(Park { priority, reads: reads.collect(), next, prefetch, repeated: false })
 }
 
 fn attack(rig: &Rig) -> Raw {
@@ -79,25 +79,25 @@ pub fn is_unharmed(rig: &mut Rig) {
     }
 }
 
-/// One forger keeps a single ticket, and the other makes up an older one for each turn.
+/// One forger keeps a single priority, and the other makes up an older one for each lock.
 #[test]
-fn forged_tickets_and_attempts_keep_no_one_from_a_variable() {
+fn forged_priorities_and_attempts_keep_no_one_from_a_variable() {
     let rig = Rig::new(1);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let worker = runtime.block_on(rig.worker(0));
     let var = runtime.block_on(worker.var(0i64)).unwrap();
-    let ask = Ask { key: var.id().key(), want: Want::Exact, turn: Turn::Sole };
-    let queries = vec![(ask.key.host(), Query::Read { asks: vec![ask], at: Stamp::NEVER })];
+    let ask = Ask { key: var.id().key(), want: Want::Exact, lock: Lock::Exclusive };
+    let queries = vec![(ask.key.host(), Query::Read { asks: vec![ask], at: Timestamp::NEVER })];
     for step in [0, 1] {
         let (mut raw, queries) = (attack(&rig), queries.clone());
-        let ticket = move |n: u32| Ticket {
-            drawn: Stamp(1),
+        let priority = move |n: u32| Priority {
+            drawn: Timestamp(1),
             session: SessionId(u64::MAX - 1 - u64::from(n * step)),
         };
         let mut hog = move |n: u32| {
-            raw.ask(Request::Query { ticket: ticket(n), attempt: n, queries: queries.clone() });
+            raw.ask(Request::Query { priority: priority(n), attempt: n, queries: queries.clone() });
             if step > 0 {
-                raw.send(Request::Leave(ticket(n - 1)));
+                raw.send(Request::Leave(priority(n - 1)));
             }
             std::thread::sleep(Duration::from_millis(5));
         };
@@ -114,28 +114,28 @@ fn forged_tickets_and_attempts_keep_no_one_from_a_variable() {
 }
 
 #[test]
-fn no_stamp_drags_the_clocks_to_their_end() {
+fn no_timestamp_drags_the_clocks_to_their_end() {
     let mut rig = Rig::new(3);
     let mut raw = attack(&rig);
     raw.is_refused(resolve(u64::MAX, &[A]), "out of range");
-    let last = Stamp::LIMIT.0 - 1;
-    let ticket = Ticket { drawn: Stamp(last), session: SECRET.session() };
+    let last = Timestamp::LIMIT.0 - 1;
+    let priority = Priority { drawn: Timestamp(last), session: SECRET.session() };
     let lies = [
         resolve(last, &[A]),
         commit(last, vec![set(A, 1), set(B, 1)]),
-        query(vec![(A, Query::Extend { facts: Vec::new(), at: Stamp(last) })]),
-        Request::Query { ticket, attempt: 1, queries: vec![read(A, 1)] },
+        query(vec![(A, Query::Extend { conditions: Vec::new(), at: Timestamp(last) })]),
+        Request::Query { priority, attempt: 1, queries: vec![read(A, 1)] },
         Request::Release(Receipt {
             id: id(1, &[A, B]),
             hosts: vec![A, B],
-            stamp: Stamp(last),
+            timestamp: Timestamp(last),
             secret: SECRET,
         }),
     ];
     for lie in lies.iter().cycle().take(1000) {
         assert_eq!(raw.ask(lie.clone()), Response::Again);
     }
-    assert!(raw.clock.0 < Stamp::LIMIT.0 / 1000);
+    assert!(raw.clock.0 < Timestamp::LIMIT.0 / 1000);
     is_unharmed(&mut rig);
     // Gateways that start at zero must still come to believe honest workers.
     rig.kill_all();
@@ -147,16 +147,16 @@ fn no_stamp_drags_the_clocks_to_their_end() {
 fn a_commit_is_decided_only_by_its_own_hosts_and_released_only_by_its_own_session() {
     let rig = Rig::new(3);
     let mut raw = attack(&rig);
-    let Response::Committed(stamp) = raw.ask(commit(1, vec![set(A, 1), set(B, 1)])) else {
+    let Response::Committed(timestamp) = raw.ask(commit(1, vec![set(A, 1), set(B, 1)])) else {
         panic!("it did not commit")
     };
     let id = id(1, &[A, B]);
     for hosts in [vec![A], vec![A, B, HostId(3)], vec![A, HostId(3)]] {
         raw.is_refused(Request::Resolve { id, hosts: hosts.clone() }, "not that commit's hosts");
-        let receipt = Receipt { id, hosts, stamp, secret: SECRET };
+        let receipt = Receipt { id, hosts, timestamp, secret: SECRET };
         raw.is_refused(Request::Release(receipt), "not that commit's hosts");
     }
-    let forged = Receipt { id, hosts: vec![A, B], stamp, secret: Secret(id.session.0) };
+    let forged = Receipt { id, hosts: vec![A, B], timestamp, secret: Secret(id.session.0) };
     raw.is_refused(Request::Release(forged), "only the session");
 
     let cluster = rig.survey().unwrap().map.cluster;
@@ -175,7 +175,7 @@ fn hosts_that_do_not_exist_leave_nothing_behind() {
         let receipt = Receipt {
             id: id(born, &ghosts),
             hosts: ghosts.into(),
-            stamp: Stamp(1),
+            timestamp: Timestamp(1),
             secret: SECRET,
         };
         raw.send(Request::Release(receipt));

@@ -1,4 +1,4 @@
-//! Requests that are well formed and make no sense. They draw on so few ids, tickets and keys that
+//! Requests that are well formed and make no sense. They draw on so few ids, priorities and keys that
 //! they keep meeting each other.
 
 use std::sync::Arc;
@@ -17,7 +17,7 @@ const SECRET: Secret = Secret(7);
 struct Babbler {
     rng: Rng,
     /// The latest of any gateway.
-    clock: Stamp,
+    clock: Timestamp,
 }
 
 impl Babbler {
@@ -33,9 +33,9 @@ impl Babbler {
         self.pick(&[0, 1, 1, 1, 2, -1, i64::MIN, i64::MAX])
     }
 
-    fn stamp(&mut self) -> Stamp {
+    fn timestamp(&mut self) -> Timestamp {
         let near = self.clock.0 + self.rng.u64(..20);
-        Stamp(self.pick(&[0, 1, near, near, near, near, near + 1000]))
+        Timestamp(self.pick(&[0, 1, near, near, near, near, near + 1000]))
     }
 
     fn hosts(&mut self) -> Vec<HostId> {
@@ -54,8 +54,8 @@ impl Babbler {
         self.var(host).at(self.pick(&[0, 0, 0, 0, 0, 1, recent, u64::MAX]))
     }
 
-    fn ticket(&mut self) -> Ticket {
-        Ticket { drawn: Stamp(self.rng.u64(..5)), session: SECRET.session() }
+    fn priority(&mut self) -> Priority {
+        Priority { drawn: Timestamp(self.rng.u64(..5)), session: SECRET.session() }
     }
 
     fn bounds(&mut self) -> Bounds {
@@ -66,15 +66,15 @@ impl Babbler {
         Value::from(&[self.rng.u8(..3)][..])
     }
 
-    fn fact(&mut self, host: HostId) -> Fact {
+    fn condition(&mut self, host: HostId) -> ReadCondition {
         let key = self.key(host);
-        let earlier = TxId::new(self.stamp(), SECRET.session(), [host]);
-        let facts = [
-            Fact::Version(key, self.stamp()),
-            Fact::Within(key, self.bounds()),
-            Fact::LeftBy(key, earlier),
+        let earlier = TxId::new(self.timestamp(), SECRET.session(), [host]);
+        let conditions = [
+            ReadCondition::Version(key, self.timestamp()),
+            ReadCondition::Within(key, self.bounds()),
+            ReadCondition::LeftBy(key, earlier),
         ];
-        self.pick(&facts)
+        self.pick(&conditions)
     }
 
     fn shape(&mut self) -> Shape {
@@ -95,10 +95,10 @@ impl Babbler {
         self.pick(&[Write::Set(key, value), Write::Add(key, amount), put, Write::Take(key)])
     }
 
-    fn share(&mut self, host: HostId) -> Share {
+    fn part(&mut self, host: HostId) -> Part {
         let creates = (self.rng.u8(..8) == 0).then(|| (self.var(host), self.shape()));
-        Share {
-            facts: self.some(1, |it| it.fact(host)),
+        Part {
+            conditions: self.some(1, |it| it.condition(host)),
             creates: creates.into_iter().collect(),
             writes: self.some(2, |it| it.write(host)),
         }
@@ -111,21 +111,21 @@ impl Babbler {
             Want::Guess,
             Want::Within(self.bounds()),
             Want::Item { taken: self.some(1, |it| it.number() as u64) },
-            Want::Turn(Access::from_bits_retain(self.rng.u8(..32))),
+            Want::Lock(Access::from_bits_retain(self.rng.u8(..32))),
         ];
-        let turn = self.pick(&[Turn::None, Turn::Shared, Turn::Sole, Turn::Convoy]);
-        Ask { key: self.key(host), want: self.pick(&wants), turn }
+        let lock = self.pick(&[Lock::None, Lock::Shared, Lock::Exclusive, Lock::Batch]);
+        Ask { key: self.key(host), want: self.pick(&wants), lock }
     }
 
     fn read(&mut self, host: HostId) -> Query {
-        Query::Read { asks: self.some(2, |it| it.ask(host)), at: Stamp::NEVER }
+        Query::Read { asks: self.some(2, |it| it.ask(host)), at: Timestamp::NEVER }
     }
 
     fn query(&mut self, host: HostId) -> Query {
-        let (facts, at) = (self.some(2, |it| it.fact(host)), self.stamp());
+        let (conditions, at) = (self.some(2, |it| it.condition(host)), self.timestamp());
         match self.rng.u8(..12) {
-            0 => Query::Extend { facts, at },
-            1 => Query::Confirm { facts, at },
+            0 => Query::Extend { conditions, at },
+            1 => Query::Confirm { conditions, at },
             2 => Query::Export(self.var(host), self.number() as u64),
             3 => Query::Enrol(self.holder()),
             _ => self.read(host),
@@ -140,32 +140,34 @@ impl Babbler {
     fn park(&mut self, hosts: &[HostId]) -> Park {
         let reads = self.some(3, |it| Parked {
             key: it.key(hosts[0]),
-            version: it.stamp(),
+            version: it.timestamp(),
             unsure_in: it.rng.bool().then(|| Term(it.number() as u64)),
             wants_item: it.rng.bool(),
         });
-        let forecast = hosts.iter().map(|&host| (host, self.read(host))).collect();
-        let (ticket, next, repeated) = (self.ticket(), self.ticket(), self.rng.bool());
-        Park { ticket, reads, next, forecast, repeated }
+        let prefetch = hosts.iter().map(|&host| (host, self.read(host))).collect();
+        let (priority, next, repeated) = (self.priority(), self.priority(), self.rng.bool());
+        Park { priority, reads, next, prefetch, repeated }
     }
 
     fn request(&mut self) -> Request {
-        let (hosts, ticket) = (self.hosts(), self.ticket());
-        let id = TxId::new(self.stamp(), SECRET.session(), hosts.iter().copied());
+        let (hosts, priority) = (self.hosts(), self.priority());
+        let id = TxId::new(self.timestamp(), SECRET.session(), hosts.iter().copied());
         match self.rng.u8(..24) {
             0..6 => {
                 let queries = hosts.iter().map(|&host| (host, self.query(host))).collect();
-                Request::Query { ticket, attempt: self.number() as u32, queries }
+                Request::Query { priority, attempt: self.number() as u32, queries }
             }
             6..12 => {
-                let shares = hosts.iter().map(|&host| (host, self.share(host))).collect();
-                Request::Commit { id, ticket, shares }
+                let parts = hosts.iter().map(|&host| (host, self.part(host))).collect();
+                Request::Commit { id, priority, parts }
             }
             12 | 13 => Request::Park(self.park(&hosts)),
             14 => Request::Resolve { id, hosts },
-            15 => Request::Release(Receipt { id, hosts, stamp: self.stamp(), secret: SECRET }),
-            16 => Request::Leave(ticket),
-            17 => Request::Return(ticket, self.key(hosts[0])),
+            15 => {
+                Request::Release(Receipt { id, hosts, timestamp: self.timestamp(), secret: SECRET })
+            }
+            16 => Request::Leave(priority),
+            17 => Request::Return(priority, self.key(hosts[0])),
             18 => {
                 let [taken, dropped] = [(); 2].map(|()| self.some(2, |it| it.var(hosts[0])));
                 Request::Holds { taken, dropped }
@@ -189,7 +191,7 @@ fn no_nonsense_stops_a_node() {
     let mut rig = Rig::new(3);
     let seed = fastrand::u64(..);
     println!("seed {seed}");
-    let mut babbler = Babbler { rng: Rng::with_seed(seed), clock: Stamp::NEVER };
+    let mut babbler = Babbler { rng: Rng::with_seed(seed), clock: Timestamp::NEVER };
     let connect = |index: usize| Raw::worker(rig.node(index / 2).address(), None);
     let mut workers: Vec<_> = (0..4).map(connect).collect();
     let mut is_holder = [false; 4];

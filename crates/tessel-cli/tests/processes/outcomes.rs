@@ -15,7 +15,7 @@ use tokio::time::sleep;
 
 use crate::rig::{Rig, freeze, in_time, read};
 
-const MIRRORS: std::ops::Range<usize> = 2..4;
+const FOLLOWERS: std::ops::Range<usize> = 2..4;
 const GATEWAY: usize = 4;
 /// Long enough for a commit to be answered, if it could be.
 const A_WHILE: Duration = Duration::from_millis(500);
@@ -42,7 +42,7 @@ async fn values(rig: &Rig, vars: &[TVar<i64>; 2]) -> [i64; 2] {
     [read(&reader, &vars[0]).await, read(&reader, &vars[1]).await]
 }
 
-/// Pauses the mirrors at the end of a body's first run.
+/// Pauses the followers at the end of a body's first run.
 struct Trap {
     pids: Vec<u32>,
     once: Once,
@@ -51,7 +51,7 @@ struct Trap {
 
 impl Trap {
     fn new(rig: &Rig) -> Self {
-        let pids = rig.nodes()[MIRRORS].iter().filter_map(Node::pid).collect();
+        let pids = rig.nodes()[FOLLOWERS].iter().filter_map(Node::pid).collect();
         Self { pids, once: Once::new(), sprung: Notify::new() }
     }
 
@@ -70,8 +70,8 @@ impl Trap {
     }
 }
 
-fn resume_mirrors(rig: &mut Rig) {
-    rig.nodes()[MIRRORS].iter().for_each(Node::resume);
+fn resume_followers(rig: &mut Rig) {
+    rig.nodes()[FOLLOWERS].iter().for_each(Node::resume);
     rig.settle();
 }
 
@@ -85,7 +85,7 @@ async fn lose_the_gateway_in_mid_commit(rig: &mut Rig, worker: &Tessel, vars: &[
     }
     tokio::select! {
         early = &mut call => panic!("the call gave up while its outcome was unknown: {early:?}"),
-        () = sleep(A_WHILE) => resume_mirrors(rig),
+        () = sleep(A_WHILE) => resume_followers(rig),
     }
     in_time(call).await.unwrap();
     assert_ne!(worker.node(), rig.node(GATEWAY).id());
@@ -122,7 +122,7 @@ async fn a_commit_left_in_doubt_resolves_to_what_happened_even_after_a_restart()
     let (id, node) = (doubt.to_string(), rig.node(0).address());
     rig.tessel(&["resolve", &id, "--timeout", "1", "--address", node]).fails_with("still unknown");
 
-    resume_mirrors(&mut rig);
+    resume_followers(&mut rig);
     let committed = in_time(worker.resolve(&doubt)).await.unwrap() == Outcome::Committed;
     assert_eq!(values(&rig, &vars).await, [i64::from(committed); 2]);
 
@@ -136,7 +136,7 @@ async fn a_commit_left_in_doubt_resolves_to_what_happened_even_after_a_restart()
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_commit_that_reached_one_host_of_two_resolves_to_not_applied() {
     let (mut rig, worker, vars) = scene().await;
-    // Host 2's leader logs its yes, but no mirror lives to read it, and the leader loses its disk.
+    // Host 2's leader logs its yes, but no follower lives to read it, and the leader loses its disk.
     let doubt = leave_in_doubt(&rig, &worker, &vars).await;
     rig.kill_all();
     std::fs::remove_dir_all(rig.node(1).dir()).unwrap();

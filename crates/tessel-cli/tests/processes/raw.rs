@@ -8,7 +8,7 @@ use tessel_wire::frame::{self, FrameError};
 use tessel_wire::handshake::{self, Greeting, Hello};
 use tessel_wire::limits::FRAME_BYTES;
 use tessel_wire::worker::{FromWorker, Request, Response, ToWorker};
-use tessel_wire::{RequestId, Stamp};
+use tessel_wire::{RequestId, Timestamp};
 
 use crate::rig::PATIENCE;
 
@@ -17,7 +17,7 @@ pub struct Raw {
     input: Vec<u8>,
     sent: u64,
     /// The gateway's, as of its last message.
-    pub clock: Stamp,
+    pub clock: Timestamp,
 }
 
 impl Raw {
@@ -29,7 +29,7 @@ impl Raw {
             stream: Stream::new(socket, identity),
             input: Vec::new(),
             sent: 0,
-            clock: Stamp::NEVER,
+            clock: Timestamp::NEVER,
         };
         let mut bytes = Vec::new();
         handshake::put(&hello, &mut bytes);

@@ -43,7 +43,7 @@ async fn workers_carry_on_across_a_restart_of_the_whole_cluster() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_mirror_stands_in_for_each_home_in_turn_and_hands_back() {
+async fn a_follower_stands_in_for_each_home_in_turn_and_hands_back() {
     let mut rig = Rig::new(4);
     let ledger = Ledger::start(&rig.addresses()).await;
     for index in 0..4 {

@@ -132,9 +132,12 @@ fn a_certificate_can_do_no_more_than_its_role() {
     let order = Request::Override { host: HostId(1), gone: NodeId(9) };
     raw.is_refused(order.clone(), "role of operator");
     let vandalism = Write::Set(ClusterMap::KEY, Value::from(&b"no map"[..]));
-    let shares = vec![(HostId::DIRECTORY, Share { writes: vec![vandalism], ..Share::default() })];
-    let id = TxId::new(Stamp(1), SessionId(1), [HostId::DIRECTORY]);
-    raw.is_refused(Request::Commit { id, ticket: Ticket::default(), shares }, "role of operator");
+    let parts = vec![(HostId::DIRECTORY, Part { writes: vec![vandalism], ..Part::default() })];
+    let id = TxId::new(Timestamp(1), SessionId(1), [HostId::DIRECTORY]);
+    raw.is_refused(
+        Request::Commit { id, priority: Priority::default(), parts },
+        "role of operator",
+    );
     let obeyed = Raw::worker(cluster.address(), Some(&operator)).ask(order);
     assert!(matches!(obeyed, Response::Status(_)), "{obeyed:?}");
     cluster.is_unharmed();

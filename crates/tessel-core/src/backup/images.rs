@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_wire::backup::{Order, Report};
-use tessel_wire::log::{Edit, Outcome};
+use tessel_wire::log::{Mutation, Outcome};
 use tessel_wire::{HostId, TxId, frame};
 
 use crate::Time;
@@ -17,7 +17,7 @@ const PART_BYTES: usize = 128 << 10;
 
 enum Image {
     Held(Box<State>),
-    Settled(Box<dyn Iterator<Item = Edit> + Send>),
+    Settled(Box<dyn Iterator<Item = Mutation> + Send>),
 }
 
 #[derive(Default)]
@@ -36,10 +36,9 @@ impl Images {
             (Order::Remember, Some(leader), _) => {
                 leader.pause().remember(conn, now).then_some((None, Report::Done))
             }
-            (Order::Hold, Some(leader), _) => leader
-                .pause()
-                .hold(conn, now)
-                .then(|| (Some(Image::Held(Box::new(step.overlay.state().clone()))), Report::Done)),
+            (Order::Hold, Some(leader), _) => leader.pause().hold(conn, now).then(|| {
+                (Some(Image::Held(Box::new(step.speculative.state().clone()))), Report::Done)
+            }),
             (Order::Release, Some(leader), image) => {
                 match (leader.pause().release(conn, now), image) {
                     (true, Some(Image::Held(state))) => {
@@ -74,11 +73,14 @@ impl Image {
             (Order::Settle(out), Self::Held(state)) => {
                 let out = BTreeSet::from_iter(out);
                 let state = Leader::settle(host, *state, |id| !out.contains(&id));
-                Some((Some(Self::Settled(Box::new(state.into_edits().fuse()))), Report::Done))
+                Some((Some(Self::Settled(Box::new(state.into_mutations().fuse()))), Report::Done))
             }
-            (Order::Next, Self::Settled(mut edits)) => {
-                let part = next_part(&mut edits);
-                Some(((!part.is_empty()).then_some(Self::Settled(edits)), Report::Edits(part)))
+            (Order::Next, Self::Settled(mut mutations)) => {
+                let part = next_part(&mut mutations);
+                Some((
+                    (!part.is_empty()).then_some(Self::Settled(mutations)),
+                    Report::Mutations(part),
+                ))
             }
             _ => None,
         }
@@ -93,11 +95,11 @@ fn prepared(state: &State) -> Vec<(TxId, Vec<HostId>)> {
     prepared.collect()
 }
 
-fn next_part(edits: &mut dyn Iterator<Item = Edit>) -> Vec<Edit> {
+fn next_part(mutations: &mut dyn Iterator<Item = Mutation>) -> Vec<Mutation> {
     let (mut part, mut bytes) = (Vec::new(), 0);
-    for edit in edits.filter(is_data) {
-        bytes += frame::encoded_len(&edit);
-        part.push(edit);
+    for mutation in mutations.filter(is_data) {
+        bytes += frame::encoded_len(&mutation);
+        part.push(mutation);
         if bytes >= PART_BYTES {
             break;
         }
@@ -107,9 +109,13 @@ fn next_part(edits: &mut dyn Iterator<Item = Edit>) -> Vec<Edit> {
 
 /// A backup has the variables, and a ceiling over their versions. The rest of a state is about this
 /// cluster's nodes, workers and transactions, which a restored one must not wait for.
-fn is_data(edit: &Edit) -> bool {
+fn is_data(mutation: &Mutation) -> bool {
     matches!(
-        edit,
-        Edit::Create(..) | Edit::Cell(..) | Edit::Cells(..) | Edit::Item(..) | Edit::Ceiling(_)
+        mutation,
+        Mutation::Create(..)
+            | Mutation::Cell(..)
+            | Mutation::Cells(..)
+            | Mutation::Item(..)
+            | Mutation::TimestampBound(_)
     )
 }

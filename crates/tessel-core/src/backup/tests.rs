@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use tessel_wire::host::{Decision, Proposal, Reply, Request, ToHost, Vote};
-use tessel_wire::log::Edit;
+use tessel_wire::log::Mutation;
 use tessel_wire::reclaim::Holder;
 use tessel_wire::*;
 
@@ -16,13 +16,13 @@ use crate::Time;
 use crate::host::{Leader, Output, Step};
 use crate::node::ConnId;
 use crate::rules::Rule;
-use crate::state::{Overlay, State};
+use crate::state::{SpeculativeState, State};
 
 const HOSTS: [HostId; 3] = [HostId(1), HostId(2), HostId(3)];
 const CONN: ConnId = ConnId(1);
 
 struct Host {
-    overlay: Overlay,
+    speculative: SpeculativeState,
     leader: Leader,
     images: Images,
 }
@@ -31,7 +31,7 @@ struct Transaction {
     hosts: Vec<HostId>,
     /// How many of its votes, or of its decisions' acknowledgements, are to come.
     missing: usize,
-    stamp: Stamp,
+    timestamp: Timestamp,
     /// How many transactions had begun when it was acknowledged.
     acknowledged: Option<usize>,
 }
@@ -60,7 +60,7 @@ fn counter(host: HostId, number: usize) -> Key {
 }
 
 fn id(number: usize) -> TxId {
-    TxId::new(Stamp(2), SessionId(number as u64), [])
+    TxId::new(Timestamp(2), SessionId(number as u64), [])
 }
 
 impl World {
@@ -68,11 +68,11 @@ impl World {
         let found = |host| {
             let mut state = State::founding(host);
             let counters = Shape::Array { len: 1000, fill: Content::Count(0) };
-            state.apply(Edit::Create(counter(host, 0).var, counters, Stamp(1)));
-            let mut overlay = Overlay::new(state);
-            let step = &mut Step { overlay: &mut overlay, now: Time(0) };
+            state.apply(Mutation::Create(counter(host, 0).var, counters, Timestamp(1)));
+            let mut speculative = SpeculativeState::new(state);
+            let step = &mut Step { speculative: &mut speculative, now: Time(0) };
             let leader = Leader::new(host, Term(1), 0, step);
-            (host, Host { overlay, leader, images: Images::default() })
+            (host, Host { speculative, leader, images: Images::default() })
         };
         let (rng, hosts) = (Rng::with_seed(seed), HOSTS.map(found).into());
         Self { rng, now: Time(0), hosts, transactions: vec![], in_flight: vec![], mishap }
@@ -95,30 +95,30 @@ impl World {
         let hosts = self.rng.choose_multiple(HOSTS, count);
         for &host in &hosts {
             let writes = vec![Write::Add(counter(host, number), 1)];
-            let (share, (ticket, trace)) =
-                (Share { writes, ..Share::default() }, Default::default());
+            let (part, (priority, trace)) =
+                (Part { writes, ..Part::default() }, Default::default());
             let proposal = Proposal {
                 id: id(number),
-                ticket,
+                priority,
                 hosts: hosts.clone(),
-                share,
+                part,
                 trace,
-                riders: Vec::new(),
+                members: Vec::new(),
             };
             self.in_flight.push((number, host, Request::Commit(proposal.into())));
         }
-        let (missing, stamp) = (hosts.len(), Stamp::NEVER);
-        self.transactions.push(Transaction { hosts, missing, stamp, acknowledged: None });
+        let (missing, timestamp) = (hosts.len(), Timestamp::NEVER);
+        self.transactions.push(Transaction { hosts, missing, timestamp, acknowledged: None });
     }
 
-    /// Plays the gateway, to a host whose disk and mirrors answer at once.
+    /// Plays the gateway, to a host whose disk and followers answer at once.
     fn deliver(&mut self, number: usize, host: HostId, request: Request) {
-        let Host { overlay, leader, .. } = self.hosts.get_mut(&host).unwrap();
-        let (mut step, mut out) = (Step { overlay, now: self.now }, Vec::new());
+        let Host { speculative, leader, .. } = self.hosts.get_mut(&host).unwrap();
+        let (mut step, mut out) = (Step { speculative, now: self.now }, Vec::new());
         let message =
-            ToHost { host, id: RequestId(1), clock: Stamp::NEVER, request: request.clone() };
+            ToHost { host, id: RequestId(1), clock: Timestamp::NEVER, request: request.clone() };
         leader.handle(NodeId(1), message, &mut step);
-        step.overlay.settle(step.overlay.head());
+        step.speculative.settle(step.speculative.head());
         leader.release(u64::MAX, &step, &mut out);
         let [Output::Send(_, from) | Output::SendLater(_, from)] = &out[..] else { panic!() };
 
@@ -126,9 +126,9 @@ impl World {
         let it = &mut self.transactions[number];
         let next = match (&from.reply, &request) {
             (Reply::Busy, _) => return self.in_flight.push((number, host, request)),
-            (Reply::Vote(Vote::Yes(stamp) | Vote::Committed(stamp)), _) => {
-                it.stamp = it.stamp.max(*stamp);
-                Request::Decide(id(number), Decision::Commit(it.stamp))
+            (Reply::Vote(Vote::Yes(timestamp) | Vote::Committed(timestamp)), _) => {
+                it.timestamp = it.timestamp.max(*timestamp);
+                Request::Decide(id(number), Decision::Commit(it.timestamp))
             }
             (Reply::Done, Request::Decide(..)) => Request::Forget(vec![id(number)]),
             (Reply::Done, _) => return,
@@ -143,8 +143,8 @@ impl World {
     }
 
     fn obey(&mut self, host: HostId, order: Order) -> Report {
-        let Host { overlay, leader, images } = self.hosts.get_mut(&host).unwrap();
-        let mut step = Step { overlay, now: self.now };
+        let Host { speculative, leader, images } = self.hosts.get_mut(&host).unwrap();
+        let mut step = Step { speculative, now: self.now };
         match self.mishap {
             _ if (host, &order) != (HOSTS[0], &Order::Release) => {}
             Mishap::NewLeader => *leader = Leader::new(host, Term(2), 0, &mut step),
@@ -157,11 +157,11 @@ impl World {
     fn read_image(&mut self, host: HostId) -> State {
         let mut state = State::default();
         loop {
-            let Report::Edits(edits) = self.obey(host, Order::Next) else { panic!() };
-            if edits.is_empty() {
+            let Report::Mutations(mutations) = self.obey(host, Order::Next) else { panic!() };
+            if mutations.is_empty() {
                 return state;
             }
-            edits.into_iter().for_each(|edit| state.apply(edit));
+            mutations.into_iter().for_each(|mutation| state.apply(mutation));
         }
     }
 }
@@ -191,15 +191,15 @@ fn back_up(seed: u64) -> Result<(), &'static str> {
     world.run_a_while();
     let images = BTreeMap::from(HOSTS.map(|host| (host, world.read_image(host))));
 
-    let shares = |number: usize| {
+    let parts = |number: usize| {
         let has = |host: &&HostId| {
             images[host].cell(counter(**host, number)).unwrap().content == Content::Count(1)
         };
         world.transactions[number].hosts.iter().filter(has).count()
     };
-    let last_in = (0..world.transactions.len()).rfind(|&number| shares(number) > 0);
+    let last_in = (0..world.transactions.len()).rfind(|&number| parts(number) > 0);
     for (number, it) in world.transactions.iter().enumerate() {
-        match shares(number) {
+        match parts(number) {
             0 if promised.get(number) == Some(&true) => return Err("lost"),
             0 if it.acknowledged.is_some_and(|begun| Some(begun) <= last_in) => {
                 return Err("out of order");
@@ -268,13 +268,13 @@ fn an_image_has_dormant_variables_and_nothing_of_the_old_workers_or_nodes() {
     let (mut world, host) = (World::new(0, Mishap::None), HOSTS[0]);
     let (var, session) = (VarId { host, maker: 2, serial: 1 }, SessionId(9));
     let holder = Holder { session, connection: 1, node: NodeId(1), process: Default::default() };
-    for edit in [
-        Edit::Create(var, Shape::One(Content::Count(7)), Stamp(1)),
-        Edit::Sleep(vec![var]),
-        Edit::Holder(session, Some(holder)),
-        Edit::Subscriber(NodeId(5), true),
+    for mutation in [
+        Mutation::Create(var, Shape::One(Content::Count(7)), Timestamp(1)),
+        Mutation::Sleep(vec![var]),
+        Mutation::Holder(session, Some(holder)),
+        Mutation::Subscriber(NodeId(5), true),
     ] {
-        world.hosts.get_mut(&host).unwrap().overlay.edit(edit);
+        world.hosts.get_mut(&host).unwrap().speculative.mutation(mutation);
     }
     cut(&HOSTS, &mut world).unwrap();
     let image = world.read_image(host);

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 
 use rustc_hash::FxHashMap;
 use tessel_wire::activity::{Activity, LINES, Parking, Running, Stage, Worker};
-use tessel_wire::{HostId, Key, Ticket};
+use tessel_wire::{HostId, Key, Priority};
 
 use super::Gateway;
 use crate::Time;
@@ -18,7 +18,7 @@ const KEYS_PER_PARK: usize = 16;
 /// A call, as one part of the gateway knows it.
 #[derive(Clone, Copy)]
 pub struct Glimpse<'a> {
-    pub ticket: Ticket,
+    pub priority: Priority,
     pub conn: Option<ConnId>,
     pub since: Time,
     pub attempt: u32,
@@ -34,24 +34,25 @@ impl Gateway {
     }
 
     fn oldest(&self, now: Time) -> Vec<Running> {
-        let mut calls: FxHashMap<_, _> = self.turns.glimpses().map(|it| (it.ticket, it)).collect();
+        let mut calls: FxHashMap<_, _> =
+            self.locks.glimpses().map(|it| (it.priority, it)).collect();
         for commit in self.rounds.glimpses() {
-            calls.entry(commit.ticket).or_insert(commit).stage = Stage::Committing;
+            calls.entry(commit.priority).or_insert(commit).stage = Stage::Committing;
         }
         let running = |call: Glimpse| Running {
-            worker: self.worker(call.ticket, call.conn),
+            worker: self.worker(call.priority, call.conn),
             age_us: (now - call.since).as_micros() as u64,
             attempt: call.attempt,
             stage: call.stage,
             hosts: call.hosts.to_vec(),
         };
-        first_lines(calls.into_values(), |call| (call.since, call.ticket)).map(running).collect()
+        first_lines(calls.into_values(), |call| (call.since, call.priority)).map(running).collect()
     }
 
     fn crowded(&self, now: Time) -> Vec<Parking> {
-        let mut crowds = FxHashMap::<Key, (usize, (Time, Ticket, ConnId))>::default();
-        for (conn, ticket, since, keys) in self.parks.all().take(PARKS) {
-            let park = (since.unwrap_or(now), ticket, conn);
+        let mut crowds = FxHashMap::<Key, (usize, (Time, Priority, ConnId))>::default();
+        for (conn, priority, since, keys) in self.parks.all().take(PARKS) {
+            let park = (since.unwrap_or(now), priority, conn);
             for key in keys.take(KEYS_PER_PARK) {
                 let (count, first) = crowds.entry(key).or_insert((0, park));
                 (*count, *first) = (*count + 1, park.min(*first));
@@ -59,18 +60,18 @@ impl Gateway {
         }
         let all = self.parks.len();
         first_lines(crowds, |&(key, (count, (since, ..)))| (Reverse(count), since, key))
-            .map(|(key, (count, (since, ticket, conn)))| Parking {
+            .map(|(key, (count, (since, priority, conn)))| Parking {
                 key,
                 count: (count * all / all.min(PARKS)) as u64,
-                first: self.worker(ticket, Some(conn)),
+                first: self.worker(priority, Some(conn)),
                 longest_us: (now - since).as_micros() as u64,
             })
             .collect()
     }
 
-    fn worker(&self, ticket: Ticket, conn: Option<ConnId>) -> Worker {
+    fn worker(&self, priority: Priority, conn: Option<ConnId>) -> Worker {
         let holder = conn.and_then(|conn| self.holds.holder(conn));
-        Worker { session: ticket.session, process: holder.map(|holder| holder.process) }
+        Worker { session: priority.session, process: holder.map(|holder| holder.process) }
     }
 }
 

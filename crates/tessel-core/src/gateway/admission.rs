@@ -4,7 +4,7 @@
 //! timeouts, they are repeated, fenced and rerun, and throughput collapses. So each host has a
 //! [**window**](super::window) of new requests, and the rest wait here, in order, where waiting costs nothing.
 //!
-//! - Only a call's first request waits. One that holds turns, or has read something that may go
+//! - Only a call's first request waits. One that holds locks, or has read something that may go
 //!   stale, is let through to finish.
 //! - A request that is slow gives up its place, so those stuck on one key do not shut out the rest.
 //! - A refusal is quick too, and makes a rerun, which does not wait here. So while many reruns stand in a
@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tessel_wire::worker::Request;
-use tessel_wire::{Fact, HostId, Query, Share, Stamp, Turn, Want, frame};
+use tessel_wire::{HostId, Lock, Part, Query, ReadCondition, Timestamp, Want, frame};
 
 use super::window::{self, Window};
 use super::{Caller, Gateway, Open};
@@ -164,18 +164,18 @@ impl Gateway {
         }
     }
 
-    /// What a large commit weighs, if it may wait: it holds no turn, and has no references.
+    /// What a large commit weighs, if it may wait: it holds no lock, and has no references.
     fn freight(&self, caller: Caller, request: &Request) -> Option<usize> {
-        let Request::Commit { ticket, shares, .. } = request else { return None };
+        let Request::Commit { priority, parts, .. } = request else { return None };
         let bytes = *self.conns[&caller.conn].heavy.get(&caller.id)?;
-        let may_wait = || shares.iter().all(|(_, it)| has_no_refs(it)) && !self.turns.has(*ticket);
+        let may_wait = || parts.iter().all(|(_, it)| has_no_refs(it)) && !self.locks.has(*priority);
         (bytes >= LARGE_BYTES && may_wait()).then_some(bytes)
     }
 
     fn window(&self, host: HostId) -> usize {
         let is_home = self.map().hosts.get(&host).is_some_and(|it| it.first() == Some(&self.node));
         let share = window::share(self.map().members.len(), is_home);
-        if window::is_crowd(self.turns.crowd(host), share) {
+        if window::is_crowd(self.locks.crowd(host), share) {
             return window::NARROWEST;
         }
         share + self.admission.windows.get(&host).map_or(0, |window| window.extra())
@@ -183,11 +183,11 @@ impl Gateway {
 
     fn is_new(&self, request: &Request) -> bool {
         match request {
-            Request::Query { ticket, queries, .. } => {
-                queries.iter().all(|(_, query)| is_first_read(query)) && !self.turns.has(*ticket)
+            Request::Query { priority, queries, .. } => {
+                queries.iter().all(|(_, query)| is_first_read(query)) && !self.locks.has(*priority)
             }
-            Request::Commit { ticket, shares, .. } => {
-                shares.iter().all(|(_, share)| is_blind(share)) && !self.turns.has(*ticket)
+            Request::Commit { priority, parts, .. } => {
+                parts.iter().all(|(_, part)| is_blind(part)) && !self.locks.has(*priority)
             }
             _ => false,
         }
@@ -196,16 +196,16 @@ impl Gateway {
     /// The one host that a request counts against: one that seems to be down, or else the busiest,
     /// or for freight the one that is sent most.
     fn bottleneck(&mut self, request: &Request, is_freight: bool, now: Time) -> HostId {
-        let mut strain = |host, share: Option<&Share>| {
-            let load = share.filter(|_| is_freight).map(frame::encoded_len);
+        let mut strain = |host, part: Option<&Part>| {
+            let load = part.filter(|_| is_freight).map(frame::encoded_len);
             (!self.links.is_sound(host, now), load.unwrap_or_else(|| self.admission.load(host)))
         };
         let host = match request {
             Request::Query { queries, .. } => {
                 queries.iter().map(|it| it.0).max_by_key(|&host| strain(host, None))
             }
-            Request::Commit { shares, .. } => {
-                shares.iter().max_by_key(|(host, share)| strain(*host, Some(share))).map(|it| it.0)
+            Request::Commit { parts, .. } => {
+                parts.iter().max_by_key(|(host, part)| strain(*host, Some(part))).map(|it| it.0)
             }
             _ => None,
         };
@@ -215,18 +215,19 @@ impl Gateway {
 
 /// Takers are let through, since they work off a backlog and wait in the host's own lines.
 fn is_first_read(query: &Query) -> bool {
-    let Query::Read { asks, at: Stamp::NEVER } = query else { return false };
+    let Query::Read { asks, at: Timestamp::NEVER } = query else { return false };
     asks.iter()
-        .all(|ask| ask.turn == Turn::None && matches!(ask.want, Want::Exact | Want::Within(_)))
+        .all(|ask| ask.lock == Lock::None && matches!(ask.want, Want::Exact | Want::Within(_)))
 }
 
-fn is_blind(share: &Share) -> bool {
-    share.facts.iter().all(|fact| matches!(fact, Fact::Within(..))) && has_no_refs(share)
+fn is_blind(part: &Part) -> bool {
+    part.conditions.iter().all(|condition| matches!(condition, ReadCondition::Within(..)))
+        && has_no_refs(part)
 }
 
 /// One with references must not be overtaken by its worker's word that it has dropped them.
-fn has_no_refs(share: &Share) -> bool {
-    share.refs().next().is_none()
+fn has_no_refs(part: &Part) -> bool {
+    part.refs().next().is_none()
 }
 
 #[cfg(test)]
@@ -264,10 +265,10 @@ mod tests {
 
     fn commit_on(gateway: &mut Gateway, number: u64, hosts: &[HostId]) {
         let add = |host| vec![Write::Add(VarId::root(host).head(), 1)];
-        let share = |&host| (host, Share { writes: add(host), ..Share::default() });
-        let id = TxId::new(Stamp(number), SessionId(1), hosts.iter().copied());
-        let shares = hosts.iter().map(share).collect();
-        let request = Request::Commit { id, ticket: Ticket::default(), shares };
+        let part = |&host| (host, Part { writes: add(host), ..Part::default() });
+        let id = TxId::new(Timestamp(number), SessionId(1), hosts.iter().copied());
+        let parts = hosts.iter().map(part).collect();
+        let request = Request::Commit { id, priority: Priority::default(), parts };
         gateway.handle_worker(CONN, FromWorker { id: RequestId(number), request }, Time(0));
     }
 
@@ -288,15 +289,16 @@ mod tests {
         let next = HOST_WINDOW as u64 + 1;
         let cancel = FromWorker { id: RequestId(next), request: Request::Cancel };
         gateway.handle_worker(CONN, cancel, Time(0));
-        let reply = Reply::Vote(Vote::Committed(Stamp(9)));
-        let vote = FromHost { host: BUSY, id: sent[0].id, term: Term(2), clock: Stamp(9), reply };
+        let reply = Reply::Vote(Vote::Committed(Timestamp(9)));
+        let vote =
+            FromHost { host: BUSY, id: sent[0].id, term: Term(2), clock: Timestamp(9), reply };
         gateway.handle_host(NodeId(1), vote, Time(0));
 
         let sent = commits(&mut gateway, Time(0));
         let [ToHost { request: host::Request::Commit(proposal), .. }] = &sent[..] else {
             panic!("one commit, not {sent:?}");
         };
-        assert_eq!(proposal.id.born, Stamp(next + 1));
+        assert_eq!(proposal.id.born, Timestamp(next + 1));
     }
 
     #[test]
@@ -307,8 +309,8 @@ mod tests {
         for took in [[QUICK; 2].as_slice(), &[2 * QUICK; 8]].concat() {
             now = now + took;
             for ToHost { id, .. } in sent {
-                let reply = Reply::Vote(Vote::Committed(Stamp(9)));
-                let vote = FromHost { host: BUSY, id, term: Term(2), clock: Stamp(9), reply };
+                let reply = Reply::Vote(Vote::Committed(Timestamp(9)));
+                let vote = FromHost { host: BUSY, id, term: Term(2), clock: Timestamp(9), reply };
                 gateway.handle_host(NodeId(1), vote, now);
             }
             sent = commits(&mut gateway, now);
@@ -323,9 +325,9 @@ mod tests {
         let value = Value::from(&vec![0; FREIGHT_BYTES / 4][..]);
         for number in 1000..1010 {
             let writes = vec![Write::Set(VarId::root(IDLE).head(), value.clone())];
-            let shares = vec![(IDLE, Share { writes, ..Share::default() })];
-            let id = TxId::new(Stamp(number), SessionId(1), [IDLE]);
-            let request = Request::Commit { id, ticket: Ticket::default(), shares };
+            let parts = vec![(IDLE, Part { writes, ..Part::default() })];
+            let id = TxId::new(Timestamp(number), SessionId(1), [IDLE]);
+            let request = Request::Commit { id, priority: Priority::default(), parts };
             gateway.handle_worker(CONN, FromWorker { id: RequestId(number), request }, Time(0));
         }
         let sent = commits(&mut gateway, Time(0));
@@ -333,8 +335,9 @@ mod tests {
         commit(&mut gateway, 2000, IDLE);
         assert_eq!(commits(&mut gateway, Time(0)).len(), 1);
 
-        let reply = Reply::Vote(Vote::Committed(Stamp(9)));
-        let vote = FromHost { host: IDLE, id: sent[0].id, term: Term(2), clock: Stamp(9), reply };
+        let reply = Reply::Vote(Vote::Committed(Timestamp(9)));
+        let vote =
+            FromHost { host: IDLE, id: sent[0].id, term: Term(2), clock: Timestamp(9), reply };
         gateway.handle_host(NodeId(2), vote, Time(0));
         assert_eq!(commits(&mut gateway, Time(0)).len(), 1);
     }
@@ -351,10 +354,11 @@ mod tests {
         let (mut gateway, _) = swamped();
         (0..conns).for_each(|conn| gateway.handle_joined(ConnId(2 + conn), Role::Worker, Time(0)));
         for number in 2000..2200 {
-            let ask = Ask { key: VarId::root(IDLE).head(), want: Want::Exact, turn: Turn::Sole };
-            let queries = vec![(IDLE, Query::Read { asks: vec![ask], at: Stamp::NEVER })];
-            let ticket = Ticket { drawn: Stamp(number), session: SessionId(1) };
-            let request = Request::Query { ticket, attempt: 2, queries };
+            let ask =
+                Ask { key: VarId::root(IDLE).head(), want: Want::Exact, lock: Lock::Exclusive };
+            let queries = vec![(IDLE, Query::Read { asks: vec![ask], at: Timestamp::NEVER })];
+            let priority = Priority { drawn: Timestamp(number), session: SessionId(1) };
+            let request = Request::Query { priority, attempt: 2, queries };
             let message = FromWorker { id: RequestId(number), request };
             gateway.handle_worker(ConnId(2 + number % conns), message, Time(0));
         }

@@ -1,6 +1,6 @@
 //! What a gateway makes sure of before it acts on a worker's request.
 //!
-//! Nothing in a request is taken on trust: not its size, its hosts, its stamps or its ids. A request
+//! Nothing in a request is taken on trust: not its size, its hosts, its timestamps or its ids. A request
 //! that is turned away leaves nothing behind.
 
 use tessel_wire::worker::{FromWorker, Park, Request, Response};
@@ -27,7 +27,7 @@ struct Demand {
     /// Beyond what those take.
     bytes: usize,
     last_host: HostId,
-    last_stamp: Stamp,
+    last_timestamp: Timestamp,
 }
 
 impl Demand {
@@ -35,13 +35,13 @@ impl Demand {
     fn of(request: &Request) -> Result<Self, String> {
         let mut demand = Self::default();
         match request {
-            Request::Query { ticket, queries, .. } => {
+            Request::Query { priority, queries, .. } => {
                 require(!queries.is_empty(), "a query must name a host")?;
-                demand.add_queries(*ticket, queries)?;
+                demand.add_queries(*priority, queries)?;
             }
-            Request::Commit { id, shares, .. } => {
-                demand.add_commit(*id, shares.iter().map(|(host, _)| *host))?;
-                shares.iter().for_each(|(_, share)| demand.add_share(share));
+            Request::Commit { id, parts, .. } => {
+                demand.add_commit(*id, parts.iter().map(|(host, _)| *host))?;
+                parts.iter().for_each(|(_, part)| demand.add_part(part));
             }
             Request::Resolve { id, hosts } => demand.add_commit(*id, hosts.iter().copied())?,
             Request::Park(park) => demand.add_park(park)?,
@@ -49,14 +49,14 @@ impl Demand {
                 let is_own = receipt.secret.session() == receipt.id.session;
                 require(is_own, "only the session that made a commit may release it")?;
                 demand.add_commit(receipt.id, receipt.hosts.iter().copied())?;
-                demand.last_stamp = demand.last_stamp.max(receipt.stamp);
+                demand.last_timestamp = demand.last_timestamp.max(receipt.timestamp);
             }
             Request::Attach(holder) => check_holder(holder)?,
             Request::Return(_, key) => demand.last_host = key.host(),
             _ => {}
         }
         at_most(demand.keys, limits::KEYS, "keys in one request")?;
-        require(demand.last_stamp < Stamp::LIMIT, "a stamp is out of range")?;
+        require(demand.last_timestamp < Timestamp::LIMIT, "a stamp is out of range")?;
         Ok(demand)
     }
 
@@ -77,34 +77,35 @@ impl Demand {
         id: TxId,
         hosts: impl ExactSizeIterator<Item = HostId> + Clone,
     ) -> Verdict {
-        self.last_stamp = id.born;
+        self.last_timestamp = id.born;
         self.add_hosts(hosts.clone())?;
         // Each participant is sent the list of all.
         self.bytes += self.hosts * self.hosts * size_of::<HostId>();
         require(self.hosts > 0 && id.is_sealed_to(hosts), "those are not that commit's hosts")
     }
 
-    fn add_share(&mut self, share: &Share) {
-        self.keys += share.facts.len() + share.creates.len() + share.writes.len();
-        for (_, shape) in &share.creates {
+    fn add_part(&mut self, part: &Part) {
+        self.keys += part.conditions.len() + part.creates.len() + part.writes.len();
+        for (_, shape) in &part.creates {
             if let Shape::One(content) | Shape::Array { fill: content, .. } = shape {
                 self.bytes += content.weight();
             }
         }
-        for write in &share.writes {
+        for write in &part.writes {
             if let Write::Set(_, value) | Write::Put(_, value) = write {
                 self.bytes += value.weight();
             }
         }
     }
 
-    fn add_queries(&mut self, ticket: Ticket, queries: &[(HostId, Query)]) -> Verdict {
-        self.last_stamp = queries.iter().map(|(_, it)| it.at()).fold(ticket.drawn, Stamp::max);
+    fn add_queries(&mut self, priority: Priority, queries: &[(HostId, Query)]) -> Verdict {
+        self.last_timestamp =
+            queries.iter().map(|(_, it)| it.at()).fold(priority.drawn, Timestamp::max);
         for (_, query) in queries {
             match query {
                 Query::Read { asks, .. } => asks.iter().try_for_each(|ask| self.add_ask(ask))?,
-                Query::Extend { facts, .. } | Query::Confirm { facts, .. } => {
-                    self.keys += facts.len();
+                Query::Extend { conditions, .. } | Query::Confirm { conditions, .. } => {
+                    self.keys += conditions.len();
                 }
                 Query::Enrol(holder) => check_holder(holder)?,
                 Query::Export(..) => {}
@@ -121,14 +122,14 @@ impl Demand {
         require(ask.want != Want::IfFree, "only a convoy asks whether a key is free")
     }
 
-    fn add_park(&mut self, Park { reads, next, forecast, .. }: &Park) -> Verdict {
+    fn add_park(&mut self, Park { reads, next, prefetch, .. }: &Park) -> Verdict {
         let only_reads =
-            |(_, query): &(_, Query)| matches!(query, Query::Read { at: Stamp::NEVER, .. });
-        require(forecast.iter().all(only_reads), "a forecast must be of first reads")?;
+            |(_, query): &(_, Query)| matches!(query, Query::Read { at: Timestamp::NEVER, .. });
+        require(prefetch.iter().all(only_reads), "a forecast must be of first reads")?;
         require(!reads.is_empty(), "a park must name a variable")?;
         self.keys += reads.len();
         self.last_host = reads.iter().map(|read| read.key.host()).max().unwrap_or_default();
-        self.add_queries(*next, forecast)
+        self.add_queries(*next, prefetch)
     }
 
     fn weight(&self) -> usize {
@@ -159,7 +160,7 @@ impl Gateway {
             self.links.is_sound(demand.last_host, now);
             return Err(Response::Again);
         }
-        if !self.follow_worker(demand.last_stamp, now) {
+        if !self.follow_worker(demand.last_timestamp, now) {
             return Err(Response::Again);
         }
         Ok(demand.weight())

@@ -51,7 +51,7 @@ impl Gateway {
     /// Only a release is still good, whoever it comes from.
     pub(super) fn handle_forgotten(&mut self, message: FromWorker, now: Time) {
         if let Request::Release(receipt) = message.request {
-            self.release(receipt.id, receipt.hosts, receipt.stamp, now);
+            self.release(receipt.id, receipt.hosts, receipt.timestamp, now);
         }
     }
 

@@ -1,6 +1,6 @@
-//! How far a worker's stamps may pull the cluster's clocks.
+//! How far a worker's timestamps may pull the cluster's clocks.
 //!
-//! Clocks never go back, so one that reached [`Stamp::LIMIT`] would end all commits for good. But a
+//! Clocks never go back, so one that reached [`Timestamp::LIMIT`] would end all commits for good. But a
 //! gateway starts at zero, and a worker's clock runs on through an outage of any length, so being
 //! far ahead of the gateway proves nothing.
 //!
@@ -10,14 +10,14 @@
 
 use std::time::Duration;
 
-use tessel_wire::Stamp;
+use tessel_wire::Timestamp;
 use tessel_wire::host::Request;
 
 use super::Gateway;
 use crate::{Time, placement};
 
 /// 142 years, and a thousandth of the limit.
-const FREE: Stamp = Stamp(1 << 52);
+const FREE: Timestamp = Timestamp(1 << 52);
 /// How many times faster than time itself workers may pull.
 const PULL: u64 = 10;
 /// How much time's worth of pulling can be saved up.
@@ -33,17 +33,17 @@ pub struct Leash {
 }
 
 impl Gateway {
-    /// Says whether a request that carries `stamp` may be acted on.
-    pub(super) fn follow_worker(&mut self, stamp: Stamp, now: Time) -> bool {
+    /// Says whether a request that carries `timestamp` may be acted on.
+    pub(super) fn follow_worker(&mut self, timestamp: Timestamp, now: Time) -> bool {
         let clock = self.clock.read(now).max(FREE);
-        if stamp <= clock {
+        if timestamp <= clock {
             return true;
         }
         let since = self.leash.spent.max(now - SAVED);
-        let pulled = (stamp.0 - clock.0).min(now.0.saturating_sub(since.0) * PULL);
+        let pulled = (timestamp.0 - clock.0).min(now.0.saturating_sub(since.0) * PULL);
         self.leash.spent = Time(since.0 + pulled.div_ceil(PULL));
-        self.clock.observe(Stamp(clock.0 + pulled), now);
-        let has_caught_up = stamp.0 <= clock.0 + pulled;
+        self.clock.observe(Timestamp(clock.0 + pulled), now);
+        let has_caught_up = timestamp.0 <= clock.0 + pulled;
         if !has_caught_up && now - self.leash.asked >= ASK_EVERY {
             self.leash.asked = now;
             self.links.tell(placement::home_host(self.node), Request::Probe);

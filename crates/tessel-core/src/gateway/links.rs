@@ -12,7 +12,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use tessel_wire::host::{Change, FromHost, Reply, Request, ToHost};
 use tessel_wire::peer::PeerMessage;
-use tessel_wire::{ClusterMap, HostId, NodeId, RequestId, Stamp, Term, Ticket, TxId};
+use tessel_wire::{ClusterMap, HostId, NodeId, Priority, RequestId, Term, Timestamp, TxId};
 
 use super::queries::FetchId;
 use super::ration::Ration;
@@ -38,8 +38,8 @@ pub const LAST_CHANCE: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
     Query(FetchId),
-    /// That of the convoy with this ticket.
-    Snapshot(Ticket),
+    /// That of the batch with this priority.
+    Snapshot(Priority),
     Vote(TxId),
     Decide(TxId),
     Watch,
@@ -92,7 +92,7 @@ impl Pending {
             || self.patience > FIRST_PATIENCE
     }
 
-    /// A query that has had to be repeated is most likely waiting for a turn.
+    /// A query that has had to be repeated is most likely waiting for a lock.
     fn is_in_line(&self) -> bool {
         matches!(self.purpose, Purpose::Query(_)) && self.patience > FIRST_PATIENCE
     }
@@ -103,7 +103,7 @@ impl Pending {
         if let Request::Commit(proposal) = &self.request
             && Rule::PrepareOnce.kept()
         {
-            self.request = Request::Inquire(proposal.id);
+            self.request = Request::QueryAndFence(proposal.id);
         }
     }
 }
@@ -340,7 +340,7 @@ impl Links {
         self.events.pop_front()
     }
 
-    pub fn take_outgoing(&mut self, clock: Stamp, out: &mut Vec<Outgoing>) {
+    pub fn take_outgoing(&mut self, clock: Timestamp, out: &mut Vec<Outgoing>) {
         for outgoing in &mut self.out {
             if let PeerMessage::ToHost(message) = &mut outgoing.message {
                 message.clock = clock;
@@ -434,7 +434,7 @@ impl Links {
     fn post(&mut self, to: NodeId, host: HostId, id: RequestId, request: Request) {
         let urgent =
             !matches!(request, Request::Forget(_) | Request::Unwatch(_) | Request::Heard(..));
-        let message = PeerMessage::ToHost(ToHost { host, id, clock: Stamp::NEVER, request });
+        let message = PeerMessage::ToHost(ToHost { host, id, clock: Timestamp::NEVER, request });
         self.out.push(Outgoing { to, message, urgent });
     }
 }

@@ -1,7 +1,7 @@
 //! The gateway: it acts for a node's workers.
 //!
 //! It finds each host's leader (`links`, `route`), sends out a worker's queries and gathers the
-//! answers (`queries`), runs commit `rounds`, keeps `turns` alive, forms each `convoy`, and holds
+//! answers (`queries`), runs commit `rounds`, keeps `locks` alive, forms each `batch`, and holds
 //! `parks`. A worker thus talks to one nearby process, and a host to a few dozen gateways rather than
 //! thousands of workers.
 //!
@@ -12,23 +12,23 @@
 
 mod activity;
 mod admission;
+mod batch;
 mod check;
-mod convoy;
 mod holds;
 mod leash;
 mod links;
+mod locks;
+mod members;
 mod parks;
 mod pool;
 mod queries;
 mod ration;
 mod respite;
-mod riders;
 mod rounds;
 mod route;
 mod standing;
 mod straddle;
 mod stranded;
-mod turns;
 mod watches;
 mod waves;
 mod window;
@@ -44,15 +44,15 @@ use tessel_wire::worker::{FromWorker, Reason, Receipt, Request, Response, ToWork
 use tessel_wire::*;
 
 use self::admission::Admission;
-use self::convoy::Convoys;
+use self::batch::Batches;
 use self::leash::Leash;
 pub use self::links::Outgoing;
 use self::links::{Event, Links, Purpose};
+use self::locks::Locks;
 use self::parks::Parks;
 use self::queries::Queries;
 use self::respite::Respites;
 use self::rounds::Rounds;
-use self::turns::Turns;
 use self::watches::Watches;
 use self::waves::{Ending, Waves};
 use crate::node::ConnId;
@@ -100,12 +100,12 @@ enum Open {
     /// A rerun's first query, which is put off until then.
     Resting(Time),
     /// These two have when they began.
-    Query(Ticket, Time),
-    Commit(Ticket, TxId, Time),
+    Query(Priority, Time),
+    Commit(Priority, TxId, Time),
     Resolve(TxId),
     Park(parks::ParkId),
     /// A park that is over, but for fetching what its rerun will ask.
-    Waking(Ticket, Reason),
+    Waking(Priority, Reason),
 }
 
 /// See the [module](self).
@@ -118,9 +118,9 @@ pub struct Gateway {
     admission: Admission,
     links: Links,
     queries: Queries,
-    turns: Turns,
+    locks: Locks,
     respites: Respites,
-    convoys: Convoys,
+    batches: Batches,
     rounds: Rounds,
     parks: Parks,
     watches: Watches,
@@ -150,9 +150,9 @@ impl Gateway {
             admission: Admission::default(),
             links: Links::new(map, seed),
             queries: Queries::default(),
-            turns: Turns::default(),
+            locks: Locks::default(),
             respites: Respites::default(),
-            convoys: Convoys::new(seed),
+            batches: Batches::new(seed),
             rounds: Rounds::default(),
             parks: Parks::default(),
             watches: Watches::default(),
@@ -210,11 +210,11 @@ impl Gateway {
         for id in open.unwrap_or_default() {
             self.cancel(Caller { conn, id }, now);
         }
-        for ticket in self.turns.of(conn) {
-            self.end_turns(ticket, &[]);
+        for priority in self.locks.of(conn) {
+            self.end_locks(priority, &[]);
         }
-        for ticket in self.waves.of(conn) {
-            self.end_rerun(ticket, Ending::Left, now);
+        for priority in self.waves.of(conn) {
+            self.end_rerun(priority, Ending::Left, now);
         }
         if let Some(Conn { heard, .. }) = self.conns.remove(&conn) {
             self.holds.close(conn, heard);
@@ -245,13 +245,13 @@ impl Gateway {
             }
             Request::Park(park) => self.park(caller, park, now),
             Request::Cancel => self.cancel(caller, now),
-            Request::Leave(ticket) => {
-                self.end_turns(ticket, &[]);
-                self.end_rerun(ticket, Ending::Left, now);
+            Request::Leave(priority) => {
+                self.end_locks(priority, &[]);
+                self.end_rerun(priority, Ending::Left, now);
             }
-            Request::Return(ticket, key) => self.return_turn(ticket, key),
-            Request::Release(Receipt { id, hosts, stamp, .. }) => {
-                self.release(id, hosts, stamp, now)
+            Request::Return(priority, key) => self.return_lock(priority, key),
+            Request::Release(Receipt { id, hosts, timestamp, .. }) => {
+                self.release(id, hosts, timestamp, now)
             }
             Request::Ping => self.answer_ping(caller, now),
             Request::Map => self.respond(conn, message.id, Response::Map(self.map().clone()), now),
@@ -294,9 +294,9 @@ impl Gateway {
     pub fn poll(&mut self, now: Time) {
         self.links.poll(now);
         self.handle_events(now);
-        self.poll_turns(now);
+        self.poll_locks(now);
         self.poll_respites(now);
-        self.poll_convoys(now);
+        self.poll_batches(now);
         self.poll_straddles(now);
         self.poll_rounds(now);
         self.poll_parks(now);
@@ -306,10 +306,10 @@ impl Gateway {
 
     /// When to poll again.
     pub fn next_timer(&self) -> Time {
-        (self.links.next_timer().min(self.turns.next_timer()))
+        (self.links.next_timer().min(self.locks.next_timer()))
             .min(self.admission.next_timer())
             .min(self.respites.next_timer())
-            .min(self.convoys.next_timer())
+            .min(self.batches.next_timer())
             .min(self.rounds.next_timer())
             .min(self.parks.next_timer())
             .min(self.watches.next_timer())
@@ -355,8 +355,8 @@ impl Gateway {
             match event {
                 Event::Reply { purpose, host, term, reply } => match (purpose, reply) {
                     (Purpose::Query(id), Reply::Answer(answer)) => self.gather(id, Ok(answer), now),
-                    (Purpose::Snapshot(convoy), Reply::Answer(answer)) => {
-                        self.convoys.gather(convoy, host, answer)
+                    (Purpose::Snapshot(batch), Reply::Answer(answer)) => {
+                        self.batches.gather(batch, host, answer)
                     }
                     (Purpose::Vote(id), Reply::Vote(vote)) => self.count_vote(id, vote, now),
                     (Purpose::Vote(id), Reply::Done) => self.end_glance(id, now),
@@ -384,19 +384,19 @@ impl Gateway {
 
     fn start(&mut self, caller: Caller, request: Request, now: Time) {
         match request {
-            Request::Query { ticket, attempt, queries } => {
-                // If its worker's clock is ahead, every new ticket would otherwise be the older.
-                self.clock.observe(ticket.drawn, now);
-                self.open(caller, Open::Query(ticket, now));
-                self.note_query(caller.conn, (ticket, attempt), &queries, now);
-                self.await_convoy(caller, ticket, &queries, now);
-                self.scatter(caller, ticket, queries, now);
+            Request::Query { priority, attempt, queries } => {
+                // If its worker's clock is ahead, every new priority would otherwise be the older.
+                self.clock.observe(priority.drawn, now);
+                self.open(caller, Open::Query(priority, now));
+                self.note_query(caller.conn, (priority, attempt), &queries, now);
+                self.await_batch(caller, priority, &queries, now);
+                self.scatter(caller, priority, queries, now);
             }
-            Request::Commit { id, ticket, shares } => {
-                self.open(caller, Open::Commit(ticket, id, now));
-                self.turns.note_request(ticket, &shares);
-                self.waves.note_commit(ticket, &shares);
-                self.commit(caller, id, ticket, shares, now);
+            Request::Commit { id, priority, parts } => {
+                self.open(caller, Open::Commit(priority, id, now));
+                self.locks.note_request(priority, &parts);
+                self.waves.note_commit(priority, &parts);
+                self.commit(caller, id, priority, parts, now);
             }
             _ => unreachable!("only queries and commits are admitted"),
         }
@@ -418,20 +418,20 @@ impl Gateway {
         let open = conn.open.remove(&caller.id)?;
         conn.weight -= conn.heavy.remove(&caller.id).unwrap_or(0);
         match open {
-            Open::Query(ticket, since) | Open::Commit(ticket, _, since) => {
-                self.note_answer(ticket, since, now)
+            Open::Query(priority, since) | Open::Commit(priority, _, since) => {
+                self.note_answer(priority, since, now)
             }
             Open::Park(_) => conn.parked -= 1,
-            Open::Waking(ticket, _) => {
+            Open::Waking(priority, _) => {
                 conn.parked -= 1;
-                self.turns.note_response(ticket, now);
+                self.locks.note_response(priority, now);
             }
             Open::Waiting(gate, place) => drop(self.admission.withdraw(gate, place)),
             Open::Resting(until) => self.respites.end(until, caller),
             Open::Resolve(_) => {}
         }
         self.admission.note_closed(caller, now);
-        self.convoys.note_closed(caller);
+        self.batches.note_closed(caller);
         Some(open)
     }
 

@@ -14,7 +14,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use tessel_wire::host::Change;
 use tessel_wire::worker::{self, Reason, Response};
-use tessel_wire::{HostId, Key, Query, Term, Ticket, VarId};
+use tessel_wire::{HostId, Key, Priority, Query, Term, VarId};
 
 use super::watches::{Crowd, Due};
 use super::waves::{Cause, Ending};
@@ -40,9 +40,9 @@ struct Park {
     crowds: Vec<Crowd>,
     /// Nothing if it began on another connection, no one knows when.
     since: Option<Time>,
-    /// The rerun's ticket, and what to fetch for it.
-    next: Ticket,
-    forecast: Vec<(HostId, Query)>,
+    /// The rerun's priority, and what to fetch for it.
+    next: Priority,
+    prefetch: Vec<(HostId, Query)>,
     /// Once it is due: when it is woken at the latest, and with whom.
     deadline: Option<(Time, Crowd)>,
     reason: Reason,
@@ -66,10 +66,10 @@ impl Parks {
         self.parks.values().filter(is_on).map(|park| park.caller.conn)
     }
 
-    /// Each one's connection, next ticket, start and keys.
+    /// Each one's connection, next priority, start and keys.
     pub fn all(
         &self,
-    ) -> impl Iterator<Item = (ConnId, Ticket, Option<Time>, impl Iterator<Item = Key>)> {
+    ) -> impl Iterator<Item = (ConnId, Priority, Option<Time>, impl Iterator<Item = Key>)> {
         self.parks.values().map(|park| {
             (park.caller.conn, park.next, park.since, park.crowds.iter().map(|crowd| crowd.key))
         })
@@ -107,16 +107,16 @@ impl Parks {
 
 impl Gateway {
     pub(super) fn park(&mut self, caller: Caller, park: worker::Park, now: Time) {
-        let worker::Park { ticket, reads, next, forecast, repeated } = park;
-        self.end_turns(ticket, &[]);
-        self.end_rerun(ticket, Ending::Parked(&reads), now);
+        let worker::Park { priority, reads, next, prefetch, repeated } = park;
+        self.end_locks(priority, &[]);
+        self.end_rerun(priority, Ending::Parked(&reads), now);
 
         self.parks.numbered += 1;
         let id = ParkId(self.parks.numbered);
         self.open(caller, Open::Park(id));
         let (crowds, since) = (reads.iter().map(Crowd::of).collect(), (!repeated).then_some(now));
         let (deadline, reason) = (None, Reason::Woken);
-        let park = Park { caller, crowds, since, next, forecast, deadline, reason };
+        let park = Park { caller, crowds, since, next, prefetch, deadline, reason };
         self.parks.parks.insert(id, park);
 
         let stale: Vec<_> =
@@ -145,8 +145,8 @@ impl Gateway {
     }
 
     /// Hears how a call's attempts came to an end. If it had been woken, others may follow it.
-    pub(super) fn end_rerun(&mut self, ticket: Ticket, ending: Ending, now: Time) {
-        if let Some((crowd, count)) = self.waves.end(ticket, ending) {
+    pub(super) fn end_rerun(&mut self, priority: Priority, ending: Ending, now: Time) {
+        if let Some((crowd, count)) = self.waves.end(priority, ending) {
             self.wake_ahead(crowd, count, now);
         }
     }
@@ -181,15 +181,15 @@ impl Gateway {
         let parks: Vec<_> = parks.into_iter().map(|id| self.unpark(id)).collect();
         let members = parks.iter().map(|park| (park.next, park.caller));
         self.waves.start(crowd, cause, members, self.queries.last_fetch(), now);
-        for Park { caller, next, forecast, reason, .. } in parks {
-            if forecast.is_empty() {
+        for Park { caller, next, prefetch, reason, .. } in parks {
+            if prefetch.is_empty() {
                 self.answer(caller, Response::Rerun(reason, Vec::new()), now);
             } else {
                 let conn = self.conns.get_mut(&caller.conn).expect("a park has a connection");
                 conn.open.insert(caller.id, Open::Waking(next, reason));
-                self.note_query(caller.conn, (next, 1), &forecast, now);
+                self.note_query(caller.conn, (next, 1), &prefetch, now);
                 self.note_woken(next, now);
-                self.scatter(caller, next, forecast, now);
+                self.scatter(caller, next, prefetch, now);
             }
         }
     }

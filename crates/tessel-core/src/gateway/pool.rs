@@ -9,7 +9,7 @@
 
 use std::sync::Arc;
 
-use tessel_wire::{Answer, HostId, Query, Turn, Want};
+use tessel_wire::{Answer, HostId, Lock, Query, Want};
 
 use super::queries::FetchId;
 
@@ -58,8 +58,8 @@ pub fn is_impersonal(query: &Query) -> bool {
     match query {
         Query::Read { asks, .. } => asks
             .iter()
-            .all(|ask| ask.turn == Turn::None && matches!(ask.want, Want::Exact | Want::Within(_))),
-        Query::Confirm { facts, .. } => facts.is_empty(),
+            .all(|ask| ask.lock == Lock::None && matches!(ask.want, Want::Exact | Want::Within(_))),
+        Query::Confirm { conditions, .. } => conditions.is_empty(),
         _ => false,
     }
 }

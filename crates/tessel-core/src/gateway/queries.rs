@@ -8,7 +8,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use tessel_wire::host::Request;
 use tessel_wire::worker::Response;
-use tessel_wire::{Answer, HostId, Query, RequestId, Seen, Ticket, limits};
+use tessel_wire::{Answer, HostId, Priority, Query, RequestId, Seen, limits};
 
 use super::links::{Links, Purpose};
 use super::pool::{self, Shared};
@@ -35,7 +35,7 @@ struct Fetch {
 /// One worker's request.
 #[derive(Clone, Debug)]
 struct Gather {
-    ticket: Ticket,
+    priority: Priority,
     confirms: bool,
     fetches: Vec<FetchId>,
     answers: Vec<Option<Answer>>,
@@ -72,11 +72,11 @@ impl Gateway {
     pub(super) fn scatter(
         &mut self,
         caller: Caller,
-        ticket: Ticket,
+        priority: Priority,
         queries: Vec<(HostId, Query)>,
         now: Time,
     ) {
-        let company = self.waves.company(ticket, caller.conn);
+        let company = self.waves.company(priority, caller.conn);
         let confirms = matches!(queries[0].1, Query::Confirm { .. });
         let straddle = Straddle::of(&queries);
         if straddle.is_some() {
@@ -86,16 +86,16 @@ impl Gateway {
         for (slot, (host, query)) in queries.into_iter().enumerate() {
             let company = company.filter(|_| pool::is_impersonal(&query));
             let shared =
-                company.and_then(|it| self.share((caller, slot), ticket, host, &query, it));
+                company.and_then(|it| self.share((caller, slot), priority, host, &query, it));
             parts.extend([shared.unwrap_or_else(|| {
                 let wave = company.map(|(wave, _)| wave);
-                (self.fetch((caller, slot), ticket, host, Arc::new(query), wave, now), None)
+                (self.fetch((caller, slot), priority, host, Arc::new(query), wave, now), None)
             })]);
         }
         let (fetches, answers) = parts;
         self.queries
             .gathers
-            .insert(caller, Gather { ticket, confirms, fetches, answers, straddle });
+            .insert(caller, Gather { priority, confirms, fetches, answers, straddle });
         self.deliver_if_whole(caller, now);
     }
 
@@ -112,7 +112,7 @@ impl Gateway {
             match answer {
                 Ok(answer) => {
                     gather.answers[slot] = Some(answer);
-                    self.waves.note_answer(gather.ticket, last);
+                    self.waves.note_answer(gather.priority, last);
                     self.steer_straddle((caller, slot), now);
                     self.deliver_if_whole(caller, now);
                 }
@@ -126,28 +126,28 @@ impl Gateway {
 
     pub(super) fn poll_straddles(&mut self, now: Time) {
         while let Some((_, caller)) = self.queries.straddles.pop_front_if(|(at, _)| *at <= now) {
-            if let Some(Gather { ticket, answers, straddle: Some(straddle), .. }) =
+            if let Some(Gather { priority, answers, straddle: Some(straddle), .. }) =
                 self.queries.gathers.get_mut(&caller)
             {
-                let (ticket, keys) = (*ticket, straddle.lose_patience(answers));
-                keys.into_iter().for_each(|key| self.return_turn(ticket, key));
+                let (priority, keys) = (*priority, straddle.lose_patience(answers));
+                keys.into_iter().for_each(|key| self.return_lock(priority, key));
             }
         }
     }
 
     /// One part of a request has been answered.
     fn steer_straddle(&mut self, (caller, slot): Asker, now: Time) {
-        let Some(Gather { ticket, answers, straddle: Some(straddle), .. }) =
+        let Some(Gather { priority, answers, straddle: Some(straddle), .. }) =
             self.queries.gathers.get_mut(&caller)
         else {
             return;
         };
-        let (ticket, again) = (*ticket, straddle.freshen(answers, slot));
+        let (priority, again) = (*priority, straddle.freshen(answers, slot));
         let keys: Vec<_> = straddle.to_give_back(slot).collect();
-        keys.into_iter().for_each(|key| self.return_turn(ticket, key));
+        keys.into_iter().for_each(|key| self.return_lock(priority, key));
         for (slot, host, query) in again {
-            self.turns.note_through(ticket);
-            let id = self.fetch((caller, slot), ticket, host, Arc::new(query), None, now);
+            self.locks.note_through(priority);
+            let id = self.fetch((caller, slot), priority, host, Arc::new(query), None, now);
             let gather = self.queries.gathers.get_mut(&caller).expect("it is there");
             (gather.fetches[slot], gather.answers[slot]) = (id, None);
         }
@@ -157,14 +157,14 @@ impl Gateway {
     fn share(
         &mut self,
         asker: Asker,
-        ticket: Ticket,
+        priority: Priority,
         host: HostId,
         query: &Query,
         (wave, after): (WaveId, FetchId),
     ) -> Option<(FetchId, Option<Answer>)> {
         let Shared { fetch, answer, .. } = self.waves.pool(wave)?.find(host, query, after)?.clone();
         match answer {
-            Some((_, last)) => self.waves.note_answer(ticket, last),
+            Some((_, last)) => self.waves.note_answer(priority, last),
             None => self.queries.fetches.get_mut(&fetch).expect("it is out").askers.push(asker),
         }
         Some((fetch, answer.map(|(answer, _)| answer)))
@@ -173,7 +173,7 @@ impl Gateway {
     fn fetch(
         &mut self,
         asker: Asker,
-        ticket: Ticket,
+        priority: Priority,
         host: HostId,
         query: Arc<Query>,
         wave: Option<WaveId>,
@@ -183,7 +183,7 @@ impl Gateway {
         let id = self.queries.last;
         let wave =
             wave.filter(|&it| self.waves.pool(it).is_some_and(|it| it.add(id, host, &query)));
-        let request = Request::Query(self.rank(ticket, now), query);
+        let request = Request::Query(self.rank(priority, now), query);
         let request = self.links.ask(host, request, Purpose::Query(id), now);
         self.queries.fetches.insert(id, Fetch { askers: vec![asker], request, wave });
         id
@@ -193,9 +193,9 @@ impl Gateway {
         if self.queries.gathers[&caller].answers.iter().any(Option::is_none) {
             return;
         }
-        let Gather { ticket, confirms, answers, .. } =
+        let Gather { priority, confirms, answers, .. } =
             self.queries.gathers.remove(&caller).expect("it is there");
-        if self.lead_convoy(caller, now) {
+        if self.lead_batch(caller, now) {
             return;
         }
         let mut answers: Vec<_> = answers.into_iter().flatten().collect();
@@ -203,7 +203,7 @@ impl Gateway {
         let confirmed = confirms && !answers.contains(&Answer::Conflict);
         self.deliver(caller, Ok(answers), now);
         if confirmed {
-            self.end_rerun(ticket, Ending::Finished, now);
+            self.end_rerun(priority, Ending::Finished, now);
         }
     }
 
@@ -231,11 +231,11 @@ fn fit_in_frame(answers: &mut [Answer]) {
 
 #[test]
 fn listings_from_many_hosts_are_cut_to_fit_a_frame() {
-    use tessel_wire::{Found, Listing, Stamp, Term, frame};
+    use tessel_wire::{Found, Listing, Term, Timestamp, frame};
     let found = Found::Listing(Listing { indexes: vec![u64::MAX; 1024], next: None }.into());
-    let seen = Seen { found, version: Stamp(1), since: Stamp(1), durable: true };
+    let seen = Seen { found, version: Timestamp(1), since: Timestamp(1), durable: true };
     // Each host's answer is within its own limit.
-    let answer = Answer::Read { seen: vec![seen; 1000], clock: Stamp(1), term: Term(1) };
+    let answer = Answer::Read { seen: vec![seen; 1000], clock: Timestamp(1), term: Term(1) };
     let mut answers = vec![answer; 5];
     fit_in_frame(&mut answers);
     assert!(frame::encoded_len(&answers) < limits::FRAME_BYTES);

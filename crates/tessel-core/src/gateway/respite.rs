@@ -1,4 +1,4 @@
-//! Making a call that keeps losing its turns wait before it tries again.
+//! Making a call that keeps losing its locks wait before it tries again.
 //!
 //! Older calls give back their quiet keys while they stand in a long line ([`super::straddle`]), and
 //! take them again one after another. A younger call on those keys could lose an attempt to each.
@@ -38,14 +38,14 @@ impl Gateway {
         request: Request,
         now: Time,
     ) -> Option<Request> {
-        let Request::Query { ticket, attempt: attempt @ FROM_ATTEMPT.., .. } = request else {
+        let Request::Query { priority, attempt: attempt @ FROM_ATTEMPT.., .. } = request else {
             return Some(request);
         };
         let until = now + FIRST * (1 << MOST_DOUBLINGS.min(attempt - FROM_ATTEMPT));
-        if !self.turns.put_off_attempt(ticket, attempt, until, now) {
+        if !self.locks.put_off_attempt(priority, attempt, until, now) {
             return Some(request);
         }
-        self.lapse(ticket);
+        self.lapse(priority);
         self.open(caller, Open::Resting(until));
         self.respites.0.insert((until, caller), request);
         None

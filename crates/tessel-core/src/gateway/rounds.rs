@@ -1,9 +1,9 @@
-//! Taking a transaction from its shares to an outcome, and then out of the hosts' memory.
+//! Taking a transaction from its parts to an outcome, and then out of the hosts' memory.
 //!
 //! ```text
 //! Held ──► Voting ──► Deciding ──► Decided ──(released by the worker)──► forgotten
 //!            └──► aborted
-//! Riding ─────────► Deciding, aborted or Voting, as its convoy's round goes
+//! Riding ─────────► Deciding, aborted or Voting, as its batch's round goes
 //! ```
 //!
 //! A transaction is committed exactly when every participant has durably voted yes, so any gateway
@@ -48,30 +48,30 @@ struct Round {
     hosts: Vec<HostId>,
     phase: Phase,
     callers: Vec<Caller>,
-    /// If this gateway was sent the commit itself: its ticket, and when.
-    call: Option<(Ticket, Time)>,
+    /// If this gateway was sent the commit itself: its priority, and when.
+    call: Option<(Priority, Time)>,
     /// What it has asked of the hosts in this phase.
     requests: Vec<RequestId>,
-    /// If this gateway made it as a convoy: its ticket, and its [riders](super::riders).
-    convoy: Option<(Ticket, Vec<TxId>)>,
+    /// If this gateway made it as a batch: its priority, and its [members](super::members).
+    batch: Option<(Priority, Vec<TxId>)>,
     seek_help_at: Time,
 }
 
 impl Round {
     fn new(hosts: Vec<HostId>, phase: Phase) -> Self {
-        let (callers, call, requests, convoy, seek_help_at) = Default::default();
-        Self { hosts, phase, callers, call, requests, convoy, seek_help_at }
+        let (callers, call, requests, batch, seek_help_at) = Default::default();
+        Self { hosts, phase, callers, call, requests, batch, seek_help_at }
     }
 
     fn inquire(&mut self, id: TxId, links: &mut Links, now: Time) {
-        self.ask_all(Request::Inquire, id, links, now);
+        self.ask_all(Request::QueryAndFence, id, links, now);
     }
 
     fn ask_all(&mut self, about: fn(TxId) -> Request, id: TxId, links: &mut Links, now: Time) {
         self.requests.drain(..).for_each(|request| links.cancel(request));
         let ask = |&host| links.ask(host, about(id), Purpose::Vote(id), now);
         self.requests = self.hosts.iter().map(ask).collect();
-        self.phase = Phase::Voting { missing: self.hosts.len(), stamp: Stamp::NEVER };
+        self.phase = Phase::Voting { missing: self.hosts.len(), timestamp: Timestamp::NEVER };
     }
 }
 
@@ -82,19 +82,19 @@ enum Phase {
         proposals: Vec<Proposal>,
         since: Time,
     },
-    /// It is aboard a convoy.
+    /// It is aboard a batch.
     Riding,
     Voting {
         missing: usize,
-        stamp: Stamp,
+        timestamp: Timestamp,
     },
     Deciding {
         missing: usize,
-        stamp: Stamp,
+        timestamp: Timestamp,
         released: bool,
     },
     Decided {
-        stamp: Stamp,
+        timestamp: Timestamp,
     },
 }
 
@@ -121,8 +121,8 @@ impl Rounds {
 
     pub fn glimpses(&self) -> impl Iterator<Item = Glimpse<'_>> {
         self.rounds.values().filter_map(|Round { hosts, callers, call, .. }| {
-            let ((ticket, since), conn) = ((*call)?, callers.first().map(|caller| caller.conn));
-            Some(Glimpse { ticket, conn, since, attempt: 1, stage: Stage::Committing, hosts })
+            let ((priority, since), conn) = ((*call)?, callers.first().map(|caller| caller.conn));
+            Some(Glimpse { priority, conn, since, attempt: 1, stage: Stage::Committing, hosts })
         })
     }
 
@@ -150,32 +150,32 @@ impl Gateway {
         &mut self,
         caller: Caller,
         id: TxId,
-        ticket: Ticket,
-        shares: Vec<(HostId, Share)>,
+        priority: Priority,
+        parts: Vec<(HostId, Part)>,
         now: Time,
     ) {
-        let hosts: Vec<_> = shares.iter().map(|(host, _)| *host).collect();
+        let hosts: Vec<_> = parts.iter().map(|(host, _)| *host).collect();
         if self.rounds.rounds.contains_key(&id) {
             // It was slow to arrive, and its worker has already asked after it on another connection.
-            self.convoys.go_on_without(ticket);
+            self.batches.go_on_without(priority);
             return self.resolve(Some(caller), id, hosts, now);
         }
-        if self.convoys.board(id, ticket, &shares) {
-            return self.begin_ride(caller, id, ticket, &shares, now);
+        if self.batches.board(id, priority, &parts) {
+            return self.begin_ride(caller, id, priority, &parts, now);
         }
-        let (callers, call) = (vec![caller], Some((ticket, now)));
+        let (callers, call) = (vec![caller], Some((priority, now)));
         let trace = self.holds.vouch(self.conns[&caller.conn].answered);
-        let ticket = self.commit_rank(ticket, now);
-        let proposal = |(_, share)| Proposal {
+        let priority = self.commit_rank(priority, now);
+        let proposal = |(_, part)| Proposal {
             id,
-            ticket,
+            priority,
             hosts: hosts.clone(),
-            share,
+            part,
             trace,
-            riders: Vec::new(),
+            members: Vec::new(),
         };
         let phase =
-            Phase::Held { proposals: shares.into_iter().map(proposal).collect(), since: now };
+            Phase::Held { proposals: parts.into_iter().map(proposal).collect(), since: now };
         self.rounds.rounds.insert(id, Round { callers, call, ..Round::new(hosts, phase) });
         self.send_unless_held(id, now);
     }
@@ -184,31 +184,31 @@ impl Gateway {
         &mut self,
         caller: Caller,
         id: TxId,
-        ticket: Ticket,
-        shares: &[(HostId, Share)],
+        priority: Priority,
+        parts: &[(HostId, Part)],
         now: Time,
     ) {
-        let round = Round::new(shares.iter().map(|(host, _)| *host).collect(), Phase::Riding);
-        let (callers, call) = (vec![caller], Some((ticket, now)));
+        let round = Round::new(parts.iter().map(|(host, _)| *host).collect(), Phase::Riding);
+        let (callers, call) = (vec![caller], Some((priority, now)));
         self.rounds.rounds.insert(id, Round { callers, call, ..round });
     }
 
-    pub(super) fn begin_convoy_round(
+    pub(super) fn begin_batch_round(
         &mut self,
         id: TxId,
         hosts: Vec<HostId>,
         proposals: Vec<Proposal>,
-        convoy: (Ticket, Vec<TxId>),
+        batch: (Priority, Vec<TxId>),
         now: Time,
     ) {
         let round = Round::new(hosts, Phase::Held { proposals, since: now });
-        self.rounds.rounds.insert(id, Round { convoy: Some(convoy), ..round });
+        self.rounds.rounds.insert(id, Round { batch: Some(batch), ..round });
         self.send_unless_held(id, now);
     }
 
-    /// Their convoy will never commit. Whatever it was refused for, each is to run again.
-    pub(super) fn refuse_riders(&mut self, riders: Vec<TxId>, now: Time) {
-        for id in riders {
+    /// Their batch will never commit. Whatever it was refused for, each is to run again.
+    pub(super) fn refuse_members(&mut self, members: Vec<TxId>, now: Time) {
+        for id in members {
             if self.rounds.is_riding(id) {
                 self.conflicts += 1;
                 self.fail(id, None, Response::Refused(Refusal::Conflict), now);
@@ -229,8 +229,8 @@ impl Gateway {
             round
         });
         match (caller, &round.phase) {
-            (Some(caller), &(Phase::Deciding { stamp, .. } | Phase::Decided { stamp })) => {
-                self.answer(caller, Response::Committed(stamp), now);
+            (Some(caller), &(Phase::Deciding { timestamp, .. } | Phase::Decided { timestamp })) => {
+                self.answer(caller, Response::Committed(timestamp), now);
             }
             (_, Phase::Held { .. }) => {
                 round.callers.extend(caller);
@@ -273,19 +273,19 @@ impl Gateway {
     }
 
     pub(super) fn count_vote(&mut self, id: TxId, vote: Vote, now: Time) {
-        let Some(Round { phase: Phase::Voting { missing, stamp }, .. }) =
+        let Some(Round { phase: Phase::Voting { missing, timestamp }, .. }) =
             self.rounds.rounds.get_mut(&id)
         else {
             return;
         };
         match vote {
             Vote::Yes(proposed) => {
-                (*missing, *stamp) = (*missing - 1, proposed.max(*stamp));
-                if let (0, stamp) = (*missing, *stamp) {
-                    self.succeed(id, stamp, now);
+                (*missing, *timestamp) = (*missing - 1, proposed.max(*timestamp));
+                if let (0, timestamp) = (*missing, *timestamp) {
+                    self.succeed(id, timestamp, now);
                 }
             }
-            Vote::Committed(stamp) => self.succeed(id, stamp, now),
+            Vote::Committed(timestamp) => self.succeed(id, timestamp, now),
             Vote::No(refusal) => {
                 self.fail(id, Some(Decision::Refused), Response::Refused(refusal), now)
             }
@@ -301,17 +301,17 @@ impl Gateway {
 
     pub(super) fn count_decided(&mut self, id: TxId, now: Time) {
         let Some(round) = self.rounds.rounds.get_mut(&id) else { return };
-        let Phase::Deciding { missing, stamp, released } = &mut round.phase else { return };
+        let Phase::Deciding { missing, timestamp, released } = &mut round.phase else { return };
         *missing -= 1;
-        let (0, stamp, released) = (*missing, *stamp, *released) else { return };
-        let riders = round.convoy.take().into_iter().flat_map(|(_, riders)| riders);
+        let (0, timestamp, released) = (*missing, *timestamp, *released) else { return };
+        let members = round.batch.take().into_iter().flat_map(|(_, members)| members);
         if released {
             self.forget_round(id);
         } else {
-            round.phase = Phase::Decided { stamp };
+            round.phase = Phase::Decided { timestamp };
             self.rounds.decided.push_back((now + AWAIT_RELEASE, id));
         }
-        riders.for_each(|rider| self.count_decided(rider, now));
+        members.for_each(|member| self.count_decided(member, now));
     }
 
     /// A round that has sent no prepare, and that no one waits for, has no reason to go on. The hosts
@@ -321,7 +321,7 @@ impl Gateway {
         round.callers.retain(|&other| other != caller);
         let is_idle = match round.phase {
             Phase::Held { .. } => true,
-            Phase::Voting { .. } => round.call.is_none() && round.convoy.is_none(),
+            Phase::Voting { .. } => round.call.is_none() && round.batch.is_none(),
             Phase::Riding | Phase::Deciding { .. } | Phase::Decided { .. } => false,
         };
         if is_idle && round.callers.is_empty() {
@@ -330,7 +330,7 @@ impl Gateway {
     }
 
     /// Has a commit forgotten, which no worker will ask after again.
-    pub fn release(&mut self, id: TxId, hosts: Vec<HostId>, stamp: Stamp, now: Time) {
+    pub fn release(&mut self, id: TxId, hosts: Vec<HostId>, timestamp: Timestamp, now: Time) {
         // No one waits for a release, so nothing else would end one that cannot be delivered.
         let is_known = hosts.iter().all(|host| self.map().hosts.contains_key(host));
         if (!is_known || self.rounds.len() >= CROWDED) && !self.rounds.rounds.contains_key(&id) {
@@ -339,14 +339,14 @@ impl Gateway {
         if hosts.len() == 1 || !Rule::RememberForHosts.kept() {
             return self.rounds.forget(id, &hosts);
         }
-        let phase = Phase::Voting { missing: hosts.len(), stamp };
+        let phase = Phase::Voting { missing: hosts.len(), timestamp };
         let round = Round::new(hosts, phase);
         match &mut self.rounds.rounds.entry(id).or_insert(round).phase {
             Phase::Decided { .. } => self.forget_round(id),
             Phase::Deciding { released, .. } => *released = true,
             // This gateway does not know that every participant has decided, so it makes sure.
             Phase::Held { .. } | Phase::Riding | Phase::Voting { .. } => {
-                self.conclude(id, stamp, true, now)
+                self.conclude(id, timestamp, true, now)
             }
         }
     }
@@ -382,11 +382,11 @@ impl Gateway {
             round.hosts.iter().filter(|&&host| !self.links.is_sound(host, now)).collect();
         if down.is_empty() {
             let send = |(proposal, &host): (Proposal, _)| {
-                self.holds.note_sent(host, &proposal.share);
+                self.holds.note_sent(host, &proposal.part);
                 self.links.ask(host, Request::Commit(Arc::new(proposal)), Purpose::Vote(id), now)
             };
             round.requests = proposals.drain(..).zip(&round.hosts).map(send).collect();
-            round.phase = Phase::Voting { missing: round.hosts.len(), stamp: Stamp::NEVER };
+            round.phase = Phase::Voting { missing: round.hosts.len(), timestamp: Timestamp::NEVER };
             return;
         }
         match down.into_iter().find(|&&host| self.links.is_unreachable(host, now)) {
@@ -397,54 +397,56 @@ impl Gateway {
         }
     }
 
-    /// No worker releases a convoy, so its gateway does.
-    fn succeed(&mut self, id: TxId, stamp: Stamp, now: Time) {
-        let is_convoy = self.rounds.rounds[&id].convoy.is_some();
-        self.conclude(id, stamp, is_convoy || !Rule::RememberForWorker.kept(), now);
+    /// No worker releases a batch, so its gateway does.
+    fn succeed(&mut self, id: TxId, timestamp: Timestamp, now: Time) {
+        let is_batch = self.rounds.rounds[&id].batch.is_some();
+        self.conclude(id, timestamp, is_batch || !Rule::RememberForWorker.kept(), now);
     }
 
     /// Answers the worker, which need not wait for the hosts to be told.
-    fn conclude(&mut self, id: TxId, stamp: Stamp, released: bool, now: Time) {
-        let mut round = self.announce(id, stamp, now);
-        if let Some((_, riders)) = &mut round.convoy {
-            let mut stamps = (stamp.0..).map(Stamp);
-            riders.retain(|&rider| self.arrive(rider, stamps.next().expect("it is endless"), now));
+    fn conclude(&mut self, id: TxId, timestamp: Timestamp, released: bool, now: Time) {
+        let mut round = self.announce(id, timestamp, now);
+        if let Some((_, members)) = &mut round.batch {
+            let mut timestamps = (timestamp.0..).map(Timestamp);
+            members.retain(|&member| {
+                self.arrive(member, timestamps.next().expect("it is endless"), now)
+            });
         }
         if round.hosts.len() > 1 {
             for &host in &round.hosts {
-                let decide = Request::Decide(id, Decision::Commit(stamp));
+                let decide = Request::Decide(id, Decision::Commit(timestamp));
                 self.links.ask(host, decide, Purpose::Decide(id), now);
             }
-            round.phase = Phase::Deciding { missing: round.hosts.len(), stamp, released };
+            round.phase = Phase::Deciding { missing: round.hosts.len(), timestamp, released };
             self.rounds.rounds.insert(id, round);
         } else if released {
             self.rounds.forget(id, &round.hosts);
         }
     }
 
-    /// A rider's convoy has committed. Says whether it is left waiting for that to be decided, which
+    /// A member's batch has committed. Says whether it is left waiting for that to be decided, which
     /// decides it too.
-    fn arrive(&mut self, id: TxId, stamp: Stamp, now: Time) -> bool {
-        let round = self.rounds.is_riding(id).then(|| self.announce(id, stamp, now));
+    fn arrive(&mut self, id: TxId, timestamp: Timestamp, now: Time) -> bool {
+        let round = self.rounds.is_riding(id).then(|| self.announce(id, timestamp, now));
         let Some(round) = round.filter(|round| round.hosts.len() > 1) else { return false };
-        let phase = Phase::Deciding { missing: 1, stamp, released: false };
+        let phase = Phase::Deciding { missing: 1, timestamp, released: false };
         self.rounds.rounds.insert(id, Round { phase, ..round });
         true
     }
 
     /// Takes out a round that has committed, and tells whoever is waiting for it.
-    fn announce(&mut self, id: TxId, stamp: Stamp, now: Time) -> Round {
+    fn announce(&mut self, id: TxId, timestamp: Timestamp, now: Time) -> Round {
         let mut round = self.rounds.rounds.remove(&id).expect("only a round commits");
-        self.clock.observe(stamp, now);
+        self.clock.observe(timestamp, now);
         round.requests.drain(..).for_each(|request| self.links.cancel(request));
         for caller in round.callers.drain(..) {
-            self.answer(caller, Response::Committed(stamp), now);
+            self.answer(caller, Response::Committed(timestamp), now);
         }
-        if let Some((ticket, since)) = round.call.take() {
+        if let Some((priority, since)) = round.call.take() {
             self.commits += 1;
             self.latency.record((now - since).as_micros() as u64);
-            self.end_turns(ticket, &round.hosts);
-            self.end_rerun(ticket, Ending::Finished, now);
+            self.end_locks(priority, &round.hosts);
+            self.end_rerun(priority, Ending::Finished, now);
         }
         round
     }
@@ -461,17 +463,17 @@ impl Gateway {
                 .iter()
                 .for_each(|&host| self.links.tell(host, Request::Decide(id, decision)));
         }
-        let Some((ticket, riders)) = round.convoy else { return };
-        round.hosts.into_iter().for_each(|host| self.links.tell(host, Request::Leave(ticket)));
-        if decision == Some(Decision::Absent) && Rule::RidersOutliveConvoy.kept() {
-            self.ask_after_riders(riders, now);
+        let Some((priority, members)) = round.batch else { return };
+        round.hosts.into_iter().for_each(|host| self.links.tell(host, Request::Leave(priority)));
+        if decision == Some(Decision::Absent) && Rule::MembersOutliveBatch.kept() {
+            self.ask_after_members(members, now);
         } else {
-            self.refuse_riders(riders, now);
+            self.refuse_members(members, now);
         }
     }
 
-    fn ask_after_riders(&mut self, riders: Vec<TxId>, now: Time) {
-        for id in riders {
+    fn ask_after_members(&mut self, members: Vec<TxId>, now: Time) {
+        for id in members {
             if let Some(round @ Round { phase: Phase::Riding, .. }) =
                 self.rounds.rounds.get_mut(&id)
             {
@@ -494,7 +496,7 @@ fn a_silent_hosts_copies_are_seldom_asked_for_help_with_one_commit() {
         ..ClusterMap::default()
     };
     let mut gateway = Gateway::new(NodeId(1), Arc::new(map), 0);
-    let (id, mut sent) = (TxId::new(Stamp(1), SessionId(1), hosts.clone()), Vec::new());
+    let (id, mut sent) = (TxId::new(Timestamp(1), SessionId(1), hosts.clone()), Vec::new());
     for now in (0..15).map(|step| Time(0) + Duration::from_millis(200) * step) {
         gateway.recover(id, hosts.clone(), now);
         gateway.seek_help(id, now);

@@ -1,6 +1,6 @@
 //! What a gateway believes about who leads one host.
 //!
-//! It believes only a leader's own word. A mirror's would often name a node that has just died,
+//! It believes only a leader's own word. A follower's would often name a node that has just died,
 //! and a commit sent there could never be sent again.
 
 use std::time::Duration;

@@ -1,30 +1,30 @@
-//! How old a call counts as, and how long it may keep its turns.
+//! How old a call counts as, and how long it may keep its locks.
 //!
 //! A worker's word is taken for neither. Both are earned, by time that the gateway has seen pass.
 //!
-//! - Hosts know a call by its **rank**: its ticket, unless that is older than can be believed of a
+//! - Hosts know a call by its **rank**: its priority, unless that is older than can be believed of a
 //!   newcomer. So whoever has waited that long is ahead of every forgery that is yet to come.
-//! - A first attempt takes no turns, and may be slow. A ticket that was believed as one of its requests
+//! - A first attempt takes no locks, and may be slow. A priority that was believed as one of its requests
 //!   came is still believed for a while after the answer, but for one call only.
 //! - Any age is believed just after an **upset**, which no worker can cause: a restart or a change of
 //!   leader. Workers then move between nodes, and would lose their places in line each time.
-//! - Its turns outlast any silence shorter than its **grace**. An attempt that lasts longer than that
+//! - Its locks outlast any silence shorter than its **grace**. An attempt that lasts longer than that
 //!   and fails may have lost them, so the next has twice as much. No machine or link is too slow.
-//! - It may work with turns for its **allowance**. Then it goes to the back of every line, with four
+//! - It may work with locks for its **allowance**. Then it goes to the back of every line, with four
 //!   times as much. So any body that ends can commit, and the others go first each time it has not.
 
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
-use tessel_wire::{Stamp, Ticket};
+use tessel_wire::{Priority, Timestamp};
 
 use crate::{Clock, Time};
 
-/// How old a ticket may be when the gateway first sees it.
+/// How old a priority may be when the gateway first sees it.
 const BELIEVED_AGE: Duration = Duration::from_millis(250);
 /// For this long after an upset there is no such limit. A clock that leapt would defeat any.
 const MOVING_TIME: Duration = Duration::from_secs(10);
-/// A ticket that has aged here is remembered for this long after its last answer, or up to twice as long.
+/// A priority that has aged here is remembered for this long after its last answer, or up to twice as long.
 const MEMORY: Duration = Duration::from_secs(1);
 /// Three missed signs of life.
 const FIRST_GRACE: Duration = Duration::from_millis(65);
@@ -33,11 +33,11 @@ const FIRST_ALLOWANCE: Duration = Duration::from_secs(1);
 /// Gives newcomers their ranks.
 #[derive(Clone, Debug, Default)]
 pub struct Registrar {
-    /// The last stamp that it put in place of a ticket's own.
-    last: Stamp,
+    /// The last timestamp that it put in place of a priority's own.
+    last: Timestamp,
     moving_until: Time,
-    /// The tickets that it has seen grow old, each set until its time. The later set is first.
-    aged: [(Time, FxHashSet<Ticket>); 2],
+    /// The priorities that it has seen grow old, each set until its time. The later set is first.
+    aged: [(Time, FxHashSet<Priority>); 2],
 }
 
 impl Registrar {
@@ -45,60 +45,62 @@ impl Registrar {
         self.moving_until = now + MOVING_TIME;
     }
 
-    pub fn believes(&self, ticket: Ticket, clock: Stamp, now: Time) -> bool {
-        now < self.moving_until || ticket.drawn >= oldest_believed(clock) || self.knows(ticket, now)
+    pub fn believes(&self, priority: Priority, clock: Timestamp, now: Time) -> bool {
+        now < self.moving_until
+            || priority.drawn >= oldest_believed(clock)
+            || self.knows(priority, now)
     }
 
-    /// A request with this ticket has ended, which came at `since`.
-    pub fn note_answer(&mut self, ticket: Ticket, since: Time, clock: Stamp, now: Time) {
-        let age = Duration::from_micros(clock.0.saturating_sub(ticket.drawn.0));
+    /// A request with this priority has ended, which came at `since`.
+    pub fn note_answer(&mut self, priority: Priority, since: Time, clock: Timestamp, now: Time) {
+        let age = Duration::from_micros(clock.0.saturating_sub(priority.drawn.0));
         if age > BELIEVED_AGE / 2
-            && (age <= BELIEVED_AGE + (now - since) || self.knows(ticket, now))
+            && (age <= BELIEVED_AGE + (now - since) || self.knows(priority, now))
         {
             if self.aged[0].0 < now + MEMORY {
                 self.aged[1] = std::mem::take(&mut self.aged[0]);
                 self.aged[0].0 = now + 2 * MEMORY;
             }
-            self.aged[0].1.insert(ticket);
+            self.aged[0].1.insert(priority);
         }
     }
 
     /// Its call has its rank. Otherwise it could leave and come back for ever, each time the oldest.
-    pub fn forget(&mut self, ticket: Ticket) {
-        self.aged.iter_mut().for_each(|(_, tickets)| _ = tickets.remove(&ticket));
+    pub fn forget(&mut self, priority: Priority) {
+        self.aged.iter_mut().for_each(|(_, priorities)| _ = priorities.remove(&priority));
     }
 
-    fn knows(&self, ticket: Ticket, now: Time) -> bool {
-        self.aged.iter().any(|(until, tickets)| now < *until && tickets.contains(&ticket))
+    fn knows(&self, priority: Priority, now: Time) -> bool {
+        self.aged.iter().any(|(until, priorities)| now < *until && priorities.contains(&priority))
     }
 
-    pub fn rank(&mut self, ticket: Ticket, clock: Stamp, now: Time) -> Ticket {
-        if self.believes(ticket, clock, now) {
-            return ticket;
+    pub fn rank(&mut self, priority: Priority, clock: Timestamp, now: Time) -> Priority {
+        if self.believes(priority, clock, now) {
+            return priority;
         }
         self.last = oldest_believed(clock).max(self.last.next());
-        Ticket { drawn: self.last, ..ticket }
+        Priority { drawn: self.last, ..priority }
     }
 }
 
-fn oldest_believed(clock: Stamp) -> Stamp {
-    Stamp(clock.0.saturating_sub(BELIEVED_AGE.as_micros() as u64))
+fn oldest_believed(clock: Timestamp) -> Timestamp {
+    Timestamp(clock.0.saturating_sub(BELIEVED_AGE.as_micros() as u64))
 }
 
 #[derive(Clone, Debug)]
 pub struct Standing {
-    pub rank: Ticket,
+    pub rank: Priority,
     pub attempt: u32,
     attempt_began: Time,
     pub grace: Duration,
-    /// Whether a convoy has had to leave without it. Each later one would too.
+    /// Whether a batch has had to leave without it. Each later one would too.
     pub is_slow: bool,
     allowance: Duration,
     worked: Duration,
 }
 
 impl Standing {
-    pub fn new(rank: Ticket, attempt: u32, now: Time) -> Self {
+    pub fn new(rank: Priority, attempt: u32, now: Time) -> Self {
         let (grace, allowance, worked) = (FIRST_GRACE, FIRST_ALLOWANCE, Duration::ZERO);
         Self { rank, attempt, attempt_began: now, grace, is_slow: false, allowance, worked }
     }
@@ -136,18 +138,19 @@ impl Standing {
 }
 
 #[test]
-fn an_old_ticket_is_believed_only_just_after_an_upset() {
-    let (mut registrar, ticket, clock) = (Registrar::default(), Ticket::default(), Stamp(1 << 40));
-    assert_ne!(registrar.rank(ticket, clock, Time(0)), ticket);
+fn an_old_priority_is_believed_only_just_after_an_upset() {
+    let (mut registrar, priority, clock) =
+        (Registrar::default(), Priority::default(), Timestamp(1 << 40));
+    assert_ne!(registrar.rank(priority, clock, Time(0)), priority);
     registrar.note_upset(Time(0));
-    assert_eq!(registrar.rank(ticket, clock, Time(0) + MOVING_TIME / 2), ticket);
-    assert_ne!(registrar.rank(ticket, clock, Time(0) + MOVING_TIME), ticket);
+    assert_eq!(registrar.rank(priority, clock, Time(0) + MOVING_TIME / 2), priority);
+    assert_ne!(registrar.rank(priority, clock, Time(0) + MOVING_TIME), priority);
 }
 
 #[test]
-fn a_ticket_is_believed_for_a_while_if_it_grew_old_during_a_request() {
-    let (mut registrar, now, clock) = (Registrar::default(), Time(900_000), Stamp(1 << 40));
-    let aged = |micros| Ticket { drawn: Stamp(clock.0 - micros), ..Ticket::default() };
+fn a_priority_is_believed_for_a_while_if_it_grew_old_during_a_request() {
+    let (mut registrar, now, clock) = (Registrar::default(), Time(900_000), Timestamp(1 << 40));
+    let aged = |micros| Priority { drawn: Timestamp(clock.0 - micros), ..Priority::default() };
     let (honest, forged) = (aged(1_000_000), aged(1_200_000));
     [honest, forged].into_iter().for_each(|it| registrar.note_answer(it, Time(0), clock, now));
     assert!(registrar.believes(honest, clock, now + MEMORY));

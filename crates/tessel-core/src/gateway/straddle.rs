@@ -1,17 +1,17 @@
 //! A rerun's first read, when it stands in lines on several hosts at once.
 //!
 //! Left alone it would be granted its quiet keys at once, and keep them while it waits for a busy
-//! one. Others would queue behind it there, and its own answers would be stale when its turn came.
+//! one. Others would queue behind it there, and its own answers would be stale when its lock came.
 //! So after a moment it *yields*: it gives back what it is granted, until it is through its last
-//! line. It keeps that turn, and asks for the rest afresh.
+//! line. It keeps that lock, and asks for the rest afresh.
 //!
-//! It yields only once and keeps its ticket, so it loses no place. Only speed rests on any of this.
+//! It yields only once and keeps its priority, so it loses no place. Only speed rests on any of this.
 
 use std::time::Duration;
 
-use tessel_wire::{Answer, Ask, HostId, Key, Query, Stamp, Turn, Want};
+use tessel_wire::{Answer, Ask, HostId, Key, Lock, Query, Timestamp, Want};
 
-/// How long it keeps its turns before it yields, at least.
+/// How long it keeps its locks before it yields, at least.
 pub const PATIENCE: Duration = Duration::from_millis(4);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,7 +32,7 @@ pub struct Straddle {
 type Answers<'a> = &'a [Option<Answer>];
 
 impl Straddle {
-    /// Nothing for any other request. One that has read already may rely on the turns that it has.
+    /// Nothing for any other request. One that has read already may rely on the locks that it has.
     pub fn of(queries: &[(HostId, Query)]) -> Option<Self> {
         let part = |(host, query): &(HostId, Query)| Some((*host, first_asks(query)?.to_vec()));
         let parts = is_straddle(queries).then(|| queries.iter().map(part).collect()).flatten()?;
@@ -61,7 +61,7 @@ impl Straddle {
             return Vec::new();
         }
         let yielded = std::mem::replace(&mut self.stage, Stage::Ending) == Stage::Yielding;
-        let at = answers.iter().flatten().map(start).fold(Stamp::NEVER, Stamp::max);
+        let at = answers.iter().flatten().map(start).fold(Timestamp::NEVER, Timestamp::max);
         let is_stale =
             |slot| matches!(answers[slot], Some(Answer::Read { clock, .. }) if clock < at);
         let again = (0..answers.len()).filter(|&slot| is_stale(slot) || (yielded && slot != last));
@@ -77,15 +77,15 @@ pub fn is_straddle(queries: &[(HostId, Query)]) -> bool {
     queries.len() > 1 && queries.iter().all(|(_, query)| first_asks(query).is_some())
 }
 
-/// The asks of a first read, if each takes a turn that it could give back.
+/// The asks of a first read, if each takes a lock that it could give back.
 fn first_asks(query: &Query) -> Option<&[Ask]> {
-    let Query::Read { asks, at: Stamp::NEVER } = query else { return None };
-    let stands = |ask: &Ask| ask.turn != Turn::None && !matches!(ask.want, Want::Item { .. });
+    let Query::Read { asks, at: Timestamp::NEVER } = query else { return None };
+    let stands = |ask: &Ask| ask.lock != Lock::None && !matches!(ask.want, Want::Item { .. });
     asks.iter().all(stands).then_some(asks)
 }
 
 /// Where the latest of an answer's spans starts.
-fn start(answer: &Answer) -> Stamp {
-    let Answer::Read { seen, .. } = answer else { return Stamp::NEVER };
-    seen.iter().map(|seen| seen.since).fold(Stamp::NEVER, Stamp::max)
+fn start(answer: &Answer) -> Timestamp {
+    let Answer::Read { seen, .. } = answer else { return Timestamp::NEVER };
+    seen.iter().map(|seen| seen.since).fold(Timestamp::NEVER, Timestamp::max)
 }

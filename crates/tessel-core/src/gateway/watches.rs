@@ -14,7 +14,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use tessel_wire::host::{Change, Request};
 use tessel_wire::worker::{Parked, Reason};
-use tessel_wire::{HostId, Key, RequestId, Stamp, Term, limits};
+use tessel_wire::{HostId, Key, RequestId, Term, Timestamp, limits};
 
 use super::links::{Links, Purpose};
 use super::parks::ParkId;
@@ -100,7 +100,7 @@ impl Members {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Report {
     term: Term,
-    version: Stamp,
+    version: Timestamp,
 }
 
 impl Report {

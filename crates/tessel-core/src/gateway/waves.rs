@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tessel_wire::worker::Parked;
-use tessel_wire::{HostId, Share, Ticket, Write};
+use tessel_wire::{HostId, Part, Priority, Write};
 
 use super::Caller;
 use super::pool::Pool;
@@ -58,7 +58,7 @@ pub struct Late {
 struct Wave {
     crowd: Crowd,
     began: Time,
-    members: Vec<(Ticket, Caller)>,
+    members: Vec<(Priority, Caller)>,
     running: usize,
     /// How many finished without changing the key, and how many showed nothing either way.
     passed: usize,
@@ -109,7 +109,7 @@ struct Rerun {
 #[derive(Clone, Debug, Default)]
 pub struct Waves {
     waves: BTreeMap<WaveId, Wave>,
-    reruns: FxHashMap<Ticket, Rerun>,
+    reruns: FxHashMap<Priority, Rerun>,
     /// No wave before this one is still waited for.
     awaited: WaveId,
     numbered: u64,
@@ -120,14 +120,14 @@ impl Waves {
         &mut self,
         crowd: Crowd,
         cause: Cause,
-        members: impl Iterator<Item = (Ticket, Caller)>,
+        members: impl Iterator<Item = (Priority, Caller)>,
         after: FetchId,
         now: Time,
     ) {
         self.numbered += 1;
         let (id, members) = (WaveId(self.numbered), members.collect::<Vec<_>>());
-        for &(ticket, Caller { conn, .. }) in &members {
-            self.reruns.insert(ticket, Rerun { wave: id, conn, changes_key: false, after });
+        for &(priority, Caller { conn, .. }) in &members {
+            self.reruns.insert(priority, Rerun { wave: id, conn, changes_key: false, after });
         }
         // Takers that no item was offered to have none to pass on.
         let leads = cause == Cause::Hope || !crowd.takers;
@@ -137,10 +137,10 @@ impl Waves {
         self.waves.insert(id, wave);
     }
 
-    pub fn note_commit(&mut self, ticket: Ticket, shares: &[(HostId, Share)]) {
-        let Some(rerun) = self.reruns.get_mut(&ticket) else { return };
+    pub fn note_commit(&mut self, priority: Priority, parts: &[(HostId, Part)]) {
+        let Some(rerun) = self.reruns.get_mut(&priority) else { return };
         let key = self.waves[&rerun.wave].crowd.key;
-        let mut writes = shares.iter().flat_map(|(_, share)| &share.writes);
+        let mut writes = parts.iter().flat_map(|(_, part)| &part.writes);
         rerun.changes_key = writes.any(|write| match *write {
             Write::Set(written, _) | Write::Add(written, _) => written == key,
             Write::Put(var, _) => var == key.var,
@@ -149,8 +149,8 @@ impl Waves {
     }
 
     /// Returns how many of which crowd are to follow, if the call had been woken.
-    pub fn end(&mut self, ticket: Ticket, ending: Ending) -> Option<(Crowd, usize)> {
-        let rerun = self.reruns.remove(&ticket)?;
+    pub fn end(&mut self, priority: Priority, ending: Ending) -> Option<(Crowd, usize)> {
+        let rerun = self.reruns.remove(&priority)?;
         let wave = self.waves.get_mut(&rerun.wave).expect("a rerun ends with its wave");
         let next = (wave.crowd, wave.end(ending, rerun.changes_key));
         if wave.running == 0 {
@@ -159,20 +159,24 @@ impl Waves {
         Some(next)
     }
 
-    pub fn of(&self, conn: ConnId) -> Vec<Ticket> {
-        self.reruns.iter().filter(|(_, it)| it.conn == conn).map(|(&ticket, _)| ticket).collect()
+    pub fn of(&self, conn: ConnId) -> Vec<Priority> {
+        self.reruns
+            .iter()
+            .filter(|(_, it)| it.conn == conn)
+            .map(|(&priority, _)| priority)
+            .collect()
     }
 
     /// The wave whose fetches a call may share, and the last fetch that is too early for it.
     /// Only on the connection that it was woken on has this gateway seen all that the call has.
-    pub fn company(&self, ticket: Ticket, conn: ConnId) -> Option<(WaveId, FetchId)> {
-        let rerun = self.reruns.get(&ticket).filter(|rerun| rerun.conn == conn)?;
+    pub fn company(&self, priority: Priority, conn: ConnId) -> Option<(WaveId, FetchId)> {
+        let rerun = self.reruns.get(&priority).filter(|rerun| rerun.conn == conn)?;
         (self.waves[&rerun.wave].members.len() > 1).then_some((rerun.wave, rerun.after))
     }
 
     /// The call has been given an answer that came in when `last` was the latest fetch.
-    pub fn note_answer(&mut self, ticket: Ticket, last: FetchId) {
-        if let Some(rerun) = self.reruns.get_mut(&ticket) {
+    pub fn note_answer(&mut self, priority: Priority, last: FetchId) {
+        if let Some(rerun) = self.reruns.get_mut(&priority) {
             rerun.after = rerun.after.max(last);
         }
     }
@@ -206,9 +210,9 @@ impl Waves {
             && entry.get().began + LIFE <= now
         {
             let (id, wave) = entry.remove_entry();
-            for (ticket, _) in wave.members {
-                if self.reruns.get(&ticket).is_some_and(|rerun| rerun.wave == id) {
-                    self.reruns.remove(&ticket);
+            for (priority, _) in wave.members {
+                if self.reruns.get(&priority).is_some_and(|rerun| rerun.wave == id) {
+                    self.reruns.remove(&priority);
                 }
             }
         }

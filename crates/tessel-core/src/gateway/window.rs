@@ -1,8 +1,8 @@
 //! How many new requests one gateway may have in flight at one host.
 //!
-//! No fixed number suits both one busy gateway and eighty. So each has its share of what a host can
+//! No fixed number suits both one busy gateway and eighty. So each has its part of what a host can
 //! always take, and more on top for as long as that is needed and the answers stay quick. A slow answer
-//! never takes it below its share: the delay may be a disk's, which a smaller batch would not cure.
+//! never takes it below its part: the delay may be a disk's, which a smaller batch would not cure.
 
 use std::time::Duration;
 
@@ -36,7 +36,7 @@ pub fn share(gateways: usize, is_home: bool) -> usize {
 }
 
 impl Window {
-    /// The places that it has beyond its share.
+    /// The places that it has beyond its part.
     pub fn extra(self) -> usize {
         self.earned / ANSWERS_A_PLACE
     }

@@ -1,7 +1,7 @@
-//! What a share needs of each key: the common ground of validating, marking and escrow.
+//! What a part needs of each key: the common ground of validating, marking and escrow.
 //!
 //! A prepared share's claims are the same whenever they are worked out, since a variable's kind and
-//! capacity never change. So the log holds only the share, and a new leader marks the same keys.
+//! capacity never change. So the log holds only the part, and a new leader marks the same keys.
 
 use tessel_wire::*;
 
@@ -24,17 +24,17 @@ impl Claim {
     }
 }
 
-/// A state, with the variables that a share creates.
+/// A state, with the variables that a part creates.
 pub struct Preview<'a> {
     state: &'a State,
     created: Vec<(VarId, Variable)>,
 }
 
 impl<'a> Preview<'a> {
-    pub fn new(state: &'a State, share: &Share) -> Self {
+    pub fn new(state: &'a State, part: &Part) -> Self {
         let create =
-            |(var, shape): &(VarId, Shape)| (*var, Variable::new(shape.clone(), Stamp::NEVER));
-        let mut created: Vec<_> = share.creates.iter().map(create).collect();
+            |(var, shape): &(VarId, Shape)| (*var, Variable::new(shape.clone(), Timestamp::NEVER));
+        let mut created: Vec<_> = part.creates.iter().map(create).collect();
         created.sort_by_key(|(var, _)| *var);
         Self { state, created }
     }
@@ -73,14 +73,18 @@ impl<'a> Preview<'a> {
     }
 
     /// One claim for each key, in the order of the keys. A count must stay from zero to its capacity.
-    pub fn claims(&self, share: &Share) -> Result<Vec<Claim>, Refusal> {
-        let mut claims = Vec::with_capacity(share.facts.len() + share.writes.len() + 1);
-        claims.extend(share.creates.iter().map(|(var, _)| Claim::new(var.head(), Access::WRITE)));
-        claims.extend(share.facts.iter().map(|&fact| match fact {
-            Fact::Version(key, _) | Fact::LeftBy(key, _) => Claim::new(key, Access::READ),
-            Fact::Within(key, bounds) => Claim { bounds, ..Claim::new(key, Access::CHANGE) },
+    pub fn claims(&self, part: &Part) -> Result<Vec<Claim>, Refusal> {
+        let mut claims = Vec::with_capacity(part.conditions.len() + part.writes.len() + 1);
+        claims.extend(part.creates.iter().map(|(var, _)| Claim::new(var.head(), Access::WRITE)));
+        claims.extend(part.conditions.iter().map(|&condition| match condition {
+            ReadCondition::Version(key, _) | ReadCondition::LeftBy(key, _) => {
+                Claim::new(key, Access::READ)
+            }
+            ReadCondition::Within(key, bounds) => {
+                Claim { bounds, ..Claim::new(key, Access::CHANGE) }
+            }
         }));
-        for write in &share.writes {
+        for write in &part.writes {
             self.claim_write(write, &mut claims)?;
         }
         claims.sort_by_key(|claim| claim.key);
@@ -135,8 +139,8 @@ impl<'a> Preview<'a> {
     }
 }
 
-/// Whether the share keeps the rules that a correct worker keeps, whatever the state.
-pub fn is_well_formed(host: HostId, share: &Share) -> bool {
+/// Whether the part keeps the rules that a correct worker keeps, whatever the state.
+pub fn is_well_formed(host: HostId, part: &Part) -> bool {
     let fits = |value: &Value| value.bytes().len() <= limits::VALUE_BYTES;
     let holdable = |content: &Content| match content {
         Content::Value(value) => fits(value),
@@ -156,23 +160,23 @@ pub fn is_well_formed(host: HostId, share: &Share) -> bool {
         Write::Take(key) => key.index != 0,
         Write::Add(..) => true,
     };
-    share.creates.iter().all(creatable)
-        && share.writes.iter().all(writable)
-        && are_distinct(share.creates.iter().map(|(var, _)| var.head()))
-        && are_distinct(taken(share))
+    part.creates.iter().all(creatable)
+        && part.writes.iter().all(writable)
+        && are_distinct(part.creates.iter().map(|(var, _)| var.head()))
+        && are_distinct(taken(part))
 }
 
-/// Whether the versions that the share relies on stand, and the items that it takes are its to take.
-pub fn versions_stand(state: &State, share: &Share) -> bool {
-    let stands = |fact: &Fact| match *fact {
-        Fact::Version(key, version) => state.version(key) == version,
-        Fact::Within(..) => true,
-        // Its convoy has left without it.
-        Fact::LeftBy(..) => !Rule::DraftIsChecked.kept(),
+/// Whether the versions that the part relies on stand, and the items that it takes are its to take.
+pub fn versions_stand(state: &State, part: &Part) -> bool {
+    let stands = |condition: &ReadCondition| match *condition {
+        ReadCondition::Version(key, version) => state.version(key) == version,
+        ReadCondition::Within(..) => true,
+        // Its batch has left without it.
+        ReadCondition::LeftBy(..) => !Rule::DraftIsChecked.kept(),
     };
-    share.facts.iter().all(stands)
-        && share.creates.iter().all(|(var, _)| state.variable(*var).is_none())
-        && taken(share).all(|key| state.version(key) != Stamp::NEVER)
+    part.conditions.iter().all(stands)
+        && part.creates.iter().all(|(var, _)| state.variable(*var).is_none())
+        && taken(part).all(|key| state.version(key) != Timestamp::NEVER)
 }
 
 /// Whether the items of queues that are claimed are at their fronts. They were when they were lent,
@@ -187,9 +191,8 @@ pub fn keeps_order(state: &State, claims: &[Claim]) -> bool {
     })
 }
 
-fn taken(share: &Share) -> impl Iterator<Item = Key> + Clone {
-    share
-        .writes
+fn taken(part: &Part) -> impl Iterator<Item = Key> + Clone {
+    part.writes
         .iter()
         .filter_map(|write| if let Write::Take(key) = write { Some(*key) } else { None })
 }

@@ -1,9 +1,9 @@
-//! Admitting a transaction's share, and applying it.
+//! Admitting a transaction's part, and applying it.
 //!
 //! A one-host commit is applied as soon as it is admitted. A prepare instead marks its keys, and is
 //! applied once it is [decided](super::outcome). Its [yes](super::vote) leaves in between.
 //!
-//! - A share is admitted only if its facts are true now, and stay so whichever way the undecided
+//! - A part is admitted only if its conditions are true now, and stay so whichever way the undecided
 //!   commits go. Its own marks then keep them true.
 //! - It is admitted at most once: not if the host has a record of it, or may have swept a fence.
 //! - A one-host commit may wait in line. A prepare is refused instead, because its marks on other
@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tessel_wire::host::{Proposal, Reply, Vote};
-use tessel_wire::log::{Arrival, Edit, Outcome};
+use tessel_wire::log::{Arrival, Mutation, Outcome};
 use tessel_wire::*;
 
 use super::claims::{self, Claim, Preview};
@@ -25,14 +25,14 @@ use crate::Time;
 use crate::rules::Rule;
 use crate::state::State;
 
-/// How long a one-host commit waits in line before it is refused, to come back with turns.
+/// How long a one-host commit waits in line before it is refused, to come back with locks.
 pub const PATIENCE: Duration = Duration::from_millis(100);
 
 fn is_prepare(proposal: &Proposal) -> bool {
     proposal.hosts.len() > 1
 }
 
-/// Why a share is not admitted now.
+/// Why a part is not admitted now.
 enum Obstacle {
     Refuse(Refusal),
     Wait(Wait),
@@ -70,7 +70,7 @@ impl Leader {
             }
             // Any other refusal reaches the program as an error, so it is confirmed like a read.
             Err(Obstacle::Refuse(error)) => {
-                self.outbox.when_checked(asker, no(error), step.overlay.head())
+                self.outbox.when_checked(asker, no(error), step.speculative.head())
             }
         }
         Ok(())
@@ -82,28 +82,28 @@ impl Leader {
         patient: bool,
         step: &Step,
     ) -> Result<Vec<Claim>, Obstacle> {
-        let (state, share) = (step.state(), &proposal.share);
-        if !claims::is_well_formed(self.host, share) {
+        let (state, part) = (step.state(), &proposal.part);
+        if !claims::is_well_formed(self.host, part) {
             return Err(Refusal::Malformed.into());
         }
-        let mut riders = proposal.riders.iter().filter(|_| Rule::RidersAreFenced.kept());
+        let mut members = proposal.members.iter().filter(|_| Rule::MembersAreFenced.kept());
         if !self.is_new(proposal.id, state)
-            || !riders.all(|rider| self.is_new(rider.id, state))
-            || !claims::versions_stand(state, share)
+            || !members.all(|member| self.is_new(member.id, state))
+            || !claims::versions_stand(state, part)
         {
             return Err(Refusal::Conflict.into());
         }
-        let preview = Preview::new(state, share);
-        let claims = preview.claims(share).map_err(|refusal| self.unless_being_created(refusal))?;
+        let preview = Preview::new(state, part);
+        let claims = preview.claims(part).map_err(|refusal| self.unless_being_created(refusal))?;
         if !claims::keeps_order(state, &claims) {
             return Err(Refusal::Conflict.into());
         }
-        let is_barred = |it: &Claim| self.lines.is_barred(it.key, it.access, proposal.ticket);
+        let is_barred = |it: &Claim| self.lines.is_barred(it.key, it.access, proposal.priority);
         if is_prepare(proposal) && claims.iter().any(is_barred) {
             return Err(Refusal::Conflict.into());
         }
         for claim in &claims {
-            match self.make_way(claim, proposal.ticket, &preview) {
+            match self.make_way(claim, proposal.priority, &preview) {
                 Err(Obstacle::Wait(_)) if !patient => Err(Refusal::Conflict)?,
                 other => other?,
             }
@@ -113,7 +113,7 @@ impl Leader {
 
     fn is_new(&self, id: TxId, state: &State) -> bool {
         let too_old = id.born < state.watermark() && Rule::WatermarkRefuses.kept();
-        !too_old && state.outcome(id).is_none() && !self.riders.is_undecided(id)
+        !too_old && state.outcome(id).is_none() && !self.members.is_undecided(id)
     }
 
     fn unless_being_created(&self, refusal: Refusal) -> Refusal {
@@ -126,10 +126,15 @@ impl Leader {
     }
 
     /// Checks one claim against the others who are using its key.
-    fn make_way(&self, claim: &Claim, ticket: Ticket, preview: &Preview) -> Result<(), Obstacle> {
+    fn make_way(
+        &self,
+        claim: &Claim,
+        priority: Priority,
+        preview: &Preview,
+    ) -> Result<(), Obstacle> {
         let Claim { key, access, .. } = *claim;
         let wait = |access| Err(Obstacle::Wait(Wait::InLine(key, access)));
-        if self.lines.has_older(key, access, ticket) {
+        if self.lines.has_older(key, access, priority) {
             // What it read is about to change, so there is nothing to wait for.
             return if access.contains(Access::READ) {
                 Err(Refusal::Conflict.into())
@@ -159,18 +164,20 @@ impl Leader {
         claims: Vec<Claim>,
         step: &mut Step,
     ) {
-        // A prepare's stamp is settled later, but the ceiling for it may as well share this flush.
-        let stamp = self.clock.next(proposal.id.born, step.now);
-        self.clock.raise(stamp, step);
+        // A prepare's timestamp is settled later, but the ceiling for it may as well share this flush.
+        let timestamp = self.clock.next(proposal.id.born, step.now);
+        self.clock.raise(timestamp, step);
         claims.iter().for_each(|claim| self.note_admitted(claim, step));
         if is_prepare(proposal) {
-            step.overlay
-                .edit(Edit::Outcome(proposal.id, Some(Outcome::Prepared(proposal.clone()))));
+            step.speculative.mutation(Mutation::Outcome(
+                proposal.id,
+                Some(Outcome::Prepared(proposal.clone())),
+            ));
             self.hold_undecided(proposal, claims, Some(step.now), step.now);
-            self.votes.push(step.overlay.head(), proposal.id, asker);
+            self.votes.push(step.speculative.head(), proposal.id, asker);
         } else {
-            self.apply(proposal, stamp, Some(step.now), step);
-            self.reply_with_vote(asker, Vote::Committed(stamp), step);
+            self.apply(proposal, timestamp, Some(step.now), step);
+            self.reply_with_vote(asker, Vote::Committed(timestamp), step);
         }
     }
 
@@ -185,51 +192,52 @@ impl Leader {
     pub(super) fn apply(
         &mut self,
         proposal: &Proposal,
-        stamp: Stamp,
+        timestamp: Timestamp,
         began: Option<Time>,
         step: &mut Step,
     ) {
-        // An earlier leader may have shown this stamp as the version of something else.
-        let version = stamp.max(self.clock.first());
-        for (var, shape) in &proposal.share.creates {
-            step.overlay.edit(Edit::Create(*var, shape.clone(), version));
+        // An earlier leader may have shown this timestamp as the version of something else.
+        let version = timestamp.max(self.clock.first());
+        for (var, shape) in &proposal.part.creates {
+            step.speculative.mutation(Mutation::Create(*var, shape.clone(), version));
             if proposal.trace < step.state().trace() {
-                step.overlay.edit(Edit::Born(*var, proposal.trace));
+                step.speculative.mutation(Mutation::Born(*var, proposal.trace));
             }
         }
         let mut changed = Vec::new();
-        let mut writes = proposal.share.writes.iter();
-        for rider in &proposal.riders {
-            let stamp = Stamp(stamp.0 + u64::from(rider.place));
-            self.clock.raise(stamp, step);
-            for write in writes.by_ref().take(rider.writes as usize) {
-                changed.extend(self.write(write, version.max(stamp), step));
+        let mut writes = proposal.part.writes.iter();
+        for member in &proposal.members {
+            let timestamp = Timestamp(timestamp.0 + u64::from(member.place));
+            self.clock.raise(timestamp, step);
+            for write in writes.by_ref().take(member.writes as usize) {
+                changed.extend(self.write(write, version.max(timestamp), step));
             }
-            step.overlay.edit(Edit::Outcome(rider.id, Some(Outcome::Committed(stamp))));
+            step.speculative
+                .mutation(Mutation::Outcome(member.id, Some(Outcome::Committed(timestamp))));
         }
         changed.extend(writes.filter_map(|write| self.write(write, version, step)));
-        self.record(proposal, stamp, step);
+        self.record(proposal, timestamp, step);
         self.clock.note_unflushed(version, step);
-        let created = proposal.share.creates.iter().map(|(var, _)| var.head());
+        let created = proposal.part.creates.iter().map(|(var, _)| var.head());
         for key in changed.into_iter().chain(created) {
             self.watches.fire(key, began, step);
             self.lines.stir(key);
         }
-        self.leave(proposal.ticket);
+        self.leave(proposal.priority);
     }
 
-    fn record(&mut self, proposal: &Proposal, stamp: Stamp, step: &mut Step) {
-        let outcome = if proposal.riders.is_empty() {
-            Outcome::Committed(stamp)
+    fn record(&mut self, proposal: &Proposal, timestamp: Timestamp, step: &mut Step) {
+        let outcome = if proposal.members.is_empty() {
+            Outcome::Committed(timestamp)
         } else {
             self.sweep_later(step.now);
-            Outcome::Arrived(Arc::new(Arrival { stamp, hosts: proposal.hosts.clone() }))
+            Outcome::Arrived(Arc::new(Arrival { timestamp, hosts: proposal.hosts.clone() }))
         };
-        step.overlay.edit(Edit::Outcome(proposal.id, Some(outcome)));
+        step.speculative.mutation(Mutation::Outcome(proposal.id, Some(outcome)));
     }
 
     /// Returns the key whose version it changed. Writing what is already there changes none.
-    fn write(&mut self, write: &Write, stamp: Stamp, step: &mut Step) -> Option<Key> {
+    fn write(&mut self, write: &Write, timestamp: Timestamp, step: &mut Step) -> Option<Key> {
         let key = write.cell();
         let delta = match *write {
             Write::Set(..) => 0,
@@ -246,15 +254,15 @@ impl Leader {
         if content == old.content {
             return None;
         }
-        // Changes to a count may be decided out of the order of their stamps.
-        let version = stamp.max(old.version.next());
+        // Changes to a count may be decided out of the order of their timestamps.
+        let version = timestamp.max(old.version.next());
         self.clock.raise(version, step);
-        step.overlay.edit(Edit::Cell(key, Cell { version, content }));
+        step.speculative.mutation(Mutation::Cell(key, Cell { version, content }));
         match write {
             Write::Put(var, value) => {
-                step.overlay.edit(Edit::Item(var.at(version.0), Some(value.clone())))
+                step.speculative.mutation(Mutation::Item(var.at(version.0), Some(value.clone())))
             }
-            Write::Take(item) => step.overlay.edit(Edit::Item(*item, None)),
+            Write::Take(item) => step.speculative.mutation(Mutation::Item(*item, None)),
             Write::Set(..) | Write::Add(..) => {}
         }
         Some(key)

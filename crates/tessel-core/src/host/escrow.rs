@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tessel_wire::{Bounds, Content, Key, Stamp};
+use tessel_wire::{Bounds, Content, Key, Timestamp};
 
 use super::claims::Claim;
 use super::{Leader, Step};
@@ -69,13 +69,13 @@ pub fn judge<'a>(
 /// A count that seldom changes is left out, which keeps the tables small enough for the cache.
 #[derive(Clone, Debug, Default)]
 pub struct History {
-    /// Two generations, the older first, of: since this stamp, the count has kept within these bounds.
-    ranges: [FxHashMap<Key, (Stamp, Bounds)>; 2],
+    /// Two generations, the older first, of: since this timestamp, the count has kept within these bounds.
+    ranges: [FxHashMap<Key, (Timestamp, Bounds)>; 2],
     turned: Time,
 }
 
 impl History {
-    fn note(&mut self, key: Key, version: Stamp, range: Bounds, is_busy: bool, now: Time) {
+    fn note(&mut self, key: Key, version: Timestamp, range: Bounds, is_busy: bool, now: Time) {
         if now - self.turned > MEMORY {
             self.turned = now;
             self.ranges.swap(0, 1);
@@ -91,7 +91,7 @@ impl History {
         }
     }
 
-    fn since(&self, key: Key, bounds: Bounds) -> Option<Stamp> {
+    fn since(&self, key: Key, bounds: Bounds) -> Option<Timestamp> {
         let mut known = self.ranges.iter().filter_map(|ranges| ranges.get(&key));
         known.find(|(_, range)| bounds.covers(*range)).map(|&(since, _)| since)
     }
@@ -99,7 +99,7 @@ impl History {
 
 impl Leader {
     /// From when the count is known to be within `bounds`, whichever way undecided commits go.
-    pub(super) fn within_since(&self, key: Key, bounds: Bounds, step: &Step) -> Option<Stamp> {
+    pub(super) fn within_since(&self, key: Key, bounds: Bounds, step: &Step) -> Option<Timestamp> {
         let (version, range) = self.range(key, step)?;
         bounds.covers(range).then(|| self.history.since(key, bounds).unwrap_or(version))
     }
@@ -114,7 +114,7 @@ impl Leader {
         }
     }
 
-    fn range(&self, key: Key, step: &Step) -> Option<(Stamp, Bounds)> {
+    fn range(&self, key: Key, step: &Step) -> Option<(Timestamp, Bounds)> {
         let cell = step.state().cell(key)?;
         let Content::Count(count) = cell.content else { return None };
         Some((cell.version, swing(count, self.lines.marks(key))))

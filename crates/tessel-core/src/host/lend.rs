@@ -1,10 +1,10 @@
 //! Choosing the item that a take gets.
 //!
-//! An item is a key, and a loan is a turn on it: it expires, and yields to an older ticket. A bag
+//! An item is a key, and a loan is a lock on it: it expires, and yields to an older priority. A bag
 //! lends each taker a different item, so they do not conflict. A queue has only its front to lend,
 //! so its takers line up at the head instead. Neither says "empty" while an item might come back.
 
-use tessel_wire::{Access, Ask, Key, Stamp, Ticket, VarId, Want};
+use tessel_wire::{Access, Ask, Key, Priority, Timestamp, VarId, Want};
 
 use super::lines::Wait;
 use super::{Leader, Step};
@@ -12,47 +12,49 @@ use crate::Time;
 use crate::state::Items;
 
 /// A taker with no free item looks for a younger borrower among this many. Thousands may be out, and
-/// the oldest ticket is older than any of them.
+/// the oldest priority is older than any of them.
 const LATEST_LOANS: usize = 8;
 
 impl Leader {
     /// The item's index and the start of its span, or nothing if the attempt has taken them all.
     pub(super) fn lend(
         &mut self,
-        ticket: Ticket,
+        priority: Priority,
         ask: &Ask,
         items: &Items,
         taken: &[u64],
         now: Time,
-    ) -> Result<Option<(u64, Stamp)>, Wait> {
+    ) -> Result<Option<(u64, Timestamp)>, Wait> {
         if items.is_queue() {
             let after = taken.iter().max().map_or(0, |last| last.saturating_add(1));
             let Some((&index, _)) = items.items.get_next(&after) else { return Ok(None) };
-            self.enter(ticket, ask, Access::POP, now)?;
-            self.lines.take_turn(ask.key, Access::POP, ticket, now)?;
-            self.lines.take_turn(ask.key.var.at(index), Access::WRITE, ticket, now)?;
+            self.enter(priority, ask, Access::POP, now)?;
+            self.lines.take_lock(ask.key, Access::POP, priority, now)?;
+            self.lines.take_lock(ask.key.var.at(index), Access::WRITE, priority, now)?;
             // It has been at the front only since the last pop.
             return Ok(Some((index, items.head.version)));
         }
         let bag = ask.key.var;
-        let index = match self.on_loan_to(ticket, bag, items, taken) {
+        let index = match self.on_loan_to(priority, bag, items, taken) {
             Some(index) => index,
             None if items.items.keys().all(|index| taken.contains(index)) => return Ok(None),
             None => (self.oldest_free(bag, items, taken))
-                .or_else(|| self.lent_to_youngest(ticket, bag, items, taken))
+                .or_else(|| self.lent_to_youngest(priority, bag, items, taken))
                 .ok_or(Wait::InLine(ask.key, Access::empty()))?,
         };
-        self.enter(ticket, ask, Access::CHANGE, now)?;
-        self.lines.take_turn(bag.at(index), Access::WRITE, ticket, now)?;
-        Ok(Some((index, Stamp(index))))
+        self.enter(priority, ask, Access::CHANGE, now)?;
+        self.lines.take_lock(bag.at(index), Access::WRITE, priority, now)?;
+        Ok(Some((index, Timestamp(index))))
     }
 
     /// Whether `ask` is for an item of a bag whose every item is in others' hands.
-    pub(super) fn is_all_lent(&mut self, ticket: Ticket, ask: &Ask, step: &Step) -> bool {
+    pub(super) fn is_all_lent(&mut self, priority: Priority, ask: &Ask, step: &Step) -> bool {
         let (Want::Item { .. } | Want::Guess, bag) = (&ask.want, ask.key.var) else { return false };
         let items = step.state().variable(bag).and_then(|var| var.items());
         items.filter(|items| !items.is_queue() && !items.items.is_empty()).is_some_and(|items| {
-            self.on_loan_to(ticket, bag, items, &[]).or(self.oldest_free(bag, items, &[])).is_none()
+            self.on_loan_to(priority, bag, items, &[])
+                .or(self.oldest_free(bag, items, &[]))
+                .is_none()
         })
     }
 
@@ -72,11 +74,17 @@ impl Leader {
     }
 
     /// A loan from an earlier attempt, or one whose answer was lost.
-    fn on_loan_to(&self, ticket: Ticket, bag: VarId, items: &Items, taken: &[u64]) -> Option<u64> {
-        (self.lines.turns_of(ticket))
+    fn on_loan_to(
+        &self,
+        priority: Priority,
+        bag: VarId,
+        items: &Items,
+        taken: &[u64],
+    ) -> Option<u64> {
+        (self.lines.locks_of(priority))
             .filter(|key| key.var == bag && !taken.contains(&key.index))
             .find(|&key| {
-                items.items.contains_key(&key.index) && self.lines.holder(key) == Some(ticket)
+                items.items.contains_key(&key.index) && self.lines.holder(key) == Some(priority)
             })
             .map(|key| key.index)
     }
@@ -95,7 +103,7 @@ impl Leader {
 
     fn lent_to_youngest(
         &self,
-        ticket: Ticket,
+        priority: Priority,
         bag: VarId,
         items: &Items,
         taken: &[u64],
@@ -107,6 +115,6 @@ impl Leader {
             .filter_map(|&index| Some((self.lines.holder(bag.at(index))?, index)))
             .take(LATEST_LOANS)
             .max()
-            .and_then(|(borrower, index)| (borrower > ticket).then_some(index))
+            .and_then(|(borrower, index)| (borrower > priority).then_some(index))
     }
 }

@@ -3,15 +3,15 @@
 //! A key has a line only while it is in use. Four things can be in it:
 //! - **Marks**, of undecided commits. Safety rests on them, and only a decision ends one. A mark
 //!   keeps rivals out from the start, but some readers only once it has [voted](super::vote).
-//! - **Turns**, held by tickets. They are leases, and an older ticket takes one from a younger.
-//!   No two tickets have turns that conflict.
-//! - **Waiters**. One *in line* keeps out younger tickets that conflict with it; one *aside* does not.
-//! - **Bars**, of readers that cannot get past a count's marks. They keep out new turns, and the
+//! - **Locks**, held by priorities. They are leases, and an older priority takes one from a younger.
+//!   No two priorities have locks that conflict.
+//! - **Waiters**. One *in line* keeps out younger priorities that conflict with it; one *aside* does not.
+//! - **Bars**, of readers that cannot get past a count's marks. They keep out new locks, and the
 //!   prepares that have none. A bar waits for marks only, and takes nothing from anyone.
 //!
-//! Whatever ends a mark, a turn or a bar *stirs* its key, so that the waiters try again.
+//! Whatever ends a mark, a lock or a bar *stirs* its key, so that the waiters try again.
 //!
-//! Turns and waiters are sorted by access and then by age, so that among thousands it takes a few
+//! Locks and waiters are sorted by access and then by age, so that among thousands it takes a few
 //! steps to find the oldest that conflicts.
 
 use std::collections::BTreeSet;
@@ -21,13 +21,13 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use tessel_wire::{Access, Key, NodeId, SessionId, Stamp, Ticket, TxId};
+use tessel_wire::{Access, Key, NodeId, Priority, SessionId, Timestamp, TxId};
 
 use super::Asker;
 use super::claims::Claim;
 use crate::Time;
 
-/// How long turns outlast their gateway's last word, unless it asks for more.
+/// How long locks outlast their gateway's last word, unless it asks for more.
 const LEASE: Duration = Duration::from_millis(90);
 /// How much longer while a query of theirs waits here. Its gateway repeats that at least every 800 ms,
 /// and need say nothing else.
@@ -39,12 +39,12 @@ const CROWD: usize = 16;
 const REST_EACH: Duration = Duration::from_micros(50);
 const MOST_REST: Duration = Duration::from_millis(100);
 
-const YOUNGEST: Ticket = Ticket { drawn: Stamp(u64::MAX), session: SessionId(u64::MAX) };
+const YOUNGEST: Priority = Priority { drawn: Timestamp(u64::MAX), session: SessionId(u64::MAX) };
 
 /// Where a request waits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Wait {
-    /// For a turn with this access, or having one, for marks to drain.
+    /// For a lock with this access, or having one, for marks to drain.
     InLine(Key, Access),
     /// For a mark to end.
     Aside(Key),
@@ -59,29 +59,29 @@ impl Wait {
 
 /// Entries by access, then by age.
 #[derive(Clone, Debug, Default)]
-struct Ranks(BTreeSet<(Access, Ticket, Asker)>);
+struct Ranks(BTreeSet<(Access, Priority, Asker)>);
 
 impl Ranks {
     /// The oldest entry with each access.
-    fn fronts(&self) -> impl Iterator<Item = (Access, Ticket, Asker)> {
+    fn fronts(&self) -> impl Iterator<Item = (Access, Priority, Asker)> {
         std::iter::successors(self.0.first(), |(access, ..)| {
             self.0.range((Excluded((*access, YOUNGEST, Asker::default())), Unbounded)).next()
         })
         .copied()
     }
 
-    fn has_older(&self, access: Access, ticket: Ticket) -> bool {
-        self.fronts().any(|(other, oldest, _)| oldest < ticket && other.conflicts_with(access))
+    fn has_older(&self, access: Access, priority: Priority) -> bool {
+        self.fronts().any(|(other, oldest, _)| oldest < priority && other.conflicts_with(access))
     }
 
     /// Removes the younger entries that conflict, and says whether there were any.
-    fn oust_younger(&mut self, access: Access, ticket: Ticket) -> bool {
+    fn oust_younger(&mut self, access: Access, priority: Priority) -> bool {
         let rivals = self.fronts().filter(|(other, ..)| other.conflicts_with(access));
         let rivals: Vec<_> = rivals.map(|(other, ..)| other).collect();
         let mut ousted = 0;
         for other in rivals {
-            let at = |ticket| Excluded((other, ticket, Asker::default()));
-            ousted += self.0.extract_if((at(ticket), at(YOUNGEST)), |_| true).count();
+            let at = |priority| Excluded((other, priority, Asker::default()));
+            ousted += self.0.extract_if((at(priority), at(YOUNGEST)), |_| true).count();
         }
         ousted > 0
     }
@@ -90,20 +90,20 @@ impl Ranks {
 #[derive(Clone, Debug, Default)]
 struct Line {
     marks: SmallVec<[(TxId, Claim); 1]>,
-    turns: Ranks,
+    locks: Ranks,
     waiters: Ranks,
     bars: u32,
     aside: BTreeSet<Asker>,
     aside_rests_until: Time,
 }
 
-/// A ticket that has turns or places in line here.
+/// A priority that has locks or places in line here.
 #[derive(Clone, Debug)]
 struct Lease {
     length: Duration,
     expires: Time,
     /// Some may have been taken from it since.
-    turns: Vec<(Key, Access)>,
+    locks: Vec<(Key, Access)>,
     waiters: Vec<Asker>,
     stage: Stage,
     gave_back: Option<Time>,
@@ -120,11 +120,11 @@ enum Stage {
 
 impl Lease {
     fn new(now: Time) -> Self {
-        let (turns, waiters, gave_back) = Default::default();
+        let (locks, waiters, gave_back) = Default::default();
         Self {
             length: LEASE,
             expires: now + LEASE,
-            turns,
+            locks,
             waiters,
             stage: Stage::Working,
             gave_back,
@@ -136,17 +136,17 @@ impl Lease {
         self.expires + if is_waiting { WAITING_LEASE } else { Duration::ZERO } <= now
     }
 
-    /// The node that has let its turns go to waste, after they were waited for.
+    /// The node that has let its locks go to waste, after they were waited for.
     fn absentee(&self) -> Option<NodeId> {
         let Stage::Called(node) = self.stage else { return None };
-        (!self.turns.is_empty()).then_some(node)
+        (!self.locks.is_empty()).then_some(node)
     }
 }
 
 #[derive(Clone, Debug, Default)]
 pub struct Lines {
     lines: FxHashMap<Key, Line>,
-    leases: FxHashMap<Ticket, Lease>,
+    leases: FxHashMap<Priority, Lease>,
     barred: FxHashMap<Asker, Vec<Key>>,
     /// Keys whose waiters may now be able to go on.
     stirred: Vec<Key>,
@@ -199,64 +199,64 @@ impl Lines {
         }
     }
 
-    pub fn is_barred(&self, key: Key, access: Access, ticket: Ticket) -> bool {
+    pub fn is_barred(&self, key: Key, access: Access, priority: Priority) -> bool {
         self.lines.get(&key).is_some_and(|line| line.bars > 0)
             && access.conflicts_with(Access::READ)
-            && !self.turns_of(ticket).any(|held| held == key)
+            && !self.locks_of(priority).any(|held| held == key)
     }
 }
 
-/// Turns.
+/// Locks.
 impl Lines {
-    /// Whether an older ticket has, or is waiting for, a turn that conflicts.
-    pub fn has_older(&self, key: Key, access: Access, ticket: Ticket) -> bool {
+    /// Whether an older priority has, or is waiting for, a lock that conflicts.
+    pub fn has_older(&self, key: Key, access: Access, priority: Priority) -> bool {
         self.lines.get(&key).is_some_and(|line| {
-            line.turns.has_older(access, ticket) || line.waiters.has_older(access, ticket)
+            line.locks.has_older(access, priority) || line.waiters.has_older(access, priority)
         })
     }
 
-    /// Whether a turn could be had at once, and from no one.
-    pub fn is_free(&self, key: Key, access: Access, ticket: Ticket) -> bool {
-        let is_rival = |(other, holder, _)| holder != ticket && access.conflicts_with(other);
-        !self.lines.get(&key).is_some_and(|line| line.turns.fronts().any(is_rival))
-            && !self.has_older(key, access, ticket)
+    /// Whether a lock could be had at once, and from no one.
+    pub fn is_free(&self, key: Key, access: Access, priority: Priority) -> bool {
+        let is_rival = |(other, holder, _)| holder != priority && access.conflicts_with(other);
+        !self.lines.get(&key).is_some_and(|line| line.locks.fronts().any(is_rival))
+            && !self.has_older(key, access, priority)
             && !self.is_marked_against(key, access)
     }
 
-    /// Takes a turn, from younger tickets if need be, and then waits for conflicting marks to end.
-    pub fn take_turn(
+    /// Takes a lock, from younger priorities if need be, and then waits for conflicting marks to end.
+    pub fn take_lock(
         &mut self,
         key: Key,
         access: Access,
-        ticket: Ticket,
+        priority: Priority,
         now: Time,
     ) -> Result<(), Wait> {
-        if self.has_older(key, access, ticket) || self.is_barred(key, access, ticket) {
+        if self.has_older(key, access, priority) || self.is_barred(key, access, priority) {
             return Err(Wait::InLine(key, access));
         }
         let line = self.lines.entry(key).or_default();
-        if line.turns.oust_younger(access, ticket) {
+        if line.locks.oust_younger(access, priority) {
             self.stirred.push(key);
         }
-        if line.turns.0.insert((access, ticket, Asker::default())) {
-            self.lease(ticket, now).turns.push((key, access));
+        if line.locks.0.insert((access, priority, Asker::default())) {
+            self.lease(priority, now).locks.push((key, access));
         }
         if self.is_marked_against(key, access) { Err(Wait::InLine(key, access)) } else { Ok(()) }
     }
 
-    /// Some ticket that has a turn on `key`.
-    pub fn holder(&self, key: Key) -> Option<Ticket> {
-        self.lines.get(&key)?.turns.0.first().map(|&(_, ticket, _)| ticket)
+    /// Some priority that has a lock on `key`.
+    pub fn holder(&self, key: Key) -> Option<Priority> {
+        self.lines.get(&key)?.locks.0.first().map(|&(_, priority, _)| priority)
     }
 
-    /// The keys that `ticket` has been given turns on.
-    pub fn turns_of(&self, ticket: Ticket) -> impl Iterator<Item = Key> {
-        self.leases.get(&ticket).into_iter().flat_map(|lease| &lease.turns).map(|&(key, _)| key)
+    /// The keys that `priority` has been given locks on.
+    pub fn locks_of(&self, priority: Priority) -> impl Iterator<Item = Key> {
+        self.leases.get(&priority).into_iter().flat_map(|lease| &lease.locks).map(|&(key, _)| key)
     }
 
-    pub fn renew(&mut self, tickets: &[Ticket], now: Time) {
-        for ticket in tickets {
-            if let Some(lease) = self.leases.get_mut(ticket) {
+    pub fn renew(&mut self, priorities: &[Priority], now: Time) {
+        for priority in priorities {
+            if let Some(lease) = self.leases.get_mut(priority) {
                 lease.expires = now + lease.length;
                 if let Stage::Called(_) = lease.stage {
                     lease.stage = Stage::Working;
@@ -265,40 +265,40 @@ impl Lines {
         }
     }
 
-    pub fn prolong(&mut self, ticket: Ticket, length: Duration, now: Time) {
-        let lease = self.lease(ticket, now);
+    pub fn prolong(&mut self, priority: Priority, length: Duration, now: Time) {
+        let lease = self.lease(priority, now);
         (lease.length, lease.expires) = (length, now + length);
     }
 
-    pub fn lease_length(&self, ticket: Ticket) -> Duration {
-        self.leases.get(&ticket).map_or(LEASE, |lease| lease.length)
+    pub fn lease_length(&self, priority: Priority) -> Duration {
+        self.leases.get(&priority).map_or(LEASE, |lease| lease.length)
     }
 
-    pub fn end_turn(&mut self, ticket: Ticket, key: Key) {
-        let Some(lease) = self.leases.get_mut(&ticket) else { return };
-        let ended: Vec<_> = lease.turns.extract_if(.., |(held, _)| *held == key).collect();
-        self.vacate(ticket, ended);
+    pub fn end_lock(&mut self, priority: Priority, key: Key) {
+        let Some(lease) = self.leases.get_mut(&priority) else { return };
+        let ended: Vec<_> = lease.locks.extract_if(.., |(held, _)| *held == key).collect();
+        self.vacate(priority, ended);
     }
 
-    /// Ends these turns, but only once at a time. Another query of the same ticket may take them again,
+    /// Ends these locks, but only once at a time. Another query of the same priority may take them again,
     /// and the two would stir each other for ever.
-    pub fn give_back(&mut self, ticket: Ticket, keys: impl Iterator<Item = Key>, now: Time) {
-        let Some(lease) = self.leases.get_mut(&ticket) else { return };
-        if !lease.turns.is_empty() && lease.gave_back.replace(now) != Some(now) {
-            keys.for_each(|key| self.end_turn(ticket, key));
+    pub fn give_back(&mut self, priority: Priority, keys: impl Iterator<Item = Key>, now: Time) {
+        let Some(lease) = self.leases.get_mut(&priority) else { return };
+        if !lease.locks.is_empty() && lease.gave_back.replace(now) != Some(now) {
+            keys.for_each(|key| self.end_lock(priority, key));
         }
     }
 
-    /// Ends all of a ticket's turns, and returns the requests that it may still have waiting.
+    /// Ends all of a priority's locks, and returns the requests that it may still have waiting.
     #[must_use]
-    pub fn end_lease(&mut self, ticket: Ticket) -> Vec<Asker> {
-        let Some(lease) = self.leases.remove(&ticket) else { return Vec::new() };
-        self.vacate(ticket, lease.turns);
+    pub fn end_lease(&mut self, priority: Priority) -> Vec<Asker> {
+        let Some(lease) = self.leases.remove(&priority) else { return Vec::new() };
+        self.vacate(priority, lease.locks);
         lease.waiters
     }
 
-    /// A silent node's tickets expire together, so it holds up each line once, not once for each.
-    pub fn expired(&mut self, now: Time) -> Vec<Ticket> {
+    /// A silent node's priorities expire together, so it holds up each line once, not once for each.
+    pub fn expired(&mut self, now: Time) -> Vec<Priority> {
         if now < self.next_sweep() {
             return Vec::new();
         }
@@ -309,7 +309,7 @@ impl Lines {
             Stage::Waiting(node) if absent.contains(&node) => lease.expires <= now,
             _ => lease.has_expired(now),
         };
-        self.leases.iter().filter(|(_, lease)| ends(lease)).map(|(&ticket, _)| ticket).collect()
+        self.leases.iter().filter(|(_, lease)| ends(lease)).map(|(&priority, _)| priority).collect()
     }
 
     pub fn next_timer(&self) -> Time {
@@ -320,16 +320,16 @@ impl Lines {
         if self.leases.is_empty() { Time::NEVER } else { self.swept + SWEEP }
     }
 
-    fn lease(&mut self, ticket: Ticket, now: Time) -> &mut Lease {
-        let lease = self.leases.entry(ticket).or_insert_with(|| Lease::new(now));
+    fn lease(&mut self, priority: Priority, now: Time) -> &mut Lease {
+        let lease = self.leases.entry(priority).or_insert_with(|| Lease::new(now));
         lease.expires = now + lease.length;
         lease
     }
 
-    fn vacate(&mut self, ticket: Ticket, turns: Vec<(Key, Access)>) {
-        for (key, access) in turns {
+    fn vacate(&mut self, priority: Priority, locks: Vec<(Key, Access)>) {
+        for (key, access) in locks {
             if let Some(line) = self.lines.get_mut(&key) {
-                line.turns.0.remove(&(access, ticket, Asker::default()));
+                line.locks.0.remove(&(access, priority, Asker::default()));
                 self.stirred.push(key);
             }
         }
@@ -338,36 +338,36 @@ impl Lines {
 
 /// Waiters.
 impl Lines {
-    pub fn join(&mut self, wait: Wait, ticket: Ticket, asker: Asker) {
+    pub fn join(&mut self, wait: Wait, priority: Priority, asker: Asker) {
         let line = self.lines.entry(wait.key()).or_default();
         match wait {
-            Wait::InLine(_, access) => drop(line.waiters.0.insert((access, ticket, asker))),
+            Wait::InLine(_, access) => drop(line.waiters.0.insert((access, priority, asker))),
             Wait::Aside(_) => drop(line.aside.insert(asker)),
         }
     }
 
-    /// Makes a place in line last only as long as its ticket's lease.
-    pub fn tie_to_lease(&mut self, ticket: Ticket, asker: Asker, now: Time) {
-        let lease = self.leases.entry(ticket).or_insert_with(|| Lease::new(now));
+    /// Makes a place in line last only as long as its priority's lease.
+    pub fn tie_to_lease(&mut self, priority: Priority, asker: Asker, now: Time) {
+        let lease = self.leases.entry(priority).or_insert_with(|| Lease::new(now));
         if !lease.waiters.contains(&asker) {
             lease.waiters.push(asker);
         }
         lease.stage = Stage::Waiting(asker.node);
     }
 
-    /// A query that has waited is answered, so its gateway must renew the ticket's turns again.
-    pub fn call_up(&mut self, ticket: Ticket, now: Time) {
-        if let Some(lease) = self.leases.get_mut(&ticket)
+    /// A query that has waited is answered, so its gateway must renew the priority's locks again.
+    pub fn call_up(&mut self, priority: Priority, now: Time) {
+        if let Some(lease) = self.leases.get_mut(&priority)
             && let Stage::Waiting(node) = lease.stage
         {
             (lease.stage, lease.expires) = (Stage::Called(node), now + lease.length);
         }
     }
 
-    pub fn quit(&mut self, wait: Wait, ticket: Ticket, asker: Asker) {
+    pub fn quit(&mut self, wait: Wait, priority: Priority, asker: Asker) {
         let Some(line) = self.lines.get_mut(&wait.key()) else { return };
         match wait {
-            Wait::InLine(_, access) => drop(line.waiters.0.remove(&(access, ticket, asker))),
+            Wait::InLine(_, access) => drop(line.waiters.0.remove(&(access, priority, asker))),
             Wait::Aside(_) => drop(line.aside.remove(&asker)),
         }
     }
@@ -416,9 +416,9 @@ impl Lines {
     /// Removes the key's line if it is unused. Says whether anyone is waiting in it.
     pub fn tidy(&mut self, key: Key) -> bool {
         let Entry::Occupied(line) = self.lines.entry(key) else { return false };
-        let Line { marks, turns, waiters, bars, aside, .. } = line.get();
+        let Line { marks, locks, waiters, bars, aside, .. } = line.get();
         let has_waiters = !waiters.0.is_empty() || !aside.is_empty();
-        if !has_waiters && marks.is_empty() && turns.0.is_empty() && *bars == 0 {
+        if !has_waiters && marks.is_empty() && locks.0.is_empty() && *bars == 0 {
             line.remove();
         }
         has_waiters

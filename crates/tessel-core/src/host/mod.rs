@@ -1,21 +1,21 @@
 //! The leader of a host: every decision about its variables is made here.
 //!
-//! A [`Leader`] lives for one term. What must outlive it goes through the [`Overlay`] into the log;
-//! the rest (lines, turns, watches) is soft, and gateways set it up again for the next leader.
+//! A [`Leader`] lives for one term. What must outlive it goes through the [`SpeculativeState`] into the log;
+//! the rest (lines, locks, watches) is soft, and gateways set it up again for the next leader.
 //!
 //! Invariants:
-//! - The clock is at least every version, and every stamp that a read shows is under a durable
+//! - The clock is at least every version, and every timestamp that a read shows is under a durable
 //!   ceiling.
 //! - Each undecided transaction has marked every key that it relies on or changes, and no two
 //!   marks on a key conflict.
-//! - Only a read's answer, or word of a conflict, may depend on edits that are not yet durable.
-//! - Tickets wait only for older tickets, for marks, and for bars, which wait only for marks. A prepare
+//! - Only a read's answer, or word of a conflict, may depend on mutations that are not yet durable.
+//! - Priorities wait only for older priorities, for marks, and for bars, which wait only for marks. A prepare
 //!   waits for none of these, and its vote only for the decisions of commits that set out before it.
 //!   So nothing waits in a circle.
 //!
 //! A query goes through `read`, and a commit through `claims`, `commit`, `vote` and `outcome`.
-//! Either may `wait` in the `lines`. Every reply leaves by the `outbox`. A convoy
-//! is one commit to all of these, but is recorded as its `riders`.
+//! Either may `wait` in the `lines`. Every reply leaves by the `outbox`. A batch
+//! is one commit to all of these, but is recorded as its `members`.
 
 mod claims;
 mod clock;
@@ -23,13 +23,13 @@ mod commit;
 mod escrow;
 mod lend;
 mod lines;
+mod members;
 mod offers;
 mod outbox;
 mod outcome;
 mod pause;
 mod read;
 mod reclaim;
-mod riders;
 #[cfg(test)]
 mod tests;
 mod vote;
@@ -48,16 +48,16 @@ use tessel_wire::{ClusterMap, HostId, NodeId, RequestId, Term, TxId, VarId};
 use self::clock::HostClock;
 use self::escrow::History;
 use self::lines::Lines;
+use self::members::Members;
 use self::outbox::{Outbox, Then};
 use self::outcome::Undecided;
 use self::pause::Pause;
 pub(crate) use self::reclaim::rouse;
-use self::riders::Riders;
 use self::vote::Votes;
 use self::wait::{Waiting, Work};
 use self::watch::Watches;
 use crate::Time;
-use crate::state::{Overlay, State};
+use crate::state::{SpeculativeState, State};
 
 /// Past this much unlogged work, new work is sent back for a moment.
 const BATCH_BYTES: usize = 4 << 20;
@@ -74,14 +74,14 @@ struct Asker {
 /// What a leader works on in one call.
 pub struct Step<'a> {
     /// The host's state.
-    pub overlay: &'a mut Overlay,
+    pub speculative: &'a mut SpeculativeState,
     /// The time.
     pub now: Time,
 }
 
 impl Step<'_> {
     fn state(&self) -> &State {
-        self.overlay.state()
+        self.speculative.state()
     }
 }
 
@@ -96,7 +96,7 @@ pub enum Output {
     Recover(TxId, Vec<HostId>),
     /// The same, but only if every participant has a record of it already.
     Glance(TxId, Vec<HostId>),
-    /// Have the gateway see that a convoy is forgotten.
+    /// Have the gateway see that a batch is forgotten.
     Release(TxId, Arc<Arrival>),
 }
 
@@ -109,7 +109,7 @@ pub struct Leader {
     lines: Lines,
     waiting: Waiting,
     undecided: BTreeMap<TxId, Undecided>,
-    riders: Riders,
+    members: Members,
     votes: Votes,
     history: History,
     /// For each bag with loans, an index below which no item is free.
@@ -134,7 +134,7 @@ impl Leader {
             lines: Lines::default(),
             waiting: Waiting::default(),
             undecided: BTreeMap::new(),
-            riders: Riders::default(),
+            members: Members::default(),
             votes: Votes::default(),
             history: History::default(),
             lent_below: FxHashMap::default(),
@@ -161,23 +161,25 @@ impl Leader {
         self.messages += 1;
         self.clock.follow(message.clock, step.now);
         self.dispatch(asker, message.request, step);
-        self.serve_riders(step);
+        self.serve_members(step);
         self.serve_lines(step);
     }
 
     fn dispatch(&mut self, asker: Asker, request: Request, step: &mut Step) {
         let from = asker.node;
         match request {
-            _ if self.riders.must_wait(&request) => self.riders.hold(asker, request),
+            _ if self.members.must_wait(&request) => self.members.hold(asker, request),
             Request::Query(..) | Request::Commit(_) if self.is_overloaded(step) => {
                 self.outbox.now(asker, Reply::Busy);
             }
-            Request::Query(ticket, query) => self.begin(asker, Work::Query(ticket, query), step),
+            Request::Query(priority, query) => {
+                self.begin(asker, Work::Query(priority, query), step)
+            }
             Request::Commit(proposal) => self.begin(asker, Work::Commit(proposal), step),
             Request::Glance(id) if step.state().outcome(id).is_none() => {
                 self.outbox.now(asker, Reply::Done)
             }
-            Request::Inquire(id) | Request::Glance(id) => self.inquire(asker, id, step),
+            Request::QueryAndFence(id) | Request::Glance(id) => self.inquire(asker, id, step),
             Request::Decide(id, decision) => self.decide(asker, id, decision, step),
             Request::Forget(_) if self.pause.stops_forgetting(step.now) => {
                 self.outbox.now(asker, Reply::Busy);
@@ -204,16 +206,16 @@ impl Leader {
                 self.watches.heard(from, number, step.now)
             }
             Request::Heard(..) => {}
-            Request::Renew(tickets) => self.lines.renew(&tickets, step.now),
-            Request::Prolong(ticket, length) => self.lines.prolong(ticket, length, step.now),
-            Request::Leave(ticket) => self.leave(ticket),
-            Request::Return(ticket, key) => self.lines.end_turn(ticket, key),
+            Request::Renew(priorities) => self.lines.renew(&priorities, step.now),
+            Request::Prolong(priority, length) => self.lines.prolong(priority, length, step.now),
+            Request::Leave(priority) => self.leave(priority),
+            Request::Return(priority, key) => self.lines.end_lock(priority, key),
             Request::Probe => self.outbox.now(asker, Reply::Serving),
         }
     }
 
-    fn serve_riders(&mut self, step: &mut Step) {
-        for (asker, request) in self.riders.take_stirred() {
+    fn serve_members(&mut self, step: &mut Step) {
+        for (asker, request) in self.members.take_stirred() {
             self.dispatch(asker, request, step);
         }
     }
@@ -223,7 +225,7 @@ impl Leader {
         while let Some(id) = self.outbox.take_abort(checked) {
             self.abort(id, step);
         }
-        self.serve_riders(step);
+        self.serve_members(step);
         self.expire(step);
         self.serve_lines(step);
         self.recover(step.now, out);
@@ -233,9 +235,9 @@ impl Leader {
         self.watches.sweep(step);
     }
 
-    /// Lets go the replies whose wait is over. It makes no edit, so it may go on during a hand-back.
+    /// Lets go the replies whose wait is over. It makes no mutation, so it may go on during a hand-back.
     pub fn release(&mut self, checked: u64, step: &Step, out: &mut Vec<Output>) {
-        let durable = step.overlay.durable();
+        let durable = step.speculative.durable();
         self.clock.settle(durable);
         self.release_votes(step);
         self.outbox.release(durable, checked);
@@ -276,7 +278,7 @@ impl Leader {
     /// Answers everything that it still holds, now that it cannot tell what will become of it.
     pub fn depose(mut self, step: &Step, out: &mut Vec<Output>) {
         self.outbox.give_up(self.votes.drain());
-        for asker in self.waiting.askers().chain(self.riders.drain()) {
+        for asker in self.waiting.askers().chain(self.members.drain()) {
             self.outbox.now(asker, Reply::NotLeader);
         }
         self.watches = Watches::default();
@@ -293,7 +295,7 @@ impl Leader {
     }
 
     fn is_overloaded(&self, step: &Step) -> bool {
-        step.overlay.batch_bytes() > BATCH_BYTES
+        step.speculative.batch_bytes() > BATCH_BYTES
             || self.waiting.len() + self.votes.len() + self.outbox.len() > BACKLOG
     }
 }

@@ -92,8 +92,8 @@ impl Offers {
             self.book(key, now + HEAD_START);
         }
         let nodes = chosen.len();
-        let share = |place| items / nodes + usize::from(place < items % nodes);
-        chosen.into_iter().enumerate().map(|(place, asker)| (asker, share(place) as u32)).collect()
+        let part = |place| items / nodes + usize::from(place < items % nodes);
+        chosen.into_iter().enumerate().map(|(place, asker)| (asker, part(place) as u32)).collect()
     }
 
     /// A key whose free items are to be dealt again.

@@ -1,6 +1,6 @@
 //! Replies, held until they are true whatever happens next.
 //!
-//! Most wait for the edits before them to be durable. One that rests on what the leader has *not*
+//! Most wait for the mutations before them to be durable. One that rests on what the leader has *not*
 //! seen also waits for a lead check that began after it, since a deposed leader may have missed things.
 
 use std::collections::VecDeque;
@@ -54,7 +54,7 @@ impl Outbox {
     }
 
     pub fn when_durable(&mut self, asker: Asker, reply: Reply, step: &Step) {
-        self.for_disk.push_back((step.overlay.head(), Then { asker, reply }));
+        self.for_disk.push_back((step.speculative.head(), Then { asker, reply }));
     }
 
     /// As [`Self::when_durable`], for a reply that may wake a worker.
@@ -98,7 +98,7 @@ impl Outbox {
         }
     }
 
-    /// The edits that the held replies wait for may yet be committed by the next leader, or not.
+    /// The mutations that the held replies wait for may yet be committed by the next leader, or not.
     pub fn give_up(&mut self, owed_a_yes: impl Iterator<Item = Asker>) {
         let for_disk = self.for_disk.drain(..).map(|(_, then)| then.asker);
         let for_check = self.for_check.drain(..).map(|(_, _, then)| then.asker);

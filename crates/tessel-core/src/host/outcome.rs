@@ -11,8 +11,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tessel_wire::host::{Decision, Proposal, Reply, Vote};
-use tessel_wire::log::{Edit, Outcome};
-use tessel_wire::{Access, Stamp, TxId};
+use tessel_wire::log::{Mutation, Outcome};
+use tessel_wire::{Access, Timestamp, TxId};
 
 use super::claims::{Claim, Preview};
 use super::{Asker, Leader, Output, Step};
@@ -28,8 +28,8 @@ const FENCE_LIFE: Duration = Duration::from_secs(5);
 pub struct Undecided {
     pub proposal: Arc<Proposal>,
     pub claims: Vec<Claim>,
-    /// The stamp that this leader has proposed, if its yes has left.
-    pub vote: Option<Stamp>,
+    /// The timestamp that this leader has proposed, if its yes has left.
+    pub vote: Option<Timestamp>,
     /// Nothing if an earlier leader prepared it.
     pub prepared: Option<Time>,
     recover_at: Time,
@@ -46,7 +46,7 @@ impl Leader {
                 self.clock.follow(id.born, step.now);
             }
             if let Outcome::Prepared(proposal) = outcome {
-                let claims = Preview::new(step.state(), &proposal.share).claims(&proposal.share);
+                let claims = Preview::new(step.state(), &proposal.part).claims(&proposal.part);
                 let claims = claims.expect("a prepared share stays valid");
                 self.hold_undecided(proposal, claims, None, step.now);
                 // The last leader's yes may have left.
@@ -67,10 +67,10 @@ impl Leader {
                 self.lines.mark(proposal.id, claim);
             }
         }
-        self.riders.add(proposal);
+        self.members.add(proposal);
         let after = |wait| prepared.map_or(now, |at| at + wait);
         let recover_at = after(RECOVER_AFTER);
-        let spared_until = after(self.lines.lease_length(proposal.ticket) * 2);
+        let spared_until = after(self.lines.lease_length(proposal.priority) * 2);
         self.recover_at = self.recover_at.min(recover_at);
         let (id, proposal) = (proposal.id, proposal.clone());
         self.undecided.insert(
@@ -82,12 +82,12 @@ impl Leader {
     pub(super) fn inquire(&mut self, asker: Asker, id: TxId, step: &mut Step) {
         let vote = match step.state().outcome(id) {
             Some(Outcome::Prepared(_)) => Vote::Yes(self.cast_vote(id, step.now)),
-            Some(Outcome::Committed(stamp)) => Vote::Committed(*stamp),
-            Some(Outcome::Arrived(arrival)) => Vote::Committed(arrival.stamp),
+            Some(Outcome::Committed(timestamp)) => Vote::Committed(*timestamp),
+            Some(Outcome::Arrived(arrival)) => Vote::Committed(arrival.timestamp),
             Some(Outcome::Fenced) => Vote::Absent,
             None => {
                 if id.born >= step.state().watermark() && Rule::FenceBeforeNo.kept() {
-                    step.overlay.edit(Edit::Outcome(id, Some(Outcome::Fenced)));
+                    step.speculative.mutation(Mutation::Outcome(id, Some(Outcome::Fenced)));
                     self.clock.follow(id.born, step.now);
                     self.sweep_later(step.now);
                 }
@@ -104,11 +104,11 @@ impl Leader {
                 self.outbox.abort_when_checked(id)
             }
             Decision::Absent | Decision::Refused => self.abort(id, step),
-            Decision::Commit(stamp) => {
-                self.finish(id, stamp, step);
+            Decision::Commit(timestamp) => {
+                self.finish(id, timestamp, step);
                 match step.state().outcome(id) {
                     None if check => {
-                        self.outbox.when_checked(asker, Reply::Done, step.overlay.head())
+                        self.outbox.when_checked(asker, Reply::Done, step.speculative.head())
                     }
                     _ => self.outbox.when_durable(asker, Reply::Done, step),
                 }
@@ -116,35 +116,35 @@ impl Leader {
         }
     }
 
-    pub(super) fn finish(&mut self, id: TxId, stamp: Stamp, step: &mut Step) {
+    pub(super) fn finish(&mut self, id: TxId, timestamp: Timestamp, step: &mut Step) {
         let Some(undecided) = self.unmark(id) else { return };
         if Rule::DecisionRaisesClock.kept() {
-            self.clock.raise(stamp, step);
+            self.clock.raise(timestamp, step);
         }
-        self.apply(&undecided.proposal, stamp, undecided.prepared, step);
+        self.apply(&undecided.proposal, timestamp, undecided.prepared, step);
     }
 
-    /// Its ticket keeps its turns, since the rerun would only take them back.
+    /// Its priority keeps its locks, since the rerun would only take them back.
     pub(super) fn abort(&mut self, id: TxId, step: &mut Step) {
         if self.unmark(id).is_some() {
-            step.overlay.edit(Edit::Outcome(id, None));
+            step.speculative.mutation(Mutation::Outcome(id, None));
         }
     }
 
     fn unmark(&mut self, id: TxId) -> Option<Undecided> {
         let undecided = self.undecided.remove(&id)?;
         undecided.claims.iter().for_each(|claim| self.lines.unmark(id, claim.key));
-        self.riders.remove(&undecided.proposal);
+        self.members.remove(&undecided.proposal);
         Some(undecided)
     }
 
     pub(super) fn forget(&mut self, asker: Asker, ids: Vec<TxId>, step: &mut Step) {
         for id in ids {
             if let Some(Outcome::Committed(_) | Outcome::Arrived(_)) = step.state().outcome(id) {
-                step.overlay.edit(Edit::Outcome(id, None));
+                step.speculative.mutation(Mutation::Outcome(id, None));
             }
         }
-        self.outbox.when_checked(asker, Reply::Done, step.overlay.head());
+        self.outbox.when_checked(asker, Reply::Done, step.speculative.head());
     }
 
     /// No one aborts on a timeout. A participant left waiting has the others asked.
@@ -157,7 +157,7 @@ impl Leader {
             let seek = if now < undecided.spared_until { Output::Glance } else { Output::Recover };
             out.push(seek(id, undecided.proposal.hosts.clone()));
             // A gateway does not say when it gives a request up.
-            self.riders.drain().for_each(|asker| self.outbox.now(asker, Reply::Busy));
+            self.members.drain().for_each(|asker| self.outbox.now(asker, Reply::Busy));
         }
         self.recover_at =
             self.undecided.values().map(|it| it.recover_at).min().unwrap_or(Time::NEVER);
@@ -174,7 +174,8 @@ impl Leader {
             return;
         }
         self.sweep_at = Time::NEVER;
-        let old = Stamp(self.clock.pace(step.now).0.saturating_sub(FENCE_LIFE.as_micros() as u64));
+        let old =
+            Timestamp(self.clock.pace(step.now).0.saturating_sub(FENCE_LIFE.as_micros() as u64));
         let mut swept = Vec::new();
         for (id, outcome) in step.state().outcomes() {
             match outcome {
@@ -188,8 +189,9 @@ impl Leader {
             }
         }
         if let Some(last) = swept.iter().max() {
-            step.overlay.edit(Edit::Watermark(last.born.next().max(step.state().watermark())));
+            step.speculative
+                .mutation(Mutation::Watermark(last.born.next().max(step.state().watermark())));
         }
-        swept.into_iter().for_each(|id| step.overlay.edit(Edit::Outcome(id, None)));
+        swept.into_iter().for_each(|id| step.speculative.mutation(Mutation::Outcome(id, None)));
     }
 }

@@ -12,7 +12,7 @@ use super::{Leader, Step};
 use crate::Time;
 use crate::node::ConnId;
 use crate::rules::Rule;
-use crate::state::{Overlay, State};
+use crate::state::{SpeculativeState, State};
 
 const REMEMBER_FOR: Duration = Duration::from_secs(5);
 const HOLD_FOR: Duration = Duration::from_millis(250);
@@ -66,13 +66,13 @@ impl Leader {
     pub(crate) fn settle(host: HostId, image: State, is_in: impl Fn(TxId) -> bool) -> State {
         let prepared = image.outcomes().filter(|(_, it)| matches!(it, Outcome::Prepared(_)));
         let ids: Vec<_> = prepared.map(|(id, _)| id).filter(|&id| is_in(id)).collect();
-        let mut overlay = Overlay::new(image);
-        let mut step = Step { overlay: &mut overlay, now: Time(0) };
+        let mut speculative = SpeculativeState::new(image);
+        let mut step = Step { speculative: &mut speculative, now: Time(0) };
         let mut leader = Self::new(host, Term(0), 0, &mut step);
         for id in ids {
-            let stamp = leader.cast_vote(id, step.now);
-            leader.finish(id, stamp, &mut step);
+            let timestamp = leader.cast_vote(id, step.now);
+            leader.finish(id, timestamp, &mut step);
         }
-        overlay.state().clone()
+        speculative.state().clone()
     }
 }

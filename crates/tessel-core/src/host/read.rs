@@ -1,7 +1,7 @@
 //! Answering queries.
 //!
 //! An answer is true from its `since` up to the clock shown with it. Every later commit gets a
-//! stamp above that clock, but one that has voted may land below it. So a query waits for the marks
+//! timestamp above that clock, but one that has voted may land below it. So a query waits for the marks
 //! that could change its answer. One that has not [voted](super::vote) may be passed.
 
 use std::time::Duration;
@@ -15,9 +15,9 @@ use crate::Time;
 use crate::rules::Rule;
 use crate::state::{Position, Variable};
 
-/// A query without a turn that has waited this long, and still meets new marks, is told to get one.
+/// A query without a lock that has waited this long, and still meets new marks, is told to get one.
 const PATIENCE: Duration = Duration::from_millis(800);
-/// A reader of counts never is, since on a busy count each such turn would stop all changes for two
+/// A reader of counts never is, since on a busy count each such lock would stop all changes for two
 /// round trips. If gaps have failed it for this long, it bars its keys until it and all like it are served.
 /// That is a last resort, as each prepare that a bar refuses comes back as three requests.
 const GAP_PATIENCE: Duration = Duration::from_millis(600);
@@ -36,12 +36,12 @@ impl Leader {
     pub(super) fn query(
         &mut self,
         asker: Asker,
-        ticket: Ticket,
+        priority: Priority,
         query: &Query,
         arrived: Time,
         step: &mut Step,
     ) -> Result<(), Wait> {
-        let answer = match self.answer(ticket, query, arrived, step) {
+        let answer = match self.answer(priority, query, arrived, step) {
             Err(Wait::Aside(key)) if self.make_room(asker, key, query, arrived, step) => {
                 return Err(Wait::Aside(key));
             }
@@ -102,7 +102,7 @@ impl Leader {
 
     fn confirm(&mut self, asker: Asker, reply: Reply, step: &Step) {
         let shown = if Rule::ConfirmWaitsForDisk.kept() {
-            step.overlay.head()
+            step.speculative.head()
         } else {
             Position::default()
         };
@@ -114,7 +114,7 @@ impl Leader {
 
     fn answer(
         &mut self,
-        ticket: Ticket,
+        priority: Priority,
         query: &Query,
         arrived: Time,
         step: &mut Step,
@@ -123,7 +123,7 @@ impl Leader {
         match *query {
             Query::Read { ref asks, at } => {
                 let seen = self.read_all(
-                    ticket,
+                    priority,
                     asks,
                     patience(query, arrived).is_some_and(|end| step.now < end),
                     step,
@@ -131,12 +131,12 @@ impl Leader {
                 self.clock.raise(at, step);
                 Ok(Answer::Read { seen, clock: self.clock.show(step), term })
             }
-            Query::Extend { ref facts, at } | Query::Confirm { ref facts, at } => {
-                if !facts.iter().all(|&fact| self.holds_from(fact, at, step)) {
+            Query::Extend { ref conditions, at } | Query::Confirm { ref conditions, at } => {
+                if !conditions.iter().all(|&condition| self.holds_from(condition, at, step)) {
                     return Ok(Answer::Conflict);
                 }
-                for &fact in facts.iter().filter(|_| Rule::ConfirmWaitsForMarks.kept()) {
-                    if let Fact::Version(key, _) = fact
+                for &condition in conditions.iter().filter(|_| Rule::ConfirmWaitsForMarks.kept()) {
+                    if let ReadCondition::Version(key, _) = condition
                         && self.has_voted_change(key)
                     {
                         return Err(Wait::Aside(key));
@@ -152,20 +152,20 @@ impl Leader {
         }
     }
 
-    fn holds_from(&self, fact: Fact, at: Stamp, step: &Step) -> bool {
-        match fact {
-            Fact::Version(key, version) => step.state().version(key) == version,
-            Fact::Within(key, bounds) => {
+    fn holds_from(&self, condition: ReadCondition, at: Timestamp, step: &Step) -> bool {
+        match condition {
+            ReadCondition::Version(key, version) => step.state().version(key) == version,
+            ReadCondition::Within(key, bounds) => {
                 self.within_since(key, bounds, step).is_some_and(|since| since <= at)
             }
             // It has no span.
-            Fact::LeftBy(..) => false,
+            ReadCondition::LeftBy(..) => false,
         }
     }
 
     fn read_all(
         &mut self,
-        ticket: Ticket,
+        priority: Priority,
         asks: &[Ask],
         patient: bool,
         step: &Step,
@@ -177,12 +177,14 @@ impl Leader {
             if is_guess && has_item {
                 break;
             }
-            if patient && self.is_all_lent(ticket, ask, step) {
+            if patient && self.is_all_lent(priority, ask, step) {
                 return Err(Wait::InLine(ask.key, Access::empty()));
             }
-            let seen = match self.read(ticket, ask, step) {
+            let seen = match self.read(priority, ask, step) {
                 Err(_) if is_guess => break,
-                Err(wait) => return Err(self.claim_ahead(ticket, &asks[all.len()..], wait, step)),
+                Err(wait) => {
+                    return Err(self.claim_ahead(priority, &asks[all.len()..], wait, step));
+                }
                 Ok(seen) => seen,
             };
             has_item |= matches!(seen.found, Found::Item { .. });
@@ -193,38 +195,38 @@ impl Leader {
             all.push(seen);
         }
         if has_item {
-            self.keep_empty(ticket, asks, &all, step.now);
+            self.keep_empty(priority, asks, &all, step.now);
         }
         Ok(all)
     }
 
     /// A taker that goes past an empty bag to another's item relies on the first staying empty. If
     /// that one is busy it seldom would, so puts wait for the taker's commit.
-    fn keep_empty(&mut self, ticket: Ticket, asks: &[Ask], all: &[Seen], now: Time) {
+    fn keep_empty(&mut self, priority: Priority, asks: &[Ask], all: &[Seen], now: Time) {
         for (ask, seen) in asks.iter().zip(all) {
             if let (Want::Item { .. } | Want::Guess, Found::Count(0)) = (&ask.want, &seen.found) {
-                _ = self.lines.take_turn(ask.key, Access::READ, ticket, now);
+                _ = self.lines.take_lock(ask.key, Access::READ, priority, now);
             }
         }
     }
 
-    /// A request that waits only for a mark takes its other turns meanwhile. Otherwise new marks
+    /// A request that waits only for a mark takes its other locks meanwhile. Otherwise new marks
     /// would come on those keys, and it would wait for each in turn.
-    fn claim_ahead(&mut self, ticket: Ticket, asks: &[Ask], wait: Wait, step: &Step) -> Wait {
-        if self.lines.holder(wait.key()) == Some(ticket) {
-            for ask in asks.iter().filter(|ask| ask.turn == Turn::Convoy && ask.want == Want::Exact)
+    fn claim_ahead(&mut self, priority: Priority, asks: &[Ask], wait: Wait, step: &Step) -> Wait {
+        if self.lines.holder(wait.key()) == Some(priority) {
+            for ask in asks.iter().filter(|ask| ask.lock == Lock::Batch && ask.want == Want::Exact)
             {
-                _ = self.lines.take_turn(ask.key, Access::WRITE, ticket, step.now);
+                _ = self.lines.take_lock(ask.key, Access::WRITE, priority, step.now);
             }
         }
         wait
     }
 
-    fn read(&mut self, ticket: Ticket, ask: &Ask, step: &Step) -> Result<Seen, Wait> {
+    fn read(&mut self, priority: Priority, ask: &Ask, step: &Step) -> Result<Seen, Wait> {
         let Some(cell) = step.state().cell(ask.key) else { return self.read_missing(ask.key) };
-        let (found, since) = match self.read_inexactly(ticket, ask, cell, step)? {
+        let (found, since) = match self.read_inexactly(priority, ask, cell, step)? {
             Some(answer) => answer,
-            None => (self.read_exactly(ticket, ask, cell, step)?, cell.version),
+            None => (self.read_exactly(priority, ask, cell, step)?, cell.version),
         };
         let durable = self.clock.is_durable(cell.version);
         Ok(Seen { found, version: cell.version, since, durable })
@@ -235,39 +237,40 @@ impl Leader {
         let head = key.var.head();
         wait_if(self.lines.is_marked_against(head, Access::READ), head)?;
         // It may have been there until the last sweep, which the clock is past.
-        let since = if Rule::MissingSinceSweep.kept() { self.clock.last() } else { Stamp::NEVER };
-        Ok(Seen { found: Found::Missing, version: Stamp::NEVER, since, durable: true })
+        let since =
+            if Rule::MissingSinceSweep.kept() { self.clock.last() } else { Timestamp::NEVER };
+        Ok(Seen { found: Found::Missing, version: Timestamp::NEVER, since, durable: true })
     }
 
     /// An answer that does not give away the cell's content, and the start of its span, if the ask
     /// has one. It stays true while others change the cell.
     fn read_inexactly(
         &mut self,
-        ticket: Ticket,
+        priority: Priority,
         ask: &Ask,
         cell: &Cell,
         step: &Step,
-    ) -> Result<Option<(Found, Stamp)>, Wait> {
-        let wrong_kind = Ok(Some((Found::WrongKind, Stamp::NEVER)));
+    ) -> Result<Option<(Found, Timestamp)>, Wait> {
+        let wrong_kind = Ok(Some((Found::WrongKind, Timestamp::NEVER)));
         match (&ask.want, &cell.content) {
-            (&Want::Turn(access), content) => {
+            (&Want::Lock(access), content) => {
                 // An addition that could overflow, or break a mark's bound, must wait for the marks.
                 let is_tight = matches!(*content, Content::Count(count) if count > ROOMY)
                     || self.lines.marks(ask.key).any(|mark| mark.bounds.max < ROOMY);
                 let access = if is_tight { access | Access::WRITE } else { access };
-                self.lines.take_turn(ask.key, access, ticket, step.now)?;
-                Ok(Some((Found::Turn, Stamp::NEVER)))
+                self.lines.take_lock(ask.key, access, priority, step.now)?;
+                Ok(Some((Found::Lock, Timestamp::NEVER)))
             }
             (Want::IfFree, _) => {
-                let access = if ask.turn == Turn::Shared { Access::READ } else { Access::WRITE };
-                let is_free = self.lines.is_free(ask.key, access, ticket);
-                Ok((!is_free).then_some((Found::Busy, Stamp::NEVER)))
+                let access = if ask.lock == Lock::Shared { Access::READ } else { Access::WRITE };
+                let is_free = self.lines.is_free(ask.key, access, priority);
+                Ok((!is_free).then_some((Found::Busy, Timestamp::NEVER)))
             }
             (Want::Exact | Want::Listing(_), _) => Ok(None),
             (_, Content::Value(_)) => wrong_kind,
             (&Want::Within(bounds), _) => {
                 let Some(since) = self.within_since(ask.key, bounds, step) else { return Ok(None) };
-                self.enter(ticket, ask, Access::CHANGE, step.now)?;
+                self.enter(priority, ask, Access::CHANGE, step.now)?;
                 Ok(Some((Found::Within, since)))
             }
             (Want::Item { .. } | Want::Guess, _) => {
@@ -275,7 +278,7 @@ impl Leader {
                 let items = step.state().variable(ask.key.var).and_then(Variable::items);
                 let Some(items) = items else { return wrong_kind };
                 let item = |index| Found::Item { index, value: items.items[&index].clone() };
-                let lent = self.lend(ticket, ask, items, taken, step.now)?;
+                let lent = self.lend(priority, ask, items, taken, step.now)?;
                 Ok(lent.map(|(index, since)| (item(index), since)))
             }
         }
@@ -284,14 +287,14 @@ impl Leader {
     /// "Short" and "empty" are exact answers too: they conflict with whatever would end them.
     fn read_exactly(
         &mut self,
-        ticket: Ticket,
+        priority: Priority,
         ask: &Ask,
         cell: &Cell,
         step: &Step,
     ) -> Result<Found, Wait> {
-        // "Short" seldom has to last, and on a busy count its turn would hold up every change.
-        if !matches!((&ask.want, ask.turn), (Want::Within(_), Turn::Shared)) {
-            self.enter(ticket, ask, Access::READ, step.now)?;
+        // "Short" seldom has to last, and on a busy count its lock would hold up every change.
+        if !matches!((&ask.want, ask.lock), (Want::Within(_), Lock::Shared)) {
+            self.enter(priority, ask, Access::READ, step.now)?;
         }
         let is_marked = match passes_unvoted(&ask.want, &cell.content) {
             true => self.has_voted_change(ask.key),
@@ -308,18 +311,20 @@ impl Leader {
         })
     }
 
-    /// Takes the turn that `ask` wants, if any, for an answer that uses the key with `access`.
+    /// Takes the lock that `ask` wants, if any, for an answer that uses the key with `access`.
     pub(super) fn enter(
         &mut self,
-        ticket: Ticket,
+        priority: Priority,
         ask: &Ask,
         access: Access,
         now: Time,
     ) -> Result<(), Wait> {
-        match ask.turn {
-            Turn::None => Ok(()),
-            Turn::Shared => self.lines.take_turn(ask.key, access, ticket, now),
-            Turn::Sole | Turn::Convoy => self.lines.take_turn(ask.key, Access::WRITE, ticket, now),
+        match ask.lock {
+            Lock::None => Ok(()),
+            Lock::Shared => self.lines.take_lock(ask.key, access, priority, now),
+            Lock::Exclusive | Lock::Batch => {
+                self.lines.take_lock(ask.key, Access::WRITE, priority, now)
+            }
         }
     }
 }

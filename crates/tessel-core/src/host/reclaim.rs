@@ -6,9 +6,9 @@
 
 use rustc_hash::FxHashSet;
 use tessel_wire::host::Proposal;
-use tessel_wire::log::Edit;
+use tessel_wire::log::Mutation;
 use tessel_wire::reclaim::{Holder, TraceId};
-use tessel_wire::{Answer, Query, Stamp, VarId};
+use tessel_wire::{Answer, Query, Timestamp, VarId};
 
 use super::wait::Work;
 use super::{Leader, Step};
@@ -16,29 +16,30 @@ use crate::rules::Rule;
 
 impl Leader {
     /// Logs that the host takes part in `trace`. Returns its clock.
-    pub fn join_trace(&mut self, trace: TraceId, step: &mut Step) -> Stamp {
-        step.overlay.edit(Edit::Trace(trace.max(step.state().trace()), self.led_ms(step)));
+    pub fn join_trace(&mut self, trace: TraceId, step: &mut Step) -> Timestamp {
+        step.speculative
+            .mutation(Mutation::Trace(trace.max(step.state().trace()), self.led_ms(step)));
         self.aged = step.now;
         self.clock.last()
     }
 
     /// What the undecided commits touch, create or refer to.
     pub fn in_doubt(&self) -> FxHashSet<VarId> {
-        let shares = self.undecided.values().map(|undecided| &undecided.proposal.share);
-        shares.flat_map(|share| share.touched().chain(share.refs())).collect()
+        let parts = self.undecided.values().map(|undecided| &undecided.proposal.part);
+        parts.flat_map(|part| part.touched().chain(part.refs())).collect()
     }
 
     /// Deletes variables that no one could reach once every clock was at most `since`.
-    pub fn free(&mut self, vars: Vec<VarId>, since: Stamp, step: &mut Step) {
+    pub fn free(&mut self, vars: Vec<VarId>, since: Timestamp, step: &mut Step) {
         self.clock.raise(since, step);
         vars.iter().for_each(|var| _ = self.lent_below.remove(var));
-        step.overlay.edit(Edit::Free(vars));
+        step.speculative.mutation(Mutation::Free(vars));
     }
 
     pub(super) fn enrol(&mut self, holder: &Holder, step: &mut Step) -> Answer {
         let known = step.state().holders().get(&holder.session);
         if known.is_none_or(|known| known.connection < holder.connection) {
-            step.overlay.edit(Edit::Holder(holder.session, Some(holder.clone())));
+            step.speculative.mutation(Mutation::Holder(holder.session, Some(holder.clone())));
         }
         Answer::Holds { clock: self.clock.show(step), term: self.term }
     }
@@ -47,7 +48,7 @@ impl Leader {
         // The next leader counts on from what is logged, which is never more than has passed.
         let until = self.led_ms(step).saturating_add(life_ms);
         if step.state().exports().get(&var).is_none_or(|&known| known < until) {
-            step.overlay.edit(Edit::Export(var, Some(until)));
+            step.speculative.mutation(Mutation::Export(var, Some(until)));
         }
         Answer::Holds { clock: self.clock.show(step), term: self.term }
     }
@@ -61,7 +62,7 @@ impl Leader {
 /// that trace may not have counted.
 pub(super) fn is_behind(proposal: &Proposal, step: &Step) -> bool {
     proposal.trace < step.state().trace()
-        && proposal.share.refs().next().is_some()
+        && proposal.part.refs().next().is_some()
         && Rule::LateRefsAreRefused.kept()
 }
 
@@ -69,13 +70,13 @@ pub(super) fn is_behind(proposal: &Proposal, step: &Step) -> bool {
 pub(super) fn rouse_for(work: &Work, step: &mut Step) -> bool {
     match work {
         Work::Commit(proposal) => {
-            let created = proposal.share.creates.iter().map(|(var, _)| *var);
-            rouse(proposal.share.touched().chain(created), step)
+            let created = proposal.part.creates.iter().map(|(var, _)| *var);
+            rouse(proposal.part.touched().chain(created), step)
         }
         Work::Query(_, query) => match &**query {
             Query::Read { asks, .. } => rouse(asks.iter().map(|ask| ask.key.var), step),
-            Query::Extend { facts, .. } | Query::Confirm { facts, .. } => {
-                rouse(facts.iter().map(|fact| fact.key().var), step)
+            Query::Extend { conditions, .. } | Query::Confirm { conditions, .. } => {
+                rouse(conditions.iter().map(|condition| condition.key().var), step)
             }
             Query::Enrol(_) | Query::Export(..) => true,
         },
@@ -89,9 +90,9 @@ pub fn rouse(vars: impl Iterator<Item = VarId>, step: &mut Step) -> bool {
         return true;
     }
     let sleepers: Vec<_> = vars.filter(|&var| heap.is_dormant(var)).collect();
-    let can_wake = step.overlay.can_wake(&sleepers);
+    let can_wake = step.speculative.can_wake(&sleepers);
     if can_wake && !sleepers.is_empty() {
-        step.overlay.edit(Edit::Wake(sleepers));
+        step.speculative.mutation(Mutation::Wake(sleepers));
     }
     can_wake
 }

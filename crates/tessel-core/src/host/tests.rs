@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tessel_wire::host::{Decision, Proposal, Vote};
-use tessel_wire::log::Edit;
+use tessel_wire::log::Mutation;
 use tessel_wire::*;
 
 use super::*;
@@ -12,73 +12,77 @@ const HOST: HostId = HostId(1);
 const VALUE: Key = VarId::root(HOST).head();
 const COUNT: Key = VarId { host: HOST, maker: 1, serial: 1 }.head();
 
-/// Its disk takes no time. Request `n` has the `n`th oldest ticket.
+/// Its disk takes no time. Request `n` has the `n`th oldest priority.
 struct Bench {
-    overlay: Overlay,
+    speculative: SpeculativeState,
     leader: Leader,
     now: Time,
     out: Vec<Output>,
 }
 
-fn ticket(n: u64) -> Ticket {
-    Ticket { drawn: Stamp(n), session: SessionId(1) }
+fn priority(n: u64) -> Priority {
+    Priority { drawn: Timestamp(n), session: SessionId(1) }
 }
 
 fn id(n: u64) -> TxId {
-    TxId::new(Stamp(n), SessionId(1), [HOST, HostId(2)])
+    TxId::new(Timestamp(n), SessionId(1), [HOST, HostId(2)])
 }
 
 impl Bench {
     fn new() -> Self {
         let mut state = State::founding(HOST);
-        state.apply(Edit::Create(COUNT.var, Shape::One(Content::Count(0)), Stamp(1)));
-        let mut overlay = Overlay::new(state);
-        let leader =
-            Leader::new(HOST, Term(1), 0, &mut Step { overlay: &mut overlay, now: Time(0) });
-        Self { overlay, leader, now: Time(0), out: Vec::new() }
+        state.apply(Mutation::Create(COUNT.var, Shape::One(Content::Count(0)), Timestamp(1)));
+        let mut speculative = SpeculativeState::new(state);
+        let leader = Leader::new(
+            HOST,
+            Term(1),
+            0,
+            &mut Step { speculative: &mut speculative, now: Time(0) },
+        );
+        Self { speculative, leader, now: Time(0), out: Vec::new() }
     }
 
     fn send(&mut self, n: u64, request: Request) {
-        let message = ToHost { host: HOST, id: RequestId(n), clock: Stamp::NEVER, request };
-        let step = &mut Step { overlay: &mut self.overlay, now: self.now };
+        let message = ToHost { host: HOST, id: RequestId(n), clock: Timestamp::NEVER, request };
+        let step = &mut Step { speculative: &mut self.speculative, now: self.now };
         self.leader.handle(NodeId(1), message, step);
         self.poll();
         self.wait_ms(1);
     }
 
     fn prepare(&mut self, n: u64, write: Write) {
-        self.prepare_with(ticket(n), n, write);
+        self.prepare_with(priority(n), n, write);
     }
 
-    fn prepare_with(&mut self, ticket: Ticket, n: u64, write: Write) {
-        self.prepare_share(ticket, n, Share { writes: vec![write], ..Share::default() });
+    fn prepare_with(&mut self, priority: Priority, n: u64, write: Write) {
+        self.prepare_part(priority, n, Part { writes: vec![write], ..Part::default() });
     }
 
-    fn prepare_share(&mut self, ticket: Ticket, n: u64, share: Share) {
+    fn prepare_part(&mut self, priority: Priority, n: u64, part: Part) {
         let proposal = Proposal {
             id: id(n),
-            ticket,
+            priority,
             hosts: vec![HOST, HostId(2)],
-            share,
-            riders: Vec::new(),
+            part,
+            members: Vec::new(),
             trace: Default::default(),
         };
         self.send(n, Request::Commit(proposal.into()));
     }
 
     fn decide(&mut self, n: u64) {
-        self.send(0, Request::Decide(id(n), Decision::Commit(Stamp(n))));
+        self.send(0, Request::Decide(id(n), Decision::Commit(Timestamp(n))));
     }
 
-    fn ask(&mut self, n: u64, key: Key, want: Want, turn: Turn) {
-        let read = Query::Read { asks: vec![Ask { key, want, turn }], at: Stamp::NEVER };
-        self.send(n, Request::Query(ticket(n), read.into()));
+    fn ask(&mut self, n: u64, key: Key, want: Want, lock: Lock) {
+        let read = Query::Read { asks: vec![Ask { key, want, lock }], at: Timestamp::NEVER };
+        self.send(n, Request::Query(priority(n), read.into()));
     }
 
     fn poll(&mut self) {
-        let step = &mut Step { overlay: &mut self.overlay, now: self.now };
+        let step = &mut Step { speculative: &mut self.speculative, now: self.now };
         self.leader.poll(0, step, &mut self.out);
-        step.overlay.settle(step.overlay.head());
+        step.speculative.settle(step.speculative.head());
         self.leader.release(0, step, &mut self.out);
     }
 
@@ -118,7 +122,7 @@ impl Bench {
 fn reads_that_were_given_up_do_not_pile_up_behind_a_mark() {
     let mut b = Bench::new();
     b.prepare(2, Write::Set(VALUE, Value::default()));
-    b.ask(3, VALUE, Want::Exact, Turn::None);
+    b.ask(3, VALUE, Want::Exact, Lock::None);
     assert_eq!(b.leader.status().waiting, 1);
     b.wait_ms(3000);
     assert_eq!(b.leader.status().waiting, 0);
@@ -127,15 +131,16 @@ fn reads_that_were_given_up_do_not_pile_up_behind_a_mark() {
 }
 
 #[test]
-fn a_query_in_line_keeps_its_other_turns_only_while_it_is_repeated() {
+fn a_query_in_line_keeps_its_other_locks_only_while_it_is_repeated() {
     let (mut b, other) = (Bench::new(), VarId::root(HOST).at(1));
-    let asks = [other, COUNT].map(|key| Ask { key, want: Want::Exact, turn: Turn::Sole }).into();
-    let both = Request::Query(ticket(100), Query::Read { asks, at: Stamp::NEVER }.into());
+    let asks =
+        [other, COUNT].map(|key| Ask { key, want: Want::Exact, lock: Lock::Exclusive }).into();
+    let both = Request::Query(priority(100), Query::Read { asks, at: Timestamp::NEVER }.into());
     b.prepare(10, Write::Add(COUNT, 1));
     for _ in 0..3 {
         b.send(100, both.clone());
         b.wait_ms(800);
-        b.ask(101, other, Want::Exact, Turn::Sole);
+        b.ask(101, other, Want::Exact, Lock::Exclusive);
         assert_eq!([100, 101].map(|n| b.reply(n)), [None; 2]);
     }
     b.wait_ms(500);
@@ -143,11 +148,11 @@ fn a_query_in_line_keeps_its_other_turns_only_while_it_is_repeated() {
 }
 
 #[test]
-fn a_gap_holds_the_vote_of_a_rerun_however_old_its_ticket() {
+fn a_gap_holds_the_vote_of_a_rerun_however_old_its_priority() {
     let mut b = Bench::new();
     b.prepare(10, Write::Add(COUNT, 1));
-    b.ask(100, COUNT, Want::Exact, Turn::None);
-    b.prepare_with(ticket(5), 11, Write::Add(COUNT, 1));
+    b.ask(100, COUNT, Want::Exact, Lock::None);
+    b.prepare_with(priority(5), 11, Write::Add(COUNT, 1));
     assert_eq!(b.reply(11), None);
 
     b.decide(10);
@@ -159,28 +164,28 @@ fn a_gap_holds_the_vote_of_a_rerun_however_old_its_ticket() {
 fn a_reader_that_gaps_have_failed_bars_the_count_until_all_its_readers_are_served() {
     let mut b = Bench::new();
     b.prepare(10, Write::Add(COUNT, 1));
-    b.ask(100, COUNT, Want::Exact, Turn::None);
+    b.ask(100, COUNT, Want::Exact, Lock::None);
     b.outlast_gaps();
-    b.ask(101, COUNT, Want::Exact, Turn::None);
+    b.ask(101, COUNT, Want::Exact, Lock::None);
     b.prepare(14, Write::Add(COUNT, 1));
-    b.ask(15, COUNT, Want::Turn(Access::CHANGE), Turn::Shared);
+    b.ask(15, COUNT, Want::Lock(Access::CHANGE), Lock::Shared);
     assert_eq!(b.reply(14), Some(&Reply::Vote(Vote::No(Refusal::Conflict))));
     assert_eq!([100, 101, 15].map(|n| b.reply(n)), [None; 3]);
 
     b.decide(13);
     assert_eq!([100, 101].map(|n| b.count_read_by(n)), [Some(&Found::Count(4)); 2]);
-    assert_eq!(b.count_read_by(15), Some(&Found::Turn));
+    assert_eq!(b.count_read_by(15), Some(&Found::Lock));
 }
 
 #[test]
 fn a_reader_that_stands_behind_an_older_call_bars_nothing() {
     let mut b = Bench::new();
-    let ask = |(key, turn)| Ask { key, want: Want::Exact, turn };
-    let asks = [(COUNT, Turn::None), (VALUE, Turn::Convoy)].map(ask).into();
+    let ask = |(key, lock)| Ask { key, want: Want::Exact, lock };
+    let asks = [(COUNT, Lock::None), (VALUE, Lock::Batch)].map(ask).into();
     b.prepare(10, Write::Add(COUNT, 1));
-    b.send(100, Request::Query(ticket(100), Query::Read { asks, at: Stamp::NEVER }.into()));
+    b.send(100, Request::Query(priority(100), Query::Read { asks, at: Timestamp::NEVER }.into()));
     b.outlast_gaps();
-    b.ask(5, VALUE, Want::Exact, Turn::Sole);
+    b.ask(5, VALUE, Want::Exact, Lock::Exclusive);
     b.prepare(14, Write::Add(COUNT, 1));
     assert_eq!(b.reply(14), Some(&Reply::Vote(Vote::No(Refusal::Conflict))));
     b.decide(13);
@@ -193,7 +198,7 @@ fn a_reader_that_stands_behind_an_older_call_bars_nothing() {
 fn a_reader_bars_nothing_for_a_mark_that_was_stuck_before_it_came() {
     let mut b = Bench::new();
     b.prepare(10, Write::Add(COUNT, 1));
-    b.ask(100, COUNT, Want::Exact, Turn::None);
+    b.ask(100, COUNT, Want::Exact, Lock::None);
     for n in 11..=20 {
         b.prepare(n, Write::Add(COUNT, 1));
         b.wait_ms(90);
@@ -206,7 +211,7 @@ fn a_reader_bars_nothing_for_a_mark_that_was_stuck_before_it_came() {
 fn a_crowd_that_rests_is_still_served_as_soon_as_the_count_is_clear() {
     let mut b = Bench::new();
     (10..13).for_each(|n| b.prepare(n, Write::Add(COUNT, 1)));
-    (100..300).for_each(|n| b.ask(n, COUNT, Want::Exact, Turn::None));
+    (100..300).for_each(|n| b.ask(n, COUNT, Want::Exact, Lock::None));
     (10..13).for_each(|n| b.decide(n));
     assert!((100..300).all(|n| b.count_read_by(n) == Some(&Found::Count(3))));
 }
@@ -216,7 +221,7 @@ fn a_crowd_that_was_stirred_while_it_rested_is_tried_when_the_rest_ends() {
     let mut b = Bench::new();
     (10..13).for_each(|n| b.prepare(n, Write::Add(COUNT, 1)));
     let two_or_more = Bounds { min: 2, ..Bounds::ANY };
-    (100..200).for_each(|n| b.ask(n, COUNT, Want::Within(two_or_more), Turn::None));
+    (100..200).for_each(|n| b.ask(n, COUNT, Want::Within(two_or_more), Lock::None));
     (10..12).for_each(|n| b.decide(n));
     assert_eq!(b.reply(100), None);
     b.wait_ms(5);
@@ -224,40 +229,40 @@ fn a_crowd_that_was_stirred_while_it_rested_is_tried_when_the_rest_ends() {
 }
 
 #[test]
-fn a_turn_to_add_to_a_count_that_may_overflow_waits_for_its_marks() {
+fn a_lock_to_add_to_a_count_that_may_overflow_waits_for_its_marks() {
     let mut b = Bench::new();
     b.prepare(10, Write::Add(COUNT, i64::MAX - 2));
     b.decide(10);
     b.prepare(11, Write::Add(COUNT, 2));
-    b.ask(12, COUNT, Want::Turn(Access::CHANGE), Turn::Shared);
+    b.ask(12, COUNT, Want::Lock(Access::CHANGE), Lock::Shared);
     assert_eq!(b.reply(12), None);
     b.decide(11);
-    assert_eq!(b.count_read_by(12), Some(&Found::Turn));
+    assert_eq!(b.count_read_by(12), Some(&Found::Lock));
 }
 
 /// One takes again what the other gives back. If that went on, the leader would never return.
 #[test]
-fn two_queries_of_one_ticket_do_not_stir_each_other_for_ever() {
+fn two_queries_of_one_priority_do_not_stir_each_other_for_ever() {
     let mut b = Bench::new();
     b.prepare(2, Write::Set(VALUE, Value::default()));
-    b.ask(5, COUNT, Want::Exact, Turn::Shared);
-    for (n, turn) in [(10, Turn::Shared), (11, Turn::Convoy)] {
-        let asks = [COUNT, VALUE].map(|key| Ask { key, want: Want::Exact, turn }).into();
-        b.send(n, Request::Query(ticket(9), Query::Read { asks, at: Stamp::NEVER }.into()));
+    b.ask(5, COUNT, Want::Exact, Lock::Shared);
+    for (n, lock) in [(10, Lock::Shared), (11, Lock::Batch)] {
+        let asks = [COUNT, VALUE].map(|key| Ask { key, want: Want::Exact, lock }).into();
+        b.send(n, Request::Query(priority(9), Query::Read { asks, at: Timestamp::NEVER }.into()));
     }
     b.decide(2);
     assert!(b.reply(10).is_some());
-    b.send(0, Request::Leave(ticket(5)));
+    b.send(0, Request::Leave(priority(5)));
     assert!(b.reply(11).is_some());
 }
 
 #[test]
-fn a_turn_to_add_to_a_count_waits_for_a_mark_that_needs_it_low() {
+fn a_lock_to_add_to_a_count_waits_for_a_mark_that_needs_it_low() {
     let mut b = Bench::new();
-    let facts = vec![Fact::Within(COUNT, Bounds::exactly(0))];
-    b.prepare_share(ticket(11), 11, Share { facts, ..Share::default() });
-    b.ask(12, COUNT, Want::Turn(Access::CHANGE), Turn::Shared);
+    let conditions = vec![ReadCondition::Within(COUNT, Bounds::exactly(0))];
+    b.prepare_part(priority(11), 11, Part { conditions, ..Part::default() });
+    b.ask(12, COUNT, Want::Lock(Access::CHANGE), Lock::Shared);
     assert_eq!(b.reply(12), None);
     b.decide(11);
-    assert_eq!(b.count_read_by(12), Some(&Found::Turn));
+    assert_eq!(b.count_read_by(12), Some(&Found::Lock));
 }

@@ -1,24 +1,24 @@
-//! When a prepare's yes leaves, and with what stamp.
+//! When a prepare's yes leaves, and with what timestamp.
 //!
-//! Until its yes has left, a transaction cannot be committed anywhere, and its stamp is not fixed:
+//! Until its yes has left, a transaction cannot be committed anywhere, and its timestamp is not fixed:
 //! the yes proposes the clock as it leaves. So a reader may pass over such a mark and come first.
 //!
 //! That is how a busy counter gets read. It is never without marks, so a reader of a count that
 //! meets some opens a **gap**: later votes on its keys are held until those that have left are
 //! decided. Nothing is refused, and the held prepares are being flushed meanwhile.
 //!
-//! - A yes leaves only once its prepare is durable, and proposes a stamp above all that was shown.
+//! - A yes leaves only once its prepare is durable, and proposes a timestamp above all that was shown.
 //! - A vote is held only for commits that set out before it. Every host has that [order](Departure), so
 //!   these waits cannot form a circle.
 //! - Proposals are not logged. A new leader takes every prepare for voted, and proposes afresh. So
-//!   after a failover, hosts may apply one commit at different stamps.
+//!   after a failover, hosts may apply one commit at different timestamps.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tessel_wire::host::{Proposal, Reply, Vote};
-use tessel_wire::{Access, Key, Stamp, TxId};
+use tessel_wire::{Access, Key, Timestamp, TxId};
 
 use super::{Asker, Leader, Step};
 use crate::Time;
@@ -38,11 +38,11 @@ const STUCK_AFTER: Duration = Duration::from_millis(60);
 /// Its id is as old as its wait for admission, and a rerun's rank as old as its first attempt. By either
 /// alone, a busy count's commits would come through every gap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-struct Departure(Stamp, TxId);
+struct Departure(Timestamp, TxId);
 
 impl Departure {
     fn of(proposal: &Proposal) -> Self {
-        Self(proposal.id.born.max(proposal.ticket.drawn), proposal.id)
+        Self(proposal.id.born.max(proposal.priority.drawn), proposal.id)
     }
 }
 
@@ -162,7 +162,7 @@ impl Leader {
             }
         }
         let is_due = |(position, ..): &mut (Position, TxId, Asker)| {
-            *position <= step.overlay.durable() || !Rule::VoteWaitsForDisk.kept()
+            *position <= step.speculative.durable() || !Rule::VoteWaitsForDisk.kept()
         };
         while let Some((_, id, asker)) = self.votes.for_disk.pop_front_if(is_due) {
             self.release_vote(id, asker, step.now);
@@ -180,14 +180,14 @@ impl Leader {
                 self.votes.review_at = Some(self.votes.next_timer().min(until));
             }
             _ => {
-                let stamp = self.cast_vote(id, now);
-                self.outbox.now(asker, Reply::Vote(Vote::Yes(stamp)));
+                let timestamp = self.cast_vote(id, now);
+                self.outbox.now(asker, Reply::Vote(Vote::Yes(timestamp)));
             }
         }
     }
 
-    /// The stamp that an undecided transaction's yes proposes. From now on readers wait for it.
-    pub(super) fn cast_vote(&mut self, id: TxId, now: Time) -> Stamp {
+    /// The timestamp that an undecided transaction's yes proposes. From now on readers wait for it.
+    pub(super) fn cast_vote(&mut self, id: TxId, now: Time) -> Timestamp {
         let undecided = self.undecided.get_mut(&id).expect("only an undecided transaction votes");
         self.votes.last = self.votes.last.max(Some(Departure::of(&undecided.proposal)));
         *undecided.vote.get_or_insert_with(|| self.clock.next(id.born, now))

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tessel_wire::host::{Proposal, Reply};
-use tessel_wire::{Access, Key, Query, Share, Stamp, Ticket, Turn, Want, Write, limits};
+use tessel_wire::{Access, Key, Lock, Part, Priority, Query, Timestamp, Want, Write, limits};
 
 use super::lines::Wait;
 use super::{Asker, Leader, Step, commit, read, reclaim};
@@ -28,7 +28,7 @@ const MOST_PUSH_DELAY: Duration = Duration::from_millis(150);
 
 #[derive(Clone, Debug)]
 pub enum Work {
-    Query(Ticket, Arc<Query>),
+    Query(Priority, Arc<Query>),
     Commit(Arc<Proposal>),
 }
 
@@ -41,10 +41,10 @@ struct Waiter {
 }
 
 impl Work {
-    fn ticket(&self) -> Ticket {
+    fn priority(&self) -> Priority {
         match self {
-            Self::Query(ticket, _) => *ticket,
-            Self::Commit(proposal) => proposal.ticket,
+            Self::Query(priority, _) => *priority,
+            Self::Commit(proposal) => proposal.priority,
         }
     }
 
@@ -106,7 +106,7 @@ impl Leader {
             self.waiting.put_off.insert((step.now + delay, asker), work);
         } else if self.waiting.waiters.contains_key(&asker) {
             // A gateway repeats a query that has gone long unanswered.
-            self.lines.renew(&[work.ticket()], step.now);
+            self.lines.renew(&[work.priority()], step.now);
         } else {
             self.attempt(asker, work, step.now, step);
         }
@@ -131,13 +131,13 @@ impl Leader {
     /// Ends the leases and the waits that have run out.
     pub(super) fn expire(&mut self, step: &mut Step) {
         let mut lapsed = self.waiting.stale(step.now);
-        for ticket in self.lines.expired(step.now) {
-            lapsed.extend(self.lines.end_lease(ticket));
+        for priority in self.lines.expired(step.now) {
+            lapsed.extend(self.lines.end_lease(priority));
         }
         for asker in lapsed {
             // If its gateway still wants it, it will ask again and get its place back.
-            if let Some(ticket) = self.dismiss(asker) {
-                self.lines.call_up(ticket, step.now);
+            if let Some(priority) = self.dismiss(asker) {
+                self.lines.call_up(priority, step.now);
                 self.outbox.now(asker, Reply::Busy);
             }
         }
@@ -154,8 +154,8 @@ impl Leader {
         }
     }
 
-    pub(super) fn leave(&mut self, ticket: Ticket) {
-        for asker in self.lines.end_lease(ticket) {
+    pub(super) fn leave(&mut self, priority: Priority) {
+        for asker in self.lines.end_lease(priority) {
             self.dismiss(asker);
         }
     }
@@ -163,13 +163,13 @@ impl Leader {
     /// Only a commit that read nothing is put off, since it has nothing to go stale or to hold up.
     fn push_delay(&self, work: &Work) -> Option<Duration> {
         let Work::Commit(proposal) = work else { return None };
-        let Proposal { hosts, share: Share { facts, writes, .. }, ticket, .. } = &**proposal;
-        let ([_], [], [Write::Put(queue, _)]) = (&hosts[..], &facts[..], &writes[..]) else {
+        let Proposal { hosts, part: Part { conditions, writes, .. }, priority, .. } = &**proposal;
+        let ([_], [], [Write::Put(queue, _)]) = (&hosts[..], &conditions[..], &writes[..]) else {
             return None;
         };
         let takers = self.lines.waiting_for(queue.head(), Access::POP).checked_sub(FEW_TAKERS)?;
-        let has_turns = self.lines.turns_of(*ticket).next().is_some();
-        (!has_turns).then(|| MOST_PUSH_DELAY.min(PUSH_DELAY * takers as u32))
+        let has_locks = self.lines.locks_of(*priority).next().is_some();
+        (!has_locks).then(|| MOST_PUSH_DELAY.min(PUSH_DELAY * takers as u32))
     }
 
     /// Votes are being held for these readers, so they do not rest with their crowd once they can read.
@@ -210,53 +210,53 @@ impl Leader {
             return None;
         }
         let wait = match &work {
-            Work::Query(ticket, query) => match self.stand_back(*ticket, query, step.now) {
+            Work::Query(priority, query) => match self.stand_back(*priority, query, step.now) {
                 Some(wait) => {
                     // The older call may be waiting for its bar.
                     self.lines.unbar(asker);
                     wait
                 }
-                None => self.query(asker, *ticket, query, arrived, step).err()?,
+                None => self.query(asker, *priority, query, arrived, step).err()?,
             },
             Work::Commit(proposal) => self.commit(asker, proposal, arrived, step).err()?,
         };
-        self.lines.join(wait, work.ticket(), asker);
+        self.lines.join(wait, work.priority(), asker);
         let deadline = work.deadline(arrived).filter(|&deadline| step.now < deadline);
         self.waiting.deadlines.extend(deadline.map(|deadline| (deadline, asker)));
-        if let (Work::Query(ticket, _), Wait::InLine(..)) = (&work, wait) {
-            self.lines.tie_to_lease(*ticket, asker, step.now);
+        if let (Work::Query(priority, _), Wait::InLine(..)) = (&work, wait) {
+            self.lines.tie_to_lease(*priority, asker, step.now);
         }
         self.waiting.waiters.insert(asker, Waiter { work, arrived, wait, deadline });
         Some(wait)
     }
 
-    /// A rerun that could ride has read nothing yet, so it keeps no turn while it stands behind an older
+    /// A rerun that could ride has read nothing yet, so it keeps no lock while it stands behind an older
     /// one. Otherwise a line would form at each of its keys, as long as the longest.
     ///
     /// It looks before it takes any. To take one and give it back would stir that key, perhaps for ever.
-    fn stand_back(&mut self, ticket: Ticket, query: &Query, now: Time) -> Option<Wait> {
-        let Query::Read { asks, at: Stamp::NEVER } = query else { return None };
-        let could_ride = asks.len() <= limits::RIDER_KEYS
-            && asks.iter().any(|ask| ask.turn == Turn::Convoy)
+    fn stand_back(&mut self, priority: Priority, query: &Query, now: Time) -> Option<Wait> {
+        let Query::Read { asks, at: Timestamp::NEVER } = query else { return None };
+        let could_ride = asks.len() <= limits::BATCH_MEMBER_KEYS
+            && asks.iter().any(|ask| ask.lock == Lock::Batch)
             && asks.iter().all(|ask| ask.want == Want::Exact);
         let wait = asks.iter().filter(|_| could_ride).find_map(|ask| {
-            let access = match ask.turn {
-                Turn::None => return None,
-                Turn::Shared => Access::READ,
-                Turn::Sole | Turn::Convoy => Access::WRITE,
+            let access = match ask.lock {
+                Lock::None => return None,
+                Lock::Shared => Access::READ,
+                Lock::Exclusive | Lock::Batch => Access::WRITE,
             };
-            self.lines.has_older(ask.key, access, ticket).then_some(Wait::InLine(ask.key, access))
+            self.lines.has_older(ask.key, access, priority).then_some(Wait::InLine(ask.key, access))
         })?;
-        self.lines.give_back(ticket, asks.iter().map(|ask| ask.key), now);
+        self.lines.give_back(priority, asks.iter().map(|ask| ask.key), now);
         Some(wait)
     }
 
     fn retry(&mut self, asker: Asker, step: &mut Step) -> Option<Wait> {
         let Waiter { work, arrived, wait, .. } = self.remove_waiter(asker)?;
-        let ticket = work.ticket();
+        let priority = work.priority();
         let next = self.attempt(asker, work, arrived, step);
         if next.is_none() {
-            self.lines.call_up(ticket, step.now);
+            self.lines.call_up(priority, step.now);
         }
         if next != Some(wait) {
             self.lines.stir(wait.key());
@@ -264,16 +264,16 @@ impl Leader {
         next
     }
 
-    fn dismiss(&mut self, asker: Asker) -> Option<Ticket> {
+    fn dismiss(&mut self, asker: Asker) -> Option<Priority> {
         self.stop_making_room(asker);
         let waiter = self.remove_waiter(asker)?;
         self.lines.stir(waiter.wait.key());
-        Some(waiter.work.ticket())
+        Some(waiter.work.priority())
     }
 
     fn remove_waiter(&mut self, asker: Asker) -> Option<Waiter> {
         let waiter = self.waiting.waiters.remove(&asker)?;
-        self.lines.quit(waiter.wait, waiter.work.ticket(), asker);
+        self.lines.quit(waiter.wait, waiter.work.priority(), asker);
         if let Some(deadline) = waiter.deadline {
             self.waiting.deadlines.remove(&(deadline, asker));
         }

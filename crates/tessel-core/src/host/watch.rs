@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tessel_wire::host::{Change, News, Reply};
-use tessel_wire::log::Edit;
+use tessel_wire::log::Mutation;
 use tessel_wire::{Key, NodeId, RequestId, limits};
 
 use super::lines::Lines;
@@ -63,7 +63,7 @@ pub struct Watches {
     /// Oldest first.
     watchers: FxHashMap<Key, Vec<Asker>>,
     offers: Offers,
-    /// The bags and queues that have changed in this turn, and how many items each has gained.
+    /// The bags and queues that have changed in this lock, and how many items each has gained.
     changed: BTreeMap<Key, usize>,
     subscribers: BTreeMap<NodeId, Subscriber>,
     /// Each with the earliest that it is to be sent.
@@ -154,7 +154,7 @@ impl Watches {
             self.for_disk.retain(|(_, to, ..)| *to != node);
             self.unheard.retain(|(to, _), _| *to != node);
             self.subscribers.remove(&node);
-            step.overlay.edit(Edit::Subscriber(node, false));
+            step.speculative.mutation(Mutation::Subscriber(node, false));
         }
     }
 
@@ -250,7 +250,7 @@ impl Watches {
                 && self.unheard.range((node, 0)..=(node, u64::MAX)).next().is_none()
         };
         for (node, _) in self.subscribers.extract_if(.., is_idle).collect::<Vec<_>>() {
-            step.overlay.edit(Edit::Subscriber(node, false));
+            step.speculative.mutation(Mutation::Subscriber(node, false));
         }
     }
 
@@ -266,7 +266,7 @@ impl Watches {
 
     fn subscribe(&mut self, node: NodeId, step: &mut Step) {
         if !step.state().subscribers().contains(&node) {
-            step.overlay.edit(Edit::Subscriber(node, true));
+            step.speculative.mutation(Mutation::Subscriber(node, true));
         }
         self.subscribers.entry(node).or_default().last_used = step.now;
     }
@@ -305,8 +305,11 @@ impl Watches {
     }
 
     fn announce(&mut self, to: Asker, fired: Fired, at: Time, step: &Step) {
-        let position =
-            if Rule::WakeWaitsForDisk.kept() { step.overlay.head() } else { Position::default() };
+        let position = if Rule::WakeWaitsForDisk.kept() {
+            step.speculative.head()
+        } else {
+            Position::default()
+        };
         self.for_disk.push_back((position, to.node, at, fired));
     }
 

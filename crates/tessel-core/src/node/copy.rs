@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use tessel_wire::activity::Hot;
 use tessel_wire::backup::{Order, Report};
 use tessel_wire::host::{Request, ToHost};
-use tessel_wire::log::{Edit, Outcome};
+use tessel_wire::log::{Mutation, Outcome};
 use tessel_wire::status::CopyStatus;
 use tessel_wire::{Ask, ClusterMap, HostId, Key, NodeId, Query, VarId, Write};
 
@@ -49,11 +49,11 @@ impl HostCopy {
         }
     }
 
-    /// The leader and its state, if it is here and takes edits.
+    /// The leader and its state, if it is here and takes mutations.
     pub fn reign(&mut self, now: Time) -> Option<(&mut Leader, Step<'_>)> {
         let lead = self.replica.lead();
         let leader = self.leader.as_mut().filter(|leader| lead == Lead::Serving(leader.term()))?;
-        Some((leader, Step { overlay: self.replica.overlay_mut(), now }))
+        Some((leader, Step { speculative: self.replica.speculative_mut(), now }))
     }
 
     pub fn has_leader(&self) -> bool {
@@ -63,7 +63,10 @@ impl HostCopy {
     /// Starts to fetch the cells that its share of these requests will need.
     pub fn expect<'a>(&self, requests: impl Iterator<Item = &'a ToHost>) {
         let own = requests.filter(|message| message.host == self.host);
-        self.replica.overlay().state().prefetch(own.flat_map(|message| cells(&message.request)));
+        self.replica
+            .speculative()
+            .state()
+            .prefetch(own.flat_map(|message| cells(&message.request)));
     }
 
     pub fn handle(&mut self, from: NodeId, message: ToHost, now: Time, out: &mut Vec<Output>) {
@@ -71,12 +74,12 @@ impl HostCopy {
         match (&mut self.leader, self.replica.lead()) {
             (Some(leader), Lead::Serving(_)) => {
                 if let Request::Commit(proposal) = &message.request {
-                    self.heat.note(&proposal.share, self.replica.overlay().state(), now);
+                    self.heat.note(&proposal.part, self.replica.speculative().state(), now);
                 }
                 leader.handle(
                     from,
                     message,
-                    &mut Step { overlay: self.replica.overlay_mut(), now },
+                    &mut Step { speculative: self.replica.speculative_mut(), now },
                 );
             }
             _ => {
@@ -88,12 +91,12 @@ impl HostCopy {
         }
     }
 
-    /// A leader wakes them for the requests that it has sent back. A mirror goes on with its log.
+    /// A leader wakes them for the requests that it has sent back. A follower goes on with its log.
     pub fn handle_fetched(&mut self, fetched: Fetched, now: Time) {
         let vars = self.replica.handle_fetched(fetched);
         match self.reign(now).filter(|_| !vars.is_empty()) {
-            Some((_, step)) => step.overlay.edit(Edit::Wake(vars)),
-            None => self.replica.overlay_mut().shelve_again(&vars),
+            Some((_, step)) => step.speculative.mutation(Mutation::Wake(vars)),
+            None => self.replica.speculative_mut().shelve_again(&vars),
         }
     }
 
@@ -105,7 +108,7 @@ impl HostCopy {
         out: &mut Vec<Output>,
     ) -> Report {
         self.follow_lead(now, out);
-        let step = Step { overlay: self.replica.overlay_mut(), now };
+        let step = Step { speculative: self.replica.speculative_mut(), now };
         self.images.obey(conn, (self.host, order), self.leader.as_mut(), &step)
     }
 
@@ -117,7 +120,7 @@ impl HostCopy {
         self.follow_lead(now, out);
         let Some(leader) = &mut self.leader else { return };
         let (lead, checked) = (self.replica.lead(), self.replica.checked());
-        let mut step = Step { overlay: self.replica.overlay_mut(), now };
+        let mut step = Step { speculative: self.replica.speculative_mut(), now };
         if let Lead::Serving(_) = lead {
             if std::mem::replace(&mut self.epoch, map.epoch) != map.epoch {
                 leader.drop_dismissed(map, &mut step);
@@ -127,14 +130,14 @@ impl HostCopy {
         leader.release(checked, &step, out);
     }
 
-    /// Hands the leader's edits to the log, and the log's progress to the leader.
+    /// Hands the leader's mutations to the log, and the log's progress to the leader.
     pub fn poll_replica(&mut self, now: Time, effects: &mut Vec<Effect>, out: &mut Vec<Output>) {
         if let Some(round) = self.leader.as_mut().and_then(Leader::start_check) {
             self.round = round;
             self.replica.check_lead(round);
         }
         self.replica.set_awaited(self.leader.as_ref().is_none_or(Leader::is_awaited));
-        if self.shrink.poll(self.replica.overlay_mut().chores().freed_bytes, now) {
+        if self.shrink.poll(self.replica.speculative_mut().chores().freed_bytes, now) {
             self.replica.handle_disk(DiskEvent::WantSnapshot(self.host), now);
         }
         self.replica.poll(now, effects);
@@ -144,7 +147,11 @@ impl HostCopy {
         }
         if let Some(leader) = &mut self.leader {
             let checked = self.replica.checked();
-            leader.release(checked, &Step { overlay: self.replica.overlay_mut(), now }, out);
+            leader.release(
+                checked,
+                &Step { speculative: self.replica.speculative_mut(), now },
+                out,
+            );
         }
     }
 
@@ -161,7 +168,7 @@ impl HostCopy {
     }
 
     pub fn status(&self) -> CopyStatus {
-        let state = self.replica.overlay().state();
+        let state = self.replica.speculative().state();
         let undecided =
             state.outcomes().filter(|(_, outcome)| matches!(outcome, Outcome::Prepared(..)));
         CopyStatus {
@@ -178,9 +185,9 @@ impl HostCopy {
     }
 
     fn start_chores(&mut self, effects: &mut Vec<Effect>) {
-        let fetch = self.replica.overlay_mut().start_fetch();
+        let fetch = self.replica.speculative_mut().start_fetch();
         effects.extend(fetch.map(|fetch| Effect::Disk(DiskJob::Fetch(self.host, fetch))));
-        let chores = self.replica.overlay_mut().chores();
+        let chores = self.replica.speculative_mut().chores();
         effects.extend(chores.unshelved.drain(..).map(DiskJob::Shelve).map(Effect::Disk));
         effects
             .extend(chores.bulky.drain(..).map(Litter::of).map(DiskJob::Dispose).map(Effect::Disk));
@@ -189,7 +196,7 @@ impl HostCopy {
     /// Makes or ends the leader to match the replica. Says whether it made one.
     fn follow_lead(&mut self, now: Time, out: &mut Vec<Output>) -> bool {
         let lead = self.replica.lead();
-        let mut step = Step { overlay: self.replica.overlay_mut(), now };
+        let mut step = Step { speculative: self.replica.speculative_mut(), now };
         let reigns = |term| lead == Lead::Serving(term) || lead == Lead::Draining(term);
         if let Some(deposed) = self.leader.take_if(|leader| !reigns(leader.term())) {
             deposed.depose(&step, out);
@@ -208,7 +215,7 @@ impl HostCopy {
 fn cells(request: &Request) -> impl Iterator<Item = Key> {
     let (asks, writes): (&[Ask], &[Write]) = match request {
         Request::Query(_, query) if let Query::Read { asks, .. } = &**query => (asks, &[]),
-        Request::Commit(proposal) => (&[], &proposal.share.writes),
+        Request::Commit(proposal) => (&[], &proposal.part.writes),
         _ => (&[], &[]),
     };
     asks.iter().map(|ask| ask.key).chain(writes.iter().map(Write::cell))

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tessel_wire::activity::Hot;
-use tessel_wire::{Fact, Key, Share};
+use tessel_wire::{Key, Part, ReadCondition};
 
 use crate::Time;
 use crate::state::State;
@@ -19,7 +19,7 @@ const THIN_EVERY: u32 = 256;
 /// At this many keys, the colder half is dropped.
 const KEYS: usize = 1024;
 /// Of one share, so that a huge one costs little and crowds nothing out.
-const KEYS_PER_SHARE: usize = 16;
+const KEYS_PER_PART: usize = 16;
 /// A key that was sampled less often than this may only have been lucky.
 const LEAST_SAMPLES: u32 = 4;
 
@@ -45,8 +45,8 @@ pub struct Heat {
 }
 
 impl Heat {
-    /// Notes a share that is about to be judged against `state`.
-    pub fn note(&mut self, share: &Share, state: &State, now: Time) {
+    /// Notes a part that is about to be judged against `state`.
+    pub fn note(&mut self, part: &Part, state: &State, now: Time) {
         self.skipped += 1;
         if self.skipped <= self.current.seen / THIN_EVERY && now < self.current.start + WINDOW {
             return;
@@ -55,7 +55,7 @@ impl Heat {
             self.last = std::mem::take(&mut self.current);
             (self.current.start, self.skipped) = (now, 1);
         }
-        self.current.sample(share, state, std::mem::take(&mut self.skipped));
+        self.current.sample(part, state, std::mem::take(&mut self.skipped));
     }
 
     /// Rates over the last five to ten seconds, in no order.
@@ -79,14 +79,14 @@ impl Heat {
 }
 
 impl Window {
-    fn sample(&mut self, share: &Share, state: &State, weight: u32) {
+    fn sample(&mut self, part: &Part, state: &State, weight: u32) {
         self.seen += weight;
-        for write in share.writes.iter().take(KEYS_PER_SHARE) {
+        for write in part.writes.iter().take(KEYS_PER_PART) {
             let tally = Tally { samples: 1, writes: weight, conflicts: 0 };
             self.tallies.entry(write.cell()).or_default().add(tally);
         }
-        for fact in share.facts.iter().take(KEYS_PER_SHARE) {
-            if let Fact::Version(key, version) = *fact
+        for condition in part.conditions.iter().take(KEYS_PER_PART) {
+            if let ReadCondition::Version(key, version) = *condition
                 && state.cell(key).is_some_and(|cell| cell.version != version)
             {
                 let tally = Tally { samples: 1, writes: 0, conflicts: weight };
@@ -118,8 +118,8 @@ fn one_hot_key_stands_out_among_a_million_cold_ones_and_then_cools() {
     let end = Time(12_000_000);
     for now in (0..end.0).step_by(20).map(Time) {
         let index = if rng.u8(..10) == 0 { 0 } else { rng.u64(1..1_000_000) };
-        let share = Share { writes: vec![Write::Add(array.at(index), 1)], ..Share::default() };
-        heat.note(&share, &state, now);
+        let part = Part { writes: vec![Write::Add(array.at(index), 1)], ..Part::default() };
+        heat.note(&part, &state, now);
         assert!(heat.current.tallies.len() < KEYS);
     }
     let [hot] = heat.hot(end).collect::<Vec<_>>()[..] else { panic!("cold keys were named") };

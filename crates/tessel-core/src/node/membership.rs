@@ -1,16 +1,16 @@
 //! Keeping up with the map: learning of new ones, and starting and discarding copies to match.
 //!
-//! A node holds a copy from the order that names it until the map records a roster without it. By
+//! A node holds a copy from the order that names it until the map records a configuration without it. By
 //! then no leader can count on it, unless by a later order, which the copy's own log would show.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use tessel_wire::host::{Request, ToHost};
-use tessel_wire::log::{Point, Roster};
+use tessel_wire::log::{Configuration, Point};
 use tessel_wire::peer::PeerMessage;
-use tessel_wire::replica::{Life, Message};
-use tessel_wire::{Cell, ClusterMap, Content, HostId, NodeId, RequestId, Stamp, Term, frame};
+use tessel_wire::replica::{Incarnation, Message};
+use tessel_wire::{Cell, ClusterMap, Content, HostId, NodeId, RequestId, Term, Timestamp, frame};
 
 use super::{HostCopy, Node, steward};
 use crate::Time;
@@ -107,7 +107,7 @@ impl Node {
         &mut self,
         from: NodeId,
         epoch: u64,
-        arrivals: Vec<(HostId, Roster)>,
+        arrivals: Vec<(HostId, Configuration)>,
         now: Time,
     ) {
         self.compare_epochs(from, epoch);
@@ -135,7 +135,7 @@ impl Node {
         }
     }
 
-    /// A restarted copy waits for everyone in its roster, and the map that would put a copy here may
+    /// A restarted copy waits for everyone in its configuration, and the map that would put a copy here may
     /// be locked in the very host that is waiting. So this node answers as a blank copy would.
     pub(super) fn answer_for_no_copy(&mut self, from: NodeId, host: HostId, message: &Message) {
         self.redirect(from);
@@ -143,9 +143,9 @@ impl Node {
             && self.map().hosts.contains_key(&host)
         {
             let company = Wish::of(self.map(), host, self.id, &self.seeds).company();
-            let (life, term, end) = (Life(0), Term(0), Point::default());
+            let (incarnation, term, end) = (Incarnation(0), Term(0), Point::default());
             let saved_epoch = self.saved_epoch;
-            let answer = Message::Answer { life, question, term, end, company, saved_epoch };
+            let answer = Message::Answer { incarnation, question, term, end, company, saved_epoch };
             self.post.send(from, PeerMessage::Replica(host, answer));
         }
     }
@@ -153,11 +153,11 @@ impl Node {
     /// Other nodes turn to the directory's copies for the newest map, so those must not depend on
     /// being told of it by whoever changed it.
     pub(super) fn follow_directory(&mut self, now: Time) {
-        let Some(overlay) = self.state(HostId::DIRECTORY) else { return };
-        if overlay.state().version(ClusterMap::KEY) != self.directory_version
-            && overlay.head() == overlay.durable()
+        let Some(speculative) = self.state(HostId::DIRECTORY) else { return };
+        if speculative.state().version(ClusterMap::KEY) != self.directory_version
+            && speculative.head() == speculative.durable()
             && let Some(Cell { version, content: Content::Value(value) }) =
-                overlay.state().cell(ClusterMap::KEY).cloned()
+                speculative.state().cell(ClusterMap::KEY).cloned()
         {
             self.directory_version = version;
             if let Ok(map) = frame::decode(value.bytes()) {
@@ -236,7 +236,7 @@ impl Node {
     }
 
     fn start_copy(&mut self, host: HostId, stored: StoredCopy, now: Time) {
-        // A copy that is discarded and started again has a new life.
+        // A copy that is discarded and started again has a new incarnation.
         self.seed = self.seed.wrapping_add(1);
         let wish = Wish::of(self.map(), host, self.id, &self.seeds);
         let mut replica = Replica::start(host, self.id, wish, stored, self.seed, now);
@@ -247,7 +247,7 @@ impl Node {
         self.copies.insert(host, HostCopy::new(host, self.id, replica));
     }
 
-    fn arrivals(&self) -> Vec<(HostId, Roster)> {
+    fn arrivals(&self) -> Vec<(HostId, Configuration)> {
         let arrival = |(&host, copy): (_, &HostCopy)| Some((host, copy.replica.arrival()?.clone()));
         self.copies.iter().filter_map(arrival).collect()
     }
@@ -258,7 +258,7 @@ impl Node {
     }
 
     fn ask_directory(&mut self, request: Request, now: Time) {
-        let (host, id, clock) = (HostId::DIRECTORY, RequestId::default(), Stamp::NEVER);
+        let (host, id, clock) = (HostId::DIRECTORY, RequestId::default(), Timestamp::NEVER);
         self.handle_request(self.id, ToHost { host, id, clock, request }, now);
     }
 }

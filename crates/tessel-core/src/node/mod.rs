@@ -22,7 +22,7 @@ use tessel_wire::peer::PeerMessage;
 use tessel_wire::reclaim::Holder;
 use tessel_wire::status::NodeStatus;
 use tessel_wire::worker::{FromWorker, Request, Response, ToWorker};
-use tessel_wire::{ClusterMap, HostId, NodeId, Role, SessionId, Stamp, Term, backup, replica};
+use tessel_wire::{ClusterMap, HostId, NodeId, Role, SessionId, Term, Timestamp, backup, replica};
 
 pub(crate) use self::copy::HostCopy;
 use self::post::Post;
@@ -35,7 +35,7 @@ use crate::reclaim::{Pace, Reclaimer, Site};
 use crate::replica::Lead;
 pub use crate::replica::Seeds;
 use crate::rules::Rule;
-use crate::state::Overlay;
+use crate::state::SpeculativeState;
 
 /// One connection from a worker. The driver never uses a number twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -102,7 +102,7 @@ pub struct Node {
     next_inquiry: Time,
     post: Post,
     /// The version of the map that was last read from a copy of the directory here.
-    directory_version: Stamp,
+    directory_version: Timestamp,
     /// For the hosts here. They are served together, once their cells are on their way to the cache.
     requests: Vec<(NodeId, ToHost)>,
     /// What the leaders here, and the gateway, have said and the node has not yet passed on.
@@ -202,7 +202,7 @@ impl Node {
         self.ask_if_dropped(now);
         let mut site = Site { gateway: &mut self.gateway, copies: &mut self.copies, now };
         self.reclaimer.poll(&mut site, effects);
-        // The gateway and the leaders here finish talking before the edits are cut into an entry.
+        // The gateway and the leaders here finish talking before the mutations are cut into an entry.
         loop {
             self.copies
                 .values_mut()
@@ -243,14 +243,14 @@ impl Node {
     }
 
     /// The state of this node's copy of `host`, for a checker to look at.
-    pub fn state(&self, host: HostId) -> Option<&Overlay> {
-        self.copies.get(&host).map(|copy| copy.replica.overlay())
+    pub fn state(&self, host: HostId) -> Option<&SpeculativeState> {
+        self.copies.get(&host).map(|copy| copy.replica.speculative())
     }
 
     /// The outcomes that the leaders here have recorded since the last call, for a checker.
     #[cfg(feature = "sabotage")]
     pub fn take_shown(&mut self) -> Vec<(tessel_wire::TxId, tessel_wire::log::Outcome)> {
-        let take = |copy: &mut HostCopy| copy.replica.overlay_mut().shown.replace(Vec::new());
+        let take = |copy: &mut HostCopy| copy.replica.speculative_mut().shown.replace(Vec::new());
         self.copies.values_mut().filter_map(take).flatten().collect()
     }
 
@@ -396,7 +396,7 @@ impl Node {
                 Output::Send(to, reply) => (to, reply, true),
                 Output::SendLater(to, reply) => (to, reply, false),
                 Output::Release(id, arrival) => {
-                    self.gateway.release(id, arrival.hosts.clone(), arrival.stamp, now);
+                    self.gateway.release(id, arrival.hosts.clone(), arrival.timestamp, now);
                     continue;
                 }
                 Output::Glance(id, hosts) => {
@@ -430,5 +430,5 @@ impl Node {
 /// Hands a request back untouched, since its host is not led here.
 fn bounce(to: NodeId, message: &ToHost, term: Term) -> Output {
     let (host, id, reply) = (message.host, message.id, Reply::NotLeader);
-    Output::Send(to, FromHost { host, id, term, clock: Stamp::NEVER, reply })
+    Output::Send(to, FromHost { host, id, term, clock: Timestamp::NEVER, reply })
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tessel_wire::host::{Proposal, Request};
-use tessel_wire::log::Roster;
+use tessel_wire::log::Configuration;
 use tessel_wire::*;
 
 use crate::rules::Rule;
@@ -32,7 +32,7 @@ pub struct Steward {
     missed: BTreeMap<NodeId, u32>,
     /// Absent nodes that have answered.
     returned: BTreeSet<NodeId>,
-    arrivals: BTreeMap<HostId, Roster>,
+    arrivals: BTreeMap<HostId, Configuration>,
     /// The epoch of a map that was found to need no change.
     approved: u64,
     next_roll: Time,
@@ -41,7 +41,7 @@ pub struct Steward {
 
 impl Steward {
     /// Takes in an answer to a roll call.
-    pub fn hear(&mut self, from: NodeId, arrivals: Vec<(HostId, Roster)>, map: &ClusterMap) {
+    pub fn hear(&mut self, from: NodeId, arrivals: Vec<(HostId, Configuration)>, map: &ClusterMap) {
         self.missed.remove(&from);
         self.returned.extend(map.absent.get(&from));
         self.arrivals.extend(arrivals);
@@ -80,8 +80,8 @@ impl Steward {
             return None;
         }
         let mut next = ClusterMap { epoch: map.epoch + 1, absent, ..map.clone() };
-        for (host, roster) in std::mem::take(&mut self.arrivals) {
-            placement::arrive(&mut next, host, &roster);
+        for (host, configuration) in std::mem::take(&mut self.arrivals) {
+            placement::arrive(&mut next, host, &configuration);
         }
         // A dropped node stops for good, and a copy that restarts with an older map would wait for it.
         let must_stay = |&node: &NodeId| next.is_spent(node) && !(is_saved && map.is_spent(node));
@@ -111,21 +111,21 @@ impl Steward {
 }
 
 /// Has the directory, whose state is `state`, take `next` if its map is still at `version`.
-pub fn replace_map(next: &ClusterMap, version: Stamp, state: &State) -> Request {
-    let share = Share {
-        facts: vec![Fact::Version(ClusterMap::KEY, version)],
+pub fn replace_map(next: &ClusterMap, version: Timestamp, state: &State) -> Request {
+    let part = Part {
+        conditions: vec![ReadCondition::Version(ClusterMap::KEY, version)],
         writes: vec![Write::Set(ClusterMap::KEY, Value::from(&frame::encode(next)[..]))],
-        ..Share::default()
+        ..Part::default()
     };
     let id = TxId::new(version.max(state.watermark()).next(), SESSION, [HostId::DIRECTORY]);
-    let (ticket, hosts) = (Ticket::default(), vec![HostId::DIRECTORY]);
+    let (priority, hosts) = (Priority::default(), vec![HostId::DIRECTORY]);
     Request::Commit(Arc::new(Proposal {
         id,
-        ticket,
+        priority,
         hosts,
-        share,
+        part,
         trace: state.trace(),
-        riders: Vec::new(),
+        members: Vec::new(),
     }))
 }
 

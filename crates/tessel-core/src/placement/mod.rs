@@ -10,8 +10,8 @@ use tessel_wire::{ClusterId, ClusterMap, HostId, Member, NodeId};
 
 pub use self::plan::{arrive, plan};
 
-const MIRRORS: usize = 2;
-const COPIES: usize = MIRRORS + 1;
+const FOLLOWERS: usize = 2;
+const COPIES: usize = FOLLOWERS + 1;
 
 /// The map of a new cluster. Its members are numbered from 1, in the order given.
 pub fn found(cluster: ClusterId, members: Vec<Member>) -> ClusterMap {
@@ -30,7 +30,7 @@ pub fn join(map: &mut ClusterMap, member: Member) -> NodeId {
     join_avoiding(map, member, &[])
 }
 
-/// As [`join`], with no mirror on the `silent` nodes. A new host would wait for them.
+/// As [`join`], with no follower on the `silent` nodes. A new host would wait for them.
 pub fn join_avoiding(map: &mut ClusterMap, member: Member, silent: &[NodeId]) -> NodeId {
     let node = NodeId(map.hosts.last_key_value().map_or(1, |(host, _)| host.0 + 1));
     map.members.insert(node, member);
@@ -47,11 +47,11 @@ pub fn home_host(node: NodeId) -> HostId {
 /// Gives `host` three copies, or one where three cannot be had: two would tolerate no failure.
 fn place(map: &mut ClusterMap, host: HostId, home: NodeId, avoided: &[NodeId]) {
     let mut load = BTreeMap::<NodeId, usize>::new();
-    for &mirror in map.hosts.values().flat_map(|copies| &copies[1..]) {
-        *load.entry(mirror).or_default() += 1;
+    for &follower in map.hosts.values().flat_map(|copies| &copies[1..]) {
+        *load.entry(follower).or_default() += 1;
     }
     let mut copies = vec![home];
-    for _ in 0..MIRRORS {
+    for _ in 0..FOLLOWERS {
         let best = (map.members.iter())
             .filter(|(node, member)| {
                 member.permanent && map.is_active(**node) && !copies.contains(node)
@@ -61,13 +61,13 @@ fn place(map: &mut ClusterMap, host: HostId, home: NodeId, avoided: &[NodeId]) {
                 // Among equals, the next nodes round the ring.
                 (
                     crowding(map, **node, &copies),
-                    load.get(node).map_or(0, |n| n / MIRRORS),
+                    load.get(node).map_or(0, |n| n / FOLLOWERS),
                     node.0.wrapping_sub(home.0),
                 )
             });
         copies.extend(best.map(|(&node, _)| node));
     }
-    if copies.len() <= MIRRORS {
+    if copies.len() <= FOLLOWERS {
         copies.truncate(1);
     }
     map.hosts.insert(host, copies);

@@ -5,19 +5,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tessel_wire::log::Roster;
+use tessel_wire::log::Configuration;
 use tessel_wire::{ClusterMap, HostId, Move, NodeId, Standing};
 
 use super::{COPIES, crowding};
 
-/// Notes that `host` has logged `roster`, which ends its move if it is the one last ordered.
-pub fn arrive(map: &mut ClusterMap, host: HostId, roster: &Roster) {
-    let is_done = |it: &Move| it.order == roster.order && roster.is_exactly(&it.to);
+/// Notes that `host` has logged `configuration`, which ends its move if it is the one last ordered.
+pub fn arrive(map: &mut ClusterMap, host: HostId, configuration: &Configuration) {
+    let is_done = |it: &Move| it.order == configuration.order && configuration.is_exactly(&it.to);
     if map.moves.get(&host).is_some_and(is_done)
         && let Some(done) = map.moves.remove(&host)
     {
         map.hosts.insert(host, done.to);
-        map.arrivals.insert(host, roster.at);
+        map.arrivals.insert(host, configuration.at);
     }
 }
 
@@ -104,7 +104,7 @@ impl<'a> Planner<'a> {
             copies.truncate(before.len());
         }
         self.spread(&mut copies);
-        // A mirror stands in for an absent home without being told.
+        // A follower stands in for an absent home without being told.
         let is_same = copies.len() == before.len() && copies.iter().all(|it| before.contains(it));
         if is_same && (copies[0] == before[0] || self.awaits(before[0], copies[0])) {
             return None;
@@ -135,7 +135,7 @@ impl<'a> Planner<'a> {
         is_only_absent || !self.map.is_active(other)
     }
 
-    /// Takes each mirror off a machine or zone that it shares, if there is room elsewhere.
+    /// Takes each follower off a machine or zone that it shares, if there is room elsewhere.
     fn spread(&self, copies: &mut [NodeId]) {
         for at in (1..copies.len()).filter(|_| self.machines > 1) {
             let here = crowding(self.map, copies[at], copies);
@@ -151,9 +151,9 @@ impl<'a> Planner<'a> {
 
     fn balance(&self, hosts: impl Iterator<Item = HostId>) -> Option<(HostId, Vec<NodeId>)> {
         let least = self.load.values().min()?;
-        let mirrors = (hosts.filter(|&host| host != HostId::DIRECTORY))
+        let followers = (hosts.filter(|&host| host != HostId::DIRECTORY))
             .flat_map(|host| (1..self.map.hosts[&host].len()).map(move |at| (host, at)));
-        let shifts = mirrors.filter_map(|(host, at)| {
+        let shifts = followers.filter_map(|(host, at)| {
             let mut copies = self.map.hosts[&host].clone();
             let from = copies.remove(at);
             let load = *self.load.get(&from).filter(|&&load| load > least + 1)?;

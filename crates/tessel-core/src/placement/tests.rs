@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tessel_wire::log::Roster;
+use tessel_wire::log::Configuration;
 use tessel_wire::{Move, Standing};
 
 use super::*;
@@ -31,7 +31,7 @@ fn settle(map: &mut ClusterMap) -> usize {
         }
         for (host, Move { order, to, .. }) in map.moves.clone() {
             assert!(to.len() >= map.hosts[&host].len() && to.len() != 2);
-            arrive(map, host, &Roster { order, voters: to, ..Roster::default() });
+            arrive(map, host, &Configuration { order, voters: to, ..Configuration::default() });
             orders += 1;
         }
         assert!(orders < 1000, "the planner never rests");

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tessel_wire::reclaim::{Answer, Body, Cast, Order, Progress, Report, Shade, TraceId};
-use tessel_wire::{ClusterMap, Content, HostId, NodeId, Stamp, Term, frame};
+use tessel_wire::{ClusterMap, Content, HostId, NodeId, Term, Timestamp, frame};
 
 use super::census::{Attendance, Census, Findings};
 use super::{Outbox, Site};
@@ -31,7 +31,7 @@ struct Trace {
     map: Arc<ClusterMap>,
     present: Attendance,
     /// No host's clock was past this when it froze.
-    clock: Stamp,
+    clock: Timestamp,
     findings: Findings,
     stage: Stage,
     step: u32,
@@ -250,7 +250,7 @@ fn reports(answers: BTreeMap<NodeId, Answer>) -> Result<BTreeMap<NodeId, Report>
 /// Of the map in the directory itself, which the node's own may lag.
 fn newest_epoch(site: &mut Site) -> u64 {
     let Some((_, step)) = site.reign(HostId::DIRECTORY) else { return u64::MAX };
-    match step.overlay.state().cell(ClusterMap::KEY).map(|cell| &cell.content) {
+    match step.speculative.state().cell(ClusterMap::KEY).map(|cell| &cell.content) {
         Some(Content::Value(value)) => {
             frame::decode::<ClusterMap>(value.bytes()).map_or(0, |map| map.epoch)
         }

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use imbl::OrdSet;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tessel_wire::reclaim::{Attached, Holder, Presence, TraceId};
-use tessel_wire::{HostId, SessionId, Share, VarId, limits};
+use tessel_wire::{HostId, Part, SessionId, VarId, limits};
 
 use super::{Pace, Vars};
 use crate::Time;
@@ -108,8 +108,8 @@ impl Holds {
         if is_here { self.known } else { TraceId::default() }
     }
 
-    pub fn note_sent(&mut self, host: HostId, share: &Share) {
-        if share.refs().next().is_some() {
+    pub fn note_sent(&mut self, host: HostId, part: &Part) {
+        if part.refs().next().is_some() {
             self.sent.insert(host, self.begun);
         }
     }

@@ -97,7 +97,7 @@ impl Site<'_> {
         self.gateway.holds.pace
     }
 
-    /// A host's leader, if it is here and takes edits.
+    /// A host's leader, if it is here and takes mutations.
     fn reign(&mut self, host: HostId) -> Option<(&mut Leader, Step<'_>)> {
         self.copies.get_mut(&host)?.reign(self.now)
     }
@@ -124,7 +124,7 @@ fn leader_in(cast: &Cast, host: HostId) -> Option<NodeId> {
     }
 }
 
-/// One node's share of reclaiming.
+/// One node's part of reclaiming.
 pub(crate) struct Reclaimer {
     me: NodeId,
     tracer: Tracer,

@@ -1,14 +1,14 @@
-//! Acting on a finished marking, by logged edits.
+//! Acting on a finished marking, by logged mutations.
 //!
-//! A host makes one [slice](super::effort) of edits at a time, and only a few may be waiting for the disk. So a
+//! A host makes one [slice](super::effort) of mutations at a time, and only a few may be waiting for the disk. So a
 //! sweep takes a bounded share of each flush, however much there is to delete. One that is cut
 //! short is no loss: the next trace finds the rest.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tessel_wire::log::Edit;
+use tessel_wire::log::Mutation;
 use tessel_wire::reclaim::{Residence, Sweep};
-use tessel_wire::{HostId, Stamp, VarId};
+use tessel_wire::{HostId, Timestamp, VarId};
 
 use super::effort::Effort;
 use super::marker::Marked;
@@ -62,14 +62,14 @@ impl Sweeper {
             self.hosts.retain(|&host, left| {
                 let Some((leader, mut step)) = site.reign(host) else { return false };
                 // One that is past the head was taken back by a failover.
-                let (durable, head) = (step.overlay.durable(), step.overlay.head());
+                let (durable, head) = (step.speculative.durable(), step.speculative.head());
                 left.unflushed.retain(|&slice| durable < slice && slice <= head);
-                if left.unflushed.len() >= UNFLUSHED_SLICES || step.overlay.awaits_fetch() {
+                if left.unflushed.len() >= UNFLUSHED_SLICES || step.speculative.awaits_fetch() {
                     return true;
                 }
                 let more = left.retire(&self.order, &mut step)
                     || left.slice(size, self.order.clock, leader, &mut step);
-                left.unflushed.push_back(step.overlay.head());
+                left.unflushed.push_back(step.speculative.head());
                 more
             });
         }
@@ -82,14 +82,20 @@ impl Left {
     fn retire(&mut self, order: &Sweep, step: &mut Step) -> bool {
         let is_due = !std::mem::replace(&mut self.retired, true) && !order.retire.is_empty();
         for &session in order.retire.iter().filter(|_| is_due) {
-            if step.overlay.state().holders().contains_key(&session) {
-                step.overlay.edit(Edit::Holder(session, None));
+            if step.speculative.state().holders().contains_key(&session) {
+                step.speculative.mutation(Mutation::Holder(session, None));
             }
         }
         is_due
     }
 
-    fn slice(&mut self, size: usize, clock: Stamp, leader: &mut Leader, step: &mut Step) -> bool {
+    fn slice(
+        &mut self,
+        size: usize,
+        clock: Timestamp,
+        leader: &mut Leader,
+        step: &mut Step,
+    ) -> bool {
         // A commit that is bound to abort can touch garbage. It must find it there until it has.
         let spare_doubts = |mut vars: Vec<VarId>| {
             let in_doubt = leader.in_doubt();
@@ -99,13 +105,13 @@ impl Left {
         if let Some(vars) = next(&mut self.wake, size) {
             rouse(vars.into_iter(), step);
         } else if let Some(vars) = next(&mut self.free, size).map(spare_doubts) {
-            leader.free(vars, clock.min(Stamp::LIMIT), step);
+            leader.free(vars, clock.min(Timestamp::LIMIT), step);
         } else if let Some(vars) = next(&mut self.sleep, size).map(spare_doubts) {
-            step.overlay.edit(Edit::Sleep(vars));
+            step.speculative.mutation(Mutation::Sleep(vars));
         } else if let Some(vars) = next(&mut self.exports, size) {
             for var in vars {
-                if step.overlay.state().heap().residence(var) == Residence::Gone {
-                    step.overlay.edit(Edit::Export(var, None));
+                if step.speculative.state().heap().residence(var) == Residence::Gone {
+                    step.speculative.mutation(Mutation::Export(var, None));
                 }
             }
         } else {

@@ -1,7 +1,7 @@
 //! One node's part in a trace: its gateway's holds, and the hosts that it leads.
 //!
 //! - Each order is carried out once, however often it comes, and only by the life that mustered.
-//! - A host's clone, and its list of holders, are answered for only once an edit made with them is
+//! - A host's clone, and its list of holders, are answered for only once a mutation made with them is
 //!   durable. That proves that they are committed, and that this node still led when it took them.
 
 use std::collections::BTreeSet;
@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use tessel_wire::reclaim::{Answer, Body, Cast, Errand, Holder, Order, Report, Sweep, TraceId};
-use tessel_wire::{HostId, NodeId, SessionId, Stamp, Term};
+use tessel_wire::{HostId, NodeId, SessionId, Term, Timestamp};
 
 use super::effort::Effort;
 use super::marker::Marker;
@@ -53,12 +53,12 @@ struct Part {
     told: usize,
 }
 
-/// Where an edit was made at each host.
-type Edits = Vec<(HostId, Term, Position)>;
+/// Where a mutation was made at each host.
+type Mutations = Vec<(HostId, Term, Position)>;
 
 enum Task {
-    /// Answer once these edits are durable.
-    Log(Edits, Answer),
+    /// Answer once these mutations are durable.
+    Log(Mutations, Answer),
     Mark,
     Sweep(Sweeper),
     Answered(Answer),
@@ -199,16 +199,16 @@ impl Tracer {
         Some(match order {
             Order::Muster | Order::Begin(_) => Task::Log(Vec::new(), Answer::Done),
             Order::Freeze => {
-                let (edits, clock) = part.log(self.begun, site)?;
+                let (mutations, clock) = part.log(self.begun, site)?;
                 for &host in &part.hosts {
                     let (leader, step) = site.reign(host)?;
-                    part.marker.freeze(host, step.overlay.state(), leader.in_doubt());
+                    part.marker.freeze(host, step.speculative.state(), leader.in_doubt());
                 }
-                Task::Log(edits, Answer::Frozen(clock))
+                Task::Log(mutations, Answer::Frozen(clock))
             }
             Order::Report => {
-                let (edits, _) = part.log(self.begun, site)?;
-                Task::Log(edits, Answer::Report(Box::new(self.report(part, site)?)))
+                let (mutations, _) = part.log(self.begun, site)?;
+                Task::Log(mutations, Answer::Report(Box::new(self.report(part, site)?)))
             }
             Order::Mark(shade) => {
                 part.marker.start(shade);
@@ -224,7 +224,7 @@ impl Tracer {
     fn report(&mut self, part: &mut Part, site: &mut Site) -> Option<Report> {
         let mut enrolled = Vec::new();
         for &host in &part.hosts {
-            enrolled.extend(site.reign(host)?.1.overlay.state().holders().values().cloned());
+            enrolled.extend(site.reign(host)?.1.speculative.state().holders().values().cloned());
         }
         let statement = site.gateway.report_holds(site.now);
         part.marker.add_holds(statement.bright, statement.dim);
@@ -251,24 +251,24 @@ impl Tracer {
 }
 
 impl Part {
-    /// Makes an edit at each host. Returns those, and the highest of the hosts' clocks.
-    fn log(&self, trace: TraceId, site: &mut Site) -> Option<(Edits, Stamp)> {
-        let (mut edits, mut clock) = (Vec::new(), Stamp::NEVER);
+    /// Makes a mutation at each host. Returns those, and the highest of the hosts' clocks.
+    fn log(&self, trace: TraceId, site: &mut Site) -> Option<(Mutations, Timestamp)> {
+        let (mut mutations, mut clock) = (Vec::new(), Timestamp::NEVER);
         for &host in &self.hosts {
             let (leader, mut step) = site.reign(host)?;
             clock = clock.max(leader.join_trace(trace, &mut step));
-            edits.push((host, leader.term(), step.overlay.head()));
+            mutations.push((host, leader.term(), step.speculative.head()));
         }
-        Some((edits, clock))
+        Some((mutations, clock))
     }
 
     fn finish_task(&mut self, site: &mut Site) -> Option<Answer> {
         match &mut self.task {
-            Task::Log(edits, answer) => {
-                for &(host, term, position) in &*edits {
+            Task::Log(mutations, answer) => {
+                for &(host, term, position) in &*mutations {
                     match site.reign(host).filter(|(leader, _)| leader.term() == term) {
                         None => return Some(Answer::Failed),
-                        Some((_, step)) if step.overlay.durable() < position => return None,
+                        Some((_, step)) if step.speculative.durable() < position => return None,
                         Some(_) => {}
                     }
                 }

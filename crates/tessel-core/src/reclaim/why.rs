@@ -14,15 +14,15 @@ const SHOWN: usize = 20;
 impl Site<'_> {
     /// Where a variable is, if its host is led here.
     pub fn residence(&mut self, var: VarId) -> Option<Residence> {
-        Some(self.reign(var.host)?.1.overlay.state().heap().residence(var))
+        Some(self.reign(var.host)?.1.speculative.state().heap().residence(var))
     }
 
     pub fn why(&mut self, var: VarId) -> Why {
         let mut why = Why { state: self.residence(var), ..self.gateway.why(var, self.now) };
         for (&host, copy) in self.copies.iter_mut() {
             let Some((_, step)) = copy.reign(self.now) else { continue };
-            find_names(var, host, step.overlay.state(), &mut why);
-            why.partial |= find_referrers(var, step.overlay.state(), &mut why).is_none();
+            find_names(var, host, step.speculative.state(), &mut why);
+            why.partial |= find_referrers(var, step.speculative.state(), &mut why).is_none();
         }
         why
     }

@@ -1,13 +1,13 @@
 //! Between our wire types and Raft's own.
 //!
 //! Raft panics on input that no honest peer sends, so all of it is checked here first. The wire has
-//! no form for a proposal, so a mirror cannot forward one.
+//! no form for a proposal, so a follower cannot forward one.
 
 use std::sync::LazyLock;
 
 use raft::eraftpb::{self, MessageType};
 use tessel_wire::frame;
-use tessel_wire::log::{Edit, Entry, Point, Roster};
+use tessel_wire::log::{Configuration, Entry, Mutation, Point};
 use tessel_wire::replica::{Body, Race};
 use tessel_wire::{NodeId, Term};
 
@@ -37,7 +37,7 @@ pub fn is_well_formed(term: Term, body: &Body) -> bool {
             is_real(*after)
                 && entries.iter().try_fold(*after, follow).is_some_and(is_real)
                 && entries.iter().all(|entry| {
-                    roster(entry).is_none_or(|it| it.at == entry.point && is_sound(&it))
+                    configuration(entry).is_none_or(|it| it.at == entry.point && is_sound(&it))
                 })
         }
         Body::Mismatch { index, hint } => is_sane(*index) && is_sane(hint.index),
@@ -48,18 +48,19 @@ pub fn is_well_formed(term: Term, body: &Body) -> bool {
     term > Term(0) && is_sane(term.0) && fits
 }
 
-/// The roster that `entry` holds, if any. Only the first bytes of other entries are looked at.
-pub fn roster(entry: &Entry) -> Option<Roster> {
-    // The number of edits, and the kind of the first.
-    static OPENING: LazyLock<Vec<u8>> =
-        LazyLock::new(|| frame::encode(&vec![Edit::Roster(Box::default())])[..2].to_vec());
+/// The configuration that `entry` holds, if any. Only the first bytes of other entries are looked at.
+pub fn configuration(entry: &Entry) -> Option<Configuration> {
+    // The number of mutations, and the kind of the first.
+    static OPENING: LazyLock<Vec<u8>> = LazyLock::new(|| {
+        frame::encode(&vec![Mutation::Configuration(Box::default())])[..2].to_vec()
+    });
     frame::decode(entry.data.strip_prefix(&OPENING[..])?).ok()
 }
 
-pub fn is_sound(roster: &Roster) -> bool {
-    !roster.voters.is_empty()
-        && !roster.names(NodeId(0))
-        && !roster.learners.iter().any(|learner| roster.voters.contains(learner))
+pub fn is_sound(configuration: &Configuration) -> bool {
+    !configuration.voters.is_empty()
+        && !configuration.names(NodeId(0))
+        && !configuration.learners.iter().any(|learner| configuration.voters.contains(learner))
 }
 
 pub fn entry_to_raft(Entry { point, data }: Entry) -> eraftpb::Entry {

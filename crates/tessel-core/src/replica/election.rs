@@ -2,7 +2,7 @@
 //! except that a restarted copy backs no one below its floor.
 //!
 //! Raft's own timers draw on a thread's randomness, and settle a split vote by waiting out another
-//! timeout. So they are never run. Both mirrors lose patience after the same silence and poll the
+//! timeout. So they are never run. Both followers lose patience after the same silence and poll the
 //! others (Raft's pre-vote). A copy that would make the better leader answers a poll by standing
 //! itself, and "better" is a strict order, so the two do not split the vote.
 
@@ -18,7 +18,7 @@ use super::log::Log;
 use super::office::APPENDS_IN_FLIGHT;
 use super::{Replica, Sizes, codec};
 
-/// A mirror stands after this much silence from its leader: 250 to 300 ms.
+/// A follower stands after this much silence from its leader: 250 to 300 ms.
 pub const PATIENCE_TICKS: usize = 6;
 /// Until this much, it backs no one else. One less, since copies tick out of step.
 const LOYALTY_TICKS: usize = PATIENCE_TICKS - 1;
@@ -37,7 +37,7 @@ pub fn member(me: NodeId, log: Log, sizes: Sizes) -> Raft<Log> {
         max_election_tick: LOYALTY_TICKS + 1,
         pre_vote: true,
         check_quorum: true,
-        // Mirrors learn what is committed from the next append or heartbeat.
+        // Followers learn what is committed from the next append or heartbeat.
         skip_bcast_commit: true,
         // With this on, copies have been seen to commit different entries.
         batch_append: false,
@@ -110,7 +110,7 @@ impl Replica {
     /// own: it may hold the end of the log, and then a restarted copy will back no one else.
     pub(super) fn may_stand(&self) -> bool {
         self.rejoin.may_back(self.end())
-            && self.roster().names(self.me)
+            && self.configuration().names(self.me)
             && !self.raft.store().is_blank()
             && !self.is_installing()
             && self.is_flushed()
@@ -134,8 +134,8 @@ impl Replica {
         }
     }
 
-    /// Zero for the home. It goes by the roster, which copies with equal logs agree on.
+    /// Zero for the home. It goes by the configuration, which copies with equal logs agree on.
     fn rank(&self, node: NodeId) -> usize {
-        self.roster().nodes().take_while(|&copy| copy != node).count()
+        self.configuration().nodes().take_while(|&copy| copy != node).count()
     }
 }

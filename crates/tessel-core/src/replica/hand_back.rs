@@ -1,8 +1,8 @@
 //! Giving the lead away: back to the home, where the host's own workers are, or to any other copy
 //! when this one is about to stop or to be removed.
 //!
-//! The leader waits until its heir has kept up for a moment, stops taking edits, lets the last ones
-//! settle, and tells the heir to call an election. No edit is rolled back, so no transaction is left
+//! The leader waits until its heir has kept up for a moment, stops taking mutations, lets the last ones
+//! settle, and tells the heir to call an election. No mutation is rolled back, so no transaction is left
 //! in doubt. If that takes too long it serves again, and waits twice as long before the next try.
 
 use tessel_wire::NodeId;
@@ -75,12 +75,12 @@ impl Replica {
     }
 
     fn heir(&self) -> Option<NodeId> {
-        let (mirrors, wanted) = (&self.office.as_ref()?.mirrors, self.wanted());
+        let (followers, wanted) = (&self.office.as_ref()?.followers, self.wanted());
         let is_fit = |node: &NodeId| {
-            mirrors.get(node).is_some_and(|it| it.votes && it.is_level() && !it.retiring)
+            followers.get(node).is_some_and(|it| it.votes && it.is_level() && !it.retiring)
         };
         if self.retiring || !self.raft.promotable() {
-            wanted.iter().chain(&self.roster().voters).copied().find(is_fit)
+            wanted.iter().chain(&self.configuration().voters).copied().find(is_fit)
         } else if wanted.contains(&self.me) {
             Some(wanted[0]).filter(is_fit)
         } else {
@@ -91,7 +91,7 @@ impl Replica {
     pub(super) fn hand_over_if_drained(&mut self) {
         let phase = self.office.as_ref().map(|office| office.hand_back.phase);
         let Some(Phase::Draining(heir)) = phase else { return };
-        let drained = self.overlay.head() == self.overlay.durable()
+        let drained = self.speculative.head() == self.speculative.durable()
             && self.checked() == self.wanted_round
             && self.progress(heir).matched == self.end().index;
         if let Some(office) = self.office.as_mut().filter(|_| drained) {

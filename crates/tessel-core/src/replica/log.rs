@@ -7,18 +7,18 @@ use std::collections::VecDeque;
 use raft::eraftpb::{self, ConfState, HardState};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 use tessel_wire::NodeId;
-use tessel_wire::log::{Ballot, Entry, Point, Roster};
+use tessel_wire::log::{Ballot, Configuration, Entry, Point};
 use tessel_wire::replica::Company;
 
 use super::codec;
 
 /// See the [module](self).
 pub struct Log {
-    /// Raft is started and restored with this copy alone, and then told the roster.
+    /// Raft is started and restored with this copy alone, and then told the configuration.
     alone: ConfState,
-    /// The newest roster that is known to be committed, and the one after it.
-    settled: Roster,
-    proposed: Option<Roster>,
+    /// The newest configuration that is known to be committed, and the one after it.
+    settled: Configuration,
+    proposed: Option<Configuration>,
     ballot_at_start: Ballot,
     base: Point,
     entries: VecDeque<Entry>,
@@ -37,14 +37,14 @@ fn weight(entry: &Entry) -> usize {
 impl Log {
     pub fn new(
         me: NodeId,
-        roster: Roster,
+        configuration: Configuration,
         ballot: Ballot,
         base: Point,
         entries: Vec<Entry>,
     ) -> Self {
         let mut log = Self {
             alone: ConfState::from(([codec::id(me)], [])),
-            settled: roster,
+            settled: configuration,
             proposed: None,
             ballot_at_start: ballot,
             base,
@@ -57,7 +57,7 @@ impl Log {
             log.append(&entries);
         }
         // A sole voter's disk is a majority. The copy that it replaced may be gone by now.
-        if log.roster().voters == [me] {
+        if log.configuration().voters == [me] {
             log.note_applied(log.end().index);
         }
         log
@@ -86,24 +86,26 @@ impl Log {
         if index == self.base.index { self.base } else { self.entry(index).point }
     }
 
-    /// The roster in force.
-    pub fn roster(&self) -> &Roster {
+    /// The configuration in force.
+    pub fn configuration(&self) -> &Configuration {
         self.proposed.as_ref().unwrap_or(&self.settled)
     }
 
-    pub fn settled_roster(&self) -> &Roster {
+    pub fn settled_configuration(&self) -> &Configuration {
         &self.settled
     }
 
     pub fn company(&self) -> Company {
         let mut company = Company::from(&self.settled);
-        company.nodes.extend(self.roster().nodes());
+        company.nodes.extend(self.configuration().nodes());
         company
     }
 
     pub fn note_applied(&mut self, index: u64) {
-        if let Some(roster) = self.proposed.take_if(|roster| roster.at.index <= index) {
-            self.settled = roster;
+        if let Some(configuration) =
+            self.proposed.take_if(|configuration| configuration.at.index <= index)
+        {
+            self.settled = configuration;
         }
     }
 
@@ -120,9 +122,11 @@ impl Log {
             if entry.data.len() > LARGE_BYTES {
                 self.last_large = entry.point.index;
             }
-            self.proposed.take_if(|roster| roster.at.index >= entry.point.index);
-            // A leader proposes a roster only once the one before is committed.
-            if let Some(before) = codec::roster(entry).and_then(|it| self.proposed.replace(it)) {
+            self.proposed.take_if(|configuration| configuration.at.index >= entry.point.index);
+            // A leader proposes a configuration only once the one before is committed.
+            if let Some(before) =
+                codec::configuration(entry).and_then(|it| self.proposed.replace(it))
+            {
                 self.settled = before;
             }
             self.entries.push_back(entry.clone());
@@ -140,10 +144,10 @@ impl Log {
     }
 
     /// Drops every entry, to go on from a snapshot at `base`.
-    pub fn restart(&mut self, base: Point, roster: Option<&Roster>) {
+    pub fn restart(&mut self, base: Point, configuration: Option<&Configuration>) {
         self.entries.clear();
         self.proposed = None;
-        roster.inspect(|roster| self.settled.clone_from(roster));
+        configuration.inspect(|configuration| self.settled.clone_from(configuration));
         (self.base, self.bytes) = (base, 0);
     }
 

@@ -2,20 +2,21 @@
 //!
 //! The `raft` crate decides who leads and what is committed. Around it:
 //!
-//! - `peers` pins each message to one life of its sender and one of its receiver;
+//! - `peers` pins each message to one incarnation of its sender and one of its receiver;
 //! - `rejoin` keeps a restarted copy, whose disk may be old, from doing harm;
 //! - `witness` does the same for one that was its host's only copy;
 //! - `election` says when to stand, and `hand_back` when to give the lead to the home;
-//! - `roster` moves the copies to where the map wants them;
-//! - `office` proposes a leader's edits, and checks that it still leads;
-//! - `unpack` reads the edits in another leader's entries;
+//! - `configuration` moves the copies to where the map wants them;
+//! - `office` proposes a leader's mutations, and checks that it still leads;
+//! - `unpack` reads the mutations in another leader's entries;
 //! - `writer` logs and saves, and holds back whatever speaks for the disk until it is flushed;
 //! - `refill` streams a snapshot to a copy that the `log` in memory no longer reaches.
 //!
-//! Between calls, the overlay's durable part is the log up to the applied entry, and that entry is
+//! Between calls, the speculative state's durable part is the log up to the applied entry, and that entry is
 //! both committed and flushed here. Only a leader that has applied its own first entry has more.
 
 mod codec;
+mod configuration;
 mod election;
 mod hand_back;
 mod log;
@@ -23,7 +24,6 @@ mod office;
 mod peers;
 mod refill;
 mod rejoin;
-mod roster;
 #[cfg(test)]
 mod tests;
 mod unpack;
@@ -34,25 +34,25 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use raft::{Raft, StateRole};
-use tessel_wire::log::{Edit, Point};
+use tessel_wire::log::{Mutation, Point};
 use tessel_wire::peer::PeerMessage;
-use tessel_wire::replica::{Body, Life, Message};
+use tessel_wire::replica::{Body, Incarnation, Message};
 use tessel_wire::status::{ReplicaStatus, Role};
 use tessel_wire::{HostId, NodeId, Term, VarId};
 
+pub use self::configuration::Wish;
 use self::log::Log;
 use self::office::Office;
 use self::peers::Peers;
 use self::refill::Incoming;
 use self::rejoin::Rejoin;
-pub use self::roster::Wish;
 use self::unpack::Unpacker;
 pub use self::witness::Seeds;
 use self::writer::Writer;
 use crate::Time;
 use crate::disk::{DiskEvent, StoredCopy};
 use crate::node::Effect;
-use crate::state::{Fetched, Overlay};
+use crate::state::{Fetched, SpeculativeState};
 
 /// The time between heartbeats. Every timeout counts ticks, and ticks that were missed count as
 /// one, so a copy never takes its own pause for another's silence.
@@ -63,7 +63,7 @@ const TICK: Duration = Duration::from_millis(50);
 pub enum Lead {
     /// This copy does, and has applied everything that earlier leaders committed.
     Serving(Term),
-    /// It still does, but is handing back: it takes no new edits, and may yet serve again.
+    /// It still does, but is handing back: it takes no new mutations, and may yet serve again.
     Draining(Term),
     /// Another copy does, or none is ready to.
     Elsewhere(Option<NodeId>),
@@ -76,7 +76,7 @@ struct Sizes {
     tail_bytes: usize,
     /// The most kept for a copy that is known to need them, and is catching up.
     catch_up_bytes: usize,
-    /// One append, chunk of a snapshot or spell of applying, unless one entry or edit is larger.
+    /// One append, chunk of a snapshot or spell of applying, unless one entry or mutation is larger.
     message_bytes: usize,
 }
 
@@ -88,12 +88,12 @@ pub struct Replica {
     host: HostId,
     me: NodeId,
     wish: Wish,
-    /// The roster that Raft was last told of.
+    /// The configuration that Raft was last told of.
     conformed: Option<Point>,
     retiring: bool,
     sizes: Sizes,
     raft: Raft<Log>,
-    overlay: Overlay,
+    speculative: SpeculativeState,
     peers: Peers,
     rejoin: Rejoin,
     /// The epoch of the newest map that each node has said is on its disk.
@@ -140,13 +140,13 @@ impl Replica {
     ) -> Self {
         let (base, state) =
             stored.snapshot.map(|saved| (saved.point, saved.state)).unwrap_or_default();
-        let roster = state.roster().unwrap_or(&wish.settled).clone();
-        let log = Log::new(me, roster, stored.ballot, base, stored.entries);
+        let configuration = state.configuration().unwrap_or(&wish.settled).clone();
+        let log = Log::new(me, configuration, stored.ballot, base, stored.entries);
         let mut replica = Self {
             host,
             me,
             sizes,
-            overlay: Overlay::new(state),
+            speculative: SpeculativeState::new(state),
             peers: Peers::new(seed, me),
             rejoin: Rejoin::new(me, log.company()),
             testimony: BTreeMap::new(),
@@ -177,9 +177,9 @@ impl Replica {
             return;
         }
         match message {
-            Message::Ask { life, question } => self.handle_ask(from, life, question),
-            Message::Answer { life, question, term, end, company, saved_epoch } => {
-                self.meet(from, life);
+            Message::Ask { incarnation, question } => self.handle_ask(from, incarnation, question),
+            Message::Answer { incarnation, question, term, end, company, saved_epoch } => {
+                self.meet(from, incarnation);
                 if codec::is_sane(term.max(company.since.term).0)
                     && self.peers.confirm(from, question)
                 {
@@ -213,10 +213,10 @@ impl Replica {
 
     /// Goes on with the entry that was waiting for these, if one was. Returns those still dormant.
     pub fn handle_fetched(&mut self, fetched: Fetched) -> Vec<VarId> {
-        let mut vars = self.overlay.end_fetch(fetched);
+        let mut vars = self.speculative.end_fetch(fetched);
         self.awaits_fetch = false;
         self.keep_up();
-        vars.retain(|&var| self.overlay.state().heap().is_dormant(var));
+        vars.retain(|&var| self.speculative.state().heap().is_dormant(var));
         vars
     }
 
@@ -234,7 +234,7 @@ impl Replica {
         self.keep_up();
     }
 
-    /// Runs the timers, proposes the overlay's batch, and appends all there is to do to `effects`.
+    /// Runs the timers, proposes the speculative state's batch, and appends all there is to do to `effects`.
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) {
         let ticks = now >= self.next_tick;
         if ticks {
@@ -242,7 +242,7 @@ impl Replica {
         }
         self.stand_if_due();
         self.keep_up();
-        self.propose_roster();
+        self.propose_configuration();
         if ticks || !self.may_dawdle() {
             self.propose(now);
             self.ask_for_check();
@@ -253,14 +253,14 @@ impl Replica {
         effects.append(&mut self.outbox);
     }
 
-    /// Says whether anyone is waiting for the edits and the lead check. If not, they go with the
+    /// Says whether anyone is waiting for the mutations and the lead check. If not, they go with the
     /// next that someone is, or with the next heartbeat, and cost no flush or packet of their own.
     pub fn set_awaited(&mut self, awaited: bool) {
         self.awaited = awaited;
     }
 
     fn may_dawdle(&self) -> bool {
-        let is_small = self.overlay.batch_bytes() < self.sizes.message_bytes;
+        let is_small = self.speculative.batch_bytes() < self.sizes.message_bytes;
         let will_tick = self.next_tick != Time::NEVER;
         !self.awaited && is_small && will_tick && matches!(self.lead(), Lead::Serving(_))
     }
@@ -290,13 +290,13 @@ impl Replica {
     }
 
     /// The host's state.
-    pub fn overlay(&self) -> &Overlay {
-        &self.overlay
+    pub fn speculative(&self) -> &SpeculativeState {
+        &self.speculative
     }
 
     /// The host's state, to be edited only while [`Lead::Serving`].
-    pub fn overlay_mut(&mut self) -> &mut Overlay {
-        &mut self.overlay
+    pub fn speculative_mut(&mut self) -> &mut SpeculativeState {
+        &mut self.speculative
     }
 
     /// Asks for proof that this copy still leads. Rounds only rise, across terms too.
@@ -319,7 +319,7 @@ impl Replica {
             leader: self.leader(),
             last_index: self.end().index,
             applied_index: self.raft.raft_log.applied,
-            voters: self.roster().voters.clone(),
+            voters: self.configuration().voters.clone(),
             unheard_seeds: self.unheard_seeds().to_vec(),
             hindrance: self.hindrance(),
         }
@@ -328,7 +328,7 @@ impl Replica {
     fn tick(&mut self, now: Time) {
         // On a common grid, so that a node's copies wake once and share their packets.
         let period = TICK.as_micros() as u64;
-        let alone = self.roster().is_exactly(&[self.me])
+        let alone = self.configuration().is_exactly(&[self.me])
             && self.wanted() == [self.me]
             && self.rejoin.has_joined();
         self.next_tick = if alone { Time::NEVER } else { Time(now.0 - now.0 % period) + TICK };
@@ -342,11 +342,11 @@ impl Replica {
         }
     }
 
-    fn handle_ask(&mut self, from: NodeId, life: Life, question: u64) {
-        self.meet(from, life);
-        let (life, term, end) = (self.peers.life(), self.term(), self.end());
+    fn handle_ask(&mut self, from: NodeId, incarnation: Incarnation, question: u64) {
+        self.meet(from, incarnation);
+        let (incarnation, term, end) = (self.peers.incarnation(), self.term(), self.end());
         let (company, saved_epoch) = (self.company(), self.saved_epoch);
-        self.send(from, Message::Answer { life, question, term, end, company, saved_epoch });
+        self.send(from, Message::Answer { incarnation, question, term, end, company, saved_epoch });
     }
 
     fn handle_linked(&mut self, from: NodeId, term: Term, body: Body) {
@@ -356,7 +356,7 @@ impl Replica {
             Body::Resign if current => self.doubt(from),
             Body::Check { round } if current => self.tell(from, Body::Checked { round }),
             Body::Checked { round } if current => self.handle_checked(from, round),
-            Body::Retiring => self.mirror(from).into_iter().for_each(|it| it.retiring = true),
+            Body::Retiring => self.follower(from).into_iter().for_each(|it| it.retiring = true),
             Body::Chunk(chunk) if current => self.handle_chunk(from, chunk),
             Body::Received { stream, chunks } if current => {
                 self.handle_received(from, stream, chunks)
@@ -368,7 +368,7 @@ impl Replica {
                 if term >= self.term() && index > self.end().index => {}
             Body::Appended { .. } | Body::Mismatch { .. } | Body::Alive if current => {
                 self.step(from, term, body);
-                self.heard_from_mirror(from);
+                self.heard_from_follower(from);
             }
             _ => self.step(from, term, body),
         }
@@ -380,13 +380,13 @@ impl Replica {
         }
     }
 
-    /// Brings the office and the overlay into line with whatever Raft has just decided.
+    /// Brings the office and the speculative state into line with whatever Raft has just decided.
     fn keep_up(&mut self) {
         let leads = (self.raft.state == StateRole::Leader).then(|| self.term());
         if leads != self.office.as_ref().map(|office| office.term) {
             tracing::info!(host = %self.host, term = self.raft.term, leads = leads.is_some(), "the lead moved");
-            self.overlay.roll_back();
-            self.office = leads.map(|term| Office::new(term, self.roster(), self.me));
+            self.speculative.roll_back();
+            self.office = leads.map(|term| Office::new(term, self.configuration(), self.me));
         }
         self.rejoin.observe(self.end());
         if self.can_apply() {
@@ -401,7 +401,7 @@ impl Replica {
     }
 
     fn can_apply(&self) -> bool {
-        self.has_backlog() && !(self.awaits_fetch && self.overlay.awaits_fetch())
+        self.has_backlog() && !(self.awaits_fetch && self.speculative.awaits_fetch())
     }
 
     /// A restarted copy has its whole log to apply, and must not keep its node from other work.
@@ -424,11 +424,11 @@ impl Replica {
         let entry = self.raft.store().entry(index);
         match &mut self.office {
             Some(office) if entry.point.term == office.term => {
-                office.settle(index, &mut self.overlay)
+                office.settle(index, &mut self.speculative)
             }
-            _ => match self.unpacker.edits(&entry.data) {
-                Ok(edits) if !self.overlay.can_wake(&woken_by(&edits)) => return false,
-                Ok(edits) => self.overlay.follow(edits),
+            _ => match self.unpacker.mutations(&entry.data) {
+                Ok(mutations) if !self.speculative.can_wake(&woken_by(&mutations)) => return false,
+                Ok(mutations) => self.speculative.follow(mutations),
                 // It was checked on arrival, so it came from the disk. To go on would split the copies.
                 Err(error) => panic!("entry {index} of host {} is unreadable: {error}", self.host),
             },
@@ -461,7 +461,7 @@ impl Replica {
     }
 
     fn tell_all(&mut self, body: &Body) {
-        for to in self.mirror_nodes() {
+        for to in self.follower_nodes() {
             self.tell(to, body.clone());
         }
     }
@@ -471,8 +471,9 @@ impl Replica {
     }
 }
 
-fn woken_by(edits: &[Edit]) -> Vec<VarId> {
-    let woken =
-        edits.iter().flat_map(|edit| if let Edit::Wake(vars) = edit { &vars[..] } else { &[] });
+fn woken_by(mutations: &[Mutation]) -> Vec<VarId> {
+    let woken = mutations
+        .iter()
+        .flat_map(|mutation| if let Mutation::Wake(vars) = mutation { &vars[..] } else { &[] });
     woken.copied().collect()
 }

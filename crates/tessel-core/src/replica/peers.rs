@@ -1,66 +1,69 @@
-//! Which life of each other copy this one is talking to.
+//! Which incarnation of each other copy this one is talking to.
 //!
-//! A message can outlast its sender or its receiver. An acknowledgement from a copy's last life may
-//! speak of entries that its disk has since lost, and a heartbeat meant for that life may commit
+//! A message can outlast its sender or its receiver. An acknowledgement from a copy's last incarnation may
+//! speak of entries that its disk has since lost, and a heartbeat meant for that incarnation may commit
 //! entries that are not the leader's. So everything but a question and its answer names both lives,
 //! and is dropped unless both are current.
 //!
 //! Lives are random and have no order, and a question can be as stale as anything else. Hearing of a
-//! different life therefore only takes the link down. It comes up when that life answers a question
-//! drawn afterwards, which no earlier life can do.
+//! different incarnation therefore only takes the link down. It comes up when that incarnation answers a question
+//! drawn afterwards, which no earlier incarnation can do.
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
 
 use rustc_hash::FxBuildHasher;
-use tessel_wire::replica::{Body, Life, Message};
+use tessel_wire::replica::{Body, Incarnation, Message};
 use tessel_wire::{NodeId, Term};
 
 use crate::rules::Rule;
 
-/// See the [module](self). Any node may become a peer, since it may be in a roster that this copy
+/// See the [module](self). Any node may become a peer, since it may be in a configuration that this copy
 /// has yet to hear of.
 pub struct Peers {
-    life: Life,
+    incarnation: Incarnation,
     peers: BTreeMap<NodeId, Peer>,
 }
 
 struct Peer {
     /// The last one heard of.
-    life: Life,
+    incarnation: Incarnation,
     question: u64,
-    /// Whether that life has answered that question.
+    /// Whether that incarnation has answered that question.
     linked: bool,
 }
 
 impl Peers {
     pub fn new(seed: u64, me: NodeId) -> Self {
-        Self { life: Life(FxBuildHasher.hash_one((seed, me))), peers: BTreeMap::new() }
+        Self {
+            incarnation: Incarnation(FxBuildHasher.hash_one((seed, me))),
+            peers: BTreeMap::new(),
+        }
     }
 
     /// This copy's own.
-    pub fn life(&self) -> Life {
-        self.life
+    pub fn incarnation(&self) -> Incarnation {
+        self.incarnation
     }
 
     pub fn is_linked(&self, node: NodeId) -> bool {
         self.link(node).is_some()
     }
 
-    /// Notes that `node` has or had this life. Returns whether that is news.
-    pub fn meet(&mut self, node: NodeId, life: Life) -> bool {
+    /// Notes that `node` has or had this incarnation. Returns whether that is news.
+    pub fn meet(&mut self, node: NodeId, incarnation: Incarnation) -> bool {
         let question = match self.peers.get(&node) {
-            Some(peer) if peer.life == life => return false,
+            Some(peer) if peer.incarnation == incarnation => return false,
             Some(peer) => peer.question.wrapping_add(1),
-            None => self.life.0,
+            None => self.incarnation.0,
         };
-        self.peers.insert(node, Peer { life, question, linked: false });
+        self.peers.insert(node, Peer { incarnation, question, linked: false });
         true
     }
 
     pub fn question(&self, node: NodeId) -> Message {
-        let question = self.peers.get(&node).map_or(self.life.0, |peer| peer.question);
-        Message::Ask { life: self.life, question }
+        let question = self.peers.get(&node).map_or(self.incarnation.0, |peer| peer.question);
+        Message::Ask { incarnation: self.incarnation, question }
     }
 
     /// Brings the link up, if `question` is the current one. Returns whether it is.
@@ -70,7 +73,7 @@ impl Peers {
     }
 
     pub fn accepts(&self, from: NodeId, link: u64) -> bool {
-        self.link(from) == Some(link) || !Rule::OldLivesAreIgnored.kept()
+        self.link(from) == Some(link) || !Rule::OldIncarnationsAreIgnored.kept()
     }
 
     /// Nothing, if the link is down.
@@ -79,6 +82,9 @@ impl Peers {
     }
 
     fn link(&self, node: NodeId) -> Option<u64> {
-        self.peers.get(&node).filter(|peer| peer.linked).map(|peer| peer.life.0 ^ self.life.0)
+        self.peers
+            .get(&node)
+            .filter(|peer| peer.linked)
+            .map(|peer| peer.incarnation.0 ^ self.incarnation.0)
     }
 }

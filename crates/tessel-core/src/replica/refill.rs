@@ -9,13 +9,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::iter::Peekable;
 
 use raft::ProgressState;
-use tessel_wire::log::{Edit, Point};
+use tessel_wire::log::{Mutation, Point};
 use tessel_wire::replica::{Body, Chunk};
 use tessel_wire::{NodeId, Term, frame};
 
 use super::{Replica, codec};
 use crate::disk::Snapshot;
-use crate::state::{Overlay, State};
+use crate::state::{SpeculativeState, State};
 
 /// Chunks sent and not yet received.
 const WINDOW: usize = 8;
@@ -27,7 +27,7 @@ const LONGEST_RESEND_TICKS: u32 = 32;
 pub struct Outgoing {
     stream: u64,
     point: Point,
-    edits: Peekable<Box<dyn Iterator<Item = Edit> + Send>>,
+    mutations: Peekable<Box<dyn Iterator<Item = Mutation> + Send>>,
     /// How many chunks have been cut.
     cut: u64,
     window: VecDeque<Chunk>,
@@ -36,11 +36,11 @@ pub struct Outgoing {
 
 impl Outgoing {
     fn new(stream: u64, Snapshot { point, state }: Snapshot) -> Self {
-        let edits: Box<dyn Iterator<Item = Edit> + Send> = Box::new(state.into_edits());
+        let mutations: Box<dyn Iterator<Item = Mutation> + Send> = Box::new(state.into_mutations());
         Self {
             stream,
             point,
-            edits: edits.peekable(),
+            mutations: mutations.peekable(),
             cut: 0,
             window: VecDeque::new(),
             stalled_ticks: 0,
@@ -49,16 +49,16 @@ impl Outgoing {
 
     /// The next chunk, if there is one and the window has room.
     fn cut(&mut self, bytes: usize) -> Option<Chunk> {
-        if self.window.len() >= WINDOW || self.edits.peek().is_none() {
+        if self.window.len() >= WINDOW || self.mutations.peek().is_none() {
             return None;
         }
         let (mut count, mut encoded) = (0_usize, Vec::new());
-        while let Some(edit) = self.edits.next_if(|_| encoded.len() < bytes) {
-            frame::encode_into(&edit, &mut encoded);
+        while let Some(mutation) = self.mutations.next_if(|_| encoded.len() < bytes) {
+            frame::encode_into(&mutation, &mut encoded);
             count += 1;
         }
         let data = [frame::encode(&count), encoded].concat().into();
-        let last = self.edits.peek().is_none();
+        let last = self.mutations.peek().is_none();
         let chunk = Chunk { stream: self.stream, point: self.point, number: self.cut, last, data };
         self.cut += 1;
         self.window.push_back(chunk.clone());
@@ -103,8 +103,8 @@ impl Incoming {
             self.early.insert(chunk.number, chunk);
         }
         while let Some(chunk) = self.early.remove(&self.chunks) {
-            let Ok(edits) = frame::decode::<Vec<Edit>>(&chunk.data) else { break };
-            edits.into_iter().for_each(|edit| self.state.apply(edit));
+            let Ok(mutations) = frame::decode::<Vec<Mutation>>(&chunk.data) else { break };
+            mutations.into_iter().for_each(|mutation| self.state.apply(mutation));
             self.chunks += 1;
             if chunk.last {
                 self.early.clear();
@@ -128,8 +128,8 @@ impl Replica {
             self.progress_mut(node).become_snapshot(point.index);
         }
         let Some(office) = &mut self.office else { return };
-        let Some(mirror) = office.mirrors.get_mut(&node) else { return };
-        mirror.refill = snapshot.map(|snapshot| {
+        let Some(follower) = office.followers.get_mut(&node) else { return };
+        follower.refill = snapshot.map(|snapshot| {
             office.streams += 1;
             Outgoing::new(office.streams, snapshot)
         });
@@ -143,7 +143,7 @@ impl Replica {
     }
 
     pub(super) fn handle_received(&mut self, from: NodeId, stream: u64, chunks: u64) {
-        self.heard_from_mirror(from);
+        self.heard_from_follower(from);
         let Some(refill) = self.outgoing(from).filter(|refill| refill.stream == stream) else {
             return;
         };
@@ -168,7 +168,7 @@ impl Replica {
     }
 
     fn outgoing(&mut self, node: NodeId) -> Option<&mut Outgoing> {
-        self.mirror(node)?.refill.as_mut()
+        self.follower(node)?.refill.as_mut()
     }
 
     pub(super) fn handle_chunk(&mut self, from: NodeId, chunk: Chunk) {
@@ -223,14 +223,16 @@ impl Replica {
         let (leader, (term, stream), chunks) = (incoming.leader, incoming.id, incoming.chunks);
         // Raft declines if the log has reached `point` by other means.
         if self.raft.restore(self.raft.store().describe(point)) {
-            self.raft.mut_store().restart(point, state.roster().filter(|it| codec::is_sound(it)));
+            self.raft
+                .mut_store()
+                .restart(point, state.configuration().filter(|it| codec::is_sound(it)));
             self.conformed = None;
             self.conform();
             self.raft.raft_log.stable_snap(point.index);
             self.raft.on_persist_snap(point.index);
             self.raft.commit_apply(point.index);
             self.writer.restart(point);
-            self.overlay = Overlay::new(state);
+            self.speculative = SpeculativeState::new(state);
         }
         if term == self.term() {
             self.tell(leader, Body::Received { stream, chunks });

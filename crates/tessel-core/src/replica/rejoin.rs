@@ -13,16 +13,16 @@
 //! each peer's lowest: the floor can fall, and never runs away under load.
 //!
 //! An old disk remembers old copies too. So each answer says who they are now, and the copy waits
-//! for the newest [`Company`] that it hears of. That is the true one: a newer roster that mattered
+//! for the newest [`Company`] that it hears of. That is the true one: a newer configuration that mattered
 //! would be in the log of someone named in this one, who would have said so.
 //!
-//! That fails for a copy that remembers being the only one, since it committed rosters by itself. It
+//! That fails for a copy that remembers being the only one, since it committed configurations by itself. It
 //! gets the newest map from its `witness`es, and also asks wherever that orders its host's copies to be.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_wire::log::Point;
-use tessel_wire::replica::{Company, Life};
+use tessel_wire::replica::{Company, Incarnation};
 use tessel_wire::status::{Hindrance, Role};
 use tessel_wire::{NodeId, Term};
 
@@ -134,7 +134,7 @@ impl Rejoin {
     }
 
     fn floor(&self) -> Point {
-        // The roster itself may be among what only a waived copy had, or what a lone one has lost.
+        // The configuration itself may be among what only a waived copy had, or what a lone one has lost.
         let is_waived = |&answer: &Answer| answer == Answer::Waived;
         let may_be_lost = self.answers.is_empty() || self.answers.values().any(is_waived);
         self.furthest_end().max(if may_be_lost { Point::default() } else { self.company.since })
@@ -152,7 +152,7 @@ impl Rejoin {
 impl Replica {
     pub(super) fn ask_around(&mut self) {
         let mut nodes = std::mem::take(&mut self.rejoin.callers);
-        let acquainted = self.roster().nodes().chain(self.wanted().iter().copied());
+        let acquainted = self.configuration().nodes().chain(self.wanted().iter().copied());
         nodes.extend(acquainted.filter(|&node| node != self.me && !self.peers.is_linked(node)));
         if self.rejoin.phase != Phase::CaughtUp {
             nodes.extend(self.rejoin.answers.keys());
@@ -166,7 +166,7 @@ impl Replica {
         }
     }
 
-    /// `node` may be a leader that this copy has never heard of, and know an earlier life of it.
+    /// `node` may be a leader that this copy has never heard of, and know an earlier incarnation of it.
     pub(super) fn call_back(&mut self, node: NodeId, now: Time) {
         if !self.peers.is_linked(node) {
             self.rejoin.callers.insert(node);
@@ -181,12 +181,12 @@ impl Replica {
         company
     }
 
-    /// If `life` is news, `node` may have restarted, and what it said before no longer counts.
-    pub(super) fn meet(&mut self, node: NodeId, life: Life) {
-        if self.peers.meet(node, life) {
+    /// If `incarnation` is news, `node` may have restarted, and what it said before no longer counts.
+    pub(super) fn meet(&mut self, node: NodeId, incarnation: Incarnation) {
+        if self.peers.meet(node, incarnation) {
             self.raft.msgs.retain(|message| message.to != codec::id(node));
             if Rule::LeaderForgetsAcks.kept() {
-                self.forget_mirror(node);
+                self.forget_follower(node);
             }
             self.doubt(node);
             self.send(node, self.peers.question(node));
@@ -226,7 +226,7 @@ impl Replica {
         }
         self.rejoin.phase = Phase::Behind;
         self.rejoin.observe(self.end());
-        if self.me == self.roster().voters[0] {
+        if self.me == self.configuration().voters[0] {
             self.lose_patience();
         }
     }
@@ -235,7 +235,7 @@ impl Replica {
         let end = self.end();
         match self.rejoin.phase {
             Phase::Asking => Role::Waiting(self.awaited().into_iter().collect()),
-            Phase::CaughtUp if self.raft.promotable() => Role::Mirror,
+            Phase::CaughtUp if self.raft.promotable() => Role::Follower,
             Phase::CaughtUp => Role::CatchingUp,
             Phase::Behind if self.leader().is_some() => Role::CatchingUp,
             Phase::Behind

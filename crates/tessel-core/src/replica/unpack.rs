@@ -1,4 +1,4 @@
-//! Reading the edits in entries.
+//! Reading the mutations in entries.
 //!
 //! A copy must never log an entry that it could not then apply, so it decodes each on arrival. It
 //! keeps the last few, and so need not decode them again a moment later, when they are committed.
@@ -8,10 +8,10 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use tessel_wire::frame::{self, FrameError};
-use tessel_wire::log::Edit;
+use tessel_wire::log::Mutation;
 use tessel_wire::replica::Body;
 
-/// More than a mirror that keeps up ever has unapplied.
+/// More than a follower that keeps up ever has unapplied.
 const KEPT_ENTRIES: usize = 8;
 const KEPT_ENTRY_BYTES: usize = 256 << 10;
 
@@ -19,7 +19,7 @@ const KEPT_ENTRY_BYTES: usize = 256 << 10;
 #[derive(Default)]
 pub struct Unpacker {
     /// Oldest first.
-    kept: VecDeque<(Bytes, Vec<Edit>)>,
+    kept: VecDeque<(Bytes, Vec<Mutation>)>,
 }
 
 impl Unpacker {
@@ -29,20 +29,20 @@ impl Unpacker {
         entries.iter().all(|entry| decode(&entry.data).map(|it| self.keep(&entry.data, it)).is_ok())
     }
 
-    pub fn edits(&mut self, data: &Bytes) -> Result<Vec<Edit>, FrameError> {
+    pub fn mutations(&mut self, data: &Bytes) -> Result<Vec<Mutation>, FrameError> {
         let place = self.kept.iter().position(|(kept, _)| kept == data);
         let found = place.and_then(|place| self.kept.drain(..=place).next_back());
-        found.map_or_else(|| decode(data), |(_, edits)| Ok(edits))
+        found.map_or_else(|| decode(data), |(_, mutations)| Ok(mutations))
     }
 
-    fn keep(&mut self, data: &Bytes, edits: Vec<Edit>) {
+    fn keep(&mut self, data: &Bytes, mutations: Vec<Mutation>) {
         if data.len() <= KEPT_ENTRY_BYTES {
             self.kept.drain(..self.kept.len().saturating_sub(KEPT_ENTRIES - 1));
-            self.kept.push_back((data.clone(), edits));
+            self.kept.push_back((data.clone(), mutations));
         }
     }
 }
 
-fn decode(data: &[u8]) -> Result<Vec<Edit>, FrameError> {
+fn decode(data: &[u8]) -> Result<Vec<Mutation>, FrameError> {
     if data.is_empty() { Ok(Vec::new()) } else { frame::decode(data) }
 }

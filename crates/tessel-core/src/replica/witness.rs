@@ -69,7 +69,7 @@ impl Witnesses {
 
 impl Replica {
     pub(super) fn is_alone(&self) -> bool {
-        self.roster().voters == [self.me]
+        self.configuration().voters == [self.me]
     }
 
     /// `node` has the map of `epoch` on its disk.
@@ -99,7 +99,8 @@ impl Replica {
     /// What keeps this copy from starting on the map's order, if it is the only one.
     pub(super) fn hindrance(&self) -> Option<Hindrance> {
         let would_grow = self.is_alone() && self.wish.copies != [self.me];
-        let order = self.wish.order.filter(|&order| would_grow && order > self.roster().order)?;
+        let order =
+            self.wish.order.filter(|&order| would_grow && order > self.configuration().order)?;
         let Witnesses { told, anchors, .. } = &self.wish.witnesses;
         let is_waived = |node: &NodeId| self.rejoin.is_waived(*node);
         let is_adrift = anchors.as_ref().is_some_and(|anchors| anchors.iter().all(is_waived));

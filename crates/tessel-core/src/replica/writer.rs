@@ -2,7 +2,7 @@
 //!
 //! A vote, a request for one, and the answer to an append all speak for the disk, so each waits
 //! until everything written before it is flushed. Nothing else waits: a leader's entries go to its
-//! mirrors while its own flush runs, and Raft counts the leader only once that is done.
+//! followers while its own flush runs, and Raft counts the leader only once that is done.
 //!
 //! Snapshots are of committed states, and each is later than the one before.
 
@@ -18,7 +18,7 @@ use crate::disk::{DiskJob, Snapshot};
 use crate::node::Effect;
 use crate::rules::Rule;
 
-/// With this many answers waiting for its disk, a mirror drops appends.
+/// With this many answers waiting for its disk, a follower drops appends.
 const HELD_LIMIT: usize = 64;
 
 /// See the [module](self).
@@ -149,7 +149,7 @@ impl Replica {
     pub(super) fn save(&mut self, snapshot: Snapshot) {
         assert!(snapshot.point.index > self.writer.saving.index, "snapshots only move forward");
         self.writer.saving = snapshot.point;
-        self.overlay.chores().freed_bytes = 0;
+        self.speculative.chores().freed_bytes = 0;
         self.outbox.push(Effect::Disk(DiskJob::Snapshot(self.host, snapshot.into())));
     }
 
@@ -160,7 +160,7 @@ impl Replica {
 
     pub(super) fn applied_snapshot(&self) -> Snapshot {
         let point = self.raft.store().point(self.raft.raft_log.applied);
-        Snapshot { point, state: self.overlay.durable_state() }
+        Snapshot { point, state: self.speculative.durable_state() }
     }
 
     fn ballot(&self) -> Ballot {

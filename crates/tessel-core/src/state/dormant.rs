@@ -7,7 +7,7 @@
 use std::fmt;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use tessel_wire::log::Edit;
+use tessel_wire::log::Mutation;
 use tessel_wire::{VarId, frame};
 
 use super::{State, Variable};
@@ -95,12 +95,13 @@ impl fmt::Debug for Bundle {
 }
 
 fn encode(variable: &Variable) -> Vec<u8> {
-    frame::encode(&variable.clone().into_edits(NAMELESS).collect::<Vec<_>>())
+    frame::encode(&variable.clone().into_mutations(NAMELESS).collect::<Vec<_>>())
 }
 
 fn decode(record: &[u8]) -> Variable {
-    let edits: Vec<Edit> = frame::decode(record).expect("a record comes back as it was shelved");
+    let mutations: Vec<Mutation> =
+        frame::decode(record).expect("a record comes back as it was shelved");
     let mut state = State::default();
-    edits.into_iter().for_each(|edit| state.apply(edit));
+    mutations.into_iter().for_each(|mutation| state.apply(mutation));
     state.variable(NAMELESS).expect("a record creates its variable").clone()
 }

@@ -1,7 +1,7 @@
 //! Reading dormant variables back, on any thread but the node's own.
 //!
 //! A fetch changes only which [`Bundle`] a copy keeps its dormant variables in, which is no part of
-//! the replicated state. Waking them is an edit like any other, and then finds them in memory.
+//! the replicated state. Waking them is a mutation like any other, and then finds them in memory.
 
 use std::sync::Arc;
 

@@ -7,7 +7,7 @@ use std::iter::{from_fn, once};
 use std::sync::Arc;
 
 use tessel_wire::VarId;
-use tessel_wire::log::Edit;
+use tessel_wire::log::Mutation;
 use tessel_wire::reclaim::{Residence, TraceId};
 
 use super::living::{Live, Living};
@@ -41,7 +41,7 @@ pub(super) enum Place {
     Dormant(Sleeper),
 }
 
-/// What edits have left for this copy's disk to do. It is no part of the replicated state.
+/// What mutations have left for this copy's disk to do. It is no part of the replicated state.
 #[derive(Clone, Debug, Default)]
 pub struct Chores {
     /// Bundles that are still in memory.
@@ -222,14 +222,14 @@ impl Heap {
     }
 
     /// A snapshot has the dormant variables in full, so their bundles need not survive a crash.
-    pub(super) fn into_edits(self) -> impl Iterator<Item = Edit> + Send {
+    pub(super) fn into_mutations(self) -> impl Iterator<Item = Mutation> + Send {
         let build = |var, variable: Variable, born| {
-            variable.into_edits(var).chain(once(Edit::Born(var, born)))
+            variable.into_mutations(var).chain(once(Mutation::Born(var, born)))
         };
         let mut dormant = self.dormant.into_iter();
         let bundles = from_fn(move || {
             let sleepers: Vec<_> = dormant.by_ref().take(BUNDLE_LEN).collect();
-            let sleep = Edit::Sleep(sleepers.iter().map(|(var, _)| *var).collect());
+            let sleep = Mutation::Sleep(sleepers.iter().map(|(var, _)| *var).collect());
             sleepers.first()?;
             let built =
                 sleepers.into_iter().flat_map(move |(var, it)| build(var, it.read(), it.born));

@@ -1,15 +1,15 @@
 //! The replicated state of one host: its variables, and what it remembers of transactions,
 //! subscribers, holders, exports and its own copies.
 //!
-//! It changes only by [`Edit`]s and makes no decisions. A clone shares its memory with the
+//! It changes only by [`Mutation`]s and makes no decisions. A clone shares its memory with the
 //! original, so a snapshot is written from a clone while commits go on.
 
 mod dormant;
 mod fetch;
 mod heap;
 mod living;
-mod overlay;
 mod pages;
+mod speculative;
 mod table;
 mod variable;
 
@@ -18,40 +18,40 @@ use std::collections::BTreeSet;
 use imbl::OrdMap;
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
-use tessel_wire::log::{Edit, Outcome, Roster};
+use tessel_wire::log::{Configuration, Mutation, Outcome};
 use tessel_wire::reclaim::{Holder, TraceId};
 use tessel_wire::{
-    Cell, Content, HostId, Key, NodeId, SessionId, Shape, Stamp, TxId, Value, VarId,
+    Cell, Content, HostId, Key, NodeId, SessionId, Shape, Timestamp, TxId, Value, VarId,
 };
 
 pub use dormant::{Bundle, Shelved};
 pub use fetch::{Fetch, Fetched};
 use heap::Place;
 pub use heap::{Chores, Heap, Scan};
-pub use overlay::{Overlay, Position};
+pub use speculative::{Position, SpeculativeState};
 pub use table::Table;
 pub use variable::{Items, Variable};
 
-/// See the [module](self). The default is what a snapshot's edits are applied to.
+/// See the [module](self). The default is what a snapshot's mutations are applied to.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct State {
     variables: Heap,
     /// Packed, so that they take little of the cache however many there once were.
     outcomes: IndexMap<TxId, Outcome, FxBuildHasher>,
     subscribers: BTreeSet<NodeId>,
-    ceiling: Stamp,
-    watermark: Stamp,
+    ceiling: Timestamp,
+    watermark: Timestamp,
     trace: TraceId,
     led_ms: u64,
     holders: OrdMap<SessionId, Holder>,
     exports: OrdMap<VarId, u64>,
-    roster: Box<Roster>,
+    configuration: Box<Configuration>,
 }
 
-/// Takes back one edit.
+/// Takes back one mutation.
 #[derive(Clone, Debug)]
 enum Undo {
-    Edit(Edit),
+    Mutation(Mutation),
     Create(VarId, Option<Place>),
     Places(Vec<(VarId, Place)>),
     Nothing,
@@ -62,9 +62,9 @@ impl State {
     pub fn founding(host: HostId) -> Self {
         let mut state = Self::default();
         let shape = Shape::Array { len: VarId::ROOT_LEN, fill: Content::Value(Value::default()) };
-        state.apply(Edit::Create(VarId::root(host), shape, Stamp(1)));
-        state.apply(Edit::Create(VarId::names(host), Shape::Table, Stamp(1)));
-        state.apply(Edit::Ceiling(Stamp(1)));
+        state.apply(Mutation::Create(VarId::root(host), shape, Timestamp(1)));
+        state.apply(Mutation::Create(VarId::names(host), Shape::Table, Timestamp(1)));
+        state.apply(Mutation::TimestampBound(Timestamp(1)));
         state
     }
 
@@ -83,12 +83,12 @@ impl State {
         self.variable(key.var)?.cell(key.index)
     }
 
-    /// The version of a cell or an item; [`Stamp::NEVER`] if there is none.
-    pub fn version(&self, key: Key) -> Stamp {
+    /// The version of a cell or an item; [`Timestamp::NEVER`] if there is none.
+    pub fn version(&self, key: Key) -> Timestamp {
         match self.variable(key.var) {
             Some(variable) => variable.version(key.index),
             None => {
-                self.variables.dormant(key.var).map_or(Stamp::NEVER, |it| it.version(key.index))
+                self.variables.dormant(key.var).map_or(Timestamp::NEVER, |it| it.version(key.index))
             }
         }
     }
@@ -115,58 +115,60 @@ impl State {
         &self.subscribers
     }
 
-    /// See [`Edit::Ceiling`].
-    pub fn ceiling(&self) -> Stamp {
+    /// See [`Mutation::TimestampBound`].
+    pub fn ceiling(&self) -> Timestamp {
         self.ceiling
     }
 
-    /// See [`Edit::Watermark`].
-    pub fn watermark(&self) -> Stamp {
+    /// See [`Mutation::Watermark`].
+    pub fn watermark(&self) -> Timestamp {
         self.watermark
     }
 
-    /// See [`Edit::Trace`].
+    /// See [`Mutation::Trace`].
     pub fn trace(&self) -> TraceId {
         self.trace
     }
 
-    /// See [`Edit::Trace`].
+    /// See [`Mutation::Trace`].
     pub fn led_ms(&self) -> u64 {
         self.led_ms
     }
 
-    /// See [`Edit::Holder`].
+    /// See [`Mutation::Holder`].
     pub fn holders(&self) -> &OrdMap<SessionId, Holder> {
         &self.holders
     }
 
-    /// See [`Edit::Export`].
+    /// See [`Mutation::Export`].
     pub fn exports(&self) -> &OrdMap<VarId, u64> {
         &self.exports
     }
 
     /// Nothing if the host's copies have never moved.
-    pub fn roster(&self) -> Option<&Roster> {
-        Some(&*self.roster).filter(|roster| !roster.voters.is_empty())
+    pub fn configuration(&self) -> Option<&Configuration> {
+        Some(&*self.configuration).filter(|configuration| !configuration.voters.is_empty())
     }
 
-    /// Applies an edit for good. One that names no existing key does nothing.
-    pub fn apply(&mut self, edit: Edit) {
-        self.exchange(edit);
+    /// Applies a mutation for good. One that names no existing key does nothing.
+    pub fn apply(&mut self, mutation: Mutation) {
+        self.exchange(mutation);
     }
 
-    /// Outcomes bear on no other edit, so they are applied while the cells are being fetched.
-    fn apply_all(&mut self, mut edits: Vec<Edit>) {
-        let cell = |edit: &Edit| if let Edit::Cell(key, _) = *edit { Some(key) } else { None };
-        self.prefetch(edits.iter().filter_map(cell));
-        for edit in &mut edits {
-            if let Edit::Outcome(id, outcome) = edit {
+    /// Outcomes bear on no other mutation, so they are applied while the cells are being fetched.
+    fn apply_all(&mut self, mut mutations: Vec<Mutation>) {
+        let cell = |mutation: &Mutation| {
+            if let Mutation::Cell(key, _) = *mutation { Some(key) } else { None }
+        };
+        self.prefetch(mutations.iter().filter_map(cell));
+        for mutation in &mut mutations {
+            if let Mutation::Outcome(id, outcome) = mutation {
                 self.set_outcome(*id, outcome.take());
             }
         }
-        edits.retain(|edit| !matches!(edit, Edit::Outcome(..)));
-        for edit in edits {
-            let undo = self.exchange(edit);
+        mutations.retain(|mutation| !matches!(mutation, Mutation::Outcome(..)));
+        for mutation in mutations {
+            let undo = self.exchange(mutation);
             self.settle(undo);
         }
     }
@@ -178,64 +180,81 @@ impl State {
         }
     }
 
-    /// The edits that build this state from the default one. None is much larger than a transaction.
-    pub fn into_edits(self) -> impl Iterator<Item = Edit> + Send {
-        let outcomes = self.outcomes.into_iter().map(|(id, kept)| Edit::Outcome(id, Some(kept)));
-        [Edit::Ceiling(self.ceiling), Edit::Watermark(self.watermark), Edit::Roster(self.roster)]
-            .into_iter()
-            .chain([Edit::Trace(self.trace, self.led_ms)])
-            .chain(self.holders.into_iter().map(|(id, holder)| Edit::Holder(id, Some(holder))))
-            .chain(self.exports.into_iter().map(|(var, until)| Edit::Export(var, Some(until))))
-            .chain(self.subscribers.into_iter().map(|node| Edit::Subscriber(node, true)))
-            .chain(outcomes)
-            .chain(self.variables.into_edits())
+    /// The mutations that build this state from the default one. None is much larger than a transaction.
+    pub fn into_mutations(self) -> impl Iterator<Item = Mutation> + Send {
+        let outcomes =
+            self.outcomes.into_iter().map(|(id, kept)| Mutation::Outcome(id, Some(kept)));
+        [
+            Mutation::TimestampBound(self.ceiling),
+            Mutation::Watermark(self.watermark),
+            Mutation::Configuration(self.configuration),
+        ]
+        .into_iter()
+        .chain([Mutation::Trace(self.trace, self.led_ms)])
+        .chain(self.holders.into_iter().map(|(id, holder)| Mutation::Holder(id, Some(holder))))
+        .chain(self.exports.into_iter().map(|(var, until)| Mutation::Export(var, Some(until))))
+        .chain(self.subscribers.into_iter().map(|node| Mutation::Subscriber(node, true)))
+        .chain(outcomes)
+        .chain(self.variables.into_mutations())
     }
 
-    fn exchange(&mut self, edit: Edit) -> Undo {
+    fn exchange(&mut self, mutation: Mutation) -> Undo {
         use std::mem::replace;
-        let inverse = match edit {
-            Edit::Create(var, shape, stamp) => {
-                let old = self.variables.create(var, Variable::new(shape, stamp), self.trace);
+        let inverse = match mutation {
+            Mutation::Create(var, shape, timestamp) => {
+                let old = self.variables.create(var, Variable::new(shape, timestamp), self.trace);
                 return Undo::Create(var, old);
             }
-            Edit::Cell(key, mut cell) => (self.variables.live_mut(key.var))
+            Mutation::Cell(key, mut cell) => (self.variables.live_mut(key.var))
                 .and_then(|variable| variable.swap_cell(key.index, &mut cell))
-                .map(|()| Edit::Cell(key, cell)),
-            Edit::Cells(first, mut cells) => self.variables.live_mut(first.var).map(|variable| {
-                variable.swap_cells(first.index, &mut cells);
-                Edit::Cells(first, cells)
-            }),
-            Edit::Item(key, value) => (self.variables.live_mut(key.var))
-                .map(|variable| Edit::Item(key, variable.set_item(key.index, value))),
-            Edit::Outcome(id, new) => Some(Edit::Outcome(id, self.set_outcome(id, new))),
-            Edit::Subscriber(node, true) => {
-                Some(Edit::Subscriber(node, !self.subscribers.insert(node)))
+                .map(|()| Mutation::Cell(key, cell)),
+            Mutation::Cells(first, mut cells) => {
+                self.variables.live_mut(first.var).map(|variable| {
+                    variable.swap_cells(first.index, &mut cells);
+                    Mutation::Cells(first, cells)
+                })
             }
-            Edit::Subscriber(node, false) => {
-                Some(Edit::Subscriber(node, self.subscribers.remove(&node)))
+            Mutation::Item(key, value) => (self.variables.live_mut(key.var))
+                .map(|variable| Mutation::Item(key, variable.set_item(key.index, value))),
+            Mutation::Outcome(id, new) => Some(Mutation::Outcome(id, self.set_outcome(id, new))),
+            Mutation::Subscriber(node, true) => {
+                Some(Mutation::Subscriber(node, !self.subscribers.insert(node)))
             }
-            Edit::Ceiling(new) => Some(Edit::Ceiling(replace(&mut self.ceiling, new))),
-            Edit::Watermark(new) => Some(Edit::Watermark(replace(&mut self.watermark, new))),
-            Edit::Trace(trace, led_ms) => Some(Edit::Trace(
+            Mutation::Subscriber(node, false) => {
+                Some(Mutation::Subscriber(node, self.subscribers.remove(&node)))
+            }
+            Mutation::TimestampBound(new) => {
+                Some(Mutation::TimestampBound(replace(&mut self.ceiling, new)))
+            }
+            Mutation::Watermark(new) => {
+                Some(Mutation::Watermark(replace(&mut self.watermark, new)))
+            }
+            Mutation::Trace(trace, led_ms) => Some(Mutation::Trace(
                 replace(&mut self.trace, trace),
                 replace(&mut self.led_ms, led_ms),
             )),
-            Edit::Born(var, born) => {
-                self.variables.backdate(var, born).map(|old| Edit::Born(var, old))
+            Mutation::Born(var, born) => {
+                self.variables.backdate(var, born).map(|old| Mutation::Born(var, old))
             }
-            Edit::Holder(id, Some(new)) => Some(Edit::Holder(id, self.holders.insert(id, new))),
-            Edit::Holder(id, None) => Some(Edit::Holder(id, self.holders.remove(&id))),
-            Edit::Export(var, Some(new)) => Some(Edit::Export(var, self.exports.insert(var, new))),
-            Edit::Export(var, None) => Some(Edit::Export(var, self.exports.remove(&var))),
-            Edit::Sleep(vars) => return Undo::Places(self.variables.sleep(vars)),
-            Edit::Wake(vars) => return Undo::Places(self.variables.wake(vars)),
-            Edit::Free(vars) => return Undo::Places(self.variables.free(vars)),
-            Edit::Roster(new) => Some(Edit::Roster(replace(&mut self.roster, new))),
+            Mutation::Holder(id, Some(new)) => {
+                Some(Mutation::Holder(id, self.holders.insert(id, new)))
+            }
+            Mutation::Holder(id, None) => Some(Mutation::Holder(id, self.holders.remove(&id))),
+            Mutation::Export(var, Some(new)) => {
+                Some(Mutation::Export(var, self.exports.insert(var, new)))
+            }
+            Mutation::Export(var, None) => Some(Mutation::Export(var, self.exports.remove(&var))),
+            Mutation::Sleep(vars) => return Undo::Places(self.variables.sleep(vars)),
+            Mutation::Wake(vars) => return Undo::Places(self.variables.wake(vars)),
+            Mutation::Free(vars) => return Undo::Places(self.variables.free(vars)),
+            Mutation::Configuration(new) => {
+                Some(Mutation::Configuration(replace(&mut self.configuration, new)))
+            }
         };
-        inverse.map_or(Undo::Nothing, Undo::Edit)
+        inverse.map_or(Undo::Nothing, Undo::Mutation)
     }
 
-    /// The edit that `undo` would take back is there to stay.
+    /// The mutation that `undo` would take back is there to stay.
     fn settle(&mut self, undo: Undo) {
         if let Undo::Places(old) = undo {
             self.variables.forget(old);
@@ -244,7 +263,7 @@ impl State {
 
     fn undo(&mut self, undo: Undo) {
         match undo {
-            Undo::Edit(inverse) => self.apply(inverse),
+            Undo::Mutation(inverse) => self.apply(inverse),
             Undo::Create(var, Some(old)) => self.variables.put(var, old),
             Undo::Create(var, None) => drop(self.variables.take(var)),
             Undo::Places(old) => {

@@ -143,8 +143,8 @@ fn unshare<T: Clone>(shared: &mut Arc<[T]>) -> &mut [T] {
 
 #[test]
 fn a_page_holds_what_was_written_in_any_order_and_its_clones_keep_what_they_had() {
-    use tessel_wire::{Content, Stamp};
-    let cell = |version| Cell { version: Stamp(version), content: Content::Count(0) };
+    use tessel_wire::{Content, Timestamp};
+    let cell = |version| Cell { version: Timestamp(version), content: Content::Count(0) };
     let (mut rng, fill) = (fastrand::Rng::with_seed(1), cell(0));
     let (mut page, mut plain) = (Page::new(&fill), vec![None; PAGE_CELLS]);
     let mut clones = Vec::new();

@@ -6,8 +6,8 @@
 use std::iter::once;
 
 use imbl::OrdMap;
-use tessel_wire::log::Edit;
-use tessel_wire::{Cell, Content, Listing, Shape, Stamp, Value, VarId};
+use tessel_wire::log::Mutation;
+use tessel_wire::{Cell, Content, Listing, Shape, Timestamp, Value, VarId};
 
 /// How many written elements one listing covers.
 const LISTING_CELLS: usize = 1024;
@@ -22,7 +22,7 @@ pub struct Table {
 }
 
 impl Table {
-    pub(super) fn new(version: Stamp) -> Self {
+    pub(super) fn new(version: Timestamp) -> Self {
         let cell = |content| Cell { version, content };
         let (zero, empty) = (cell(Content::Count(0)), cell(Content::Value(Value::default())));
         Self { zero, empty, written: OrdMap::new() }
@@ -58,10 +58,10 @@ impl Table {
         old.unwrap_or_else(|| self.unwritten(index).clone())
     }
 
-    pub(super) fn into_edits(self, var: VarId) -> impl Iterator<Item = Edit> + Send {
+    pub(super) fn into_mutations(self, var: VarId) -> impl Iterator<Item = Mutation> + Send {
         let cells = self.written.into_iter();
-        once(Edit::Create(var, Shape::Table, self.empty.version))
-            .chain(cells.map(move |(index, cell)| Edit::Cell(var.at(index), cell)))
+        once(Mutation::Create(var, Shape::Table, self.empty.version))
+            .chain(cells.map(move |(index, cell)| Mutation::Cell(var.at(index), cell)))
     }
 
     fn unwritten(&self, index: u64) -> &Cell {

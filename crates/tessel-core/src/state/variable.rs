@@ -3,8 +3,8 @@
 use std::iter::once;
 
 use imbl::OrdMap;
-use tessel_wire::log::Edit;
-use tessel_wire::{Cell, Content, Shape, Stamp, Value, VarId, limits};
+use tessel_wire::log::Mutation;
+use tessel_wire::{Cell, Content, Shape, Timestamp, Value, VarId, limits};
 use triomphe::Arc;
 
 use super::Table;
@@ -64,7 +64,7 @@ impl Items {
 
 impl Variable {
     /// As it is when created at `version`.
-    pub fn new(shape: Shape, version: Stamp) -> Self {
+    pub fn new(shape: Shape, version: Timestamp) -> Self {
         match shape {
             Shape::One(content) => Self::One(Cell { version, content }),
             Shape::Array { len, fill } => {
@@ -105,11 +105,11 @@ impl Variable {
         if let Self::Items(items) = self { Some(items) } else { None }
     }
 
-    /// The version of a cell or an item; [`Stamp::NEVER`] if there is none.
-    pub fn version(&self, index: u64) -> Stamp {
+    /// The version of a cell or an item; [`Timestamp::NEVER`] if there is none.
+    pub fn version(&self, index: u64) -> Timestamp {
         match self {
-            Self::Items(items) if items.items.contains_key(&index) => Stamp(index),
-            _ => self.cell(index).map_or(Stamp::NEVER, |cell| cell.version),
+            Self::Items(items) if items.items.contains_key(&index) => Timestamp(index),
+            _ => self.cell(index).map_or(Timestamp::NEVER, |cell| cell.version),
         }
     }
 
@@ -196,46 +196,49 @@ impl Variable {
         }
     }
 
-    pub(super) fn into_edits(self, var: VarId) -> Box<dyn Iterator<Item = Edit> + Send> {
+    pub(super) fn into_mutations(self, var: VarId) -> Box<dyn Iterator<Item = Mutation> + Send> {
         match self {
             Self::One(cell) => {
-                Box::new(once(Edit::Create(var, Shape::One(cell.content), cell.version)))
+                Box::new(once(Mutation::Create(var, Shape::One(cell.content), cell.version)))
             }
             Self::Array(array) => {
                 let Array { len, fill, pages, .. } = Arc::unwrap_or_clone(array);
                 let create =
-                    Edit::Create(var, Shape::Array { len, fill: fill.content }, fill.version);
+                    Mutation::Create(var, Shape::Array { len, fill: fill.content }, fill.version);
                 let runs = pages.into_written().flat_map(move |(number, page)| {
-                    page_edits(var, (number * PAGE_CELLS) as u64, &page)
+                    page_mutations(var, (number * PAGE_CELLS) as u64, &page)
                 });
                 Box::new(once(create).chain(runs))
             }
-            Self::Table(table, _) => Box::new(Arc::unwrap_or_clone(table).into_edits(var)),
+            Self::Table(table, _) => Box::new(Arc::unwrap_or_clone(table).into_mutations(var)),
             Self::Items(items) => {
                 let Items { shape, head, items, .. } = Arc::unwrap_or_clone(items);
-                let start = [Edit::Create(var, shape, head.version), Edit::Cell(var.head(), head)];
-                let item = move |(index, value)| Edit::Item(var.at(index), Some(value));
+                let start =
+                    [Mutation::Create(var, shape, head.version), Mutation::Cell(var.head(), head)];
+                let item = move |(index, value)| Mutation::Item(var.at(index), Some(value));
                 Box::new(start.into_iter().chain(items.into_iter().map(item)))
             }
         }
     }
 }
 
-/// One edit for each run, unless that would make a huge one.
-fn page_edits(var: VarId, start: u64, page: &Page) -> Vec<Edit> {
-    let mut edits = Vec::new();
+/// One mutation for each run, unless that would make a huge one.
+fn page_mutations(var: VarId, start: u64, page: &Page) -> Vec<Mutation> {
+    let mut mutations = Vec::new();
     for (place, run) in page.runs() {
         let (first, weights) = (start + place as u64, run.iter().map(|cell| cell.content.weight()));
         if run.len() > 1 && weights.sum::<usize>() <= limits::VALUE_BYTES {
-            edits.push(Edit::Cells(var.at(first), run.to_vec()));
+            mutations.push(Mutation::Cells(var.at(first), run.to_vec()));
         } else {
-            edits.extend((first..).zip(run).map(|(at, cell)| Edit::Cell(var.at(at), cell.clone())));
+            mutations.extend(
+                (first..).zip(run).map(|(at, cell)| Mutation::Cell(var.at(at), cell.clone())),
+            );
         }
     }
-    edits
+    mutations
 }
 
-/// An edit that was taken back leaves its cell behind, which makes no difference to the elements.
+/// A mutation that was taken back leaves its cell behind, which makes no difference to the elements.
 impl PartialEq for Array {
     fn eq(&self, other: &Self) -> bool {
         let written = self.pages.len().max(other.pages.len()) * PAGE_CELLS;
@@ -277,13 +280,13 @@ mod tests {
             (1..=1000).map(|serial| VarId { host: HostId(1), maker: 1, serial }).collect();
         let array = Shape::Array { len: 1 << 20, fill: Content::Value(Value::default()) };
         for shape in [array, Shape::Table, Shape::Bag] {
-            let mut variable = Variable::new(shape, Stamp(1));
+            let mut variable = Variable::new(shape, Timestamp(1));
             for &var in &refs {
                 let (index, value) = (u64::from(var.serial) * 7, Value::new(&[1], vec![var]));
                 variable.set_item(index, Some(value.clone()));
                 variable.swap_cell(
                     index,
-                    &mut Cell { version: Stamp(2), content: Content::Value(value) },
+                    &mut Cell { version: Timestamp(2), content: Content::Value(value) },
                 );
             }
             assert_eq!(trace(&variable).0, refs);
@@ -293,8 +296,8 @@ mod tests {
     #[test]
     fn an_array_that_has_never_held_a_reference_is_one_step_of_a_trace() {
         let shape = Shape::Array { len: 30_000_000, fill: Content::Count(0) };
-        let mut bins = Variable::new(shape, Stamp(1));
-        bins.swap_cell(29_999_999, &mut Cell { version: Stamp(2), content: Content::Count(1) });
+        let mut bins = Variable::new(shape, Timestamp(1));
+        bins.swap_cell(29_999_999, &mut Cell { version: Timestamp(2), content: Content::Count(1) });
         assert_eq!(trace(&bins), (Vec::new(), 1));
     }
 }

@@ -22,14 +22,18 @@ pub struct Branch {
 /// How the attempt stood when a branch last had to wait.
 struct Pause {
     savepoint: Savepoint,
-    edits: u64,
+    mutations: u64,
     retried: bool,
 }
 
 impl Pause {
     fn of(state: &State) -> Self {
         let changes = &state.attempt.changes;
-        Self { savepoint: changes.savepoint(), edits: changes.edits(), retried: retried(state) }
+        Self {
+            savepoint: changes.savepoint(),
+            mutations: changes.mutations(),
+            retried: retried(state),
+        }
     }
 }
 
@@ -37,7 +41,7 @@ impl Branch {
     /// Accounts for what futures joined with this branch did while it waited.
     fn resume(&mut self, then: &Pause, now: &Pause) {
         self.outer_retry |= now.retried && !then.retried;
-        if now.edits != then.edits {
+        if now.mutations != then.mutations {
             let wrote_nothing = self.start == Some(then.savepoint);
             self.start = wrote_nothing.then_some(now.savepoint);
         }
@@ -120,10 +124,10 @@ impl Tx {
         let untaken = state.attempt.changes.roll_back(start);
         // The attempt still relies on those items being there. After a conflict it therefore keeps
         // their loans, or other takers could starve it.
-        if state.turns.attempt == 1 {
+        if state.locks.attempt == 1 {
             for (bag, place) in untaken {
                 let (index, _) = state.attempt.stored_items(Items::Bag(bag))[place];
-                self.worker().notify(Request::Return(state.turns.ticket, bag.at(index)));
+                self.worker().notify(Request::Return(state.locks.priority, bag.at(index)));
             }
         }
         true

@@ -3,7 +3,7 @@
 //! - No result reaches the caller unless the state it came from is confirmed or committed.
 //! - An attempt that saw a draft, or presumed a count, is never confirmed or parked. It commits
 //!   or runs again.
-//! - However a call ends, it leaves no request, turn or loan behind.
+//! - However a call ends, it leaves no request, lock or loan behind.
 
 use std::cell::Cell;
 use std::future::poll_fn;
@@ -12,14 +12,14 @@ use std::pin::{Pin, pin};
 use std::task::Poll;
 
 use tessel_wire::worker::{Park, Reason, Request, Response};
-use tessel_wire::{Access, Answer, Fact, HostId, Query, Refusal, Stamp};
+use tessel_wire::{Access, Answer, HostId, Query, ReadCondition, Refusal, Timestamp};
 
 use super::attempt::Attempt;
 use super::fetch::Asks;
-use super::forecast::Forecast;
+use super::locks::Locks;
 use super::pending::Pending;
+use super::prefetch::Prefetch;
 use super::recall::NOTES;
-use super::turns::Turns;
 use super::tx::State;
 use super::view::View;
 use super::{Error, Failure, InDoubt, Stop, Tx, Worker};
@@ -35,8 +35,8 @@ pub struct Outcome<T, E> {
     pub result: Result<T, Failure<E>>,
     /// How many times the body was started.
     pub attempts: u32,
-    /// The commit's stamp, if it wrote anything.
-    pub stamp: Option<Stamp>,
+    /// The commit's timestamp, if it wrote anything.
+    pub timestamp: Option<Timestamp>,
 }
 
 /// What follows an attempt.
@@ -56,13 +56,13 @@ pub struct Call {
     worker: Worker,
     reason: Reason,
     attempts: u32,
-    stamp: Option<Stamp>,
-    /// The attempt that has begun. It has the turns meanwhile.
+    timestamp: Option<Timestamp>,
+    /// The attempt that has begun. It has the locks meanwhile.
     tx: Option<Tx>,
-    turns: Option<Turns>,
-    /// While it is parked, the turns of its rerun, for which the gateway may borrow an item.
-    next: Option<Turns>,
-    forecast: Forecast,
+    locks: Option<Locks>,
+    /// While it is parked, the locks of its rerun, for which the gateway may borrow an item.
+    next: Option<Locks>,
+    prefetch: Prefetch,
     /// What came with the wake.
     handed: Option<(Asks, Vec<Answer>)>,
     /// Kept here, so that it outlives a `finish` that is dropped.
@@ -78,14 +78,14 @@ impl Worker {
     ) -> Outcome<T, E> {
         let mut call = self.call();
         let result = call.run(body, pin!(cancel)).await;
-        let (attempts, stamp) = (call.attempts, call.stamp);
+        let (attempts, timestamp) = (call.attempts, call.timestamp);
         let result = match result {
             Err(Failure::Error(Error::Timeout)) => {
                 Err(call.give_up().map_or(Error::Timeout.into(), Failure::InDoubt))
             }
             result => result,
         };
-        Outcome { result, attempts, stamp }
+        Outcome { result, attempts, timestamp }
     }
 
     /// A transaction to step by hand.
@@ -94,12 +94,12 @@ impl Worker {
             worker: self.clone(),
             reason: Reason::First,
             attempts: 0,
-            stamp: None,
+            timestamp: None,
             tx: None,
-            turns: None,
+            locks: None,
             next: None,
             handed: None,
-            forecast: Forecast::default(),
+            prefetch: Prefetch::default(),
             commit: None,
         }
     }
@@ -118,13 +118,13 @@ impl Call {
             return Err(Error::Nested);
         }
         let home = self.worker.ready().await?.home;
-        let turns = self.turns.take().unwrap_or_else(|| self.draw_ticket());
-        let tx = self.tx.insert(Tx::new(self.worker.clone(), self.reason, home, turns));
+        let locks = self.locks.take().unwrap_or_else(|| self.draw_priority());
+        let tx = self.tx.insert(Tx::new(self.worker.clone(), self.reason, home, locks));
         if self.attempts > 0 {
             // The body may no longer need what failed. If it does, it will ask for itself.
-            let _ = match (self.handed.take(), mem::take(&mut self.forecast)) {
+            let _ = match (self.handed.take(), mem::take(&mut self.prefetch)) {
                 (Some((asks, answers)), _) => tx.hand_over(asks, answers),
-                (None, forecast) => tx.prefetch(forecast).await,
+                (None, prefetch) => tx.prefetch(prefetch).await,
             };
             tx.resume(0);
         }
@@ -138,13 +138,13 @@ impl Call {
         let tx = self.tx.as_ref().expect("an attempt has begun");
         if succeeded
             && tx.stopped().is_none()
-            && let Err(Stop::Error(error)) = tx.take_turns().await
+            && let Err(Stop::Error(error)) = tx.take_locks().await
         {
             return Err(error);
         }
-        let State { attempt, turns, noted, asked, .. } = self.tx.take().expect("as above").end();
-        self.turns = Some(turns);
-        self.forecast = asked;
+        let State { attempt, locks, noted, asked, .. } = self.tx.take().expect("as above").end();
+        self.locks = Some(locks);
+        self.prefetch = asked;
         self.learn_habit(&attempt.view);
         let presumed = !attempt.presumed.is_empty();
         let finish = match &noted {
@@ -197,21 +197,21 @@ impl Call {
 
     fn plan_rerun(&mut self, attempt: &Attempt, saw_the_end: bool) {
         self.reason = Reason::Conflict;
-        // One that presumed most likely met no rival, and turns would only hold up a busy count.
+        // One that presumed most likely met no rival, and locks would only hold up a busy count.
         if attempt.presumed.is_empty() {
             let changes: Vec<_> = attempt.changes.accesses().collect();
             let only_sets = changes.iter().all(|&(_, access)| access == Access::WRITE);
             // Of one that was cut short, little is known. It gets one try.
             let is_likely =
-                if saw_the_end { !changes.is_empty() } else { self.turns().attempt == 1 };
-            self.forecast.may_ride = is_likely && only_sets && !attempt.is_holding();
-            self.turns().advance(&changes, saw_the_end);
-            self.forecast.changes = changes;
+                if saw_the_end { !changes.is_empty() } else { self.locks().attempt == 1 };
+            self.prefetch.may_ride = is_likely && only_sets && !attempt.is_holding();
+            self.locks().advance(&changes, saw_the_end);
+            self.prefetch.changes = changes;
         }
     }
 
-    fn draw_ticket(&self) -> Turns {
-        Turns::new(self.worker.drive(|session, now| session.names.ticket(now)))
+    fn draw_priority(&self) -> Locks {
+        Locks::new(self.worker.drive(|session, now| session.names.priority(now)))
     }
 
     fn learn_habit(&self, view: &View) {
@@ -220,47 +220,52 @@ impl Call {
         }
         let session = &mut *self.worker.session();
         session.recall.compare(view);
-        if let [first, rest @ ..] = self.forecast.takes()
+        if let [first, rest @ ..] = self.prefetch.takes()
             && view.known(*first).is_some_and(|known| known.had_no_item)
         {
             session.habits.learn(*first, rest);
         }
     }
 
-    fn turns(&mut self) -> &mut Turns {
-        self.turns.as_mut().expect("the attempt has handed back its turns")
+    fn locks(&mut self) -> &mut Locks {
+        self.locks.as_mut().expect("the attempt has handed back its turns")
     }
 
     async fn commit(&mut self, attempt: &Attempt) -> Result<Finish, Error> {
-        let mut shares = attempt.changes.shares(&attempt.view);
-        if shares.is_empty() {
+        let mut parts = attempt.changes.parts(&attempt.view);
+        if parts.is_empty() {
             let presumed = !attempt.presumed.is_empty();
             return if presumed { Ok(Finish::Rerun) } else { self.confirm(attempt).await };
         }
-        self.enrol(attempt, shares.keys().next().copied()).await?;
-        for (host, facts) in attempt.view.facts() {
-            let facts = facts.into_iter().map(|fact| attempt.view.weaken(fact));
-            shares.entry(host).or_default().facts = facts.collect();
+        self.enrol(attempt, parts.keys().next().copied()).await?;
+        for (host, conditions) in attempt.view.conditions() {
+            let conditions = conditions.into_iter().map(|condition| attempt.view.weaken(condition));
+            parts.entry(host).or_default().conditions = conditions.collect();
         }
         for (&key, &bounds) in &attempt.presumed {
-            shares.entry(key.host()).or_default().facts.push(Fact::Within(key, bounds));
+            parts
+                .entry(key.host())
+                .or_default()
+                .conditions
+                .push(ReadCondition::Within(key, bounds));
         }
-        let (after, hosts) = (attempt.view.start(), shares.keys().copied());
+        let (after, hosts) = (attempt.view.start(), parts.keys().copied());
         let id = self.worker.drive(|session, now| session.names.commit(after, hosts, now));
         // A rerun may be committed along with others, on their hosts too.
-        let is_on_one_host = shares.len() == 1 && self.turns().attempt == 1;
-        let (ticket, shares) = (self.turns().ticket, shares.into_iter().collect());
+        let is_on_one_host = parts.len() == 1 && self.locks().attempt == 1;
+        let (priority, parts) = (self.locks().priority, parts.into_iter().collect());
         let pending =
-            self.worker.submit(Request::Commit { id, ticket, shares }, attempt.is_holding())?;
+            self.worker.submit(Request::Commit { id, priority, parts }, attempt.is_holding())?;
         let response = self.commit.insert(pending).await;
         if let Some(doubt) = self.commit.take().and_then(Pending::give_up) {
             return Ok(Finish::InDoubt(doubt));
         }
         match response? {
-            Response::Committed(stamp) => {
-                (self.stamp, self.turns) = (Some(stamp), None);
+            Response::Committed(timestamp) => {
+                (self.timestamp, self.locks) = (Some(timestamp), None);
                 for (key, value) in attempt.changes.sets().take(NOTES).filter(|_| is_on_one_host) {
-                    self.worker.drive(|session, now| session.recall.wrote(key, value, stamp, now));
+                    self.worker
+                        .drive(|session, now| session.recall.wrote(key, value, timestamp, now));
                 }
                 Ok(Finish::Done)
             }
@@ -279,7 +284,7 @@ impl Call {
             Refusal::Overflow(key) => Error::Overflow(key),
         };
         // The body may have made the bad write only because what it read was stale.
-        match self.confirm_facts(attempt, true).await? {
+        match self.confirm_conditions(attempt, true).await? {
             Finish::Done => Err(error),
             rerun => Ok(rerun),
         }
@@ -290,17 +295,17 @@ impl Call {
         // One answer came from one state, so only that state's durability is open to question,
         // unless a reference in it may have been reclaimed on its way here.
         let has_refs = attempt.is_holding() && Rule::RefsAreConfirmed.kept();
-        self.confirm_facts(attempt, has_refs || !attempt.view.is_one_answer()).await
+        self.confirm_conditions(attempt, has_refs || !attempt.view.is_one_answer()).await
     }
 
     async fn enrol(&mut self, attempt: &Attempt, host: Option<HostId>) -> Result<(), Error> {
         let is_needed = attempt.is_holding() || self.worker.session().holds.are_unlogged();
         let Some(host) = host.filter(|_| is_needed) else { return Ok(()) };
-        let &mut Turns { ticket, attempt, .. } = self.turns();
-        self.worker.enrol(host, ticket, attempt).await
+        let &mut Locks { priority, attempt, .. } = self.locks();
+        self.worker.enrol(host, priority, attempt).await
     }
 
-    async fn confirm_facts(
+    async fn confirm_conditions(
         &mut self,
         attempt: &Attempt,
         must_stand: bool,
@@ -309,20 +314,20 @@ impl Call {
         if view.has_draft() {
             return Ok(Finish::Rerun);
         }
-        let confirm = |(host, facts)| {
-            let facts = if must_stand { facts } else { Vec::new() };
-            (host, Query::Confirm { facts, at: view.start() })
+        let confirm = |(host, conditions)| {
+            let conditions = if must_stand { conditions } else { Vec::new() };
+            (host, Query::Confirm { conditions, at: view.start() })
         };
-        let queries = view.facts().map(confirm).collect();
-        let &mut Turns { ticket, attempt, .. } = self.turns();
-        let answers = self.worker.query(ticket, attempt, queries, is_holding).await?;
+        let queries = view.conditions().map(confirm).collect();
+        let &mut Locks { priority, attempt, .. } = self.locks();
+        let answers = self.worker.query(priority, attempt, queries, is_holding).await?;
         Ok(if view.is_confirmed_by(&answers) { Finish::Done } else { Finish::Rerun })
     }
 
     /// A call must not be woken by a change that was made before it began.
     async fn may_park(&mut self, attempt: &Attempt) -> Result<bool, Error> {
         if attempt.view.has_recalled() {
-            return Ok(self.confirm_facts(attempt, true).await? == Finish::Done);
+            return Ok(self.confirm_conditions(attempt, true).await? == Finish::Done);
         }
         Ok(!attempt.view.has_draft())
     }
@@ -332,16 +337,16 @@ impl Call {
         if reads.is_empty() {
             return Err(Error::EmptyRetry);
         }
-        let ticket = self.turns().ticket;
-        let next = self.next.insert(self.draw_ticket());
-        let asks = (reads.len() <= HANDED_OVER).then(|| Asks::new(self.forecast.asks(next)));
-        let forecast = asks.as_ref().map(|asks| asks.queries(Stamp::NEVER)).unwrap_or_default();
-        let park = Park { ticket, reads, next: next.ticket, forecast, repeated: false };
+        let priority = self.locks().priority;
+        let next = self.next.insert(self.draw_priority());
+        let asks = (reads.len() <= HANDED_OVER).then(|| Asks::new(self.prefetch.asks(next)));
+        let prefetch = asks.as_ref().map(|asks| asks.queries(Timestamp::NEVER)).unwrap_or_default();
+        let park = Park { priority, reads, next: next.priority, prefetch, repeated: false };
         let Response::Rerun(reason, answers) = self.worker.request(Request::Park(park)).await?
         else {
             unreachable!("the session passes on only a response that suits");
         };
-        (self.reason, self.turns) = (reason, self.next.take());
+        (self.reason, self.locks) = (reason, self.next.take());
         self.handed = asks.map(|asks| (asks, answers));
         Ok(Finish::Rerun)
     }
@@ -350,9 +355,9 @@ impl Call {
 impl Drop for Call {
     fn drop(&mut self) {
         self.commit = None;
-        let turns = self.tx.take().map(|tx| tx.end().turns).or(self.turns.take());
-        for turns in turns.iter().chain(&self.next).filter(|turns| turns.may_hold) {
-            self.worker.notify(Request::Leave(turns.ticket));
+        let locks = self.tx.take().map(|tx| tx.end().locks).or(self.locks.take());
+        for locks in locks.iter().chain(&self.next).filter(|locks| locks.may_hold) {
+            self.worker.notify(Request::Leave(locks.priority));
         }
     }
 }

@@ -1,8 +1,8 @@
-//! What an attempt would write. Every edit can be undone, latest first, when a branch is abandoned.
+//! What an attempt would write. Every mutation can be undone, latest first, when a branch is abandoned.
 
 use std::collections::BTreeMap;
 
-use tessel_wire::{Access, Content, HostId, Key, Shape, Share, Value, VarId, Write};
+use tessel_wire::{Access, Content, HostId, Key, Part, Shape, Value, VarId, Write};
 
 use super::Items;
 use super::view::View;
@@ -52,8 +52,8 @@ pub struct Changes {
     cells: BTreeMap<Key, Change>,
     traffic: BTreeMap<Items, Traffic>,
     undo: Vec<Undo>,
-    /// How many edits were ever made or undone.
-    edits: u64,
+    /// How many mutations were ever made or undone.
+    mutations: u64,
 }
 
 impl Changes {
@@ -112,23 +112,23 @@ impl Changes {
 
     fn log(&mut self, undo: Undo) {
         self.undo.push(undo);
-        self.edits += 1;
+        self.mutations += 1;
     }
 
-    pub fn edits(&self) -> u64 {
-        self.edits
+    pub fn mutations(&self) -> u64 {
+        self.mutations
     }
 
     pub fn savepoint(&self) -> Savepoint {
         Savepoint(self.undo.len())
     }
 
-    /// Undoes every edit since `to`. Returns the stored items of bags that are no longer taken,
+    /// Undoes every mutation since `to`. Returns the stored items of bags that are no longer taken,
     /// each by its place in the view.
     pub fn roll_back(&mut self, to: Savepoint) -> Vec<(VarId, usize)> {
         let mut untaken = Vec::new();
         while self.undo.len() > to.0 {
-            self.edits += 1;
+            self.mutations += 1;
             match self.undo.pop().expect("the log is longer than the savepoint") {
                 Undo::Create(var) => drop(self.created.remove(&var)),
                 Undo::Change(key, Some(before)) => drop(self.cells.insert(key, before)),
@@ -147,7 +147,7 @@ impl Changes {
         untaken
     }
 
-    /// The keys of existing variables that are changed, each with the turn that this calls for.
+    /// The keys of existing variables that are changed, each with the lock that this calls for.
     /// A take calls for none, since its loan is one.
     pub fn accesses(&self) -> impl Iterator<Item = (Key, Access)> {
         let cells = self.cells.iter().map(|(&key, change)| match change {
@@ -163,16 +163,16 @@ impl Changes {
     }
 
     /// Each host's creates and writes. None at all if the attempt is read-only.
-    pub fn shares(&self, view: &View) -> BTreeMap<HostId, Share> {
-        let mut shares = BTreeMap::<HostId, Share>::new();
+    pub fn parts(&self, view: &View) -> BTreeMap<HostId, Part> {
+        let mut parts = BTreeMap::<HostId, Part>::new();
         for (&var, shape) in &self.created {
             let shape = match (shape, self.cell(var.head())) {
                 (Shape::One(first), Some(change)) => Shape::One(change.applied_to(first)),
                 _ => shape.clone(),
             };
-            shares.entry(var.host).or_default().creates.push((var, shape));
+            parts.entry(var.host).or_default().creates.push((var, shape));
         }
-        let mut write = |host, write| shares.entry(host).or_default().writes.push(write);
+        let mut write = |host, write| parts.entry(host).or_default().writes.push(write);
         for (&key, change) in &self.cells {
             match change {
                 _ if matches!(self.created(key.var), Some(Shape::One(_))) => {}
@@ -191,7 +191,7 @@ impl Changes {
                 write(var.host, Write::Put(var, value.clone()));
             }
         }
-        shares
+        parts
     }
 }
 

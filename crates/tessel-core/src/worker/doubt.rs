@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use tessel_wire::{ClusterId, HostId, SessionId, Stamp, TxId};
+use tessel_wire::{ClusterId, HostId, SessionId, Timestamp, TxId};
 
 use super::Error;
 
@@ -46,7 +46,7 @@ fn parse(text: &str) -> Option<InDoubt> {
     let doubt = InDoubt {
         cluster: ClusterId(hex(cluster)?),
         id: TxId {
-            born: Stamp(born.parse().ok()?),
+            born: Timestamp(born.parse().ok()?),
             session: SessionId(hex(session)?),
             seal: hex(seal)?,
         },

@@ -5,10 +5,10 @@
 
 use std::collections::BTreeMap;
 
-use tessel_wire::{Answer, Ask, Found, HostId, Key, Query, Stamp, Want};
+use tessel_wire::{Answer, Ask, Found, HostId, Key, Query, Timestamp, Want};
 
-use super::forecast::Forecast;
 use super::pending::Running;
+use super::prefetch::Prefetch;
 use super::tx::State;
 use super::view::Sighting;
 use super::{Error, Stop, Tx, Worker};
@@ -28,7 +28,7 @@ impl Asks {
         Self(by_host)
     }
 
-    pub fn queries(&self, at: Stamp) -> Vec<(HostId, Query)> {
+    pub fn queries(&self, at: Timestamp) -> Vec<(HostId, Query)> {
         self.0.iter().map(|(&host, asks)| (host, Query::Read { asks: asks.clone(), at })).collect()
     }
 }
@@ -54,7 +54,7 @@ impl Tx {
             for (key, want) in wants {
                 match state.take_prefetched(key, &want) {
                     Some(sighting) => new.push(sighting),
-                    None => asks.push(state.turns.ask(key, want)),
+                    None => asks.push(state.locks.ask(key, want)),
                 }
             }
             if asks.is_empty() { Ok(()) } else { state.attempt.view.is_open() }
@@ -73,9 +73,9 @@ impl Tx {
         self.admit(new).await
     }
 
-    /// Asks in one round for what the last attempt needed, and for the turns to commit it with.
-    pub(super) async fn prefetch(&self, forecast: Forecast) -> Result<(), Stop> {
-        let mut asks = self.with(|state| Ok(forecast.asks(&mut state.turns)))?;
+    /// Asks in one round for what the last attempt needed, and for the locks to commit it with.
+    pub(super) async fn prefetch(&self, prefetch: Prefetch) -> Result<(), Stop> {
+        let mut asks = self.with(|state| Ok(prefetch.asks(&mut state.locks)))?;
         asks.truncate(ASKS_PER_ROUND);
         let Fetched { sightings, .. } = self.fetch(asks).await?;
         self.keep(sightings)
@@ -98,19 +98,19 @@ impl Tx {
         let [Ask { key, want: Want::Item { ref taken }, .. }] = asks[..] else { return Ok(()) };
         let others = self.worker().session().habits.after(key).to_vec();
         if taken.is_empty() && !others.is_empty() {
-            asks.extend(self.with(|State { turns, asked, .. }| {
-                Ok(if asked.takes() == [key] { turns.guesses(&others) } else { Vec::new() })
+            asks.extend(self.with(|State { locks, asked, .. }| {
+                Ok(if asked.takes() == [key] { locks.guesses(&others) } else { Vec::new() })
             })?);
         }
         Ok(())
     }
 
-    /// Gets a turn on each key that the attempt changes and has none for.
-    pub(super) async fn take_turns(&self) -> Result<(), Stop> {
-        let asks = self.with(|State { attempt, turns, .. }| {
+    /// Gets a lock on each key that the attempt changes and has none for.
+    pub(super) async fn take_locks(&self) -> Result<(), Stop> {
+        let asks = self.with(|State { attempt, locks, .. }| {
             let mut asks = Vec::new();
-            if turns.attempt > 1 {
-                turns.cover(&attempt.changes.accesses().collect::<Vec<_>>(), &mut asks);
+            if locks.attempt > 1 {
+                locks.cover(&attempt.changes.accesses().collect::<Vec<_>>(), &mut asks);
             }
             asks.truncate(ASKS_PER_ROUND);
             Ok(asks)
@@ -155,21 +155,21 @@ impl Tx {
     }
 
     async fn round(&self, queries: Vec<(HostId, Query)>) -> Result<Vec<Answer>, Stop> {
-        let (ticket, attempt) = self.with(|state| {
+        let (priority, attempt) = self.with(|state| {
             state.rounds_open += 1;
             state.running = None;
-            Ok((state.turns.ticket, state.turns.attempt))
+            Ok((state.locks.priority, state.locks.attempt))
         })?;
         let _waiting = Waiting(self);
-        Ok(self.worker().query(ticket, attempt, queries, false).await?)
+        Ok(self.worker().query(priority, attempt, queries, false).await?)
     }
 
-    /// Tells the session if, with these rounds over, the body runs with turns or loans to keep.
+    /// Tells the session if, with these rounds over, the body runs with locks or loans to keep.
     pub(super) fn resume(&self, rounds_over: u32) {
         // An attempt that has ended, or is about to, has nothing left to keep.
         let _ = self.with(|state| {
             state.rounds_open -= rounds_over;
-            if state.rounds_open == 0 && state.turns.may_hold && state.running.is_none() {
+            if state.rounds_open == 0 && state.locks.may_hold && state.running.is_none() {
                 state.running = Some(Running::new(self.worker()));
             }
             Ok(())
@@ -214,14 +214,14 @@ impl State {
             _ => return Err(inapt()),
         };
         for (ask, seen) in asks.into_iter().zip(seen) {
-            self.turns.granted(&ask, &seen.found);
+            self.locks.granted(&ask, &seen.found);
             let Ask { key, want, .. } = ask;
             let is_guess = want == Want::Guess;
             let want = if is_guess { Want::Item { taken: Vec::new() } } else { want };
             let sighting =
                 Sighting { key, want, seen, until, term: Some(term), round: self.rounds_done };
             match sighting.want {
-                Want::Turn(_) => {}
+                Want::Lock(_) => {}
                 _ if !sighting.is_apt() => return Err(inapt()),
                 _ if is_guess => drop(self.prefetched.insert(key, sighting)),
                 _ => out.sightings.push(sighting),

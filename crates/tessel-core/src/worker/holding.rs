@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use tessel_wire::{HostId, Query, Ticket, VarId};
+use tessel_wire::{HostId, Priority, Query, VarId};
 
 use super::{Error, Hold, Worker};
 use crate::rules::Rule;
@@ -19,16 +19,18 @@ impl Worker {
 
     /// Has the host keep `var`, which the caller holds, for at least `life` whoever holds it.
     pub async fn export(&self, var: VarId, life: Duration) -> Result<(), Error> {
-        let ticket = self.drive(|session, now| session.names.ticket(now));
+        let priority = self.drive(|session, now| session.names.priority(now));
         let life_ms = life.as_millis().try_into().unwrap_or(u64::MAX);
-        self.query(ticket, 1, vec![(var.host, Query::Export(var, life_ms))], false).await.map(drop)
+        self.query(priority, 1, vec![(var.host, Query::Export(var, life_ms))], false)
+            .await
+            .map(drop)
     }
 
     /// Has `host` log this connection, unless some host has. The attempt needs that host anyway.
     pub(super) async fn enrol(
         &self,
         host: HostId,
-        ticket: Ticket,
+        priority: Priority,
         attempt: u32,
     ) -> Result<(), Error> {
         while Rule::EnrolFirst.kept() {
@@ -37,7 +39,7 @@ impl Worker {
                 holds => holds.holder.clone(),
             };
             let connection = holder.connection;
-            self.query(ticket, attempt, vec![(host, Query::Enrol(holder))], false).await?;
+            self.query(priority, attempt, vec![(host, Query::Enrol(holder))], false).await?;
             let holds = &mut self.session().holds;
             holds.enrolled = holds.enrolled.max(connection);
         }

@@ -17,14 +17,14 @@ mod changes;
 mod doubt;
 mod error;
 mod fetch;
-mod forecast;
 mod holding;
+mod locks;
 mod pending;
+mod prefetch;
 mod recall;
 mod session;
 #[cfg(test)]
 mod tests;
-mod turns;
 mod tx;
 mod view;
 
@@ -33,7 +33,7 @@ use std::task::Waker;
 
 use tessel_wire::reclaim::Process;
 use tessel_wire::worker::{FromWorker, Request, Response, ToWorker, Welcome};
-use tessel_wire::{Stamp, VarId};
+use tessel_wire::{Timestamp, VarId};
 
 pub use self::branch::Branch;
 pub use self::call::{Call, Finish, Outcome, as_body};
@@ -128,8 +128,8 @@ impl Worker {
         self.submit(request, false)?.await
     }
 
-    /// Waits for a commit's outcome: its stamp, or `None` if it was not applied and never will be.
-    pub async fn resolve(&self, doubt: &InDoubt) -> Result<Option<Stamp>, Error> {
+    /// Waits for a commit's outcome: its timestamp, or `None` if it was not applied and never will be.
+    pub async fn resolve(&self, doubt: &InDoubt) -> Result<Option<Timestamp>, Error> {
         let found = loop {
             match self.ready().await {
                 // Here it would be mistaken for "not applied".
@@ -141,7 +141,7 @@ impl Worker {
             return Err(Error::WrongCluster { expected: doubt.cluster, found });
         }
         match self.request(Request::Resolve { id: doubt.id, hosts: doubt.hosts.clone() }).await? {
-            Response::Committed(stamp) => Ok(Some(stamp)),
+            Response::Committed(timestamp) => Ok(Some(timestamp)),
             _refused => Ok(None),
         }
     }
@@ -180,7 +180,7 @@ impl Worker {
         self.drive(|session, now| session.poll(out, now))
     }
 
-    /// Keeps the turns of bodies that are taking a while. Call it again at the time it returns, or
+    /// Keeps the locks of bodies that are taking a while. Call it again at the time it returns, or
     /// else after the next [`Driver::wake_keeper`].
     pub fn keep_alive(&self) -> Option<Time> {
         self.update(Session::keep_alive)

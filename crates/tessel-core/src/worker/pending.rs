@@ -5,7 +5,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 
 use tessel_wire::worker::{Request, Response};
-use tessel_wire::{Answer, HostId, Query, RequestId, Ticket, frame, limits};
+use tessel_wire::{Answer, HostId, Priority, Query, RequestId, frame, limits};
 
 use super::error::check_size;
 use super::{Error, InDoubt, Worker};
@@ -32,7 +32,7 @@ impl Worker {
     /// One round: an answer for each query, in order.
     pub(super) async fn query(
         &self,
-        ticket: Ticket,
+        priority: Priority,
         attempt: u32,
         queries: Vec<(HostId, Query)>,
         ends_holding: bool,
@@ -40,7 +40,7 @@ impl Worker {
         if queries.is_empty() {
             return Ok(Vec::new());
         }
-        match self.submit(Request::Query { ticket, attempt, queries }, ends_holding)?.await? {
+        match self.submit(Request::Query { priority, attempt, queries }, ends_holding)?.await? {
             Response::Answers(answers) => Ok(answers),
             _ => unreachable!("the session passes on only a response that suits"),
         }
@@ -76,7 +76,7 @@ impl Drop for Pending {
     }
 }
 
-/// A body that holds turns or loans and is waiting for no response. While there is one, the gateway
+/// A body that holds locks or loans and is waiting for no response. While there is one, the gateway
 /// is told that this worker is not paused.
 pub struct Running {
     worker: Worker,

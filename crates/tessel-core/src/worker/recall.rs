@@ -1,14 +1,14 @@
 //! Reading what this session has only just written, without asking.
 //!
-//! A commit on one host shows what it wrote to have been there at its stamp. That is as good an answer
-//! as a host's, with a span of one stamp, and whatever ends the attempt checks it like any other.
+//! A commit on one host shows what it wrote to have been there at its timestamp. That is as good an answer
+//! as a host's, with a span of one timestamp, and whatever ends the attempt checks it like any other.
 //!
 //! It can be out of date, which costs a rerun. So it is used only for a key that others have been
 //! leaving alone, and only for less time than another's commit would take.
 
 use std::time::Duration;
 
-use tessel_wire::{Found, Key, Seen, Stamp, Value, Want};
+use tessel_wire::{Found, Key, Seen, Timestamp, Value, Want};
 
 use super::view::{Sighting, View};
 use crate::Time;
@@ -23,7 +23,7 @@ const VALUE_BYTES: usize = 1024;
 struct Note {
     key: Key,
     value: Value,
-    stamp: Stamp,
+    timestamp: Timestamp,
     written: Time,
     unchanged: u32,
 }
@@ -33,11 +33,11 @@ pub struct Recall(Vec<Note>);
 
 impl Recall {
     /// A commit on one host has set `key`. A reference would have to be confirmed to be held.
-    pub fn wrote(&mut self, key: Key, value: &Value, stamp: Stamp, now: Time) {
+    pub fn wrote(&mut self, key: Key, value: &Value, timestamp: Timestamp, now: Time) {
         if value.weight() > VALUE_BYTES || !value.refs().is_empty() {
             return;
         }
-        let new = Note { key, value: value.clone(), stamp, written: now, unchanged: 0 };
+        let new = Note { key, value: value.clone(), timestamp, written: now, unchanged: 0 };
         if let Some(old) = self.0.iter_mut().find(|note| note.key == key) {
             *old = Note { unchanged: old.unchanged, ..new };
         } else if self.0.len() < NOTES {
@@ -50,7 +50,7 @@ impl Recall {
     /// An attempt has ended, having seen this.
     pub fn compare(&mut self, view: &View) {
         for note in &mut self.0 {
-            match view.known(note.key).map(|known| known.version == note.stamp) {
+            match view.known(note.key).map(|known| known.version == note.timestamp) {
                 Some(true) => note.unchanged = TRUSTED.min(note.unchanged + 1),
                 Some(false) => note.unchanged = 0,
                 None => {}
@@ -60,9 +60,10 @@ impl Recall {
 
     pub fn read(&self, key: Key, now: Time) -> Option<Sighting> {
         let is_good = |note: &&Note| note.unchanged == TRUSTED && now - note.written < FRESH;
-        let Note { value, stamp, .. } = self.0.iter().find(|it| it.key == key).filter(is_good)?;
+        let Note { value, timestamp, .. } =
+            self.0.iter().find(|it| it.key == key).filter(is_good)?;
         let found = Found::Value(value.clone());
-        let seen = Seen { found, version: *stamp, since: *stamp, durable: true };
-        Some(Sighting { key, want: Want::Exact, seen, until: *stamp, term: None, round: 0 })
+        let seen = Seen { found, version: *timestamp, since: *timestamp, durable: true };
+        Some(Sighting { key, want: Want::Exact, seen, until: *timestamp, term: None, round: 0 })
     }
 }

@@ -9,12 +9,12 @@ use std::sync::{Arc, Mutex};
 use futures_util::lock::Mutex as AsyncMutex;
 use rustc_hash::FxHashMap;
 use tessel_wire::worker::Reason;
-use tessel_wire::{HostId, Key, Listing, Shape, Ticket, Value, VarId};
+use tessel_wire::{HostId, Key, Listing, Priority, Shape, Value, VarId};
 
 use super::attempt::{Attempt, Halt, each};
-use super::forecast::Forecast;
+use super::locks::Locks;
 use super::pending::Running;
-use super::turns::Turns;
+use super::prefetch::Prefetch;
 use super::view::Sighting;
 use super::{Error, Items, Stop, Worker, lock};
 
@@ -25,7 +25,7 @@ pub struct Tx(Arc<Shared>);
 struct Shared {
     worker: Worker,
     reason: Reason,
-    ticket: Ticket,
+    priority: Priority,
     home: HostId,
     /// None once the attempt has ended.
     state: Mutex<Option<State>>,
@@ -33,10 +33,10 @@ struct Shared {
 
 pub(super) struct State {
     pub attempt: Attempt,
-    pub turns: Turns,
+    pub locks: Locks,
     pub noted: Option<Stop>,
     /// What a rerun would fetch ahead.
-    pub asked: Forecast,
+    pub asked: Prefetch,
     /// Fetched ahead. None of it counts unless the body asks for it.
     pub prefetched: FxHashMap<Key, Sighting>,
     pub rounds_done: u32,
@@ -62,8 +62,8 @@ impl Tx {
     }
 
     /// The transaction's place in every line, which also names it in each request that it causes.
-    pub fn ticket(&self) -> Ticket {
-        self.0.ticket
+    pub fn priority(&self) -> Priority {
+        self.0.priority
     }
 
     /// The host of the worker's node.
@@ -166,20 +166,20 @@ impl Tx {
 }
 
 impl Tx {
-    pub(super) fn new(worker: Worker, reason: Reason, home: HostId, turns: Turns) -> Self {
-        let ticket = turns.ticket;
+    pub(super) fn new(worker: Worker, reason: Reason, home: HostId, locks: Locks) -> Self {
+        let priority = locks.priority;
         let state = State {
             attempt: Attempt { may_presume: reason == Reason::First, ..Attempt::default() },
-            turns,
+            locks,
             noted: None,
-            asked: Forecast::default(),
+            asked: Prefetch::default(),
             prefetched: FxHashMap::default(),
             rounds_done: 0,
             rounds_open: 0,
             running: None,
             takers: BTreeMap::new(),
         };
-        Self(Arc::new(Shared { worker, reason, ticket, home, state: Mutex::new(Some(state)) }))
+        Self(Arc::new(Shared { worker, reason, priority, home, state: Mutex::new(Some(state)) }))
     }
 
     /// Holds these until the attempt has finished.

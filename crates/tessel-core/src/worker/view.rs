@@ -1,9 +1,9 @@
 //! What an attempt has seen.
 //!
-//! - An answer enters the view only when its span and those of all the facts already there share a
-//!   stamp. So whatever the body has been shown was all true at once.
+//! - An answer enters the view only when its span and those of all the conditions already there share a
+//!   timestamp. So whatever the body has been shown was all true at once.
 //! - Everything from one host is from one term.
-//! - A draft has no span, so a view that has one has only what came with it, from its convoy.
+//! - A draft has no span, so a view that has one has only what came with it, from its batch.
 //! - Nothing leaves the view: what an abandoned branch saw still decided what the body did.
 
 use std::collections::BTreeMap;
@@ -11,8 +11,8 @@ use std::collections::BTreeMap;
 use rustc_hash::FxHashMap;
 use tessel_wire::worker::Parked;
 use tessel_wire::{
-    Answer, Bounds, Content, Fact, Found, HostId, Key, Listing, Query, Seen, Stamp, Term, Value,
-    Want,
+    Answer, Bounds, Content, Found, HostId, Key, Listing, Query, ReadCondition, Seen, Term,
+    Timestamp, Value, Want,
 };
 
 use super::Stop;
@@ -24,7 +24,7 @@ pub struct Sighting {
     pub want: Want,
     pub seen: Seen,
     /// The end of its span.
-    pub until: Stamp,
+    pub until: Timestamp,
     /// Nothing if it was [recalled](super::recall), and so is true whoever leads.
     pub term: Option<Term>,
     /// Which of the attempt's rounds brought it.
@@ -45,16 +45,16 @@ impl Sighting {
         )
     }
 
-    fn fact(&self) -> Option<Fact> {
+    fn condition(&self) -> Option<ReadCondition> {
         match (&self.seen.found, &self.want) {
             (Found::Value(_) | Found::Count(_) | Found::Listing(_), _) => {
-                Some(Fact::Version(self.key, self.seen.version))
+                Some(ReadCondition::Version(self.key, self.seen.version))
             }
-            (&Found::Draft { by, .. }, _) => Some(Fact::LeftBy(self.key, by)),
-            (Found::Missing, _) => Some(Fact::Version(self.key, Stamp::NEVER)),
-            (Found::Within, &Want::Within(bounds)) => Some(Fact::Within(self.key, bounds)),
+            (&Found::Draft { by, .. }, _) => Some(ReadCondition::LeftBy(self.key, by)),
+            (Found::Missing, _) => Some(ReadCondition::Version(self.key, Timestamp::NEVER)),
+            (Found::Within, &Want::Within(bounds)) => Some(ReadCondition::Within(self.key, bounds)),
             (&Found::Item { index, .. }, _) => {
-                Some(Fact::Version(self.key.var.at(index), Stamp(index)))
+                Some(ReadCondition::Version(self.key.var.at(index), Timestamp(index)))
             }
             // A variable's kind never changes.
             _ => None,
@@ -65,7 +65,7 @@ impl Sighting {
 /// What is known of one key that the body asked about.
 pub struct Known {
     /// What to park on: the version of the exact answer, or else of the first.
-    pub version: Stamp,
+    pub version: Timestamp,
     durable: bool,
     /// Whether a take found it empty.
     pub had_no_item: bool,
@@ -81,15 +81,15 @@ pub struct Known {
 struct HostView {
     term: Option<Term>,
     /// Each with the end of its span. Only ever appended to.
-    facts: Vec<(Fact, Stamp)>,
+    conditions: Vec<(ReadCondition, Timestamp)>,
     /// The lowest of those ends.
-    until: Stamp,
+    until: Timestamp,
 }
 
 /// A request that some hosts stretch their spans to `at`.
 pub struct Extension {
-    at: Stamp,
-    /// Each host, and how many facts it had.
+    at: Timestamp,
+    /// Each host, and how many conditions it had.
     hosts: Vec<(HostId, usize)>,
 }
 
@@ -98,7 +98,7 @@ pub struct View {
     keys: FxHashMap<Key, Known>,
     hosts: BTreeMap<HostId, HostView>,
     /// No span starts after this.
-    start: Stamp,
+    start: Timestamp,
     first_round: Option<u32>,
     many_rounds: bool,
     has_draft: bool,
@@ -106,7 +106,7 @@ pub struct View {
 }
 
 impl View {
-    pub fn start(&self) -> Stamp {
+    pub fn start(&self) -> Timestamp {
         self.start
     }
 
@@ -137,21 +137,22 @@ impl View {
     pub fn extension_for(&mut self, new: &[Sighting]) -> Option<(Extension, Vec<(HostId, Query)>)> {
         // A count may leave its bounds and come back, so an extended span starts anew at `at`.
         // Raising `start` now keeps that true even if `new` is never admitted.
-        self.start = new.iter().map(|new| new.seen.since).fold(self.start, Stamp::max);
+        self.start = new.iter().map(|new| new.seen.since).fold(self.start, Timestamp::max);
         let at = self.start;
         let old = (self.hosts.values().filter(|host| host.until < at))
-            .flat_map(|host| host.facts.iter().copied());
-        let new = new.iter().filter_map(|new| Some((new.fact()?, new.until)));
-        let mut short = BTreeMap::<HostId, Vec<Fact>>::new();
-        for (fact, _) in old.chain(new).filter(|&(_, until)| until < at) {
-            short.entry(fact.key().host()).or_default().push(fact);
+            .flat_map(|host| host.conditions.iter().copied());
+        let new = new.iter().filter_map(|new| Some((new.condition()?, new.until)));
+        let mut short = BTreeMap::<HostId, Vec<ReadCondition>>::new();
+        for (condition, _) in old.chain(new).filter(|&(_, until)| until < at) {
+            short.entry(condition.key().host()).or_default().push(condition);
         }
         if short.is_empty() || !Rule::SpansOverlap.kept() {
             return None;
         }
-        let count = |host| self.hosts.get(host).map_or(0, |host| host.facts.len());
+        let count = |host| self.hosts.get(host).map_or(0, |host| host.conditions.len());
         let hosts = short.keys().map(|host| (*host, count(host))).collect();
-        let queries = short.into_iter().map(|(host, facts)| (host, Query::Extend { facts, at }));
+        let queries =
+            short.into_iter().map(|(host, conditions)| (host, Query::Extend { conditions, at }));
         Some((Extension { at, hosts }, queries.collect()))
     }
 
@@ -164,7 +165,7 @@ impl View {
     ) -> Result<(), Stop> {
         for ((id, count), answer) in hosts.into_iter().zip(answers) {
             let Answer::Holds { clock, term } = answer else { return Err(Stop::Conflict) };
-            let stretch = |until: &mut Stamp| {
+            let stretch = |until: &mut Timestamp| {
                 if *until < at {
                     *until = clock.max(at);
                 }
@@ -175,8 +176,12 @@ impl View {
             }
             if let Some(host) = self.hosts.get_mut(&id) {
                 host.term = same_term(host.term, Some(term))?;
-                host.facts[..count].iter_mut().for_each(|(_, until)| stretch(until));
-                host.until = host.facts.iter().map(|fact| fact.1).fold(Stamp::LIMIT, Stamp::min);
+                host.conditions[..count].iter_mut().for_each(|(_, until)| stretch(until));
+                host.until = host
+                    .conditions
+                    .iter()
+                    .map(|condition| condition.1)
+                    .fold(Timestamp::LIMIT, Timestamp::min);
             }
         }
         Ok(())
@@ -196,10 +201,10 @@ impl View {
         if self.many_rounds || self.has_recalled {
             self.is_open()?;
         }
-        let empty = || HostView { term: new.term, facts: Vec::new(), until: Stamp::LIMIT };
+        let empty = || HostView { term: new.term, conditions: Vec::new(), until: Timestamp::LIMIT };
         let host = self.hosts.entry(new.key.host()).or_insert_with(empty);
         host.term = same_term(host.term, new.term)?;
-        let (fact, version) = (new.fact(), new.seen.version);
+        let (condition, version) = (new.condition(), new.seen.version);
         let durable = new.seen.durable;
         let blank = || Known {
             version,
@@ -211,30 +216,32 @@ impl View {
             listings: BTreeMap::new(),
         };
         let is_news = self.keys.entry(new.key).or_insert_with(blank).learn(new.want, new.seen)?;
-        if let Some(fact) = fact.filter(|_| is_news) {
-            host.facts.push((fact, new.until));
+        if let Some(condition) = condition.filter(|_| is_news) {
+            host.conditions.push((condition, new.until));
             host.until = host.until.min(new.until);
         }
         Ok(())
     }
 
-    pub fn facts(&self) -> impl Iterator<Item = (HostId, Vec<Fact>)> {
-        self.hosts.iter().map(|(&id, host)| (id, host.facts.iter().map(|fact| fact.0).collect()))
+    pub fn conditions(&self) -> impl Iterator<Item = (HostId, Vec<ReadCondition>)> {
+        self.hosts
+            .iter()
+            .map(|(&id, host)| (id, host.conditions.iter().map(|condition| condition.0).collect()))
     }
 
     pub fn first_host(&self) -> Option<HostId> {
         self.hosts.keys().next().copied()
     }
 
-    /// What a commit needs of a fact. A bag or queue that was empty need only be empty again, however
+    /// What a commit needs of a condition. A bag or queue that was empty need only be empty again, however
     /// many items have passed through it meanwhile.
-    pub fn weaken(&self, fact: Fact) -> Fact {
+    pub fn weaken(&self, condition: ReadCondition) -> ReadCondition {
         let was_empty = |known: &Known| known.had_no_item && known.items.is_empty();
-        match fact {
-            Fact::Version(head, _) if self.known(head).is_some_and(was_empty) => {
-                Fact::Within(head, Bounds::exactly(0))
+        match condition {
+            ReadCondition::Version(head, _) if self.known(head).is_some_and(was_empty) => {
+                ReadCondition::Within(head, Bounds::exactly(0))
             }
-            _ => fact,
+            _ => condition,
         }
     }
 
@@ -295,7 +302,7 @@ impl Known {
     }
 }
 
-/// A leader shows edits before they are durable, and the next may not have them.
+/// A leader shows mutations before they are durable, and the next may not have them.
 fn same_term(earlier: Option<Term>, later: Option<Term>) -> Result<Option<Term>, Stop> {
     let differ = earlier.zip(later).is_some_and(|(earlier, later)| earlier != later);
     if differ && Rule::OneTermPerHost.kept() { Err(Stop::Conflict) } else { Ok(earlier.or(later)) }

@@ -22,7 +22,7 @@ const RINGER_BACKLOG: usize = 64;
 /// A loop that has not turned for this long has stalled, as far as its workers are told.
 const STALL: Duration = Duration::from_millis(120);
 /// It holds off the watchdog no more often than the first, and no less than the second. A node with
-/// mirrors turns that often anyway.
+/// followers turns that often anyway.
 const HOLD_OFF_AFTER: Duration = Duration::from_millis(20);
 const HOLD_OFF_BY: Duration = Duration::from_millis(60);
 

@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 use tessel_core::node::{ConnId, Input};
 use tessel_wire::handshake::Greeting;
 use tessel_wire::worker::{Response, ToWorker};
-use tessel_wire::{RequestId, Stamp, frame, limits};
+use tessel_wire::{RequestId, Timestamp, frame, limits};
 
 use super::bulk;
 use super::lanes::Lanes;
@@ -200,7 +200,7 @@ impl Workers {
         if let Broken::Garbled(error) = why {
             tracing::warn!(%error, "dropped a worker");
             let response = Response::Invalid(error.to_string());
-            let complaint = ToWorker { id: RequestId(0), clock: Stamp::NEVER, response };
+            let complaint = ToWorker { id: RequestId(0), clock: Timestamp::NEVER, response };
             frame::put(&complaint, worker.connection.outbox());
             _ = worker.connection.flush();
         }

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use tessel_wire::{HostId, Key, Stamp, TxId};
+use tessel_wire::{HostId, Key, Timestamp, TxId};
 
 use super::{Promise, Serial, Verdict};
 use crate::history::{Attempt, AttemptId, History};
@@ -41,24 +41,24 @@ fn after_drafts(history: &History, attempt: &Attempt) -> Vec<Op> {
 
 fn saw_dropped_commits(history: &History, serial: &Serial, id: AttemptId, ops: &[Op]) -> bool {
     let read = model::keys(ops, Act::observes);
-    let explains = |keys: &[Key], stamp: Stamp, dropped: &[&[Op]]| {
+    let explains = |keys: &[Key], timestamp: Timestamp, dropped: &[&[Op]]| {
         keys.iter().all(|&key| {
             let mut all = dropped.iter().copied().chain([model::as_seen(key, ops)]);
-            all.try_fold(serial.at(key, stamp).into_owned(), |thing, ops| thing.after(key, ops))
+            all.try_fold(serial.at(key, timestamp).into_owned(), |thing, ops| thing.after(key, ops))
                 .is_some()
         })
     };
-    serial.moments(id, &read).into_iter().any(|stamp| {
+    serial.moments(id, &read).into_iter().any(|timestamp| {
         read.chunk_by(|a, b| a.host() == b.host()).all(|keys| {
-            // One leader's commits are a run of its node's. Their stamps may mingle with another's.
+            // One leader's commits are a run of its node's. Their timestamps may mingle with another's.
             let is_explained = |dropped: Vec<&[Op]>| {
                 let mut runs =
                     (0..=dropped.len()).flat_map(|end| (0..=end).map(move |start| start..end));
-                runs.any(|run| explains(keys, stamp, &dropped[run]))
+                runs.any(|run| explains(keys, timestamp, &dropped[run]))
             };
             let mut by_node =
                 history.applied.values().map(|ids| dropped(history, ids, keys[0].host()));
-            explains(keys, stamp, &[]) || by_node.any(is_explained)
+            explains(keys, timestamp, &[]) || by_node.any(is_explained)
         })
     })
 }
@@ -66,6 +66,6 @@ fn saw_dropped_commits(history: &History, serial: &Serial, id: AttemptId, ops: &
 /// Those of the `applied` commits that were on `host` alone, and were lost.
 fn dropped<'a>(history: &'a History, applied: &[TxId], host: HostId) -> Vec<&'a [Op]> {
     let commits = applied.iter().map(|id| &history.commits[id]);
-    let lost = commits.filter(|commit| commit.stamp().is_none() && commit.hosts == [host]);
+    let lost = commits.filter(|commit| commit.timestamp().is_none() && commit.hosts == [host]);
     lost.map(|commit| &history.attempt(commit.attempt).ops[..]).collect()
 }

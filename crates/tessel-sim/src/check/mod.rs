@@ -1,7 +1,7 @@
 //! One checker for each promise.
 //!
-//! All but [`residue`] and half of [`reclaimed`] judge a [`History`]: what workers sent and got. Commit stamps are used only
-//! to guess at a serial order, which is then replayed on the [model](crate::model). A wrong stamp can
+//! All but [`residue`] and half of [`reclaimed`] judge a [`History`]: what workers sent and got. Commit timestamps are used only
+//! to guess at a serial order, which is then replayed on the [model](crate::model). A wrong timestamp can
 //! therefore fail a sound run, but cannot pass an unsound one.
 
 pub mod consistent;

@@ -1,12 +1,12 @@
 //! P2: some serial order explains every transaction that ended, and agrees with real time.
 //!
-//! The order of the stamps comes close, but may run against real time between transactions that
-//! commute. So this searches for an order, keeping to the stamps wherever two transactions conflict.
+//! The order of the timestamps comes close, but may run against real time between transactions that
+//! commute. So this searches for an order, keeping to the timestamps wherever two transactions conflict.
 //! It passes a history only by finding one and replaying it.
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use tessel_core::Time;
-use tessel_wire::{Access, Key, Stamp};
+use tessel_wire::{Access, Key, Timestamp};
 
 use super::{Promise, Serial, Verdict};
 use crate::history::{AttemptId, End, History};
@@ -26,7 +26,7 @@ enum Effect {
 
 struct Transaction<'a> {
     id: AttemptId,
-    stamp: Stamp,
+    timestamp: Timestamp,
     effect: Effect,
     began: Time,
     /// When someone first knew that it had happened.
@@ -38,7 +38,7 @@ struct Transaction<'a> {
 /// See the [module](self).
 pub fn check(history: &History, serial: &Serial) -> Verdict {
     let mut transactions = transactions(history, serial)?;
-    transactions.sort_by_key(|tx| (tx.stamp, tx.effect));
+    transactions.sort_by_key(|tx| (tx.timestamp, tx.effect));
     let mut search = Search {
         placed: vec![false; transactions.len()],
         transactions: &transactions,
@@ -52,7 +52,7 @@ pub fn check(history: &History, serial: &Serial) -> Verdict {
     let stuck = search.first_stuck.iter().map(|&i| &transactions[i]).map(|tx| {
         format!(
             "\n  {:?} at {}, from {} to {}: {:?}",
-            tx.id, tx.stamp, tx.began.0, tx.known.0, tx.ops
+            tx.id, tx.timestamp, tx.began.0, tx.known.0, tx.ops
         )
     });
     Promise::InOrder.broken(format!("none of these can come next:{}", stuck.collect::<String>()))
@@ -60,7 +60,7 @@ pub fn check(history: &History, serial: &Serial) -> Verdict {
 
 fn transactions<'a>(history: &'a History, serial: &Serial) -> Verdict<Vec<Transaction<'a>>> {
     let committed: FxHashMap<_, _> = (history.commits.values())
-        .filter_map(|commit| Some((commit.attempt.0, (commit.stamp()?, commit.verdicts[0].0))))
+        .filter_map(|commit| Some((commit.attempt.0, (commit.timestamp()?, commit.verdicts[0].0))))
         .collect();
     let mut transactions = Vec::new();
     for (number, call) in history.calls.iter().enumerate() {
@@ -72,20 +72,20 @@ fn transactions<'a>(history: &'a History, serial: &Serial) -> Verdict<Vec<Transa
             (None, &Some((ended, End::Failed))) => (Effect::Dropped, ended),
             _ => continue,
         };
-        let stamp = committed.get(&number).map(|&(stamp, _)| stamp);
-        let Some(stamp) = stamp.or(attempt.confirmed).or_else(|| serial.place(id)) else {
+        let timestamp = committed.get(&number).map(|&(timestamp, _)| timestamp);
+        let Some(timestamp) = timestamp.or(attempt.confirmed).or_else(|| serial.place(id)) else {
             return Promise::InOrder.broken(format!("a call saw what never committed: {call:?}"));
         };
         let (began, ops) = (call.began, &attempt.ops[..]);
-        let before = Stamp(stamp.0 - u64::from(effect == Effect::Applied));
+        let before = Timestamp(timestamp.0 - u64::from(effect == Effect::Applied));
         let used = |key| (key, access(key, &serial.at(key, before), ops, effect));
         let uses = model::keys(ops, |_| true).into_iter().map(used).collect();
-        transactions.push(Transaction { id, stamp, effect, began, known, ops, uses });
+        transactions.push(Transaction { id, timestamp, effect, began, known, ops, uses });
     }
     Ok(transactions)
 }
 
-/// How its use of `key`, which held `before`, ties a transaction to the order of the stamps.
+/// How its use of `key`, which held `before`, ties a transaction to the order of the timestamps.
 fn access(key: Key, before: &Thing, ops: &[Op], effect: Effect) -> Access {
     let is_exact = |(on, act): (Key, &Act)| match act {
         // Anything else is its own write.
@@ -118,7 +118,7 @@ impl Transaction<'_> {
 }
 
 struct Search<'a> {
-    /// In the order of their stamps.
+    /// In the order of their timestamps.
     transactions: &'a [Transaction<'a>],
     placed: Vec<bool>,
     state: FxHashMap<Key, Thing>,

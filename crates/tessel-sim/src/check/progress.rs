@@ -39,11 +39,11 @@ pub fn check(history: &History) -> Verdict {
     Ok(())
 }
 
-/// How many later calls drew an older ticket than this one's, from clocks that nothing had set since.
+/// How many later calls drew an older priority than this one's, from clocks that nothing had set since.
 fn older_unawares(history: &History, call: usize, began: Time) -> usize {
     let is_own =
         |draw: &Draw| draw.attempt.0 == call && history.attempt(draw.attempt).began <= began;
     let own = history.draws.iter().rfind(|(_, draw)| is_own(draw));
-    let older = own.into_iter().flat_map(|(ticket, _)| history.draws.range(..ticket));
+    let older = own.into_iter().flat_map(|(priority, _)| history.draws.range(..priority));
     older.filter(|(_, it)| it.heard <= began && began < history.calls[it.attempt.0].began).count()
 }

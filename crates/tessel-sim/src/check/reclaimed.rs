@@ -6,20 +6,25 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_core::Time;
-use tessel_wire::{Stamp, VarId};
+use tessel_wire::{Timestamp, VarId};
 
 use super::{Promise, Serial, Verdict};
 use crate::history::History;
 use crate::world::World;
 
-/// What programs could reach at `time`, by the references that there were at `stamp`.
-pub fn reachable(history: &History, serial: &Serial, time: Time, stamp: Stamp) -> BTreeSet<VarId> {
+/// What programs could reach at `time`, by the references that there were at `timestamp`.
+pub fn reachable(
+    history: &History,
+    serial: &Serial,
+    time: Time,
+    timestamp: Timestamp,
+) -> BTreeSet<VarId> {
     let handles = history.handles.iter().filter(|it| it.from <= time && time <= it.until);
     let mut found: Vec<_> = handles.map(|handle| handle.var).chain(serial.roots()).collect();
     let mut reached = BTreeSet::new();
     while let Some(var) = found.pop() {
         if reached.insert(var) {
-            found.extend(serial.refs(var, stamp));
+            found.extend(serial.refs(var, timestamp));
         }
     }
     reached
@@ -33,8 +38,8 @@ pub fn never_early(history: &History, serial: &Serial) -> Verdict {
     for (time, freed) in sweeps {
         // This may take in commits that came later, but garbage stays garbage.
         let sent = history.commits.values().filter(|commit| commit.sent <= time);
-        let stamp = sent.filter_map(|commit| commit.stamp()).max().unwrap_or_default();
-        let reached = reachable(history, serial, time, stamp);
+        let timestamp = sent.filter_map(|commit| commit.timestamp()).max().unwrap_or_default();
+        let reached = reachable(history, serial, time, timestamp);
         if let Some(var) = freed.iter().find(|var| reached.contains(var)) {
             let at = history.freed[var];
             return Promise::Reclaimed

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tessel_core::Time;
 use tessel_core::worker::{Error, Items};
-use tessel_wire::{Stamp, VarId};
+use tessel_wire::{Timestamp, VarId};
 
 use super::{Promise, Serial, Verdict, reclaimed};
 use crate::history::{End, History};
@@ -15,16 +15,17 @@ use crate::work::Step;
 pub fn outcomes_agree(history: &History) -> Verdict {
     let mut applied = BTreeMap::new();
     for (id, commit) in &history.commits {
-        // A new leader votes afresh on a prepare, and a rider may be in one for its convoy's sake.
-        let was_prepared = commit.hosts.len() > 1 || history.riders.contains_key(id);
-        let agrees = |verdict: Option<Stamp>| match was_prepared && history.elected >= commit.sent {
-            true => verdict.is_some() == commit.stamp().is_some(),
-            false => verdict == commit.stamp(),
-        };
+        // A new leader votes afresh on a prepare, and a member may be in one for its batch's sake.
+        let was_prepared = commit.hosts.len() > 1 || history.members.contains_key(id);
+        let agrees =
+            |verdict: Option<Timestamp>| match was_prepared && history.elected >= commit.sent {
+                true => verdict.is_some() == commit.timestamp().is_some(),
+                false => verdict == commit.timestamp(),
+            };
         if !commit.verdicts.iter().all(|&(_, verdict)| agrees(verdict)) {
             return Promise::Saved.broken(format!("{id:?} has two outcomes: {commit:?}"));
         }
-        if commit.stamp().is_none() {
+        if commit.timestamp().is_none() {
             continue;
         }
         let (number, nth) = commit.attempt;
@@ -75,12 +76,12 @@ pub fn audit(history: &History, serial: &Serial) -> Vec<Step> {
         history.attempts().flat_map(|(_, attempt)| model::keys(&attempt.ops, |_| true)).collect();
     keys.sort_unstable();
     keys.dedup();
-    let reachable = reclaimed::reachable(history, serial, Time::NEVER, Stamp::LIMIT);
+    let reachable = reclaimed::reachable(history, serial, Time::NEVER, Timestamp::LIMIT);
     keys.retain(|key| reachable.contains(&key.var) || key.var == VarId::root(key.host()));
     let (mut values, mut steps) = (Vec::new(), Vec::new());
     for key in keys {
         let drain = |items, len| [vec![Step::Len(items)], vec![Step::Pop(items); len]].concat();
-        match &*serial.at(key, Stamp::LIMIT) {
+        match &*serial.at(key, Timestamp::LIMIT) {
             Thing::Missing => {}
             Thing::Value(_) => values.push(key),
             Thing::Count(_) => steps.push(Step::Count(key)),
@@ -98,7 +99,7 @@ pub fn all_is_there(history: &History, serial: &Serial, call: usize) -> Verdict 
         return Promise::Saved.broken(format!("the audit could not read everything: {call:?}"));
     };
     for key in model::keys(&found.ops, |_| true) {
-        let expected = serial.at(key, Stamp::LIMIT);
+        let expected = serial.at(key, Timestamp::LIMIT);
         if expected.after(key, &found.ops).is_none() {
             let seen: Vec<_> =
                 model::acts(&found.ops).filter(|(on, _)| *on == key).map(|(_, act)| act).collect();

@@ -1,10 +1,10 @@
-//! The committed transactions, replayed one at a time in the order of their stamps.
+//! The committed transactions, replayed one at a time in the order of their timestamps.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use tessel_core::Time;
-use tessel_wire::{Key, Stamp, VarId};
+use tessel_wire::{Key, Timestamp, VarId};
 
 use super::{Promise, Verdict};
 use crate::history::{AttemptId, Commit, History};
@@ -18,7 +18,7 @@ pub struct Serial<'a> {
 
 /// A commit that left a key different.
 pub struct Change<'a> {
-    pub stamp: Stamp,
+    pub timestamp: Timestamp,
     pub commit: &'a Commit,
     thing: Thing,
 }
@@ -27,21 +27,25 @@ impl<'a> Serial<'a> {
     /// Fails if some commit saw what it could not have seen in its place.
     pub fn replay(history: &'a History) -> Verdict<Self> {
         let mut commits: Vec<_> =
-            history.commits.values().filter_map(|c| Some((c.stamp()?, c))).collect();
-        commits.sort_by_key(|(stamp, _)| *stamp);
+            history.commits.values().filter_map(|c| Some((c.timestamp()?, c))).collect();
+        commits.sort_by_key(|(timestamp, _)| *timestamp);
         let mut serial = Self { history, changes: BTreeMap::new() };
-        for (stamp, commit) in commits {
+        for (timestamp, commit) in commits {
             let ops = &history.attempt(commit.attempt).ops;
             for key in model::keys(ops, |_| true) {
-                let before = serial.at(key, stamp);
+                let before = serial.at(key, timestamp);
                 let Some(thing) = before.after(key, ops).filter(Thing::fits) else {
                     return Promise::InOrder.broken(format!(
-                        "attempt {:?} committed at {stamp}, when {key:?} held {before:?}, but did {ops:?}",
+                        "attempt {:?} committed at {timestamp}, when {key:?} held {before:?}, but did {ops:?}",
                         commit.attempt
                     ));
                 };
                 if thing != *before {
-                    serial.changes.entry(key).or_default().push(Change { stamp, commit, thing });
+                    serial.changes.entry(key).or_default().push(Change {
+                        timestamp,
+                        commit,
+                        thing,
+                    });
                 }
             }
         }
@@ -52,10 +56,10 @@ impl<'a> Serial<'a> {
         self.changes.get(&key).map_or(&[], Vec::as_slice)
     }
 
-    /// What `key` held once every commit up to `stamp` was applied.
-    pub fn at(&self, key: Key, stamp: Stamp) -> Cow<'_, Thing> {
+    /// What `key` held once every commit up to `timestamp` was applied.
+    pub fn at(&self, key: Key, timestamp: Timestamp) -> Cow<'_, Thing> {
         let changes = self.changes(key);
-        match changes[..changes.partition_point(|change| change.stamp <= stamp)].last() {
+        match changes[..changes.partition_point(|change| change.timestamp <= timestamp)].last() {
             Some(change) => Cow::Borrowed(&change.thing),
             None => Cow::Owned(Thing::at_first(key)),
         }
@@ -66,37 +70,39 @@ impl<'a> Serial<'a> {
         self.changes.keys().map(|key| key.var).filter(|&var| var == VarId::root(var.host))
     }
 
-    /// What `var` referred to at `stamp`.
-    pub(super) fn refs(&self, var: VarId, stamp: Stamp) -> impl Iterator<Item = VarId> {
+    /// What `var` referred to at `timestamp`.
+    pub(super) fn refs(&self, var: VarId, timestamp: Timestamp) -> impl Iterator<Item = VarId> {
         let keys = self.changes.range(var.head()..=var.at(u64::MAX));
-        keys.flat_map(move |(&key, _)| self.at(key, stamp).refs())
+        keys.flat_map(move |(&key, _)| self.at(key, timestamp).refs())
     }
 
-    /// One stamp for each state of the keys that an attempt read, as far as it could have seen
+    /// One timestamp for each state of the keys that an attempt read, as far as it could have seen
     /// them. The latest comes first.
-    pub(super) fn moments(&self, id: AttemptId, read: &[Key]) -> Vec<Stamp> {
+    pub(super) fn moments(&self, id: AttemptId, read: &[Key]) -> Vec<Timestamp> {
         let over = self.over_by(id);
         let changes = read.iter().flat_map(|&key| self.changes(key));
-        let stamps = changes.filter(|change| change.commit.sent <= over).map(|change| change.stamp);
-        let mut moments: Vec<_> = stamps.chain([Stamp::NEVER]).collect();
+        let timestamps =
+            changes.filter(|change| change.commit.sent <= over).map(|change| change.timestamp);
+        let mut moments: Vec<_> = timestamps.chain([Timestamp::NEVER]).collect();
         moments.sort_unstable_by(|a, b| b.cmp(a));
         moments.dedup();
         moments
     }
 
-    /// The latest stamp at which all that an attempt saw was true.
-    pub(super) fn place(&self, id: AttemptId) -> Option<Stamp> {
+    /// The latest timestamp at which all that an attempt saw was true.
+    pub(super) fn place(&self, id: AttemptId) -> Option<Timestamp> {
         self.place_of(id, &self.history.attempt(id).ops)
     }
 
     /// The same, as if it had done `ops`.
-    pub(super) fn place_of(&self, id: AttemptId, ops: &[Op]) -> Option<Stamp> {
+    pub(super) fn place_of(&self, id: AttemptId, ops: &[Op]) -> Option<Timestamp> {
         let read = model::keys(ops, Act::observes);
-        self.moments(id, &read).into_iter().find(|&stamp| self.explains(ops, &read, stamp))
+        self.moments(id, &read).into_iter().find(|&timestamp| self.explains(ops, &read, timestamp))
     }
 
-    fn explains(&self, ops: &[Op], read: &[Key], stamp: Stamp) -> bool {
-        read.iter().all(|&key| self.at(key, stamp).after(key, model::as_seen(key, ops)).is_some())
+    fn explains(&self, ops: &[Op], read: &[Key], timestamp: Timestamp) -> bool {
+        read.iter()
+            .all(|&key| self.at(key, timestamp).after(key, model::as_seen(key, ops)).is_some())
     }
 
     fn over_by(&self, (call, nth): AttemptId) -> Time {

@@ -38,9 +38,10 @@ fn first_news<'a>(serial: &'a Serial, id: AttemptId, attempt: &Attempt) -> Optio
     let read = model::keys(&attempt.ops, Act::observes);
     let changes = |keys: Vec<Key>| keys.into_iter().flat_map(|key| serial.changes(key));
     let place = serial.place(id);
-    let later = changes(read).filter(|change| place.is_some_and(|at| change.stamp > at));
-    let spoiler =
-        later.min_by_key(|change| change.stamp).filter(|c| Some(c.commit.sent) <= attempt.retried);
+    let later = changes(read).filter(|change| place.is_some_and(|at| change.timestamp > at));
+    let spoiler = later
+        .min_by_key(|change| change.timestamp)
+        .filter(|c| Some(c.commit.sent) <= attempt.retried);
     let since = changes(model::surely_read(&attempt.ops))
         .filter(|change| Some(change.commit.sent) > attempt.retried);
     since.chain(spoiler).min_by_key(|change| change.commit.verdicts[0].0)
@@ -63,7 +64,7 @@ pub fn never_for_nothing(history: &History, serial: &Serial) -> Verdict {
 
 fn had_news(serial: &Serial, parked: &Attempt, next: &Attempt) -> bool {
     let read = model::keys(&parked.ops, Act::observes);
-    // These answers need not wait for an undecided commit, which may then land with an older stamp.
+    // These answers need not wait for an undecided commit, which may then land with an older timestamp.
     let loosely = model::keys(&parked.ops, |act| {
         matches!(act, Act::Take(_) | Act::Room(true) | Act::Pop(_) | Act::Peek(_))
     });
@@ -74,7 +75,7 @@ fn had_news(serial: &Serial, parked: &Attempt, next: &Attempt) -> bool {
         .any(|seen| {
             serial.changes(seen.key).iter().any(|change| {
                 let may_be_late = loosely.contains(&seen.key) && change.commit.hosts.len() > 1;
-                change.commit.sent < next.began && (change.stamp > seen.version || may_be_late)
+                change.commit.sent < next.began && (change.timestamp > seen.version || may_be_late)
             })
         })
 }

@@ -117,7 +117,7 @@ impl Context {
         let awaited = RefCell::default();
         let hand = Hand { known: self.history.borrow().handles.len(), ..Hand::default() };
         let body = async |tx: &Tx| {
-            let id = self.history.borrow_mut().begin_attempt(call, tx.ticket(), tx.reason());
+            let id = self.history.borrow_mut().begin_attempt(call, tx.priority(), tx.reason());
             _ = (hand.borrowed.take(), hand.kept.take(), hand.dropped.take());
             let body =
                 Body { context: self, tx, id, awaited: &awaited, made: Cell::new(0), hand: &hand };

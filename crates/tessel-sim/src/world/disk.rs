@@ -104,8 +104,8 @@ impl Disk {
     pub fn start_save(&mut self, host: HostId, mut snapshot: Snapshot, encodes: bool) {
         if encodes {
             let mut rebuilt = State::default();
-            for edit in snapshot.state.clone().into_edits() {
-                rebuilt.apply(frame::decode(&frame::encode(&edit)).expect("an edit decodes"));
+            for mutation in snapshot.state.clone().into_mutations() {
+                rebuilt.apply(frame::decode(&frame::encode(&mutation)).expect("an edit decodes"));
             }
             snapshot.state = rebuilt;
         }

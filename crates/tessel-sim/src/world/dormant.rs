@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use tessel_core::node::Input;
 use tessel_core::state::{Bundle, Shelved};
-use tessel_wire::log::{Edit, Record};
+use tessel_wire::log::{Mutation, Record};
 use tessel_wire::reclaim::{Holder, Residence};
 use tessel_wire::worker::Request;
 use tessel_wire::{NodeId, VarId, frame};
@@ -73,18 +73,18 @@ impl World {
             Record::Entries(entries) => &entries[..],
             _ => &[],
         });
-        let edits =
-            entries.flat_map(|entry| frame::decode::<Vec<Edit>>(&entry.data).unwrap_or_default());
-        for edit in edits {
-            match edit {
-                Edit::Free(vars) => {
+        let mutations = entries
+            .flat_map(|entry| frame::decode::<Vec<Mutation>>(&entry.data).unwrap_or_default());
+        for mutation in mutations {
+            match mutation {
+                Mutation::Free(vars) => {
                     self.probes.hit("reclaim: deleted");
                     let freed = &mut self.history.borrow_mut().freed;
                     vars.into_iter()
                         .for_each(|var| _ = freed.entry(var).or_insert(self.agenda.now()));
                 }
-                Edit::Sleep(_) => self.probes.hit("reclaim: went dormant"),
-                Edit::Wake(_) => self.probes.hit("reclaim: woke"),
+                Mutation::Sleep(_) => self.probes.hit("reclaim: went dormant"),
+                Mutation::Wake(_) => self.probes.hit("reclaim: woke"),
                 _ => {}
             }
         }

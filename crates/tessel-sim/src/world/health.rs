@@ -82,7 +82,7 @@ impl World {
             let copies = node.status().copies;
             // A newcomer, or a copy that has been left out, takes nothing from its host by lagging.
             let mut voting = copies.iter().filter(|copy| self.has_vote(copy.host, id));
-            voting.all(|copy| matches!(copy.replica.role, Role::Mirror | Role::Leader))
+            voting.all(|copy| matches!(copy.replica.role, Role::Follower | Role::Leader))
         });
         let epoch = self.map.epoch;
         let machine = self.machine(id);

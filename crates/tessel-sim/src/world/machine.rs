@@ -209,7 +209,7 @@ impl World {
     }
 
     /// Records the commits that this node's leaders have applied. An attempt may see one that is
-    /// later taken back, and no worker is ever told its stamp.
+    /// later taken back, and no worker is ever told its timestamp.
     pub(super) fn note_shown_commits(&mut self, id: NodeId) {
         let Some(process) = &mut self.machines[id.0 as usize - 1].process else { return };
         for (tx, outcome) in process.node.take_shown() {

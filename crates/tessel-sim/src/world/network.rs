@@ -7,11 +7,11 @@ use rustc_hash::FxHashMap;
 use tessel_core::Time;
 use tessel_core::node::Input;
 use tessel_wire::host::{Reply, Request, Vote};
-use tessel_wire::log::{Edit, Entry};
+use tessel_wire::log::{Entry, Mutation};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::reclaim::{Body, Order};
 use tessel_wire::replica;
-use tessel_wire::{NodeId, Stamp, frame};
+use tessel_wire::{NodeId, Timestamp, frame};
 
 use super::{Event, World};
 use crate::dice::ms;
@@ -77,20 +77,20 @@ impl Packet {
             };
         }
         if let PeerMessage::Replica(_, replica::Message::Linked { body, .. }) = &self.message {
-            let is_roster = |entry: &Entry| {
+            let is_configuration = |entry: &Entry| {
                 entry.data.len() < 32
                     && matches!(
-                        frame::decode::<Vec<Edit>>(&entry.data).as_deref(),
-                        Ok([Edit::Roster(_)])
+                        frame::decode::<Vec<Mutation>>(&entry.data).as_deref(),
+                        Ok([Mutation::Configuration(_)])
                     )
             };
-            let holds_roster = matches!(body, replica::Body::Append { entries, .. } if entries.iter().any(is_roster));
-            return holds_roster.then_some("sent: roster");
+            let holds_configuration = matches!(body, replica::Body::Append { entries, .. } if entries.iter().any(is_configuration));
+            return holds_configuration.then_some("sent: roster");
         }
         Some(match (self.request(), self.reply()) {
             (Some(Request::Commit(proposal)), _) if proposal.hosts.len() > 1 => "sent: prepare",
             (Some(Request::Commit(_)), _) => "sent: one-host commit",
-            (Some(Request::Inquire(_)), _) => "sent: inquiry",
+            (Some(Request::QueryAndFence(_)), _) => "sent: inquiry",
             (Some(Request::Glance(_)), _) => "sent: glance",
             (Some(Request::Decide(..)), _) => "sent: decision",
             (Some(Request::Forget(_)), _) => "sent: forget",
@@ -116,7 +116,7 @@ impl World {
         if let (PeerMessage::ToHost(request), true) =
             (&mut message, self.network.weather.muffles_clocks)
         {
-            request.clock = Stamp::NEVER;
+            request.clock = Timestamp::NEVER;
         }
         if let PeerMessage::Replica(host, replica::Message::Linked { term, body, .. }) = &message
             && let replica::Body::Append { .. } = body

@@ -3,7 +3,7 @@
 use super::*;
 
 #[test]
-fn a_paused_or_dead_worker_soon_loses_its_turn() {
+fn a_paused_or_dead_worker_soon_loses_its_lock() {
     for fault in [Fault::PauseWorker(1), Fault::KillWorker(1)] {
         tell(|world| {
             let holder = world.call(1, [Read(A), Sleep(ms(50)), Append(A)]);
@@ -34,7 +34,7 @@ fn commits_though(world: &mut World, steps: &[Step], hinder: impl Fn(&mut World)
 }
 
 #[test]
-fn a_worker_that_seldom_gets_to_run_keeps_its_turn_for_longer_each_time() {
+fn a_worker_that_seldom_gets_to_run_keeps_its_lock_for_longer_each_time() {
     tell(|world| {
         commits_though(world, &[Read(A), Sleep(ms(30)), Append(A)], |world| {
             world.run_for(ms(5));
@@ -46,7 +46,7 @@ fn a_worker_that_seldom_gets_to_run_keeps_its_turn_for_longer_each_time() {
 }
 
 #[test]
-fn a_call_behind_a_slow_link_keeps_its_turn_for_longer_each_time() {
+fn a_call_behind_a_slow_link_keeps_its_lock_for_longer_each_time() {
     for steps in [vec![Append(A)], vec![Append(A), Append(C)]] {
         tell(|world| {
             world.hold(|it| it.from == NodeId(2) && it.to == ONE && it.request().is_some());
@@ -84,7 +84,7 @@ fn a_slow_call_whose_node_dies_before_its_decision_still_wakes_others_in_time() 
 }
 
 #[test]
-fn a_call_that_cannot_hear_a_host_soon_loses_its_turns() {
+fn a_call_that_cannot_hear_a_host_soon_loses_its_locks() {
     let [two, three] = [NodeId(2), NodeId(3)];
     for cut in [Fault::Cut(vec![three], vec![two]), Fault::Cut(vec![ONE, three], vec![two])] {
         tell(|world| {
@@ -159,7 +159,7 @@ fn a_doubt_is_resolved_by_another_worker_much_later_and_twice() {
         }
         world
             .run_until("both answers", |world| world.history().commits[&id].verdicts.len() >= 2)?;
-        assert!(world.history().commits[&id].stamp().is_some());
+        assert!(world.history().commits[&id].timestamp().is_some());
         Ok(())
     });
 }
@@ -208,7 +208,7 @@ fn a_long_park_sleeps_through_restarts_and_wakes_for_a_change() {
 fn a_stand_in_drops_an_aborted_prepare_while_the_home_stays_silent() {
     tell(|world| {
         world.hold(|packet| match packet.request() {
-            Some(Request::Commit(proposal)) => proposal.share.writes.len() == 2,
+            Some(Request::Commit(proposal)) => proposal.part.writes.len() == 2,
             request => packet.from == NodeId(3) && matches!(request, Some(Request::Decide(..))),
         });
         world.call(2, [Set(A), Set(B), Set(B.var.at(1))]);
@@ -241,7 +241,7 @@ fn a_body_sees_the_lost_commits_of_only_one_of_two_cut_off_leaders() {
             world.run_for(ms(100));
         }
         world.call(1, [ReadMany(vec![A, A2])]);
-        // The first leader's stamps run past its ceiling, and in among the second's.
+        // The first leader's timestamps run past its ceiling, and in among the second's.
         for _ in 0..40 {
             world.call(0, [Set(A)]);
             world.run_for(ms(30));

@@ -1,9 +1,9 @@
 //! Promises about load, crowds and long waits, which random seeds are too short or too small to try.
 
-mod convoys;
+mod batches;
 mod faults;
 mod lines;
-mod turns;
+mod locks;
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -58,7 +58,7 @@ fn commits_under(
     Ok(the_call(world, call))
 }
 
-/// Has `worker` keep the turn on `key` for `span`, with a ticket older than any that follows.
+/// Has `worker` keep the lock on `key` for `span`, with a priority older than any that follows.
 fn occupy(world: &mut World, worker: usize, key: Key, span: Duration) -> Verdict<usize> {
     let first = OrElse(vec![AwaitChange(key), Fail], vec![Sleep(ms(10)), Append(key)]);
     let holder = world.call(worker, [Catch(vec![first], vec![Sleep(span), Append(key)])]);

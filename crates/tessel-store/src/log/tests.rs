@@ -102,8 +102,12 @@ fn good_manifest() -> Vec<u8> {
     frame::encode(&Manifest { segments, floors: [(HOST, 1)].into(), ..Manifest::default() })
 }
 
-fn good_edits() -> Vec<u8> {
-    Snapshot::founding(HOST).state.into_edits().flat_map(|edit| frame::encode(&edit)).collect()
+fn good_mutations() -> Vec<u8> {
+    Snapshot::founding(HOST)
+        .state
+        .into_mutations()
+        .flat_map(|mutation| frame::encode(&mutation))
+        .collect()
 }
 
 proptest! {
@@ -141,9 +145,9 @@ proptest! {
     }
 
     #[test]
-    fn no_snapshot_causes_a_panic(edits in hostile(good_edits())) {
+    fn no_snapshot_causes_a_panic(mutations in hostile(good_mutations())) {
         let (_root, shelf) = new_log();
-        let chunks = [frame::encode(&(HOST, point(1, 1))), edits, Vec::new()];
+        let chunks = [frame::encode(&(HOST, point(1, 1))), mutations, Vec::new()];
         let name = snapshot::name(HOST);
         shelf.replace(&name, |writer| chunks.iter().try_for_each(|it| writer.put(it))).unwrap();
         _ = snapshot::load(&shelf, HOST);

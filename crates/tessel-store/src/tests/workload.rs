@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use tessel_core::disk::{DiskEvent, DiskJob, Snapshot, Stored, StoredCopy};
-use tessel_wire::log::{Ballot, Edit, Entry, Point, Record};
-use tessel_wire::{HostId, NodeId, Stamp, Term};
+use tessel_wire::log::{Ballot, Entry, Mutation, Point, Record};
+use tessel_wire::{HostId, NodeId, Term, Timestamp};
 
 pub const HOSTS: [HostId; 2] = [HostId(0), HostId(1)];
 
@@ -162,6 +162,6 @@ fn entry(point: Point) -> Entry {
 
 fn snapshot(host: HostId, point: Point) -> Snapshot {
     let mut state = Snapshot::founding(host).state;
-    state.apply(Edit::Ceiling(Stamp(point.index * point.term.0)));
+    state.apply(Mutation::TimestampBound(Timestamp(point.index * point.term.0)));
     Snapshot { point, state }
 }

@@ -1,7 +1,7 @@
 //! Appending, saving snapshots, and keeping the log small.
 
-use tessel_wire::log::Edit;
-use tessel_wire::{Cell, Content, Shape, Stamp, Value, VarId};
+use tessel_wire::log::Mutation;
+use tessel_wire::{Cell, Content, Shape, Timestamp, Value, VarId};
 
 use super::*;
 
@@ -36,10 +36,12 @@ fn a_snapshot_of_many_chunks_comes_back_the_same() {
     let root = enrolled(&map(1));
     let (mut snapshot, var) = (snapshot_at(BUSY, 8), VarId { host: BUSY, maker: 1, serial: 1 });
     let shape = Shape::Array { len: 200_000, fill: Content::Count(0) };
-    snapshot.state.apply(Edit::Create(var, shape, Stamp(1)));
+    snapshot.state.apply(Mutation::Create(var, shape, Timestamp(1)));
     for index in 0..200_000_u64 {
         let content = Content::Value(Value::from(&index.to_le_bytes()[..]));
-        snapshot.state.apply(Edit::Cell(var.at(index), Cell { version: Stamp(index), content }));
+        snapshot
+            .state
+            .apply(Mutation::Cell(var.at(index), Cell { version: Timestamp(index), content }));
     }
     Running::start(&root).save(BUSY, snapshot.clone());
     let found = read_back(&root).unwrap().remove(&BUSY).unwrap().snapshot.unwrap();

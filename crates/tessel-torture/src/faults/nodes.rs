@@ -27,7 +27,7 @@ use Fault::*;
 
 const ALWAYS: [Fault; 4] = [KillAll, PauseAll, JumpClock, FullDisk];
 /// Below three nodes a host has one copy.
-const WITH_MIRRORS: [Fault; 17] = [
+const WITH_FOLLOWERS: [Fault; 17] = [
     KillNode,
     KillSeveral,
     PauseNode,
@@ -63,7 +63,7 @@ pub struct NodeFaults<'a> {
 impl NodeFaults<'_> {
     pub fn run(mut self, seed: u64) -> Result<()> {
         (0..self.nodes).try_for_each(|node| self.back_up(node))?;
-        let mirrored = WITH_MIRRORS.iter().filter(|_| self.nodes >= 3);
+        let mirrored = WITH_FOLLOWERS.iter().filter(|_| self.nodes >= 3);
         let deck = ALWAYS.iter().chain(mirrored).copied().collect();
         self.stage.deal(deck, seed, |fault, rng| self.strike(fault, rng))
     }

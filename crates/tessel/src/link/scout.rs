@@ -7,7 +7,7 @@ use std::io;
 use std::time::Duration;
 
 use tessel_wire::worker::{FromWorker, Request, Response, ToWorker};
-use tessel_wire::{HostId, Query, RequestId, Stamp, Ticket, frame};
+use tessel_wire::{HostId, Priority, Query, RequestId, Timestamp, frame};
 use tokio::time::{sleep, timeout};
 
 use super::dial::{Dialled, jittered};
@@ -49,8 +49,8 @@ pub(super) async fn dial_reaching(address: &str, host: HostId) -> io::Result<Con
 
 /// Only a leader that a majority follows answers this.
 async fn confirm_nothing(mut scout: Connection, host: HostId) -> io::Result<()> {
-    let queries = vec![(host, Query::Confirm { facts: Vec::new(), at: Stamp::NEVER })];
-    let request = Request::Query { ticket: Ticket::default(), attempt: 1, queries };
+    let queries = vec![(host, Query::Confirm { conditions: Vec::new(), at: Timestamp::NEVER })];
+    let request = Request::Query { priority: Priority::default(), attempt: 1, queries };
     let (id, mut bytes) = (RequestId(1), Vec::new());
     frame::put(&FromWorker { id, request }, &mut bytes);
     scout.write_opening(&bytes)?;

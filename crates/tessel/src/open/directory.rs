@@ -32,22 +32,22 @@ pub(super) async fn apply(
 ) -> Result<(Identity, ClusterMap, Option<HostId>)> {
     let (known, applicant) = (tessel.map().await?, me.clone());
     let silent =
-        spawn_blocking(move || silent_mirrors(&known, &applicant)).await.unwrap_or_default();
+        spawn_blocking(move || silent_followers(&known, &applicant)).await.unwrap_or_default();
     let ((identity, unborn), map) =
         change(tessel, |map| place(map, me, fixed_address, &silent)).await?;
     Ok((identity, map, unborn))
 }
 
-/// Calls the nodes that would mirror a new host, and others in place of those that do not answer.
+/// Calls the nodes that would follower a new host, and others in place of those that do not answer.
 /// A node often joins because another has just died, which the map is yet to say.
-fn silent_mirrors(map: &ClusterMap, me: &Member) -> Vec<NodeId> {
+fn silent_followers(map: &ClusterMap, me: &Member) -> Vec<NodeId> {
     let mut silent = Vec::new();
     loop {
         let mut trial = map.clone();
         let node = placement::join_avoiding(&mut trial, me.clone(), &silent);
         let is_silent = |it: &&NodeId| fetch_map(&map.members[it].address, CALL_TIMEOUT).is_err();
         match trial.hosts[&placement::home_host(node)][1..].iter().find(is_silent) {
-            Some(&mirror) => silent.push(mirror),
+            Some(&follower) => silent.push(follower),
             None => return silent,
         }
     }

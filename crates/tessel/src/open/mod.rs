@@ -82,7 +82,7 @@ impl NodeOptions {
     /// not at all.
     ///
     /// A fixed address stands for its node: an emptied folder that joins with it is taken to be the
-    /// same member, and is refilled from the mirrors.
+    /// same member, and is refilled from the followers.
     pub fn listen(self, address: impl Into<String>) -> Self {
         Self { listen: Some(address.into()), ..self }
     }
@@ -98,7 +98,7 @@ impl NodeOptions {
         Self { advertise: Some(address.into()), ..self }
     }
 
-    /// Joins the cluster of these nodes instead of founding one. The new host gets two mirrors if
+    /// Joins the cluster of these nodes instead of founding one. The new host gets two followers if
     /// the cluster has two permanent nodes. A folder that has joined no longer needs its seeds.
     ///
     /// A founder's hosts are given more copies only once it is opened with other members here, and
@@ -107,7 +107,7 @@ impl NodeOptions {
         Self { seeds: seeds.to_list(), ..self }
     }
 
-    /// Whether this node means to stay, and so may be given mirrors of other hosts. By default
+    /// Whether this node means to stay, and so may be given followers of other hosts. By default
     /// only the founder does.
     pub fn permanent(self, permanent: bool) -> Self {
         Self { permanent: Some(permanent), ..self }

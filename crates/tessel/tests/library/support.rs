@@ -75,7 +75,7 @@ pub async fn settle(tessel: &Tessel) {
         let (status, map) = (tessel.status().await.unwrap(), tessel.map().await.unwrap());
         status.copies.len() == map.copies_on(status.node).count()
             && (status.copies.iter().map(|copy| &copy.replica))
-                .all(|it| matches!(it.role, Role::Mirror | Role::Leader) && it.leader.is_some())
+                .all(|it| matches!(it.role, Role::Follower | Role::Leader) && it.leader.is_some())
     })
     .await;
 }

@@ -139,8 +139,8 @@ fn a_leader_forgets_what_a_restarted_copy_acknowledged() {
 }
 
 #[test]
-fn an_acknowledgement_from_an_earlier_life_does_not_count() {
-    needs(Rule::OldLivesAreIgnored, || {
+fn an_acknowledgement_from_an_earlier_incarnation_does_not_count() {
+    needs(Rule::OldIncarnationsAreIgnored, || {
         let mut group = Group::running(1);
         let old = group.image(C);
         group.block(|packet| packet.from == C || (packet.to == B && carries_entries(packet)));
@@ -158,8 +158,8 @@ fn an_acknowledgement_from_an_earlier_life_does_not_count() {
 }
 
 #[test]
-fn a_heartbeat_for_an_earlier_life_commits_nothing() {
-    needs(Rule::OldLivesAreIgnored, || {
+fn a_heartbeat_for_an_earlier_incarnation_commits_nothing() {
+    needs(Rule::OldIncarnationsAreIgnored, || {
         // A's old disk ends in entries that no one else ever had.
         let mut group = Group::running(1);
         group.block(|packet| packet.touches(A));
@@ -186,7 +186,7 @@ fn a_heartbeat_for_an_earlier_life_commits_nothing() {
 }
 
 #[test]
-fn a_mirror_acknowledges_only_what_is_flushed() {
+fn a_follower_acknowledges_only_what_is_flushed() {
     needs(Rule::AckWaitsForDisk, || {
         let mut group = Group::running(1);
         group.machines[B].disk.stalled = true;
@@ -201,7 +201,7 @@ fn a_mirror_acknowledges_only_what_is_flushed() {
 }
 
 #[test]
-fn a_new_host_fills_its_blank_mirrors() {
+fn a_new_host_fills_its_blank_followers() {
     let mut group = Group::new(1, [Image::founded(), Image::default(), Image::default()]);
     assert!(group.run_until(|group| group.serves(A)) < 100);
     group.converge();

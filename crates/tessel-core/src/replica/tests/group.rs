@@ -175,11 +175,11 @@ impl Group {
         assert!(self.serves(copy));
         self.serial += 1;
         let mark = self.serial as i64;
-        let overlay = self.replica(copy).overlay_mut();
-        let head = Link::head_of(overlay.state());
+        let speculative = self.replica(copy).speculative_mut();
+        let head = Link::head_of(speculative.state());
         let link = Link { number: head.number + 1, mark };
-        link.edits().into_iter().for_each(|edit| overlay.edit(edit));
-        let position = overlay.head();
+        link.mutations().into_iter().for_each(|mutation| speculative.mutation(mutation));
+        let position = speculative.head();
         self.machines[copy].writes.push_back((position, link));
         self.written.insert(mark, head);
         link.number
@@ -226,14 +226,14 @@ impl Group {
             let mut replicas = group.machines.iter().filter_map(|it| it.replica.as_ref());
             group.serves(0)
                 && replicas.all(|replica| {
-                    let overlay = replica.overlay();
-                    overlay.head() == overlay.durable()
-                        && Link::head_of(overlay.state()).number == group.history.len()
-                        && matches!(replica.status().role, Role::Leader | Role::Mirror)
+                    let speculative = replica.speculative();
+                    speculative.head() == speculative.durable()
+                        && Link::head_of(speculative.state()).number == group.history.len()
+                        && matches!(replica.status().role, Role::Leader | Role::Follower)
                 })
         });
         for replica in self.machines.iter().filter_map(|machine| machine.replica.as_ref()) {
-            self.history.ends_in(replica.overlay().state(), &self.written);
+            self.history.ends_in(replica.speculative().state(), &self.written);
         }
     }
 
@@ -300,10 +300,14 @@ impl Group {
         else {
             return;
         };
-        let overlay = replica.overlay();
-        let head = Link::head_of(overlay.state());
+        let speculative = replica.speculative();
+        let head = Link::head_of(speculative.state());
         let (Lead::Serving(now) | Lead::Draining(now)) = replica.lead() else {
-            assert_eq!(overlay.head(), overlay.durable(), "only a leader is ahead of its log");
+            assert_eq!(
+                speculative.head(),
+                speculative.durable(),
+                "only a leader is ahead of its log"
+            );
             return self.history.is_durable(head);
         };
         if std::mem::replace(term, now) != now {
@@ -311,7 +315,7 @@ impl Group {
             rounds.clear();
         }
         self.history.serves(copy, now, head);
-        while let Some((_, link)) = writes.pop_front_if(|write| write.0 <= overlay.durable()) {
+        while let Some((_, link)) = writes.pop_front_if(|write| write.0 <= speculative.durable()) {
             self.history.is_durable(link);
         }
         while let Some((_, newest)) = rounds.pop_front_if(|round| round.0 <= replica.checked()) {

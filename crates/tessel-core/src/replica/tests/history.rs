@@ -5,8 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use tessel_wire::log::Edit;
-use tessel_wire::{Content, Shape, Stamp, Term, VarId};
+use tessel_wire::log::Mutation;
+use tessel_wire::{Content, Shape, Term, Timestamp, VarId};
 
 use super::group::HOST;
 use crate::state::State;
@@ -31,9 +31,10 @@ impl Link {
         })
     }
 
-    pub fn edits(self) -> [Edit; 2] {
-        [var(self.number % VARIABLES), var(VARIABLES)]
-            .map(|var| Edit::Create(var, Shape::One(Content::Count(self.mark)), Stamp(self.number)))
+    pub fn mutations(self) -> [Mutation; 2] {
+        [var(self.number % VARIABLES), var(VARIABLES)].map(|var| {
+            Mutation::Create(var, Shape::One(Content::Count(self.mark)), Timestamp(self.number))
+        })
     }
 }
 
@@ -77,7 +78,10 @@ impl History {
             assert_eq!(chain.get(number as usize), Some(&Link { number, mark }), "a write is lost");
         }
         let mut expected = State::founding(HOST);
-        chain[1..].iter().flat_map(|link| link.edits()).for_each(|edit| expected.apply(edit));
+        chain[1..]
+            .iter()
+            .flat_map(|link| link.mutations())
+            .for_each(|mutation| expected.apply(mutation));
         assert!(*state == expected, "the state is not what its history builds");
     }
 }

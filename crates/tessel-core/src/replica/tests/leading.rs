@@ -142,7 +142,7 @@ fn a_blank_copy_catches_up_under_load_with_one_snapshot() {
         group.restart_from(C, Image::default());
         (group.loss, group.flush) = (0.02, 20);
         group.run_until(|group| group.role(C) == Some(Role::CatchingUp));
-        group.run_until(|group| group.role(C) == Some(Role::Mirror));
+        group.run_until(|group| group.role(C) == Some(Role::Follower));
         group.run(1000);
         let is_second = |packet| matches!(body(packet), Some(Body::Chunk(it)) if it.stream > 1);
         assert!(!group.sent.iter().any(is_second), "seed {seed}");
@@ -162,7 +162,7 @@ fn cost(act: fn(&mut Group)) -> usize {
 }
 
 #[test]
-fn a_write_or_a_check_or_both_cost_one_round_trip_to_each_mirror() {
+fn a_write_or_a_check_or_both_cost_one_round_trip_to_each_follower() {
     assert_eq!(cost(|_| {}), 0);
     assert_eq!(cost(|group| _ = group.write(A)), 4);
     assert_eq!(cost(|group| _ = (group.check_lead(A), group.check_lead(A))), 4);
@@ -180,7 +180,7 @@ fn every_round_is_checked_whatever_is_lost() {
 }
 
 #[test]
-fn a_mirror_that_does_not_answer_is_sent_only_so_much() {
+fn a_follower_that_does_not_answer_is_sent_only_so_much() {
     let mut group = Group::running(1);
     group.machines[C].paused = true;
     group.sent.clear();

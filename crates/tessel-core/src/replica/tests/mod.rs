@@ -9,7 +9,7 @@ mod leading;
 mod moving;
 mod seeded;
 
-/// The home, and its two mirrors.
+/// The home, and its two followers.
 const A: usize = 0;
 const B: usize = 1;
 const C: usize = 2;

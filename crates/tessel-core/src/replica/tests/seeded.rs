@@ -27,8 +27,8 @@ struct Storm {
 
 impl Storm {
     fn run(seed: u64) -> Group {
-        let mirror = if seed.is_multiple_of(4) { Image::default() } else { Image::founded() };
-        let group = Group::new(seed, [Image::founded(), mirror.clone(), mirror]);
+        let follower = if seed.is_multiple_of(4) { Image::default() } else { Image::founded() };
+        let group = Group::new(seed, [Image::founded(), follower.clone(), follower]);
         let mut storm = Self { group, backups: Vec::new(), damaged: None };
         storm.group.converge();
         for _ in 0..FAULTS {
@@ -48,7 +48,7 @@ impl Storm {
     }
 
     fn has_recovered(&self, copy: usize) -> bool {
-        matches!(self.group.role(copy), Some(Role::Mirror | Role::Leader))
+        matches!(self.group.role(copy), Some(Role::Follower | Role::Leader))
             && self.group.machines[copy].disk.is_idle()
     }
 

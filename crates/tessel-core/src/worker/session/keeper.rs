@@ -3,14 +3,14 @@
 //! The keeper is a thread of the driver's. Once woken it keeps ticking for as long as bodies keep
 //! starting, so a busy worker does not wake it for each. Even those ticks cost thousands of workers
 //! dear, so after a run of quick bodies it is left asleep until one turns out to be slow. That one
-//! may lose its turns, and have to rerun.
+//! may lose its locks, and have to rerun.
 
 use std::mem;
 use std::time::Duration;
 
 use crate::Time;
 
-/// The longest silence while a body that holds turns is running.
+/// The longest silence while a body that holds locks is running.
 const ALIVE_EVERY: Duration = Duration::from_millis(20);
 
 /// How many quick bodies in a row show that the keeper is not needed.
@@ -18,7 +18,7 @@ const QUICK_RUN: u32 = 4;
 
 #[derive(Default)]
 pub struct Keeper {
-    /// The bodies now running that hold turns or loans.
+    /// The bodies now running that hold locks or loans.
     bodies: usize,
     awake: bool,
     /// Whether a body has started since the last tick.

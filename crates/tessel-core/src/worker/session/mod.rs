@@ -32,7 +32,7 @@ use self::names::Names;
 use self::open::{Open, Stage};
 use self::releases::Releases;
 use self::shelf::Shelf;
-use super::forecast::Habits;
+use super::prefetch::Habits;
 use super::recall::Recall;
 use super::{Error, InDoubt};
 use crate::Time;
@@ -193,8 +193,8 @@ impl Session {
         let Some(Open { stage: Stage::Ended(result), left, .. }) = self.open.remove(&id) else {
             unreachable!("only a request that has ended is retired");
         };
-        if let (Some((id, hosts)), &Ok(Response::Committed(stamp))) = (left, &result) {
-            self.releases.push(Receipt { id, hosts, stamp, secret: self.names.secret }, now);
+        if let (Some((id, hosts)), &Ok(Response::Committed(timestamp))) = (left, &result) {
+            self.releases.push(Receipt { id, hosts, timestamp, secret: self.names.secret }, now);
         }
         result
     }
@@ -277,8 +277,8 @@ impl Session {
         }
         let park = open.is_park();
         *self.tally(park) -= 1;
-        if let Response::Committed(stamp) = response {
-            self.names.clock.observe(stamp, now);
+        if let Response::Committed(timestamp) = response {
+            self.names.clock.observe(timestamp, now);
         }
         self.shelf.note_back(id);
         let stage = match response {

@@ -1,6 +1,6 @@
 //! The ids that a worker makes up. None needs a message, and none is ever made twice.
 
-use tessel_wire::{HostId, Secret, SessionId, Stamp, Ticket, TxId, VarId};
+use tessel_wire::{HostId, Priority, Secret, SessionId, Timestamp, TxId, VarId};
 
 use crate::{Clock, Time};
 
@@ -9,7 +9,7 @@ pub struct Names {
     pub secret: Secret,
     maker: u64,
     variables_made: u64,
-    /// Follows every stamp that the session hears of.
+    /// Follows every timestamp that the session hears of.
     pub clock: Clock,
 }
 
@@ -21,11 +21,16 @@ impl Names {
         Self { session, secret, maker, variables_made: 0, clock: Clock::default() }
     }
 
-    pub fn ticket(&mut self, now: Time) -> Ticket {
-        Ticket { drawn: self.clock.draw(now), session: self.session }
+    pub fn priority(&mut self, now: Time) -> Priority {
+        Priority { drawn: self.clock.draw(now), session: self.session }
     }
 
-    pub fn commit(&mut self, after: Stamp, hosts: impl Iterator<Item = HostId>, now: Time) -> TxId {
+    pub fn commit(
+        &mut self,
+        after: Timestamp,
+        hosts: impl Iterator<Item = HostId>,
+        now: Time,
+    ) -> TxId {
         self.clock.observe(after, now);
         TxId::new(self.clock.draw(now), self.session, hosts)
     }

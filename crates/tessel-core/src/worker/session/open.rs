@@ -70,14 +70,14 @@ impl Open {
     /// What goes on the wire this time.
     pub fn send(&mut self) -> Request {
         (self.stage, self.resolving) = (Stage::Sent, self.left.is_some());
-        let Request::Commit { id, ref shares, .. } = self.request else {
+        let Request::Commit { id, ref parts, .. } = self.request else {
             let request = self.request.clone();
             if let Request::Park(park) = &mut self.request {
                 park.repeated = true;
             }
             return request;
         };
-        let hosts: Vec<_> = shares.iter().map(|&(host, _)| host).collect();
+        let hosts: Vec<_> = parts.iter().map(|&(host, _)| host).collect();
         self.left = Some((id, hosts.clone()));
         if !Rule::PrepareOnce.kept() {
             return self.request.clone();
@@ -92,7 +92,7 @@ impl Open {
                 queries.len() == answers.len()
             }
             (Request::Park(park), Response::Rerun(_, answers)) => {
-                answers.is_empty() || answers.len() == park.forecast.len()
+                answers.is_empty() || answers.len() == park.prefetch.len()
             }
             (
                 Request::Query { .. } | Request::Park(_) | Request::Resolve { .. },

@@ -36,7 +36,7 @@ impl Shelf {
         self.note_back(id);
     }
 
-    /// Moves those whose turn has come to `unsent`.
+    /// Moves those whose lock has come to `unsent`.
     pub fn let_go(&mut self, unsent: &mut VecDeque<RequestId>, now: Time) {
         if self.out.front().is_some_and(|&(_, since)| now - since >= PATIENCE) {
             self.out.clear();

@@ -2,7 +2,7 @@
 
 use super::*;
 
-const COMMITTED: Response = Response::Committed(Stamp(5000));
+const COMMITTED: Response = Response::Committed(Timestamp(5000));
 
 async fn write(tx: &Tx) -> Result<(), Stop> {
     tx.write(X, value("x"))?;
@@ -30,7 +30,12 @@ fn resolve(id: TxId) -> Request {
 }
 
 fn release(id: TxId) -> Request {
-    Request::Release(Receipt { id, hosts: vec![A, B], stamp: Stamp(5000), secret: Secret(7) })
+    Request::Release(Receipt {
+        id,
+        hosts: vec![A, B],
+        timestamp: Timestamp(5000),
+        secret: Secret(7),
+    })
 }
 
 #[test]
@@ -125,7 +130,7 @@ fn a_release_rides_with_the_next_message_or_goes_alone_and_recent_ones_are_repea
     s.assert_silent();
     start!(s, write);
     let Request::Commit { id: second, .. } = s.request() else { panic!("expected a commit") };
-    assert!(second.born > Stamp(5000));
+    assert!(second.born > Timestamp(5000));
     s.respond(COMMITTED);
     assert_eq!(s.request(), release(first));
     s.wait_ms(1000);
@@ -162,7 +167,7 @@ fn a_commit_in_doubt_is_never_released_even_once_it_is_resolved() {
     assert_eq!(s.request(), resolve(id));
     s.respond(COMMITTED);
     resolving.run();
-    assert_eq!(resolving.output, Some(Ok(Some(Stamp(5000)))));
+    assert_eq!(resolving.output, Some(Ok(Some(Timestamp(5000)))));
     s.wait_ms(5000);
     s.assert_silent();
 }

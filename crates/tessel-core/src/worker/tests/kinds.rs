@@ -29,8 +29,9 @@ fn takes_ask_only_for_what_own_adds_and_known_bounds_do_not_cover() {
         tx.take(X, 1).await
     });
     s.serve(X, Want::Within(at_least(4)), found([(Found::Within, 5)], 10));
-    let (facts, writes) = (vec![Fact::Within(X, at_least(4))], vec![Write::Add(X, -3)]);
-    assert_eq!(s.shares(), [(A, Share { facts, creates: vec![], writes })]);
+    let (conditions, writes) =
+        (vec![ReadCondition::Within(X, at_least(4))], vec![Write::Add(X, -3)]);
+    assert_eq!(s.parts(), [(A, Part { conditions, creates: vec![], writes })]);
 }
 
 #[test]
@@ -53,7 +54,7 @@ fn a_count_includes_own_changes_and_cannot_overflow() {
         tx.take(X, 9).await
     });
     s.serve(X, Want::Exact, found([(Found::Count(7), 5)], 10));
-    assert_eq!(s.shares()[0].1.writes, [Write::Add(X, -7)]);
+    assert_eq!(s.parts()[0].1.writes, [Write::Add(X, -7)]);
 }
 
 #[test]
@@ -66,10 +67,10 @@ fn stored_items_come_before_own_puts_which_cancel_out() {
     });
     s.serve(X, next_after(&[]), item(4, "stored"));
     s.serve(X, next_after(&[4]), found([(Found::Count(1), 4)], 10));
-    let facts = vec![version(X.var.at(4), 4), version(X, 4)];
+    let conditions = vec![version(X.var.at(4), 4), version(X, 4)];
     let writes = vec![Write::Take(X.var.at(4)), Write::Put(X.var, value("kept"))];
-    assert_eq!(s.shares(), [(A, Share { facts, creates: vec![], writes })]);
-    s.respond(Response::Committed(Stamp(20)));
+    assert_eq!(s.parts(), [(A, Part { conditions, creates: vec![], writes })]);
+    s.respond(Response::Committed(Timestamp(20)));
     assert_eq!(s.outcome().result, Ok(((value("stored"), value("own")), 1)));
 }
 
@@ -79,7 +80,7 @@ fn joined_takes_from_one_bag_ask_in_turn() {
     assert_eq!(s.sent.len(), 1);
     s.serve(X, next_after(&[]), item(4, "first"));
     s.serve(X, next_after(&[4]), item(6, "second"));
-    assert_eq!(s.shares()[0].1.writes, [Write::Take(X.var.at(4)), Write::Take(X.var.at(6))]);
+    assert_eq!(s.parts()[0].1.writes, [Write::Take(X.var.at(4)), Write::Take(X.var.at(6))]);
 }
 
 #[test]
@@ -89,12 +90,12 @@ fn an_abandoned_take_is_reused_and_only_a_first_attempt_returns_its_loan() {
     });
     s.serve(X, next_after(&[]), item(4, "job"));
     assert!(matches!(s.request(), Request::Return(_, key) if key == X.var.at(4)));
-    assert_eq!(s.shares()[0].1.writes, [Write::Take(X.var.at(4))]);
+    assert_eq!(s.parts()[0].1.writes, [Write::Take(X.var.at(4))]);
     s.respond(Response::Refused(Refusal::Conflict));
 
-    assert_eq!(s.asks(), [ask(X, next_after(&[]), Turn::None)]);
+    assert_eq!(s.asks(), [ask(X, next_after(&[]), Lock::None)]);
     s.answer([item(6, "next")]);
-    assert_eq!(s.shares()[0].1.writes, [Write::Take(X.var.at(6))]);
+    assert_eq!(s.parts()[0].1.writes, [Write::Take(X.var.at(6))]);
 }
 
 #[test]
@@ -122,20 +123,20 @@ fn new_variables_are_answered_locally() {
         tx.pop(bag).await
     });
     assert_eq!(s.enrol().len(), 3);
-    let (_, Share { facts, creates, writes }) = s.shares().remove(0);
-    assert_eq!((facts, creates.len()), (vec![], 3));
+    let (_, Part { conditions, creates, writes }) = s.parts().remove(0);
+    assert_eq!((conditions, creates.len()), (vec![], 3));
     assert_eq!(creates[0].1, Shape::One(Content::Count(3)));
     assert_eq!(writes, [Write::Set(creates[1].0.at(1), value(""))]);
 }
 
 #[test]
-fn a_deduction_is_checked_by_the_commit_and_a_rerun_asks_without_turns() {
+fn a_deduction_is_checked_by_the_commit_and_a_rerun_asks_without_locks() {
     let mut s = start!(async |tx| tx.deduct(X, 3).await);
     let enough = Bounds { min: 3, ..Bounds::ANY };
-    let [(_, share)] = &s.shares()[..] else { panic!("one host") };
-    assert_eq!(share.facts, [Fact::Within(X, enough)]);
+    let [(_, part)] = &s.parts()[..] else { panic!("one host") };
+    assert_eq!(part.conditions, [ReadCondition::Within(X, enough)]);
     s.respond(Response::Refused(Refusal::Conflict));
-    assert_eq!(s.asks(), [Ask { key: X, want: Want::Within(enough), turn: Turn::None }]);
+    assert_eq!(s.asks(), [Ask { key: X, want: Want::Within(enough), lock: Lock::None }]);
 }
 
 #[test]

@@ -35,23 +35,23 @@ fn value(text: &str) -> Value {
     text.as_bytes().into()
 }
 
-fn ask(key: Key, want: Want, turn: Turn) -> Ask {
-    Ask { key, want, turn }
+fn ask(key: Key, want: Want, lock: Lock) -> Ask {
+    Ask { key, want, lock }
 }
 
-fn version(key: Key, version: u64) -> Fact {
-    Fact::Version(key, Stamp(version))
+fn version(key: Key, version: u64) -> ReadCondition {
+    ReadCondition::Version(key, Timestamp(version))
 }
 
 /// One host's answers, each true from its version up to `clock`.
 fn found(all: impl IntoIterator<Item = (Found, u64)>, clock: u64) -> Answer {
     let seen = |(found, version)| Seen {
         found,
-        version: Stamp(version),
-        since: Stamp(version),
+        version: Timestamp(version),
+        since: Timestamp(version),
         durable: true,
     };
-    Answer::Read { seen: all.into_iter().map(seen).collect(), clock: Stamp(clock), term: TERM }
+    Answer::Read { seen: all.into_iter().map(seen).collect(), clock: Timestamp(clock), term: TERM }
 }
 
 fn text(text: &str, version: u64, clock: u64) -> Answer {
@@ -59,7 +59,7 @@ fn text(text: &str, version: u64, clock: u64) -> Answer {
 }
 
 fn holds(clock: u64) -> Answer {
-    Answer::Holds { clock: Stamp(clock), term: TERM }
+    Answer::Holds { clock: Timestamp(clock), term: TERM }
 }
 
 #[derive(Default)]
@@ -218,7 +218,7 @@ impl<T> Script<T> {
     }
 
     fn deliver(&mut self, id: RequestId, response: Response) -> Result<(), Error> {
-        self.worker.handle(ToWorker { id, clock: Stamp(1000), response })?;
+        self.worker.handle(ToWorker { id, clock: Timestamp(1000), response })?;
         self.poll();
         self.settle();
         Ok(())
@@ -275,9 +275,9 @@ impl<T> Script<T> {
     }
 
     #[track_caller]
-    fn shares(&mut self) -> Vec<(HostId, Share)> {
+    fn parts(&mut self) -> Vec<(HostId, Part)> {
         match self.request() {
-            Request::Commit { shares, .. } => shares,
+            Request::Commit { parts, .. } => parts,
             other => panic!("expected a commit, not {other:?}"),
         }
     }
@@ -306,14 +306,14 @@ impl<T> Script<T> {
         let Request::Holds { taken, .. } = self.request() else { panic!("expected holds") };
         let Request::Attach(holder) = self.request() else { panic!("expected a holder") };
         assert_eq!(self.queries(), [(A, Query::Enrol(holder))]);
-        self.answer([Answer::Holds { clock: Stamp(0), term: TERM }]);
+        self.answer([Answer::Holds { clock: Timestamp(0), term: TERM }]);
         taken
     }
 
     /// Expects a first attempt's question, and answers it.
     #[track_caller]
     fn serve(&mut self, key: Key, want: Want, answer: Answer) {
-        assert_eq!(self.asks(), [ask(key, want, Turn::None)]);
+        assert_eq!(self.asks(), [ask(key, want, Lock::None)]);
         self.answer([answer]);
     }
 

@@ -4,12 +4,12 @@ use futures_util::future::{join, try_join};
 
 use super::*;
 
-fn extend(facts: &[Fact], at: u64) -> Query {
-    Query::Extend { facts: facts.to_vec(), at: Stamp(at) }
+fn extend(conditions: &[ReadCondition], at: u64) -> Query {
+    Query::Extend { conditions: conditions.to_vec(), at: Timestamp(at) }
 }
 
-fn confirm(facts: &[Fact], at: u64) -> Query {
-    Query::Confirm { facts: facts.to_vec(), at: Stamp(at) }
+fn confirm(conditions: &[ReadCondition], at: u64) -> Query {
+    Query::Confirm { conditions: conditions.to_vec(), at: Timestamp(at) }
 }
 
 async fn read_both(tx: &Tx) -> Result<(Value, Value), Stop> {
@@ -24,10 +24,10 @@ fn a_key_is_read_once_and_the_body_sees_its_own_writes() {
         tx.read(Y).await
     });
     s.serve(X, Want::Exact, text("x", 5, 10));
-    let reads = Share { facts: vec![version(X, 5)], ..Share::default() };
-    let writes = Share { writes: vec![Write::Set(Y, value("new"))], ..Share::default() };
-    assert_eq!(s.shares(), [(A, reads), (B, writes)]);
-    s.respond(Response::Committed(Stamp(20)));
+    let reads = Part { conditions: vec![version(X, 5)], ..Part::default() };
+    let writes = Part { writes: vec![Write::Set(Y, value("new"))], ..Part::default() };
+    assert_eq!(s.parts(), [(A, reads), (B, writes)]);
+    s.respond(Response::Committed(Timestamp(20)));
     assert_eq!(s.outcome().result, Ok(value("new")));
     s.assert_silent();
 }
@@ -55,7 +55,7 @@ pub fn a_body_is_not_shown_half_of_a_commit() {
     s.serve(Y, Want::Exact, text("new", 15, 20));
     s.queries();
     s.answer([Answer::Conflict]);
-    assert_eq!(s.asks(), [X, Y].map(|key| ask(key, Want::Exact, Turn::Convoy)));
+    assert_eq!(s.asks(), [X, Y].map(|key| ask(key, Want::Exact, Lock::Batch)));
 }
 
 #[test]
@@ -84,17 +84,17 @@ pub fn two_terms_of_one_host_mean_a_rerun() {
 }
 
 #[test]
-fn one_answer_is_confirmed_without_facts_but_only_by_the_same_leader() {
+fn one_answer_is_confirmed_without_conditions_but_only_by_the_same_leader() {
     let mut s = start!(async |tx| tx.read_many(&[X, Z]).await);
     assert_eq!(s.asks().len(), 2);
     s.answer([found([(Found::Value(value("x")), 5), (Found::Value(value("z")), 6)], 10)]);
     assert_eq!(s.queries(), [(A, confirm(&[], 6))]);
-    s.answer([Answer::Holds { clock: Stamp(99), term: Term(2) }]);
-    assert_eq!(s.asks(), [ask(X, Want::Exact, Turn::Shared), ask(Z, Want::Exact, Turn::Shared)]);
+    s.answer([Answer::Holds { clock: Timestamp(99), term: Term(2) }]);
+    assert_eq!(s.asks(), [ask(X, Want::Exact, Lock::Shared), ask(Z, Want::Exact, Lock::Shared)]);
 }
 
 #[test]
-fn the_rest_of_a_short_answer_is_asked_for_and_then_facts_are_confirmed() {
+fn the_rest_of_a_short_answer_is_asked_for_and_then_conditions_are_confirmed() {
     let mut s = start!(async |tx| tx.read_many(&[X, Z]).await);
     s.asks();
     s.answer([text("x", 5, 10)]);
@@ -134,7 +134,7 @@ fn an_abandoned_branch_leaves_its_reads_and_none_of_its_writes() {
     s.serve(X, Want::Exact, text("x", 5, 10));
     s.enrol();
     let writes = vec![Write::Set(Z, value("before"))];
-    assert_eq!(s.shares(), [(A, Share { facts: vec![version(X, 5)], creates: vec![], writes })]);
+    assert_eq!(s.parts(), [(A, Part { conditions: vec![version(X, 5)], creates: vec![], writes })]);
 }
 
 async fn wait_on(tx: &Tx, key: Key) -> Result<(), Stop> {
@@ -177,7 +177,7 @@ fn abandoning_a_branch_never_drops_a_joined_write() {
     }
     let mut s = start!(async |tx| body(tx, false).await);
     s.serve(X, Want::Exact, text("x", 5, 10));
-    assert_eq!(s.shares()[0].1.writes, [Write::Set(Z, value("joined"))]);
+    assert_eq!(s.parts()[0].1.writes, [Write::Set(Z, value("joined"))]);
 
     let mut s = start!(async |tx| body(tx, true).await);
     s.serve(X, Want::Exact, text("x", 5, 10));

@@ -10,8 +10,8 @@ async fn rewrite(tx: &Tx) -> Result<Value, Stop> {
 
 /// Expects a commit that relies on `X` having this version, and lets it succeed at the next.
 fn commit_after(s: &mut Script<Value>, before: u64) {
-    assert_eq!(s.shares()[0].1.facts, [version(X, before)]);
-    s.respond(Response::Committed(Stamp(before + 1)));
+    assert_eq!(s.parts()[0].1.conditions, [version(X, before)]);
+    s.respond(Response::Committed(Timestamp(before + 1)));
     s.sent.clear();
 }
 
@@ -35,7 +35,7 @@ fn it_saves_a_round_only_straight_after_the_write() {
     assert_eq!(s.outcome().result, Ok(value("mine")));
     s.wait_ms(1);
     start!(s, rewrite);
-    assert_eq!(s.asks(), [ask(X, Want::Exact, Turn::None)]);
+    assert_eq!(s.asks(), [ask(X, Want::Exact, Lock::None)]);
 }
 
 #[test]
@@ -46,7 +46,7 @@ fn a_call_that_only_reads_or_that_parks_has_it_checked_and_then_trusts_it_no_mor
             seen if parks && seen == value("mine") => Err(tx.retry()),
             seen => Ok(seen),
         });
-        let confirm = Query::Confirm { facts: vec![version(X, 14)], at: Stamp(14) };
+        let confirm = Query::Confirm { conditions: vec![version(X, 14)], at: Timestamp(14) };
         assert_eq!(s.queries(), [(A, confirm)]);
         s.sent.clear();
         s.answer([Answer::Conflict]);
@@ -57,7 +57,7 @@ fn a_call_that_only_reads_or_that_parks_has_it_checked_and_then_trusts_it_no_mor
         assert_eq!(s.outcome().result, Ok(value("theirs")));
         s.sent.clear();
         start!(s, rewrite);
-        assert_eq!(s.asks(), [ask(X, Want::Exact, Turn::None)]);
+        assert_eq!(s.asks(), [ask(X, Want::Exact, Lock::None)]);
     }
 }
 
@@ -67,5 +67,8 @@ fn a_later_answer_is_not_shown_beside_it_until_it_is_known_still_to_stand() {
     start!(s, async |tx: &Tx| tx.read(X).await.and(tx.read(Y).await));
     s.serve(Y, Want::Exact, text("y", 30, 30));
     s.sent.retain(|message| !matches!(message.request, Request::Release(_)));
-    assert_eq!(s.queries(), [(A, Query::Extend { facts: vec![version(X, 14)], at: Stamp(30) })]);
+    assert_eq!(
+        s.queries(),
+        [(A, Query::Extend { conditions: vec![version(X, 14)], at: Timestamp(30) })]
+    );
 }

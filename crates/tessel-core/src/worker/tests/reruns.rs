@@ -1,9 +1,9 @@
-//! Turns, fetching ahead, and parking.
+//! Locks, fetching ahead, and parking.
 
 use super::*;
 
 const CONFLICT: Response = Response::Refused(Refusal::Conflict);
-const TURN: (Found, u64) = (Found::Turn, 0);
+const TURN: (Found, u64) = (Found::Lock, 0);
 
 #[test]
 fn a_rerun_gets_its_reads_and_turns_in_one_round_and_shares_fewer_as_it_keeps_losing() {
@@ -14,18 +14,18 @@ fn a_rerun_gets_its_reads_and_turns_in_one_round_and_shares_fewer_as_it_keeps_lo
     });
     s.serve(X, Want::Exact, text("x", 5, 10));
     s.serve(Y, Want::Exact, text("y", 5, 10));
-    let (shared, sole) = ((Turn::Shared, Access::CHANGE), (Turn::Sole, Access::WRITE));
+    let (shared, sole) = ((Lock::Shared, Access::CHANGE), (Lock::Exclusive, Access::WRITE));
     for attempt in 2..=12 {
-        let read = if attempt < 4 { Turn::Shared } else { Turn::Sole };
-        let (turn, access) = if attempt < 12 { shared } else { sole };
-        s.shares();
+        let read = if attempt < 4 { Lock::Shared } else { Lock::Exclusive };
+        let (lock, access) = if attempt < 12 { shared } else { sole };
+        s.parts();
         s.respond(CONFLICT);
-        let (x, y) = (ask(X, Want::Exact, Turn::Sole), ask(Y, Want::Exact, read));
-        assert_eq!(s.asks(), [x, ask(Z, Want::Turn(access), turn), y]);
+        let (x, y) = (ask(X, Want::Exact, Lock::Exclusive), ask(Y, Want::Exact, read));
+        assert_eq!(s.asks(), [x, ask(Z, Want::Lock(access), lock), y]);
         s.answer([found([(Found::Value(value("x")), 5), TURN], 10), text("y", 5, 10)]);
     }
-    s.shares();
-    s.respond(Response::Committed(Stamp(20)));
+    s.parts();
+    s.respond(Response::Committed(Timestamp(20)));
     assert_eq!(s.outcome().attempts, 12);
     s.assert_silent();
 }
@@ -39,27 +39,27 @@ fn a_move_that_keeps_losing_takes_for_itself_the_count_that_it_takes_from() {
     let enough = Want::Within(Bounds { min: 1, ..Bounds::ANY });
     s.serve(X, enough.clone(), found([(Found::Within, 5)], 10));
     for attempt in 2..=8 {
-        s.shares();
+        s.parts();
         s.respond(CONFLICT);
-        let from = ask(X, enough.clone(), if attempt < 8 { Turn::Shared } else { Turn::Sole });
-        assert_eq!(s.asks(), [from, ask(Z, Want::Turn(Access::CHANGE), Turn::Shared)]);
+        let from = ask(X, enough.clone(), if attempt < 8 { Lock::Shared } else { Lock::Exclusive });
+        assert_eq!(s.asks(), [from, ask(Z, Want::Lock(Access::CHANGE), Lock::Shared)]);
         s.answer([found([(Found::Within, 5), TURN], 10)]);
     }
 }
 
 #[test]
-fn a_rerun_that_changes_another_key_gets_its_turn_before_committing() {
+fn a_rerun_that_changes_another_key_gets_its_lock_before_committing() {
     let mut s = start!(async |tx| match tx.reason() {
         Reason::First => tx.write(X, value("x")),
         _ => tx.put(Items::Queue(Y.var), value("y")),
     });
-    s.shares();
+    s.parts();
     s.respond(CONFLICT);
-    assert_eq!(s.asks(), [ask(X, Want::Turn(Access::WRITE), Turn::Sole)]);
+    assert_eq!(s.asks(), [ask(X, Want::Lock(Access::WRITE), Lock::Exclusive)]);
     s.answer([found([TURN], 10)]);
-    assert_eq!(s.asks(), [ask(Y, Want::Turn(Access::PUSH), Turn::Shared)]);
+    assert_eq!(s.asks(), [ask(Y, Want::Lock(Access::PUSH), Lock::Shared)]);
     s.answer([found([TURN], 10)]);
-    assert_eq!(s.shares().len(), 1);
+    assert_eq!(s.parts().len(), 1);
 }
 
 async fn reads_less_when_woken(tx: &Tx) -> Result<(), Stop> {
@@ -81,14 +81,14 @@ fn parked_on_both() -> (Script<()>, Park) {
 }
 
 #[test]
-fn a_woken_call_has_a_new_ticket_and_parks_only_on_what_it_asks_for_again() {
+fn a_woken_call_has_a_new_priority_and_parks_only_on_what_it_asks_for_again() {
     let (mut s, first) = parked_on_both();
-    assert!(first.next > first.ticket);
-    assert_eq!(first.forecast.len(), 2);
+    assert!(first.next > first.priority);
+    assert_eq!(first.prefetch.len(), 2);
     s.respond(Response::Rerun(Reason::Woken, vec![text("x", 11, 12), text("y", 50, 60)]));
-    let Park { ticket, reads, .. } = park(&mut s);
-    assert_eq!(ticket, first.next);
-    assert!(matches!(reads[..], [Parked { key: X, version: Stamp(11), .. }]));
+    let Park { priority, reads, .. } = park(&mut s);
+    assert_eq!(priority, first.next);
+    assert!(matches!(reads[..], [Parked { key: X, version: Timestamp(11), .. }]));
 }
 
 #[test]
@@ -106,11 +106,11 @@ fn a_failed_prefetch_does_not_fail_a_body_that_no_longer_needs_it() {
         tx.write(X, value("x"))
     });
     s.serve(Y, Want::Exact, text("y", 5, 10));
-    s.shares();
+    s.parts();
     s.respond(CONFLICT);
     s.asks();
     s.respond(Response::Unreachable(B));
-    assert_eq!(s.asks(), [ask(X, Want::Exact, Turn::Sole)]);
+    assert_eq!(s.asks(), [ask(X, Want::Exact, Lock::Exclusive)]);
 }
 
 async fn take_from_either(tx: &Tx) -> Result<Value, Stop> {
@@ -126,12 +126,12 @@ fn a_take_from_either_of_two_bags_soon_costs_one_round_and_its_rerun_none() {
     assert!(park(&mut s).reads.iter().all(|read| read.wants_item));
     let item = (Found::Item { index: 11, value: value("job") }, 11);
     s.respond(Response::Rerun(Reason::Woken, vec![found([empty.clone(), item], 12)]));
-    assert_eq!(s.shares()[0].1.writes, [Write::Take(Z.var.at(11))]);
-    s.respond(Response::Committed(Stamp(20)));
+    assert_eq!(s.parts()[0].1.writes, [Write::Take(Z.var.at(11))]);
+    s.respond(Response::Committed(Timestamp(20)));
     assert_eq!(s.outcome().result, Ok(value("job")));
 
     start!(s, take_from_either);
-    assert_eq!(s.asks(), [ask(X, first, Turn::None), ask(Z, Want::Guess, Turn::None)]);
+    assert_eq!(s.asks(), [ask(X, first, Lock::None), ask(Z, Want::Guess, Lock::None)]);
     s.sent.retain(|sent| !matches!(sent.request, Request::Release(_)));
     s.answer([found([empty.clone(), empty], 30)]);
     let Park { next, .. } = park(&mut s);
@@ -145,9 +145,12 @@ fn a_take_from_either_of_two_bags_soon_costs_one_round_and_its_rerun_none() {
 fn a_refusal_becomes_an_error_only_once_the_reads_behind_it_are_confirmed() {
     let mut s = start!(async |tx| tx.write(Y, tx.read(X).await?));
     s.serve(X, Want::Exact, text("x", 5, 10));
-    s.shares();
+    s.parts();
     s.respond(Response::Refused(Refusal::Missing(Y)));
-    assert_eq!(s.queries(), [(A, Query::Confirm { facts: vec![version(X, 5)], at: Stamp(5) })]);
+    assert_eq!(
+        s.queries(),
+        [(A, Query::Confirm { conditions: vec![version(X, 5)], at: Timestamp(5) })]
+    );
     s.answer([holds(10)]);
     assert_eq!(s.outcome().result, Err(Error::NotFound(Y).into()));
 }

@@ -265,7 +265,7 @@ fn large_answers_let_other_messages_pass_and_go_once_however_often_they_are_aske
     });
     let reply = Reply::Answer(heavy_answer());
     for id in (0..100).chain(1..=100).map(RequestId) {
-        let (host, term, clock, reply) = (HostId(1), Term(1), Stamp(1), reply.clone());
+        let (host, term, clock, reply) = (HostId(1), Term(1), Timestamp(1), reply.clone());
         let answer = PeerMessage::FromHost(FromHost { host, id, term, clock, reply });
         one.network.send_to_peer(TWO, &answer, Instant::now());
     }

@@ -16,7 +16,7 @@ use tessel_core::placement;
 use tessel_wire::frame::{self, FrameError};
 use tessel_wire::handshake::{self, Greeting, Hello};
 use tessel_wire::{
-    Answer, ClusterId, ClusterMap, Found, Member, NodeId, Seen, Stamp, Term, Value, limits,
+    Answer, ClusterId, ClusterMap, Found, Member, NodeId, Seen, Term, Timestamp, Value, limits,
 };
 
 use super::Network;
@@ -166,8 +166,8 @@ impl Remote {
 /// A read of a value of the largest size.
 fn heavy_answer() -> Answer {
     let found = Found::Value(Value::from(&vec![7; limits::VALUE_BYTES][..]));
-    let seen = Seen { found, version: Stamp(1), since: Stamp(1), durable: true };
-    Answer::Read { seen: vec![seen], clock: Stamp(1), term: Term(1) }
+    let seen = Seen { found, version: Timestamp(1), since: Timestamp(1), durable: true };
+    Answer::Read { seen: vec![seen], clock: Timestamp(1), term: Term(1) }
 }
 
 fn framed(message: &impl Serialize) -> Vec<u8> {

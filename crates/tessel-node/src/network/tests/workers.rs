@@ -13,7 +13,11 @@ pub fn ping(id: u64) -> FromWorker {
 }
 
 pub fn response(bytes: usize) -> ToWorker {
-    ToWorker { id: RequestId(1), clock: Stamp(1), response: Response::Invalid("x".repeat(bytes)) }
+    ToWorker {
+        id: RequestId(1),
+        clock: Timestamp(1),
+        response: Response::Invalid("x".repeat(bytes)),
+    }
 }
 
 impl Rig {
@@ -88,7 +92,7 @@ fn a_bad_frame_ends_only_its_own_connection() {
 
 #[test]
 fn requests_arrive_whole_however_they_are_cut() {
-    let id = TxId::new(Stamp(1), SessionId(1), []);
+    let id = TxId::new(Timestamp(1), SessionId(1), []);
     let request = Request::Resolve { id, hosts: vec![HostId(1); 100_000] };
     let requests = [ping(1), FromWorker { id: RequestId(2), request }, ping(3)];
     let mut bytes = Vec::new();
@@ -168,7 +172,8 @@ fn a_worker_that_is_behind_is_told_to_ask_again_for_large_values_and_is_still_wo
     for response in
         [vec![read.clone(); 200], vec![wake(vec![heavy_answer()]), light.clone()]].concat()
     {
-        rig.network.send_to_worker(id, &ToWorker { id: RequestId(1), clock: Stamp(1), response });
+        rig.network
+            .send_to_worker(id, &ToWorker { id: RequestId(1), clock: Timestamp(1), response });
     }
     assert_eq!(rig.turn().left(), 0);
     for due in [vec![read; 8], vec![Response::Later; 192], vec![wake(Vec::new()), light]].concat() {

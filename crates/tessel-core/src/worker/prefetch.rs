@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use rustc_hash::FxHashMap;
 use tessel_wire::{Access, Ask, Key, Want};
 
-use super::turns::Turns;
+use super::locks::Locks;
 
 /// How many sequences of takes a session remembers, and how long each may be.
 const HABITS: usize = 64;
@@ -15,7 +15,7 @@ const TAKES: usize = 8;
 
 /// What the last attempt suggests that the next will need.
 #[derive(Default)]
-pub struct Forecast {
+pub struct Prefetch {
     /// The first thing that the body asked of each key, items aside.
     pub asks: BTreeMap<Key, Want>,
     /// The bags and queues that it asked for an item, in that order.
@@ -25,7 +25,7 @@ pub struct Forecast {
     pub may_ride: bool,
 }
 
-impl Forecast {
+impl Prefetch {
     pub fn note(&mut self, key: Key, want: &Want) {
         if !matches!(want, Want::Item { .. }) {
             self.asks.entry(key).or_insert_with(|| want.clone());
@@ -42,14 +42,14 @@ impl Forecast {
         &self.takes
     }
 
-    /// The asks for an attempt with these turns. Guesses go last, since the answer may stop there.
-    pub fn asks(&self, turns: &mut Turns) -> Vec<Ask> {
-        let asks = self.asks.iter().map(|(&key, want)| turns.ask(key, want.clone()));
+    /// The asks for an attempt with these locks. Guesses go last, since the answer may stop there.
+    pub fn asks(&self, locks: &mut Locks) -> Vec<Ask> {
+        let asks = self.asks.iter().map(|(&key, want)| locks.ask(key, want.clone()));
         let mut asks: Vec<_> = asks.collect();
-        turns.cover(&self.changes, &mut asks);
-        asks.extend(turns.guesses(&self.takes));
+        locks.cover(&self.changes, &mut asks);
+        asks.extend(locks.guesses(&self.takes));
         if self.may_ride && self.takes.is_empty() {
-            turns.offer_to_ride(&mut asks);
+            locks.offer_to_ride(&mut asks);
         }
         asks
     }

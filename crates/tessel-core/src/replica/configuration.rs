@@ -1,4 +1,4 @@
-//! Moving a host's copies. The map says where they should be, and the log's [`Roster`] says where
+//! Moving a host's copies. The map says where they should be, and the log's [`Configuration`] says where
 //! they are. The leader closes the gap one entry at a time:
 //!
 //! ```text
@@ -9,13 +9,13 @@
 //! A newcomer is first a learner, in brackets. It must hear from every copy before it takes part,
 //! so a silent one leaves first; the others were the only majority anyway.
 //!
-//! - A roster is in force as soon as it is in the log, as in Ongaro's thesis.
+//! - A configuration is in force as soon as it is in the log, as in Ongaro's thesis.
 //! - Each differs from the last by at most one voter, and follows only once that one is applied.
-//! - Every voter of a roster is named in the one before, which `rejoin` relies on.
+//! - Every voter of a configuration is named in the one before, which `rejoin` relies on.
 //! - A leader never removes itself. It hands over, and the next one does.
 
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
-use tessel_wire::log::{Edit, Point, Roster};
+use tessel_wire::log::{Configuration, Mutation, Point};
 use tessel_wire::replica::Company;
 use tessel_wire::{ClusterMap, HostId, NodeId};
 
@@ -30,7 +30,7 @@ pub struct Wish {
     /// The map's.
     pub epoch: u64,
     /// Where the copies were when they last stopped moving.
-    pub settled: Roster,
+    pub settled: Configuration,
     /// Where they should be, the home first.
     pub copies: Vec<NodeId>,
     /// The order to take them there, if one is out.
@@ -45,7 +45,11 @@ impl Wish {
         let at = map.arrivals.get(&host).copied().unwrap_or_default();
         Self {
             epoch: map.epoch,
-            settled: Roster { at, voters: map.hosts[&host].clone(), ..Roster::default() },
+            settled: Configuration {
+                at,
+                voters: map.hosts[&host].clone(),
+                ..Configuration::default()
+            },
             copies: map.wanted(host).to_vec(),
             order: map.moves.get(&host).map(|under_way| under_way.order),
             witnesses: Witnesses::of(map, me, seeds),
@@ -75,58 +79,59 @@ impl Replica {
         self.try_to_join();
     }
 
-    /// The roster that carried out the map's order, once it is committed.
-    pub fn arrival(&self) -> Option<&Roster> {
-        let roster = self.raft.store().settled_roster();
-        (Some(roster.order) == self.wish.order && roster.is_exactly(&self.wish.copies))
-            .then_some(roster)
+    /// The configuration that carried out the map's order, once it is committed.
+    pub fn arrival(&self) -> Option<&Configuration> {
+        let configuration = self.raft.store().settled_configuration();
+        (Some(configuration.order) == self.wish.order
+            && configuration.is_exactly(&self.wish.copies))
+        .then_some(configuration)
     }
 
     /// Whether the log follows an order that the map has not heard of. Such a map may leave this
     /// copy out just as the leader starts to count on it.
     pub fn is_ahead_of_map(&self) -> bool {
-        self.roster().order > self.wish.epoch && Rule::OldMapsAreIgnored.kept()
+        self.configuration().order > self.wish.epoch && Rule::OldMapsAreIgnored.kept()
     }
 
     /// Whether this copy takes itself for the only one, though the host has since gained others.
-    /// It would have written that roster itself, so its disk is old; and having had no one to ask,
+    /// It would have written that configuration itself, so its disk is old; and having had no one to ask,
     /// it may have logged what the others never saw.
     pub fn is_usurper(&self) -> bool {
         self.is_alone()
             && self.wish.settled.voters != [self.me]
-            && self.roster().at < self.wish.settled.at
+            && self.configuration().at < self.wish.settled.at
             && Rule::LoneCopyGivesWay.kept()
     }
 
-    pub(super) fn roster(&self) -> &Roster {
-        self.raft.store().roster()
+    pub(super) fn configuration(&self) -> &Configuration {
+        self.raft.store().configuration()
     }
 
     /// Where the copies should be, the home first.
     pub(super) fn wanted(&self) -> &[NodeId] {
-        if self.is_ahead_of_map() { &self.roster().voters } else { &self.wish.copies }
+        if self.is_ahead_of_map() { &self.configuration().voters } else { &self.wish.copies }
     }
 
     /// Logs the next step of a move, if it is time for one. The entry holds nothing else.
-    pub(super) fn propose_roster(&mut self) {
+    pub(super) fn propose_configuration(&mut self) {
         let Some(order) = self.wish.order.filter(|_| !self.is_ahead_of_map()) else { return };
-        let is_free = self.roster().at.index <= self.raft.raft_log.applied;
+        let is_free = self.configuration().at.index <= self.raft.raft_log.applied;
         let serves = matches!(self.lead(), Lead::Serving(_)) && self.raft.promotable();
         if !serves || (!is_free && Rule::OneStepAtATime.kept()) {
             return;
         }
-        let Some(mut roster) = self.next_roster(order) else { return };
+        let Some(mut configuration) = self.next_configuration(order) else { return };
         self.append_batch();
-        roster.at = Point { term: self.term(), index: self.end().index + 1 };
+        configuration.at = Point { term: self.term(), index: self.end().index + 1 };
         let place = |node: &NodeId| self.wish.copies.iter().take_while(|&it| it != node).count();
-        roster.voters.sort_by_key(place);
-        tracing::info!(host = %self.host, ?roster.voters, ?roster.learners, "moving copies");
-        self.overlay.edit(Edit::Roster(Box::new(roster)));
+        configuration.voters.sort_by_key(place);
+        tracing::info!(host = %self.host, ?configuration.voters, ?configuration.learners, "moving copies");
+        self.speculative.mutation(Mutation::Configuration(Box::new(configuration)));
         self.append_batch();
     }
 
-    fn next_roster(&self, order: u64) -> Option<Roster> {
-        let (mut next, wanted) = (self.roster().clone(), &self.wish.copies);
+    fn next_configuration(&self, order: u64) -> Option<Configuration> {
+        let (mut next, wanted) = (self.configuration().clone(), &self.wish.copies);
         if next.order != order {
             next.order = order;
             next.learners = wanted.iter().copied().filter(|it| !next.voters.contains(it)).collect();
@@ -134,12 +139,14 @@ impl Replica {
             let are_there = next.learners.iter().all(|&it| self.peers.is_linked(it));
             return (are_there && self.hindrance().is_none()).then_some(next);
         }
-        let mirrors = &self.office.as_ref()?.mirrors;
-        let is_level = |node: &NodeId| mirrors.get(node).is_none_or(|mirror| mirror.is_level());
+        let followers = &self.office.as_ref()?.followers;
+        let is_level =
+            |node: &NodeId| followers.get(node).is_none_or(|follower| follower.is_level());
         let leavers = next.voters.iter().filter(|&it| *it != self.me && !wanted.contains(it));
         let leaver = leavers.copied().min_by_key(is_level);
         let is_spare = |leaver: &NodeId| {
-            next.voters.len() > wanted.len() || (next.voters.len() > 2 && mirrors[leaver].is_lost())
+            next.voters.len() > wanted.len()
+                || (next.voters.len() > 2 && followers[leaver].is_lost())
         };
         if let Some(leaver) = leaver.filter(is_spare) {
             next.voters.retain(|&voter| voter != leaver);
@@ -151,26 +158,26 @@ impl Replica {
         (next.voters.iter().all(is_level) || !Rule::OneStepAtATime.kept()).then_some(next)
     }
 
-    /// Has Raft, and the office, go by the last roster in the log.
+    /// Has Raft, and the office, go by the last configuration in the log.
     pub(super) fn conform(&mut self) {
-        if self.conformed == Some(self.roster().at) {
+        if self.conformed == Some(self.configuration().at) {
             return;
         }
-        let roster = self.roster().clone();
-        self.conformed = Some(roster.at);
+        let configuration = self.configuration().clone();
+        self.conformed = Some(configuration.at);
         let tracked = self.raft.prs().iter().filter_map(|(&id, _)| codec::node(id));
-        let leavers: Vec<_> = tracked.filter(|&node| !roster.names(node)).collect();
+        let leavers: Vec<_> = tracked.filter(|&node| !configuration.names(node)).collect();
         for (nodes, change) in [
-            (&roster.voters, ConfChangeType::AddNode),
-            (&roster.learners, ConfChangeType::AddLearnerNode),
+            (&configuration.voters, ConfChangeType::AddNode),
+            (&configuration.learners, ConfChangeType::AddLearnerNode),
             (&leavers, ConfChangeType::RemoveNode),
         ] {
             nodes.iter().for_each(|&node| self.tell_raft(node, change));
         }
         if let Some(office) = &mut self.office {
-            office.conform(&roster, self.me);
+            office.conform(&configuration, self.me);
             // A copy that had logged its own removal could neither stand nor back a shorter log.
-            self.raft.msgs.retain(|message| roster.names(NodeId(message.to as u32)));
+            self.raft.msgs.retain(|message| configuration.names(NodeId(message.to as u32)));
         }
     }
 

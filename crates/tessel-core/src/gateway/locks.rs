@@ -1,6 +1,6 @@
-//! Keeping turns alive for the workers that are using them, and for no others.
+//! Keeping locks alive for the workers that are using them, and for no others.
 //!
-//! A host lets a ticket's turns lapse unless its gateway renews them. The gateway renews them while
+//! A host lets a priority's locks lapse unless its gateway renews them. The gateway renews them while
 //! the call is waiting for a host or its worker is being heard from, so a paused or dead worker
 //! soon loses them. So does a call whose host has gone silent, since others may still reach theirs,
 //! and a body that never ends. How soon depends on the call's [standing](super::standing).
@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 use tessel_wire::activity::Stage;
 use tessel_wire::host::Request;
 use tessel_wire::worker::Response;
-use tessel_wire::{Ask, HostId, Key, Query, Stamp, Ticket, Turn, Want, limits};
+use tessel_wire::{Ask, HostId, Key, Lock, Priority, Query, Timestamp, Want, limits};
 
 use super::activity::Glimpse;
 use super::standing::{Registrar, Standing};
@@ -26,93 +26,93 @@ const RENEW_EVERY: Duration = Duration::from_millis(20);
 /// The most that one connection counts for in a crowd, so that it cannot slow the others by itself.
 const MOST_OF_A_CROWD: usize = 8;
 
-/// A call that may hold turns.
+/// A call that may hold locks.
 #[derive(Clone, Debug)]
 struct Call {
     conn: ConnId,
     standing: Standing,
     hosts: Vec<HostId>,
-    /// The hosts that it has sent anything to, turns or not.
+    /// The hosts that it has sent anything to, locks or not.
     needs: Vec<HostId>,
     began: Time,
     /// How many turns it has asked for.
     asked: usize,
-    /// Whether its ticket was too old to believe, and it has had no answer since.
+    /// Whether its priority was too old to believe, and it has had no answer since.
     is_doubted: bool,
-    /// Whether it has no turn to keep, but only a query in its hosts' lines.
+    /// Whether it has no lock to keep, but only a query in its hosts' lines.
     is_in_line: bool,
     open: u32,
     answered: Time,
 }
 
 #[derive(Clone, Debug, Default)]
-pub struct Turns {
-    calls: FxHashMap<Ticket, Call>,
-    /// The calls whose turns were taken away, and that have not asked for more.
-    lapsed: FxHashMap<Ticket, (ConnId, Standing)>,
+pub struct Locks {
+    calls: FxHashMap<Priority, Call>,
+    /// The calls whose locks were taken away, and that have not asked for more.
+    lapsed: FxHashMap<Priority, (ConnId, Standing)>,
     registrar: Registrar,
     swept: Time,
-    /// How many reruns have turns at each host, or stand in line for them, as of the last sweep.
+    /// How many reruns have locks at each host, or stand in line for them, as of the last sweep.
     crowds: BTreeMap<HostId, usize>,
 }
 
-impl Turns {
-    pub fn note_request<T>(&mut self, ticket: Ticket, parts: &[(HostId, T)]) {
-        if let Some(call) = self.calls.get_mut(&ticket) {
+impl Locks {
+    pub fn note_request<T>(&mut self, priority: Priority, parts: &[(HostId, T)]) {
+        if let Some(call) = self.calls.get_mut(&priority) {
             (call.open, call.is_in_line) = (call.open + 1, false);
             parts.iter().for_each(|&(host, _)| add_once(&mut call.needs, host));
         }
     }
 
-    pub fn note_response(&mut self, ticket: Ticket, now: Time) {
-        if let Some(call) = self.calls.get_mut(&ticket) {
+    pub fn note_response(&mut self, priority: Priority, now: Time) {
+        if let Some(call) = self.calls.get_mut(&priority) {
             (call.open, call.answered) = (call.open.saturating_sub(1), now);
             (call.is_doubted, call.is_in_line) = (false, false);
         }
     }
 
     /// It keeps what it has been granted, while it asks for more.
-    pub fn note_through(&mut self, ticket: Ticket) {
-        if let Some(call) = self.calls.get_mut(&ticket) {
+    pub fn note_through(&mut self, priority: Priority) {
+        if let Some(call) = self.calls.get_mut(&priority) {
             call.is_in_line = false;
         }
     }
 
-    pub fn has(&self, ticket: Ticket) -> bool {
-        self.calls.contains_key(&ticket)
+    pub fn has(&self, priority: Priority) -> bool {
+        self.calls.contains_key(&priority)
     }
 
     /// Has an attempt count as begun at `until`. Says whether it had yet to begin.
     pub fn put_off_attempt(
         &mut self,
-        ticket: Ticket,
+        priority: Priority,
         attempt: u32,
         until: Time,
         now: Time,
     ) -> bool {
-        let call = self.calls.get_mut(&ticket).filter(|call| call.standing.attempt != attempt);
+        let call = self.calls.get_mut(&priority).filter(|call| call.standing.attempt != attempt);
         call.map(|call| call.standing.put_off(attempt, until, now)).is_some()
     }
 
-    pub fn is_slow(&self, ticket: Ticket) -> bool {
-        self.calls.get(&ticket).is_some_and(|call| call.standing.is_slow)
+    pub fn is_slow(&self, priority: Priority) -> bool {
+        self.calls.get(&priority).is_some_and(|call| call.standing.is_slow)
     }
 
-    pub fn note_slow(&mut self, ticket: Ticket) {
-        if let Some(call) = self.calls.get_mut(&ticket) {
+    pub fn note_slow(&mut self, priority: Priority) {
+        if let Some(call) = self.calls.get_mut(&priority) {
             call.standing.is_slow = true;
         }
     }
 
-    pub fn of(&self, conn: ConnId) -> Vec<Ticket> {
-        let calls = self.calls.iter().map(|(&ticket, call)| (ticket, call.conn));
-        let lapsed = self.lapsed.iter().map(|(&ticket, &(conn, _))| (ticket, conn));
-        calls.chain(lapsed).filter(|&(_, of)| of == conn).map(|(ticket, _)| ticket).collect()
+    pub fn of(&self, conn: ConnId) -> Vec<Priority> {
+        let calls = self.calls.iter().map(|(&priority, call)| (priority, call.conn));
+        let lapsed = self.lapsed.iter().map(|(&priority, &(conn, _))| (priority, conn));
+        calls.chain(lapsed).filter(|&(_, of)| of == conn).map(|(priority, _)| priority).collect()
     }
 
     pub fn glimpses(&self) -> impl Iterator<Item = Glimpse<'_>> {
-        self.calls.iter().map(|(&ticket, call)| Glimpse {
-            ticket,
+        self.calls.iter().map(|(&priority, call)| Glimpse {
+            priority,
             conn: Some(call.conn),
             since: call.began,
             attempt: call.standing.attempt,
@@ -142,13 +142,13 @@ impl Turns {
         let asked = self.calls.values().map(|call| (call.conn, call.asked));
         let asked = asked.chain(self.lapsed.values().map(|&(conn, _)| (conn, 1)));
         if self.calls.values().map(|it| it.asked).sum::<usize>() + self.lapsed.len()
-            <= limits::TURNS
+            <= limits::LOCKS
         {
             return Vec::new();
         }
         let mut totals = BTreeMap::<ConnId, usize>::new();
         asked.for_each(|(conn, count)| *totals.entry(conn).or_default() += count);
-        totals.retain(|_, total| *total > limits::TURNS);
+        totals.retain(|_, total| *total > limits::LOCKS);
         totals.into_keys().collect()
     }
 
@@ -171,13 +171,14 @@ impl Call {
     }
 }
 
-fn wants_turn(ask: &Ask) -> bool {
-    ask.turn != Turn::None || matches!(ask.want, Want::Item { .. } | Want::Guess | Want::Turn(_))
+fn wants_lock(ask: &Ask) -> bool {
+    ask.lock != Lock::None || matches!(ask.want, Want::Item { .. } | Want::Guess | Want::Lock(_))
 }
 
-/// Whether a call with turns at no host but `hosts` has none to renew until these are answered.
+/// Whether a call with locks at no host but `hosts` has none to renew until these are answered.
 fn holds_nothing_meanwhile(queries: &[(HostId, Query)], hosts: &[HostId]) -> bool {
-    let is_first = |(_, query): &(_, Query)| matches!(query, Query::Read { at: Stamp::NEVER, .. });
+    let is_first =
+        |(_, query): &(_, Query)| matches!(query, Query::Read { at: Timestamp::NEVER, .. });
     (matches!(queries, [only] if is_first(only)) || straddle::is_straddle(queries))
         && queries.iter().filter(|(host, _)| hosts.contains(host)).count() == hosts.len()
 }
@@ -191,31 +192,31 @@ fn add_once<T: PartialEq>(list: &mut Vec<T>, item: T) {
 impl Gateway {
     /// Workers may be about to move here, with calls that have long stood in line.
     pub fn expect_movers(&mut self, now: Time) {
-        self.turns.registrar.note_upset(now);
+        self.locks.registrar.note_upset(now);
     }
 
     /// A query or a commit has ended, which began at `since`.
-    pub(super) fn note_answer(&mut self, ticket: Ticket, since: Time, now: Time) {
-        match self.turns.has(ticket) {
-            true => self.turns.note_response(ticket, now),
-            false => self.turns.registrar.note_answer(ticket, since, self.clock.read(now), now),
+    pub(super) fn note_answer(&mut self, priority: Priority, since: Time, now: Time) {
+        match self.locks.has(priority) {
+            true => self.locks.note_response(priority, now),
+            false => self.locks.registrar.note_answer(priority, since, self.clock.read(now), now),
         }
     }
 
-    /// The ticket that hosts know a call by.
-    pub(super) fn rank(&mut self, ticket: Ticket, now: Time) -> Ticket {
-        match self.turns.calls.get(&ticket) {
+    /// The priority that hosts know a call by.
+    pub(super) fn rank(&mut self, priority: Priority, now: Time) -> Priority {
+        match self.locks.calls.get(&priority) {
             Some(call) => call.standing.rank,
-            None => self.turns.registrar.rank(ticket, self.clock.read(now), now),
+            None => self.locks.registrar.rank(priority, self.clock.read(now), now),
         }
     }
 
-    /// One that has no turns is as young as can be, however long it waited to be sent. Otherwise it
+    /// One that has no locks is as young as can be, however long it waited to be sent. Otherwise it
     /// would go through the gaps that hosts keep for their readers.
-    pub(super) fn commit_rank(&mut self, ticket: Ticket, now: Time) -> Ticket {
-        match self.turns.calls.get(&ticket) {
+    pub(super) fn commit_rank(&mut self, priority: Priority, now: Time) -> Priority {
+        match self.locks.calls.get(&priority) {
             Some(call) => call.standing.rank,
-            None => Ticket { drawn: self.clock.draw(now), ..ticket },
+            None => Priority { drawn: self.clock.draw(now), ..priority },
         }
     }
 
@@ -223,19 +224,19 @@ impl Gateway {
     pub(super) fn note_query(
         &mut self,
         conn: ConnId,
-        (ticket, attempt): (Ticket, u32),
+        (priority, attempt): (Priority, u32),
         queries: &[(HostId, Query)],
         now: Time,
     ) {
         for (host, query) in queries {
             let Query::Read { asks, .. } = query else { continue };
-            if let asked @ 1.. = asks.iter().filter(|ask| wants_turn(ask)).count() {
-                let call = self.enlist(conn, (ticket, attempt), now);
+            if let asked @ 1.. = asks.iter().filter(|ask| wants_lock(ask)).count() {
+                let call = self.enlist(conn, (priority, attempt), now);
                 call.asked += asked;
                 add_once(&mut call.hosts, *host);
             }
         }
-        let Some(call) = self.turns.calls.get_mut(&ticket) else { return };
+        let Some(call) = self.locks.calls.get_mut(&priority) else { return };
         call.conn = conn;
         call.standing.note_attempt(attempt, now);
         if let Some(length) = call.standing.long_lease() {
@@ -243,102 +244,107 @@ impl Gateway {
             queries.iter().for_each(|&(host, _)| self.links.tell(host, prolong.clone()));
         }
         let is_in_line = call.open == 0 && holds_nothing_meanwhile(queries, &call.hosts);
-        self.turns.note_request(ticket, queries);
-        self.turns.calls.entry(ticket).and_modify(|call| call.is_in_line = is_in_line);
+        self.locks.note_request(priority, queries);
+        self.locks.calls.entry(priority).and_modify(|call| call.is_in_line = is_in_line);
     }
 
-    /// A rerun's ticket was drawn when it parked. If it were that old, it would take the loans of
+    /// A rerun's priority was drawn when it parked. If it were that old, it would take the loans of
     /// those who are about to commit.
-    pub(super) fn note_woken(&mut self, ticket: Ticket, now: Time) {
-        if let Some(call) = self.turns.calls.get_mut(&ticket) {
+    pub(super) fn note_woken(&mut self, priority: Priority, now: Time) {
+        if let Some(call) = self.locks.calls.get_mut(&priority) {
             (call.standing.rank.drawn, call.is_doubted) = (self.clock.draw(now), false);
         }
     }
 
-    pub(super) fn return_turn(&mut self, ticket: Ticket, key: Key) {
-        if let Some(call) = self.turns.calls.get(&ticket) {
+    pub(super) fn return_lock(&mut self, priority: Priority, key: Key) {
+        if let Some(call) = self.locks.calls.get(&priority) {
             self.links.tell(key.host(), Request::Return(call.standing.rank, key));
         }
     }
 
-    /// Ends a ticket's turns, and its standing. The hosts in `ended` have seen to it themselves.
-    pub(super) fn end_turns(&mut self, ticket: Ticket, ended: &[HostId]) {
-        self.vacate(ticket, ended);
-        self.turns.lapsed.remove(&ticket);
+    /// Ends a priority's locks, and its standing. The hosts in `ended` have seen to it themselves.
+    pub(super) fn end_locks(&mut self, priority: Priority, ended: &[HostId]) {
+        self.vacate(priority, ended);
+        self.locks.lapsed.remove(&priority);
     }
 
-    /// Ends a ticket's turns, but not its standing.
-    pub(super) fn lapse(&mut self, ticket: Ticket) {
-        if let Some(Call { conn, standing, .. }) = self.vacate(ticket, &[]) {
-            self.turns.lapsed.insert(ticket, (conn, standing));
+    /// Ends a priority's locks, but not its standing.
+    pub(super) fn lapse(&mut self, priority: Priority) {
+        if let Some(Call { conn, standing, .. }) = self.vacate(priority, &[]) {
+            self.locks.lapsed.insert(priority, (conn, standing));
         }
     }
 
-    pub(super) fn poll_turns(&mut self, now: Time) {
-        if now < self.turns.next_timer() {
+    pub(super) fn poll_locks(&mut self, now: Time) {
+        if now < self.locks.next_timer() {
             return;
         }
-        (self.turns.swept, self.turns.crowds) = (now, self.turns.count_crowds());
+        (self.locks.swept, self.locks.crowds) = (now, self.locks.count_crowds());
         self.reconsider(now);
         self.renew(now);
         let (mut silent, mut overrun) = (BTreeSet::new(), BTreeSet::new());
-        for (&ticket, call) in &mut self.turns.calls {
+        for (&priority, call) in &mut self.locks.calls {
             let quiet = now - call.answered.max(self.conns[&call.conn].heard);
             if call.open == 0 && quiet > call.standing.grace {
                 silent.insert(call.conn);
             }
             if call.is_working(now) && call.standing.work(RENEW_EVERY) {
-                overrun.insert((ticket, call.conn));
+                overrun.insert((priority, call.conn));
             }
         }
-        for (ticket, conn) in overrun {
-            self.bounce(conn, [ticket].into(), now);
-            let (_, standing) = self.turns.lapsed.get_mut(&ticket).expect("it has just lapsed");
+        for (priority, conn) in overrun {
+            self.bounce(conn, [priority].into(), now);
+            let (_, standing) = self.locks.lapsed.get_mut(&priority).expect("it has just lapsed");
             standing.go_to_the_back(&mut self.clock, now);
         }
-        // Its calls that are only in line go too, or each would hold that line up in its turn.
+        // Its calls that are only in line go too, or each would hold that line up in its lock.
         // On a starved machine most workers are silent at once, so one pass finds the calls of all.
-        let mut unheard = BTreeMap::<ConnId, BTreeSet<Ticket>>::new();
-        for (&ticket, Call { conn, standing, .. }) in &self.turns.calls {
+        let mut unheard = BTreeMap::<ConnId, BTreeSet<Priority>>::new();
+        for (&priority, Call { conn, standing, .. }) in &self.locks.calls {
             if silent.contains(conn) && now - self.conns[conn].heard > standing.grace {
-                unheard.entry(*conn).or_default().insert(ticket);
+                unheard.entry(*conn).or_default().insert(priority);
             }
         }
-        unheard.into_iter().for_each(|(conn, tickets)| self.bounce(conn, tickets, now));
-        for conn in self.turns.greedy() {
-            self.bounce(conn, self.turns.of(conn).into_iter().collect(), now);
-            self.turns.lapsed.retain(|_, (of, _)| *of != conn);
+        unheard.into_iter().for_each(|(conn, priorities)| self.bounce(conn, priorities, now));
+        for conn in self.locks.greedy() {
+            self.bounce(conn, self.locks.of(conn).into_iter().collect(), now);
+            self.locks.lapsed.retain(|_, (of, _)| *of != conn);
         }
     }
 
-    fn enlist(&mut self, conn: ConnId, (ticket, attempt): (Ticket, u32), now: Time) -> &mut Call {
-        let Turns { calls, lapsed, registrar, .. } = &mut self.turns;
-        calls.entry(ticket).or_insert_with(|| match lapsed.remove(&ticket) {
+    fn enlist(
+        &mut self,
+        conn: ConnId,
+        (priority, attempt): (Priority, u32),
+        now: Time,
+    ) -> &mut Call {
+        let Locks { calls, lapsed, registrar, .. } = &mut self.locks;
+        calls.entry(priority).or_insert_with(|| match lapsed.remove(&priority) {
             Some((_, earned)) => Call::new(conn, earned, now),
             None => {
-                let rank = registrar.rank(ticket, self.clock.read(now), now);
-                registrar.forget(ticket);
+                let rank = registrar.rank(priority, self.clock.read(now), now);
+                registrar.forget(priority);
                 let call = Call::new(conn, Standing::new(rank, attempt, now), now);
-                Call { is_doubted: rank != ticket, ..call }
+                Call { is_doubted: rank != priority, ..call }
             }
         })
     }
 
     /// A worker may notice an upset before its new node does. Its calls then start afresh.
     fn reconsider(&mut self, now: Time) {
-        let (Turns { calls, registrar, .. }, clock) = (&self.turns, self.clock.read(now));
+        let (Locks { calls, registrar, .. }, clock) = (&self.locks, self.clock.read(now));
         let doubted = calls.iter().filter(|(_, call)| call.is_doubted);
-        let wronged = doubted.filter(|&(&ticket, _)| registrar.believes(ticket, clock, now));
-        for (ticket, conn) in wronged.map(|(&it, call)| (it, call.conn)).collect::<Vec<_>>() {
-            self.bounce(conn, [ticket].into(), now);
-            self.turns.lapsed.remove(&ticket);
+        let wronged = doubted.filter(|&(&priority, _)| registrar.believes(priority, clock, now));
+        for (priority, conn) in wronged.map(|(&it, call)| (it, call.conn)).collect::<Vec<_>>() {
+            self.bounce(conn, [priority].into(), now);
+            self.locks.lapsed.remove(&priority);
         }
     }
 
     fn renew(&mut self, now: Time) {
-        let mut renewals = BTreeMap::<HostId, Vec<Ticket>>::new();
+        let mut renewals = BTreeMap::<HostId, Vec<Priority>>::new();
         let is_due = |call: &&Call| !call.is_in_line && now - call.began >= RENEW_EVERY;
-        for call in self.turns.calls.values().filter(is_due) {
+        for call in self.locks.calls.values().filter(is_due) {
             if call.open > 0 && !call.needs.iter().all(|&host| self.links.is_sound(host, now)) {
                 continue;
             }
@@ -352,21 +358,21 @@ impl Gateway {
     }
 
     /// Takes some of a connection's calls out of line, and their turns away. They keep their standing.
-    fn bounce(&mut self, conn: ConnId, chosen: BTreeSet<Ticket>, now: Time) {
+    fn bounce(&mut self, conn: ConnId, chosen: BTreeSet<Priority>, now: Time) {
         let in_line = self.conns[&conn].open.iter().filter_map(|(&id, open)| match open {
-            Open::Query(ticket, _) if chosen.contains(ticket) => Some(Caller { conn, id }),
+            Open::Query(priority, _) if chosen.contains(priority) => Some(Caller { conn, id }),
             _ => None,
         });
         for caller in in_line.collect::<Vec<_>>() {
             self.queries.abandon(caller, &mut self.links);
             self.answer(caller, Response::Again, now);
         }
-        chosen.into_iter().for_each(|ticket| self.lapse(ticket));
+        chosen.into_iter().for_each(|priority| self.lapse(priority));
     }
 
-    fn vacate(&mut self, ticket: Ticket, ended: &[HostId]) -> Option<Call> {
-        self.convoys.go_on_without(ticket);
-        let call = self.turns.calls.remove(&ticket)?;
+    fn vacate(&mut self, priority: Priority, ended: &[HostId]) -> Option<Call> {
+        self.batches.go_on_without(priority);
+        let call = self.locks.calls.remove(&priority)?;
         for &host in call.hosts.iter().filter(|host| !ended.contains(host)) {
             self.links.tell(host, Request::Leave(call.standing.rank));
         }
@@ -375,29 +381,31 @@ impl Gateway {
 }
 
 #[test]
-fn a_ticket_that_has_left_cannot_go_first_again() {
+fn a_priority_that_has_left_cannot_go_first_again() {
     use tessel_wire::worker::{FromWorker, Request};
     use tessel_wire::{ClusterMap, NodeId, RequestId, Role, VarId};
 
-    let (host, conn, ticket) = (HostId(1), ConnId(1), Ticket::default());
+    let (host, conn, priority) = (HostId(1), ConnId(1), Priority::default());
     let map = ClusterMap { hosts: [(host, vec![NodeId(1)])].into(), ..ClusterMap::default() };
     let mut gateway = Gateway::new(NodeId(2), map.into(), 0);
     gateway.handle_joined(conn, Role::Worker, Time(0));
-    let query = |turn| {
-        let asks = vec![Ask { key: VarId::root(host).head(), want: Want::Exact, turn }];
-        let queries = vec![(host, Query::Read { asks, at: Stamp::NEVER })];
-        Request::Query { ticket, attempt: 1, queries }
+    let query = |lock| {
+        let asks = vec![Ask { key: VarId::root(host).head(), want: Want::Exact, lock }];
+        let queries = vec![(host, Query::Read { asks, at: Timestamp::NEVER })];
+        Request::Query { priority, attempt: 1, queries }
     };
     let mut goes_first_after = |request, now| {
         gateway.handle_worker(conn, FromWorker { id: RequestId(1), request }, now);
-        gateway.rank(ticket, now) == ticket
+        gateway.rank(priority, now) == priority
     };
-    assert!(goes_first_after(query(Turn::None), Time(0)));
+    assert!(goes_first_after(query(Lock::None), Time(0)));
     let later = Time(0) + Duration::from_secs(1);
-    for request in [Request::Cancel, query(Turn::Sole), Request::Cancel] {
+    for request in [Request::Cancel, query(Lock::Exclusive), Request::Cancel] {
         assert!(goes_first_after(request, later));
     }
-    for request in [Request::Leave(ticket), query(Turn::None), Request::Cancel, query(Turn::Sole)] {
+    for request in
+        [Request::Leave(priority), query(Lock::None), Request::Cancel, query(Lock::Exclusive)]
+    {
         assert!(!goes_first_after(request, later));
     }
 }

@@ -1,12 +1,12 @@
-//! The transactions that commit as part of a convoy.
+//! The transactions that commit as part of a batch.
 //!
-//! A convoy is admitted, voted on and decided like any transaction. Its riders are what workers know.
+//! A batch is admitted, voted on and decided like any transaction. Its members are what workers know.
 //!
-//! - A convoy is admitted only if each of its riders could be. So a fence keeps a rider out.
+//! - A batch is admitted only if each of its members could be. So a fence keeps a member out.
 //! - While it is undecided, so are they, and whatever is asked about one waits. A yes would not do:
-//!   the rider's own hosts are not all of the convoy's.
-//! - Once it is applied each rider has its own record, as if it had gone alone.
-//! - No worker releases a convoy. If its gateway has not done so in time, its participants do.
+//!   the member's own hosts are not all of the batch's.
+//! - Once it is applied each member has its own record, as if it had gone alone.
+//! - No worker releases a batch. If its gateway has not done so in time, its participants do.
 
 use std::collections::BTreeMap;
 
@@ -18,22 +18,22 @@ use super::Asker;
 use crate::rules::Rule;
 
 #[derive(Clone, Debug, Default)]
-pub struct Riders {
-    /// Those of the undecided convoys.
+pub struct Members {
+    /// Those of the undecided batches.
     undecided: FxHashSet<TxId>,
     held: BTreeMap<Asker, Request>,
-    /// Whether a convoy has been decided since those were last tried.
+    /// Whether a batch has been decided since those were last tried.
     stirred: bool,
 }
 
-impl Riders {
-    pub fn add(&mut self, convoy: &Proposal) {
-        self.undecided.extend(convoy.riders.iter().map(|rider| rider.id));
+impl Members {
+    pub fn add(&mut self, batch: &Proposal) {
+        self.undecided.extend(batch.members.iter().map(|member| member.id));
     }
 
-    pub fn remove(&mut self, convoy: &Proposal) {
-        for rider in &convoy.riders {
-            self.undecided.remove(&rider.id);
+    pub fn remove(&mut self, batch: &Proposal) {
+        for member in &batch.members {
+            self.undecided.remove(&member.id);
             self.stirred = !self.held.is_empty();
         }
     }
@@ -44,7 +44,7 @@ impl Riders {
 
     pub fn must_wait(&self, request: &Request) -> bool {
         match request {
-            Request::Inquire(id) => self.is_undecided(*id) && Rule::RidersAwaitConvoy.kept(),
+            Request::QueryAndFence(id) => self.is_undecided(*id) && Rule::MembersAwaitBatch.kept(),
             Request::Decide(id, _) => self.is_undecided(*id),
             Request::Forget(ids) => ids.iter().any(|&id| self.is_undecided(id)),
             _ => false,

@@ -1,28 +1,28 @@
 //! A state that runs ahead of its log.
 //!
-//! A leader applies each edit at once, so the next transaction need not wait for a flush. The
-//! overlay keeps the inverse of every edit that is not yet durable, to take it back if the lead is
+//! A leader applies each mutation at once, so the next transaction need not wait for a flush. The
+//! speculative state keeps the inverse of every mutation that is not yet durable, to take it back if the lead is
 //! lost. Reads then have one place to look, whatever kind of variable they ask about.
 
 use std::collections::{BTreeSet, VecDeque};
 
-use tessel_wire::log::Edit;
+use tessel_wire::log::Mutation;
 use tessel_wire::{VarId, frame};
 
 use super::{Chores, Fetch, Fetched, State, Undo};
 
-/// A count of the edits made through an overlay.
+/// A count of the mutations made through a speculative state.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Position(u64);
 
-/// A state, with the edits in it that are not yet durable.
+/// A state, with the mutations in it that are not yet durable.
 #[derive(Clone, Debug, Default)]
-pub struct Overlay {
+pub struct SpeculativeState {
     state: State,
-    /// For the edits after `durable`, oldest first.
+    /// For the mutations after `durable`, oldest first.
     undo: VecDeque<Undo>,
     durable: Position,
-    /// The encoded edits that have not been handed to the log, and how many they are.
+    /// The encoded mutations that have not been handed to the log, and how many they are.
     batch: Vec<u8>,
     batched: usize,
     /// The dormant variables for the next fetch. One is out at a time.
@@ -34,7 +34,7 @@ pub struct Overlay {
     pub shown: Option<Vec<(tessel_wire::TxId, tessel_wire::log::Outcome)>>,
 }
 
-impl Overlay {
+impl SpeculativeState {
     /// Starts from a committed state.
     pub fn new(state: State) -> Self {
         Self { state, ..Self::default() }
@@ -45,15 +45,15 @@ impl Overlay {
         &self.state
     }
 
-    /// Applies an edit now, and adds it to the next batch.
-    pub fn edit(&mut self, edit: Edit) {
+    /// Applies a mutation now, and adds it to the next batch.
+    pub fn mutation(&mut self, mutation: Mutation) {
         #[cfg(feature = "sabotage")]
-        if let Edit::Outcome(id, Some(outcome)) = &edit {
+        if let Mutation::Outcome(id, Some(outcome)) = &mutation {
             self.shown.iter_mut().for_each(|shown| shown.push((*id, outcome.clone())));
         }
-        frame::encode_into(&edit, &mut self.batch);
+        frame::encode_into(&mutation, &mut self.batch);
         self.batched += 1;
-        self.undo.push_back(self.state.exchange(edit));
+        self.undo.push_back(self.state.exchange(mutation));
     }
 
     /// Everything in [`Self::state`] is durable once this position is.
@@ -61,7 +61,7 @@ impl Overlay {
         Position(self.durable.0 + self.undo.len() as u64)
     }
 
-    /// How far the edits are durable.
+    /// How far the mutations are durable.
     pub fn durable(&self) -> Position {
         self.durable
     }
@@ -71,7 +71,7 @@ impl Overlay {
         self.batch.len()
     }
 
-    /// The edits since the last batch, as an encoded `Vec<Edit>`, and the position they reach.
+    /// The mutations since the last batch, as an encoded `Vec<Mutation>`, and the position they reach.
     pub fn take_batch(&mut self) -> Option<(Vec<u8>, Position)> {
         if self.batched == 0 {
             return None;
@@ -88,20 +88,20 @@ impl Overlay {
         self.durable = position;
     }
 
-    /// Takes back every edit that is not known to be durable.
+    /// Takes back every mutation that is not known to be durable.
     pub fn roll_back(&mut self) {
         self.undo.drain(..).rev().for_each(|undo| self.state.undo(undo));
         self.batch.clear();
         self.batched = 0;
     }
 
-    /// Applies edits that some leader has committed.
-    pub fn follow(&mut self, edits: Vec<Edit>) {
+    /// Applies mutations that some leader has committed.
+    pub fn follow(&mut self, mutations: Vec<Mutation>) {
         assert!(self.undo.is_empty(), "a copy rolls back before it follows");
-        self.state.apply_all(edits);
+        self.state.apply_all(mutations);
     }
 
-    /// What the edits so far have left for the disk to do.
+    /// What the mutations so far have left for the disk to do.
     pub fn chores(&mut self) -> &mut Chores {
         &mut self.state.variables.chores
     }
@@ -152,18 +152,23 @@ impl Overlay {
 
 #[test]
 fn a_large_variable_is_left_for_the_driver_to_drop_once_its_deletion_is_durable() {
-    use tessel_wire::{Cell, Content, HostId, Shape, Stamp};
+    use tessel_wire::{Cell, Content, HostId, Shape, Timestamp};
     let [small, large] = [1, 2].map(|serial| VarId { host: HostId(1), maker: 1, serial });
     let mut state = State::default();
     for (var, len) in [(small, 1), (large, 10_000)] {
-        let cell = Cell { version: Stamp(2), content: Content::Count(1) };
-        state.apply(Edit::Create(var, Shape::Array { len, fill: Content::Count(0) }, Stamp(1)));
-        state.apply(Edit::Cells(var.at(0), vec![cell; len as usize]));
+        let cell = Cell { version: Timestamp(2), content: Content::Count(1) };
+        state.apply(Mutation::Create(
+            var,
+            Shape::Array { len, fill: Content::Count(0) },
+            Timestamp(1),
+        ));
+        state.apply(Mutation::Cells(var.at(0), vec![cell; len as usize]));
     }
-    let (mut leader, mut mirror) = (Overlay::new(state.clone()), Overlay::new(state));
-    leader.edit(Edit::Free(vec![small, large]));
+    let (mut leader, mut follower) =
+        (SpeculativeState::new(state.clone()), SpeculativeState::new(state));
+    leader.mutation(Mutation::Free(vec![small, large]));
     assert!(leader.chores().bulky.is_empty());
     leader.settle(leader.head());
-    mirror.follow(vec![Edit::Free(vec![small, large])]);
-    assert_eq!([leader.chores().bulky.len(), mirror.chores().bulky.len()], [1, 1]);
+    follower.follow(vec![Mutation::Free(vec![small, large])]);
+    assert_eq!([leader.chores().bulky.len(), follower.chores().bulky.len()], [1, 1]);
 }

@@ -1,9 +1,9 @@
-//! Convoys, and the calls that they leave behind.
+//! Batches, and the calls that they leave behind.
 
 use super::*;
 
 #[test]
-fn convoys_commit_many_times_a_round_and_starve_no_one() {
+fn batches_commit_many_times_a_round_and_starve_no_one() {
     for load in [vec![Rewrite(A), Set(A)], vec![Rewrite(A), Set(A), Rewrite(B), Set(B)]] {
         tell(|world| {
             for worker in [1, 2].repeat(20) {
@@ -21,7 +21,7 @@ fn convoys_commit_many_times_a_round_and_starve_no_one() {
 }
 
 #[test]
-fn a_body_that_is_too_slow_for_a_convoy_tries_only_one() {
+fn a_body_that_is_too_slow_for_a_batch_tries_only_one() {
     tell(|world| {
         let calls = line_up(world, &vec![vec![Read(A), Sleep(ms(50)), Append(A)]; 10])?;
         world.run_for(ms(2000));
@@ -31,10 +31,10 @@ fn a_body_that_is_too_slow_for_a_convoy_tries_only_one() {
     });
 }
 
-/// Has these calls of node 3 all lose `A` to a slow one. They then go as a convoy.
+/// Has these calls of node 3 all lose `A` to a slow one. They then go as a batch.
 fn line_up(world: &mut World, bodies: &[Vec<Step>]) -> Verdict<Vec<usize>> {
     let holder = world.call(0, [Read(A), Sleep(ms(30)), Append(A)]);
-    // This sets the worker's clock, so that its tickets are the younger.
+    // This sets the worker's clock, so that its priorities are the younger.
     world.call(2, [Read(A)]);
     world.run_for(ms(10));
     world.complete(1, [Set(A)])?;
@@ -59,7 +59,7 @@ fn a_call_that_does_otherwise_with_a_draft_runs_again() {
 }
 
 #[test]
-fn a_change_that_its_convoy_undoes_still_wakes() {
+fn a_change_that_its_batch_undoes_still_wakes() {
     tell(|world| {
         let ten = Shape::One(Content::Value("10".as_bytes().into()));
         let accounts = world.create(0, vec![Create(HostId(2), ten); 2])?;
@@ -68,7 +68,7 @@ fn a_change_that_its_convoy_undoes_still_wakes() {
         let there_and_back = [(x, y), (y, x), (x, y), (y, x)];
         line_up(world, &there_and_back.map(|(from, to)| vec![Append(A), Transfer(from, to, 1)]))?;
         world.run_for(ms(1000));
-        assert_eq!(world.history().riders.len(), 4);
+        assert_eq!(world.history().members.len(), 4);
         assert_eq!(the_call(world, parked).attempts.len(), 2);
         Ok(())
     });
@@ -76,7 +76,7 @@ fn a_change_that_its_convoy_undoes_still_wakes() {
 
 /// Its gateway, or one of its hosts, fails at each moment of its round.
 #[test]
-fn a_convoy_commits_whole_or_not_at_all_and_is_forgotten() {
+fn a_batch_commits_whole_or_not_at_all_and_is_forgotten() {
     let faults = |node| [Fault::PowerOff(node), Fault::Pause(node), Fault::Isolate(node)];
     for fault in [ONE, NodeId(3)].into_iter().flat_map(faults) {
         for delay in (0..8).map(|step| ms(step) / 4) {
@@ -85,7 +85,7 @@ fn a_convoy_commits_whole_or_not_at_all_and_is_forgotten() {
                     world,
                     &[vec![Append(A), Append(B)], vec![Append(A)], vec![Append(A), Read(B)]],
                 )?;
-                world.run_until("its prepare", |world| !world.history().riders.is_empty())?;
+                world.run_until("its prepare", |world| !world.history().members.is_empty())?;
                 world.inflict_after(delay, fault.clone());
                 world.run_for(ms(12_000));
                 Ok(())
@@ -95,7 +95,7 @@ fn a_convoy_commits_whole_or_not_at_all_and_is_forgotten() {
 }
 
 #[test]
-fn a_call_whose_other_host_has_gone_silent_holds_up_few_convoys() {
+fn a_call_whose_other_host_has_gone_silent_holds_up_few_batches() {
     tell(|world| {
         let mut bodies = vec![vec![Append(A)]; 30];
         bodies.push(vec![Append(A), Append(B)]);
@@ -110,7 +110,7 @@ fn a_call_whose_other_host_has_gone_silent_holds_up_few_convoys() {
 }
 
 #[test]
-fn a_convoy_of_one_busy_key_among_several_does_not_wait_for_the_others() {
+fn a_batch_of_one_busy_key_among_several_does_not_wait_for_the_others() {
     let [b2, c2] = [B, C].map(|key| key.var.at(1));
     tell(|world| {
         occupy(world, 1, B, ms(400))?;

@@ -1,4 +1,4 @@
-//! Keeping a turn and a place, however slow the call.
+//! Keeping a lock and a place, however slow the call.
 
 use super::*;
 
@@ -14,7 +14,7 @@ fn a_long_transaction_commits_under_writes() {
 }
 
 #[test]
-fn a_slow_body_keeps_its_turn_for_longer_each_time() {
+fn a_slow_body_keeps_its_lock_for_longer_each_time() {
     tell(|world| {
         let slow = [Read(A), Sleep(ms(4500)), Append(A)];
         commits_under(world, &[Sleep(ms(100)), Set(A)], ms(20_000), &slow).map(drop)

@@ -1,6 +1,6 @@
-//! One state of a convoy's keys, and what its riders have made of it.
+//! One state of a batch's keys, and what its members have made of it.
 //!
-//! - The answers that it keeps share a stamp, so they were all true at once.
+//! - The answers that it keeps share a timestamp, so they were all true at once.
 //! - A commit is taken whole, and only if all that it read still stands here. So the snapshot and its
 //!   **drafts** are always a state that running those commits in turn would leave.
 
@@ -14,7 +14,7 @@ pub struct Snapshot {
     /// Each key as it was read, and its last writer and value since.
     cells: FxHashMap<Key, (Seen, Option<(TxId, Value)>)>,
     /// The end of each host's spans, and its term.
-    hosts: FxHashMap<HostId, (Stamp, Term)>,
+    hosts: FxHashMap<HostId, (Timestamp, Term)>,
 }
 
 impl Snapshot {
@@ -51,20 +51,21 @@ impl Snapshot {
     }
 
     /// Applies a commit, unless it does more than replace values that it has read here. Returns
-    /// what the hosts must check in place of its own facts.
-    pub fn commit(&mut self, id: TxId, shares: &[(HostId, Share)]) -> Option<Vec<Fact>> {
-        if !shares.iter().all(|(host, share)| self.admits(*host, share)) {
+    /// what the hosts must check in place of its own conditions.
+    pub fn commit(&mut self, id: TxId, parts: &[(HostId, Part)]) -> Option<Vec<ReadCondition>> {
+        if !parts.iter().all(|(host, part)| self.admits(*host, part)) {
             return None;
         }
-        for write in shares.iter().flat_map(|(_, share)| &share.writes) {
+        for write in parts.iter().flat_map(|(_, part)| &part.writes) {
             if let (Write::Set(_, value), Some((_, draft))) =
                 (write, self.cells.get_mut(&write.cell()))
             {
                 *draft = Some((id, value.clone()));
             }
         }
-        let keys = shares.iter().flat_map(|(_, share)| &share.facts).map(|fact| fact.key());
-        Some(keys.map(|key| Fact::Version(key, self.cells[&key].0.version)).collect())
+        let keys =
+            parts.iter().flat_map(|(_, part)| &part.conditions).map(|condition| condition.key());
+        Some(keys.map(|key| ReadCondition::Version(key, self.cells[&key].0.version)).collect())
     }
 
     fn show(&self, key: Key) -> Option<Seen> {
@@ -72,17 +73,17 @@ impl Snapshot {
             (seen, None) => seen.clone(),
             (_, Some((by, value))) => {
                 let found = Found::Draft { value: value.clone(), by: *by };
-                Seen { found, version: Stamp::NEVER, since: Stamp::NEVER, durable: false }
+                Seen { found, version: Timestamp::NEVER, since: Timestamp::NEVER, durable: false }
             }
         })
     }
 
-    fn admits(&self, host: HostId, Share { facts, creates, writes }: &Share) -> bool {
+    fn admits(&self, host: HostId, Part { conditions, creates, writes }: &Part) -> bool {
         let is_value = |key| matches!(self.cells[&key].0.found, Found::Value(_));
         // A reference may reach a worker only from a host, which then keeps its variable alive.
         let replaces = |write: &Write| match write {
             Write::Set(key, value) => {
-                facts.iter().any(|fact| fact.key() == *key)
+                conditions.iter().any(|condition| condition.key() == *key)
                     && is_value(*key)
                     && value.refs().is_empty()
                     && value.bytes().len() <= limits::VALUE_BYTES
@@ -90,16 +91,18 @@ impl Snapshot {
             _ => false,
         };
         creates.is_empty()
-            && (1..=limits::RIDER_KEYS).contains(&facts.len())
-            && writes.len() <= facts.len()
-            && facts.iter().all(|&fact| fact.key().host() == host && self.stands(fact))
+            && (1..=limits::BATCH_MEMBER_KEYS).contains(&conditions.len())
+            && writes.len() <= conditions.len()
+            && conditions
+                .iter()
+                .all(|&condition| condition.key().host() == host && self.stands(condition))
             && writes.iter().all(replaces)
     }
 
-    fn stands(&self, fact: Fact) -> bool {
-        match (fact, self.cells.get(&fact.key())) {
-            (Fact::Version(_, version), Some((seen, None))) => version == seen.version,
-            (Fact::LeftBy(_, id), Some((_, Some((by, _))))) => id == *by,
+    fn stands(&self, condition: ReadCondition) -> bool {
+        match (condition, self.cells.get(&condition.key())) {
+            (ReadCondition::Version(_, version), Some((seen, None))) => version == seen.version,
+            (ReadCondition::LeftBy(_, id), Some((_, Some((by, _))))) => id == *by,
             _ => false,
         }
     }

@@ -1,0 +1,126 @@
+//! Which locks a transaction asks for. Only progress rests on this, never safety.
+//!
+//! A first attempt takes none. After a conflict it takes the weakest that should see it through,
+//! and if it still keeps losing it takes every key for itself.
+
+use std::collections::BTreeMap;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use tessel_wire::{Access, Ask, Found, Key, Lock, Priority, Want, limits};
+
+/// From this attempt on, no lock is shared,
+const SOLE_FROM: u32 = 4;
+/// but on counts. A change to one most often loses to a sole lock, so on a busy count each that took
+/// one would drive many more to do the same. It first takes only those counts whose bounds it relies on,
+const SOLE_BOUNDS_FROM: u32 = 8;
+/// since one that it merely adds to is seldom why it lost.
+const SOLE_CHANGES_FROM: u32 = 12;
+/// From this attempt on, it joins no batch.
+const ALONE_FROM: u32 = 7;
+
+/// One priority's standing, passed from each of its attempts to the next.
+pub struct Locks {
+    pub priority: Priority,
+    /// Counts from 1.
+    pub attempt: u32,
+    /// Whether some host may have a lock or a loan for this priority.
+    pub may_hold: bool,
+    /// What earlier attempts changed.
+    changed: FxHashSet<Key>,
+    /// Whether one of them ran to its end, so that `changed` is a fair guess.
+    saw_the_end: bool,
+    /// What this attempt has been granted. Older grants may have been lost since.
+    held: FxHashMap<Key, Access>,
+}
+
+impl Locks {
+    pub fn new(priority: Priority) -> Self {
+        let (changed, held) = Default::default();
+        Self { priority, attempt: 1, may_hold: false, changed, saw_the_end: false, held }
+    }
+
+    /// Moves on to the next attempt, after a conflict.
+    pub fn advance(&mut self, changes: &[(Key, Access)], saw_the_end: bool) {
+        self.attempt += 1;
+        self.changed.extend(changes.iter().map(|&(key, _)| key));
+        self.saw_the_end |= saw_the_end;
+        self.held.clear();
+    }
+
+    /// Makes an ask that is about to be sent.
+    pub fn ask(&mut self, key: Key, want: Want) -> Ask {
+        let lock = self.lock(key, &want);
+        self.may_hold |= lock != Lock::None || matches!(want, Want::Item { .. } | Want::Guess);
+        Ask { key, want, lock }
+    }
+
+    /// Asks for an item of the first of these that has one. An attempt with locks makes no guesses.
+    pub fn guesses(&mut self, heads: &[Key]) -> Vec<Ask> {
+        let heads = if self.attempt == 1 { heads } else { &[] };
+        heads.iter().map(|&head| self.ask(head, Want::Guess)).collect()
+    }
+
+    /// Lets a batch answer these asks, if they are all of values, and it has not lost too often.
+    pub fn offer_to_ride(&self, asks: &mut [Ask]) {
+        let are_plain = asks.iter().all(|ask| ask.want == Want::Exact);
+        if are_plain && asks.len() <= limits::BATCH_MEMBER_KEYS && self.attempt < ALONE_FROM {
+            let written = asks.iter_mut().filter(|ask| ask.lock == Lock::Exclusive);
+            written.for_each(|ask| ask.lock = Lock::Batch);
+        }
+    }
+
+    fn lock(&self, key: Key, want: &Want) -> Lock {
+        match (self.attempt, want) {
+            (1, _) => Lock::None,
+            // Takers often lose an item to one another. A lock on "empty" would hold up every put.
+            (2, Want::Item { .. }) => Lock::None,
+            (..SOLE_BOUNDS_FROM, Want::Within(_)) => Lock::Shared,
+            (..SOLE_CHANGES_FROM, Want::Lock(Access::CHANGE)) => Lock::Shared,
+            (SOLE_FROM.., _) => Lock::Exclusive,
+            // Two who share a key and then both write it would only collide again.
+            (_, Want::Exact) if !self.saw_the_end || self.changed.contains(&key) => Lock::Exclusive,
+            (_, Want::Lock(Access::WRITE)) => Lock::Exclusive,
+            _ => Lock::Shared,
+        }
+    }
+
+    /// Notes that `ask` was answered.
+    pub fn granted(&mut self, ask: &Ask, found: &Found) {
+        let access = match (ask.lock, found) {
+            (Lock::None, _) => return,
+            // "Short" wins no lock, and "empty" is an exact answer.
+            (Lock::Shared, Found::Count(_)) if matches!(ask.want, Want::Within(_)) => return,
+            (Lock::Shared, Found::Count(_)) => Access::READ,
+            _ => access_of(ask),
+        };
+        *self.held.entry(ask.key).or_default() |= access;
+    }
+
+    /// Adds to `asks` a lock for each change that neither they nor an earlier grant would cover.
+    pub fn cover(&mut self, changes: &[(Key, Access)], asks: &mut Vec<Ask>) {
+        if self.attempt == 1 {
+            return;
+        }
+        let asked: BTreeMap<_, _> = asks.iter().map(|ask| (ask.key, access_of(ask))).collect();
+        for &(key, access) in changes {
+            let sole_from = if access == Access::CHANGE { SOLE_CHANGES_FROM } else { SOLE_FROM };
+            let needed = if self.attempt >= sole_from { Access::WRITE } else { access };
+            let had = [self.held.get(&key), asked.get(&key)].into_iter().flatten();
+            let had: Access = had.copied().collect();
+            if !had.contains(needed) && !had.contains(Access::WRITE) {
+                asks.push(self.ask(key, Want::Lock(needed)));
+            }
+        }
+    }
+}
+
+/// The lock on its own key that an ask wins.
+fn access_of(ask: &Ask) -> Access {
+    match (&ask.want, ask.lock) {
+        (&Want::Lock(access), _) => access,
+        (_, Lock::Exclusive | Lock::Batch) => Access::WRITE,
+        (Want::Item { .. } | Want::Guess, _) | (_, Lock::None) => Access::empty(),
+        (Want::Exact | Want::IfFree | Want::Listing(_), Lock::Shared) => Access::READ,
+        (Want::Within(_), Lock::Shared) => Access::CHANGE,
+    }
+}
