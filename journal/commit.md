@@ -52,7 +52,7 @@ This has two costs.
   was long ago committed and forgotten. It would be told "no record" and abort in its own memory. That is never
   durable, but a reader there would see half a transaction. Likewise such a leader could acknowledge a decision
   that it has no record of, and let the others forget too soon. So a leader acts on the absence of a record only
-  after checking that it still leads (`Rule::AbsenceChecksLead`).
+  after checking that it still leads (`Rule::AbsenceUsesReadIndex`).
 
 ### Only "never twice" is asked of the network
 

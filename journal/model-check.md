@@ -54,7 +54,7 @@ The tests take 14 s on two cores.
 ## That it can fail
 
 `tests/commit.rs` switches off seventeen rules in turn, and demands a counterexample to a named promise for
-each; `--without RULE` prints one. The deepest is for `AbsenceChecksLead`, at about 19 steps. No rule guards
+each; `--without RULE` prints one. The deepest is for `AbsenceUsesReadIndex`, at about 19 steps. No rule guards
 liveness, so that promise was tried by hand: a leader that never asks for recovery fails it in 8 steps, and
 a gateway that ignores an early release in 9.
 

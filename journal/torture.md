@@ -40,10 +40,10 @@ Both were late answers, not wrong ones, and both needed a node that is half reac
 ## Can it fail?
 
 Ten safety rules were switched off in the nodes and workers, one at a time, for one 60 s run each on five
-nodes. Seven were caught: `SpansOverlap`, `ReadWaitsForMarks`, `Escrow`, `FenceBeforeNo`, `PrepareOnce`,
+nodes. Seven were caught: `SpansOverlap`, `ReadWaitsForIntents`, `Escrow`, `FenceBeforeNo`, `PrepareOnce`,
 `RememberForWorker` and `VoteWaitsForDisk`. Bad disks were then aimed at the three copies of one host, and a
 third of the list calls at write skew. In two more runs each, `AskBeforeVoting` was caught twice,
-`ReadsAreMarked` once (by both `adya` and Porcupine) and `ConfirmChecksLead` never. Only the simulator guards that one.
+`ReadsLeaveIntents` once (by both `adya` and Porcupine) and `ConfirmUsesReadIndex` never. Only the simulator guards that one.
 
 For P5, four flaws were planted, for one run each, and each was caught by `wreaths`. Without
 `SilentKeepsHorizon` or `QuietKeepsHolds`, owners found knots missing. A gateway that ignored dropped handles

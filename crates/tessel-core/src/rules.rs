@@ -21,15 +21,15 @@ rules! {
     // Reading.
 
     /// A read waits for the undecided commits that could change its answer.
-    ReadWaitsForMarks,
+    ReadWaitsForIntents,
     /// So does a confirmation or an extension, for those that have voted.
-    ConfirmWaitsForMarks,
+    ConfirmWaitsForIntents,
     /// A confirmation raises the host's clock.
     ConfirmRaisesClock,
-    /// Every participant raises its clock to the final timestamp before it unmarks.
+    /// Every participant raises its clock to the final timestamp before it removes its intents.
     DecisionRaisesClock,
-    /// A clock stays under a durable ceiling, and a new leader starts above it.
-    ClockUnderCeiling,
+    /// A clock stays under a durable timestamp bound, and a new leader starts above it.
+    ClockUnderBound,
     /// Before a body sees an answer outside its span, the earlier reads are confirmed.
     SpansOverlap,
     /// An attempt that meets two terms of one host reruns.
@@ -44,11 +44,11 @@ rules! {
     /// So does a wakeup.
     WakeWaitsForDisk,
     /// A confirmation waits until the leader knows that it still leads.
-    ConfirmChecksLead,
+    ConfirmUsesReadIndex,
     /// A body's own error is confirmed like a read-only transaction.
     ErrorIsConfirmed,
-    /// A prepare marks what it only read, too.
-    ReadsAreMarked,
+    /// A prepare leaves intents on what it only read, too.
+    ReadsLeaveIntents,
     /// A host with no record logs a fence before it says no.
     FenceBeforeNo,
     /// A commit or prepare is sent at most once.
@@ -62,7 +62,7 @@ rules! {
     /// A commit is remembered until every participant has durably decided it.
     RememberForHosts,
     /// A leader checks that it still leads before it trusts the absence of a record.
-    AbsenceChecksLead,
+    AbsenceUsesReadIndex,
     /// A count's change is admitted only if all bounds hold whichever way undecided commits go.
     Escrow,
 

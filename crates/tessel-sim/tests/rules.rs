@@ -112,12 +112,12 @@ fn overtaken_commit(world: &mut World) -> Verdict<Packet> {
 
 #[test]
 fn read_waits_for_marks() {
-    seeds_need(Rule::ReadWaitsForMarks);
+    seeds_need(Rule::ReadWaitsForIntents);
 }
 
 #[test]
 fn confirm_waits_for_marks() {
-    seeds_need(Rule::ConfirmWaitsForMarks);
+    seeds_need(Rule::ConfirmWaitsForIntents);
 }
 
 #[test]
@@ -154,7 +154,7 @@ fn decision_raises_clock() {
 /// Host 1 vouches for `A` up to a high timestamp, restarts with a low clock, and commits below it.
 #[test]
 fn clock_under_ceiling() {
-    story_needs(Rule::ClockUnderCeiling, 2, |world| {
+    story_needs(Rule::ClockUnderBound, 2, |world| {
         world.inflict(Fault::Skew(ONE, FAR, 1000));
         transact(world, 0, [Read(A)])?;
         begin(world, 0, [Read(A), Sleep(ms(2000)), Read(B)]);
@@ -204,7 +204,7 @@ fn wake_waits_for_disk() {
 
 #[test]
 fn confirm_checks_lead() {
-    story_needs(Rule::ConfirmChecksLead, 3, |world| {
+    story_needs(Rule::ConfirmUsesReadIndex, 3, |world| {
         depose_unawares(world)?;
         begin(world, 0, [Read(A)]);
         Ok(())
@@ -222,7 +222,7 @@ fn error_is_confirmed() {
 
 #[test]
 fn reads_are_marked() {
-    seeds_need(Rule::ReadsAreMarked);
+    seeds_need(Rule::ReadsLeaveIntents);
 }
 
 #[test]
@@ -269,7 +269,7 @@ fn remember_for_hosts() {
 /// told that there is no record, and would drop its marks and show `A` without the commit.
 #[test]
 fn absence_checks_lead() {
-    story_needs(Rule::AbsenceChecksLead, 3, |world| {
+    story_needs(Rule::AbsenceUsesReadIndex, 3, |world| {
         transact(world, 2, [Set(A), Set(B)])?;
         world.run_for(ms(1200));
         slow_node_one(world, ms(0));

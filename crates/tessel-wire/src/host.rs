@@ -26,27 +26,29 @@ pub enum Request {
     Query(Priority, #[serde(deserialize_with = "crate::codec::shared")] Arc<Query>),
     /// A one-host commit, or a prepare if there are several hosts. Gets `Vote`.
     Commit(#[serde(deserialize_with = "crate::codec::shared")] Arc<Proposal>),
-    /// What became of this transaction here? If nothing, nothing ever will. Gets `Vote`.
+    /// Asks for a transaction's status. A host with no record fences it out for good. Gets `Vote`.
     QueryAndFence(TxId),
-    /// A decision to commit gets `Done` once it is durable. A lost abort is only asked for again.
+    /// A decision to commit gets `Done` once it is durable. An abort gets no reply: if it is
+    /// lost, the participant starts recovery.
     Decide(TxId, Decision),
     /// No one will ask about these commits again. Gets `Done`.
     Forget(Vec<TxId>),
-    /// Gets `Versions`, and [`News`] at each key's next change.
+    /// Watches these keys. Gets `Versions`, and [`News`] at each key's next change.
     Watch(Vec<Key>),
-    /// Gets `Versions`, and [`News`] whenever items of these bags or queues are offered to the node.
+    /// Subscribes to these bags or queues. Gets `Versions`, and [`News`] whenever their items are
+    /// offered to the node.
     StandBy(Vec<Key>),
-    /// Withdraws watches and standbys, each named with the request that set it. Gets `Done`.
+    /// Withdraws watches and subscriptions, each named with the request that set it. Gets `Done`.
     Unwatch(Vec<(Key, RequestId)>),
     /// Acknowledges the [`News`] of this term with this number.
     Heard(Term, u64),
-    /// Keeps these priorities' locks and places in line.
+    /// Renews the leases on these priorities' locks and places in wait queues.
     Renew(Vec<Priority>),
-    /// Ends all of a priority's locks and places in line.
+    /// Releases all of a priority's locks and places in wait queues.
     Leave(Priority),
-    /// Ends its lock on one key.
+    /// Releases a priority's lock on one key.
     Return(Priority, Key),
-    /// Who leads? Gets `Serving` from the leader.
+    /// Looks for the leader, which answers `Serving`.
     Probe,
     /// As `Renew`, but from now on the priority's lease is this long. It need have no lock yet.
     Prolong(Priority, Duration),
@@ -61,7 +63,7 @@ pub struct Proposal {
     /// Every participant.
     pub hosts: Vec<HostId>,
     pub part: Part,
-    /// The last trace that is sure to count the holds of its worker.
+    /// The last trace that is sure to count the references that its worker holds.
     pub trace: TraceId,
     /// If it is a batch, the transactions in it that have this host, in order.
     pub members: Vec<BatchMember>,
@@ -71,7 +73,7 @@ pub struct Proposal {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BatchMember {
     pub id: TxId,
-    /// How many come before it in the whole batch, and so how far its timestamp is above the batch's.
+    /// How many members come before it in the whole batch, and so how far its timestamp is above the batch's.
     pub place: u32,
     /// How many of the part's writes are its own. They follow those of the member before.
     pub writes: u32,
@@ -82,7 +84,7 @@ pub enum Decision {
     Commit(Timestamp),
     /// A participant refused its prepare, so the others abort.
     Refused,
-    /// A participant answered an inquiry with [`Vote::Absent`].
+    /// A participant answered a status query with [`Vote::Absent`].
     Absent,
 }
 
@@ -103,9 +105,9 @@ pub enum Reply {
     Versions(Vec<Change>),
     Done,
     Serving,
-    /// Unprompted, and repeated until it is heard.
+    /// Unprompted, and repeated until it is acknowledged.
     News(News),
-    /// This copy does not lead, and did nothing with the request.
+    /// This replica does not lead, and did nothing with the request.
     NotLeader,
     /// The leader did nothing with the request, and asks for it again in a moment.
     Busy,
@@ -115,7 +117,7 @@ pub enum Reply {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Vote {
-    /// Durably prepared. The timestamp is this leader's proposal, and the next may make another.
+    /// Durably prepared. The timestamp is this leader's proposal, and the next leader may make another.
     Yes(Timestamp),
     /// Durably committed, at this timestamp.
     Committed(Timestamp),
@@ -138,13 +140,13 @@ pub struct News {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Change {
     pub key: Key,
-    /// The request that set the watch or the standby.
+    /// The request that set the watch or the subscription.
     pub watch: RequestId,
-    /// Whether that stays set, as a standby does.
+    /// Whether it is a subscription, which stays set after this change.
     pub stands: bool,
     pub version: Timestamp,
     /// How long ago the key may first have changed, if the host knows.
     pub age_us: Option<u64>,
-    /// How many of the node's parked takers could get an item.
+    /// How many of the node's parked consumers could get an item.
     pub offer: u32,
 }

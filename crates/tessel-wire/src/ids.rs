@@ -1,4 +1,4 @@
-//! The names of things.
+//! Identifiers, timestamps and priorities.
 
 use std::cmp::Ordering;
 use std::fmt;
@@ -53,11 +53,11 @@ number! {
     Timestamp(u64), "{}"
 }
 number! {
-    /// One leader's reign over a host: Raft's term.
+    /// Raft's term. A host has at most one leader in each.
     Term(u64), "{}"
 }
 number! {
-    /// Pairs an answer with its request. The asker chooses it.
+    /// Pairs an answer with its request. The request's sender chooses it.
     RequestId(u64), "{}"
 }
 
@@ -65,7 +65,7 @@ impl HostId {
     /// The host that keeps the [`ClusterMap`](crate::ClusterMap) and nothing else.
     pub const DIRECTORY: Self = Self(0);
 
-    /// Whose [table](VarId::names) has the name that hashes to `index`.
+    /// The host whose [table](VarId::names) has the name that hashes to `index`.
     pub fn of_name(index: u64, name_hosts: &[Self]) -> Self {
         name_hosts[(index % name_hosts.len() as u64) as usize]
     }
@@ -98,18 +98,18 @@ impl VarId {
     /// The length of [`VarId::root`].
     pub const ROOT_LEN: u64 = 4096;
 
-    /// The array of empty values that every host is born with. On the directory, its first element
+    /// The array of empty values that every host starts with. On the directory, its first element
     /// holds the map.
     pub const fn root(host: HostId) -> Self {
         Self { host, maker: 0, serial: 0 }
     }
 
-    /// The table that every host is born with, for its part of the names.
+    /// The table that every host starts with, for its part of the names.
     pub const fn names(host: HostId) -> Self {
         Self { host, maker: 0, serial: 1 }
     }
 
-    /// Both of those. Neither is ever reclaimed.
+    /// The two variables that every host starts with. Neither is ever reclaimed.
     pub const fn inborn(host: HostId) -> [Self; 2] {
         [Self::root(host), Self::names(host)]
     }
@@ -129,7 +129,7 @@ impl VarId {
     }
 }
 
-/// Field by field, but as one number, so that a search among variables has no branch to mispredict.
+/// Compares field by field, but as one number, so that a search among variables has no branch to mispredict.
 impl Ord for VarId {
     #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
@@ -170,7 +170,7 @@ impl Key {
 /// One attempt to commit. It is submitted once and never again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TxId {
-    /// Later than every timestamp the session has seen or used.
+    /// A timestamp later than every timestamp the session has seen or used.
     pub born: Timestamp,
     #[serde(with = "crate::codec::fixed")]
     pub session: SessionId,
@@ -179,7 +179,8 @@ pub struct TxId {
     pub seal: u64,
 }
 
-/// A transaction's place in every line, kept until it commits or parks. The smaller is the older.
+/// A transaction's age in wound-wait, kept across retries until it commits or parks. The smaller
+/// priority is the older, and wins.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]

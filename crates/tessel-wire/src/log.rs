@@ -1,7 +1,7 @@
-//! What a copy of a host keeps on disk: a snapshot, and the Raft log that follows it.
+//! What a replica of a host keeps on disk: a snapshot, and the Raft log that follows it.
 //!
 //! Both are made of [`Mutation`]s. A mutation is a plain assignment, so a follower applies it without
-//! judgement, and a snapshot is just the mutations that build a state from nothing.
+//! validating it, and a snapshot is just the mutations that build a state from nothing.
 
 use std::sync::Arc;
 
@@ -27,7 +27,7 @@ pub enum Mutation {
     TimestampBound(Timestamp),
     /// Transactions born before this are refused, so their fences can go.
     Watermark(Timestamp),
-    /// The last trace that the host froze for, and for how many milliseconds it has been led.
+    /// The last trace that the host joined, and for how many milliseconds it has been led.
     Trace(TraceId, u64),
     /// A variable is born in the host's last trace, unless this says that it was an earlier one.
     Born(VarId, TraceId),
@@ -35,25 +35,25 @@ pub enum Mutation {
     Holder(SessionId, Option<Holder>),
     /// Keeps a variable until the host has been led for this many milliseconds.
     Export(VarId, Option<u64>),
-    /// Makes these dormant, as one bundle.
+    /// Makes these dormant (spills them to disk), as one bundle.
     Sleep(Vec<VarId>),
     Wake(Vec<VarId>),
     /// Deletes these, whether live or dormant.
     Free(Vec<VarId>),
-    /// Alone in its entry, and in force as soon as that is in a copy's log.
+    /// Alone in its entry, and in force as soon as that is in a replica's log.
     Configuration(Box<Configuration>),
 }
 
 /// The members of a host's Raft group.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Configuration {
-    /// The entry that holds it. The default, for a host that has never moved.
+    /// The entry that holds it, or the default for a host that has never moved.
     pub at: Point,
     /// The [`Move::order`] that it is a step of.
     pub order: u64,
-    /// Best leader first.
+    /// The voting replicas, the preferred leader first.
     pub voters: Vec<NodeId>,
-    /// They are sent the log, and count for nothing yet.
+    /// The replicas that are sent the log, but do not vote yet.
     pub learners: Vec<NodeId>,
 }
 
@@ -74,16 +74,16 @@ impl Configuration {
 /// What a host remembers of a transaction.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Outcome {
-    /// Its vote is yes, whether or not that has left, and it has not heard the decision.
+    /// The host votes yes, whether or not it has sent that vote, and has not heard the decision.
     Prepared(#[serde(deserialize_with = "crate::codec::shared")] Arc<Proposal>),
     Committed(Timestamp),
-    /// It was asked before the transaction arrived, and said no.
+    /// The host was asked for its status before the transaction arrived, and will never accept it.
     Fenced,
     /// A batch has committed.
     Arrived(Arc<Arrival>),
 }
 
-/// All that it takes to have a batch forgotten.
+/// The record of a committed batch, with what is needed to have every participant forget it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Arrival {
     pub timestamp: Timestamp,
@@ -104,14 +104,14 @@ pub struct Entry {
     pub data: Bytes,
 }
 
-/// The latest term a copy has seen, and whom it backed in it.
+/// The latest term that a replica has seen, and whom it voted for in it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ballot {
     pub term: Term,
     pub vote: Option<NodeId>,
 }
 
-/// One step in the log of one copy. A node's copies share a log, so one flush serves them all.
+/// One step in the log of one replica. A node's replicas share a log, so one flush serves them all.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Record {
     /// Consecutive entries, which replace any at or after the first one's index.

@@ -6,7 +6,7 @@ use crate::reclaim::Holder;
 use crate::{Key, Shape, Term, Timestamp, TxId, Value, VarId};
 
 bitflags::bitflags! {
-    /// How a transaction uses a key. Locks and marks both conflict by this.
+    /// How a transaction uses a key. It decides which locks and which intents conflict.
     #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
     pub struct Access: u8 {
         /// Relies on exactly what is there.
@@ -23,7 +23,7 @@ bitflags::bitflags! {
 }
 
 impl Access {
-    /// Whether the order of the two could be told from the outcome.
+    /// Whether the two accesses fail to commute.
     pub fn conflicts_with(self, other: Self) -> bool {
         let disturbs = |a: Self, b: Self| a.contains(Self::READ) && b.intersects(!Self::READ);
         disturbs(self, other)
@@ -72,28 +72,28 @@ pub enum Want {
     /// Whether the count is within bounds: [`Found::Within`] if so, or else the exact count.
     Within(Bounds),
     /// An item of the bag or queue whose head this is, other than those the attempt has taken
-    /// already, or else the exact length. The item is lent whatever the ask's [`Lock`].
+    /// already, or else the exact length. The item is reserved whatever the ask's [`Lock`].
     Item { taken: Vec<u64> },
-    /// A first item that the attempt may turn out not to want. The answer stops short of this ask
-    /// if an earlier one was given an item, or if it would have to wait long.
+    /// A speculative take: a first item that the attempt may turn out not to want. The answer stops
+    /// short of this ask if an earlier ask was given an item, or if it would have to wait long.
     Guess,
     /// Only a lock, with this access, for a key that the attempt changes without reading it.
     Lock(Access),
     /// Which values are not empty in the table whose head this is, from this index on.
     Listing(u64),
-    /// As `Exact`, or else [`Found::Busy`] if it would have to wait, or take another's lock. Only a
+    /// As `Exact`, or else [`Found::Busy`] if it would have to wait, or wound a lock's holder. Only a
     /// gateway may ask this, for a batch.
     IfFree,
 }
 
-/// How firmly a read keeps younger transactions from spoiling its answer.
+/// The lock that a read takes, to keep younger transactions from invalidating its answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Lock {
-    /// Not at all, as suits a first attempt.
+    /// No lock, as suits an optimistic first attempt.
     None,
-    /// It shares the key with whoever uses it the same way: readers, or changers of a count.
+    /// A lock shared with whoever uses the key the same way: readers, or changers of a count.
     Shared,
-    /// It has the key to itself.
+    /// A lock that excludes everyone else.
     Exclusive,
     /// As `Exclusive`, for an attempt that expects only to read these keys and write some back. Its
     /// gateway may answer with a [`Found::Draft`].
@@ -107,21 +107,21 @@ pub struct Seen {
     /// The version of the key that was asked about: what to park on, and for an exact answer
     /// what to rely on.
     pub version: Timestamp,
-    /// The start of the answer's span. The span ends at the clock in [`Answer::Read`].
+    /// The start of the answer's validity interval, which ends at the clock in [`Answer::Read`].
     pub since: Timestamp,
     /// Whether `version` is sure to outlive this leader.
     pub durable: bool,
 }
 
 impl Seen {
-    /// About what it takes in memory, which is more than on the wire.
+    /// Roughly how many bytes the answer takes in memory, which is more than on the wire.
     pub fn weight(&self) -> usize {
-        let behind = match &self.found {
+        let on_heap = match &self.found {
             Found::Value(value) | Found::Item { value, .. } => value.weight(),
             Found::Listing(listing) => size_of_val(&listing.indexes[..]),
             _ => 0,
         };
-        size_of::<Self>() + behind
+        size_of::<Self>() + on_heap
     }
 }
 
@@ -138,15 +138,16 @@ pub enum Found {
     Lock,
     /// There is no such variable or element. Its version is [`Timestamp::NEVER`].
     Missing,
-    /// It is not the kind of variable that the question suits.
+    /// The variable is not of the kind that the ask is for.
     WrongKind,
-    /// What a commit that has yet to leave the gateway writes. It has no version and no span.
+    /// A speculative value, written by an earlier member of a batch that the gateway has not sent
+    /// yet. It has no version and no validity interval.
     Draft {
         value: Value,
         by: TxId,
     },
     Listing(Box<Listing>),
-    /// Others are using the key. It says nothing of the content.
+    /// Others are using the key. This says nothing about its content.
     Busy,
 }
 
@@ -154,7 +155,7 @@ pub enum Found {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Listing {
     pub indexes: Vec<u64>,
-    /// Where to go on from, unless that was all.
+    /// The index to continue from, unless the listing is complete.
     pub next: Option<u64>,
 }
 
@@ -164,7 +165,7 @@ pub enum ReadCondition {
     Version(Key, Timestamp),
     /// The bounds are on the count before this transaction's own change.
     Within(Key, Bounds),
-    /// This transaction was the last in its batch to write the key. Only that batch can tell.
+    /// The named transaction was the last in the batch to write the key. Only that batch can check this.
     LeftBy(Key, TxId),
 }
 
@@ -230,8 +231,8 @@ pub enum Query {
     Read { asks: Vec<Ask>, at: Timestamp },
     /// Checks that the conditions are true from `at` on, and raises the clock to `at`.
     Extend { conditions: Vec<ReadCondition>, at: Timestamp },
-    /// As `Extend`, but answers only once all that this leader has shown is durable and it is known
-    /// to lead still. It ends a transaction that writes nothing.
+    /// As `Extend`, but answers only once all that this leader has shown is durable and it is confirmed
+    /// by a read index to be the leader still. It ends a transaction that writes nothing.
     Confirm { conditions: Vec<ReadCondition>, at: Timestamp },
     /// Logs that this holder may have references. Gets `Holds` once that is durable.
     Enrol(Holder),
@@ -268,7 +269,7 @@ pub enum Answer {
 /// Why a transaction was not applied, and never will be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Refusal {
-    /// It met another transaction, or a fence. A rerun may succeed.
+    /// It conflicted with another transaction, or met a fence. A rerun may succeed.
     Conflict,
     /// It writes to a variable or element that does not exist.
     Missing(Key),

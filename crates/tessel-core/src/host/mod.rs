@@ -1,75 +1,51 @@
-//! The leader of a host: every decision about its variables is made here.
+//! The leader of a host, which makes every decision about the host's variables.
 //!
-//! A [`Leader`] lives for one term. What must outlive it goes through the [`SpeculativeState`] into the log;
-//! the rest (lines, locks, watches) is soft, and gateways set it up again for the next leader.
+//! A [`Leader`] lives for one term, and only dispatches between three parts:
 //!
-//! Invariants:
-//! - The clock is at least every version, and every timestamp that a read shows is under a durable
-//!   ceiling.
-//! - Each undecided transaction has marked every key that it relies on or changes, and no two
-//!   marks on a key conflict.
-//! - Only a read's answer, or word of a conflict, may depend on mutations that are not yet durable.
-//! - Priorities wait only for older priorities, for marks, and for bars, which wait only for marks. A prepare
-//!   waits for none of these, and its vote only for the decisions of commits that set out before it.
-//!   So nothing waits in a circle.
+//! - The `participant` is the commit kernel. It decides what is true: what a read returns, whether a
+//!   transaction is valid, and what is logged. It never looks at a priority, a lock or a lease.
+//! - The `scheduler` decides only when. It may delay a request or a vote, refuse with `Conflict`, or
+//!   choose which item of a bag a consumer gets. It cannot change the state, so safety does not
+//!   depend on it.
+//! - `watch` tells gateways when keys change.
 //!
-//! A query goes through `read`, and a commit through `claims`, `commit`, `vote` and `outcome`.
-//! Either may `wait` in the `lines`. Every reply leaves by the `outbox`. A batch
-//! is one commit to all of these, but is recorded as its `members`.
+//! Whatever must outlive the term goes through the [`SpeculativeState`] into the log. Locks, wait
+//! queues and watches are soft state, which gateways set up again at the next leader.
+//!
+//! A request is attempted as a whole. If something is in its way it waits on that one key, and is
+//! attempted again from the start. So there is no half-done request to resume, and an answer always
+//! comes from one state.
 
-mod claims;
-mod clock;
-mod commit;
-mod escrow;
-mod lend;
-mod lines;
-mod members;
-mod offers;
-mod outbox;
-mod outcome;
-mod pause;
-mod read;
-mod reclaim;
+mod participant;
+mod request;
+mod scheduler;
 #[cfg(test)]
 mod tests;
-mod vote;
-mod wait;
 mod watch;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use rustc_hash::FxHashMap;
-use tessel_wire::host::{FromHost, Reply, Request, ToHost};
+use rustc_hash::FxHashSet;
+use tessel_wire::host::{FromHost, Proposal, Reply, Request, ToHost};
 use tessel_wire::log::Arrival;
+use tessel_wire::reclaim::TraceId;
 use tessel_wire::status::LeaderStatus;
-use tessel_wire::{ClusterMap, HostId, NodeId, RequestId, Term, TxId, VarId};
+use tessel_wire::{
+    Answer, ClusterMap, HostId, NodeId, Priority, Query, Term, Timestamp, TxId, VarId,
+};
 
-use self::clock::HostClock;
-use self::escrow::History;
-use self::lines::Lines;
-use self::members::Members;
-use self::outbox::{Outbox, Then};
-use self::outcome::Undecided;
-use self::pause::Pause;
-pub(crate) use self::reclaim::rouse;
-use self::vote::Votes;
-use self::wait::{Waiting, Work};
+pub(crate) use self::participant::wake_dormant;
+use self::participant::{DurableVote, Obstacle, Participant, Pause, Resolved};
+use self::request::{Asker, Wait, Work, is_prepare};
+use self::scheduler::{Pass, Pending, Scheduler};
 use self::watch::Watches;
 use crate::Time;
 use crate::state::{SpeculativeState, State};
 
-/// Past this much unlogged work, new work is sent back for a moment.
-const BATCH_BYTES: usize = 4 << 20;
-/// The same, for requests that wait in lines or for the disk.
-const BACKLOG: usize = 1 << 17;
-
-/// Where a reply goes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-struct Asker {
-    node: NodeId,
-    id: RequestId,
-}
+/// New work is answered `Busy` while more than this many bytes of mutations wait to be logged.
+const MAX_UNLOGGED_BYTES: usize = 4 << 20;
+/// New work is answered `Busy` while more than this many requests wait in queues or for the disk.
+const MAX_BACKLOG: usize = 1 << 17;
 
 /// What a leader works on in one call.
 pub struct Step<'a> {
@@ -94,7 +70,7 @@ pub enum Output {
     SendLater(NodeId, FromHost),
     /// Have the gateway find out what became of a transaction, and tell its participants.
     Recover(TxId, Vec<HostId>),
-    /// The same, but only if every participant has a record of it already.
+    /// As `Recover`, but without fencing: it succeeds only if every participant has a record.
     Glance(TxId, Vec<HostId>),
     /// Have the gateway see that a batch is forgotten.
     Release(TxId, Arc<Arrival>),
@@ -103,184 +79,97 @@ pub enum Output {
 /// See the [module](self).
 #[derive(Clone, Debug)]
 pub struct Leader {
-    host: HostId,
-    term: Term,
-    clock: HostClock,
-    lines: Lines,
-    waiting: Waiting,
-    undecided: BTreeMap<TxId, Undecided>,
-    members: Members,
-    votes: Votes,
-    history: History,
-    /// For each bag with loans, an index below which no item is free.
-    lent_below: FxHashMap<VarId, u64>,
+    participant: Participant,
+    scheduler: Scheduler,
     watches: Watches,
-    outbox: Outbox,
-    pause: Pause,
-    recover_at: Time,
-    sweep_at: Time,
-    /// When the host's time under a leader was last logged.
-    aged: Time,
+    /// How many messages the leader has received and sent.
     messages: u64,
 }
 
 impl Leader {
-    /// Takes over from whatever the log holds. Lead checks are numbered from after `round`.
+    /// Takes over from whatever the log holds. Read index rounds are numbered from after `round`.
     pub fn new(host: HostId, term: Term, round: u64, step: &mut Step) -> Self {
-        let mut leader = Self {
-            host,
-            term,
-            clock: HostClock::new(step),
-            lines: Lines::default(),
-            waiting: Waiting::default(),
-            undecided: BTreeMap::new(),
-            members: Members::default(),
-            votes: Votes::default(),
-            history: History::default(),
-            lent_below: FxHashMap::default(),
-            watches: Watches::new(step),
-            outbox: Outbox::new(round),
-            pause: Pause::default(),
-            recover_at: Time::NEVER,
-            sweep_at: step.now,
-            aged: step.now,
-            messages: 0,
-        };
-        leader.inherit(step);
-        leader
+        let participant = Participant::new(host, term, round, step);
+        let scheduler = Scheduler::new(participant.view(step));
+        Self { participant, scheduler, watches: Watches::new(step), messages: 0 }
     }
 
     /// The term that it leads in.
     pub fn term(&self) -> Term {
-        self.term
+        self.participant.term()
     }
 
-    /// Takes in a gateway's request.
+    /// Handles a gateway's request.
     pub fn handle(&mut self, from: NodeId, message: ToHost, step: &mut Step) {
-        let asker = Asker { node: from, id: message.id };
         self.messages += 1;
-        self.clock.follow(message.clock, step.now);
-        self.dispatch(asker, message.request, step);
-        self.serve_members(step);
-        self.serve_lines(step);
+        self.participant.observe_clock(message.clock, step.now);
+        self.dispatch(Asker { node: from, id: message.id }, message.request, step);
+        self.retry_deferred(step);
+        self.retry_ready(step);
     }
 
-    fn dispatch(&mut self, asker: Asker, request: Request, step: &mut Step) {
-        let from = asker.node;
-        match request {
-            _ if self.members.must_wait(&request) => self.members.hold(asker, request),
-            Request::Query(..) | Request::Commit(_) if self.is_overloaded(step) => {
-                self.outbox.now(asker, Reply::Busy);
-            }
-            Request::Query(priority, query) => {
-                self.begin(asker, Work::Query(priority, query), step)
-            }
-            Request::Commit(proposal) => self.begin(asker, Work::Commit(proposal), step),
-            Request::Glance(id) if step.state().outcome(id).is_none() => {
-                self.outbox.now(asker, Reply::Done)
-            }
-            Request::QueryAndFence(id) | Request::Glance(id) => self.inquire(asker, id, step),
-            Request::Decide(id, decision) => self.decide(asker, id, decision, step),
-            Request::Forget(_) if self.pause.stops_forgetting(step.now) => {
-                self.outbox.now(asker, Reply::Busy);
-            }
-            Request::Forget(ids) => self.forget(asker, ids, step),
-            Request::Watch(ref keys) | Request::StandBy(ref keys)
-                if !rouse(keys.iter().map(|key| key.var), step) =>
-            {
-                self.outbox.now(asker, Reply::Busy);
-            }
-            Request::Watch(keys) => {
-                let versions = self.watches.set(asker, keys, step);
-                self.outbox.when_shown_is_durable(asker, Reply::Versions(versions), step);
-            }
-            Request::StandBy(keys) => {
-                let versions = self.watches.stand_by(asker, keys, step);
-                self.outbox.when_shown_is_durable(asker, Reply::Versions(versions), step);
-            }
-            Request::Unwatch(watches) => {
-                self.watches.withdraw(from, watches, step.now);
-                self.outbox.now(asker, Reply::Done);
-            }
-            Request::Heard(term, number) if term == self.term => {
-                self.watches.heard(from, number, step.now)
-            }
-            Request::Heard(..) => {}
-            Request::Renew(priorities) => self.lines.renew(&priorities, step.now),
-            Request::Prolong(priority, length) => self.lines.prolong(priority, length, step.now),
-            Request::Leave(priority) => self.leave(priority),
-            Request::Return(priority, key) => self.lines.end_lock(priority, key),
-            Request::Probe => self.outbox.now(asker, Reply::Serving),
+    /// Runs the timers. `confirmed` is the latest read index round that has succeeded.
+    pub fn poll(&mut self, confirmed: u64, step: &mut Step, out: &mut Vec<Output>) {
+        while let Some(aborted) = self.participant.abort_next_confirmed(confirmed, step) {
+            self.on_resolved(aborted, step);
         }
-    }
-
-    fn serve_members(&mut self, step: &mut Step) {
-        for (asker, request) in self.members.take_stirred() {
-            self.dispatch(asker, request, step);
+        self.retry_deferred(step);
+        for asker in self.scheduler.expire(step.now) {
+            self.reply(asker, Reply::Busy);
         }
-    }
-
-    /// Runs the timers. `checked` is the latest round of the lead check that has succeeded.
-    pub fn poll(&mut self, checked: u64, step: &mut Step, out: &mut Vec<Output>) {
-        while let Some(id) = self.outbox.take_abort(checked) {
-            self.abort(id, step);
+        while let Some(pending) = self.scheduler.next_due(step.now) {
+            self.attempt(pending, step);
         }
-        self.serve_members(step);
-        self.expire(step);
-        self.serve_lines(step);
-        self.recover(step.now, out);
-        self.sweep(step, out);
-        self.watches.offer_new(&self.lines, step);
-        self.watches.offer_again(&self.lines, step);
-        self.watches.sweep(step);
+        self.retry_ready(step);
+        self.participant.recover(step.now, out);
+        self.participant.sweep(step, out);
+        self.watches.poll(|item| self.scheduler.is_reserved(item), step);
     }
 
-    /// Lets go the replies whose wait is over. It makes no mutation, so it may go on during a hand-back.
-    pub fn release(&mut self, checked: u64, step: &Step, out: &mut Vec<Output>) {
-        let durable = step.speculative.durable();
-        self.clock.settle(durable);
-        self.release_votes(step);
-        self.outbox.release(durable, checked);
-        self.watches.tell(durable, step.now, &mut self.outbox);
-        let (host, term, clock) = (self.host, self.term, self.clock.pace(step.now));
-        for Then { asker, reply } in self.outbox.drain() {
+    /// Sends the replies whose wait is over. It makes no mutation, so it may be called while the
+    /// leadership is being transferred.
+    pub fn release(&mut self, confirmed: u64, step: &Step, out: &mut Vec<Output>) {
+        for vote in self.scheduler.take_held_votes(step.now) {
+            self.vote(vote, step.now);
+        }
+        while let Some(vote) = self.participant.next_durable_vote(step) {
+            self.vote(vote, step.now);
+        }
+        self.participant.settle(confirmed, step);
+        self.watches.send_news(step.speculative.durable(), step.now, self.participant.outbox());
+        for (node, message) in self.participant.drain_replies(step.now) {
             self.messages += 1;
             // No one is waiting for a bare acknowledgement.
-            let send = if reply == Reply::Done { Output::SendLater } else { Output::Send };
-            out.push(send(asker.node, FromHost { host, id: asker.id, term, clock, reply }));
+            let send = if message.reply == Reply::Done { Output::SendLater } else { Output::Send };
+            out.push(send(node, message));
         }
     }
 
-    /// Stops telling the nodes that `map` has dismissed of changes.
+    /// Stops sending changes to the nodes that `map` has dismissed.
     pub fn drop_dismissed(&mut self, map: &ClusterMap, step: &mut Step) {
         self.watches.drop_subscribers(|node| map.has_dismissed(node), step);
     }
 
-    /// Whether the log and the lead check are needed for more than acknowledgements.
+    /// Whether anything more than acknowledgements is waiting for the log or the read index.
     pub fn is_awaited(&self) -> bool {
-        self.votes.is_awaited() || !self.outbox.only_acknowledges() || self.watches.is_awaited()
+        self.participant.is_awaited() || self.watches.is_awaited()
     }
 
-    /// Starts a round of the lead check, if a reply is waiting for one.
+    /// Starts a read index round, if a reply is waiting for one.
     pub fn start_check(&mut self) -> Option<u64> {
-        self.outbox.start_check()
+        self.participant.outbox().start_read_index()
     }
 
     /// When to call [`Self::poll`] and [`Self::release`] again.
     pub fn next_timer(&self) -> Time {
-        (self.recover_at.min(self.sweep_at))
-            .min(self.votes.next_timer())
-            .min(self.lines.next_timer())
-            .min(self.waiting.next_timer())
+        (self.participant.next_timer())
+            .min(self.scheduler.next_timer())
             .min(self.watches.next_timer())
     }
 
-    /// Answers everything that it still holds, now that it cannot tell what will become of it.
+    /// Answers every request that the leader still holds, now that it has lost the leadership.
     pub fn depose(mut self, step: &Step, out: &mut Vec<Output>) {
-        self.outbox.give_up(self.votes.drain());
-        for asker in self.waiting.askers().chain(self.members.drain()) {
-            self.outbox.now(asker, Reply::NotLeader);
-        }
+        self.participant.depose(self.scheduler.drain_held_votes(), self.scheduler.waiting());
         self.watches = Watches::default();
         self.release(0, step, out);
     }
@@ -289,13 +178,192 @@ impl Leader {
     pub fn status(&self) -> LeaderStatus {
         LeaderStatus {
             watches: self.watches.len() as u64,
-            waiting: self.waiting.len() as u64,
+            waiting: self.scheduler.waiting_count() as u64,
             messages: self.messages,
         }
     }
 
+    /// Logs that the host takes part in `trace`. Returns the host's clock.
+    pub fn join_trace(&mut self, trace: TraceId, step: &mut Step) -> Timestamp {
+        self.participant.join_trace(trace, step)
+    }
+
+    /// The variables that undecided transactions touch, create or refer to.
+    pub fn in_doubt(&self) -> FxHashSet<VarId> {
+        self.participant.in_doubt()
+    }
+
+    /// Deletes variables that were unreachable when every clock was at most `since`.
+    pub fn free(&mut self, vars: Vec<VarId>, since: Timestamp, step: &mut Step) {
+        self.scheduler.on_deleted(&vars);
+        self.participant.free(vars, since, step);
+    }
+
+    pub(crate) fn pause(&mut self) -> &mut Pause {
+        self.participant.pause()
+    }
+
+    /// Returns `image` with the prepared transactions that `is_in` selects committed.
+    pub(crate) fn settle(host: HostId, image: State, is_in: impl Fn(TxId) -> bool) -> State {
+        Participant::commit_prepared(host, image, is_in)
+    }
+
+    fn dispatch(&mut self, asker: Asker, request: Request, step: &mut Step) {
+        let Some(request) = self.participant.defer_if_batched(asker, request) else { return };
+        let now = step.now;
+        match request {
+            Request::Query(..) | Request::Commit(_) if self.is_overloaded(step) => {
+                self.reply(asker, Reply::Busy)
+            }
+            Request::Query(priority, query) => {
+                self.submit(asker, Work::Query(priority, query), step)
+            }
+            Request::Commit(proposal) => self.submit(asker, Work::Commit(proposal), step),
+            Request::Glance(id) if step.state().outcome(id).is_none() => {
+                self.reply(asker, Reply::Done)
+            }
+            Request::QueryAndFence(id) | Request::Glance(id) => {
+                if let Some(voted) = self.participant.query_and_fence(asker, id, step) {
+                    self.scheduler.on_vote(voted);
+                }
+            }
+            Request::Decide(id, decision) => {
+                if let Some(resolved) = self.participant.decide(asker, id, decision, step) {
+                    self.on_resolved(resolved, step);
+                }
+            }
+            Request::Forget(ids) => self.participant.forget(asker, ids, step),
+            Request::Watch(ref keys) | Request::StandBy(ref keys)
+                if !wake_dormant(keys.iter().map(|key| key.var), step) =>
+            {
+                self.reply(asker, Reply::Busy)
+            }
+            Request::Watch(keys) => {
+                self.watches.watch(asker, keys, step, self.participant.outbox())
+            }
+            Request::StandBy(keys) => {
+                self.watches.subscribe_to_items(asker, keys, step, self.participant.outbox())
+            }
+            Request::Unwatch(watches) => {
+                self.watches.withdraw(asker.node, watches, now);
+                self.reply(asker, Reply::Done);
+            }
+            Request::Heard(term, number) if term == self.term() => {
+                self.watches.on_acknowledged(asker.node, number, now)
+            }
+            Request::Heard(..) => {}
+            Request::Renew(priorities) => self.scheduler.renew(&priorities, now),
+            Request::Prolong(priority, length) => self.scheduler.set_lease(priority, length, now),
+            Request::Leave(priority) => self.scheduler.release(priority),
+            Request::Return(priority, key) => self.scheduler.release_key(priority, key),
+            Request::Probe => self.reply(asker, Reply::Serving),
+        }
+    }
+
+    fn submit(&mut self, asker: Asker, work: Work, step: &mut Step) {
+        if let Some(pending) = self.scheduler.submit(asker, work, step.now) {
+            self.attempt(pending, step);
+        }
+    }
+
+    /// Dispatches again the requests that were waiting for a batch to be decided.
+    fn retry_deferred(&mut self, step: &mut Step) {
+        for (asker, request) in self.participant.take_deferred() {
+            self.dispatch(asker, request, step);
+        }
+    }
+
+    /// Attempts again every waiting request whose key has been notified.
+    fn retry_ready(&mut self, step: &mut Step) {
+        let mut pass = Pass::default();
+        while let Some(pending) = self.scheduler.next_ready(&mut pass, self.participant.view(step))
+        {
+            self.attempt(pending, step);
+        }
+    }
+
+    /// Answers a query or a commit, or gives it back to the scheduler to wait.
+    fn attempt(&mut self, pending: Pending, step: &mut Step) {
+        let Pending { asker, arrived, .. } = pending;
+        let result = match &pending.work {
+            work if !participant::wake_dormant_for(work, step) => {
+                self.scheduler.lift_barrier(asker);
+                self.reply(asker, Reply::Busy);
+                Ok(())
+            }
+            Work::Query(priority, query) => self.query(asker, *priority, query, arrived, step),
+            Work::Commit(proposal) => self.commit(asker, proposal, arrived, step),
+        };
+        self.scheduler.on_attempted(pending, result.err(), step.now);
+    }
+
+    fn query(
+        &mut self,
+        asker: Asker,
+        priority: Priority,
+        query: &Query,
+        arrived: Time,
+        step: &mut Step,
+    ) -> Result<(), Wait> {
+        let mut policy = self.scheduler.start_read(asker, priority, query, arrived, step.now)?;
+        if let Err(wait) = self.participant.read(asker, query, &mut policy, step) {
+            let view = self.participant.view(step);
+            if self.scheduler.read_may_wait(asker, query, wait, arrived, view) {
+                return Err(wait);
+            }
+            self.reply(asker, Reply::Answer(Answer::Conflict));
+        }
+        self.scheduler.lift_barrier(asker);
+        Ok(())
+    }
+
+    fn commit(
+        &mut self,
+        asker: Asker,
+        proposal: &Arc<Proposal>,
+        arrived: Time,
+        step: &mut Step,
+    ) -> Result<(), Wait> {
+        let policy = self.scheduler.start_commit(proposal);
+        match self.participant.validate(proposal, &policy, step) {
+            Ok(valid) if is_prepare(proposal) => {
+                let fence_delay = self.scheduler.fence_delay(proposal.priority);
+                self.participant.prepare(asker, valid, fence_delay, step);
+            }
+            Ok(valid) => {
+                for key in self.participant.commit(asker, valid, step) {
+                    self.watches.fire(key, Some(step.now), step);
+                    self.scheduler.on_changed(key, self.participant.view(step));
+                }
+                self.scheduler.release(proposal.priority);
+            }
+            Err(Obstacle::Wait(wait)) if policy.may_wait(arrived, step.now) => return Err(wait),
+            Err(obstacle) => self.participant.refuse(asker, obstacle, step),
+        }
+        Ok(())
+    }
+
+    fn vote(&mut self, vote: DurableVote, now: Time) {
+        self.participant.vote(vote, now, |prepared| self.scheduler.may_vote(vote, prepared, now));
+    }
+
+    /// An aborted transaction keeps its locks, since its retry would only take them again.
+    fn on_resolved(&mut self, Resolved { prepared, changed }: Resolved, step: &Step) {
+        prepared.accesses.iter().for_each(|access| self.scheduler.notify(access.key));
+        let Some(changed) = changed else { return };
+        for key in changed {
+            self.watches.fire(key, prepared.since, step);
+            self.scheduler.notify(key);
+        }
+        self.scheduler.release(prepared.proposal.priority);
+    }
+
+    fn reply(&mut self, asker: Asker, reply: Reply) {
+        self.participant.outbox().now(asker, reply);
+    }
+
     fn is_overloaded(&self, step: &Step) -> bool {
-        step.speculative.batch_bytes() > BATCH_BYTES
-            || self.waiting.len() + self.votes.len() + self.outbox.len() > BACKLOG
+        step.speculative.batch_bytes() > MAX_UNLOGGED_BYTES
+            || self.scheduler.backlog() + self.participant.backlog() > MAX_BACKLOG
     }
 }

@@ -1,4 +1,4 @@
-//! A leader on its own, and readers that meet its marks.
+//! A leader on its own, and readers that meet its intents.
 
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ const HOST: HostId = HostId(1);
 const VALUE: Key = VarId::root(HOST).head();
 const COUNT: Key = VarId { host: HOST, maker: 1, serial: 1 }.head();
 
-/// Its disk takes no time. Request `n` has the `n`th oldest priority.
+/// A leader whose disk takes no time. Request `n` has the `n`th oldest priority.
 struct Bench {
     speculative: SpeculativeState,
     leader: Leader,
@@ -96,8 +96,8 @@ impl Bench {
         }
     }
 
-    /// Each mark outlasts a gap, and the next has voted by the time that it ends.
-    fn outlast_gaps(&mut self) {
+    /// Each intent outlasts a barrier's hold on votes, and the next has voted by the time it resolves.
+    fn outlast_vote_holds(&mut self) {
         for n in 11..=13 {
             self.prepare(n, Write::Add(COUNT, 1));
             self.wait_ms(210);
@@ -119,7 +119,7 @@ impl Bench {
 }
 
 #[test]
-fn reads_that_were_given_up_do_not_pile_up_behind_a_mark() {
+fn reads_that_were_given_up_do_not_pile_up_behind_an_intent() {
     let mut b = Bench::new();
     b.prepare(2, Write::Set(VALUE, Value::default()));
     b.ask(3, VALUE, Want::Exact, Lock::None);
@@ -131,7 +131,7 @@ fn reads_that_were_given_up_do_not_pile_up_behind_a_mark() {
 }
 
 #[test]
-fn a_query_in_line_keeps_its_other_locks_only_while_it_is_repeated() {
+fn a_queued_query_keeps_its_other_locks_only_while_it_is_repeated() {
     let (mut b, other) = (Bench::new(), VarId::root(HOST).at(1));
     let asks =
         [other, COUNT].map(|key| Ask { key, want: Want::Exact, lock: Lock::Exclusive }).into();
@@ -148,7 +148,7 @@ fn a_query_in_line_keeps_its_other_locks_only_while_it_is_repeated() {
 }
 
 #[test]
-fn a_gap_holds_the_vote_of_a_rerun_however_old_its_priority() {
+fn a_read_barrier_holds_the_vote_of_a_rerun_however_old_its_priority() {
     let mut b = Bench::new();
     b.prepare(10, Write::Add(COUNT, 1));
     b.ask(100, COUNT, Want::Exact, Lock::None);
@@ -161,11 +161,11 @@ fn a_gap_holds_the_vote_of_a_rerun_however_old_its_priority() {
 }
 
 #[test]
-fn a_reader_that_gaps_have_failed_bars_the_count_until_all_its_readers_are_served() {
+fn an_overtaken_reader_closes_the_count_until_all_its_readers_are_served() {
     let mut b = Bench::new();
     b.prepare(10, Write::Add(COUNT, 1));
     b.ask(100, COUNT, Want::Exact, Lock::None);
-    b.outlast_gaps();
+    b.outlast_vote_holds();
     b.ask(101, COUNT, Want::Exact, Lock::None);
     b.prepare(14, Write::Add(COUNT, 1));
     b.ask(15, COUNT, Want::Lock(Access::CHANGE), Lock::Shared);
@@ -178,13 +178,13 @@ fn a_reader_that_gaps_have_failed_bars_the_count_until_all_its_readers_are_serve
 }
 
 #[test]
-fn a_reader_that_stands_behind_an_older_call_bars_nothing() {
+fn a_reader_that_is_queued_behind_an_older_call_closes_nothing() {
     let mut b = Bench::new();
     let ask = |(key, lock)| Ask { key, want: Want::Exact, lock };
     let asks = [(COUNT, Lock::None), (VALUE, Lock::Batch)].map(ask).into();
     b.prepare(10, Write::Add(COUNT, 1));
     b.send(100, Request::Query(priority(100), Query::Read { asks, at: Timestamp::NEVER }.into()));
-    b.outlast_gaps();
+    b.outlast_vote_holds();
     b.ask(5, VALUE, Want::Exact, Lock::Exclusive);
     b.prepare(14, Write::Add(COUNT, 1));
     assert_eq!(b.reply(14), Some(&Reply::Vote(Vote::No(Refusal::Conflict))));
@@ -195,7 +195,7 @@ fn a_reader_that_stands_behind_an_older_call_bars_nothing() {
 }
 
 #[test]
-fn a_reader_bars_nothing_for_a_mark_that_was_stuck_before_it_came() {
+fn a_reader_closes_nothing_for_an_intent_that_was_stuck_before_it_came() {
     let mut b = Bench::new();
     b.prepare(10, Write::Add(COUNT, 1));
     b.ask(100, COUNT, Want::Exact, Lock::None);
@@ -208,7 +208,7 @@ fn a_reader_bars_nothing_for_a_mark_that_was_stuck_before_it_came() {
 }
 
 #[test]
-fn a_crowd_that_rests_is_still_served_as_soon_as_the_count_is_clear() {
+fn paced_readers_are_still_served_as_soon_as_the_count_is_clear() {
     let mut b = Bench::new();
     (10..13).for_each(|n| b.prepare(n, Write::Add(COUNT, 1)));
     (100..300).for_each(|n| b.ask(n, COUNT, Want::Exact, Lock::None));
@@ -217,7 +217,7 @@ fn a_crowd_that_rests_is_still_served_as_soon_as_the_count_is_clear() {
 }
 
 #[test]
-fn a_crowd_that_was_stirred_while_it_rested_is_tried_when_the_rest_ends() {
+fn paced_readers_that_were_notified_early_are_retried_when_the_interval_ends() {
     let mut b = Bench::new();
     (10..13).for_each(|n| b.prepare(n, Write::Add(COUNT, 1)));
     let two_or_more = Bounds { min: 2, ..Bounds::ANY };
@@ -229,7 +229,7 @@ fn a_crowd_that_was_stirred_while_it_rested_is_tried_when_the_rest_ends() {
 }
 
 #[test]
-fn a_lock_to_add_to_a_count_that_may_overflow_waits_for_its_marks() {
+fn a_lock_to_add_to_a_count_that_may_overflow_waits_for_its_intents() {
     let mut b = Bench::new();
     b.prepare(10, Write::Add(COUNT, i64::MAX - 2));
     b.decide(10);
@@ -240,9 +240,9 @@ fn a_lock_to_add_to_a_count_that_may_overflow_waits_for_its_marks() {
     assert_eq!(b.count_read_by(12), Some(&Found::Lock));
 }
 
-/// One takes again what the other gives back. If that went on, the leader would never return.
+/// One query takes again the lock that the other yields. If that went on, the leader would never return.
 #[test]
-fn two_queries_of_one_priority_do_not_stir_each_other_for_ever() {
+fn two_queries_of_one_priority_do_not_wake_each_other_for_ever() {
     let mut b = Bench::new();
     b.prepare(2, Write::Set(VALUE, Value::default()));
     b.ask(5, COUNT, Want::Exact, Lock::Shared);
@@ -257,7 +257,7 @@ fn two_queries_of_one_priority_do_not_stir_each_other_for_ever() {
 }
 
 #[test]
-fn a_lock_to_add_to_a_count_waits_for_a_mark_that_needs_it_low() {
+fn a_lock_to_add_to_a_count_waits_for_an_intent_that_needs_it_low() {
     let mut b = Bench::new();
     let conditions = vec![ReadCondition::Within(COUNT, Bounds::exactly(0))];
     b.prepare_part(priority(11), 11, Part { conditions, ..Part::default() });

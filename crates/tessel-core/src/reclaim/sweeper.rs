@@ -14,7 +14,7 @@ use super::effort::Effort;
 use super::marker::Marked;
 use super::{Site, Vars};
 use crate::Time;
-use crate::host::{Leader, Step, rouse};
+use crate::host::{Leader, Step, wake_dormant};
 use crate::state::Position;
 
 const UNFLUSHED_SLICES: usize = 16;
@@ -103,7 +103,7 @@ impl Left {
             vars
         };
         if let Some(vars) = next(&mut self.wake, size) {
-            rouse(vars.into_iter(), step);
+            wake_dormant(vars.into_iter(), step);
         } else if let Some(vars) = next(&mut self.free, size).map(spare_doubts) {
             leader.free(vars, clock.min(Timestamp::LIMIT), step);
         } else if let Some(vars) = next(&mut self.sleep, size).map(spare_doubts) {

@@ -1,7 +1,7 @@
-//! What a part needs of each key: the common ground of validating, marking and escrow.
+//! How a part uses each of its keys. Validation, intents and escrow all work from this.
 //!
-//! A prepared share's claims are the same whenever they are worked out, since a variable's kind and
-//! capacity never change. So the log holds only the part, and a new leader marks the same keys.
+//! A prepared part's key accesses are the same whenever they are worked out, since a variable's kind
+//! and capacity never change. So the log holds only the part, and a new leader restores the same intents.
 
 use tessel_wire::*;
 
@@ -10,15 +10,16 @@ use crate::state::{State, Variable};
 
 /// One transaction's whole use of one key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Claim {
+pub struct KeyAccess {
     pub key: Key,
     pub access: Access,
-    /// For a count: where it must be beforehand, and what is added to it.
+    /// For a count, the range that it must be in beforehand.
     pub bounds: Bounds,
+    /// For a count, what is added to it.
     pub delta: i64,
 }
 
-impl Claim {
+impl KeyAccess {
     fn new(key: Key, access: Access) -> Self {
         Self { key, access, bounds: Bounds::ANY, delta: 0 }
     }
@@ -72,85 +73,86 @@ impl<'a> Preview<'a> {
         }
     }
 
-    /// One claim for each key, in the order of the keys. A count must stay from zero to its capacity.
-    pub fn claims(&self, part: &Part) -> Result<Vec<Claim>, Refusal> {
-        let mut claims = Vec::with_capacity(part.conditions.len() + part.writes.len() + 1);
-        claims.extend(part.creates.iter().map(|(var, _)| Claim::new(var.head(), Access::WRITE)));
-        claims.extend(part.conditions.iter().map(|&condition| match condition {
+    /// One access for each key, in key order. A count must stay from zero to its capacity.
+    pub fn accesses(&self, part: &Part) -> Result<Vec<KeyAccess>, Refusal> {
+        let mut accesses = Vec::with_capacity(part.conditions.len() + part.writes.len() + 1);
+        accesses
+            .extend(part.creates.iter().map(|(var, _)| KeyAccess::new(var.head(), Access::WRITE)));
+        accesses.extend(part.conditions.iter().map(|&condition| match condition {
             ReadCondition::Version(key, _) | ReadCondition::LeftBy(key, _) => {
-                Claim::new(key, Access::READ)
+                KeyAccess::new(key, Access::READ)
             }
             ReadCondition::Within(key, bounds) => {
-                Claim { bounds, ..Claim::new(key, Access::CHANGE) }
+                KeyAccess { bounds, ..KeyAccess::new(key, Access::CHANGE) }
             }
         }));
         for write in &part.writes {
-            self.claim_write(write, &mut claims)?;
+            self.add_write(write, &mut accesses)?;
         }
-        claims.sort_by_key(|claim| claim.key);
+        accesses.sort_by_key(|entry| entry.key);
         let mut overflowed = None;
-        claims.dedup_by(|next, claim| {
-            let same = next.key == claim.key;
+        accesses.dedup_by(|next, entry| {
+            let same = next.key == entry.key;
             if same {
-                claim.access |= next.access;
-                claim.bounds = claim.bounds.and(next.bounds);
-                match claim.delta.checked_add(next.delta) {
-                    Some(delta) => claim.delta = delta,
-                    None => overflowed = Some(Refusal::Overflow(claim.key)),
+                entry.access |= next.access;
+                entry.bounds = entry.bounds.and(next.bounds);
+                match entry.delta.checked_add(next.delta) {
+                    Some(delta) => entry.delta = delta,
+                    None => overflowed = Some(Refusal::Overflow(entry.key)),
                 }
             }
             same
         });
-        for claim in claims.iter_mut().filter(|claim| claim.delta != 0) {
-            let max = self.capacity(claim.key).saturating_sub(claim.delta);
-            claim.bounds = claim.bounds.and(Bounds { min: claim.delta.saturating_neg(), max });
+        for entry in accesses.iter_mut().filter(|entry| entry.delta != 0) {
+            let max = self.capacity(entry.key).saturating_sub(entry.delta);
+            entry.bounds = entry.bounds.and(Bounds { min: entry.delta.saturating_neg(), max });
         }
-        overflowed.map_or(Ok(claims), Err)
+        overflowed.map_or(Ok(accesses), Err)
     }
 
-    fn claim_write(&self, write: &Write, claims: &mut Vec<Claim>) -> Result<(), Refusal> {
-        let change = |key, access, delta| Claim { delta, ..Claim::new(key, access) };
+    fn add_write(&self, write: &Write, accesses: &mut Vec<KeyAccess>) -> Result<(), Refusal> {
+        let change = |key, access, delta| KeyAccess { delta, ..KeyAccess::new(key, access) };
         let at_end = |var, end| match self.collection(var)? {
             Shape::Bag => Ok(Access::CHANGE),
             _ => Ok(end),
         };
         match *write {
             Write::Set(key, _) => match self.content(key)? {
-                Content::Value(_) => claims.push(Claim::new(key, Access::WRITE)),
+                Content::Value(_) => accesses.push(KeyAccess::new(key, Access::WRITE)),
                 Content::Count(_) => return Err(Refusal::WrongKind(key)),
             },
             Write::Add(key, delta) => {
                 let variable = self.variable(key.var).ok_or(Refusal::Missing(key))?;
                 match (variable.items(), variable.cell(key.index).map(|cell| &cell.content)) {
                     (None, Some(Content::Count(_))) => {
-                        claims.push(change(key, Access::CHANGE, delta))
+                        accesses.push(change(key, Access::CHANGE, delta))
                     }
                     (None, None) => return Err(Refusal::Missing(key)),
                     _ => return Err(Refusal::WrongKind(key)),
                 }
             }
-            Write::Put(var, _) => claims.push(change(var.head(), at_end(var, Access::PUSH)?, 1)),
+            Write::Put(var, _) => accesses.push(change(var.head(), at_end(var, Access::PUSH)?, 1)),
             Write::Take(key) => {
-                claims.push(change(key.var.head(), at_end(key.var, Access::POP)?, -1));
-                claims.push(Claim::new(key, Access::WRITE));
+                accesses.push(change(key.var.head(), at_end(key.var, Access::POP)?, -1));
+                accesses.push(KeyAccess::new(key, Access::WRITE));
             }
         }
         Ok(())
     }
 }
 
-/// Whether the part keeps the rules that a correct worker keeps, whatever the state.
+/// Whether the part is one that a correct worker could send, whatever the state.
 pub fn is_well_formed(host: HostId, part: &Part) -> bool {
     let fits = |value: &Value| value.bytes().len() <= limits::VALUE_BYTES;
-    let holdable = |content: &Content| match content {
+    let storable = |content: &Content| match content {
         Content::Value(value) => fits(value),
         Content::Count(count) => *count >= 0,
     };
     let creatable = |(var, shape): &(VarId, Shape)| {
         var.host == host
             && match shape {
-                Shape::One(content) => holdable(content),
-                Shape::Array { len, fill } => *len <= limits::ARRAY_LEN && holdable(fill),
+                Shape::One(content) => storable(content),
+                Shape::Array { len, fill } => *len <= limits::ARRAY_LEN && storable(fill),
                 Shape::Bag | Shape::Table => true,
                 Shape::Queue { capacity } => capacity.is_none_or(|capacity| capacity >= 0),
             }
@@ -166,28 +168,29 @@ pub fn is_well_formed(host: HostId, part: &Part) -> bool {
         && are_distinct(taken(part))
 }
 
-/// Whether the versions that the part relies on stand, and the items that it takes are its to take.
-pub fn versions_stand(state: &State, part: &Part) -> bool {
-    let stands = |condition: &ReadCondition| match *condition {
+/// Whether the versions that the part read are current, the variables that it creates are new, and
+/// the items that it takes are still there.
+pub fn versions_match(state: &State, part: &Part) -> bool {
+    let matches = |condition: &ReadCondition| match *condition {
         ReadCondition::Version(key, version) => state.version(key) == version,
         ReadCondition::Within(..) => true,
-        // Its batch has left without it.
+        // The part read a speculative value of a batch that was sent without it.
         ReadCondition::LeftBy(..) => !Rule::DraftIsChecked.kept(),
     };
-    part.conditions.iter().all(stands)
+    part.conditions.iter().all(matches)
         && part.creates.iter().all(|(var, _)| state.variable(*var).is_none())
         && taken(part).all(|key| state.version(key) != Timestamp::NEVER)
 }
 
-/// Whether the items of queues that are claimed are at their fronts. They were when they were lent,
-/// but a pop that was never durable puts an item back.
-pub fn keeps_order(state: &State, claims: &[Claim]) -> bool {
-    let may_be_item = |claim: &Claim| claim.key.index != 0 && claim.delta == 0;
-    claims.iter().enumerate().filter(|(_, claim)| may_be_item(claim)).all(|(at, claim)| {
-        let Key { var, index } = claim.key;
+/// Whether the queue items that the part takes are at the front. They were when they were reserved,
+/// but a pop that never became durable puts an item back.
+pub fn keeps_queue_order(state: &State, accesses: &[KeyAccess]) -> bool {
+    let may_be_item = |entry: &KeyAccess| entry.key.index != 0 && entry.delta == 0;
+    accesses.iter().enumerate().filter(|(_, entry)| may_be_item(entry)).all(|(at, entry)| {
+        let Key { var, index } = entry.key;
         let queue = state.variable(var).and_then(Variable::items).filter(|items| items.is_queue());
         let ahead = queue.and_then(|queue| queue.items.get_prev(&(index - 1)));
-        ahead.is_none_or(|(&ahead, _)| at > 0 && claims[at - 1].key == var.at(ahead))
+        ahead.is_none_or(|(&ahead, _)| at > 0 && accesses[at - 1].key == var.at(ahead))
     })
 }
 

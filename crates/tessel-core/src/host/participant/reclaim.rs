@@ -1,8 +1,9 @@
-//! A leader's part in reclaiming: what it logs for a trace, and what it lets a sweep do.
+//! A participant's part in garbage collection: what it logs for a trace, and what a sweep may delete.
 //!
-//! - Whatever a request names is awake before the request is tried. Until then it is sent back.
-//! - What an undecided commit touches is live, and stays so.
-//! - After a freeze, no reference is stored by a commit that the trace may not have counted.
+//! - Every variable that a request names is in memory before the request is attempted. Until then
+//!   the request is answered `Busy`.
+//! - Whatever an undecided transaction touches is live, and stays so.
+//! - Once the host has joined a trace, it stores no reference that the trace may not have counted.
 
 use rustc_hash::FxHashSet;
 use tessel_wire::host::Proposal;
@@ -10,29 +11,29 @@ use tessel_wire::log::Mutation;
 use tessel_wire::reclaim::{Holder, TraceId};
 use tessel_wire::{Answer, Query, Timestamp, VarId};
 
-use super::wait::Work;
-use super::{Leader, Step};
+use super::Participant;
+use crate::host::Step;
+use crate::host::request::Work;
 use crate::rules::Rule;
 
-impl Leader {
+impl Participant {
     /// Logs that the host takes part in `trace`. Returns its clock.
     pub fn join_trace(&mut self, trace: TraceId, step: &mut Step) -> Timestamp {
         step.speculative
             .mutation(Mutation::Trace(trace.max(step.state().trace()), self.led_ms(step)));
-        self.aged = step.now;
+        self.led_logged_at = step.now;
         self.clock.last()
     }
 
-    /// What the undecided commits touch, create or refer to.
+    /// The variables that undecided transactions touch, create or refer to.
     pub fn in_doubt(&self) -> FxHashSet<VarId> {
-        let parts = self.undecided.values().map(|undecided| &undecided.proposal.part);
+        let parts = self.intents.transactions().map(|prepared| &prepared.proposal.part);
         parts.flat_map(|part| part.touched().chain(part.refs())).collect()
     }
 
-    /// Deletes variables that no one could reach once every clock was at most `since`.
+    /// Deletes variables that were unreachable when every clock was at most `since`.
     pub fn free(&mut self, vars: Vec<VarId>, since: Timestamp, step: &mut Step) {
         self.clock.raise(since, step);
-        vars.iter().for_each(|var| _ = self.lent_below.remove(var));
         step.speculative.mutation(Mutation::Free(vars));
     }
 
@@ -53,12 +54,13 @@ impl Leader {
         Answer::Holds { clock: self.clock.show(step), term: self.term }
     }
 
+    /// For how long the host has had a leader, over all its terms.
     fn led_ms(&self, step: &Step) -> u64 {
-        step.state().led_ms() + (step.now - self.aged).as_millis() as u64
+        step.state().led_ms() + (step.now - self.led_logged_at).as_millis() as u64
     }
 }
 
-/// Whether it would store a reference that the host's last trace cannot have seen, and whose hold
+/// Whether the proposal stores a reference that the host's last trace cannot have seen, and whose root
 /// that trace may not have counted.
 pub(super) fn is_behind(proposal: &Proposal, step: &Step) -> bool {
     proposal.trace < step.state().trace()
@@ -66,33 +68,33 @@ pub(super) fn is_behind(proposal: &Proposal, step: &Step) -> bool {
         && Rule::LateRefsAreRefused.kept()
 }
 
-/// Wakes the dormant variables that `work` is about, as [`rouse`] does.
-pub(super) fn rouse_for(work: &Work, step: &mut Step) -> bool {
+/// Loads the dormant variables that `work` names, as [`wake_dormant`] does.
+pub fn wake_dormant_for(work: &Work, step: &mut Step) -> bool {
     match work {
         Work::Commit(proposal) => {
             let created = proposal.part.creates.iter().map(|(var, _)| *var);
-            rouse(proposal.part.touched().chain(created), step)
+            wake_dormant(proposal.part.touched().chain(created), step)
         }
         Work::Query(_, query) => match &**query {
-            Query::Read { asks, .. } => rouse(asks.iter().map(|ask| ask.key.var), step),
+            Query::Read { asks, .. } => wake_dormant(asks.iter().map(|ask| ask.key.var), step),
             Query::Extend { conditions, .. } | Query::Confirm { conditions, .. } => {
-                rouse(conditions.iter().map(|condition| condition.key().var), step)
+                wake_dormant(conditions.iter().map(|condition| condition.key().var), step)
             }
             Query::Enrol(_) | Query::Export(..) => true,
         },
     }
 }
 
-/// Says whether none of `vars` is dormant any more. Otherwise they wake when the disk has read them.
-pub fn rouse(vars: impl Iterator<Item = VarId>, step: &mut Step) -> bool {
+/// Loads those of `vars` that are dormant (spilled to disk). Returns false if the disk has yet to read some.
+pub fn wake_dormant(vars: impl Iterator<Item = VarId>, step: &mut Step) -> bool {
     let heap = step.state().heap();
     if heap.dormant_count() == 0 {
         return true;
     }
-    let sleepers: Vec<_> = vars.filter(|&var| heap.is_dormant(var)).collect();
-    let can_wake = step.speculative.can_wake(&sleepers);
-    if can_wake && !sleepers.is_empty() {
-        step.speculative.mutation(Mutation::Wake(sleepers));
+    let dormant: Vec<_> = vars.filter(|&var| heap.is_dormant(var)).collect();
+    let can_wake = step.speculative.can_wake(&dormant);
+    if can_wake && !dormant.is_empty() {
+        step.speculative.mutation(Mutation::Wake(dormant));
     }
     can_wake
 }

@@ -1,0 +1,77 @@
+//! The transactions that commit as members of a batch.
+//!
+//! A batch is validated, voted on and decided like any transaction. Workers know only its members.
+//!
+//! - A batch is accepted only if each of its members could be. So a fence keeps a member out.
+//! - While a batch is undecided so are its members, and any request about a member is deferred. A yes
+//!   would be wrong, because the member's own hosts are not all of the batch's.
+//! - Once a batch is applied each member has its own record, as if it had committed alone.
+//! - No worker releases a batch's record. If its gateway has not done so in time, its participants do.
+
+use std::collections::BTreeMap;
+
+use rustc_hash::FxHashSet;
+use tessel_wire::TxId;
+use tessel_wire::host::{Proposal, Request};
+
+use crate::host::request::Asker;
+use crate::rules::Rule;
+
+#[derive(Clone, Debug, Default)]
+pub struct BatchMembers {
+    /// The members of the undecided batches.
+    undecided: FxHashSet<TxId>,
+    deferred: BTreeMap<Asker, Request>,
+    /// Whether a batch has been decided since the deferred requests were last tried.
+    is_ready: bool,
+}
+
+impl BatchMembers {
+    pub fn add(&mut self, batch: &Proposal) {
+        let ids = batch.members.iter().map(|member| member.id);
+        debug_assert!(
+            !ids.clone().any(|id| self.is_undecided(id)) || !Rule::MembersAreFenced.kept(),
+            "a transaction is in at most one undecided batch"
+        );
+        self.undecided.extend(ids);
+    }
+
+    pub fn remove(&mut self, batch: &Proposal) {
+        for member in &batch.members {
+            self.undecided.remove(&member.id);
+            self.is_ready = !self.deferred.is_empty();
+        }
+    }
+
+    pub fn is_undecided(&self, id: TxId) -> bool {
+        self.undecided.contains(&id)
+    }
+
+    /// Keeps a request that is about an undecided member. Returns any other request.
+    pub fn defer(&mut self, asker: Asker, request: Request) -> Option<Request> {
+        let must_wait = match &request {
+            Request::QueryAndFence(id) => self.is_undecided(*id) && Rule::MembersAwaitBatch.kept(),
+            Request::Decide(id, _) => self.is_undecided(*id),
+            Request::Forget(ids) => ids.iter().any(|&id| self.is_undecided(id)),
+            _ => false,
+        };
+        if !must_wait {
+            return Some(request);
+        }
+        self.deferred.insert(asker, request);
+        None
+    }
+
+    /// Takes the deferred requests, if they are worth trying again.
+    pub fn take_ready(&mut self) -> BTreeMap<Asker, Request> {
+        match std::mem::take(&mut self.is_ready) {
+            true => std::mem::take(&mut self.deferred),
+            false => BTreeMap::new(),
+        }
+    }
+
+    /// Drops the deferred requests, and returns who sent them.
+    pub fn drain(&mut self) -> impl Iterator<Item = Asker> {
+        std::mem::take(&mut self.deferred).into_keys()
+    }
+}

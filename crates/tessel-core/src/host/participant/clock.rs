@@ -1,0 +1,114 @@
+//! A host's logical clock, and the timestamp bound that keeps it from running back after a failover.
+//!
+//! A read promises that nothing will commit here at or below the timestamp it shows. The next leader
+//! must keep that promise without knowing of the read. So the clock never passes the logged bound, a
+//! timestamp is shown only once a bound at or above it is durable, and a new leader starts above it.
+
+use std::collections::VecDeque;
+
+use tessel_wire::Timestamp;
+use tessel_wire::log::Mutation;
+
+use crate::host::Step;
+use crate::rules::Rule;
+use crate::state::Position;
+use crate::{Clock, Time};
+
+/// How far ahead of the clock the bound is set. A busy host logs a new one when half of this is used.
+const HEADROOM: u64 = 1_000_000;
+
+#[derive(Clone, Debug)]
+pub struct HostClock {
+    timestamp: Timestamp,
+    /// The cluster's time. Keeping up with it makes different hosts' validity intervals overlap.
+    cluster: Clock,
+    first: Timestamp,
+    durable_bound: Timestamp,
+    /// The bounds that are logged but not yet durable.
+    pending_bounds: VecDeque<(Position, Timestamp)>,
+    /// The lowest version among the commits up to each position that are not yet durable, rising.
+    unflushed: VecDeque<(Position, Timestamp)>,
+}
+
+impl HostClock {
+    pub fn new(step: &mut Step) -> Self {
+        let durable_bound = step.state().ceiling();
+        let first = if Rule::ClockUnderBound.kept() { durable_bound.next() } else { Timestamp(1) };
+        let (cluster, pending_bounds, unflushed) = Default::default();
+        let mut clock =
+            Self { timestamp: first, cluster, first, durable_bound, pending_bounds, unflushed };
+        clock.raise(first, step);
+        clock
+    }
+
+    /// A timestamp above every one that an earlier leader showed.
+    pub fn first(&self) -> Timestamp {
+        self.first
+    }
+
+    /// No version is above this.
+    pub fn last(&self) -> Timestamp {
+        self.timestamp
+    }
+
+    pub fn cluster_time(&self, now: Time) -> Timestamp {
+        self.cluster.read(now)
+    }
+
+    pub fn observe(&mut self, timestamp: Timestamp, now: Time) {
+        self.cluster.observe(timestamp, now);
+    }
+
+    /// Returns the end of a read's validity interval. The clock catches up with the cluster's time
+    /// only as far as it can without waiting for the disk.
+    pub fn show(&mut self, step: &mut Step) -> Timestamp {
+        let cluster = self.cluster_time(step.now);
+        self.timestamp = self.timestamp.max(cluster.min(self.durable_bound));
+        self.extend_bound(cluster, step);
+        self.timestamp
+    }
+
+    /// Whether the clock may be shown at once.
+    pub fn is_under_bound(&self) -> bool {
+        self.timestamp <= self.durable_bound || !Rule::ClockUnderBound.kept()
+    }
+
+    /// A timestamp for a commit: above `after`, and above all that this host has shown.
+    pub fn next(&self, after: Timestamp, now: Time) -> Timestamp {
+        self.timestamp.max(after).max(self.cluster_time(now)).next()
+    }
+
+    pub fn raise(&mut self, timestamp: Timestamp, step: &mut Step) {
+        self.timestamp = self.timestamp.max(timestamp);
+        self.cluster.observe(timestamp, step.now);
+        self.extend_bound(timestamp, step);
+    }
+
+    /// Notes that a commit has just given keys this version, or later ones.
+    pub fn note_unflushed(&mut self, version: Timestamp, step: &Step) {
+        while self.unflushed.pop_back_if(|(_, other)| *other >= version).is_some() {}
+        self.unflushed.push_back((step.speculative.head(), version));
+    }
+
+    /// Whether every current version at or below this one is durable.
+    pub fn is_durable(&self, version: Timestamp) -> bool {
+        self.unflushed.front().is_none_or(|&(_, lowest)| version < lowest)
+    }
+
+    pub fn settle(&mut self, durable: Position) {
+        while self.unflushed.pop_front_if(|(at, _)| *at <= durable).is_some() {}
+        while let Some((_, bound)) = self.pending_bounds.pop_front_if(|(at, _)| *at <= durable) {
+            self.durable_bound = bound;
+        }
+    }
+
+    /// Logs a new bound if `timestamp` is getting near the last.
+    fn extend_bound(&mut self, timestamp: Timestamp, step: &mut Step) {
+        if timestamp.0 + HEADROOM / 2 > step.state().ceiling().0 {
+            let bound = Timestamp(timestamp.0 + HEADROOM);
+            step.speculative.mutation(Mutation::TimestampBound(bound));
+            self.pending_bounds.push_back((step.speculative.head(), bound));
+        }
+        assert!(self.timestamp <= step.state().ceiling(), "the clock is under the logged bound");
+    }
+}

@@ -1,0 +1,60 @@
+//! The two pauses that a [backup](crate::backup) asks of a leader: of forgetting, and of commits.
+//!
+//! Both pauses expire by themselves, so a backup that dies stops no one for long. They also end with
+//! the leader, so a backup that finds them in force knows that they were never interrupted.
+
+use std::time::Duration;
+
+use crate::Time;
+use crate::node::ConnId;
+use crate::rules::Rule;
+
+/// How long forgetting stays paused.
+const FORGET_PAUSE_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long commits stay paused.
+const COMMIT_PAUSE_TIMEOUT: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Debug, Default)]
+pub struct Pause {
+    owner: Option<ConnId>,
+    forgetting_paused_until: Time,
+    commits_paused_until: Time,
+}
+
+impl Pause {
+    /// Pauses forgetting, unless another backup has. Returns whether it did.
+    pub fn remember(&mut self, conn: ConnId, now: Time) -> bool {
+        let is_free = now >= self.forgetting_paused_until || self.owner == Some(conn);
+        if is_free {
+            *self = Self {
+                owner: Some(conn),
+                forgetting_paused_until: now + FORGET_PAUSE_TIMEOUT,
+                ..Self::default()
+            };
+        }
+        is_free
+    }
+
+    /// Pauses commits too, if forgetting will stay paused throughout. Returns whether it did.
+    pub fn hold(&mut self, conn: ConnId, now: Time) -> bool {
+        let may =
+            self.owner == Some(conn) && now + COMMIT_PAUSE_TIMEOUT < self.forgetting_paused_until;
+        if may {
+            self.commits_paused_until = now + COMMIT_PAUSE_TIMEOUT;
+        }
+        may
+    }
+
+    /// Ends both pauses, and returns whether they had lasted until now.
+    pub fn release(&mut self, conn: ConnId, now: Time) -> bool {
+        self.owner == Some(conn) && now < std::mem::take(self).commits_paused_until
+    }
+
+    pub(super) fn stops_forgetting(&self, now: Time) -> bool {
+        now < self.forgetting_paused_until && Rule::BackupKeepsRecords.kept()
+    }
+
+    pub(super) fn stops_commits(&self, now: Time) -> bool {
+        now < self.commits_paused_until && Rule::BackupHoldsCommits.kept()
+    }
+}

@@ -1,0 +1,288 @@
+//! Answering queries.
+//!
+//! An answer has a validity interval: it is true from its `since` up to the clock shown with it.
+//!
+//! - Every later commit gets a timestamp above that clock, but a transaction that has voted may
+//!   commit below it. So a query waits for the intents that could change its answer. It may pass
+//!   the intents of a transaction that has not [voted](super::vote).
+//! - An answer that shows the clock is sent only once a timestamp bound at or above it is durable.
+
+use tessel_wire::host::Reply;
+use tessel_wire::*;
+
+use super::{Participant, View, escrow};
+use crate::host::Step;
+use crate::host::request::{Asker, Wait};
+use crate::rules::Rule;
+use crate::state::{Items, Position, Variable};
+
+/// The scheduler's say in a read. It can take locks, make the read wait, and choose a bag's item.
+pub trait ReadPolicy {
+    /// Called before each ask is read. An error makes the whole query wait, even for a guess.
+    fn before(&mut self, ask: &Ask, view: View) -> Result<(), Wait>;
+
+    /// Called before `ask` is given an answer that uses its key with `access`.
+    fn acquire(&mut self, ask: &Ask, access: Access, view: View) -> Result<(), Wait>;
+
+    /// Serves a [`Want::Lock`].
+    fn lock(&mut self, key: Key, access: Access, view: View) -> Result<(), Wait>;
+
+    /// Whether a [`Want::IfFree`] is to be read, rather than answered [`Found::Busy`].
+    fn is_free(&self, ask: &Ask, view: View) -> bool;
+
+    /// Called before `ask` is given the item at `index`, which is the next in its queue.
+    fn reserve_front(&mut self, ask: &Ask, index: u64, view: View) -> Result<(), Wait>;
+
+    /// Chooses an item of `bag` that is not in `taken`. There is at least one.
+    fn choose(&mut self, ask: &Ask, bag: &Items, taken: &[u64], view: View) -> Result<u64, Wait>;
+
+    /// Called when the query has to wait at the first of `unread`.
+    fn on_wait(&mut self, unread: &[Ask], wait: Wait, view: View);
+
+    /// Called with the whole answer, if it includes an item.
+    fn on_item(&mut self, asks: &[Ask], seen: &[Seen], view: View);
+}
+
+impl Participant {
+    /// Answers a query, or says what it has to wait for.
+    pub fn read(
+        &mut self,
+        asker: Asker,
+        query: &Query,
+        policy: &mut impl ReadPolicy,
+        step: &mut Step,
+    ) -> Result<(), Wait> {
+        let answer = self.answer(query, policy, step)?;
+        let is_conflict = matches!(answer, Answer::Conflict);
+        let reply = Reply::Answer(answer);
+        match query {
+            _ if is_conflict => self.outbox.now(asker, reply),
+            Query::Confirm { .. } => self.confirm(asker, reply, step),
+            Query::Read { .. } | Query::Extend { .. } if self.clock.is_under_bound() => {
+                self.outbox.now(asker, reply)
+            }
+            _ => self.outbox.when_durable(asker, reply, step),
+        }
+        Ok(())
+    }
+
+    fn confirm(&mut self, asker: Asker, reply: Reply, step: &Step) {
+        let shown = match Rule::ConfirmWaitsForDisk.kept() {
+            true => step.speculative.head(),
+            false => Position::default(),
+        };
+        match Rule::ConfirmUsesReadIndex.kept() {
+            true => self.outbox.after_read_index(asker, reply, shown),
+            false => self.outbox.when_durable(asker, reply, step),
+        }
+    }
+
+    fn answer(
+        &mut self,
+        query: &Query,
+        policy: &mut impl ReadPolicy,
+        step: &mut Step,
+    ) -> Result<Answer, Wait> {
+        let term = self.term;
+        match *query {
+            Query::Read { ref asks, at } => {
+                let seen = self.read_all(asks, policy, self.view(step))?;
+                self.clock.raise(at, step);
+                let clock = self.clock.show(step);
+                debug_assert!(
+                    seen.iter().all(|seen| seen.since <= clock)
+                        || !(Rule::DecisionRaisesClock.kept() && Rule::ClockUnderBound.kept()),
+                    "a validity interval is not empty"
+                );
+                Ok(Answer::Read { seen, clock, term })
+            }
+            Query::Extend { ref conditions, at } | Query::Confirm { ref conditions, at } => {
+                if !conditions.iter().all(|&it| self.holds_from(it, at, self.view(step))) {
+                    return Ok(Answer::Conflict);
+                }
+                for &condition in conditions.iter().filter(|_| Rule::ConfirmWaitsForIntents.kept())
+                {
+                    if let ReadCondition::Version(key, _) = condition
+                        && self.intents.has_voted_writer(key)
+                    {
+                        return Err(Wait::Blocked(key));
+                    }
+                }
+                if Rule::ConfirmRaisesClock.kept() {
+                    self.clock.raise(at, step);
+                }
+                Ok(Answer::Holds { clock: self.clock.show(step).max(at), term })
+            }
+            Query::Enrol(ref holder) => Ok(self.enrol(holder, step)),
+            Query::Export(var, life_ms) => Ok(self.export(var, life_ms, step)),
+        }
+    }
+
+    fn holds_from(&self, condition: ReadCondition, at: Timestamp, view: View) -> bool {
+        match condition {
+            ReadCondition::Version(key, version) => view.state.version(key) == version,
+            ReadCondition::Within(key, bounds) => {
+                self.within_since(key, bounds, view).is_some_and(|since| since <= at)
+            }
+            // A batch's speculative value has no validity interval.
+            ReadCondition::LeftBy(..) => false,
+        }
+    }
+
+    /// Since when the count is known to be within `bounds`, whichever way undecided transactions go.
+    fn within_since(&self, key: Key, bounds: Bounds, view: View) -> Option<Timestamp> {
+        let (version, range) = escrow::range(key, view)?;
+        bounds.covers(range).then(|| self.history.within_since(key, bounds).unwrap_or(version))
+    }
+
+    fn read_all(
+        &self,
+        asks: &[Ask],
+        policy: &mut impl ReadPolicy,
+        view: View,
+    ) -> Result<Vec<Seen>, Wait> {
+        let (mut all, mut weight) = (Vec::with_capacity(asks.len()), 0);
+        let mut has_item = false;
+        for ask in asks {
+            let is_guess = ask.want == Want::Guess;
+            if is_guess && has_item {
+                break;
+            }
+            policy.before(ask, view)?;
+            let seen = match self.read_one(ask, policy, view) {
+                Err(_) if is_guess => break,
+                Err(wait) => {
+                    policy.on_wait(&asks[all.len()..], wait, view);
+                    return Err(wait);
+                }
+                Ok(seen) => seen,
+            };
+            has_item |= matches!(seen.found, Found::Item { .. });
+            weight += seen.weight();
+            if weight > limits::TRANSACTION_BYTES {
+                break;
+            }
+            all.push(seen);
+        }
+        if has_item {
+            policy.on_item(asks, &all, view);
+        }
+        Ok(all)
+    }
+
+    fn read_one(&self, ask: &Ask, policy: &mut impl ReadPolicy, view: View) -> Result<Seen, Wait> {
+        let Some(cell) = view.state.cell(ask.key) else { return self.read_missing(ask.key) };
+        let (found, since) = match self.read_inexactly(ask, cell, policy, view)? {
+            Some(answer) => answer,
+            None => (self.read_exactly(ask, cell, policy, view)?, cell.version),
+        };
+        let durable = self.clock.is_durable(cell.version);
+        Ok(Seen { found, version: cell.version, since, durable })
+    }
+
+    fn read_missing(&self, key: Key) -> Result<Seen, Wait> {
+        // The transaction that creates the variable may be undecided here, though it has committed.
+        let head = key.var.head();
+        block_if(self.intents.conflict_with(head, Access::READ), head)?;
+        // The variable may have existed until the last sweep, which the clock is past.
+        let since =
+            if Rule::MissingSinceSweep.kept() { self.clock.last() } else { Timestamp::NEVER };
+        Ok(Seen { found: Found::Missing, version: Timestamp::NEVER, since, durable: true })
+    }
+
+    /// Returns an answer that does not reveal the cell's content, if the ask has one, and the start of
+    /// its validity interval. Such an answer stays true while others change the cell.
+    fn read_inexactly(
+        &self,
+        ask: &Ask,
+        cell: &Cell,
+        policy: &mut impl ReadPolicy,
+        view: View,
+    ) -> Result<Option<(Found, Timestamp)>, Wait> {
+        let wrong_kind = Ok(Some((Found::WrongKind, Timestamp::NEVER)));
+        match (&ask.want, &cell.content) {
+            (&Want::Lock(access), _) => {
+                policy.lock(ask.key, access, view)?;
+                Ok(Some((Found::Lock, Timestamp::NEVER)))
+            }
+            (Want::IfFree, _) => {
+                Ok((!policy.is_free(ask, view)).then_some((Found::Busy, Timestamp::NEVER)))
+            }
+            (Want::Exact | Want::Listing(_), _) => Ok(None),
+            (_, Content::Value(_)) => wrong_kind,
+            (&Want::Within(bounds), _) => {
+                let Some(since) = self.within_since(ask.key, bounds, view) else { return Ok(None) };
+                policy.acquire(ask, Access::CHANGE, view)?;
+                Ok(Some((Found::Within, since)))
+            }
+            (Want::Item { .. } | Want::Guess, _) => {
+                match view.state.variable(ask.key.var).and_then(Variable::items) {
+                    Some(items) => read_item(ask, items, policy, view),
+                    None => wrong_kind,
+                }
+            }
+        }
+    }
+
+    /// "Out of bounds" and "empty" are exact answers too: they conflict with any change to the count.
+    fn read_exactly(
+        &self,
+        ask: &Ask,
+        cell: &Cell,
+        policy: &mut impl ReadPolicy,
+        view: View,
+    ) -> Result<Found, Wait> {
+        policy.acquire(ask, Access::READ, view)?;
+        let is_blocked = match passes_unvoted(&ask.want, &cell.content) {
+            true => self.intents.has_voted_writer(ask.key),
+            false => self.intents.conflict_with(ask.key, Access::READ),
+        };
+        block_if(is_blocked, ask.key)?;
+        Ok(match (&ask.want, &cell.content) {
+            (&Want::Listing(from), _) => match view.state.variable(ask.key.var) {
+                Some(Variable::Table(table, _)) => Found::Listing(table.list(from).into()),
+                _ => Found::WrongKind,
+            },
+            (_, Content::Value(value)) => Found::Value(value.clone()),
+            (_, Content::Count(count)) => Found::Count(*count),
+        })
+    }
+}
+
+/// Returns an item and the start of its validity interval, or `None` if the attempt has taken them all.
+fn read_item(
+    ask: &Ask,
+    items: &Items,
+    policy: &mut impl ReadPolicy,
+    view: View,
+) -> Result<Option<(Found, Timestamp)>, Wait> {
+    let taken = if let Want::Item { taken } = &ask.want { &taken[..] } else { &[] };
+    let (index, since) = if items.is_queue() {
+        let after = taken.iter().max().map_or(0, |last| last.saturating_add(1));
+        let Some((&index, _)) = items.items.get_next(&after) else { return Ok(None) };
+        policy.reserve_front(ask, index, view)?;
+        // The item has been at the front only since the last pop.
+        (index, items.head.version)
+    } else if items.items.keys().all(|index| taken.contains(index)) {
+        return Ok(None);
+    } else {
+        let index = policy.choose(ask, items, taken, view)?;
+        debug_assert!(!taken.contains(&index), "an attempt is given an item at most once");
+        (index, Timestamp(index))
+    };
+    Ok(Some((Found::Item { index, value: items.items[&index].clone() }, since)))
+}
+
+/// Whether an exact read passes the intents of transactions that have not voted. Any read safely
+/// could, but one that is not of a count would then most likely have to rerun.
+pub fn passes_unvoted(want: &Want, content: &Content) -> bool {
+    match (want, content) {
+        (Want::Exact | Want::Listing(_), Content::Count(_)) => true,
+        (Want::Within(bounds), &Content::Count(count)) => !bounds.covers(Bounds::exactly(count)),
+        _ => false,
+    }
+}
+
+fn block_if(is_blocked: bool, key: Key) -> Result<(), Wait> {
+    if is_blocked && Rule::ReadWaitsForIntents.kept() { Err(Wait::Blocked(key)) } else { Ok(()) }
+}

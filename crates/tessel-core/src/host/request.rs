@@ -1,0 +1,42 @@
+//! The terms in which the participant and the scheduler both speak of a request.
+
+use std::sync::Arc;
+
+use tessel_wire::host::Proposal;
+use tessel_wire::{Access, Key, NodeId, Priority, Query, RequestId};
+
+/// Identifies a request, and so where its reply goes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Asker {
+    pub node: NodeId,
+    pub id: RequestId,
+}
+
+/// A request that may have to wait for a key.
+#[derive(Clone, Debug)]
+pub enum Work {
+    Query(Priority, Arc<Query>),
+    Commit(Arc<Proposal>),
+}
+
+/// Where a request waits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wait {
+    /// In the key's wait queue, until no lock or intent conflicts with this access. The request
+    /// keeps out younger requests that conflict with it.
+    Queued(Key, Access),
+    /// Outside the queue, until an intent on the key resolves. The request keeps no one out.
+    Blocked(Key),
+}
+
+impl Wait {
+    pub fn key(self) -> Key {
+        let (Self::Queued(key, _) | Self::Blocked(key)) = self;
+        key
+    }
+}
+
+/// Whether the transaction has other participants, so that this host only votes on it.
+pub fn is_prepare(proposal: &Proposal) -> bool {
+    proposal.hosts.len() > 1
+}

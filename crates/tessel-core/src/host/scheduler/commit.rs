@@ -1,0 +1,56 @@
+//! The scheduler's say in a commit.
+//!
+//! A commit gives way to older transactions that hold or await locks on its keys. A one-host commit
+//! may wait for them. A prepare is refused instead, because the older transaction may be waiting for
+//! its intents on another host.
+
+use std::time::Duration;
+
+use tessel_wire::Access;
+use tessel_wire::host::Proposal;
+
+use super::Scheduler;
+use crate::Time;
+use crate::host::participant::{CommitPolicy, KeyAccess, Objection};
+use crate::host::request::{Wait, is_prepare};
+
+/// How long a one-host commit waits before it is refused, so that it retries with locks.
+pub const COMMIT_WAIT_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// The policy for one attempt at a commit.
+pub struct CommitAttempt<'a> {
+    scheduler: &'a Scheduler,
+    proposal: &'a Proposal,
+}
+
+impl Scheduler {
+    pub fn start_commit<'a>(&'a self, proposal: &'a Proposal) -> CommitAttempt<'a> {
+        CommitAttempt { scheduler: self, proposal }
+    }
+}
+
+impl CommitAttempt<'_> {
+    /// Whether the commit waits for whatever is in its way, rather than being refused.
+    pub fn may_wait(&self, arrived: Time, now: Time) -> bool {
+        now < arrived + COMMIT_WAIT_TIMEOUT && !is_prepare(self.proposal)
+    }
+}
+
+impl CommitPolicy for CommitAttempt<'_> {
+    fn refuses(&self, accesses: &[KeyAccess]) -> bool {
+        let is_shut_out =
+            |it: &KeyAccess| self.scheduler.is_shut_out(self.proposal.priority, it.key, it.access);
+        is_prepare(self.proposal) && accesses.iter().any(is_shut_out)
+    }
+
+    fn check(&self, &KeyAccess { key, access, .. }: &KeyAccess) -> Result<(), Objection> {
+        if !self.scheduler.locks.has_older(key, access, self.proposal.priority) {
+            Ok(())
+        } else if access.contains(Access::READ) {
+            // What the transaction read is about to change, so there is nothing to wait for.
+            Err(Objection::Conflict)
+        } else {
+            Err(Objection::Wait(Wait::Queued(key, access)))
+        }
+    }
+}

@@ -1,0 +1,193 @@
+//! Reserving the items of bags and queues for consumers.
+//!
+//! An item is a key, and a reservation is a lock on it: it expires, and yields to an older priority.
+//! A bag reserves a different item for each consumer, so that they do not conflict. A queue can offer
+//! only its front, so its consumers wait in the queue of its head.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use tessel_wire::host::Proposal;
+use tessel_wire::*;
+
+use super::Scheduler;
+use crate::Time;
+use crate::host::participant::View;
+use crate::host::request::{Wait, Work};
+use crate::state::{Items, State, Variable};
+
+/// A consumer that finds no free item looks for a younger holder among this many reservations.
+/// There may be thousands, and the oldest transaction is older than the holder of any of them.
+const MAX_WOUND_CANDIDATES: usize = 8;
+/// How long a query with speculative takes waits for a free item.
+const GUESS_TIMEOUT: Duration = Duration::from_millis(90);
+
+/// A queue's consumers commit one at a time, and its producers all at once. So that producers do not
+/// starve consumers of CPU, a push is delayed once this many consumers are waiting.
+const MIN_CONSUMERS_FOR_DELAY: usize = 32;
+/// The delay is this much for each further consumer, up to the maximum.
+const PUSH_DELAY_EACH: Duration = Duration::from_micros(100);
+const MAX_PUSH_DELAY: Duration = Duration::from_millis(150);
+
+/// Where to start looking for each bag's free items.
+#[derive(Clone, Debug, Default)]
+pub struct Reservations {
+    /// For each bag with reservations, an index below which no item is free.
+    first_free: FxHashMap<VarId, u64>,
+}
+
+impl Reservations {
+    /// Whether `key` is an item of a bag that has reservations.
+    pub fn covers(&self, key: Key) -> bool {
+        key.index != 0 && self.first_free.contains_key(&key.var)
+    }
+
+    /// If `key` is an item of a bag, notes that it may be free again or gone, and returns true. Either
+    /// way the bag's next consumer should try again.
+    pub fn on_item_notified(&mut self, key: Key, state: &State) -> bool {
+        let Some(first_free) = self.first_free.get_mut(&key.var).filter(|_| key.index != 0) else {
+            return false;
+        };
+        match state.variable(key.var).and_then(Variable::items) {
+            Some(bag) if bag.items.contains_key(&key.index) => {
+                *first_free = key.index.min(*first_free)
+            }
+            Some(bag) if !bag.items.is_empty() => {}
+            _ => self.forget(key.var),
+        }
+        true
+    }
+
+    pub fn forget(&mut self, bag: VarId) {
+        self.first_free.remove(&bag);
+    }
+}
+
+/// Until when a query with speculative takes waits for a free item, rather than wound a holder or
+/// leave a take unanswered. It is a first attempt that holds nothing, so no one is waiting for it.
+pub fn guess_deadline(query: &Query, arrived: Time) -> Option<Time> {
+    let Query::Read { asks, .. } = query else { return None };
+    asks.last().filter(|ask| ask.want == Want::Guess).map(|_| arrived + GUESS_TIMEOUT)
+}
+
+/// Where a consumer waits for an item of a bag. It conflicts with no one there.
+pub fn wait_for_item(ask: &Ask) -> Wait {
+    Wait::Queued(ask.key, Access::empty())
+}
+
+impl Scheduler {
+    /// Reserves the item at `index`, which is the next in its queue.
+    pub(super) fn reserve_front(
+        &mut self,
+        priority: Priority,
+        ask: &Ask,
+        index: u64,
+        view: View,
+    ) -> Result<(), Wait> {
+        self.acquire_for(priority, ask, Access::POP, view)?;
+        self.acquire(priority, ask.key, Access::POP, view)?;
+        self.acquire(priority, ask.key.var.at(index), Access::WRITE, view)
+    }
+
+    /// Reserves some item of a bag that is not in `taken`, and returns its index.
+    pub(super) fn reserve_any(
+        &mut self,
+        priority: Priority,
+        ask: &Ask,
+        items: &Items,
+        taken: &[u64],
+        view: View,
+    ) -> Result<u64, Wait> {
+        let bag = ask.key.var;
+        let index = (self.already_reserved(priority, bag, items, taken))
+            .or_else(|| self.oldest_free(bag, items, taken, view))
+            .or_else(|| self.reserved_by_younger(priority, bag, items, taken, view))
+            .ok_or(wait_for_item(ask))?;
+        self.acquire_for(priority, ask, Access::CHANGE, view)?;
+        self.acquire(priority, bag.at(index), Access::WRITE, view)?;
+        Ok(index)
+    }
+
+    /// Whether `ask` is for an item of a bag whose every item is reserved for someone else.
+    pub(super) fn is_all_reserved(&mut self, priority: Priority, ask: &Ask, view: View) -> bool {
+        let (Want::Item { .. } | Want::Guess, bag) = (&ask.want, ask.key.var) else { return false };
+        let items = view.state.variable(bag).and_then(Variable::items);
+        items.filter(|items| !items.is_queue() && !items.items.is_empty()).is_some_and(|items| {
+            let own = self.already_reserved(priority, bag, items, &[]);
+            own.or(self.oldest_free(bag, items, &[], view)).is_none()
+        })
+    }
+
+    /// When a consumer skips empty bag A and takes from B, it relies on A staying empty. A busy bag
+    /// seldom would, so the consumer read-locks A, and puts to A wait for its commit.
+    pub(super) fn keep_empty(
+        &mut self,
+        priority: Priority,
+        asks: &[Ask],
+        seen: &[Seen],
+        view: View,
+    ) {
+        for (ask, seen) in asks.iter().zip(seen) {
+            if let (Want::Item { .. } | Want::Guess, Found::Count(0)) = (&ask.want, &seen.found) {
+                _ = self.acquire(priority, ask.key, Access::READ, view);
+            }
+        }
+    }
+
+    /// How long to delay `work`, if it is a push to a queue with many waiting consumers. Only a commit
+    /// with no reads and no locks is delayed, since it has nothing to go stale and holds no one up.
+    pub(super) fn push_delay(&self, work: &Work) -> Option<Duration> {
+        let Work::Commit(proposal) = work else { return None };
+        let Proposal { hosts, part: Part { conditions, writes, .. }, priority, .. } = &**proposal;
+        let ([_], [], [Write::Put(queue, _)]) = (&hosts[..], &conditions[..], &writes[..]) else {
+            return None;
+        };
+        let consumers = self.locks.queue_len(queue.head(), Access::POP);
+        let excess = consumers.checked_sub(MIN_CONSUMERS_FOR_DELAY)?;
+        let has_locks = self.leases.locked_keys(*priority).next().is_some();
+        (!has_locks).then(|| MAX_PUSH_DELAY.min(PUSH_DELAY_EACH * excess as u32))
+    }
+
+    /// An item that was reserved by an earlier attempt, or by a query whose answer was lost.
+    fn already_reserved(
+        &self,
+        priority: Priority,
+        bag: VarId,
+        items: &Items,
+        taken: &[u64],
+    ) -> Option<u64> {
+        (self.leases.locked_keys(priority))
+            .filter(|key| key.var == bag && !taken.contains(&key.index))
+            .find(|&key| {
+                items.items.contains_key(&key.index) && self.locks.holder(key) == Some(priority)
+            })
+            .map(|key| key.index)
+    }
+
+    fn oldest_free(&mut self, bag: VarId, items: &Items, taken: &[u64], view: View) -> Option<u64> {
+        let first_free = self.reservations.first_free.entry(bag).or_default();
+        let is_free = |&index: &u64| {
+            self.locks.holder(bag.at(index)).is_none() && !view.intents.any_on(bag.at(index))
+        };
+        let mut free =
+            items.items.range(*first_free..).map(|(&index, _)| index).filter(is_free).peekable();
+        *first_free = free.peek().copied().or(items.items.get_max().map(|(last, _)| *last))?;
+        free.find(|index| !taken.contains(index))
+    }
+
+    fn reserved_by_younger(
+        &self,
+        priority: Priority,
+        bag: VarId,
+        items: &Items,
+        taken: &[u64],
+        view: View,
+    ) -> Option<u64> {
+        (items.items.keys().rev())
+            .filter(|&index| !taken.contains(index) && !view.intents.any_on(bag.at(*index)))
+            .filter_map(|&index| Some((self.locks.holder(bag.at(index))?, index)))
+            .take(MAX_WOUND_CANDIDATES)
+            .max()
+            .and_then(|(holder, index)| (holder > priority).then_some(index))
+    }
+}

@@ -1,0 +1,269 @@
+//! The requests that cannot be answered yet, and the order in which they are attempted again.
+//!
+//! A request waits on one key. Whatever ends an intent, a lock or a read barrier notifies its key.
+//! The key's blocked requests are then retried, and after them its wait queue, oldest first.
+
+use std::collections::{BTreeMap, BTreeSet, btree_set};
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use tessel_wire::{Access, Key, Priority};
+
+use super::locks::Tidied;
+use super::{Scheduler, commit, items};
+use crate::Time;
+use crate::host::participant::View;
+use crate::host::request::{Asker, Wait, Work};
+
+/// A query that has been blocked on an intent for this long is answered `Busy`. A gateway does not
+/// say when it abandons a query, and an intent lasts for as long as another participant is down.
+const BLOCKED_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A request that is to be attempted now, and then given to [`Scheduler::on_attempted`].
+pub struct Pending {
+    pub asker: Asker,
+    pub work: Work,
+    pub arrived: Time,
+    /// Where it was waiting, unless this is its first attempt.
+    waited: Option<Wait>,
+}
+
+#[derive(Clone, Debug)]
+struct Waiter {
+    work: Work,
+    arrived: Time,
+    wait: Wait,
+    /// When to attempt the request again even if its key is not notified.
+    deadline: Option<Time>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Waiters {
+    by_asker: FxHashMap<Asker, Waiter>,
+    deadlines: BTreeSet<(Time, Asker)>,
+    /// The requests whose first attempt is delayed, and until when.
+    delayed: BTreeMap<(Time, Asker), Work>,
+    swept_at: Time,
+}
+
+impl Waiters {
+    pub fn next_timer(&self) -> Time {
+        let deadline = self.deadlines.first().map(|&(deadline, _)| deadline);
+        let delayed = self.delayed.keys().next().map(|&(until, _)| until);
+        deadline.into_iter().chain(delayed).fold(self.next_sweep(), Time::min)
+    }
+
+    fn next_sweep(&self) -> Time {
+        if self.by_asker.is_empty() { Time::NEVER } else { self.swept_at + BLOCKED_QUERY_TIMEOUT }
+    }
+
+    fn is_at(&self, asker: Asker, wait: Wait) -> bool {
+        self.by_asker.get(&asker).is_some_and(|waiter| waiter.wait == wait)
+    }
+
+    /// The queries that have been blocked for too long. No lease ends these.
+    fn timed_out(&mut self, now: Time) -> Vec<Asker> {
+        if now < self.next_sweep() {
+            return Vec::new();
+        }
+        self.swept_at = now;
+        let is_old = |waiter: &Waiter| {
+            matches!((&waiter.work, waiter.wait), (Work::Query(..), Wait::Blocked(_)))
+                && now - waiter.arrived >= BLOCKED_QUERY_TIMEOUT
+        };
+        self.by_asker.iter().filter(|(_, it)| is_old(it)).map(|(&asker, _)| asker).collect()
+    }
+}
+
+/// How far [`Scheduler::next_ready`] has got with the waiters of one notified key.
+#[derive(Default)]
+pub struct Pass(Option<(Key, Stage)>);
+
+enum Stage {
+    /// Retrying the requests that are blocked on the key's intents.
+    Blocked(btree_set::IntoIter<Asker>),
+    /// Retrying the readers that votes are being held for, even if the other blocked requests are not.
+    Readers(std::vec::IntoIter<Asker>),
+    /// Retrying the wait queue. Whatever stops the oldest request with some access also stops the
+    /// younger ones, so that access is `stuck` and they are not tried.
+    Queue { stuck: Vec<Access>, last: Option<(Access, Asker)> },
+}
+
+impl Scheduler {
+    /// Takes in a new request, and returns it if it is to be attempted now.
+    pub fn submit(&mut self, asker: Asker, work: Work, now: Time) -> Option<Pending> {
+        if let Some(delay) = self.push_delay(&work) {
+            self.waiters.delayed.insert((now + delay, asker), work);
+            None
+        } else if self.waiters.by_asker.contains_key(&asker) {
+            // A gateway repeats a query that has gone long unanswered, which renews its lease.
+            self.leases.renew(priority_of(&work), now);
+            None
+        } else {
+            Some(Pending { asker, work, arrived: now, waited: None })
+        }
+    }
+
+    /// Notes that a request has been answered, or else has it wait at `wait`.
+    pub fn on_attempted(&mut self, pending: Pending, wait: Option<Wait>, now: Time) {
+        let Pending { asker, work, arrived, waited } = pending;
+        let priority = priority_of(&work);
+        if let Some(wait) = wait {
+            self.locks.add_waiter(wait, priority, asker);
+            let deadline = deadline_of(&work, arrived).filter(|&deadline| now < deadline);
+            self.waiters.deadlines.extend(deadline.map(|deadline| (deadline, asker)));
+            if let (Work::Query(..), Wait::Queued(..)) = (&work, wait) {
+                self.leases.on_queued(priority, asker, now);
+            }
+            self.waiters.by_asker.insert(asker, Waiter { work, arrived, wait, deadline });
+        }
+        let Some(waited) = waited else { return };
+        if wait.is_none() {
+            self.leases.on_answered(priority, now);
+        }
+        if wait != Some(waited) {
+            self.notify(waited.key());
+        }
+    }
+
+    /// The next waiting request that something has changed for. The caller attempts it, and calls
+    /// again with the same `pass` until there is none.
+    pub fn next_ready(&mut self, pass: &mut Pass, view: View) -> Option<Pending> {
+        loop {
+            let Some((key, stage)) = &mut pass.0 else {
+                let key = self.barriers.next_retry(view.now).or_else(|| self.notified.pop())?;
+                pass.0 = self.first_stage(key, view).map(|stage| (key, stage));
+                continue;
+            };
+            match self.next_waiter(*key, stage, view) {
+                Some(asker) => {
+                    if let Some(pending) = self.take_waiter(asker) {
+                        return Some(pending);
+                    }
+                }
+                None => {
+                    self.tidy(*key, view);
+                    pass.0 = None;
+                }
+            }
+        }
+    }
+
+    fn first_stage(&mut self, key: Key, view: View) -> Option<Stage> {
+        if self.reservations.on_item_notified(key, view.state) {
+            self.on_changed(key.var.head(), view);
+        }
+        if self.tidy(key, view) != Tidied::HasWaiters {
+            return None;
+        }
+        let may_retry = |count| self.barriers.may_retry_blocked(key, count, view);
+        Some(Stage::Blocked(self.locks.take_blocked(key, may_retry).into_iter()))
+    }
+
+    fn next_waiter(&self, key: Key, stage: &mut Stage, view: View) -> Option<Asker> {
+        loop {
+            *stage = match stage {
+                Stage::Blocked(blocked) => match blocked.next() {
+                    Some(asker) => return Some(asker),
+                    None => {
+                        let mut readers = self.barriers.unblocked_readers(key, view).to_vec();
+                        readers.retain(|&reader| self.waiters.is_at(reader, Wait::Blocked(key)));
+                        Stage::Readers(readers.into_iter())
+                    }
+                },
+                Stage::Readers(readers) => match readers.next() {
+                    Some(asker) => return Some(asker),
+                    None => Stage::Queue { stuck: Vec::new(), last: None },
+                },
+                Stage::Queue { stuck, last } => {
+                    if let Some((access, asker)) = *last
+                        && self.waiters.is_at(asker, Wait::Queued(key, access))
+                    {
+                        stuck.push(access);
+                    }
+                    *last = self.locks.front(key, stuck);
+                    return last.map(|(_, asker)| asker);
+                }
+            };
+        }
+    }
+
+    /// Drops what is kept about a key once it has no locks, waiters, intents or closed barrier.
+    fn tidy(&mut self, key: Key, view: View) -> Tidied {
+        let keep = || view.intents.any_on(key) || self.barriers.is_closed(key);
+        let tidied = self.locks.tidy(key, keep);
+        if tidied == Tidied::Removed {
+            self.barriers.on_idle(key);
+        }
+        tidied
+    }
+
+    /// Ends the leases and the waits that have run out. Returns the requests that were dropped: a
+    /// gateway that still wants one sends it again, and its priority gets it its place back.
+    pub fn expire(&mut self, now: Time) -> Vec<Asker> {
+        let mut dropped = self.waiters.timed_out(now);
+        for priority in self.leases.expired(now) {
+            dropped.extend(self.end_lease(priority));
+        }
+        dropped.retain(|&asker| {
+            let Some(priority) = self.cancel(asker) else { return false };
+            self.leases.on_answered(priority, now);
+            true
+        });
+        dropped
+    }
+
+    /// The next request whose deadline has come or whose delay is over.
+    pub fn next_due(&mut self, now: Time) -> Option<Pending> {
+        if let Some(&(deadline, asker)) = self.waiters.deadlines.first()
+            && deadline <= now
+        {
+            return self.take_waiter(asker);
+        }
+        let first = self.waiters.delayed.first_entry().filter(|first| first.key().0 <= now)?;
+        let ((_, asker), work) = first.remove_entry();
+        Some(Pending { asker, work, arrived: now, waited: None })
+    }
+
+    /// Every request that is waiting.
+    pub fn waiting(&self) -> impl Iterator<Item = Asker> {
+        let delayed = self.waiters.delayed.keys().map(|&(_, asker)| asker);
+        self.waiters.by_asker.keys().copied().chain(delayed)
+    }
+
+    pub fn waiting_count(&self) -> usize {
+        self.waiters.by_asker.len() + self.waiters.delayed.len()
+    }
+
+    /// Drops a request without answering it. Returns its priority if it was still waiting.
+    pub(super) fn cancel(&mut self, asker: Asker) -> Option<Priority> {
+        self.lift_barrier(asker);
+        let pending = self.take_waiter(asker)?;
+        self.notified.extend(pending.waited.map(Wait::key));
+        Some(priority_of(&pending.work))
+    }
+
+    fn take_waiter(&mut self, asker: Asker) -> Option<Pending> {
+        let Waiter { work, arrived, wait, deadline } = self.waiters.by_asker.remove(&asker)?;
+        self.locks.remove_waiter(wait, priority_of(&work), asker);
+        if let Some(deadline) = deadline {
+            self.waiters.deadlines.remove(&(deadline, asker));
+        }
+        Some(Pending { asker, work, arrived, waited: Some(wait) })
+    }
+}
+
+fn priority_of(work: &Work) -> Priority {
+    match work {
+        Work::Query(priority, _) => *priority,
+        Work::Commit(proposal) => proposal.priority,
+    }
+}
+
+/// When a commit stops waiting, or a query stops waiting for its speculative takes.
+fn deadline_of(work: &Work, arrived: Time) -> Option<Time> {
+    match work {
+        Work::Query(_, query) => items::guess_deadline(query, arrived),
+        Work::Commit(_) => Some(arrived + commit::COMMIT_WAIT_TIMEOUT),
+    }
+}

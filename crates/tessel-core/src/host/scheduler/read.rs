@@ -1,0 +1,157 @@
+//! The scheduler's say in a read: which locks it takes, and how long it waits.
+
+use std::time::Duration;
+
+use tessel_wire::*;
+
+use super::{Scheduler, barrier, items};
+use crate::Time;
+use crate::host::participant::{ReadPolicy, View, passes_unvoted};
+use crate::host::request::{Asker, Wait};
+use crate::state::Items;
+
+/// A read without a lock that has waited this long, and still meets new intents, is refused so that it
+/// retries with one. A read of a count uses a [`barrier`] instead, since on a busy count each such
+/// lock would stop all changes for two round trips.
+const UNLOCKED_READ_TIMEOUT: Duration = Duration::from_millis(800);
+/// A count below this is far from overflowing, and a bound above it only guards against overflow.
+const FAR_FROM_OVERFLOW: i64 = i64::MAX / 2;
+
+/// The policy for one attempt at a query.
+pub struct ReadAttempt<'a> {
+    scheduler: &'a mut Scheduler,
+    priority: Priority,
+    /// Whether the query waits for a free item when all of a bag's items are reserved.
+    waits_for_item: bool,
+}
+
+impl Scheduler {
+    /// Returns the policy to read with, unless the query must wait before it reads anything.
+    pub fn start_read(
+        &mut self,
+        reader: Asker,
+        priority: Priority,
+        query: &Query,
+        arrived: Time,
+        now: Time,
+    ) -> Result<ReadAttempt<'_>, Wait> {
+        if let Some(wait) = self.stand_back(priority, query, now) {
+            self.reopen_barrier(reader);
+            return Err(wait);
+        }
+        let waits_for_item = items::guess_deadline(query, arrived).is_some_and(|end| now < end);
+        Ok(ReadAttempt { scheduler: self, priority, waits_for_item })
+    }
+
+    /// Whether a query that has met `wait` waits there, rather than being refused. If it is blocked
+    /// on a count, a read barrier is raised for it.
+    ///
+    /// Only a count is read past intents that have not voted. Any other reader with a barrier would
+    /// be waiting for the very vote that its barrier holds.
+    pub fn read_may_wait(
+        &mut self,
+        reader: Asker,
+        query: &Query,
+        wait: Wait,
+        arrived: Time,
+        view: View,
+    ) -> bool {
+        let Wait::Blocked(key) = wait else {
+            self.reopen_barrier(reader);
+            return true;
+        };
+        let counts = exact_counts(query, view);
+        if counts.contains(&key) {
+            self.barriers.raise(reader, key, counts, arrived, view);
+            return true;
+        }
+        self.lift_barrier(reader);
+        view.now - arrived <= UNLOCKED_READ_TIMEOUT || !barrier::is_overtaken(key, arrived, view)
+    }
+
+    /// A queued reader may not keep others out, since the older transaction that it waits for may be
+    /// one of them.
+    fn reopen_barrier(&mut self, reader: Asker) {
+        self.notified.extend(self.barriers.reopen(reader));
+    }
+
+    /// Takes the lock that `ask` requests, if any, for an answer that uses its key with `access`.
+    pub(super) fn acquire_for(
+        &mut self,
+        priority: Priority,
+        ask: &Ask,
+        access: Access,
+        view: View,
+    ) -> Result<(), Wait> {
+        requested_lock(ask, access).map_or(Ok(()), |it| self.acquire(priority, ask.key, it, view))
+    }
+}
+
+impl ReadPolicy for ReadAttempt<'_> {
+    fn before(&mut self, ask: &Ask, view: View) -> Result<(), Wait> {
+        if self.waits_for_item && self.scheduler.is_all_reserved(self.priority, ask, view) {
+            return Err(items::wait_for_item(ask));
+        }
+        Ok(())
+    }
+
+    fn acquire(&mut self, ask: &Ask, access: Access, view: View) -> Result<(), Wait> {
+        // The answer "out of bounds" seldom has to last, and a read lock on a busy count would hold
+        // up every change.
+        if access == Access::READ
+            && matches!((&ask.want, ask.lock), (Want::Within(_), Lock::Shared))
+        {
+            return Ok(());
+        }
+        self.scheduler.acquire_for(self.priority, ask, access, view)
+    }
+
+    fn lock(&mut self, key: Key, access: Access, view: View) -> Result<(), Wait> {
+        // An addition that could overflow, or break an intent's bound, must wait for the intents.
+        let content = view.state.cell(key).map(|cell| &cell.content);
+        let is_tight = matches!(content, Some(&Content::Count(count)) if count > FAR_FROM_OVERFLOW)
+            || view.intents.on(key).any(|intent| intent.bounds.max < FAR_FROM_OVERFLOW);
+        let access = if is_tight { access | Access::WRITE } else { access };
+        self.scheduler.acquire(self.priority, key, access, view)
+    }
+
+    fn is_free(&self, ask: &Ask, view: View) -> bool {
+        let access = if ask.lock == Lock::Shared { Access::READ } else { Access::WRITE };
+        self.scheduler.locks.is_free(ask.key, access, self.priority)
+            && !view.intents.conflict_with(ask.key, access)
+    }
+
+    fn reserve_front(&mut self, ask: &Ask, index: u64, view: View) -> Result<(), Wait> {
+        self.scheduler.reserve_front(self.priority, ask, index, view)
+    }
+
+    fn choose(&mut self, ask: &Ask, bag: &Items, taken: &[u64], view: View) -> Result<u64, Wait> {
+        self.scheduler.reserve_any(self.priority, ask, bag, taken, view)
+    }
+
+    fn on_wait(&mut self, unread: &[Ask], wait: Wait, view: View) {
+        self.scheduler.claim_ahead(self.priority, unread, wait, view);
+    }
+
+    fn on_item(&mut self, asks: &[Ask], seen: &[Seen], view: View) {
+        self.scheduler.keep_empty(self.priority, asks, seen, view);
+    }
+}
+
+/// The access of the lock that `ask` requests, for an answer that uses its key with `access`.
+pub fn requested_lock(ask: &Ask, access: Access) -> Option<Access> {
+    match ask.lock {
+        Lock::None => None,
+        Lock::Shared => Some(access),
+        Lock::Exclusive | Lock::Batch => Some(Access::WRITE),
+    }
+}
+
+/// The counts that a query reads past the intents that have not voted.
+fn exact_counts(query: &Query, view: View) -> Vec<Key> {
+    let Query::Read { asks, .. } = query else { return Vec::new() };
+    let passes = |ask: &&Ask| {
+        view.state.cell(ask.key).is_some_and(|cell| passes_unvoted(&ask.want, &cell.content))
+    };
+    asks.iter().filter(passes).map(|ask| ask.key).collect()
+}
