@@ -14,6 +14,7 @@ pub mod backup;
 pub mod disk;
 pub mod gateway;
 pub mod host;
+mod io;
 pub mod node;
 pub mod placement;
 pub mod reclaim;

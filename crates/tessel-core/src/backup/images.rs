@@ -9,7 +9,7 @@ use tessel_wire::{HostId, TxId, frame};
 
 use crate::Time;
 use crate::host::{Leader, Step};
-use crate::node::ConnId;
+use crate::io::ConnId;
 use crate::state::State;
 
 /// Small enough that commits hardly wait while a part is encoded.

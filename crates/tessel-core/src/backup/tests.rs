@@ -14,7 +14,7 @@ use tessel_wire::*;
 use super::*;
 use crate::Time;
 use crate::host::{Leader, Output, Step};
-use crate::node::ConnId;
+use crate::io::ConnId;
 use crate::rules::Rule;
 use crate::state::{SpeculativeState, State};
 

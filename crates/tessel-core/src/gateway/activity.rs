@@ -9,7 +9,7 @@ use tessel_wire::{HostId, Key, Priority};
 
 use super::Gateway;
 use crate::Time;
-use crate::node::ConnId;
+use crate::io::ConnId;
 
 /// The most parks that are looked at, and the most keys of each.
 const PARKS: usize = 4096;

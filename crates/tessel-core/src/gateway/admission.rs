@@ -241,7 +241,7 @@ mod tests {
 
     use super::window::{HOST_WINDOW, QUICK};
     use super::*;
-    use crate::node::ConnId;
+    use crate::io::ConnId;
 
     const CONN: ConnId = ConnId(1);
     const BUSY: HostId = HostId(1);

@@ -8,7 +8,7 @@ use tessel_wire::*;
 
 use super::{Conn, Gateway};
 use crate::Time;
-use crate::node::ConnId;
+use crate::io::ConnId;
 
 /// About what a gateway and a host keep for one key, or one host, of an open request.
 const PART_BYTES: usize = 128;

@@ -6,7 +6,7 @@ use tessel_wire::{NodeId, RequestId, SessionId, VarId};
 
 use super::Gateway;
 use crate::Time;
-use crate::node::ConnId;
+use crate::io::ConnId;
 use crate::reclaim::Statement;
 
 impl Gateway {

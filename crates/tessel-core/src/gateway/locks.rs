@@ -20,7 +20,7 @@ use super::activity::Glimpse;
 use super::standing::{Registrar, Standing};
 use super::{Caller, Gateway, Open, straddle};
 use crate::Time;
-use crate::node::ConnId;
+use crate::io::ConnId;
 
 const RENEW_EVERY: Duration = Duration::from_millis(20);
 /// The most that one connection counts for in a crowd, so that it cannot slow the others by itself.

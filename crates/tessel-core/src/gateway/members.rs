@@ -75,7 +75,7 @@ impl Gateway {
     #[cfg(feature = "sabotage")]
     pub fn commit_together(
         &mut self,
-        commits: Vec<(crate::node::ConnId, worker::FromWorker)>,
+        commits: Vec<(crate::io::ConnId, worker::FromWorker)>,
         now: Time,
     ) {
         let mut load = Load::default();

@@ -55,7 +55,7 @@ use self::respite::Respites;
 use self::rounds::Rounds;
 use self::watches::Watches;
 use self::waves::{Ending, Waves};
-use crate::node::ConnId;
+use crate::io::ConnId;
 use crate::reclaim::Holds;
 use crate::{Clock, Time, placement};
 

@@ -20,7 +20,7 @@ use super::watches::{Crowd, Due};
 use super::waves::{Cause, Ending};
 use super::{Caller, Gateway, Open};
 use crate::Time;
-use crate::node::ConnId;
+use crate::io::ConnId;
 
 /// Deadlines are rounded down to this, so that the parks that share one can share their reads.
 const GRID: Duration = Duration::from_millis(50);

@@ -19,7 +19,7 @@ use super::pool::Pool;
 use super::queries::FetchId;
 use super::watches::Crowd;
 use crate::Time;
-use crate::node::ConnId;
+use crate::io::ConnId;
 
 /// How long a wave is waited for. Those that are still out then are taken to have left.
 const PATIENCE: Duration = Duration::from_millis(100);

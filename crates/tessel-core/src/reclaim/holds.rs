@@ -17,7 +17,7 @@ use tessel_wire::{HostId, Part, SessionId, VarId, limits};
 
 use super::{Pace, Vars};
 use crate::Time;
-use crate::node::ConnId;
+use crate::io::ConnId;
 use crate::rules::Rule;
 
 /// Passing over this many holds costs about as much as marking one.

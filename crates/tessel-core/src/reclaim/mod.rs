@@ -42,7 +42,8 @@ use crate::Time;
 use crate::disk::DiskJob;
 use crate::gateway::Gateway;
 use crate::host::{Leader, Step};
-use crate::node::{Effect, HostCopy};
+use crate::io::Effect;
+use crate::node::HostCopy;
 use crate::replica::Lead;
 use crate::rules::Rule;
 

@@ -51,7 +51,7 @@ pub use self::witness::Seeds;
 use self::writer::Writer;
 use crate::Time;
 use crate::disk::{DiskEvent, StoredCopy};
-use crate::node::Effect;
+use crate::io::Effect;
 use crate::state::{Fetched, SpeculativeState};
 
 /// The time between heartbeats. Every timeout counts ticks, and ticks that were missed count as

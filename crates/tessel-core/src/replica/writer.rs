@@ -15,7 +15,7 @@ use tessel_wire::{NodeId, Term};
 use super::log::Log;
 use super::{Replica, codec};
 use crate::disk::{DiskJob, Snapshot};
-use crate::node::Effect;
+use crate::io::Effect;
 use crate::rules::Rule;
 
 /// With this many answers waiting for its disk, a follower drops appends.

@@ -11,7 +11,7 @@ use tessel_wire::{ClusterMap, HostId, NodeId, Term};
 use super::disk::{Disk, Image};
 use super::history::{History, Link};
 use crate::Time;
-use crate::node::Effect;
+use crate::io::Effect;
 use crate::replica::{Lead, Replica, Seeds, Sizes, Wish};
 use crate::state::Position;
 

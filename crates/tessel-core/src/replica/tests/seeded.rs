@@ -13,7 +13,7 @@ use super::group::{Group, HOST};
 use super::{A, B, C};
 use crate::Time;
 use crate::disk::{DiskEvent, DiskJob};
-use crate::node::Effect;
+use crate::io::Effect;
 use crate::rules::Rule;
 
 const FAULTS: usize = 30;

@@ -1,0 +1,57 @@
+//! What passes between a [node](crate::node) and the driver that does its I/O.
+
+use std::sync::Arc;
+
+use tessel_wire::peer::PeerMessage;
+use tessel_wire::reclaim::Holder;
+use tessel_wire::worker::{FromWorker, ToWorker};
+use tessel_wire::{ClusterMap, NodeId, Role, SessionId};
+
+use crate::disk::{DiskEvent, DiskJob};
+
+/// One connection from a worker. The driver never uses a number twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnId(pub u64);
+
+/// Something that happened to a node.
+#[derive(Debug)]
+pub enum Input {
+    /// A worker connected. It will be sent a welcome.
+    WorkerJoined(ConnId, Role),
+    /// A worker's message.
+    Worker(ConnId, FromWorker),
+    /// A worker's connection ended, for whatever reason.
+    WorkerLeft(ConnId),
+    /// A connection to this peer was made, by either side.
+    PeerLinked(NodeId),
+    /// A peer's message.
+    Peer(NodeId, PeerMessage),
+    /// This peer's machine closed or refused a connection, so the peer has probably died. A hint.
+    PeerLost(NodeId),
+    /// News from the disk.
+    Disk(DiskEvent),
+    /// A map that this process has just committed to the directory. The node passes it on.
+    Map(Arc<ClusterMap>),
+    /// The map that one of the [`Seeds`](crate::node::Seeds) had, when it was asked after this node started.
+    Seeded(String, Arc<ClusterMap>),
+    /// The process of an [`Effect::Suspect`] is certain not to exist any more.
+    Dead(SessionId),
+    /// The node is about to be stopped, and should hand over. See
+    /// [`Node::has_retired`](crate::node::Node::has_retired).
+    Retire,
+}
+
+/// Something for the driver to do.
+#[derive(Debug)]
+pub enum Effect {
+    /// Send this, or drop it if the peer cannot be reached or is not keeping up. Never send it twice.
+    Peer(NodeId, PeerMessage),
+    /// There may soon be messages for this peer, so get a link ready. A hint.
+    Expect(NodeId),
+    /// Send this, or end the connection.
+    Worker(ConnId, ToWorker),
+    /// Start this work. A [`DiskJob::Map`] also brings the peers' addresses up to date.
+    Disk(DiskJob),
+    /// Look for this process of this machine, and if it is gone for certain, say [`Input::Dead`].
+    Suspect(Holder),
+}
