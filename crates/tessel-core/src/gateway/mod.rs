@@ -1,264 +1,140 @@
 //! The gateway: it acts for a node's workers.
 //!
-//! It finds each host's leader (`links`, `route`), sends out a worker's queries and gathers the
-//! answers (`queries`), runs commit `rounds`, keeps `locks` alive, forms each `batch`, and holds
-//! `parks`. A worker thus talks to one nearby process, and a host to a few dozen gateways rather than
-//! thousands of workers.
+//! A worker thus talks to one nearby process, and a host to a few dozen gateways rather than
+//! thousands of workers. A gateway logs nothing. Whatever it was doing when it died, the hosts and
+//! workers can finish through another.
 //!
-//! - A gateway logs nothing. Whatever it was doing when it died, the hosts and workers can finish
-//!   through another.
-//! - It acts on no request before that has passed `check`.
-//! - A request is answered at most once, and not after it is cancelled or its connection ends.
+//! | Part | Owns |
+//! | --- | --- |
+//! | `sessions` | the workers' connections, open requests and holds |
+//! | `transport` | the route to each host's leader, the requests in flight, and the clock |
+//! | `coordinator` | commit rounds, their recovery, and forgetting |
+//! | `reads` | queries, and the reads that woken calls share |
+//! | `scheduler` | each call's priority and leases, and admission |
+//! | `combiner` | batches of calls on hot variables |
+//! | `parking` | parked transactions, their watches, and the order of waking |
+//!
+//! Each part owns its state, sends through the transport, and calls no other part. It returns or
+//! queues events, and [`Gateway`] only routes them. No part has an event queued between calls to
+//! the gateway.
 
 mod activity;
-mod admission;
-mod batch;
-mod check;
-mod holds;
-mod leash;
-mod links;
-mod locks;
-mod members;
-mod parks;
-mod pool;
-mod queries;
-mod ration;
-mod respite;
-mod rounds;
-mod route;
-mod standing;
-mod straddle;
-mod stranded;
-mod watches;
-mod waves;
-mod window;
+mod combiner;
+mod coordinator;
+mod ids;
+mod parking;
+mod reads;
+mod scheduler;
+mod sessions;
+mod transport;
 
 use std::sync::Arc;
 
-use rustc_hash::{FxHashMap, FxHashSet};
-use tessel_wire::activity::Histogram;
+use tessel_wire::activity::Activity;
 use tessel_wire::host::{FromHost, Reply};
-use tessel_wire::reclaim::TraceId;
+use tessel_wire::reclaim::{TraceId, Why};
 use tessel_wire::status::GatewayStatus;
-use tessel_wire::worker::{FromWorker, Reason, Receipt, Request, Response, ToWorker, Welcome};
+use tessel_wire::worker::{FromWorker, Park, Receipt, Request, Response, ToWorker};
 use tessel_wire::*;
 
-use self::admission::Admission;
-use self::batch::Batches;
-use self::leash::Leash;
-pub use self::links::Outgoing;
-use self::links::{Event, Links, Purpose};
-use self::locks::Locks;
-use self::parks::Parks;
-use self::queries::Queries;
-use self::respite::Respites;
-use self::rounds::Rounds;
-use self::watches::Watches;
-use self::waves::{Ending, Waves};
+use self::combiner::{Combiner, Finished};
+use self::coordinator::{Commit, Coordinator, Outcome};
+use self::ids::Caller;
+use self::parking::{Ending, Parking, Rerun};
+use self::reads::{Gathered, Reads};
+use self::scheduler::{Eviction, Occasion, Scheduler, Submitted};
+use self::sessions::{Open, Sessions};
+pub use self::transport::Outgoing;
+use self::transport::{Purpose, Stranded, Transport};
 use crate::io::ConnId;
-use crate::reclaim::Holds;
-use crate::{Clock, Time, placement};
-
-/// How many other nodes a worker is told of.
-const FALLBACKS: usize = 4;
-
-/// Where a response goes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-struct Caller {
-    conn: ConnId,
-    id: RequestId,
-}
-
-/// A worker's connection.
-#[derive(Clone, Debug, Default)]
-struct Conn {
-    role: Role,
-    heard: Time,
-    /// Its requests that await a response.
-    open: FxHashMap<RequestId, Open>,
-    parked: usize,
-    /// What those that are not light weigh, each and together.
-    heavy: FxHashMap<RequestId, usize>,
-    weight: usize,
-    /// The last roll call that it answered, or that came before it.
-    answered: TraceId,
-}
-
-impl Conn {
-    fn charge(&mut self, message: &FromWorker, weight: usize) {
-        if weight > check::LIGHT_BYTES && !matches!(message.request, Request::Release(_)) {
-            self.heavy.insert(message.id, weight);
-            self.weight += weight;
-        }
-    }
-}
-
-#[derive(Clone, Copy, Debug)]
-enum Open {
-    /// A query or a commit that has not been admitted yet.
-    Waiting(admission::Gate, admission::Place),
-    /// A rerun's first query, which is put off until then.
-    Resting(Time),
-    /// These two have when they began.
-    Query(Priority, Time),
-    Commit(Priority, TxId, Time),
-    Resolve(TxId),
-    Park(parks::ParkId),
-    /// A park that is over, but for fetching what its rerun will ask.
-    Waking(Priority, Reason),
-}
+use crate::reclaim::{Holds, Statement};
+use crate::{Clock, Time};
 
 /// See the [module](self).
 #[derive(Clone, Debug)]
 pub struct Gateway {
-    node: NodeId,
-    clock: Clock,
-    leash: Leash,
-    conns: FxHashMap<ConnId, Conn>,
-    admission: Admission,
-    links: Links,
-    queries: Queries,
-    locks: Locks,
-    respites: Respites,
-    batches: Batches,
-    rounds: Rounds,
-    parks: Parks,
-    watches: Watches,
-    waves: Waves,
-    pub(crate) holds: Holds,
-    /// The hosts that a worker has held a variable on, and the homes of the latest.
-    held_on: FxHashSet<HostId>,
-    expected: Vec<NodeId>,
-    /// When to see whether parks are `stranded`.
-    next_look: Option<Time>,
-    /// Whether its node was adrift when last asked. Nothing until it first was not.
-    was_adrift: Option<bool>,
-    responses: Vec<(ConnId, ToWorker)>,
-    commits: u64,
-    conflicts: u64,
-    latency: Histogram,
+    sessions: Sessions,
+    transport: Transport,
+    stranded: Stranded,
+    coordinator: Coordinator,
+    reads: Reads,
+    scheduler: Scheduler,
+    combiner: Combiner,
+    parking: Parking,
 }
 
+/// Inputs and outputs.
 impl Gateway {
     /// `seed` keeps the requests of this start apart from those of earlier ones.
     pub fn new(node: NodeId, map: Arc<ClusterMap>, seed: u64) -> Self {
-        Self {
-            node,
-            clock: Clock::default(),
-            leash: Leash::default(),
-            conns: FxHashMap::default(),
-            admission: Admission::default(),
-            links: Links::new(map, seed),
-            queries: Queries::default(),
-            locks: Locks::default(),
-            respites: Respites::default(),
-            batches: Batches::new(seed),
-            rounds: Rounds::default(),
-            parks: Parks::default(),
-            watches: Watches::default(),
-            waves: Waves::default(),
-            holds: Holds::default(),
-            held_on: FxHashSet::default(),
-            expected: Vec::new(),
-            next_look: None,
-            was_adrift: None,
-            responses: Vec::new(),
-            commits: 0,
-            conflicts: 0,
-            latency: Histogram::default(),
-        }
+        let (sessions, stranded, coordinator, reads, scheduler, parking) = Default::default();
+        let (transport, combiner) = (Transport::new(node, map, seed), Combiner::new(seed));
+        Self { sessions, transport, stranded, coordinator, reads, scheduler, combiner, parking }
     }
 
-    /// The newest map that it has been given.
+    /// The newest map that the gateway has been given.
     pub fn map(&self) -> &Arc<ClusterMap> {
-        &self.links.map
+        &self.transport.map
     }
 
-    /// Goes by a newer map from now on.
+    /// Uses a newer map from now on.
     pub fn set_map(&mut self, map: Arc<ClusterMap>) {
-        self.links.set_map(map);
+        self.transport.set_map(map);
     }
 
     /// Welcomes a worker.
     pub fn handle_joined(&mut self, conn: ConnId, role: Role, now: Time) {
-        let answered = self.holds.called();
-        self.conns.insert(conn, Conn { role, heard: now, answered, ..Conn::default() });
-        let map = self.map();
-        let after = map.members.range(NodeId(self.node.0 + 1)..);
-        let others = after.chain(map.members.range(..self.node));
-        let staying = others.filter(|(node, member)| member.permanent && !map.is_leaving(**node));
-        let fallbacks = staying.map(|(_, member)| member).take(FALLBACKS);
-        let welcome = Welcome {
-            cluster: map.cluster,
-            node: self.node,
-            home: placement::home_host(self.node),
-            name_hosts: map.name_hosts.clone(),
-            fallbacks: fallbacks.map(|member| member.address.clone()).collect(),
-            heartbeat_ms: self.holds.pace.heartbeat().as_millis() as u64,
-        };
-        self.respond(conn, RequestId::default(), Response::Welcome(Box::new(welcome)), now);
+        self.sessions.join(conn, role, &self.transport, now);
     }
 
     /// What the worker on a connection has proved itself to be.
     pub fn role(&self, conn: ConnId) -> Role {
-        self.conns.get(&conn).map_or(Role::Worker, |conn| conn.role)
+        self.sessions.role(conn)
     }
 
-    /// Drops all that a worker had going, except commits, which run to their end.
+    /// Drops a worker's requests, locks and parks. Its commits run to their end.
     pub fn handle_left(&mut self, conn: ConnId, now: Time) {
-        let open = self.conns.get(&conn).map(|conn| conn.open.keys().copied().collect::<Vec<_>>());
-        for id in open.unwrap_or_default() {
-            self.cancel(Caller { conn, id }, now);
+        for (caller, _) in self.sessions.requests(conn).collect::<Vec<_>>() {
+            self.cancel(caller, now);
         }
-        for priority in self.locks.of(conn) {
+        for priority in self.scheduler.calls_of(conn) {
             self.end_locks(priority, &[]);
         }
-        for priority in self.waves.of(conn) {
+        for priority in self.parking.reruns_of(conn) {
             self.end_rerun(priority, Ending::Left, now);
         }
-        if let Some(Conn { heard, .. }) = self.conns.remove(&conn) {
-            self.holds.close(conn, heard);
-        }
+        self.sessions.leave(conn);
     }
 
-    /// Takes in a worker's request. Those about the node itself are the node's to answer.
+    /// Takes in a worker's request. Requests about the node itself are the node's to answer.
     pub fn handle_worker(&mut self, conn: ConnId, message: FromWorker, now: Time) {
+        let Self { sessions, transport, .. } = self;
+        let Some(bytes) = sessions.receive(conn, &message, transport, now) else { return };
         let caller = Caller { conn, id: message.id };
-        let verdict = self.check(conn, &message, now);
-        let Some(state) = self.conns.get_mut(&conn) else {
-            return verdict.map_or((), |_| self.handle_forgotten(message, now));
-        };
-        state.heard = now;
-        match verdict {
-            Ok(weight) => state.charge(&message, weight),
-            Err(response) => return self.respond(conn, message.id, response, now),
-        }
         match message.request {
             request @ (Request::Query { .. } | Request::Commit { .. }) => {
-                if let Some(request) = self.unless_resting(caller, request, now) {
-                    self.admit(caller, request, now);
-                }
+                self.submit(caller, request, bytes, now)
             }
             Request::Resolve { id, hosts } => {
-                self.open(caller, Open::Resolve(id));
-                self.resolve(Some(caller), id, hosts, now);
+                sessions.open(caller, Open::Resolve(id));
+                self.coordinator.resolve(Some(caller), id, hosts, transport, now);
+                self.drain_coordinator(now);
             }
             Request::Park(park) => self.park(caller, park, now),
             Request::Cancel => self.cancel(caller, now),
-            Request::Leave(priority) => {
-                self.end_locks(priority, &[]);
-                self.end_rerun(priority, Ending::Left, now);
-            }
-            Request::Return(priority, key) => self.return_lock(priority, key),
+            Request::Leave(priority) => self.end_call(priority, &[], Ending::Left, now),
+            Request::Return(priority, key) => self.scheduler.unlock(priority, key, transport),
             Request::Release(Receipt { id, hosts, timestamp, .. }) => {
                 self.release(id, hosts, timestamp, now)
             }
             Request::Ping => self.answer_ping(caller, now),
-            Request::Map => self.respond(conn, message.id, Response::Map(self.map().clone()), now),
-            Request::Holds { taken, dropped } => self.change_holds(conn, taken, dropped),
-            Request::Attach(holder) => self.holds.attach(conn, holder),
-            Request::Here(trace) => state.answered = trace,
-            Request::Goodbye => self.holds.goodbye(conn),
+            Request::Map => self.respond(conn, caller.id, Response::Map(self.map().clone()), now),
+            Request::Holds { taken, dropped } => {
+                sessions.change_holds(conn, taken, dropped, transport)
+            }
+            Request::Attach(holder) => sessions.holds.attach(conn, holder),
+            Request::Here(trace) => sessions.on_roll_call_answer(conn, trace),
+            Request::Goodbye => sessions.holds.goodbye(conn),
             Request::Alive
             | Request::Status
             | Request::Backup(..)
@@ -270,114 +146,192 @@ impl Gateway {
         }
     }
 
-    /// Takes in a copy's reply.
+    /// Takes in a replica's reply.
     pub fn handle_host(&mut self, from: NodeId, message: FromHost, now: Time) {
-        self.clock.observe(message.clock, now);
-        self.links.handle(from, message, now);
-        self.handle_events(now);
+        self.transport.handle(from, message, now);
+        self.drain_transport(now);
     }
 
     /// Stops waiting for a node that has probably died.
     pub fn handle_peer_lost(&mut self, node: NodeId, now: Time) {
-        self.links.lose(node, now);
-        self.handle_events(now);
+        self.transport.lose(node, now);
+        self.drain_transport(now);
     }
 
-    /// Finds out what became of a transaction, and tells its participants.
+    /// Prepares for workers that move here after a failover, with calls that have long been queued.
+    pub fn expect_movers(&mut self, now: Time) {
+        self.scheduler.on_failover(now);
+    }
+
+    /// Records whether the node has any reason to think that it is cut off.
+    pub fn set_adrift(&mut self, is_adrift: bool, now: Time) {
+        if self.stranded.set_adrift(is_adrift, self.parking.len() > 0, now) {
+            self.scheduler.on_failover(now);
+        }
+    }
+
+    /// Finds out a transaction's outcome, and tells its participants.
     pub fn recover(&mut self, id: TxId, hosts: Vec<HostId>, now: Time) {
-        // An abort is sent only once, to the known leader, and must reach the one here that asked.
-        self.links.probe_copies_on(self.node, &hosts);
-        self.resolve(None, id, hosts, now);
+        self.coordinator.recover(id, hosts, &mut self.transport, now);
+        self.drain_coordinator(now);
     }
 
-    /// Runs the timers, and sends what it has been gathering since the last poll.
+    /// Like [`Self::recover`], but gives up if some participant has no record of the transaction.
+    pub fn glance(&mut self, id: TxId, hosts: Vec<HostId>, now: Time) {
+        self.coordinator.glance(id, hosts, &mut self.transport, now);
+    }
+
+    /// Asks other nodes to recover a transaction too, if one of its participants seems to be down.
+    pub fn seek_help(&mut self, id: TxId, now: Time) {
+        self.coordinator.seek_help(id, &mut self.transport, now);
+    }
+
+    /// Lets the hosts forget a commit that no worker will ask about again.
+    pub fn release(&mut self, id: TxId, hosts: Vec<HostId>, timestamp: Timestamp, now: Time) {
+        self.coordinator.release(id, hosts, timestamp, &mut self.transport, now);
+        self.drain_coordinator(now);
+    }
+
+    /// Commits these as one batch, with their own read conditions. This is for the model checker,
+    /// which has no bodies to run.
+    #[cfg(feature = "sabotage")]
+    pub fn commit_together(&mut self, commits: Vec<(ConnId, FromWorker)>, now: Time) {
+        let mut batch = coordinator::BatchCommit::default();
+        for (conn, message) in commits {
+            let Request::Commit { id, priority, parts } = message.request else { continue };
+            let caller = Caller { conn, id: message.id };
+            let conditions = parts.iter().flat_map(|(_, part)| part.conditions.clone());
+            batch.add(id, priority, &parts, conditions.collect());
+            self.sessions.open(caller, Open::Commit { priority, id, since: now });
+            self.coordinator.add_member(&Commit { caller, id, call: priority, parts }, now);
+        }
+        self.coordinator.commit_batch(batch, Priority::default(), &[], &mut self.transport, now);
+        self.drain_coordinator(now);
+    }
+
+    /// Runs the timers, and sends what the parts have been gathering since the last poll.
     pub fn poll(&mut self, now: Time) {
-        self.links.poll(now);
-        self.handle_events(now);
-        self.poll_locks(now);
-        self.poll_respites(now);
-        self.poll_batches(now);
-        self.poll_straddles(now);
-        self.poll_rounds(now);
-        self.poll_parks(now);
+        self.transport.poll(now);
+        self.drain_transport(now);
+        self.poll_leases(now);
+        while let Some((caller, request)) = self.scheduler.next_rested(now) {
+            self.start(caller, request, now);
+        }
+        self.combiner.poll(now);
+        self.drain_combiner(now);
+        self.reads.poll_straddles(now);
+        self.drain_reads(now);
+        self.coordinator.poll(&mut self.transport, now);
+        self.drain_coordinator(now);
+        self.parking.poll(now);
+        self.drain_parking(now);
+        self.parking.update_watches(&mut self.transport, now);
         self.poll_stranded(now);
         self.poll_admission(now);
     }
 
     /// When to poll again.
     pub fn next_timer(&self) -> Time {
-        (self.links.next_timer().min(self.locks.next_timer()))
-            .min(self.admission.next_timer())
-            .min(self.respites.next_timer())
-            .min(self.batches.next_timer())
-            .min(self.rounds.next_timer())
-            .min(self.parks.next_timer())
-            .min(self.watches.next_timer())
-            .min(self.waves.next_timer())
-            .min(self.next_look.unwrap_or(Time::NEVER))
+        (self.transport.next_timer().min(self.stranded.next_timer()))
+            .min(self.coordinator.next_timer())
+            .min(self.scheduler.next_timer())
+            .min(self.combiner.next_timer())
+            .min(self.parking.next_timer())
     }
 
-    /// Moves its messages for other nodes, and for this node's own copies, to `out`.
+    /// Moves the messages for other nodes, and for this node's own replicas, to `out`.
     pub fn take_outgoing(&mut self, now: Time, out: &mut Vec<Outgoing>) {
-        self.links.take_outgoing(self.clock.read(now), out);
+        self.transport.take_outgoing(now, out);
     }
 
-    /// Its messages for workers.
+    /// Takes the messages for workers.
     pub fn take_responses(&mut self) -> impl Iterator<Item = (ConnId, ToWorker)> {
-        self.responses.drain(..)
+        self.sessions.take_responses()
+    }
+
+    /// Takes the nodes to which the driver should get a link ready.
+    pub(crate) fn take_expected(&mut self) -> impl Iterator<Item = NodeId> {
+        self.sessions.take_expected()
     }
 
     /// Queues a message for a worker.
     pub fn respond(&mut self, conn: ConnId, id: RequestId, response: Response, now: Time) {
-        self.responses.push((conn, ToWorker { id, clock: self.clock.read(now), response }));
+        self.sessions.respond(Caller { conn, id }, response, &self.transport, now);
     }
 
-    /// Whether every commit that it has admitted has been answered and decided.
+    /// Whether every commit that has been admitted has been answered and decided.
     pub fn is_quiet(&self) -> bool {
-        let mut open = self.conns.values().flat_map(|conn| conn.open.values());
-        self.rounds.are_done() && !open.any(|open| matches!(open, Open::Commit(..)))
+        self.coordinator.is_idle() && !self.sessions.has_open_commit()
     }
 
-    /// A report for an operator.
+    /// Counts for an operator.
     pub fn status(&self) -> GatewayStatus {
         GatewayStatus {
-            workers: self.conns.len() as u64,
-            parked: self.parks.len() as u64,
-            watches: self.watches.len() as u64,
-            rounds: self.rounds.len() as u64,
-            commits: self.commits,
-            conflicts: self.conflicts,
+            workers: self.sessions.len() as u64,
+            parked: self.parking.len() as u64,
+            watches: self.parking.watch_count() as u64,
+            rounds: self.coordinator.len() as u64,
+            commits: self.coordinator.stats().commits,
+            conflicts: self.coordinator.stats().conflicts,
         }
     }
 
-    fn handle_events(&mut self, now: Time) {
-        while let Some(event) = self.links.next_event() {
-            match event {
-                Event::Reply { purpose, host, term, reply } => match (purpose, reply) {
-                    (Purpose::Query(id), Reply::Answer(answer)) => self.gather(id, Ok(answer), now),
-                    (Purpose::Snapshot(batch), Reply::Answer(answer)) => {
-                        self.batches.gather(batch, host, answer)
-                    }
-                    (Purpose::Vote(id), Reply::Vote(vote)) => self.count_vote(id, vote, now),
-                    (Purpose::Vote(id), Reply::Done) => self.end_glance(id, now),
-                    (Purpose::Decide(id), Reply::Done) => self.count_decided(id, now),
-                    (Purpose::Watch, Reply::Versions(changes)) => {
-                        self.note_changes(term, &changes, now)
-                    }
-                    (Purpose::Tidy, Reply::Done) => {}
-                    (purpose, reply) => {
-                        tracing::warn!(%host, ?purpose, ?reply, "a reply fits no request")
-                    }
-                },
-                Event::News(term, changes) => {
-                    changes.iter().for_each(|change| self.watches.note_news(change, now));
-                    self.note_changes(term, &changes, now);
-                }
-                Event::NewTerm(host) => {
-                    self.watches.start_over(host);
-                    self.expect_movers(now);
-                }
-                Event::Unreachable(id, host) => self.gather(id, Err(host), now),
+    /// What the workers are doing. The hot keys are left empty, since only hosts know them.
+    pub fn activity(&self, now: Time) -> Activity {
+        let (Self { scheduler, coordinator, parking, .. }, holds) = (self, self.holds());
+        Activity {
+            latency: coordinator.stats().latency.clone(),
+            hot: Vec::new(),
+            oldest: activity::oldest(scheduler.summaries(), coordinator.summaries(), holds, now),
+            parked: activity::most_parked(parking.summaries(), parking.len(), holds, now),
+        }
+    }
+}
+
+/// For [garbage collection](crate::reclaim).
+impl Gateway {
+    pub(crate) fn holds(&self) -> &Holds {
+        &self.sessions.holds
+    }
+
+    pub(crate) fn holds_mut(&mut self) -> &mut Holds {
+        &mut self.sessions.holds
+    }
+
+    pub(crate) fn catch_up(&mut self, trace: TraceId, now: Time) {
+        self.sessions.catch_up(trace, &self.transport, now);
+    }
+
+    pub(crate) fn report_holds(&mut self, now: Time) -> Statement {
+        self.sessions.report_holds(now)
+    }
+
+    /// Ends these holders' connections. A worker still on one gets no answers, and so reconnects.
+    pub(crate) fn forget_holders(&mut self, holders: &[(SessionId, u32)], now: Time) {
+        for conn in self.sessions.holds.forget(holders) {
+            self.handle_left(conn, now);
+        }
+    }
+
+    /// The workers here that hold `var`, and those that are parked on it.
+    pub(crate) fn why(&self, var: VarId, now: Time) -> Why {
+        Why {
+            holders: self.holds().holders_of(var, |conn| self.sessions.last_heard(conn, now), now),
+            parked: self.parking.parked_on(var).map(|conn| self.holds().holder(conn)).collect(),
+            ..Why::default()
+        }
+    }
+}
+
+/// Routing a worker's request, from its start to its end.
+impl Gateway {
+    fn submit(&mut self, caller: Caller, request: Request, bytes: usize, now: Time) {
+        match self.scheduler.submit(caller, request, bytes, &mut self.transport, now) {
+            Submitted::Start(request) => self.start(caller, request, now),
+            Submitted::Queued => self.sessions.open(caller, Open::Queued),
+            Submitted::Resting(priority) => {
+                self.revoke_locks(priority);
+                self.sessions.open(caller, Open::Queued);
             }
         }
     }
@@ -385,70 +339,338 @@ impl Gateway {
     fn start(&mut self, caller: Caller, request: Request, now: Time) {
         match request {
             Request::Query { priority, attempt, queries } => {
-                // If its worker's clock is ahead, every new priority would otherwise be the older.
-                self.clock.observe(priority.drawn, now);
-                self.open(caller, Open::Query(priority, now));
-                self.note_query(caller.conn, (priority, attempt), &queries, now);
-                self.await_batch(caller, priority, &queries, now);
-                self.scatter(caller, priority, queries, now);
+                self.query(caller, (priority, attempt), queries, now)
             }
             Request::Commit { id, priority, parts } => {
-                self.open(caller, Open::Commit(priority, id, now));
-                self.locks.note_request(priority, &parts);
-                self.waves.note_commit(priority, &parts);
-                self.commit(caller, id, priority, parts, now);
+                self.commit(Commit { caller, id, call: priority, parts }, now)
             }
-            _ => unreachable!("only queries and commits are admitted"),
+            _ => unreachable!("only queries and commits are scheduled"),
         }
     }
 
-    fn open(&mut self, caller: Caller, open: Open) {
-        let conn = self.conns.get_mut(&caller.conn).expect("a request comes from a connection");
-        conn.parked += usize::from(matches!(open, Open::Park(_)));
-        conn.open.insert(caller.id, open);
-    }
-
-    fn opened(&self, caller: Caller) -> Option<Open> {
-        self.conns.get(&caller.conn)?.open.get(&caller.id).copied()
-    }
-
-    /// Nothing if the request was cancelled, or its worker has gone.
-    fn close(&mut self, caller: Caller, now: Time) -> Option<Open> {
-        let conn = self.conns.get_mut(&caller.conn)?;
-        let open = conn.open.remove(&caller.id)?;
-        conn.weight -= conn.heavy.remove(&caller.id).unwrap_or(0);
-        match open {
-            Open::Query(priority, since) | Open::Commit(priority, _, since) => {
-                self.note_answer(priority, since, now)
-            }
-            Open::Park(_) => conn.parked -= 1,
-            Open::Waking(priority, _) => {
-                conn.parked -= 1;
-                self.locks.note_response(priority, now);
-            }
-            Open::Waiting(gate, place) => drop(self.admission.withdraw(gate, place)),
-            Open::Resting(until) => self.respites.end(until, caller),
-            Open::Resolve(_) => {}
+    fn query(
+        &mut self,
+        caller: Caller,
+        (priority, attempt): (Priority, u32),
+        queries: Vec<(HostId, Query)>,
+        now: Time,
+    ) {
+        let Self { sessions, transport, scheduler, combiner, .. } = self;
+        // If this worker's clock is ahead, every call that starts later would otherwise be older.
+        transport.clock.observe(priority.drawn, now);
+        sessions.open(caller, Open::Query { priority, since: now });
+        scheduler.on_query(caller.conn, (priority, attempt), &queries, transport, now);
+        combiner.abandon(priority);
+        if combiner::is_batchable(&queries) && scheduler.may_batch(priority) {
+            let at_hosts = scheduler.priority(priority, Occasion::Read, &mut transport.clock, now);
+            combiner.offer(caller, priority, at_hosts, queries.clone());
         }
-        self.admission.note_closed(caller, now);
-        self.batches.note_closed(caller);
-        Some(open)
+        self.scatter(caller, priority, queries, now);
     }
 
+    fn scatter(
+        &mut self,
+        to: Caller,
+        priority: Priority,
+        queries: Vec<(HostId, Query)>,
+        now: Time,
+    ) {
+        let Self { transport, reads, scheduler, .. } = self;
+        let at_hosts = |clock: &mut Clock| scheduler.priority(priority, Occasion::Read, clock, now);
+        if let Some(gathered) = reads.scatter(to, priority, queries, at_hosts, transport, now) {
+            self.on_gathered(gathered, now);
+        }
+    }
+
+    fn commit(&mut self, commit: Commit, now: Time) {
+        let Self { sessions, transport, coordinator, scheduler, combiner, parking, .. } = self;
+        let Commit { caller, id, call: priority, ref parts } = commit;
+        sessions.open(caller, Open::Commit { priority, id, since: now });
+        scheduler.on_commit(priority, parts);
+        parking.on_commit(priority, parts);
+        if coordinator.has_round(id) {
+            // The commit was delayed, and its worker has already resolved it on another connection.
+            combiner.abandon(priority);
+            let hosts = parts.iter().map(|(host, _)| *host).collect();
+            coordinator.resolve(Some(caller), id, hosts, transport, now);
+        } else if combiner.try_add(&commit) {
+            coordinator.add_member(&commit, now);
+        } else {
+            let at_hosts =
+                scheduler.priority(priority, Occasion::Commit, &mut transport.clock, now);
+            coordinator.commit(commit, at_hosts, sessions.vouch(caller.conn), transport, now);
+        }
+        self.drain_coordinator(now);
+    }
+
+    fn park(&mut self, caller: Caller, park: Park, now: Time) {
+        self.end_call(park.priority, &[], Ending::Parked(&park.reads), now);
+        let id = self.parking.park(caller, park, now);
+        self.sessions.open(caller, Open::Park(id));
+        self.drain_parking(now);
+    }
+
+    /// A worker that pings because it is kept waiting is told of any host that is unreachable from
+    /// here. A commit that has been sent cannot fail, so nothing else would make the worker move.
+    fn answer_ping(&mut self, Caller { conn, id }: Caller, now: Time) {
+        let is_kept_waiting = id == RequestId::default() && self.sessions.is_waiting(conn);
+        let lost = is_kept_waiting.then(|| self.transport.any_unreachable(now)).flatten();
+        self.respond(conn, id, lost.map_or(Response::Pong, Response::Unreachable), now);
+    }
+
+    /// Sends a request's response, unless the request has been answered or cancelled already.
     fn answer(&mut self, caller: Caller, response: Response, now: Time) {
         if self.close(caller, now).is_some() {
-            self.respond(caller.conn, caller.id, response, now);
+            self.sessions.respond(caller, response, &self.transport, now);
         }
+    }
+
+    /// Answers a query or a prefetch without waiting for its hosts.
+    fn answer_early(&mut self, caller: Caller, response: Response, now: Time) {
+        self.reads.cancel(caller, &mut self.transport);
+        self.answer(caller, response, now);
     }
 
     fn cancel(&mut self, caller: Caller, now: Time) {
         match self.close(caller, now) {
-            Some(Open::Query(..) | Open::Waking(..)) => {
-                self.queries.abandon(caller, &mut self.links)
+            Some(Open::Query { .. } | Open::Waking { .. }) => {
+                self.reads.cancel(caller, &mut self.transport)
             }
-            Some(Open::Park(park)) => self.cancel_park(park),
-            Some(Open::Commit(_, id, _) | Open::Resolve(id)) => self.leave_round(caller, id, now),
-            Some(Open::Waiting(..) | Open::Resting(_)) | None => {}
+            Some(Open::Commit { id, .. } | Open::Resolve(id)) => {
+                self.coordinator.cancel(caller, id, &mut self.transport, now);
+                self.drain_coordinator(now);
+            }
+            Some(Open::Park(id)) => self.parking.cancel(id),
+            Some(Open::Queued) => self.scheduler.withdraw(caller),
+            None => {}
+        }
+    }
+
+    /// Ends a request, if it is open. Every request ends here, whether answered or cancelled.
+    fn close(&mut self, caller: Caller, now: Time) -> Option<Open> {
+        let open = self.sessions.close(caller)?;
+        match open {
+            Open::Query { priority, since } | Open::Commit { priority, since, .. } => {
+                self.scheduler.on_answer(caller, priority, since, &self.transport.clock, now);
+                self.combiner.withdraw(caller);
+            }
+            Open::Waking { priority, .. } => self.scheduler.on_prefetched(priority, now),
+            Open::Queued | Open::Resolve(_) | Open::Park(_) => {}
+        }
+        Some(open)
+    }
+
+    /// Ends a call in every part. The hosts in `released` have released its locks themselves.
+    fn end_call(&mut self, priority: Priority, released: &[HostId], ending: Ending, now: Time) {
+        self.end_locks(priority, released);
+        self.end_rerun(priority, ending, now);
+    }
+
+    fn end_locks(&mut self, priority: Priority, released: &[HostId]) {
+        self.combiner.abandon(priority);
+        self.scheduler.end(priority, released, &mut self.transport);
+    }
+
+    /// Takes away the locks of a call that may go on.
+    fn revoke_locks(&mut self, priority: Priority) {
+        self.combiner.abandon(priority);
+        self.scheduler.revoke(priority, &mut self.transport);
+    }
+
+    /// If the call had been woken, it leaves its wave, and more parks may be woken after it.
+    fn end_rerun(&mut self, priority: Priority, ending: Ending, now: Time) {
+        if self.parking.on_call_ended(priority, ending, now) {
+            self.reads.leave_wave(priority);
+            self.drain_parking(now);
+        }
+    }
+}
+
+/// Routing the parts' events.
+impl Gateway {
+    fn drain_transport(&mut self, now: Time) {
+        while let Some(event) = self.transport.next_event() {
+            match event {
+                transport::Event::Reply { purpose, host, term, reply } => {
+                    self.on_reply(purpose, host, term, reply, now)
+                }
+                transport::Event::News(term, changes) => self.parking.on_news(term, &changes, now),
+                transport::Event::NewTerm(host) => {
+                    self.parking.on_new_leader(host);
+                    self.scheduler.on_failover(now);
+                }
+                transport::Event::Unreachable(id, host) => {
+                    self.reads.on_answer(id, Err(host), &mut self.transport)
+                }
+            }
+            self.drain_reads(now);
+            self.drain_coordinator(now);
+            self.drain_parking(now);
+        }
+    }
+
+    fn on_reply(&mut self, purpose: Purpose, host: HostId, term: Term, reply: Reply, now: Time) {
+        let Self { transport, coordinator, reads, combiner, parking, .. } = self;
+        match (purpose, reply) {
+            (Purpose::Query(id), Reply::Answer(it)) => reads.on_answer(id, Ok(it), transport),
+            (Purpose::Snapshot(batch), Reply::Answer(it)) => combiner.on_snapshot(batch, host, it),
+            (Purpose::Vote(id), Reply::Vote(vote)) => coordinator.on_vote(id, vote, transport, now),
+            (Purpose::Vote(id), Reply::Done) => coordinator.end_glance(id, transport, now),
+            (Purpose::Decide(id), Reply::Done) => coordinator.on_decided(id, now),
+            (Purpose::Watch, Reply::Versions(changes)) => parking.on_versions(term, &changes, now),
+            (Purpose::Tidy, Reply::Done) => {}
+            (purpose, reply) => tracing::warn!(%host, ?purpose, ?reply, "a reply fits no request"),
+        }
+    }
+
+    fn drain_coordinator(&mut self, now: Time) {
+        while let Some(event) = self.coordinator.next_event(&mut self.transport, now) {
+            match event {
+                coordinator::Event::Outcome(outcome) => self.on_outcome(outcome, now),
+                coordinator::Event::SentReference(host) => self.sessions.holds.note_sent(host),
+                coordinator::Event::MissedTrace(trace) => self.catch_up(trace, now),
+            }
+        }
+    }
+
+    /// All that follows from the end of a commit. A call that failed keeps its locks for its rerun.
+    fn on_outcome(&mut self, outcome: Outcome, now: Time) {
+        let (callers, response, finished) = match outcome {
+            Outcome::Committed { callers, timestamp, call, hosts } => {
+                (callers, Response::Committed(timestamp), call.map(|call| (call, hosts)))
+            }
+            Outcome::Failed { callers, response } => (callers, response, None),
+        };
+        callers.into_iter().for_each(|caller| self.answer(caller, response.clone(), now));
+        if let Some((priority, hosts)) = finished {
+            self.end_call(priority, &hosts, Ending::Finished, now);
+        }
+    }
+
+    fn drain_reads(&mut self, now: Time) {
+        while let Some(event) = self.reads.next_event() {
+            let Self { transport, reads, scheduler, .. } = self;
+            match event {
+                reads::Event::Gathered(gathered) => self.on_gathered(gathered, now),
+                reads::Event::Unreachable(caller, host) => self.deliver(caller, Err(host), now),
+                reads::Event::Unlock(priority, key) => scheduler.unlock(priority, key, transport),
+                reads::Event::Refetch(priority, refetch) => {
+                    scheduler.on_refetch(priority);
+                    let clock = &mut transport.clock;
+                    let at_hosts = scheduler.priority(priority, Occasion::Read, clock, now);
+                    reads.refetch(refetch, at_hosts, transport, now);
+                }
+            }
+        }
+    }
+
+    fn on_gathered(&mut self, gathered: Gathered, now: Time) {
+        let Gathered { caller, priority, answers, is_confirmed } = gathered;
+        if let Some(queries) = self.combiner.on_granted(caller, &mut self.transport, now) {
+            return self.scatter(caller, priority, queries, now);
+        }
+        self.deliver(caller, Ok(answers), now);
+        if is_confirmed {
+            self.end_rerun(priority, Ending::Finished, now);
+        }
+    }
+
+    /// Answers a query or a prefetch with its hosts' answers, or the host that is unreachable.
+    fn deliver(&mut self, caller: Caller, answers: Result<Vec<Answer>, HostId>, now: Time) {
+        let response = match self.sessions.get(caller) {
+            Some(Open::Waking { reason, .. }) => {
+                Response::Rerun(reason, answers.unwrap_or_default())
+            }
+            _ => answers.map_or_else(Response::Unreachable, Response::Answers),
+        };
+        self.answer(caller, response, now);
+    }
+
+    fn drain_combiner(&mut self, now: Time) {
+        while let Some(event) = self.combiner.next_event(&mut self.transport, now) {
+            match event {
+                combiner::Event::Answer(caller, answers) => {
+                    self.answer_early(caller, Response::Answers(answers), now)
+                }
+                combiner::Event::CommitBatch(batch) => self.commit_batch(batch, now),
+            }
+        }
+    }
+
+    fn commit_batch(&mut self, batch: Finished, now: Time) {
+        let Finished { commit, priority, locked, too_slow } = batch;
+        too_slow.iter().for_each(|&call| self.scheduler.exclude_from_batches(call));
+        // The calls leave the wait queues first, or the hosts would grant them the batch's locks.
+        too_slow.into_iter().chain(commit.calls()).for_each(|call| self.revoke_locks(call));
+        self.coordinator.commit_batch(commit, priority, &locked, &mut self.transport, now);
+        self.drain_coordinator(now);
+    }
+
+    fn drain_parking(&mut self, now: Time) {
+        while let Some(event) = self.parking.next_event() {
+            match event {
+                parking::Event::Wake(wave, reruns) => {
+                    self.reads.start_wave(wave, reruns.iter().map(|it| (it.priority, it.caller)));
+                    reruns.into_iter().for_each(|rerun| self.wake(rerun, now));
+                }
+                parking::Event::Late(callers) => {
+                    for caller in callers {
+                        if let Some(Open::Waking { reason, .. }) = self.sessions.get(caller) {
+                            self.answer_early(caller, Response::Rerun(reason, Vec::new()), now);
+                        }
+                    }
+                }
+                parking::Event::Expired(wave) => self.reads.end_wave(wave),
+            }
+        }
+    }
+
+    fn wake(&mut self, Rerun { caller, priority, prefetch, reason }: Rerun, now: Time) {
+        if prefetch.is_empty() {
+            return self.answer(caller, Response::Rerun(reason, Vec::new()), now);
+        }
+        self.sessions.open(caller, Open::Waking { priority, reason });
+        self.scheduler.on_prefetch(caller.conn, priority, &prefetch, &mut self.transport, now);
+        self.scatter(caller, priority, prefetch, now);
+    }
+
+    fn poll_leases(&mut self, now: Time) {
+        if self.scheduler.begin_sweep(now) {
+            self.evict(self.scheduler.misjudged(&self.transport.clock, now), now);
+            let last_heard = |conn| self.sessions.last_heard(conn, now);
+            let expired = self.scheduler.renew(last_heard, &mut self.transport, now);
+            self.evict(expired, now);
+            self.evict(self.scheduler.over_lock_limit(), now);
+        }
+    }
+
+    /// Tells the evicted calls to send their open queries again, and takes their locks away.
+    fn evict(&mut self, evictions: Vec<Eviction>, now: Time) {
+        for eviction in evictions {
+            let is_evicted = |(_, open): &(_, Open)| matches!(open, Open::Query { priority, .. } if eviction.calls.contains(priority));
+            let queries: Vec<_> =
+                self.sessions.requests(eviction.conn).filter(is_evicted).collect();
+            queries.into_iter().for_each(|(it, _)| self.answer_early(it, Response::Again, now));
+            eviction.calls.iter().for_each(|&call| self.combiner.abandon(call));
+            self.scheduler.evict(eviction, &mut self.transport, now);
+        }
+    }
+
+    fn poll_admission(&mut self, now: Time) {
+        for gate in self.scheduler.poll_admission(now) {
+            while let Some((caller, request)) =
+                self.scheduler.next_admitted(gate, &mut self.transport, now)
+            {
+                self.start(caller, request, now);
+            }
+        }
+    }
+
+    fn poll_stranded(&mut self, now: Time) {
+        let parks = self.parking.summaries();
+        let parked = parks.flat_map(|park| park.keys.map(move |key| (key.host(), park.conn)));
+        for (conn, host) in self.stranded.poll(parked, &mut self.transport, now) {
+            self.sessions.notify(conn, Response::Unreachable(host), &self.transport, now);
         }
     }
 }

@@ -107,7 +107,7 @@ impl Node {
     /// Sets the pace of reclaiming, and names the machine whose processes the driver can look for.
     #[must_use]
     pub fn reclaiming(mut self, pace: Pace, machine: String) -> Self {
-        self.gateway.holds.pace = pace;
+        self.gateway.holds_mut().pace = pace;
         self.reclaimer.set_machine(machine);
         self
     }

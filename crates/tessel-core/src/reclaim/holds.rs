@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use imbl::OrdSet;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tessel_wire::reclaim::{Attached, Holder, Presence, TraceId};
-use tessel_wire::{HostId, Part, SessionId, VarId, limits};
+use tessel_wire::{HostId, SessionId, VarId, limits};
 
 use super::{Pace, Vars};
 use crate::Time;
@@ -108,10 +108,9 @@ impl Holds {
         if is_here { self.known } else { TraceId::default() }
     }
 
-    pub fn note_sent(&mut self, host: HostId, part: &Part) {
-        if part.refs().next().is_some() {
-            self.sent.insert(host, self.begun);
-        }
+    /// Records that a prepare which stores a reference has been sent to `host`.
+    pub fn note_sent(&mut self, host: HostId) {
+        self.sent.insert(host, self.begun);
     }
 
     fn remember(&mut self, vars: impl IntoIterator<Item = VarId>) {

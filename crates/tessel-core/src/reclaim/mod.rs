@@ -95,7 +95,7 @@ pub(crate) struct Site<'a> {
 
 impl Site<'_> {
     fn pace(&self) -> Pace {
-        self.gateway.holds.pace
+        self.gateway.holds().pace
     }
 
     /// A host's leader, if it is here and takes mutations.

@@ -142,7 +142,7 @@ impl Tracer {
     pub fn poll(&mut self, site: &mut Site, out: &mut Outbox) {
         if let Some(part) = self.part.take_if(|part| part.lapses <= site.now) {
             self.litter.push(Litter::of(part));
-            site.gateway.holds.abandon();
+            site.gateway.holds_mut().abandon();
         }
         let Some(part) = &mut self.part else { return };
         part.marker.work(site.now);
@@ -169,7 +169,7 @@ impl Tracer {
 
     fn begin(&mut self, conductor: NodeId, trace: TraceId, cast: Arc<Cast>, site: &mut Site) {
         self.begun = trace;
-        site.gateway.holds.begin(trace);
+        site.gateway.holds_mut().begin(trace);
         site.gateway.catch_up(trace, site.now);
         let candidates = cast.moved.iter().map(|(host, _)| *host).chain([HostId(self.me.0)]);
         let hosts: BTreeSet<_> =
@@ -239,7 +239,7 @@ impl Tracer {
             dead: std::mem::take(&mut self.dead).into_iter().collect(),
             condemned: self.condemned.clone(),
             contact: part.cast.absent_nodes.iter().any(was_heard)
-                || site.gateway.holds.sent_since(before).any(is_absent),
+                || site.gateway.holds().sent_since(before).any(is_absent),
         })
     }
 

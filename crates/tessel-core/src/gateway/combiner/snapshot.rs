@@ -1,8 +1,10 @@
-//! One state of a batch's keys, and what its members have made of it.
+//! A consistent snapshot of a batch's keys, and the **speculative values** that the batch's members
+//! have written over it. This is part of the kernel: bodies run on what it returns.
 //!
-//! - The answers that it keeps share a timestamp, so they were all true at once.
-//! - A commit is taken whole, and only if all that it read still stands here. So the snapshot and its
-//!   **drafts** are always a state that running those commits in turn would leave.
+//! - The values that were read share a timestamp, so they were all current at once.
+//! - A commit is applied whole, and only if everything that it read is still current here. So the
+//!   snapshot with its speculative values is always the state that running those commits one after
+//!   another would leave.
 
 use rustc_hash::FxHashMap;
 use tessel_wire::*;
@@ -11,15 +13,15 @@ use crate::rules::Rule;
 
 #[derive(Clone, Debug)]
 pub struct Snapshot {
-    /// Each key as it was read, and its last writer and value since.
+    /// Each key as it was read, and its speculative value with the member that wrote it.
     cells: FxHashMap<Key, (Seen, Option<(TxId, Value)>)>,
-    /// The end of each host's spans, and its term.
+    /// For each host, the end of its answers' validity intervals, and its term.
     hosts: FxHashMap<HostId, (Timestamp, Term)>,
 }
 
 impl Snapshot {
-    /// Leaves out the keys that were busy, and those that changed after some host had answered.
-    /// Says whether it left none out.
+    /// Builds a snapshot from the hosts' answers. It leaves out the keys that were locked, and the
+    /// keys that changed after some host had answered. Also returns whether no key was left out.
     pub fn of(parts: impl Iterator<Item = (Vec<Ask>, Answer)>) -> Option<(Self, bool)> {
         let mut snapshot = Self { cells: FxHashMap::default(), hosts: FxHashMap::default() };
         for (asks, answer) in parts {
@@ -32,43 +34,54 @@ impl Snapshot {
         snapshot.cells.retain(|_, (seen, _)| {
             seen.found != Found::Busy && (seen.since <= end || !Rule::SnapshotIsOneState.kept())
         });
-        let is_whole = snapshot.cells.len() == read;
-        Some((snapshot, is_whole))
+        debug_assert!(
+            snapshot.common_timestamp().is_some() || !Rule::SnapshotIsOneState.kept(),
+            "the values in a snapshot were all current at one timestamp"
+        );
+        let is_complete = snapshot.cells.len() == read;
+        Some((snapshot, is_complete))
     }
 
     pub fn has(&self, key: Key) -> bool {
         self.cells.contains_key(&key)
     }
 
-    /// Nothing if it lacks a key.
+    /// Answers a call's queries, unless the snapshot lacks one of their keys.
     pub fn answer(&self, queries: &[(HostId, Query)]) -> Option<Vec<Answer>> {
         let answer = |(host, query): &(HostId, Query)| {
             let Query::Read { asks, .. } = query else { return None };
-            let seen = asks.iter().map(|ask| self.show(ask.key)).collect::<Option<_>>()?;
+            let seen = asks.iter().map(|ask| self.get(ask.key)).collect::<Option<_>>()?;
             self.hosts.get(host).map(|&(clock, term)| Answer::Read { seen, clock, term })
         };
         queries.iter().map(answer).collect()
     }
 
-    /// Applies a commit, unless it does more than replace values that it has read here. Returns
-    /// what the hosts must check in place of its own conditions.
+    /// Applies a commit, unless it does more than replace values that it read from this snapshot.
+    /// Returns the read conditions that the hosts must check instead of the commit's own.
     pub fn commit(&mut self, id: TxId, parts: &[(HostId, Part)]) -> Option<Vec<ReadCondition>> {
         if !parts.iter().all(|(host, part)| self.admits(*host, part)) {
             return None;
         }
         for write in parts.iter().flat_map(|(_, part)| &part.writes) {
-            if let (Write::Set(_, value), Some((_, draft))) =
-                (write, self.cells.get_mut(&write.cell()))
-            {
-                *draft = Some((id, value.clone()));
-            }
+            let Write::Set(key, value) = write else {
+                unreachable!("a member only replaces values")
+            };
+            let (_, speculative) = self.cells.get_mut(key).expect("a member writes what it read");
+            *speculative = Some((id, value.clone()));
         }
         let keys =
             parts.iter().flat_map(|(_, part)| &part.conditions).map(|condition| condition.key());
         Some(keys.map(|key| ReadCondition::Version(key, self.cells[&key].0.version)).collect())
     }
 
-    fn show(&self, key: Key) -> Option<Seen> {
+    /// A timestamp that lies in the validity interval of every value, if there is one.
+    fn common_timestamp(&self) -> Option<Timestamp> {
+        let start = self.cells.values().map(|(seen, _)| seen.since).max().unwrap_or_default();
+        self.hosts.values().all(|&(until, _)| start <= until).then_some(start)
+    }
+
+    /// The key's speculative value if it has one, or else the value that was read.
+    fn get(&self, key: Key) -> Option<Seen> {
         Some(match self.cells.get(&key)? {
             (seen, None) => seen.clone(),
             (_, Some((by, value))) => {
@@ -78,6 +91,7 @@ impl Snapshot {
         })
     }
 
+    /// Whether a part only replaces values that it has read, and its reads are still current.
     fn admits(&self, host: HostId, Part { conditions, creates, writes }: &Part) -> bool {
         let is_value = |key| matches!(self.cells[&key].0.found, Found::Value(_));
         // A reference may reach a worker only from a host, which then keeps its variable alive.
@@ -95,11 +109,11 @@ impl Snapshot {
             && writes.len() <= conditions.len()
             && conditions
                 .iter()
-                .all(|&condition| condition.key().host() == host && self.stands(condition))
+                .all(|&condition| condition.key().host() == host && self.is_current(condition))
             && writes.iter().all(replaces)
     }
 
-    fn stands(&self, condition: ReadCondition) -> bool {
+    fn is_current(&self, condition: ReadCondition) -> bool {
         match (condition, self.cells.get(&condition.key())) {
             (ReadCondition::Version(_, version), Some((seen, None))) => version == seen.version,
             (ReadCondition::LeftBy(_, id), Some((_, Some((by, _))))) => id == *by,

@@ -1,37 +1,39 @@
-//! What a gateway makes sure of before it acts on a worker's request.
+//! The checks that a worker's request must pass before the gateway acts on it.
 //!
-//! Nothing in a request is taken on trust: not its size, its hosts, its timestamps or its ids. A request
-//! that is turned away leaves nothing behind.
+//! Workers are not trusted, so a request's size, hosts, timestamps and ids are all checked. A
+//! request that is rejected leaves no state behind.
 
 use tessel_wire::worker::{FromWorker, Park, Request, Response};
 use tessel_wire::*;
 
-use super::{Conn, Gateway};
+use super::{Conn, Sessions};
 use crate::Time;
+use crate::gateway::transport::Transport;
 use crate::io::ConnId;
 
-/// About what a gateway and a host keep for one key, or one host, of an open request.
-const PART_BYTES: usize = 128;
-/// Hosts are numbered in order, so only this many can have joined without a node knowing.
-const UNHEARD_HOSTS: u32 = 256;
-/// A request this light is bounded well enough by the limits on how many may be open.
-pub const LIGHT_BYTES: usize = 2048;
+/// Roughly the memory that a gateway and a host use for each key or host of an open request.
+const ENTRY_BYTES: usize = 128;
+/// Hosts are numbered in order. A request may name a host at most this far past the newest that
+/// this node knows of.
+const MAX_UNKNOWN_HOSTS: u32 = 256;
+/// Requests up to this size are not counted in bytes. The limit on their number bounds them.
+pub const SMALL_BYTES: usize = 2048;
 
 type Verdict = Result<(), String>;
 
-/// How much a request asks for.
+/// The resources that a request needs, and the highest host and timestamp that it names.
 #[derive(Default)]
 struct Demand {
     keys: usize,
     hosts: usize,
-    /// Beyond what those take.
+    /// The bytes of values and lists, on top of [`ENTRY_BYTES`] for each key and host.
     bytes: usize,
-    last_host: HostId,
-    last_timestamp: Timestamp,
+    max_host: HostId,
+    max_timestamp: Timestamp,
 }
 
 impl Demand {
-    /// Also checks what can be told from the request alone.
+    /// Measures a request, and makes the checks that need no state.
     fn of(request: &Request) -> Result<Self, String> {
         let mut demand = Self::default();
         match request {
@@ -49,21 +51,21 @@ impl Demand {
                 let is_own = receipt.secret.session() == receipt.id.session;
                 require(is_own, "only the session that made a commit may release it")?;
                 demand.add_commit(receipt.id, receipt.hosts.iter().copied())?;
-                demand.last_timestamp = demand.last_timestamp.max(receipt.timestamp);
+                demand.max_timestamp = demand.max_timestamp.max(receipt.timestamp);
             }
             Request::Attach(holder) => check_holder(holder)?,
-            Request::Return(_, key) => demand.last_host = key.host(),
+            Request::Return(_, key) => demand.max_host = key.host(),
             _ => {}
         }
         at_most(demand.keys, limits::KEYS, "keys in one request")?;
-        require(demand.last_timestamp < Timestamp::LIMIT, "a stamp is out of range")?;
+        require(demand.max_timestamp < Timestamp::LIMIT, "a stamp is out of range")?;
         Ok(demand)
     }
 
     fn add_hosts(&mut self, hosts: impl ExactSizeIterator<Item = HostId> + Clone) -> Verdict {
         self.hosts = hosts.len();
         at_most(self.hosts, limits::HOSTS, "hosts in one request")?;
-        self.last_host = hosts.clone().fold(self.last_host, HostId::max);
+        self.max_host = hosts.clone().fold(self.max_host, HostId::max);
         if hosts.clone().is_sorted_by(|a, b| a < b) {
             return Ok(());
         }
@@ -77,9 +79,9 @@ impl Demand {
         id: TxId,
         hosts: impl ExactSizeIterator<Item = HostId> + Clone,
     ) -> Verdict {
-        self.last_timestamp = id.born;
+        self.max_timestamp = id.born;
         self.add_hosts(hosts.clone())?;
-        // Each participant is sent the list of all.
+        // Each participant is sent the list of all the participants.
         self.bytes += self.hosts * self.hosts * size_of::<HostId>();
         require(self.hosts > 0 && id.is_sealed_to(hosts), "those are not that commit's hosts")
     }
@@ -99,7 +101,7 @@ impl Demand {
     }
 
     fn add_queries(&mut self, priority: Priority, queries: &[(HostId, Query)]) -> Verdict {
-        self.last_timestamp =
+        self.max_timestamp =
             queries.iter().map(|(_, it)| it.at()).fold(priority.drawn, Timestamp::max);
         for (_, query) in queries {
             match query {
@@ -128,46 +130,49 @@ impl Demand {
         require(prefetch.iter().all(only_reads), "a forecast must be of first reads")?;
         require(!reads.is_empty(), "a park must name a variable")?;
         self.keys += reads.len();
-        self.last_host = reads.iter().map(|read| read.key.host()).max().unwrap_or_default();
+        self.max_host = reads.iter().map(|read| read.key.host()).max().unwrap_or_default();
         self.add_queries(*next, prefetch)
     }
 
-    fn weight(&self) -> usize {
-        (self.keys + self.hosts) * PART_BYTES + self.bytes
+    fn total_bytes(&self) -> usize {
+        (self.keys + self.hosts) * ENTRY_BYTES + self.bytes
     }
 }
 
-impl Gateway {
-    /// What a request will weigh while it is open, or the response that turns it away.
+impl Sessions {
+    /// Returns the bytes that a request will use while it is open, or the response that rejects it.
     pub(super) fn check(
         &mut self,
         conn: ConnId,
         message: &FromWorker,
+        transport: &mut Transport,
         now: Time,
     ) -> Result<usize, Response> {
         let demand = Demand::of(&message.request).map_err(Response::Invalid)?;
-        let newest = self.map().hosts.keys().next_back().map_or(0, |host| host.0);
-        if demand.last_host.0.saturating_sub(newest) > UNHEARD_HOSTS {
-            return Err(Response::Invalid(format!("there is no host {}", demand.last_host)));
+        let newest = transport.map.hosts.keys().next_back().map_or(0, |host| host.0);
+        if demand.max_host.0.saturating_sub(newest) > MAX_UNKNOWN_HOSTS {
+            return Err(Response::Invalid(format!("there is no host {}", demand.max_host)));
         }
         if let Some(state) = self.conns.get(&conn) {
-            has_room(state, message, demand.weight()).map_err(Response::Invalid)?;
+            has_room(state, message, demand.total_bytes()).map_err(Response::Invalid)?;
         }
         self.check_holds(conn, &message.request).map_err(Response::Invalid)?;
 
-        // A watch is asked for until it is set, so one on a host that never comes would never end.
-        if matches!(message.request, Request::Park(_)) && demand.last_host.0 > newest {
-            self.links.is_sound(demand.last_host, now);
+        // A watch is retried until it is set, so a watch on a host that never joins would never
+        // end.
+        if matches!(message.request, Request::Park(_)) && demand.max_host.0 > newest {
+            transport.is_sound(demand.max_host, now);
             return Err(Response::Again);
         }
-        if !self.follow_worker(demand.last_timestamp, now) {
+        if !self.clock_limiter.admit(demand.max_timestamp, transport, now) {
             return Err(Response::Again);
         }
-        Ok(demand.weight())
+        Ok(demand.total_bytes())
     }
 
-    /// A hold that went unrecorded could lose a variable, so a worker that has too many is refused
-    /// its calls, and takes no more. Only one that ignores that has its holds refused.
+    /// Limits the references that one connection holds. Ignoring a hold could let a live variable
+    /// be collected. So a worker over the limit first has its queries and commits refused, which
+    /// stops it from getting more references. Its holds are refused only at twice the limit.
     fn check_holds(&self, conn: ConnId, request: &Request) -> Verdict {
         let what = "references held by one connection";
         match request {
@@ -182,7 +187,7 @@ impl Gateway {
     }
 }
 
-fn has_room(conn: &Conn, message: &FromWorker, weight: usize) -> Verdict {
+fn has_room(conn: &Conn, message: &FromWorker, bytes: usize) -> Verdict {
     match message.request {
         Request::Park(_) => at_most(conn.parked + 1, limits::PARKS, "parks on one connection")?,
         Request::Query { .. } | Request::Commit { .. } | Request::Resolve { .. } => {
@@ -191,9 +196,9 @@ fn has_room(conn: &Conn, message: &FromWorker, weight: usize) -> Verdict {
         }
         _ => return Ok(()),
     }
-    if weight > LIGHT_BYTES {
+    if bytes > SMALL_BYTES {
         let what = "bytes of requests open on one connection";
-        at_most(conn.weight + weight, limits::CONNECTION_BYTES, what)?;
+        at_most(conn.large_bytes + bytes, limits::CONNECTION_BYTES, what)?;
     }
     require(!conn.open.contains_key(&message.id), "this request's id is in use")
 }

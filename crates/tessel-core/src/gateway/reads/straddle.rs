@@ -7,9 +7,14 @@
 //!
 //! It yields only once and keeps its priority, so it loses no place. Only speed rests on any of this.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use tessel_wire::{Answer, Ask, HostId, Key, Lock, Query, Timestamp, Want};
+use tessel_wire::{Answer, Ask, HostId, Key, Lock, Priority, Query, Timestamp, Want};
+
+use super::{Event, Gather, Reads, Slot};
+use crate::Time;
+use crate::gateway::transport::Transport;
 
 /// How long it keeps its locks before it yields, at least.
 pub const PATIENCE: Duration = Duration::from_millis(4);
@@ -88,4 +93,49 @@ fn first_asks(query: &Query) -> Option<&[Ask]> {
 fn start(answer: &Answer) -> Timestamp {
     let Answer::Read { seen, .. } = answer else { return Timestamp::NEVER };
     seen.iter().map(|seen| seen.since).fold(Timestamp::NEVER, Timestamp::max)
+}
+
+/// One part of a straddle that is to be asked again.
+#[derive(Clone, Debug)]
+pub struct Refetch {
+    slot: Slot,
+    host: HostId,
+    query: Query,
+}
+
+/// One part of a request has been answered.
+pub(super) fn steer(gather: &mut Gather, (caller, index): Slot, events: &mut VecDeque<Event>) {
+    let Gather { priority, answers, straddle: Some(straddle), .. } = gather else { return };
+    let again = straddle.freshen(answers, index);
+    events.extend(straddle.to_give_back(index).map(|key| Event::Unlock(*priority, key)));
+    for (index, host, query) in again {
+        answers[index] = None;
+        events.push_back(Event::Refetch(*priority, Refetch { slot: (caller, index), host, query }));
+    }
+}
+
+impl Reads {
+    /// Has the straddles that have waited long enough start to yield.
+    pub fn poll_straddles(&mut self, now: Time) {
+        while let Some((_, caller)) = self.straddles.pop_front_if(|(at, _)| *at <= now) {
+            if let Some(Gather { priority, answers, straddle: Some(straddle), .. }) =
+                self.gathers.get_mut(&caller)
+            {
+                let keys = straddle.lose_patience(answers).into_iter();
+                self.events.extend(keys.map(|key| Event::Unlock(*priority, key)));
+            }
+        }
+    }
+
+    pub fn refetch(
+        &mut self,
+        it: Refetch,
+        priority: Priority,
+        transport: &mut Transport,
+        now: Time,
+    ) {
+        let Refetch { slot: slot @ (caller, index), host, query } = it;
+        let id = self.fetch(slot, (host, priority, query), None, transport, now);
+        self.gathers.get_mut(&caller).expect("it awaits this answer").fetches[index] = id;
+    }
 }

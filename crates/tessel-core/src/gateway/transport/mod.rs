@@ -5,6 +5,10 @@
 //! sent again only when a copy says that it did nothing with it. In any other doubt it turns into
 //! an inquiry, which either finds the commit or fences it out.
 
+mod ration;
+mod route;
+mod stranded;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,11 +18,12 @@ use tessel_wire::host::{Change, FromHost, Reply, Request, ToHost};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::{ClusterMap, HostId, NodeId, Priority, RequestId, Term, Timestamp, TxId};
 
-use super::queries::FetchId;
-use super::ration::Ration;
-use super::route::Route;
-use crate::Time;
+use self::ration::Ration;
+use self::route::Route;
+pub use self::stranded::Stranded;
+use super::ids::FetchId;
 use crate::rules::Rule;
+use crate::{Clock, Time};
 
 const SWEEP: Duration = Duration::from_millis(10);
 /// How long a request goes unanswered before it is taken for lost. It doubles, up to the most.
@@ -47,7 +52,7 @@ pub enum Purpose {
     Tidy,
 }
 
-/// What the links have to tell the rest of the gateway.
+/// What the transport has to tell the rest of the gateway.
 #[derive(Clone, Debug)]
 pub enum Event {
     Reply {
@@ -109,8 +114,11 @@ impl Pending {
 }
 
 #[derive(Clone, Debug)]
-pub struct Links {
+pub struct Transport {
+    pub node: NodeId,
     pub map: Arc<ClusterMap>,
+    /// The gateway's clock. It follows every reply, and every message carries it.
+    pub clock: Clock,
     routes: BTreeMap<HostId, Route>,
     pending: FxHashMap<RequestId, Pending>,
     /// Hosts that a commit is being held back for.
@@ -128,12 +136,14 @@ pub struct Links {
     out: Vec<Outgoing>,
 }
 
-impl Links {
-    pub fn new(map: Arc<ClusterMap>, seed: u64) -> Self {
+impl Transport {
+    pub fn new(node: NodeId, map: Arc<ClusterMap>, seed: u64) -> Self {
         let (routes, pending, wanted, events, out) = Default::default();
         let last_id = RequestId(seed >> 8);
         Self {
+            node,
             map,
+            clock: Clock::default(),
             routes,
             pending,
             wanted,
@@ -242,7 +252,8 @@ impl Links {
     }
 
     pub fn handle(&mut self, from: NodeId, message: FromHost, now: Time) {
-        let FromHost { host, id, term, reply, .. } = message;
+        let FromHost { host, id, term, reply, clock } = message;
+        self.clock.observe(clock, now);
         let route = self.route(host);
         let (old_leader, old_term) = (route.leader, route.term);
         let probed = route.probed;
@@ -340,7 +351,8 @@ impl Links {
         self.events.pop_front()
     }
 
-    pub fn take_outgoing(&mut self, clock: Timestamp, out: &mut Vec<Outgoing>) {
+    pub fn take_outgoing(&mut self, now: Time, out: &mut Vec<Outgoing>) {
+        let clock = self.clock.read(now);
         for outgoing in &mut self.out {
             if let PeerMessage::ToHost(message) = &mut outgoing.message {
                 message.clock = clock;

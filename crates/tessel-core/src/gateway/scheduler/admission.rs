@@ -22,8 +22,10 @@ use tessel_wire::worker::Request;
 use tessel_wire::{HostId, Lock, Part, Query, ReadCondition, Timestamp, Want, frame};
 
 use super::window::{self, Window};
-use super::{Caller, Gateway, Open};
+use super::{Scheduler, Submitted};
 use crate::Time;
+use crate::gateway::ids::Caller;
+use crate::gateway::transport::Transport;
 
 const SLOW_AFTER: Duration = Duration::from_millis(400);
 const SWEEP: Duration = Duration::from_millis(50);
@@ -41,7 +43,10 @@ pub struct Gate {
 
 /// In the order of arrival.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Place(u64);
+struct Place(u64);
+
+/// A request, with its bytes.
+type Waiter = (Caller, Request, usize);
 
 #[derive(Clone, Debug, Default)]
 pub struct Admission {
@@ -50,7 +55,8 @@ pub struct Admission {
     windows: FxHashMap<HostId, Window>,
     freight: FxHashMap<HostId, usize>,
     /// Only open requests, so the limits on connections bound it. No line is empty.
-    waiting: BTreeMap<Gate, BTreeMap<Place, (Caller, Request)>>,
+    waiting: BTreeMap<Gate, BTreeMap<Place, Waiter>>,
+    places: FxHashMap<Caller, (Gate, Place)>,
     last: Place,
     swept: Time,
 }
@@ -68,12 +74,23 @@ impl Admission {
         }
     }
 
-    pub fn withdraw(&mut self, gate: Gate, place: Place) -> (Caller, Request) {
+    /// Says whether the request was waiting here.
+    pub fn withdraw(&mut self, caller: Caller) -> bool {
+        self.places.get(&caller).copied().map(|(gate, place)| self.take(gate, place)).is_some()
+    }
+
+    fn wait(&mut self, gate: Gate, place: Place, waiter: Waiter) {
+        self.places.insert(waiter.0, (gate, place));
+        self.waiting.entry(gate).or_default().insert(place, waiter);
+    }
+
+    fn take(&mut self, gate: Gate, place: Place) -> Waiter {
         let line = self.waiting.get_mut(&gate).expect("a waiting request has a line");
         let waiter = line.remove(&place).expect("a waiting request has a place");
         if line.is_empty() {
             self.waiting.remove(&gate);
         }
+        self.places.remove(&waiter.0);
         waiter
     }
 
@@ -111,71 +128,80 @@ impl Admission {
     }
 }
 
-impl Gateway {
-    /// Starts a query or a commit, now or when its host has room.
-    pub(super) fn admit(&mut self, caller: Caller, request: Request, now: Time) {
-        let freight = self.freight(caller, &request);
+impl Scheduler {
+    /// Lets a query or a commit start, or queues it until its host has room.
+    pub(super) fn admit(
+        &mut self,
+        caller: Caller,
+        request: Request,
+        bytes: usize,
+        transport: &mut Transport,
+        now: Time,
+    ) -> Submitted {
+        let freight = self.freight(&request, bytes);
         if freight.is_some() || self.is_new(&request) {
-            let host = self.bottleneck(&request, freight.is_some(), now);
+            let host = self.bottleneck(&request, freight.is_some(), transport, now);
             let gate = Gate { host, is_for_freight: freight.is_some() };
-            if self.admission.waiting.contains_key(&gate) || !self.has_room_at(gate) {
+            if self.admission.waiting.contains_key(&gate) || !self.has_room_at(gate, transport) {
                 self.admission.last.0 += 1;
-                return self.wait(gate, self.admission.last, caller, request);
+                self.admission.wait(gate, self.admission.last, (caller, request, bytes));
+                return Submitted::Queued;
             }
             self.admission.admit(caller, host, freight, now);
         }
-        self.start(caller, request, now);
+        Submitted::Start(request)
     }
 
-    pub(super) fn poll_admission(&mut self, now: Time) {
+    /// Returns the gates at which requests wait, to be passed to [`Self::next_admitted`].
+    pub fn poll_admission(&mut self, now: Time) -> Vec<Gate> {
         if now >= self.admission.next_timer() {
             self.admission.pass_over_slow(now);
         }
-        for gate in self.admission.waiting.keys().copied().collect::<Vec<_>>() {
-            // Those for a host that cannot be reached go on, to be told so.
-            while (self.has_room_at(gate) || self.links.is_unreachable(gate.host, now))
-                && let Some(place) = self.admission.first_place(gate)
-            {
-                self.let_in(gate, place, now);
+        self.admission.waiting.keys().copied().collect()
+    }
+
+    /// The next request at `gate` that may start.
+    pub fn next_admitted(
+        &mut self,
+        gate: Gate,
+        transport: &mut Transport,
+        now: Time,
+    ) -> Option<(Caller, Request)> {
+        // Those for a host that cannot be reached go on, to be told so.
+        while self.has_room_at(gate, transport) || transport.is_unreachable(gate.host, now) {
+            let place = self.admission.first_place(gate)?;
+            let (caller, request, bytes) = self.admission.take(gate, place);
+            // Another of its hosts may have gone down while it waited.
+            let worst = self.bottleneck(&request, gate.is_for_freight, transport, now);
+            if !transport.is_sound(worst, now) && transport.is_sound(gate.host, now) {
+                self.admission.wait(Gate { host: worst, ..gate }, place, (caller, request, bytes));
+                continue;
             }
+            self.admission.admit(caller, gate.host, self.freight(&request, bytes), now);
+            return Some((caller, request));
         }
+        None
     }
 
-    fn wait(&mut self, gate: Gate, place: Place, caller: Caller, request: Request) {
-        self.open(caller, Open::Waiting(gate, place));
-        self.admission.waiting.entry(gate).or_default().insert(place, (caller, request));
-    }
-
-    /// Another of its hosts may have gone down while it waited.
-    fn let_in(&mut self, gate: Gate, place: Place, now: Time) {
-        let (caller, request) = self.admission.withdraw(gate, place);
-        let worst = self.bottleneck(&request, gate.is_for_freight, now);
-        if !self.links.is_sound(worst, now) && self.links.is_sound(gate.host, now) {
-            return self.wait(Gate { host: worst, ..gate }, place, caller, request);
-        }
-        self.admission.admit(caller, gate.host, self.freight(caller, &request), now);
-        self.start(caller, request, now);
-    }
-
-    fn has_room_at(&self, Gate { host, is_for_freight }: Gate) -> bool {
+    fn has_room_at(&self, Gate { host, is_for_freight }: Gate, transport: &Transport) -> bool {
         match is_for_freight {
             true => self.admission.freight.get(&host).is_none_or(|&bytes| bytes < FREIGHT_BYTES),
-            false => self.admission.in_flight(host) < self.window(host),
+            false => self.admission.in_flight(host) < self.window(host, transport),
         }
     }
 
     /// What a large commit weighs, if it may wait: it holds no lock, and has no references.
-    fn freight(&self, caller: Caller, request: &Request) -> Option<usize> {
+    fn freight(&self, request: &Request, bytes: usize) -> Option<usize> {
         let Request::Commit { priority, parts, .. } = request else { return None };
-        let bytes = *self.conns[&caller.conn].heavy.get(&caller.id)?;
-        let may_wait = || parts.iter().all(|(_, it)| has_no_refs(it)) && !self.locks.has(*priority);
+        let may_wait =
+            || parts.iter().all(|(_, it)| has_no_refs(it)) && !self.calls.contains_key(priority);
         (bytes >= LARGE_BYTES && may_wait()).then_some(bytes)
     }
 
-    fn window(&self, host: HostId) -> usize {
-        let is_home = self.map().hosts.get(&host).is_some_and(|it| it.first() == Some(&self.node));
-        let share = window::share(self.map().members.len(), is_home);
-        if window::is_crowd(self.locks.crowd(host), share) {
+    fn window(&self, host: HostId, Transport { node, map, .. }: &Transport) -> usize {
+        let is_home = map.hosts.get(&host).is_some_and(|it| it.first() == Some(node));
+        let share = window::share(map.members.len(), is_home);
+        if window::is_crowd(self.crowd(host), share) {
             return window::NARROWEST;
         }
         share + self.admission.windows.get(&host).map_or(0, |window| window.extra())
@@ -184,10 +210,11 @@ impl Gateway {
     fn is_new(&self, request: &Request) -> bool {
         match request {
             Request::Query { priority, queries, .. } => {
-                queries.iter().all(|(_, query)| is_first_read(query)) && !self.locks.has(*priority)
+                queries.iter().all(|(_, query)| is_first_read(query))
+                    && !self.calls.contains_key(priority)
             }
             Request::Commit { priority, parts, .. } => {
-                parts.iter().all(|(_, part)| is_blind(part)) && !self.locks.has(*priority)
+                parts.iter().all(|(_, part)| is_blind(part)) && !self.calls.contains_key(priority)
             }
             _ => false,
         }
@@ -195,10 +222,16 @@ impl Gateway {
 
     /// The one host that a request counts against: one that seems to be down, or else the busiest,
     /// or for freight the one that is sent most.
-    fn bottleneck(&mut self, request: &Request, is_freight: bool, now: Time) -> HostId {
+    fn bottleneck(
+        &mut self,
+        request: &Request,
+        is_freight: bool,
+        transport: &mut Transport,
+        now: Time,
+    ) -> HostId {
         let mut strain = |host, part: Option<&Part>| {
             let load = part.filter(|_| is_freight).map(frame::encoded_len);
-            (!self.links.is_sound(host, now), load.unwrap_or_else(|| self.admission.load(host)))
+            (!transport.is_sound(host, now), load.unwrap_or_else(|| self.admission.load(host)))
         };
         let host = match request {
             Request::Query { queries, .. } => {
@@ -241,6 +274,7 @@ mod tests {
 
     use super::window::{HOST_WINDOW, QUICK};
     use super::*;
+    use crate::gateway::Gateway;
     use crate::io::ConnId;
 
     const CONN: ConnId = ConnId(1);
@@ -394,7 +428,7 @@ mod tests {
         let cancel = FromWorker { id: RequestId(1000), request: Request::Cancel };
         gateway.handle_worker(CONN, cancel, Time(0));
         commit(&mut gateway, 1000, BUSY);
-        assert_eq!(gateway.admission.load(BUSY), HOST_WINDOW + 4);
+        assert_eq!(gateway.scheduler.admission.load(BUSY), HOST_WINDOW + 4);
         let sent = commits(&mut gateway, Time(0) + SLOW_AFTER + SWEEP);
         assert_eq!(sent.iter().map(|it| it.host).collect::<Vec<_>>(), [BUSY; 4]);
     }

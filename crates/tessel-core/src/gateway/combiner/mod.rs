@@ -1,0 +1,362 @@
+//! Flat combining for hot variables: passing them from one of this node's calls to the next without
+//! a round trip to their hosts.
+//!
+//! A rerun that only reads plain variables and writes them back queues for its locks like any other
+//! call, and is also listed here among the [waiting] calls. When such a call is granted its locks
+//! and enough others want the same keys, they run as one **batch**:
+//!
+//! 1. The batch locks all their keys, with a priority just ahead of that call's, and reads a
+//!    [snapshot].
+//! 2. The combiner answers each call from the snapshot, as the commits so far have changed it, and
+//!    adds that call's commit to the batch. Calls that share no written key run concurrently.
+//! 3. The coordinator sends those commits, the batch's **members**, to the hosts as one transaction.
+//!
+//! So a hot key waits for a flush and a vote once for each batch, instead of once for each commit.
+//!
+//! - No safety rule rests on the locks. The hosts validate the snapshot as they would any read.
+//! - A call stays in the hosts' wait queues until the combiner answers it, so it loses nothing if a
+//!   batch leaves it out. A call that is too slow for a batch, or keeps failing in batches, runs
+//!   alone from then on.
+//! - Where many keys are hot, each has its own batches, which a [`Scope`] keeps apart.
+//! - A batch lasts only a short time, and no worker can lengthen that.
+
+mod snapshot;
+mod waiting;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use tessel_wire::host::Request;
+use tessel_wire::*;
+
+use self::snapshot::Snapshot;
+pub use self::waiting::is_batchable;
+use self::waiting::{Entry, Scope, WaitingCalls, asks};
+use super::coordinator::{BatchCommit, Commit};
+use super::ids::Caller;
+use super::transport::{Purpose, Transport};
+use crate::Time;
+
+/// How long a batch may take to read its snapshot. Added to the two durations below, this is less
+/// than a lease, so a batch's locks need no renewal.
+const SNAPSHOT_TIMEOUT: Duration = Duration::from_millis(50);
+/// For how long a batch with a snapshot starts new calls.
+const RUN_TIME: Duration = Duration::from_millis(15);
+/// How much longer it waits for the commits of the calls that it has started.
+const DRAIN_TIMEOUT: Duration = Duration::from_millis(15);
+/// How many times a batch may read its snapshot.
+const MAX_READS: u32 = 3;
+/// A batch of fewer calls saves less than its snapshot costs.
+const MIN_CALLS: usize = 3;
+
+/// What the combiner has to tell the rest of the gateway.
+#[derive(Clone, Debug)]
+pub enum Event {
+    /// A waiting query has been answered from a snapshot, and no longer needs its hosts.
+    Answer(Caller, Vec<Answer>),
+    /// A batch has ended, and is to be committed.
+    CommitBatch(Finished),
+}
+
+/// A batch that takes no more commits.
+#[derive(Clone, Debug)]
+pub struct Finished {
+    /// Its members, of which there may be none.
+    pub commit: BatchCommit,
+    /// The priority under which it holds locks, and the hosts at which it may hold them.
+    pub priority: Priority,
+    pub locked: Vec<HostId>,
+    /// The calls that it answered, and whose commits did not come in time.
+    pub too_slow: Vec<Priority>,
+}
+
+#[derive(Clone, Debug)]
+struct Batch {
+    /// The calls that it has yet to answer, oldest first. Some may have stopped waiting.
+    calls: Vec<Entry>,
+    scope: Scope,
+    /// The hosts at which it may hold locks.
+    locked: Vec<HostId>,
+    stage: Stage,
+    /// When it ends, whatever it is waiting for.
+    deadline: Time,
+    /// Whether something has happened that may let it advance.
+    is_notified: bool,
+}
+
+#[derive(Clone, Debug)]
+enum Stage {
+    Reading(Reading),
+    Running(Running),
+}
+
+#[derive(Clone, Debug, Default)]
+struct Reading {
+    /// How many times the snapshot has been read, counting this time.
+    reads: u32,
+    /// The request to each host, what it asks for, and its answer once that has arrived.
+    parts: BTreeMap<HostId, (RequestId, Vec<Ask>, Option<Answer>)>,
+}
+
+#[derive(Clone, Debug)]
+struct Running {
+    snapshot: Snapshot,
+    /// The calls whose bodies are running, and the keys that each has read.
+    bodies: BTreeMap<Priority, Vec<Ask>>,
+    commit: BatchCommit,
+}
+
+impl Running {
+    /// Whether a call that asks for this would conflict with a running body.
+    fn conflicts_with(&self, ask: &Ask) -> bool {
+        let conflicts = |other: &Ask| {
+            other.key == ask.key && (other.lock == Lock::Batch || ask.lock == Lock::Batch)
+        };
+        self.bodies.values().flatten().any(conflicts)
+    }
+}
+
+/// See the [module](self).
+#[derive(Clone, Debug)]
+pub struct Combiner {
+    waiting: WaitingCalls,
+    /// The batches, by the priority that the hosts know each by.
+    batches: BTreeMap<Priority, Batch>,
+    /// The batches that [`Self::poll`] has taken out, for [`Self::next_event`] to advance.
+    due: VecDeque<(Priority, Batch)>,
+    /// The batch of each call whose body is running in one.
+    batch_of: FxHashMap<Priority, Priority>,
+    /// Each batch is a session of its own, whose secret no worker can guess.
+    last_secret: Secret,
+    events: VecDeque<Event>,
+}
+
+impl Combiner {
+    pub fn new(seed: u64) -> Self {
+        let (waiting, batches, due, batch_of, events) = Default::default();
+        Self { waiting, batches, due, batch_of, last_secret: Secret(seed), events }
+    }
+
+    /// Lists a [batchable](is_batchable) query that is about to queue at its hosts.
+    pub fn offer(
+        &mut self,
+        caller: Caller,
+        priority: Priority,
+        host_priority: Priority,
+        queries: Vec<(HostId, Query)>,
+    ) {
+        self.waiting.add(caller, (priority, host_priority), queries);
+    }
+
+    /// Unlists a query that has been answered or cancelled.
+    pub fn withdraw(&mut self, caller: Caller) {
+        self.waiting.remove(caller);
+    }
+
+    /// Stops waiting for a call's commit, if its body is running in a batch.
+    pub fn abandon(&mut self, priority: Priority) {
+        self.end_body(priority);
+    }
+
+    /// A query has been granted its locks. If a batch starts in its place, returns its queries,
+    /// which are to queue at the hosts again in case the batch fails.
+    pub fn on_granted(
+        &mut self,
+        caller: Caller,
+        transport: &mut Transport,
+        now: Time,
+    ) -> Option<Vec<(HostId, Query)>> {
+        let entry = self.waiting.claim_start(caller)?;
+        let scope = self.waiting.scope(entry);
+        let calls = self.choose_calls(&[entry], entry.host_priority, &scope, transport, now);
+        if calls.len() < MIN_CALLS {
+            return None;
+        }
+        self.last_secret.0 = self.last_secret.0.wrapping_add(1);
+        let drawn = Timestamp(entry.host_priority.drawn.0.saturating_sub(1));
+        let priority = Priority { drawn, session: self.last_secret.session() };
+        let mut batch = Batch {
+            calls,
+            scope,
+            locked: Vec::new(),
+            stage: Stage::Reading(Reading::default()),
+            deadline: now + SNAPSHOT_TIMEOUT,
+            is_notified: false,
+        };
+        self.read_snapshot(priority, &mut batch, 1, transport, now);
+        self.batches.insert(priority, batch);
+        let call = self.waiting.get(entry).expect("the call that starts a batch is waiting");
+        Some(call.queries.clone())
+    }
+
+    /// Takes in one host's part of a batch's snapshot.
+    pub fn on_snapshot(&mut self, batch: Priority, host: HostId, answer: Answer) {
+        if let Some(Batch { stage: Stage::Reading(reading), is_notified, .. }) =
+            self.batches.get_mut(&batch)
+            && let Some((.., slot)) = reading.parts.get_mut(&host)
+        {
+            *slot = Some(answer);
+            *is_notified = reading.parts.values().all(|(.., answer)| answer.is_some());
+        }
+    }
+
+    /// Adds a commit to the batch that is waiting for it, if there is one and the commit fits.
+    pub fn try_add(&mut self, &Commit { id, call, ref parts, .. }: &Commit) -> bool {
+        let Some(Running { snapshot, commit, .. }) = self.end_body(call) else { return false };
+        let conditions = commit.has_room_for(parts).then(|| snapshot.commit(id, parts)).flatten();
+        conditions.map(|conditions| commit.add(id, call, parts, conditions)).is_some()
+    }
+
+    /// Finds the batches that can advance or have timed out. Drain [`Self::next_event`] afterwards.
+    pub fn poll(&mut self, now: Time) {
+        let is_due = |_: &_, batch: &mut Batch| batch.is_notified || batch.deadline <= now;
+        self.due.extend(self.batches.extract_if(.., is_due));
+    }
+
+    pub fn next_timer(&self) -> Time {
+        let due = |batch: &Batch| if batch.is_notified { Time(0) } else { batch.deadline };
+        self.batches.values().map(due).min().unwrap_or(Time::NEVER)
+    }
+
+    /// Advances the due batches one at a time, so that one batch's locks are released before the
+    /// next batch asks for any.
+    pub fn next_event(&mut self, transport: &mut Transport, now: Time) -> Option<Event> {
+        while self.events.is_empty() {
+            let (priority, mut batch) = self.due.pop_front()?;
+            batch.is_notified = false;
+            if now < batch.deadline && self.advance(priority, &mut batch, transport, now) {
+                self.batches.insert(priority, batch);
+            } else {
+                self.finish(priority, batch, transport, now);
+            }
+        }
+        self.events.pop_front()
+    }
+
+    fn end_body(&mut self, priority: Priority) -> Option<&mut Running> {
+        let batch = self.batches.get_mut(&self.batch_of.remove(&priority)?)?;
+        let Stage::Running(running) = &mut batch.stage else { return None };
+        running.bodies.remove(&priority);
+        batch.is_notified = true;
+        Some(running)
+    }
+
+    /// The calls for a batch. A call that needs a host which seems to be down is left out, since
+    /// it would keep every batch waiting for its snapshot.
+    fn choose_calls(
+        &self,
+        first: &[Entry],
+        priority: Priority,
+        scope: &Scope,
+        transport: &mut Transport,
+        now: Time,
+    ) -> Vec<Entry> {
+        let mut entries = self.waiting.candidates(first, priority, scope);
+        entries.retain(|&entry| {
+            let mut queries = self.waiting.get(entry).into_iter().flat_map(|call| &call.queries);
+            queries.all(|&(host, _)| transport.is_sound(host, now))
+        });
+        entries
+    }
+
+    /// Takes a batch as far as it can go now. Returns whether it has anything left to wait for.
+    fn advance(
+        &mut self,
+        priority: Priority,
+        batch: &mut Batch,
+        transport: &mut Transport,
+        now: Time,
+    ) -> bool {
+        if let Stage::Reading(Reading { reads, parts }) = &mut batch.stage {
+            let parts = std::mem::take(parts).into_values();
+            let answers = parts.filter_map(|(_, asks, answer)| Some((asks, answer?)));
+            let Some((snapshot, is_complete)) = Snapshot::of(answers) else { return false };
+            if !is_complete && matches!(batch.scope, Scope::All) && *reads < MAX_READS {
+                // The read had to wait for some lock, so more calls have probably arrived.
+                let reads = *reads + 1;
+                self.waiting.unreserve(&batch.calls, priority);
+                batch.calls =
+                    self.choose_calls(&batch.calls, priority, &batch.scope, transport, now);
+                if batch.calls.is_empty() {
+                    return false;
+                }
+                self.read_snapshot(priority, batch, reads, transport, now);
+                return true;
+            }
+            self.waiting.drop_unanswerable(&mut batch.calls, priority, |key| snapshot.has(key));
+            let (bodies, commit) = Default::default();
+            batch.stage = Stage::Running(Running { snapshot, bodies, commit });
+            batch.deadline = now + RUN_TIME + DRAIN_TIMEOUT;
+        }
+        let Stage::Running(running) = &mut batch.stage else { unreachable!("it has its snapshot") };
+        if now + DRAIN_TIMEOUT < batch.deadline && !running.commit.is_full() {
+            batch.calls.retain(|&entry| self.try_answer(entry, priority, running));
+        }
+        !running.bodies.is_empty()
+    }
+
+    /// Reserves a batch's calls, and asks the hosts for their keys. A younger batch that had
+    /// reserved one of the calls gives up, unless it already has its snapshot.
+    fn read_snapshot(
+        &mut self,
+        priority: Priority,
+        batch: &mut Batch,
+        reads: u32,
+        transport: &mut Transport,
+        now: Time,
+    ) {
+        for younger in self.waiting.reserve(&batch.calls, priority) {
+            if let Some(other @ Batch { stage: Stage::Reading(_), .. }) =
+                self.batches.get_mut(&younger)
+            {
+                other.deadline = now;
+            }
+        }
+        let (mut parts, at) = (BTreeMap::new(), transport.clock.read(now));
+        for (host, asks) in self.waiting.union(&batch.calls, &batch.scope) {
+            let read = Request::Query(priority, Arc::new(Query::Read { asks: asks.clone(), at }));
+            let request = transport.ask(host, read, Purpose::Snapshot(priority), now);
+            parts.insert(host, (request, asks, None));
+            if !batch.locked.contains(&host) {
+                batch.locked.push(host);
+            }
+        }
+        batch.stage = Stage::Reading(Reading { reads, parts });
+    }
+
+    /// Answers a call from the snapshot, which starts its body. Returns whether the call must
+    /// first wait for a running body to end.
+    fn try_answer(&mut self, entry: Entry, batch: Priority, running: &mut Running) -> bool {
+        let Some(call) = self.waiting.get(entry) else { return false };
+        if asks(&call.queries).any(|ask| running.conflicts_with(ask)) {
+            return true;
+        }
+        let Some(answers) = running.snapshot.answer(&call.queries) else { return false };
+        running.bodies.insert(call.priority, asks(&call.queries).cloned().collect());
+        self.batch_of.insert(call.priority, batch);
+        self.waiting.remove(entry.caller);
+        self.events.push_back(Event::Answer(entry.caller, answers));
+        false
+    }
+
+    fn finish(&mut self, priority: Priority, batch: Batch, transport: &mut Transport, now: Time) {
+        self.waiting.unreserve(&batch.calls, priority);
+        let (commit, too_slow) = match batch.stage {
+            Stage::Reading(Reading { parts, .. }) => {
+                for (host, (request, ..)) in parts.into_iter().filter(|(_, it)| it.2.is_none()) {
+                    transport.cancel(request);
+                    // No batch waits long enough to find out that a host is down, so probe it.
+                    transport.ask_for_a_word(host, now);
+                }
+                Default::default()
+            }
+            Stage::Running(Running { bodies, commit, .. }) => {
+                (commit, bodies.into_keys().collect())
+            }
+        };
+        let finished = Finished { commit, priority, locked: batch.locked, too_slow };
+        self.events.push_back(Event::CommitBatch(finished));
+    }
+}

@@ -1,0 +1,148 @@
+//! The scheduler's record of one call.
+//!
+//! Workers are not trusted to say how much time a call needs. Its lease terms start short, and grow
+//! only after the gateway has seen the call overrun them.
+//!
+//! - The call keeps its locks through any silence of its worker shorter than its **idle timeout**.
+//!   An attempt that fails after longer than that may have lost its locks, so the timeout doubles.
+//!   No machine or link is therefore too slow to commit.
+//! - The call may work with locks for its **hold limit**. It then loses its locks and its age, and
+//!   the limit quadruples. So any body that ends can commit, and other calls go first meanwhile.
+
+use std::time::Duration;
+
+use tessel_wire::activity::Stage;
+use tessel_wire::{HostId, Priority};
+
+use crate::Time;
+use crate::gateway::activity::CallSummary;
+use crate::io::ConnId;
+
+/// Long enough for three of a worker's heartbeats to be missed.
+const INITIAL_IDLE_TIMEOUT: Duration = Duration::from_millis(65);
+const INITIAL_HOLD_LIMIT: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug)]
+pub struct Call {
+    /// The connection that sent its last query.
+    pub conn: ConnId,
+    /// The priority that the hosts know it by, which may be younger than its worker claims.
+    pub priority: Priority,
+    pub attempt: u32,
+    pub attempt_began: Time,
+    pub idle_timeout: Duration,
+    hold_limit: Duration,
+    /// How much of the hold limit it has used.
+    held: Duration,
+    /// Whether a batch has had to commit without it.
+    pub is_too_slow_to_batch: bool,
+    pub locks: Locks,
+}
+
+/// The part of a call's record that starts afresh after its locks have been revoked.
+#[derive(Clone, Debug, Default)]
+pub struct Locks {
+    /// When the call asked for the first of these locks.
+    pub since: Time,
+    /// The hosts that it has asked for locks, and how many locks it has asked for in all.
+    pub hosts: Vec<HostId>,
+    pub count: usize,
+    /// The hosts that it has sent any request to.
+    pub contacted: Vec<HostId>,
+    pub open_requests: u32,
+    pub last_answered: Time,
+    /// Whether it was given a younger priority than it claims, and has had no answer since.
+    pub is_age_capped: bool,
+    /// Whether it holds no lock yet, and only has a query in its hosts' wait queues.
+    pub is_only_queued: bool,
+}
+
+impl Locks {
+    fn new(now: Time) -> Self {
+        Self { since: now, last_answered: now, ..Self::default() }
+    }
+}
+
+impl Call {
+    pub fn new(conn: ConnId, priority: Priority, attempt: u32, now: Time) -> Self {
+        Self {
+            conn,
+            priority,
+            attempt,
+            attempt_began: now,
+            idle_timeout: INITIAL_IDLE_TIMEOUT,
+            hold_limit: INITIAL_HOLD_LIMIT,
+            held: Duration::ZERO,
+            is_too_slow_to_batch: false,
+            locks: Locks::new(now),
+        }
+    }
+
+    /// The record of a call that asks for locks again, after its earlier ones were revoked.
+    pub fn resume(self, conn: ConnId, now: Time) -> Self {
+        Self { conn, locks: Locks::new(now), ..self }
+    }
+
+    /// Moves on to `attempt`, unless that is the current attempt.
+    pub fn begin_attempt(&mut self, attempt: u32, now: Time) {
+        if attempt != self.attempt {
+            if now - self.attempt_began > self.idle_timeout {
+                self.idle_timeout *= 2;
+            }
+            (self.attempt, self.attempt_began) = (attempt, now);
+        }
+    }
+
+    pub fn ask_for_locks(&mut self, host: HostId, count: usize) {
+        self.locks.count += count;
+        add_once(&mut self.locks.hosts, host);
+    }
+
+    /// Counts a request that is about to go to `hosts`.
+    pub fn send(&mut self, hosts: impl Iterator<Item = HostId>) {
+        self.locks.open_requests += 1;
+        self.locks.is_only_queued = false;
+        hosts.for_each(|host| add_once(&mut self.locks.contacted, host));
+    }
+
+    /// Counts a request that has ended.
+    pub fn receive(&mut self, now: Time) {
+        let locks = &mut self.locks;
+        (locks.open_requests, locks.last_answered) = (locks.open_requests.saturating_sub(1), now);
+        (locks.is_age_capped, locks.is_only_queued) = (false, false);
+    }
+
+    /// The lease that the hosts are to give the call, if their default lease is too short for it.
+    pub fn long_lease(&self) -> Option<Duration> {
+        (self.idle_timeout > INITIAL_IDLE_TIMEOUT).then_some(self.idle_timeout * 3 / 2)
+    }
+
+    /// Counts time in which the call has worked with its locks. Returns whether it is over its limit.
+    pub fn charge(&mut self, worked: Duration) -> bool {
+        self.held += worked;
+        self.held > self.hold_limit
+    }
+
+    /// Gives a call that has overrun its hold limit a new `priority`, and a longer limit.
+    pub fn demote(&mut self, priority: Priority) {
+        (self.priority, self.hold_limit, self.held) =
+            (priority, self.hold_limit * 4, Duration::ZERO);
+    }
+
+    pub fn summary(&self, claimed: Priority) -> CallSummary<'_> {
+        CallSummary {
+            priority: claimed,
+            conn: Some(self.conn),
+            since: self.locks.since,
+            attempt: self.attempt,
+            stage: if self.locks.open_requests == 0 { Stage::Body } else { Stage::Reading },
+            hosts: &self.locks.contacted,
+        }
+    }
+}
+
+fn add_once(hosts: &mut Vec<HostId>, host: HostId) {
+    if !hosts.contains(&host) {
+        hosts.push(host);
+    }
+}

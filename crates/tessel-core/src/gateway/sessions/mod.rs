@@ -1,0 +1,198 @@
+//! The workers' connections: their open requests, the responses to them, and the references that
+//! each worker holds.
+//!
+//! - No request is acted on before it has passed the [checks](check).
+//! - A request is answered at most once, and not after it is cancelled or its connection ends.
+
+mod check;
+mod clock_limiter;
+mod holds;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use tessel_wire::reclaim::TraceId;
+use tessel_wire::worker::{FromWorker, Reason, Request, Response, ToWorker, Welcome};
+use tessel_wire::{HostId, NodeId, Priority, RequestId, Role, TxId};
+
+use self::clock_limiter::ClockLimiter;
+use super::ids::{Caller, ParkId};
+use super::transport::Transport;
+use crate::io::ConnId;
+use crate::reclaim::Holds;
+use crate::{Time, placement};
+
+/// How many other nodes' addresses a worker is given, to try if this node fails.
+const FALLBACKS: usize = 4;
+
+/// The state of a request that has not been answered yet.
+#[derive(Clone, Copy, Debug)]
+pub enum Open {
+    /// A query or a commit that the scheduler has not started yet.
+    Queued,
+    Query {
+        priority: Priority,
+        since: Time,
+    },
+    Commit {
+        priority: Priority,
+        id: TxId,
+        since: Time,
+    },
+    Resolve(TxId),
+    Park(ParkId),
+    /// A park that has been woken, and is waiting for the reads that are prefetched for its rerun.
+    Waking {
+        priority: Priority,
+        reason: Reason,
+    },
+}
+
+/// A worker's connection.
+#[derive(Clone, Debug, Default)]
+struct Conn {
+    role: Role,
+    last_heard: Time,
+    open: FxHashMap<RequestId, Open>,
+    /// How many of the open requests are parks, woken or not.
+    parked: usize,
+    /// The size in bytes of each open request that is over [`check::SMALL_BYTES`], and their sum.
+    large: FxHashMap<RequestId, usize>,
+    large_bytes: usize,
+    /// The last roll call that the worker answered, or the last one before it connected.
+    roll_call: TraceId,
+}
+
+/// See the [module](self).
+#[derive(Clone, Debug, Default)]
+pub struct Sessions {
+    conns: FxHashMap<ConnId, Conn>,
+    responses: Vec<(ConnId, ToWorker)>,
+    clock_limiter: ClockLimiter,
+    pub holds: Holds,
+    /// The hosts on which some worker has held a variable.
+    held_hosts: FxHashSet<HostId>,
+    /// The home nodes of the hosts that were added to `held_hosts` since the driver was last told.
+    expected: Vec<NodeId>,
+}
+
+impl Sessions {
+    pub fn len(&self) -> usize {
+        self.conns.len()
+    }
+
+    /// Registers a new connection, and sends its worker a welcome.
+    pub fn join(&mut self, conn: ConnId, role: Role, transport: &Transport, now: Time) {
+        let roll_call = self.holds.called();
+        self.conns.insert(conn, Conn { role, last_heard: now, roll_call, ..Conn::default() });
+        let (node, map) = (transport.node, &transport.map);
+        let others = map.members.range(NodeId(node.0 + 1)..).chain(map.members.range(..node));
+        let staying = others.filter(|(node, member)| member.permanent && !map.is_leaving(**node));
+        let welcome = Welcome {
+            cluster: map.cluster,
+            node,
+            home: placement::home_host(node),
+            name_hosts: map.name_hosts.clone(),
+            fallbacks: staying.take(FALLBACKS).map(|(_, member)| member.address.clone()).collect(),
+            heartbeat_ms: self.holds.pace.heartbeat().as_millis() as u64,
+        };
+        self.notify(conn, Response::Welcome(Box::new(welcome)), transport, now);
+    }
+
+    /// Forgets a connection whose requests have all been closed. Its holds outlive it.
+    pub fn leave(&mut self, conn: ConnId) {
+        if let Some(state) = self.conns.remove(&conn) {
+            debug_assert!(state.open.is_empty(), "a connection's requests are closed before it is");
+            self.holds.close(conn, state.last_heard);
+        }
+    }
+
+    pub fn role(&self, conn: ConnId) -> Role {
+        self.conns.get(&conn).map_or(Role::Worker, |conn| conn.role)
+    }
+
+    /// When the worker on `conn` last sent anything, or `now` if the connection is not open.
+    pub fn last_heard(&self, conn: ConnId, now: Time) -> Time {
+        self.conns.get(&conn).map_or(now, |conn| conn.last_heard)
+    }
+
+    /// Checks a request, and returns its size in bytes if the gateway is to act on it. A request
+    /// that fails the checks is answered here.
+    pub fn receive(
+        &mut self,
+        conn: ConnId,
+        message: &FromWorker,
+        transport: &mut Transport,
+        now: Time,
+    ) -> Option<usize> {
+        let verdict = self.check(conn, message, transport, now);
+        let is_release = matches!(message.request, Request::Release(_));
+        let Some(state) = self.conns.get_mut(&conn) else {
+            // The collector has ended this connection. A release is valid whoever sends it.
+            return verdict.ok().filter(|_| is_release);
+        };
+        state.last_heard = now;
+        match verdict {
+            Ok(bytes) => {
+                if bytes > check::SMALL_BYTES && !is_release {
+                    state.large.insert(message.id, bytes);
+                    state.large_bytes += bytes;
+                }
+                Some(bytes)
+            }
+            Err(response) => {
+                self.respond(Caller { conn, id: message.id }, response, transport, now);
+                None
+            }
+        }
+    }
+
+    /// Records that a request awaits its response, or that it has moved to a new state.
+    pub fn open(&mut self, caller: Caller, open: Open) {
+        let conn = self.conns.get_mut(&caller.conn).expect("a request comes from a connection");
+        conn.parked += usize::from(matches!(open, Open::Park(_)));
+        conn.open.insert(caller.id, open);
+    }
+
+    pub fn get(&self, caller: Caller) -> Option<Open> {
+        self.conns.get(&caller.conn)?.open.get(&caller.id).copied()
+    }
+
+    /// The open requests of one connection.
+    pub fn requests(&self, conn: ConnId) -> impl Iterator<Item = (Caller, Open)> {
+        let open = self.conns.get(&conn).into_iter().flat_map(|conn| &conn.open);
+        open.map(move |(&id, &open)| (Caller { conn, id }, open))
+    }
+
+    /// Whether the worker on `conn` is waiting for the response to anything other than a park.
+    pub fn is_waiting(&self, conn: ConnId) -> bool {
+        self.conns.get(&conn).is_some_and(|conn| conn.open.len() > conn.parked)
+    }
+
+    pub fn has_open_commit(&self) -> bool {
+        let mut open = self.conns.values().flat_map(|conn| conn.open.values());
+        open.any(|open| matches!(open, Open::Commit { .. }))
+    }
+
+    /// Ends a request. Returns `None` if it has already been answered or cancelled.
+    pub fn close(&mut self, caller: Caller) -> Option<Open> {
+        let conn = self.conns.get_mut(&caller.conn)?;
+        let open = conn.open.remove(&caller.id)?;
+        conn.large_bytes -= conn.large.remove(&caller.id).unwrap_or(0);
+        conn.parked -= usize::from(matches!(open, Open::Park(_) | Open::Waking { .. }));
+        Some(open)
+    }
+
+    /// Queues a response. It carries the gateway's clock, which the worker's follows.
+    pub fn respond(&mut self, to: Caller, response: Response, transport: &Transport, now: Time) {
+        let clock = transport.clock.read(now);
+        self.responses.push((to.conn, ToWorker { id: to.id, clock, response }));
+    }
+
+    /// Queues a message that answers no request.
+    pub fn notify(&mut self, conn: ConnId, message: Response, transport: &Transport, now: Time) {
+        self.respond(Caller { conn, id: RequestId::default() }, message, transport, now);
+    }
+
+    pub fn take_responses(&mut self) -> impl Iterator<Item = (ConnId, ToWorker)> {
+        self.responses.drain(..)
+    }
+}
