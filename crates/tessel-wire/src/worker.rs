@@ -1,8 +1,11 @@
-//! Between a worker and the gateway in its node.
+//! The messages between a worker and the gateway in its node.
 //!
-//! A connection delivers in order until it breaks. The gateway then forgets the worker's requests,
-//! locks and parks. On its next connection the worker repeats its queries and parks, but for each
-//! unanswered commit it sends [`Request::Resolve`]: a commit is never sent twice.
+//! A connection delivers messages in order until it breaks. The gateway then forgets the worker's
+//! requests, locks and parks. On its next connection the worker repeats its queries and parks. It
+//! never sends a commit twice: for each unanswered commit it sends [`Request::Resolve`] instead.
+//!
+//! A **call** is one transaction, through all its attempts. Requests identify it by its
+//! [`Priority`].
 
 use std::sync::Arc;
 
@@ -12,7 +15,7 @@ use crate::reclaim::{Holder, Residence, TraceId, Why};
 use crate::status::NodeStatus;
 use crate::*;
 
-/// A request. The id of one that has no response is ignored.
+/// A worker's request. The id is ignored if the request has no response.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FromWorker {
     pub id: RequestId,
@@ -21,88 +24,98 @@ pub struct FromWorker {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
-    /// At most one query for each host. Gets `Answers`, `Again`, `Later` or `Unreachable`.
-    /// `attempt` counts from 1 for each priority.
+    /// Reads from one or more hosts, with at most one query for each. The response is `Answers`,
+    /// `Again`, `Later` or `Unreachable`. `attempt` counts the call's attempts, from 1.
     Query { priority: Priority, attempt: u32, queries: Vec<(HostId, Query)> },
-    /// Gets `Committed` or `Refused`, or if no host was sent anything, `Unreachable` or `Invalid`.
-    /// Success ends the priority's locks. A refusal keeps them for the rerun.
+    /// Commits a transaction. The response is `Committed` or `Refused`. It may be `Unreachable` or
+    /// `Invalid` only if nothing was sent to any host. Success releases the call's locks, and a
+    /// refusal keeps them for the rerun.
     Commit { id: TxId, priority: Priority, parts: Vec<(HostId, Part)> },
-    /// Learns a commit's outcome, making sure it can no longer change. Gets `Committed` or `Refused`.
+    /// Asks for a commit's outcome, and makes sure that the outcome can no longer change. The
+    /// response is `Committed` or `Refused`.
     Resolve { id: TxId, hosts: Vec<HostId> },
-    /// Ends the priority's locks, and gets `Rerun` once one of the keys has another version.
+    /// Releases the call's locks, and waits. The response is `Rerun`, once a key that the call read
+    /// has a new version.
     Park(Park),
-    /// Gives up the request with this message's id. A commit still runs to its end.
+    /// Cancels the request that has this message's id. A commit still runs to its end.
     Cancel,
-    /// Ends the priority's locks and loans.
+    /// Ends a call, and releases its locks and reserved items.
     Leave(Priority),
-    /// Ends one loan.
+    /// Releases a call's lock or reservation on one key.
     Return(Priority, Key),
-    /// This session knows that its commit succeeded and has handed out no `InDoubt` for it, so no
-    /// one will ask again and the hosts may forget it. May be repeated.
+    /// Lets the hosts forget a commit. The session knows that the commit succeeded, and has
+    /// returned no `InDoubt` for it, so nothing will ask for its outcome again. This may be
+    /// repeated.
     Release(Receipt),
-    /// Keeps this connection's locks while a body runs. Any other request does as well.
+    /// A heartbeat, which keeps this connection's locks while a body runs. Any other request does
+    /// so too.
     Alive,
-    /// Gets `Pong`: tells a stalled node from a slow answer.
+    /// Checks that the node is running, to tell a stalled node from a slow answer. The response is
+    /// `Pong`.
     Ping,
-    /// Gets `Map`.
+    /// Asks for the cluster map. The response is `Map`.
     Map,
-    /// Gets `Status`.
+    /// Asks for the node's status. The response is `Status`.
     Status,
-    /// An operator's order that this node's copy of `host` stop waiting to hear from `gone`.
-    /// Gets `Status`.
+    /// An operator's order that this node's replica of `host` stop waiting to hear from `gone`. The
+    /// response is `Status`.
     Override { host: HostId, gone: NodeId },
-    /// An operator's order to this node's copy of a host. Gets `Backup`.
+    /// An operator's backup order to this node's replica of a host. The response is `Backup`.
     Backup(HostId, backup::Order),
-    /// Changes what the worker holds. Each connection starts with nothing.
+    /// Changes the set of references that the worker holds. Each connection starts with none.
     Holds { taken: Vec<VarId>, dropped: Vec<VarId> },
-    /// Says who the worker is, once this connection has been told of all that it holds.
+    /// Identifies the worker. It is sent once this connection has been told of all the worker's
+    /// holds.
     Attach(Holder),
     /// Answers a [`Response::RollCall`].
     Here(TraceId),
-    /// The session is over, and holds nothing.
+    /// Ends the session, which holds no references from now on.
     Goodbye,
-    /// Gets `Why`, and takes no hold.
+    /// Asks what keeps a variable alive, without taking a hold on it. The response is `Why`.
     Why(VarId),
-    /// Gets `Residences`. It takes no hold either, and searches nothing.
+    /// Asks where these variables are stored, without taking holds or searching for what refers to
+    /// them. The response is `Residences`.
     Residences(Vec<VarId>),
-    /// An operator's word that the unheard workers of this machine will never be back.
-    /// Gets `Status`.
+    /// An operator's statement that this machine's silent workers will never be back. The response
+    /// is `Status`.
     Condemn(String),
-    /// An operator's order that this node stop waiting to hear from this address. Gets `Status`.
+    /// An operator's order that this node stop waiting to hear from this seed address. The response
+    /// is `Status`.
     OverrideSeed(String),
 }
 
-/// An attempt that has retried.
+/// An attempt whose body called `retry`, and so waits for something that it read to change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Park {
     pub priority: Priority,
     pub reads: Vec<Parked>,
     /// The rerun's priority.
     pub next: Priority,
-    /// The reads that the rerun is expected to begin with, which the gateway makes for it.
+    /// The reads that the rerun is expected to begin with. The gateway makes them when it wakes the
+    /// call.
     pub prefetch: Vec<(HostId, Query)>,
-    /// It was first sent on an earlier connection, so its rerun may be owed already.
+    /// Whether this park was first sent on an earlier connection, so that its wake may be overdue.
     pub repeated: bool,
 }
 
-/// Something that a parked attempt read.
+/// One key that a parked attempt read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Parked {
     pub key: Key,
     pub version: Timestamp,
-    /// The term that it was read in, unless that version is known to be durable.
+    /// The term in which the key was read, unless that version is known to be durable.
     pub unsure_in: Option<Term>,
-    /// It is a bag or queue that had no item to take.
+    /// Whether the key is a bag or queue that had no item to take.
     pub wants_item: bool,
 }
 
-/// A committed transaction.
+/// A session's record of a transaction that it has committed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
     pub id: TxId,
     pub hosts: Vec<HostId>,
     pub timestamp: Timestamp,
-    /// That of the session that made it.
+    /// The secret of the session that made the commit.
     pub secret: Secret,
 }
 
@@ -118,17 +131,20 @@ pub struct ToWorker {
 pub enum Response {
     /// The first message on every connection.
     Welcome(Box<Welcome>),
-    /// In the order of the queries.
+    /// One answer for each query, in the same order.
     Answers(Vec<Answer>),
-    /// The query left its line because this worker seemed paused, or the gateway has yet to catch up
-    /// with what the worker knows. Send it again, as on a new connection.
+    /// The request should be sent again, as on a new connection. Either the query was taken out of
+    /// its wait queues because the worker seemed paused, or the gateway has yet to catch up with
+    /// the worker's clock or map.
     Again,
     Committed(Timestamp),
     Refused(Refusal),
-    /// Also in place of a `Pong`, to a `Ping` with no id, while other requests are open. And with no
-    /// id, unprompted, to a worker that is parked on that host.
+    /// The gateway cannot reach this host. This also answers a `Ping` with no id while other
+    /// requests are open, and is sent unprompted, with no id, to a worker that is parked on the
+    /// host.
     Unreachable(HostId),
-    /// With the answers to the park's prefetch, or none if they were slow to come.
+    /// Wakes a parked call. It carries the answers to the park's prefetch, or none if they were
+    /// slow.
     Rerun(Reason, Vec<Answer>),
     Pong,
     Map(Arc<ClusterMap>),
@@ -136,12 +152,14 @@ pub enum Response {
     /// The request breaks a rule or a limit, and nothing was done about it.
     Invalid(String),
     Backup(backup::Report),
-    /// Unprompted: the gateway has missed a trace, and asks whether the worker is still here.
+    /// Sent unprompted when the gateway has missed a trace, to ask whether the worker is still
+    /// here.
     RollCall(TraceId),
     Why(Box<Why>),
-    /// Nothing for a variable whose host this node does not lead.
+    /// One entry for each variable, which is `None` if this node does not lead the variable's host.
     Residences(Vec<Option<Residence>>),
-    /// The answers are large, and the worker has many still to read. Send it again, a few at a time.
+    /// The answers are large, and the worker has many responses still to read. It should send such
+    /// queries again, a few at a time.
     Later,
 }
 
@@ -155,16 +173,16 @@ pub struct Welcome {
     pub name_hosts: Vec<HostId>,
     /// A few other nodes' addresses, to try if this one goes away.
     pub fallbacks: Vec<String>,
-    /// How often a worker that holds references is to say which it has dropped.
+    /// How often a worker that holds references is to report the ones that it has dropped.
     pub heartbeat_ms: u64,
 }
 
 /// Why an attempt runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reason {
-    /// It is the call's first.
+    /// This is the call's first attempt.
     First,
-    /// What the last attempt read did not stand.
+    /// Something that the last attempt read was changed before that attempt could finish.
     Conflict,
     /// The last attempt parked, and a commit has since changed something that it read.
     Woken,
