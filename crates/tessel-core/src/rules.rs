@@ -34,6 +34,8 @@ rules! {
     SpansOverlap,
     /// An attempt that meets two terms of one host reruns.
     OneTermPerHost,
+    /// A woken call shares only a read that was sent after its own last answer arrived.
+    SharedReadsAreFresh,
 
     // Committing.
 

@@ -10,6 +10,7 @@ use tessel_core::rules::Rule;
 use tessel_sim::Step::*;
 use tessel_sim::check::residue::Fences;
 use tessel_sim::check::{Promise, Verdict};
+use tessel_sim::model::{Act, Op};
 use tessel_sim::{Comeback, Fault, Options, Packet, Step, Weather, World, ms, run};
 use tessel_wire::host::Request;
 use tessel_wire::peer::PeerMessage;
@@ -173,6 +174,34 @@ fn one_term_per_host() {
         power_cycle(world, ONE);
         Ok(())
     });
+}
+
+/// Two calls are woken together, and the first reads `B` at once. `B` is then overwritten, and only
+/// after that does the second call read `A2` and then `B`. It must not get the first call's answer.
+///
+/// The stale value fits the rest of the attempt, and the attempt then fails validation. So none of
+/// the checkers objects, and the story looks at what the body read.
+#[test]
+fn shared_reads_are_fresh() {
+    for seed in 0..8 {
+        let reads_stale_value = || -> Verdict<bool> {
+            let mut world = World::ready(3, 3, seed)?;
+            world.call(2, [AwaitChange(A), Read(B)]);
+            let late = world.call(2, [AwaitChange(A), Sleep(ms(200)), Read(A2), Read(B)]);
+            world.run_for(ms(100));
+            world.complete(0, [Set(A)])?;
+            world.run_for(ms(100));
+            world.complete(1, [Set(B)])?;
+            world.run_until("the late call", |world| world.history().calls[late].end.is_some())?;
+            world.judge(Fences::MayStay)?;
+            let is_stale =
+                |op: &Op| matches!(op, Op::On(B, Act::Read(it)) if it.bytes().is_empty());
+            Ok(world.history().calls[late].attempts.iter().flat_map(|it| &it.ops).any(is_stale))
+        };
+        assert!(!reads_stale_value().unwrap(), "with the rule on, seed {seed}");
+        let with_rule_off = Rule::SharedReadsAreFresh.broken_in(reads_stale_value);
+        assert!(with_rule_off.unwrap(), "with the rule off, seed {seed}");
+    }
 }
 
 // Committing.

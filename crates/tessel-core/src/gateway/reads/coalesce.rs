@@ -16,6 +16,7 @@ use tessel_wire::{Answer, HostId, Lock, Priority, Query, Want};
 
 use crate::gateway::ids::{Caller, FetchId, WaveId};
 use crate::io::ConnId;
+use crate::rules::Rule;
 
 /// The most fetches that one wave shares. Calls that ask more different things have little in common.
 const MAX_SHARED: usize = 16;
@@ -103,7 +104,9 @@ impl Coalescer {
         host: HostId,
         query: &Query,
     ) -> Option<(FetchId, Option<Answer>)> {
-        let is_fresh = |fetch: &&SharedFetch| fetch.id > member.fresh_after;
+        let is_fresh = |fetch: &&SharedFetch| {
+            fetch.id > member.fresh_after || !Rule::SharedReadsAreFresh.kept()
+        };
         let mut fresh = self.waves.get(&member.wave)?.fetches.iter().filter(is_fresh);
         let fetch = fresh.find(|fetch| (fetch.host, &*fetch.query) == (host, query))?;
         let (id, answer) = (fetch.id, fetch.answer.clone());
