@@ -7,6 +7,7 @@ the wrong guesses. Figures are of the commit and the machine that the entry name
 | the protocols | |
 | --- | --- |
 | [commit](commit.md) | one round across hosts, edits in the log, clocks, and when a host may forget |
+| [host-split](host-split.md) | separating a host's commit kernel from its scheduler |
 | [exact-reads](exact-reads.md) | reading a counter that is never at rest |
 | [progress](progress.md) | turns, convoys and queues, and the speed of hot data |
 | [plain](plain.md) | why plain variables collapsed on many machines, and their ceiling |
