@@ -94,6 +94,7 @@ At `6b9bb07` the third seed failed again, with 101 violations, all of takers in 
 
 | what was wrong | how it showed | the fix |
 | --- | --- | --- |
+| Each take from a bag listed every item that the attempt had taken, and the host searched that list for each of them. | 8,000 takes in one transaction held the host for over 45 s | [A take lists only a window of them](host-split.md#draining-a-bag): 0.5 s. |
 | Convoys stood in each other's lines, and calls that only waited were renewed and probed for at every host. | `dispatch --plain` on 80 machines sank from 34,000 a second to 4,000 | [They keep out of each other's way, and waiting is quiet](plain.md). |
 | Admission counted large commits as it did small ones. | 480 of 1 MB held others up for 2.3 s; 0.42 to 0.87 s in five later runs, and a sixth gave no result | They are admitted by their bytes: 0.13 to 0.22 s in six runs between those, and no slower themselves. |
 | On a starved machine, waiting workers' pings took the CPU that the line needed, and workers hung up on their nodes by the hundred. | 5,000 workers at a load average of 180 committed almost nothing for a minute (P6) | Pings back off to 1.6 s, and hang-ups have jitter. That run was not repeated. |

@@ -1,5 +1,7 @@
 //! The parts of a transaction: what it asks, what it relies on, and what it changes.
 
+use std::ops::{Deref, RangeInclusive};
+
 use serde::{Deserialize, Serialize};
 
 use crate::reclaim::Holder;
@@ -73,7 +75,7 @@ pub enum Want {
     Within(Bounds),
     /// An item of the bag or queue whose head this is, other than those the attempt has taken
     /// already, or else the exact length. The item is reserved whatever the ask's [`Lock`].
-    Item { taken: Vec<u64> },
+    Item { taken: Taken },
     /// A speculative take: a first item that the attempt may turn out not to want. The answer stops
     /// short of this ask if an earlier ask was given an item, or if it would have to wait long.
     Guess,
@@ -84,6 +86,38 @@ pub enum Want {
     /// As `Exact`, or else [`Found::Busy`] if it would have to wait, or wound a lock's holder. Only a
     /// gateway may ask this, for a batch.
     IfFree,
+}
+
+/// The items of a bag or queue that an attempt has been given already. It derefs to their indexes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Taken {
+    /// In ascending order. For a queue, only the last matters.
+    pub indexes: Vec<u64>,
+    /// If this is set, `indexes` lists only the items in this range, which keeps the ask short. A bag
+    /// then answers with a free item in the range, or else with [`Found::Busy`].
+    pub window: Option<RangeInclusive<u64>>,
+}
+
+impl Taken {
+    pub const NONE: &Self = &Self { indexes: Vec::new(), window: None };
+
+    pub fn has(&self, index: u64) -> bool {
+        self.indexes.binary_search(&index).is_ok()
+    }
+}
+
+impl FromIterator<u64> for Taken {
+    fn from_iter<I: IntoIterator<Item = u64>>(indexes: I) -> Self {
+        Self { indexes: indexes.into_iter().collect(), window: None }
+    }
+}
+
+impl Deref for Taken {
+    type Target = [u64];
+
+    fn deref(&self) -> &[u64] {
+        &self.indexes
+    }
 }
 
 /// The lock that a read takes, to keep younger transactions from invalidating its answer.
@@ -147,7 +181,8 @@ pub enum Found {
         by: TxId,
     },
     Listing(Box<Listing>),
-    /// Others are using the key. This says nothing about its content.
+    /// Others are using the key, or a bag has no free item in a [`Taken::window`]. This says
+    /// nothing about its content.
     Busy,
 }
 

@@ -110,7 +110,12 @@ impl Babbler {
             Want::Exact,
             Want::Guess,
             Want::Within(self.bounds()),
-            Want::Item { taken: self.some(1, |it| it.number() as u64) },
+            Want::Item {
+                taken: Taken {
+                    indexes: self.some(1, |it| it.number() as u64),
+                    window: self.some(1, |it| it.number() as u64..=it.number() as u64).pop(),
+                },
+            },
             Want::Lock(Access::from_bits_retain(self.rng.u8(..32))),
         ];
         let lock = self.pick(&[Lock::None, Lock::Shared, Lock::Exclusive, Lock::Batch]);

@@ -12,6 +12,13 @@ const HOST: HostId = HostId(1);
 const VALUE: Key = VarId::root(HOST).head();
 const COUNT: Key = VarId { host: HOST, maker: 1, serial: 1 }.head();
 
+const BAG: Key = VarId { host: HOST, maker: 1, serial: 2 }.head();
+
+thread_local! {
+    /// How many times the scheduler has looked up who holds a key.
+    pub static HOLDER_LOOKUPS: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
+}
+
 /// A leader whose disk takes no time. Request `n` has the `n`th oldest priority.
 struct Bench {
     speculative: SpeculativeState,
@@ -265,4 +272,32 @@ fn a_lock_to_add_to_a_count_waits_for_an_intent_that_needs_it_low() {
     assert_eq!(b.reply(12), None);
     b.decide(11);
     assert_eq!(b.count_read_by(12), Some(&Found::Lock));
+}
+
+#[test]
+fn a_take_from_a_window_examines_few_items_and_skips_those_of_others() {
+    const ITEMS: u64 = 8000;
+    let mut b = Bench::new();
+    b.speculative.mutation(Mutation::Create(BAG.var, Shape::Bag, Timestamp(1)));
+    let writes = (0..ITEMS).map(|_| Write::Put(BAG.var, Value::default())).collect();
+    b.prepare_part(priority(2), 2, Part { writes, ..Part::default() });
+    b.decide(2);
+    let mut take = |n, indexes, window| {
+        b.out.clear();
+        b.ask(n, BAG, Want::Item { taken: Taken { indexes, window } }, Lock::None);
+        match b.count_read_by(n) {
+            Some(&Found::Item { index, .. }) => Some(index),
+            Some(Found::Busy) => None,
+            other => panic!("{other:?}"),
+        }
+    };
+    let first = take(10, vec![], None).unwrap();
+    let others = take(11, vec![], None).unwrap();
+    assert_eq!(take(10, vec![first], Some(first..=others)), None);
+
+    let next = |&last: &u64| take(10, vec![last], Some(last..=u64::MAX));
+    let taken: Vec<_> = std::iter::successors(Some(first), next).take(2 * ITEMS as usize).collect();
+    assert_eq!(taken.len() as u64, ITEMS - 1);
+    assert!(taken.is_sorted_by(|a, b| a < b) && !taken.contains(&others));
+    assert!(HOLDER_LOOKUPS.get() < 2 * ITEMS as usize, "{} lookups", HOLDER_LOOKUPS.get());
 }

@@ -226,7 +226,11 @@ impl Attempt {
             return Ok(value.clone());
         }
         if self.stored_count(head)?.is_none_or(|len| len > seen.len() as i64) {
-            return ask(head, Want::Item { taken: seen.iter().map(|item| item.0).collect() });
+            let taken = self.view.known(head).map(|known| match items {
+                Items::Bag(_) => known.taken.for_bag(),
+                Items::Queue(_) => known.taken.for_queue(),
+            });
+            return ask(head, Want::Item { taken: taken.unwrap_or_default() });
         }
         traffic.kept().first().cloned().ok_or(RETRY)
     }

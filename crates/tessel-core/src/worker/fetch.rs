@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use tessel_wire::{Answer, Ask, Found, HostId, Key, Query, Timestamp, Want};
+use tessel_wire::{Answer, Ask, Found, HostId, Key, Query, Taken, Timestamp, Want};
 
 use super::pending::Running;
 use super::prefetch::Prefetch;
@@ -217,7 +217,7 @@ impl State {
             self.locks.granted(&ask, &seen.found);
             let Ask { key, want, .. } = ask;
             let is_guess = want == Want::Guess;
-            let want = if is_guess { Want::Item { taken: Vec::new() } } else { want };
+            let want = if is_guess { Want::Item { taken: Taken::default() } } else { want };
             let sighting =
                 Sighting { key, want, seen, until, term: Some(term), round: self.rounds_done };
             match sighting.want {

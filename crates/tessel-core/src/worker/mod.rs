@@ -23,6 +23,7 @@ mod pending;
 mod prefetch;
 mod recall;
 mod session;
+mod taken;
 #[cfg(test)]
 mod tests;
 mod tx;

@@ -16,6 +16,7 @@ use tessel_wire::{
 };
 
 use super::Stop;
+use super::taken::TakenIndexes;
 use crate::rules::Rule;
 
 /// One answer from a host, not yet shown to the body.
@@ -34,6 +35,9 @@ pub struct Sighting {
 impl Sighting {
     /// Whether the answer is one that the question can have.
     pub fn is_apt(&self) -> bool {
+        if let (Want::Item { taken }, Found::Busy) = (&self.want, &self.seen.found) {
+            return taken.window.is_some();
+        }
         matches!(
             (&self.want, &self.seen.found),
             (_, Found::Count(_) | Found::Missing)
@@ -74,6 +78,7 @@ pub struct Known {
     pub bounds: Bounds,
     /// If it is a head, the stored items seen so far, by index and in the order they came.
     pub items: Vec<(u64, Value)>,
+    pub taken: TakenIndexes,
     /// If it is a table's head, the listings seen so far, by where they start.
     pub listings: BTreeMap<u64, Listing>,
 }
@@ -213,6 +218,7 @@ impl View {
             exact: None,
             bounds: Bounds::ANY,
             items: Vec::new(),
+            taken: TakenIndexes::default(),
             listings: BTreeMap::new(),
         };
         let is_news = self.keys.entry(new.key).or_insert_with(blank).learn(new.want, new.seen)?;
@@ -287,7 +293,12 @@ impl Known {
             }
             (Found::Item { index, value }, _) => {
                 self.items.push((index, value));
+                self.taken.insert(index);
                 return Ok(true);
+            }
+            (Found::Busy, Want::Item { .. }) => {
+                self.taken.on_empty_window();
+                return Ok(false);
             }
             (Found::Listing(listing), Want::Listing(from)) => {
                 return Ok(self.listings.insert(from, *listing).is_none());

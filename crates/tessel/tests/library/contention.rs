@@ -76,6 +76,26 @@ async fn each_job_in_either_bag_is_taken_once() {
 }
 
 #[tokio::test]
+async fn one_transaction_takes_each_item_of_a_large_bag_once() {
+    const ITEMS: usize = 8000;
+    let (tessel, _folder) = alone().await;
+    let bag = tessel.bag::<usize>().await.unwrap();
+    tessel.atomically(async |tx| (0..ITEMS).try_for_each(|job| bag.put(tx, job))).await.unwrap();
+    let drain = tessel.atomically(async |tx| {
+        let mut jobs = Vec::new();
+        loop {
+            match tx.or_else(async |tx| bag.take(tx).await.map(Some), async |_| Ok(None)).await? {
+                Some(job) => jobs.push(job),
+                None => return Ok(jobs),
+            }
+        }
+    });
+    let mut jobs = in_time(drain).await.unwrap();
+    jobs.sort();
+    assert!(jobs.into_iter().eq(0..ITEMS));
+}
+
+#[tokio::test]
 async fn a_bounded_queue_keeps_each_producers_order() {
     on_one_host_and_two(async |here, there| {
         let (queue, log) = (here.bounded_queue(4).await.unwrap(), there.var(vec![]).await.unwrap());

@@ -7,6 +7,8 @@
 //!   the intents of a transaction that has not [voted](super::vote).
 //! - An answer that shows the clock is sent only once a timestamp bound at or above it is durable.
 
+use std::ops::RangeInclusive;
+
 use tessel_wire::host::Reply;
 use tessel_wire::*;
 
@@ -34,7 +36,17 @@ pub trait ReadPolicy {
     fn reserve_front(&mut self, ask: &Ask, index: u64, view: View) -> Result<(), Wait>;
 
     /// Chooses an item of `bag` that is not in `taken`. There is at least one.
-    fn choose(&mut self, ask: &Ask, bag: &Items, taken: &[u64], view: View) -> Result<u64, Wait>;
+    fn choose(&mut self, ask: &Ask, bag: &Items, taken: &Taken, view: View) -> Result<u64, Wait>;
+
+    /// Chooses an item of `bag` that is in `window` and not in `taken`, if one is to be had at once.
+    fn choose_in(
+        &mut self,
+        ask: &Ask,
+        bag: &Items,
+        window: RangeInclusive<u64>,
+        taken: &Taken,
+        view: View,
+    ) -> Result<Option<u64>, Wait>;
 
     /// Called when the query has to wait at the first of `unread`.
     fn on_wait(&mut self, unread: &[Ask], wait: Wait, view: View);
@@ -256,20 +268,25 @@ fn read_item(
     policy: &mut impl ReadPolicy,
     view: View,
 ) -> Result<Option<(Found, Timestamp)>, Wait> {
-    let taken = if let Want::Item { taken } = &ask.want { &taken[..] } else { &[] };
+    let taken = if let Want::Item { taken } = &ask.want { taken } else { Taken::NONE };
     let (index, since) = if items.is_queue() {
         let after = taken.iter().max().map_or(0, |last| last.saturating_add(1));
         let Some((&index, _)) = items.items.get_next(&after) else { return Ok(None) };
         policy.reserve_front(ask, index, view)?;
         // The item has been at the front only since the last pop.
         (index, items.head.version)
-    } else if items.items.keys().all(|index| taken.contains(index)) {
+    } else if let Some(window) = taken.window.clone() {
+        let Some(index) = policy.choose_in(ask, items, window, taken, view)? else {
+            return Ok(Some((Found::Busy, Timestamp::NEVER)));
+        };
+        (index, Timestamp(index))
+    } else if items.items.keys().all(|&index| taken.has(index)) {
         return Ok(None);
     } else {
         let index = policy.choose(ask, items, taken, view)?;
-        debug_assert!(!taken.contains(&index), "an attempt is given an item at most once");
         (index, Timestamp(index))
     };
+    debug_assert!(!taken.has(index), "an attempt is given an item at most once");
     Ok(Some((Found::Item { index, value: items.items[&index].clone() }, since)))
 }
 

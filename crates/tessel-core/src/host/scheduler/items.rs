@@ -4,6 +4,7 @@
 //! A bag reserves a different item for each consumer, so that they do not conflict. A queue can offer
 //! only its front, so its consumers wait in the queue of its head.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -95,7 +96,7 @@ impl Scheduler {
         priority: Priority,
         ask: &Ask,
         items: &Items,
-        taken: &[u64],
+        taken: &Taken,
         view: View,
     ) -> Result<u64, Wait> {
         let bag = ask.key.var;
@@ -103,8 +104,39 @@ impl Scheduler {
             .or_else(|| self.oldest_free(bag, items, taken, view))
             .or_else(|| self.reserved_by_younger(priority, bag, items, taken, view))
             .ok_or(wait_for_item(ask))?;
+        self.reserve(priority, ask, index, view)
+    }
+
+    /// Reserves the first item of a bag in `window` that is not in `taken`, and is free or reserved for
+    /// this transaction already. A transaction that drains a bag so examines each item about once.
+    pub(super) fn reserve_in(
+        &mut self,
+        priority: Priority,
+        ask: &Ask,
+        items: &Items,
+        window: RangeInclusive<u64>,
+        taken: &Taken,
+        view: View,
+    ) -> Result<Option<u64>, Wait> {
+        let is_available = |item| match self.locks.holder(item) {
+            Some(holder) => holder == priority,
+            None => !view.intents.any_on(item),
+        };
+        let indexes = items.items.range(*window.start()..).map(|(&index, _)| index);
+        let index = (indexes.take_while(|index| index <= window.end()))
+            .find(|&index| !taken.has(index) && is_available(ask.key.var.at(index)));
+        index.map(|index| self.reserve(priority, ask, index, view)).transpose()
+    }
+
+    fn reserve(
+        &mut self,
+        priority: Priority,
+        ask: &Ask,
+        index: u64,
+        view: View,
+    ) -> Result<u64, Wait> {
         self.acquire_for(priority, ask, Access::CHANGE, view)?;
-        self.acquire(priority, bag.at(index), Access::WRITE, view)?;
+        self.acquire(priority, ask.key.var.at(index), Access::WRITE, view)?;
         Ok(index)
     }
 
@@ -113,8 +145,8 @@ impl Scheduler {
         let (Want::Item { .. } | Want::Guess, bag) = (&ask.want, ask.key.var) else { return false };
         let items = view.state.variable(bag).and_then(Variable::items);
         items.filter(|items| !items.is_queue() && !items.items.is_empty()).is_some_and(|items| {
-            let own = self.already_reserved(priority, bag, items, &[]);
-            own.or(self.oldest_free(bag, items, &[], view)).is_none()
+            let own = self.already_reserved(priority, bag, items, Taken::NONE);
+            own.or(self.oldest_free(bag, items, Taken::NONE, view)).is_none()
         })
     }
 
@@ -154,17 +186,17 @@ impl Scheduler {
         priority: Priority,
         bag: VarId,
         items: &Items,
-        taken: &[u64],
+        taken: &Taken,
     ) -> Option<u64> {
         (self.leases.locked_keys(priority))
-            .filter(|key| key.var == bag && !taken.contains(&key.index))
+            .filter(|key| key.var == bag && !taken.has(key.index))
             .find(|&key| {
                 items.items.contains_key(&key.index) && self.locks.holder(key) == Some(priority)
             })
             .map(|key| key.index)
     }
 
-    fn oldest_free(&mut self, bag: VarId, items: &Items, taken: &[u64], view: View) -> Option<u64> {
+    fn oldest_free(&mut self, bag: VarId, items: &Items, taken: &Taken, view: View) -> Option<u64> {
         let first_free = self.reservations.first_free.entry(bag).or_default();
         let is_free = |&index: &u64| {
             self.locks.holder(bag.at(index)).is_none() && !view.intents.any_on(bag.at(index))
@@ -172,7 +204,7 @@ impl Scheduler {
         let mut free =
             items.items.range(*first_free..).map(|(&index, _)| index).filter(is_free).peekable();
         *first_free = free.peek().copied().or(items.items.get_max().map(|(last, _)| *last))?;
-        free.find(|index| !taken.contains(index))
+        free.find(|&index| !taken.has(index))
     }
 
     fn reserved_by_younger(
@@ -180,11 +212,11 @@ impl Scheduler {
         priority: Priority,
         bag: VarId,
         items: &Items,
-        taken: &[u64],
+        taken: &Taken,
         view: View,
     ) -> Option<u64> {
         (items.items.keys().rev())
-            .filter(|&index| !taken.contains(index) && !view.intents.any_on(bag.at(*index)))
+            .filter(|&index| !taken.has(*index) && !view.intents.any_on(bag.at(*index)))
             .filter_map(|&index| Some((self.locks.holder(bag.at(index))?, index)))
             .take(MAX_WOUND_CANDIDATES)
             .max()

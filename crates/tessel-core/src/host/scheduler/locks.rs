@@ -96,6 +96,8 @@ impl Locks {
 
     /// Some priority that holds a lock on `key`.
     pub fn holder(&self, key: Key) -> Option<Priority> {
+        #[cfg(test)]
+        crate::host::tests::HOLDER_LOOKUPS.with(|count| count.set(count.get() + 1));
         self.keys.get(&key)?.holders.0.first().map(|&(_, priority, _)| priority)
     }
 

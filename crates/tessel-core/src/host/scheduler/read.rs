@@ -1,5 +1,6 @@
 //! The scheduler's say in a read: which locks it takes, and how long it waits.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tessel_wire::*;
@@ -125,8 +126,19 @@ impl ReadPolicy for ReadAttempt<'_> {
         self.scheduler.reserve_front(self.priority, ask, index, view)
     }
 
-    fn choose(&mut self, ask: &Ask, bag: &Items, taken: &[u64], view: View) -> Result<u64, Wait> {
+    fn choose(&mut self, ask: &Ask, bag: &Items, taken: &Taken, view: View) -> Result<u64, Wait> {
         self.scheduler.reserve_any(self.priority, ask, bag, taken, view)
+    }
+
+    fn choose_in(
+        &mut self,
+        ask: &Ask,
+        bag: &Items,
+        window: RangeInclusive<u64>,
+        taken: &Taken,
+        view: View,
+    ) -> Result<Option<u64>, Wait> {
+        self.scheduler.reserve_in(self.priority, ask, bag, window, taken, view)
     }
 
     fn on_wait(&mut self, unread: &[Ask], wait: Wait, view: View) {

@@ -12,7 +12,7 @@ fn at_least(min: i64) -> Bounds {
 }
 
 fn next_after(taken: &[u64]) -> Want {
-    Want::Item { taken: taken.to_vec() }
+    Want::Item { taken: taken.iter().copied().collect() }
 }
 
 fn item(index: u64, text: &str) -> Answer {
@@ -81,6 +81,32 @@ fn joined_takes_from_one_bag_ask_in_turn() {
     s.serve(X, next_after(&[]), item(4, "first"));
     s.serve(X, next_after(&[4]), item(6, "second"));
     assert_eq!(s.parts()[0].1.writes, [Write::Take(X.var.at(4)), Write::Take(X.var.at(6))]);
+}
+
+#[test]
+fn draining_a_bag_lists_every_item_only_when_the_window_is_empty() {
+    let mut s = start!(async |tx| {
+        for _ in 0..1002 {
+            tx.pop(BAG).await?;
+        }
+        Ok(())
+    });
+    let mut serve = |answer| {
+        let [Ask { want: Want::Item { taken }, .. }] = &s.asks()[..] else { panic!("no take") };
+        let taken = taken.clone();
+        s.answer([answer]);
+        taken
+    };
+    let job = |index| found([(Found::Item { index, value: value("job") }, index)], 5000);
+    let listed: usize = (10..1010).map(|index| serve(job(index)).len()).sum();
+    assert!(listed < 2000, "{listed} indexes were sent");
+
+    assert_eq!(serve(found([(Found::Busy, 0)], 5000)).window, Some(1009..=u64::MAX));
+    assert_eq!(serve(job(4)), (10..1010).collect());
+    let next = serve(job(5));
+    assert_eq!(next.window, Some(4..=40));
+    assert!(next.iter().copied().eq([4].into_iter().chain(10..=40)));
+    assert_eq!(s.parts()[0].1.writes.len(), 1002);
 }
 
 #[test]

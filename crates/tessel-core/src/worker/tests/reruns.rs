@@ -119,7 +119,7 @@ async fn take_from_either(tx: &Tx) -> Result<Value, Stop> {
 
 #[test]
 fn a_take_from_either_of_two_bags_soon_costs_one_round_and_its_rerun_none() {
-    let (empty, first) = ((Found::Count(0), 3), Want::Item { taken: Vec::new() });
+    let (empty, first) = ((Found::Count(0), 3), Want::Item { taken: Default::default() });
     let mut s = start!(take_from_either);
     s.serve(X, first.clone(), found([empty.clone()], 10));
     s.serve(Z, first.clone(), found([empty.clone()], 10));
