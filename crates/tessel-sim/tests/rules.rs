@@ -112,12 +112,12 @@ fn overtaken_commit(world: &mut World) -> Verdict<Packet> {
 // Reading.
 
 #[test]
-fn read_waits_for_marks() {
+fn read_waits_for_intents() {
     seeds_need(Rule::ReadWaitsForIntents);
 }
 
 #[test]
-fn confirm_waits_for_marks() {
+fn confirm_waits_for_intents() {
     seeds_need(Rule::ConfirmWaitsForIntents);
 }
 
@@ -154,7 +154,7 @@ fn decision_raises_clock() {
 
 /// Host 1 vouches for `A` up to a high timestamp, restarts with a low clock, and commits below it.
 #[test]
-fn clock_under_ceiling() {
+fn clock_under_bound() {
     story_needs(Rule::ClockUnderBound, 2, |world| {
         world.inflict(Fault::Skew(ONE, FAR, 1000));
         transact(world, 0, [Read(A)])?;
@@ -232,7 +232,7 @@ fn wake_waits_for_disk() {
 }
 
 #[test]
-fn confirm_checks_lead() {
+fn confirm_uses_read_index() {
     story_needs(Rule::ConfirmUsesReadIndex, 3, |world| {
         depose_unawares(world)?;
         begin(world, 0, [Read(A)]);
@@ -250,7 +250,7 @@ fn error_is_confirmed() {
 }
 
 #[test]
-fn reads_are_marked() {
+fn reads_leave_intents() {
     seeds_need(Rule::ReadsLeaveIntents);
 }
 
@@ -297,7 +297,7 @@ fn remember_for_hosts() {
 /// A deposed leader still holds a prepare that has long been committed and forgotten. It asks, is
 /// told that there is no record, and would drop its marks and show `A` without the commit.
 #[test]
-fn absence_checks_lead() {
+fn absence_uses_read_index() {
     story_needs(Rule::AbsenceUsesReadIndex, 3, |world| {
         transact(world, 2, [Set(A), Set(B)])?;
         world.run_for(ms(1200));
