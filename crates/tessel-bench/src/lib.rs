@@ -13,9 +13,12 @@ pub mod storm;
 pub mod transfer;
 
 mod arrivals;
+mod burst;
+mod bystander;
 mod clock;
 mod crew;
 mod harness;
+mod kernel;
 mod layout;
 mod options;
 mod record;
@@ -31,6 +34,7 @@ use std::process::ExitCode;
 use anyhow::{Result, anyhow, bail};
 use tokio::signal::unix::{SignalKind, signal};
 
+pub use crate::burst::Burst;
 pub use crate::options::{Common, Cores};
 pub use crate::report::{Check, Event, Observer, Report, Second};
 

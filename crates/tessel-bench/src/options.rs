@@ -21,6 +21,10 @@ pub struct Common {
     /// How long to run untimed first
     #[arg(long, default_value_t = 2, value_name = "SECONDS")]
     pub warm_up: u32,
+    /// Give up the calls that are still open this long after the load [default: a minute, and
+    /// another for as long as the backlog is draining]
+    #[arg(long, value_name = "SECONDS")]
+    pub drain_limit: Option<u32>,
     /// Calls a second from all workers together, whether or not earlier ones have ended
     /// [default: each worker goes as fast as it can]
     #[arg(long)]
@@ -54,6 +58,10 @@ pub struct Common {
     /// Give a crowd of workers and their nodes a core each: a higher top rate, but a longer tail below it
     #[arg(long, help_heading = "This machine")]
     pub pinned: bool,
+    /// The memory that this machine's open calls may take. Later calls are held back, and counted
+    /// [default: a quarter of the machine's]
+    #[arg(long, value_name = "MIB", help_heading = "This machine")]
+    pub backlog_memory: Option<u64>,
 
     /// Drive a running cluster. With --machines, these are the nodes for this machine's workers
     #[arg(long, value_delimiter = ',', help_heading = "A running cluster")]
@@ -79,6 +87,12 @@ impl Common {
         let is_sane = |rate: f64| rate.is_finite() && rate > 0.0;
         ensure!(self.rate.is_none_or(is_sane), "--rate must be a number above 0");
         Ok(())
+    }
+
+    /// What the open calls of all this machine's workers may take.
+    pub(crate) fn backlog_bytes(&self) -> u64 {
+        let quarter = || crate::kernel::memory_bytes().map_or(1 << 30, |bytes| bytes / 4);
+        self.backlog_memory.map_or_else(quarter, |mib| mib << 20)
     }
 
     /// The folder in which data folders are made.

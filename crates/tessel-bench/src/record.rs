@@ -6,8 +6,9 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
-use tessel::NodeId;
+use tessel::{HostId, NodeId};
 
+use crate::arrivals::Offered;
 use crate::clock::Micros;
 
 /// A host's position in the run's list of hosts, which starts with the busiest.
@@ -23,6 +24,13 @@ pub enum Record {
     Call(Call),
     /// Only parks of a second or more are recorded.
     Parked(Park),
+    /// A bystander's call. It has no end if it was given up.
+    Light {
+        due: Micros,
+        ended: Option<Micros>,
+    },
+    /// A worker's open loop has ended.
+    Offered(Offered),
     /// A worker's share of the round has ended. It may still claim and pick.
     Quiet,
     /// A worker has recorded all that it ever will.
@@ -30,6 +38,8 @@ pub enum Record {
     /// The run cannot go on.
     Failed(String),
     Usage(Usage),
+    Packets(Packets),
+    Lead(Lead),
     /// A node was found not to answer.
     Lost {
         node: NodeId,
@@ -148,6 +158,22 @@ pub struct Usage {
     pub rss_bytes: u64,
 }
 
+/// The packets that a machine had sent by some moment.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Packets {
+    pub place: usize,
+    pub at: Micros,
+    pub sent: u64,
+}
+
+/// A replica was seen to know its host's leader in this term.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Lead {
+    pub host: HostId,
+    pub term: u64,
+    pub at: Micros,
+}
+
 impl Record {
     /// Puts its times on a clock that is `ahead` of theirs.
     pub fn shift(&mut self, ahead: Micros) {
@@ -157,8 +183,14 @@ impl Record {
                 shift(&mut [due, sent, ended]);
             }
             Self::Parked(Park { since, until, .. }) => shift(&mut [since, until]),
-            Self::Usage(Usage { at, .. }) | Self::Lost { noticed: at, .. } => shift(&mut [at]),
-            Self::Ready | Self::Quiet | Self::Stopped | Self::Failed(_) | Self::RoundTrip(_) => {}
+            Self::Light { due, ended: Some(ended) } => shift(&mut [due, ended]),
+            Self::Light { due: at, ended: None }
+            | Self::Usage(Usage { at, .. })
+            | Self::Packets(Packets { at, .. })
+            | Self::Lead(Lead { at, .. })
+            | Self::Lost { noticed: at, .. } => shift(&mut [at]),
+            Self::Ready | Self::Quiet | Self::Stopped | Self::Failed(_) => {}
+            Self::Offered(_) | Self::RoundTrip(_) => {}
         }
     }
 }

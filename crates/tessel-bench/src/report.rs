@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::Serialize;
-use serde_json::{Map, Value};
+use serde_json::{Map, Value, json};
 use tessel::NodeId;
 
 use crate::record::Kind;
@@ -41,12 +41,22 @@ pub struct Second {
 }
 
 /// Something that must be true of a run.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug)]
 pub struct Check {
     /// In plain words.
     pub claim: &'static str,
     /// How it was false, if it was.
     pub failure: Option<String>,
+    /// Whether it is bound to fail when more is offered than the cluster can commit.
+    pub is_of_backlog: bool,
+}
+
+impl Serialize for Check {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { claim, failure, is_of_backlog } = self;
+        json!({"claim": claim, "ok": self.ok(), "failure": failure, "of_backlog": is_of_backlog})
+            .serialize(serializer)
+    }
 }
 
 impl Check {
@@ -57,7 +67,7 @@ impl Check {
             0 => first,
             more => format!("{first}, and {more} more"),
         });
-        Self { claim, failure }
+        Self { claim, failure, is_of_backlog: false }
     }
 
     /// Whether the claim was true.
@@ -86,6 +96,9 @@ pub struct Report {
     pub(crate) kinds: BTreeMap<Kind, Row>,
     /// Every measured second.
     pub timeline: Vec<Second>,
+    /// For each measured second, the calls that were due by its end and had not ended.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub(crate) calls_waiting: Vec<i64>,
     /// What was checked.
     pub checks: Vec<Check>,
 }
@@ -106,10 +119,13 @@ impl Report {
         #[derive(Serialize)]
         struct Verdict<'a> {
             ok: bool,
+            ok_but_for_backlog: bool,
             #[serde(flatten)]
             report: &'a Report,
         }
-        serde_json::to_string(&Verdict { ok: self.ok(), report: self }).expect("keys are strings")
+        let ok_but_for_backlog = self.checks.iter().all(|check| check.ok() || check.is_of_backlog);
+        let verdict = Verdict { ok: self.ok(), ok_but_for_backlog, report: self };
+        serde_json::to_string(&verdict).expect("keys are strings")
     }
 
     pub(crate) fn set(&mut self, name: &str, value: impl Serialize) {
@@ -163,6 +179,7 @@ impl fmt::Display for Check {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match &self.failure {
             None => write!(f, "ok      {}", self.claim),
+            Some(failure) if self.is_of_backlog => write!(f, "BEHIND  {}: {failure}", self.claim),
             Some(failure) => write!(f, "FAILED  {}: {failure}", self.claim),
         }
     }
@@ -188,6 +205,16 @@ impl fmt::Display for Event {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_growing_backlog_fails_the_run_and_hides_no_other_failure() {
+        let failed = Check::none_of("this", Some("no".into()));
+        let mut report = Report::default();
+        report.checks.push(Check { is_of_backlog: true, ..failed.clone() });
+        assert!(report.to_json().starts_with(r#"{"ok":false,"ok_but_for_backlog":true,"#));
+        report.checks.push(failed);
+        assert!(report.to_json().starts_with(r#"{"ok":false,"ok_but_for_backlog":false,"#));
+    }
 
     #[test]
     fn one_failed_check_fails_the_run() {

@@ -20,7 +20,7 @@ use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::arrivals::{closed_loop, open_loop};
+use crate::arrivals::{Arrivals, closed_loop};
 use crate::clock::{Micros, now, until};
 use crate::crew::{
     Assignment, Configuration, Manner, Order, Plan, Round, fork_each, receive, send,
@@ -28,13 +28,16 @@ use crate::crew::{
 use crate::record::{Call, Deed, Outcome, Record, Serial, Timing};
 use crate::run_queue::RunQueue;
 use crate::site::Seat;
-use crate::{Cores, dispatch, hot, transfer};
+use crate::{Cores, bystander, dispatch, hot, transfer};
 
 /// How long to wait before trying an unreachable host again.
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// The timers of the workers on one core go off together, since each interrupt is dear. A call may
 /// therefore be made this much after it is due, and is still timed from when it was.
 const CROWD_GRAIN: Micros = 500;
+/// What an open call is taken to hold on the heap, beside its future.
+const CALL_HEAP_BYTES: u64 = 1 << 10;
+const MIN_OPEN_CALLS: u64 = 64;
 const RESOLVING: Duration = Duration::from_secs(30);
 
 /// A scenario, and the ids of the variables that its conductor made.
@@ -43,6 +46,15 @@ pub enum Work {
     Dispatch(dispatch::Work),
     Transfer(transfer::Work),
     Hot(hot::Work),
+}
+
+impl Work {
+    pub fn bystanders(&self) -> u32 {
+        match self {
+            Self::Dispatch(work) => work.bystanders,
+            Self::Transfer(_) | Self::Hot(_) => 0,
+        }
+    }
 }
 
 /// What the workers of one process share.
@@ -57,6 +69,8 @@ struct Process {
     stop: CancellationToken,
     run_queue: RunQueue,
     grain: Micros,
+    /// What the open calls of each worker may take.
+    backlog_bytes: u64,
 }
 
 /// Thousands of runnable workers would otherwise leave a node on the same machine almost no CPU.
@@ -71,11 +85,11 @@ pub fn main() -> Result<()> {
         link.set_nonblocking(true)?;
         let (mut from, to) = UnixStream::from_std(link)?.into_split();
         let assignment: Assignment = receive(&mut from).await?;
-        if let Some(cores) = assignment.cores {
+        if let Some(cores) = assignment.cores.clone() {
             Cores(cores).pin().context("--worker-cores")?;
         }
         give_way(assignment.manner).context("lowering a worker's priority")?;
-        let process = Rc::new(Process::new(receive(&mut from).await?, assignment.manner));
+        let process = Rc::new(Process::new(receive(&mut from).await?, &assignment));
         let first = assignment.workers.first().map_or(0, |(number, _)| *number);
         for (number, seat) in assignment.workers {
             spawn_local(process.clone().work(number, seat));
@@ -103,11 +117,11 @@ fn give_way(manner: Manner) -> std::io::Result<()> {
 }
 
 impl Process {
-    fn new(plan: Plan, manner: Manner) -> Self {
+    fn new(plan: Plan, &Assignment { manner, backlog_bytes, .. }: &Assignment) -> Self {
         let (records, written, urgent, round, stop) = Default::default();
         let grain = if matches!(manner, Manner::InTurn) { CROWD_GRAIN } else { 1 };
         let run_queue = RunQueue::of_this_thread();
-        Self { plan, records, written, urgent, round, stop, run_queue, grain }
+        Self { plan, records, written, urgent, round, stop, run_queue, grain, backlog_bytes }
     }
 
     async fn obey(&self, mut from: OwnedReadHalf) -> Result<()> {
@@ -123,7 +137,7 @@ impl Process {
     async fn report(&self, mut to: OwnedWriteHalf, first_worker: u32) -> Result<()> {
         let configuration = &self.plan.configuration;
         let period = configuration.report_period();
-        let phase = period * Micros::from(first_worker) / Micros::from(configuration.workers);
+        let phase = period * Micros::from(first_worker) / Micros::from(configuration.clients());
         loop {
             self.written.notified().await;
             let next = ((now() - phase) / period + 1) * period + phase;
@@ -137,6 +151,7 @@ impl Process {
         let work = async {
             let worker = Rc::new(Worker::connect(self.clone(), number, &seat).await?);
             match &self.plan.work {
+                _ if number >= self.plan.configuration.workers => bystander::run(&worker).await?,
                 Work::Dispatch(work) => work.run(&worker).await?,
                 Work::Transfer(work) => work.run(&worker).await?,
                 Work::Hot(work) => work.run(&worker).await?,
@@ -224,8 +239,12 @@ impl Worker {
     {
         let span = round.span.clone();
         let Some(rate) = round.rate else { return closed_loop(span, call).await };
-        let rate = rate * share / f64::from(self.configuration().workers);
-        open_loop(span, rate, self.process.grain, self.draw(SmallRng::from_rng), call).await
+        let per_second = rate * share / f64::from(self.configuration().workers);
+        let fit = self.process.backlog_bytes / (size_of::<F>() as u64 + CALL_HEAP_BYTES);
+        let (grain, max_open) = (self.process.grain, fit.max(MIN_OPEN_CALLS) as usize);
+        let arrivals = Arrivals { span, per_second, burst: round.burst, grain, max_open };
+        self.record(Record::Offered(arrivals.offer(self.draw(SmallRng::from_rng), call).await?));
+        Ok(())
     }
 
     /// Runs `body` until it commits, or the run stops and it is known that it never will.

@@ -101,6 +101,30 @@ fn dispatch_across_a_kill_and_a_restart() {
     passes_alone(flags, FAILOVER);
 }
 
+const BURST: &str = "--bins 5000 --rate 100 --seconds 4 --burst 4,1,2 --bystanders 2";
+const UNDER_BURST: &str =
+    "p99_before_burst_ms light_p99_ms packets_per_commit lead_changes drained_after_s";
+
+/// About 400 calls fall due in the burst's second and 100 in each other, however late they end.
+fn had_a_burst(result: &Value) {
+    assert!(result["jobs"].as_u64() > Some(100), "{result}");
+    assert!(result["light_calls"].as_u64() > Some(40), "{result}");
+    assert!(result["packets_per_commit"].as_f64() > Some(0.0), "{result}");
+    assert!(result.get("recovered_after_s").is_some(), "{result}");
+}
+
+#[test]
+fn dispatch_with_a_burst_and_bystanders() {
+    had_a_burst(&passes_alone(&format!("dispatch {BURST} --seed 1"), UNDER_BURST));
+}
+
+#[test]
+fn dispatch_with_a_flood_from_one_worker() {
+    let flags = "dispatch --bins 500000 --rate 30 --seconds 2 --flood 2000 --bystanders 1";
+    let result = passes_alone(flags, "light_p99_ms");
+    assert!(result["calls_waiting"][1].as_u64() > Some(500), "{result}");
+}
+
 #[test]
 fn transfer() {
     for flags in ["--nodes 1", "--counters --skew none"] {
@@ -164,6 +188,11 @@ fn passes_on_a_fleet(flags: &str, figures: &str) -> Value {
 #[test]
 fn a_fleet_merges_its_machines() {
     passes_on_a_fleet("dispatch --bins 5000 --rate 300 --seconds 2", "clock_error_ms");
+}
+
+#[test]
+fn a_fleet_has_bursts_and_bystanders() {
+    had_a_burst(&passes_on_a_fleet(&format!("dispatch {BURST} --seed 1"), UNDER_BURST));
 }
 
 #[test]

@@ -28,6 +28,7 @@ use self::relay::Places;
 pub use self::relay::relay;
 use self::team::Team;
 pub use self::team::raise_file_limit;
+use crate::burst::Burst;
 use crate::clock::{MILLISECOND, Micros, SECOND};
 use crate::record::{HostIndex, Record};
 use crate::site::{Seat, Site};
@@ -51,6 +52,8 @@ pub struct Plan {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Configuration {
     pub workers: u32,
+    /// They are numbered after the workers. The first sits with the first worker, and so on.
+    pub bystanders: u32,
     /// For each seat, the host that its node is the home of.
     pub homes: Vec<HostIndex>,
 }
@@ -61,6 +64,8 @@ pub struct Assignment {
     pub workers: Vec<(u32, Seat)>,
     pub cores: Option<Vec<usize>>,
     pub manner: Manner,
+    /// What the open calls of each of these workers may take.
+    pub backlog_bytes: u64,
 }
 
 /// How far a worker process gives way to others.
@@ -88,13 +93,20 @@ pub struct Round {
     pub span: Range<Micros>,
     /// Calls a second from all workers together. Without one, the loop is closed.
     pub rate: Option<f64>,
+    /// Counted from the start of `span`.
+    pub burst: Option<Burst>,
     /// Whether a long transaction starts each second.
     pub with_long: bool,
 }
 
 impl Configuration {
-    pub fn seat_of(&self, worker: u32) -> usize {
-        worker as usize % self.homes.len()
+    /// The workers and the bystanders together.
+    pub fn clients(&self) -> u32 {
+        self.workers + self.bystanders
+    }
+
+    pub fn seat_of(&self, client: u32) -> usize {
+        (client % self.workers) as usize % self.homes.len()
     }
 
     pub fn home_of(&self, worker: u32) -> HostIndex {
@@ -140,11 +152,9 @@ impl Crew {
             Ok(found.with_context(|| format!("{} is no permanent node", seat.address))? as _)
         };
         let homes = own.iter().chain(places.seats()).map(home).collect::<Result<_>>()?;
-        let plan = Plan {
-            work,
-            seed: site.seed,
-            configuration: Configuration { workers: common.workers, homes },
-        };
+        let (workers, bystanders) = (common.workers, work.bystanders());
+        let configuration = Configuration { workers, bystanders, homes };
+        let plan = Plan { work, seed: site.seed, configuration };
 
         observer(Event::Stage(format!("starting {} workers", common.workers)));
         places.assign(&plan, own.len()).await?;

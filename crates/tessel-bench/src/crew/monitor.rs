@@ -1,14 +1,17 @@
-//! Keeps asking a node what it has used, and so notices when it has gone.
+//! Keeps asking a node what it has used and who leads its hosts, and so notices when it has gone.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use tessel::Tessel;
+use tessel::status::NodeStatus;
 use tokio::time::{sleep, timeout};
 
 use super::Post;
 use crate::clock::now;
-use crate::record::{Record, Usage};
+use crate::kernel::packets_sent;
+use crate::record::{Lead, Packets, Record, Usage};
 use crate::site::Seat;
 
 const PERIOD: Duration = Duration::from_millis(250);
@@ -19,31 +22,49 @@ const SILENCE: Duration = Duration::from_secs(3);
 pub async fn monitor(seat: Seat, post: Post) {
     let mut connection = None;
     let mut has_answered = false;
+    let mut terms_seen = BTreeSet::new();
     loop {
-        let record = match timeout(SILENCE, ask(&seat, &mut connection)).await {
-            Ok(Ok(usage)) => {
+        let mut records = Vec::new();
+        match timeout(SILENCE, ask(&seat, &mut connection)).await {
+            Ok(Ok(NodeStatus { node, process, copies, .. })) => {
                 has_answered = true;
-                Some(Record::Usage(usage))
+                let (at, cpu_us, rss_bytes) = (now(), process.cpu_us, process.rss_bytes);
+                records.push(Record::Usage(Usage { node, at, cpu_us, rss_bytes }));
+                for copy in copies.iter().filter(|copy| copy.replica.leader.is_some()) {
+                    let (host, term) = (copy.host, copy.replica.term.0);
+                    if terms_seen.insert((host, term)) {
+                        records.push(Record::Lead(Lead { host, term, at }));
+                    }
+                }
             }
             _ => {
                 connection = None;
-                has_answered.then(|| Record::Lost { node: seat.node, noticed: now() })
+                let lost = Record::Lost { node: seat.node, noticed: now() };
+                records.extend(has_answered.then_some(lost));
             }
-        };
-        if post.send(record.into_iter().collect()).await.is_err() {
+        }
+        if post.send(records).await.is_err() {
             return;
         }
         sleep(PERIOD).await;
     }
 }
 
-async fn ask(seat: &Seat, connection: &mut Option<Tessel>) -> Result<Usage> {
+/// Posts the packets that this machine has sent, until no one listens.
+pub async fn count_packets(place: usize, post: Post) {
+    while let Some(sent) = packets_sent()
+        && post.send(vec![Record::Packets(Packets { place, at: now(), sent })]).await.is_ok()
+    {
+        sleep(PERIOD).await;
+    }
+}
+
+async fn ask(seat: &Seat, connection: &mut Option<Tessel>) -> Result<NodeStatus> {
     let tessel = match connection {
         Some(tessel) => tessel,
         None => connection.insert(Tessel::connect(seat.address.as_str()).await?),
     };
     let status = tessel.status().await?;
     ensure!(status.node == seat.node, "the connection fell back on another node");
-    let process = status.process;
-    Ok(Usage { node: seat.node, at: now(), cpu_us: process.cpu_us, rss_bytes: process.rss_bytes })
+    Ok(status)
 }

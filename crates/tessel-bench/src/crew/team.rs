@@ -9,7 +9,7 @@ use tokio::task::JoinSet;
 
 use super::brood::Brood;
 use super::link::{frame, receive};
-use super::monitor::monitor;
+use super::monitor::{count_packets, monitor};
 use super::{Assignment, Manner, Order, Plan, Post};
 use crate::Common;
 use crate::layout::{Layout, is_crowded};
@@ -40,7 +40,8 @@ impl Team {
             Some((worker, seat.clone()))
         };
         let workers: Vec<_> = (0..plan.configuration.workers).filter_map(seated).collect();
-        let plan = frame(plan)?;
+        let bystanders = plan.configuration.workers..plan.configuration.clients();
+        let backlog_bytes = common.backlog_bytes() / workers.len().max(1) as u64;
 
         let processes = workers.len().div_ceil(common.workers_per_process);
         let manner = match layout {
@@ -50,16 +51,25 @@ impl Team {
         };
 
         let mut team = Self::default();
+        team.tasks.spawn(count_packets(common.place, post.clone()));
         for seat in seats {
             team.tasks.spawn(monitor(seat.clone(), post.clone()));
         }
         let assign = |(process, workers): (usize, &[_])| {
             let own = layout.map(|layout| vec![layout.core_of(process, processes)]);
             let cores = own.or(common.worker_cores.clone().map(|cores| cores.0));
-            Assignment { workers: workers.to_vec(), cores, manner }
+            Assignment { workers: workers.to_vec(), cores, manner, backlog_bytes }
         };
-        let assignments: Vec<_> =
+        let mut assignments: Vec<_> =
             workers.chunks(common.workers_per_process).enumerate().map(assign).collect();
+        // A bystander has a process to itself, and never runs below a worker's usual priority.
+        assignments.extend(bystanders.filter_map(seated).map(|bystander| Assignment {
+            workers: vec![bystander],
+            cores: common.worker_cores.clone().map(|cores| cores.0),
+            manner: Manner::Nice,
+            backlog_bytes,
+        }));
+        let plan = frame(plan)?;
         for assignments in assignments.chunks(if common.unrelated { 1 } else { usize::MAX }) {
             team.spawn(assignments, &plan, post).await.context(
                 "starting worker processes; --workers-per-process makes do with fewer of them",

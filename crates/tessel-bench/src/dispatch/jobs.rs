@@ -136,22 +136,33 @@ fn grown_to<T: Default>(items: &mut Vec<T>, index: u32) -> &mut T {
     &mut items[index as usize]
 }
 
-/// A backlog keeps growing if its lowest point rises from each third of the run to the next, by more
-/// than chance and the jobs that a closed loop keeps `in_flight` explain.
+/// The backlog of jobs may grow by chance, and by the jobs that a closed loop keeps `in_flight`.
 pub fn check_backlog(timeline: &[Second], in_flight: i64) -> Check {
-    let floor = |third: usize| {
-        let seconds = &timeline[timeline.len() * third / 3..timeline.len() * (third + 1) / 3];
-        seconds.iter().map(|second| second.backlog).min()
-    };
+    let backlog: Vec<_> = timeline.iter().map(|second| second.backlog).collect();
     let picked: u64 = timeline.iter().map(|second| second.jobs).sum();
     let allowed = in_flight + SLACK.max(picked as i64 / 100);
+    check_growth("the backlog of jobs did not keep growing", &backlog, allowed)
+}
+
+/// Submits that wait make no jobs, so an open loop can fall behind while its queues stay short.
+pub fn check_calls_waiting(waiting: &[i64], commits: u64) -> Check {
+    let allowed = SLACK.max(commits as i64 / 100);
+    check_growth("the backlog of calls did not keep growing", waiting, allowed)
+}
+
+/// A backlog keeps growing if its lowest point rises from each third of the run to the next, by more
+/// than is `allowed` in all.
+fn check_growth(claim: &'static str, backlog: &[i64], allowed: i64) -> Check {
+    let floor = |third: usize| {
+        backlog[backlog.len() * third / 3..backlog.len() * (third + 1) / 3].iter().min()
+    };
     let fault = match [0, 1, 2].map(floor) {
         [Some(a), Some(b), Some(c)] if a < b && b < c && c - a > allowed => {
-            Some(format!("it never fell below {a} jobs, then {b}, then {c}"))
+            Some(format!("it never fell below {a}, then {b}, then {c}"))
         }
         _ => None,
     };
-    Check::none_of("the backlog of jobs did not keep growing", fault)
+    Check { is_of_backlog: true, ..Check::none_of(claim, fault) }
 }
 
 #[cfg(test)]
@@ -220,6 +231,12 @@ mod tests {
         assert!(!passes(&[Deed::Submit(JOB, QueueId { index: OVERFLOW, ..QUEUE })], 4, 0));
         assert!(passes(&[SUBMIT, CLAIM], 4, 0), "the job is in another's queue");
         assert!(passes(&[SUBMIT, CLAIM], 3, SECOND + 1), "another took the job in time");
+    }
+
+    #[test]
+    fn calls_that_fall_ever_further_behind_are_a_fault() {
+        assert!(!check_calls_waiting(&[100, 200, 300], 1_000).ok());
+        assert!(check_calls_waiting(&[1, 9_000, 2], 1_000).ok(), "it recovered");
     }
 
     #[test]

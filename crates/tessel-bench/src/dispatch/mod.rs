@@ -6,7 +6,7 @@ mod late;
 mod queue;
 mod work;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 
 use self::jobs::Jobs;
 use self::queue::Queue;
@@ -17,7 +17,7 @@ use crate::record::{Call, Kind, Park};
 use crate::site::Site;
 pub use crate::warehouse::Skew;
 use crate::warehouse::{Bins, Picker, Shape, Stock};
-use crate::{Common, Event, Observer, Report, options, worker};
+use crate::{Burst, Check, Common, Event, Observer, Report, options, worker};
 
 /// The units in each bin at the start.
 pub const START: i64 = 1_000;
@@ -44,6 +44,15 @@ pub struct Options {
     /// Start the killed node again this far into the measured time
     #[arg(long, value_name = "SECONDS", requires = "kill_at")]
     pub restart_at: Option<f64>,
+    /// Multiply the rate by FACTOR between these two whole seconds of the measured time
+    #[arg(long, value_name = "FACTOR,FROM,UNTIL", requires = "rate")]
+    pub burst: Option<Burst>,
+    /// Have the first worker also keep this many moves, transfers and looks open at all times
+    #[arg(long, default_value_t = 0, value_name = "CALLS")]
+    pub flood: usize,
+    /// Add processes that each make ten calls a second on their own variables, to measure fairness
+    #[arg(long, default_value_t = 0, value_name = "N")]
+    pub bystanders: u32,
     /// The flags that every scenario takes.
     #[command(flatten)]
     pub common: Common,
@@ -57,7 +66,7 @@ impl Default for Options {
 
 /// Runs the scenario. Dropping the future ends its processes.
 pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
-    let Options { kill_at, restart_at, ref common, .. } = *options;
+    let Options { kill_at, restart_at, burst, ref common, .. } = *options;
     if let Some(kill_at) = kill_at {
         let seconds = f64::from(common.seconds);
         ensure!(common.nodes >= 3, "--kill-at needs 3 nodes, for a host to have mirrors");
@@ -65,9 +74,16 @@ pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
         let is_in_order = restart_at.is_none_or(|at| kill_at < at && at < seconds);
         ensure!(is_in_order, "--restart-at must be after --kill-at and within --seconds");
     }
+    let leaves_time = burst.is_none_or(|burst| burst.until < common.seconds);
+    ensure!(leaves_time, "--burst must end before --seconds do, to leave time for the recovery");
     let mut dispatch = Dispatch::start(options, observer).await?;
-    let tally = dispatch.harness.round(Load { kill_at, restart_at, ..Load::of(common) }).await?;
-    dispatch.finish("dispatch", &tally, common.rate).await
+    let load = Load { kill_at, restart_at, burst, ..Load::of(common) };
+    let tally = dispatch.harness.round(load).await?;
+    let mut report = dispatch.finish("dispatch", &tally, common.rate).await?;
+    if let Some((burst, rate)) = burst.zip(common.rate) {
+        burst.report(rate, tally.p99_of_first_ms(burst.from), &tally.calls_waiting(), &mut report);
+    }
+    Ok(report)
 }
 
 /// A warehouse with its workers at their posts.
@@ -111,7 +127,7 @@ impl<'a> Dispatch<'a> {
         }
 
         let picker = Picker { shape, skew: options.skew, seed: site.seed };
-        let work = worker::Work::Dispatch(Work::new(picker, &bins, options.ask_first, &queues));
+        let work = worker::Work::Dispatch(Work::new(picker, &bins, &queues, options));
         let books = Books { stock: Stock::new(shape, START), jobs: Jobs::default() };
         let harness = Harness::start(&options.common, site, work, books, observer).await?;
         Ok(Self { harness, options, bins, _queues: queues, loading })
@@ -120,7 +136,7 @@ impl<'a> Dispatch<'a> {
     /// Stops the workers, and reports the round that ran at `rate` and made `tally`.
     pub async fn finish(self, scenario: &str, tally: &Tally, rate: Option<f64>) -> Result<Report> {
         let Self { mut harness, options, .. } = self;
-        harness.stop().await?;
+        let unstopped = harness.halt().await?;
         let mut report = harness.report(scenario, tally)?;
         let row = |kind| report.kinds.get(&kind).copied();
         let (claim, pick) = (row(Kind::Claim), row(Kind::Pick));
@@ -133,6 +149,8 @@ impl<'a> Dispatch<'a> {
         report.set_ratio("node_rss_bytes_per_bin", rss_bytes, options.bins as f64);
         report.set("load_ms", in_ms(self.loading));
         report.set("bins", options.bins);
+        report.set("flood", options.flood);
+        report.set("bystanders", options.bystanders);
         report.set("skew", options.skew);
         report.set("variables", if options.plain { "plain" } else { "counters and bags" });
 
@@ -141,11 +159,22 @@ impl<'a> Dispatch<'a> {
         late::explain(&late, harness.load_began, |worker| harness.place_of(worker), &mut report);
         let Books { stock, jobs } = harness.ledger;
         report.set("jobs", jobs.submitted());
-        report.checks.push(stock.check(&harness.site, &self.bins).await?);
+        report
+            .checks
+            .push(Check::none_of("every worker reported all its calls", unstopped.clone()));
+        let audit = match unstopped {
+            None => stock.check(&harness.site, &self.bins).await,
+            Some(_) => Err(anyhow!("the outcomes of some moves are unknown")),
+        };
+        report.checks.push(audit.unwrap_or_else(|error| Stock::unchecked(&error)));
         report.checks.push(jobs.check_once());
         report.checks.push(late::check(&late));
         let in_flight = if rate.is_none() { work::CREDITS * options.common.workers } else { 0 };
         report.checks.push(jobs::check_backlog(&report.timeline, in_flight.into()));
+        // A flood's own calls wait by design, and their number rises as it starts.
+        if rate.is_some() && options.flood == 0 {
+            report.checks.push(jobs::check_calls_waiting(&tally.calls_waiting(), tally.commits()));
+        }
         Ok(report)
     }
 }

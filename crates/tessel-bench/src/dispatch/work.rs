@@ -15,7 +15,9 @@ use tokio::sync::Semaphore;
 use tokio::task::spawn_local;
 use tokio::time::timeout;
 
+use super::Options;
 use super::queue::{Job, OVERFLOW, QUEUES, Queue};
+use crate::arrivals::keep_open;
 use crate::clock::{Micros, SECOND, now, until};
 use crate::crew::{Configuration, Round};
 use crate::long;
@@ -34,6 +36,8 @@ pub struct Work {
     bins: Vec<String>,
     ask_first: bool,
     queues: Vec<Vec<String>>,
+    flood: usize,
+    pub bystanders: u32,
 }
 
 enum Errand {
@@ -53,14 +57,22 @@ struct Post {
     own: QueueId,
     hand: TVar<Option<Job>>,
     credits: Semaphore,
+    /// How many calls it keeps open beside its share of the load.
+    flood: usize,
     /// The worker's wait for a core as of its last park, or the start of the round if that is later.
     waited_for_core: Cell<Option<Micros>>,
 }
 
 impl Work {
-    pub(super) fn new(picker: Picker, bins: &Bins, ask_first: bool, queues: &[Vec<Queue>]) -> Self {
+    pub(super) fn new(
+        picker: Picker,
+        bins: &Bins,
+        queues: &[Vec<Queue>],
+        options: &Options,
+    ) -> Self {
+        let Options { ask_first, flood, bystanders, .. } = *options;
         let queues = queues.iter().map(|queues| queues.iter().map(Queue::id).collect()).collect();
-        Self { picker, bins: bins.ids(), ask_first, queues }
+        Self { picker, bins: bins.ids(), ask_first, queues, flood, bystanders }
     }
 
     pub async fn run(&self, worker: &Rc<Worker>) -> Result<()> {
@@ -75,6 +87,7 @@ impl Work {
             own: queue_of(worker.configuration(), worker.number),
             hand: tessel.var(None).await?,
             credits: Semaphore::new(0),
+            flood: if worker.number == 0 { self.flood } else { 0 },
             waited_for_core: Cell::default(),
         });
         let errands = worker.rounds(async |round| post.play(round).await);
@@ -157,7 +170,22 @@ impl Post {
                 worker.draw(|rng| Errand::choose(picker, &self.staffed, || worker.serial(), rng));
             self.run_errand(round, due, errand)
         });
-        tokio::try_join!(errands, long::play(worker, round, &self.bins, picker)).map(drop)
+        let long = long::play(worker, round, &self.bins, picker);
+        tokio::try_join!(errands, long, self.flood(round)).map(drop)
+    }
+
+    /// A flood has no submits, since the workers could never claim so many jobs.
+    async fn flood(&self, round: &Round) -> Result<()> {
+        if self.flood == 0 {
+            return Ok(());
+        }
+        let unused = || Serial { worker: self.worker.number, count: 0 };
+        let draw =
+            || self.worker.draw(|rng| Errand::choose(&self.picker, &self.staffed, unused, rng));
+        let mut errands =
+            std::iter::repeat_with(draw).filter(|it| !matches!(it, Errand::Submit(..)));
+        let call = |due| self.run_errand(round, due, errands.next().expect("it never ends"));
+        keep_open(round.span.clone(), self.flood, call).await
     }
 
     async fn run_errand(&self, round: &Round, due: Micros, errand: Errand) -> Result<()> {
@@ -272,7 +300,7 @@ mod tests {
 
     #[test]
     fn errands_keep_the_mix_and_jobs_go_only_where_a_worker_is() {
-        let configuration = Configuration { workers: 3, homes: vec![5, 0] };
+        let configuration = Configuration { workers: 3, bystanders: 0, homes: vec![5, 0] };
         let staffed = staffed(&configuration, 8);
         assert_eq!(staffed, [1, 0, 0, 0, 0, 2, 0, 0]);
         let picker = Picker { shape: Shape { bins: 800, hosts: 8 }, skew: Skew::Host, seed: 1 };

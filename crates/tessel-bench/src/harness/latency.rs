@@ -21,6 +21,14 @@ impl Latency {
         self.0.record(took.max(0) as u64).expect("the histogram grows to fit");
     }
 
+    pub fn add(&mut self, other: &Self) {
+        self.0.add(&other.0).expect("the histogram grows to fit");
+    }
+
+    pub fn count(&self) -> u64 {
+        self.0.len()
+    }
+
     pub fn quantile_ms(&self, quantile: f64) -> f64 {
         in_ms(self.0.value_at_quantile(quantile) as Micros)
     }

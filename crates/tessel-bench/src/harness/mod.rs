@@ -2,6 +2,7 @@
 //! and hands each record to the tally, which makes figures, and the ledger, which checks answers.
 
 mod latency;
+mod leads;
 mod outage;
 mod tally;
 mod usage;
@@ -10,6 +11,7 @@ use anyhow::{Result, bail, ensure};
 use tokio::time::timeout;
 
 pub use self::latency::Latency;
+use self::leads::Leads;
 use self::outage::Outage;
 pub use self::tally::Tally;
 use self::usage::Meter;
@@ -18,10 +20,14 @@ use crate::crew::{Crew, Order, Round};
 use crate::record::{Call, HostIndex, Kind, Outcome, Park, Record};
 use crate::site::{Site, median};
 use crate::worker::Work;
-use crate::{Common, Event, Observer, Report};
+use crate::{Burst, Common, Event, Observer, Report};
 
-/// How long calls and jobs have to end once the load has, and workers to stop once told.
+/// How long calls and jobs have to end once the load has, unless a backlog is draining, and how long
+/// workers have to stop once told.
 const PATIENCE: Micros = 60 * SECOND;
+/// A backlog is draining while calls end at this share of the offered rate, or faster. Without a
+/// floor, a cluster that has collapsed to a few commits a second would keep a run going for days.
+const MIN_DRAIN_SHARE: f64 = 0.01;
 const STARTING: Micros = 300 * SECOND;
 /// Long enough for an order to reach every worker, or a worker's report to reach the conductor.
 const DELIVERY: Micros = 300 * MILLISECOND;
@@ -62,11 +68,18 @@ pub struct Load {
     /// In seconds from the end of the warm-up.
     pub kill_at: Option<f64>,
     pub restart_at: Option<f64>,
+    pub burst: Option<Burst>,
 }
 
 impl Load {
     pub fn of(common: &Common) -> Self {
         Self { rate: common.rate, seconds: common.seconds, ..Self::default() }
+    }
+
+    /// Whether a backlog is draining, if `ended` calls ended in the last [`PATIENCE`].
+    fn is_draining(&self, ended: u64) -> bool {
+        let per_second = ended as f64 / (PATIENCE / SECOND) as f64;
+        self.rate.is_some_and(|rate| per_second >= MIN_DRAIN_SHARE * rate)
     }
 }
 
@@ -89,8 +102,14 @@ pub struct Harness<'a, L> {
     tally: Tally,
     meter: Meter,
     outage: Outage,
+    leads: Leads,
+    /// Why the workers' records are incomplete, if they did not all stop when told to.
+    unstopped: Option<String>,
+    is_stopping: bool,
     round_trips: Vec<Micros>,
     rounds: u32,
+    /// When the latest call ended.
+    last_ended: Micros,
     /// How many workers have said that they are so.
     ready: u32,
     quiet: u32,
@@ -118,15 +137,23 @@ impl<'a, L: Ledger> Harness<'a, L> {
             tally,
             meter,
             outage,
+            leads: Leads::default(),
+            unstopped: None,
+            is_stopping: false,
             round_trips,
             rounds,
+            last_ended: 0,
             ready,
             quiet,
             stopped,
         };
-        let all_ready = this.listen(now() + STARTING, |this| this.ready == common.workers).await?;
+        let all_ready = this.listen(now() + STARTING, |this| this.ready == this.clients()).await?;
         ensure!(all_ready, "only {} of the workers connected", this.ready);
         Ok(this)
+    }
+
+    fn clients(&self) -> u32 {
+        self.crew.configuration.clients()
     }
 
     pub fn stage(&mut self, stage: impl Into<String>) {
@@ -135,7 +162,7 @@ impl<'a, L: Ledger> Harness<'a, L> {
 
     /// Runs a round, and waits for all that it started to end.
     pub async fn round(&mut self, load: Load) -> Result<Tally> {
-        ensure!(self.stopped == 0, "the calls of an earlier round never ended");
+        ensure!(!self.is_stopping, "the calls of an earlier round never ended");
         let begin = now() + DELIVERY;
         self.load_began = self.load_began.min(begin);
         let start = begin + Micros::from(self.common.warm_up) * SECOND;
@@ -144,7 +171,8 @@ impl<'a, L: Ledger> Harness<'a, L> {
         self.outage = Outage::default();
         (self.quiet, self.rounds) = (0, self.rounds + 1);
         let Load { rate, with_long, .. } = load;
-        let round = Round { number: self.rounds, span: begin..end, rate, with_long };
+        let burst = load.burst.map(|burst| burst.after(self.common.warm_up));
+        let round = Round { number: self.rounds, span: begin..end, rate, burst, with_long };
         self.crew.order(&Order::Run(round)).await?;
 
         self.stage(format!("warming up for {} s", self.common.warm_up));
@@ -152,14 +180,35 @@ impl<'a, L: Ledger> Harness<'a, L> {
             self.listen(moment, |_| false).await?;
             self.act(cue)?;
         }
-        let is_over = |this: &Self| this.quiet == this.common.workers && this.ledger.is_settled();
-        if !self.listen(end + PATIENCE, is_over).await? {
-            self.stop().await?;
+        if self.drain(end, load).await? {
+            self.tally.drained_after = Some(self.last_ended.max(end) - end);
+        } else {
+            self.halt().await?;
             for since in self.ledger.unclaimed() {
                 self.tally.time(Kind::Claim, since, self.slowest());
             }
         }
         Ok(std::mem::take(&mut self.tally))
+    }
+
+    /// Waits for the calls and jobs that a load left at its `end`. Says whether they all ended.
+    async fn drain(&mut self, end: Micros, load: Load) -> Result<bool> {
+        let is_over = |this: &Self| this.quiet == this.clients() && this.ledger.is_settled();
+        let limit = self.common.drain_limit.map(|seconds| end + Micros::from(seconds) * SECOND);
+        let (limit, mut deadline) = (limit.unwrap_or(Micros::MAX), end);
+        loop {
+            let before = self.tally.ended();
+            deadline = limit.min(deadline + PATIENCE);
+            if self.listen(deadline, is_over).await? {
+                return Ok(true);
+            }
+            let ended = self.tally.ended() - before;
+            let since = (deadline - end) / SECOND;
+            self.stage(format!("{since} s after the load, {ended} more calls have ended"));
+            if deadline == limit || !load.is_draining(ended) {
+                return Ok(false);
+            }
+        }
     }
 
     fn cues(&self, start: Micros, load: Load) -> Vec<(Micros, Cue)> {
@@ -186,14 +235,21 @@ impl<'a, L: Ledger> Harness<'a, L> {
         Ok(())
     }
 
-    /// Stops the workers, and takes in their last records.
+    /// Stops the workers, and takes in their last records. Fails unless it has them all.
     pub async fn stop(&mut self) -> Result<()> {
-        if self.stopped == 0 {
+        self.halt().await?.map_or(Ok(()), |why| bail!(why))
+    }
+
+    /// The same, but if some records are missing it returns why, and the rest can still be reported.
+    pub async fn halt(&mut self) -> Result<Option<String>> {
+        if !std::mem::replace(&mut self.is_stopping, true) {
             self.crew.order(&Order::Stop).await?;
+            if !self.listen(now() + PATIENCE, |this| this.stopped >= this.clients()).await? {
+                let why = format!("only {} of the workers stopped when told to", self.stopped);
+                self.unstopped.get_or_insert(why);
+            }
         }
-        let all = self.listen(now() + PATIENCE, |this| this.stopped == this.common.workers).await?;
-        ensure!(all, "only {} of the workers stopped when told to", self.stopped);
-        Ok(())
+        Ok(self.unstopped.clone())
     }
 
     /// Takes in records until `is_done`, or else `deadline`. Says whether it was done.
@@ -210,9 +266,21 @@ impl<'a, L: Ledger> Harness<'a, L> {
         match record {
             Record::Call(call) => self.enter_call(&call),
             Record::Parked(park) => self.ledger.enter_park(park),
+            Record::Light { due, ended } => {
+                let took = ended.map_or(self.slowest(), |ended| ended - due);
+                self.tally.time_light(due, took, ended.is_some());
+            }
+            Record::Offered(offered) => self.tally.enter_offered(offered),
+            Record::Packets(packets) => self.meter.enter_packets(packets),
+            Record::Lead(lead) => self.leads.enter(lead),
             Record::Ready => self.ready += 1,
             Record::Quiet => self.quiet += 1,
             Record::Stopped => self.stopped += 1,
+            // The other workers' last records are still wanted.
+            Record::Failed(failure) if self.is_stopping => {
+                self.stopped += 1;
+                self.unstopped.get_or_insert(failure);
+            }
             Record::Failed(failure) => bail!(failure),
             Record::Usage(usage) => self.meter.enter(usage),
             Record::RoundTrip(took) if self.rounds > 0 => self.round_trips.push(took),
@@ -229,6 +297,7 @@ impl<'a, L: Ledger> Harness<'a, L> {
     fn enter_call(&mut self, call: &Call) {
         let configuration = &self.crew.configuration;
         self.tally.count(call);
+        self.last_ended = self.last_ended.max(call.timing.ended);
         let kind = call.deed.kind();
         if kind != Kind::Claim {
             let took = match call.outcome {
@@ -276,6 +345,9 @@ impl<'a, L: Ledger> Harness<'a, L> {
         tally.report(&mut report);
         let cpu_us = self.meter.cpu_us(&tally.window);
         report.set_ratio("node_cpu_us_per_commit", cpu_us, tally.commits() as f64);
+        let packets = self.meter.packets(&tally.window).unwrap_or(f64::NAN);
+        report.set_ratio("packets_per_commit", packets, tally.commits() as f64);
+        self.leads.report(self.load_began, &mut report);
         if let Some(failover) = self.outage.failover(&tally.window) {
             report.set("lost_node", self.site.hosts[usize::from(failover.host)].home.node);
             report.set("failover_ms", in_ms(failover.took));
@@ -283,4 +355,11 @@ impl<'a, L: Ledger> Harness<'a, L> {
         }
         Ok(report)
     }
+}
+
+#[test]
+fn a_backlog_gets_more_time_only_while_it_is_really_draining() {
+    let open = Load { rate: Some(1_000.0), ..Load::default() };
+    assert!(open.is_draining(600) && !open.is_draining(599));
+    assert!(!Load::default().is_draining(u64::MAX), "a closed loop leaves no backlog");
 }

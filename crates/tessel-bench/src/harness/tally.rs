@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::Latency;
-use crate::clock::{Micros, SECOND};
+use crate::arrivals::Offered;
+use crate::clock::{Micros, SECOND, in_ms};
 use crate::record::{Call, Kind, Outcome};
 use crate::report::{Row, rounded};
 use crate::{Check, Report, Second};
@@ -22,6 +23,14 @@ pub struct Tally {
     fed: Vec<bool>,
     errors: u64,
     unfinished: u64,
+    /// Calls that committed, at whatever time.
+    ended: u64,
+    /// The bystanders' calls, which are in no other figure.
+    light: Latency,
+    /// The most of any worker, but for `held_back`, which is of all together. None in a closed loop.
+    offered: Option<Offered>,
+    /// From the end of the load until no call was open and no job waited. None if that never came.
+    pub drained_after: Option<Micros>,
 }
 
 #[derive(Clone, Default)]
@@ -48,6 +57,8 @@ struct Slice {
     picked: u64,
     /// The first second's includes the warm-up's.
     backlog_change: i64,
+    /// The calls that fell due less those that ended. The first second's includes the warm-up's.
+    waiting_change: i64,
     latency: Latency,
 }
 
@@ -60,11 +71,18 @@ impl Tally {
     pub fn count(&mut self, call: &Call) {
         let (kind, ended) = (call.deed.kind(), call.timing.ended);
         self.errors += u64::from(call.timing.errors);
+        // A claim is open for as long as its worker has no job, so it is no sign of a backlog.
+        let waits = i64::from(kind != Kind::Claim);
+        if let Some(slice) = self.slice(call.timing.due.max(self.window.start)) {
+            slice.waiting_change += waits;
+        }
         if call.outcome == Outcome::Never {
             self.unfinished += 1;
             return;
         }
+        self.ended += 1;
         if let Some(slice) = self.slice(ended.max(self.window.start)) {
+            slice.waiting_change -= waits;
             slice.backlog_change +=
                 i64::from(kind == Kind::Submit) - i64::from(kind == Kind::Claim);
         }
@@ -97,6 +115,42 @@ impl Tally {
                 slice.latency.record(took);
             }
         }
+    }
+
+    pub fn time_light(&mut self, due: Micros, took: Micros, has_ended: bool) {
+        self.unfinished += u64::from(!has_ended);
+        if self.window.contains(&due) {
+            self.light.record(took);
+        }
+    }
+
+    pub fn enter_offered(&mut self, worker: Offered) {
+        let all = self.offered.get_or_insert_default();
+        all.most_open = all.most_open.max(worker.most_open);
+        all.longest_lag = all.longest_lag.max(worker.longest_lag);
+        all.held_back += worker.held_back;
+    }
+
+    /// How many calls have committed, in the window or out of it.
+    pub fn ended(&self) -> u64 {
+        self.ended
+    }
+
+    /// For each second, the calls that were due by its end and had not ended. A call is recorded
+    /// only when it ends, so this is right only once the round is over.
+    pub fn calls_waiting(&self) -> Vec<i64> {
+        let sum = |waiting: &mut i64, slice: &Slice| {
+            *waiting += slice.waiting_change;
+            Some(*waiting)
+        };
+        self.seconds.iter().scan(0, sum).collect()
+    }
+
+    /// The p99 of the calls that ended in the first `seconds`.
+    pub fn p99_of_first_ms(&self, seconds: u32) -> f64 {
+        let mut latency = Latency::default();
+        self.seconds[..seconds as usize].iter().for_each(|slice| latency.add(&slice.latency));
+        latency.quantile_ms(0.99)
     }
 
     fn slice(&mut self, moment: Micros) -> Option<&mut Slice> {
@@ -157,6 +211,19 @@ impl Tally {
         report.set_ratio("attempts_per_commit", attempts as f64, (done + short) as f64);
         report.set_ratio("wakes_per_commit", wakes as f64, (done + short) as f64);
         report.set("unreachable_errors", self.errors);
+        report.set("drained_after_s", self.drained_after.map(|it| rounded(in_ms(it) / 1_000.0)));
+        if let Some(Offered { most_open, held_back, longest_lag }) = self.offered {
+            report.set("most_open_calls", most_open);
+            report.set("calls_held_back", held_back);
+            report.set("offer_lag_max_ms", in_ms(longest_lag));
+        }
+        if self.light.count() > 0 {
+            report.set("light_calls", self.light.count());
+            report.set("light_p50_ms", self.light.quantile_ms(0.5));
+            report.set("light_p99_ms", self.light.quantile_ms(0.99));
+            report.set("light_max_ms", self.light.quantile_ms(1.0));
+        }
+        report.calls_waiting = self.calls_waiting();
         report.kinds = self.kinds.iter().map(|(&kind, counts)| (kind, self.row(counts))).collect();
         report.timeline = self.timeline();
         report.checks.push(self.check());
@@ -224,6 +291,27 @@ mod tests {
         tally.time(Kind::Move, SECOND - 1, 90 * SECOND);
         tally.time(Kind::Move, 3 * SECOND - 1, 40 * SECOND);
         assert!((40_000.0..40_100.0).contains(&tally.total.latency.quantile_ms(1.0)));
+    }
+
+    #[test]
+    fn a_call_waits_from_when_it_is_due_until_it_ends_if_it_ever_does() {
+        let mut tally = tally();
+        for (due, outcome) in [(0, Outcome::Done), (SECOND, Outcome::Done), (0, Outcome::Never)] {
+            let mut call = moved(due, outcome);
+            call.timing.ended = 2 * SECOND;
+            tally.count(&call);
+        }
+        assert_eq!(tally.calls_waiting(), [3, 1]);
+    }
+
+    #[test]
+    fn a_bystanders_call_that_never_ends_fails_the_run() {
+        let mut tally = tally();
+        tally.count(&moved(SECOND, Outcome::Done));
+        tally.time_light(SECOND, SECOND, true);
+        assert!(tally.check().ok() && tally.p99_ms() == 0.0);
+        tally.time_light(SECOND, SECOND, false);
+        assert!(!tally.check().ok());
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! The nodes' CPU time and memory, from readings taken now and then.
+//! The nodes' CPU time and memory, and the machines' packets, from readings taken now and then.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -6,11 +6,13 @@ use std::ops::Range;
 use tessel::NodeId;
 
 use crate::clock::Micros;
-use crate::record::Usage;
+use crate::record::{Packets, Usage};
 
 #[derive(Default)]
 pub struct Meter {
     readings: BTreeMap<NodeId, Vec<Usage>>,
+    /// By place.
+    packets: BTreeMap<usize, Vec<Packets>>,
 }
 
 impl Meter {
@@ -18,13 +20,25 @@ impl Meter {
         self.readings.entry(usage.node).or_default().push(usage);
     }
 
-    /// What all nodes used during `window`, taking use to be even between two readings.
+    pub fn enter_packets(&mut self, packets: Packets) {
+        self.packets.entry(packets.place).or_default().push(packets);
+    }
+
+    /// What all machines sent during `window`, if their kernels say.
+    pub fn packets(&self, window: &Range<Micros>) -> Option<f64> {
+        let between = |[before, after]: &[Packets; 2]| {
+            after.sent.saturating_sub(before.sent) as f64 * share(before.at..after.at, window)
+        };
+        let places = self.packets.values();
+        places.flat_map(|readings| readings.array_windows().map(between)).reduce(|a, b| a + b)
+    }
+
+    /// What all nodes used during `window`.
     pub fn cpu_us(&self, window: &Range<Micros>) -> f64 {
         let between = |[before, after]: &[Usage; 2]| {
             // A reading that goes down is of a restarted process, which began at zero.
             let used = after.cpu_us.checked_sub(before.cpu_us).unwrap_or(after.cpu_us);
-            let overlap = after.at.min(window.end) - before.at.max(window.start);
-            used as f64 * overlap.max(0) as f64 / (after.at - before.at).max(1) as f64
+            used as f64 * share(before.at..after.at, window)
         };
         self.readings.values().flat_map(|readings| readings.array_windows().map(between)).sum()
     }
@@ -38,9 +52,25 @@ impl Meter {
     }
 }
 
+/// How much of the time between two readings lies in `window`. Use is taken to be even in that time.
+fn share(between: Range<Micros>, window: &Range<Micros>) -> f64 {
+    let overlap = between.end.min(window.end) - between.start.max(window.start);
+    overlap.max(0) as f64 / (between.end - between.start).max(1) as f64
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn packets_are_cut_to_the_window_and_summed_over_machines() {
+        let mut meter = Meter::default();
+        assert_eq!(meter.packets(&(0..10)), None);
+        for (place, at, sent) in [(0, 0, 0), (1, 0, 500), (0, 20, 100), (1, 10, 507)] {
+            meter.enter_packets(Packets { place, at, sent });
+        }
+        assert_eq!(meter.packets(&(0..10)), Some(57.0));
+    }
 
     #[test]
     fn cpu_time_is_cut_to_the_window_and_survives_a_restart() {

@@ -63,6 +63,11 @@ impl Stock {
         Ok(Check::none_of(CLAIM, faults.into_iter().flatten()))
     }
 
+    /// A check that could not be made has failed.
+    pub fn unchecked(why: &anyhow::Error) -> Check {
+        Check::none_of(CLAIM, Some(format!("it could not be checked: {why:#}")))
+    }
+
     async fn audit(&self, tessel: &Tessel, bins: &Bins, host: HostIndex) -> Result<Vec<String>> {
         let len = self.moved[usize::from(host)].len() as u32;
         let mut faults = Vec::new();
