@@ -23,7 +23,6 @@ mod layout;
 mod options;
 mod record;
 mod report;
-mod run_queue;
 mod site;
 mod warehouse;
 mod worker;

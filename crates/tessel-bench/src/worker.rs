@@ -12,6 +12,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use serde::{Deserialize, Serialize};
 use tessel::{Attempt, Error, Failure, Reason, Tessel, Tx};
+use tessel_torture::RunQueue;
 use tokio::net::UnixStream;
 use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::runtime::{Builder, LocalOptions};
@@ -26,7 +27,6 @@ use crate::crew::{
     Assignment, Configuration, Manner, Order, Plan, Round, fork_each, receive, send,
 };
 use crate::record::{Call, Deed, Outcome, Record, Serial, Timing};
-use crate::run_queue::RunQueue;
 use crate::site::Seat;
 use crate::{Cores, bystander, dispatch, hot, transfer};
 
@@ -202,7 +202,7 @@ impl Worker {
 
     /// How long its process has waited for a core so far.
     pub fn waited_for_core(&self) -> Option<Micros> {
-        self.process.run_queue.waited()
+        self.process.run_queue.waited().map(|waited| waited.as_micros() as Micros)
     }
 
     /// Makes a random choice, by the run's seed.

@@ -5,6 +5,7 @@
 
 use std::fs::File;
 use std::io::{self, Write};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use rustix::time::{ClockId, clock_gettime};
@@ -141,6 +142,8 @@ pub enum Event {
         at: Nanos,
         node: NodeId,
     },
+    /// The kernel counts this much time, ending now, in which the process waited for a core.
+    WithoutCore(Range<Nanos>),
     /// The process stops itself, holding the turn on the hot variable.
     Halted {
         at: Nanos,

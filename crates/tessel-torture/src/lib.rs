@@ -8,18 +8,21 @@ mod check;
 mod conductor;
 mod crew;
 mod faults;
+mod flood;
 mod inquest;
 mod journal;
 mod record;
 mod report;
 mod rig;
 mod run;
+mod run_queue;
 mod stalls;
 mod worker;
 mod world;
 mod wreath;
 
 pub use self::faults::proxy;
+pub use self::run_queue::RunQueue;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -48,6 +51,9 @@ enum Part {
     /// One of a run's worker processes
     #[command(hide = true)]
     Worker(worker::Worker),
+    /// One of the flooding clients of --overload
+    #[command(hide = true)]
+    Flood(flood::Client),
 }
 
 #[derive(clap::Args, Debug)]
@@ -64,6 +70,9 @@ struct Options {
     /// What decides the faults and the jobs [default: a fresh one]
     #[arg(long)]
     seed: Option<u64>,
+    /// Keep the cluster overloaded throughout, with one flooding client for each node
+    #[arg(long)]
+    overload: bool,
     /// Drive a running cluster instead, whose faults come from elsewhere. Nothing is judged as late
     #[arg(long, value_name = "HOST:PORT,..", value_delimiter = ',', conflicts_with = "nodes")]
     address: Vec<String>,
@@ -82,14 +91,25 @@ impl Options {
     fn workers(&self, nodes: usize) -> usize {
         self.workers.map_or(2 * nodes, usize::from)
     }
+
+    fn flooders(&self, nodes: usize) -> usize {
+        if self.overload { nodes } else { 0 }
+    }
+
+    /// How long the usual workers may be kept at work.
+    fn seconds_of_work(&self) -> u64 {
+        self.seconds + if self.overload { flood::EXTRA_SECONDS } else { 0 }
+    }
 }
 
 impl Torture {
     /// Runs it, and fails if a promise was broken. This program must be `tessel`, since the nodes
     /// and workers are copies of it.
     pub fn run(self) -> Result<ExitCode> {
-        if let Some(Part::Worker(worker)) = self.part {
-            return worker.run().map(|()| ExitCode::SUCCESS);
+        match self.part {
+            Some(Part::Worker(worker)) => return worker.run().map(|()| ExitCode::SUCCESS),
+            Some(Part::Flood(client)) => return client.run().map(|()| ExitCode::SUCCESS),
+            None => {}
         }
         let seed = self.options.seed.unwrap_or_else(|| rand::random::<u32>().into());
         let folder = tempfile::Builder::new().prefix("tessel-torture-").tempdir()?;

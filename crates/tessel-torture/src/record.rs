@@ -6,6 +6,7 @@ use std::ops::Range;
 use serde::Serialize;
 use tessel::NodeId;
 
+use crate::flood::FloodRecord;
 use crate::inquest::Inquest;
 use crate::journal::{Attempt, Ending, Event, Job, Nanos, Saw};
 use crate::wreath::Deed;
@@ -25,6 +26,10 @@ pub struct Record {
     /// Nothing if the faults came from outside, in which case nothing can be called late.
     pub troubles: Option<Vec<Trouble>>,
     pub stalls: Vec<Range<Nanos>>,
+    /// When each process was ready to run and had no core.
+    pub without_core: HashMap<usize, Vec<Range<Nanos>>>,
+    /// Nothing unless the run was overloaded.
+    pub flood: Option<FloodRecord>,
     /// Nothing if the run did not get as far as its last reading.
     pub closing: Option<Closing>,
 }
@@ -103,6 +108,9 @@ impl Record {
                 }
                 Event::Attached { at, node } => {
                     self.attachments.entry(process).or_default().push((at, node));
+                }
+                Event::WithoutCore(span) => {
+                    self.without_core.entry(process).or_default().push(span)
                 }
                 Event::Halted { at } => self.halts.push(at),
                 Event::Wreath { at, id, deed } => self.deeds.push(Done { process, at, id, deed }),

@@ -14,8 +14,9 @@ use crate::check::{self, Findings, Promise, fates, history, outside, wreaths};
 use crate::conductor::Conductor;
 use crate::crew::Crew;
 use crate::faults::{Fault, NodeFaults, Stage, WorkerFaults};
+use crate::flood::{Flood, FloodRecord};
 use crate::inquest::{Aim, Inquest};
-use crate::journal::{Journal, SECOND, now};
+use crate::journal::{Journal, Nanos, SECOND, now};
 use crate::record::{Record, Scope};
 use crate::report::Report;
 use crate::rig::{Rig, route};
@@ -53,18 +54,24 @@ impl Run<'_> {
         let (nodes, seed) = (self.options.nodes.into(), self.seed);
         // One more worker stays paused from the first second until all the others have gone.
         let sleeper = self.options.workers(nodes);
-        let Rig { mut cluster, network, shim, routes } =
-            Rig::start(self.runtime, self.folder, nodes, sleeper + 1)?;
+        let Rig { mut cluster, network, shim, mut routes } = Rig::start(
+            self.runtime,
+            self.folder,
+            nodes,
+            sleeper + 1 + self.options.flooders(nodes),
+        )?;
+        let flood_routes = routes.split_off(sleeper + 1);
         let conductor = Conductor::begin(
             self.runtime,
             &cluster.addresses(),
             self.folder,
             seed,
-            self.options.seconds,
+            self.options.seconds_of_work(),
             sleeper + 1,
         )?;
         let meter = Meter::start(self.folder)?;
         let mut crew = Crew::start(conductor.orders.clone(), routes, shim.env())?;
+        let flood = self.start_flood(&flood_routes)?;
         let (started, length) = (now(), self.options.seconds * SECOND);
         let stage = &Stage { network, shim, started, length, log: Default::default() };
         stage.say(format_args!("is {started} in the record"));
@@ -95,7 +102,9 @@ impl Run<'_> {
         }
 
         stage.say(format_args!("healed"));
+        let healed = now();
         self.await_eviction(&cluster, &crew, sleeper)?;
+        self.finish_flood(flood, healed)?;
         crew.dismiss(0..sleeper, PATIENCE)?;
         self.check_forgetting(&cluster)?;
         crew.seats[sleeper].signal(Signal::CONT);
@@ -121,15 +130,28 @@ impl Run<'_> {
     fn on_running_cluster(&mut self) -> Result<()> {
         let Options { address, seconds, .. } = self.options;
         let workers = self.options.workers(address.len());
+        let work = self.options.seconds_of_work();
         let conductor =
-            Conductor::begin(self.runtime, address, self.folder, self.seed, *seconds, workers)?;
-        let routes = (0..workers).map(|seat| route(address, seat)).collect();
-        let mut crew = Crew::start(conductor.orders.clone(), routes, Vec::new())?;
+            Conductor::begin(self.runtime, address, self.folder, self.seed, work, workers)?;
+        let routes = |count| (0..count).map(|seat| route(address, seat)).collect::<Vec<_>>();
+        let mut crew = Crew::start(conductor.orders.clone(), routes(workers), Vec::new())?;
+        let flood = self.start_flood(&routes(self.options.flooders(address.len())))?;
         eprintln!("{workers} workers are running for {seconds} s");
         thread::sleep(Duration::from_secs(*seconds));
         eprintln!("the load has ended; every host must be served for the last reading");
+        self.finish_flood(flood, 0)?;
         crew.dismiss(0..workers, 5 * PATIENCE)?;
         self.close(&conductor, &mut crew)
+    }
+
+    fn start_flood(&self, routes: &[String]) -> Result<Option<Flood>> {
+        self.options.overload.then(|| Flood::start(self.folder, routes, self.seed)).transpose()
+    }
+
+    fn finish_flood(&mut self, flood: Option<Flood>, healed: Nanos) -> Result<()> {
+        let finished = flood.map(|flood| flood.finish(healed, &mut self.findings));
+        self.record.flood = finished.transpose()?;
+        Ok(())
     }
 
     /// While the load goes on and the sleeper sleeps, waits for what no running process owns.
@@ -146,6 +168,7 @@ impl Run<'_> {
 
     fn check_forgetting(&mut self, cluster: &Cluster) -> Result<()> {
         let doubts = fs::read_to_string(self.folder.join("doubts"))?.lines().count() as u64;
+        let doubts = doubts + self.record.flood.as_ref().map_or(0, FloodRecord::doubts);
         let allowed = fates::outcomes_allowed(doubts, self.faults.values().sum());
         let deadline = Instant::now() + FORGETTING;
         loop {

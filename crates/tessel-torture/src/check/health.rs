@@ -19,7 +19,11 @@ pub struct Health {
     excuses: HashMap<usize, Spans>,
     /// Whenever the cluster was not whole and settled.
     pub unsettled: Spans,
+    /// Whenever some host may have had no majority, or messages were being lost.
+    pub outages: Spans,
     pub stalls: Spans,
+    /// In an overloaded run, when each process waited for a core.
+    without_core: Option<HashMap<usize, Spans>>,
 }
 
 /// A promise's limit, and the figure that reports how close the run came.
@@ -42,12 +46,24 @@ impl Health {
         let of_nodes =
             troubles.iter().filter(|trouble| !matches!(trouble.scope, Scope::Process(_)));
         let unsettled = Spans::of(of_nodes.map(|trouble| trouble.span.clone()));
-        Some(Self { excuses, unsettled, stalls: Spans::of(record.stalls.iter().cloned()) })
+        let of_cluster = troubles.iter().filter(|trouble| trouble.scope == Scope::Cluster);
+        let outages = Spans::of(of_cluster.map(|trouble| trouble.span.clone()));
+        let waits = |process| record.without_core.get(process).into_iter().flatten().cloned();
+        let waits = excuses.keys().map(|process| (*process, Spans::of(waits(process))));
+        let without_core = record.flood.is_some().then(|| waits.collect());
+        let stalls = Spans::of(record.stalls.iter().cloned());
+        Some(Self { excuses, unsettled, outages, stalls, without_core })
     }
 
     /// When a process was paused or cut off, or a host may have had no majority.
     pub fn excuses(&self, process: usize) -> &Spans {
         &self.excuses[&process]
+    }
+
+    /// What can explain a late wakeup of `process`. Overload itself holds up the probes that find the
+    /// machine's stalls, and it is no excuse. So only the process's own waits for a core count then.
+    pub fn stalls_of(&self, process: usize) -> &Spans {
+        self.without_core.as_ref().map_or(&self.stalls, |waits| &waits[&process])
     }
 
     /// Holds a wait to a limit.
@@ -59,10 +75,22 @@ impl Health {
         findings: &mut Findings,
         what: impl Fn() -> String,
     ) {
+        Self::time_beside(&self.stalls, wait, excuses, limit, findings, what);
+    }
+
+    /// The same, with other `stalls` than the machine's.
+    pub fn time_beside(
+        stalls: &Spans,
+        wait: Range<Nanos>,
+        excuses: &Spans,
+        limit: &Limit,
+        findings: &mut Findings,
+        what: impl Fn() -> String,
+    ) {
         let length = |span: &Range<Nanos>| span.end - span.start;
         let stretches = excuses.gaps(wait);
         let Some(gross) = stretches.iter().map(length).max() else { return };
-        let net = stretches.into_iter().map(|span| self.stalls.gaps(span).iter().map(length).sum());
+        let net = stretches.into_iter().map(|span| stalls.gaps(span).iter().map(length).sum());
         let net: Nanos = net.max().unwrap_or(0);
         findings.most(limit.figure, gross / MILLISECOND);
         if gross <= limit.most {

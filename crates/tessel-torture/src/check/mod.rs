@@ -8,6 +8,7 @@ pub mod history;
 mod hot;
 mod lists;
 pub mod outside;
+mod overload;
 mod progress;
 #[cfg(test)]
 mod tests;
@@ -16,13 +17,13 @@ pub mod wreaths;
 
 use std::collections::BTreeMap;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use self::health::Health;
 use self::history::Entry;
 use crate::record::Record;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Promise {
     P1,
     P2,
@@ -87,6 +88,7 @@ pub fn judge(record: &mut Record, findings: &mut Findings) -> Vec<Entry> {
         wakes::check_delays(record, &health, findings);
         wreaths::check_inquests(record, &health, findings);
         progress::check(record, &health, findings);
+        record.flood.iter().for_each(|flood| overload::check(flood, &health, findings));
     }
     history
 }

@@ -34,7 +34,8 @@ pub fn check_delays(record: &Record, health: &Health, findings: &mut Findings) {
             let rerun = call.attempts.get(place + 1).map_or(call.ended(), |next| next.start);
             findings.count("wakes_timed");
             let what = || format!("{call} stayed parked after a commit at {changed}");
-            health.time(
+            Health::time_beside(
+                health.stalls_of(call.process),
                 changed.max(attempt.end)..rerun,
                 health.excuses(call.process),
                 &WAKE,

@@ -26,7 +26,8 @@ use tokio::time::sleep;
 pub use self::client::Client;
 use self::florist::Florist;
 use self::roles::Script;
-use crate::journal::{Ending, Event, Job, Journal, now};
+use crate::RunQueue;
+use crate::journal::{Ending, Event, Job, Journal, MILLISECOND, Nanos, now};
 use crate::world::{TASKS, World};
 
 /// The order to stop itself while it holds a turn.
@@ -149,10 +150,17 @@ impl Finish {
     }
 }
 
-/// Notes each node that the worker moves to, and passes on orders.
+/// Notes each node that the worker moves to and its waits for a core, and passes on orders.
 async fn attend(client: &Client, mut halts: mpsc::Receiver<()>) {
-    let mut attached = None;
+    let (mut attached, run_queue) = (None, RunQueue::of_this_thread());
+    let waited = || run_queue.waited().map_or(0, |waited| waited.as_nanos() as Nanos);
+    let mut waited_before = waited();
     loop {
+        let (at, so_far) = (now(), waited());
+        let wait = so_far.saturating_sub(std::mem::replace(&mut waited_before, so_far));
+        if wait >= MILLISECOND {
+            client.journal.write(&Event::WithoutCore(at - wait..at));
+        }
         let node = client.tessel.node();
         if attached.replace(node) != Some(node) {
             client.journal.write(&Event::Attached { at: now(), node });

@@ -2,7 +2,7 @@
 
 use super::*;
 
-fn timed(record: &Record) -> (Vec<Promise>, usize) {
+pub fn timed(record: &Record) -> (Vec<Promise>, usize) {
     let (health, mut starved) = (Health::of(record).unwrap(), 0);
     let promises = broken(|findings| {
         wakes::check_delays(record, &health, findings);
@@ -13,14 +13,14 @@ fn timed(record: &Record) -> (Vec<Promise>, usize) {
 }
 
 /// Parks at 1 ms, having seen no ring, and reruns at `at` to see `count`.
-fn waiter(at: u64, count: i64) -> Call {
+pub fn waiter(at: u64, count: i64) -> Call {
     let saw = Saw { counts: vec![0], parked: true, ..Saw::default() };
     let mut call = ok(1..at + 1, Job::Wait { bells: vec![0] }, saw);
     call.attempts.push(attempt(at..at, Reason::Woken, wrote(&[count])));
     call
 }
 
-fn ring() -> Call {
+pub fn ring() -> Call {
     ok(90..100, Job::Ring { bells: vec![0] }, wrote(&[0]))
 }
 
