@@ -64,3 +64,24 @@ With every call that slow, a line of 35 is seconds long, and the long transactio
 limit. Attempts did not grow, others kept committing, and the slower runs had fewer elections. With no faults, five nodes under
 `dispatch` held no election in 10 s beside 8, 40 or 120 busy loops on the same two cores. The probes saw stalls of only 35 to
 180 ms, since the scheduler favours a thread that mostly sleeps. We left the limits alone, so give a run some room.
+
+## Holding the cluster overloaded
+
+No run had overloaded the cluster, though P6 says what overload may do. `--overload` adds a flood, which
+[docs/promises.md](../docs/promises.md#under-overload) describes.
+
+- **A fixed backlog, not a fixed rate.** An open loop at four times the capacity would leave millions of calls open by the end of a run. A closed
+  loop with four seconds' worth open looks the same to the cluster, takes bounded memory, and follows the speed of the machine.
+- **The flood checks itself.** It commits a million calls or more in a run, too many for the journals and the outside checkers.
+  Each client has variables of its own, so it knows what each may hold. It does not contend with the usual workers for keys, only for the cluster.
+- **The stall probes cannot excuse a late wakeup here**, since the flood itself holds them up. The worker's own count of waiting for a core replaces them.
+
+The first runs were of the protocol as at `c7ac247`, on 24 cores at a load average near 100 from other work. So their times are worse than a quiet machine's.
+
+| run | capacity | least 10 s | slowest wake | longest standstill of a usual call | other |
+| --- | ---: | ---: | ---: | ---: | --- |
+| 3 nodes, 20 s, seed 1 | 6,028 | 55% | 0.7 s | 3.1 s | a replica kept 3,585 outcomes, and 1,566 are allowed |
+| 5 nodes, 60 s, seed 2 | 33,442 | 28% | 1.3 s or more | 4.8 s or more | the paused worker got `SIGHUP` when the shell that started the run ended, which spoilt the maxima |
+| the same, from a shell that stayed | 10,384 | 33% | 2.4 s | 17 s | the cluster settled so slowly that five kinds of fault had not fired after 120 s |
+
+All three failed. None had a wrong answer.
