@@ -32,7 +32,7 @@ draining. One call that stayed in doubt ended the run with no result, which is j
 only the backlog of jobs was checked, though submits that wait make no jobs.
 
 **How many calls to keep open.** Handing over every call is the faithful choice, but 800,000 offered for a minute leave some 20 million open,
-at kilobytes each. A fixed number for each worker suits either 2,400 workers or one, and not both. So the bound is a
+at 6 KB each. A fixed number for each worker suits either 2,400 workers or one, and not both. So the bound is a
 share of the machine's memory, and the result counts the calls that it held back.
 
 **Two costs of a backlog were the harness's own.** A loop that was behind made all its overdue calls without yielding, so a
@@ -47,4 +47,5 @@ have to claim every job, one at a time, so the drain would measure one round tri
 
 **What the workload itself does under overload.** A worker has one claim or pick open at a time, beside all its errands. If the library serves
 calls in order, claims wait behind the errands, so the mix shifts towards errands and jobs pile up. With `--plain` a queue is one
-value, so its cost grows with that pile.
+value, so its cost grows with that pile. Three nodes and 48 workers, offered 150,000 a second for 20 s on a busy machine, committed
+42,000 a second, of which only 171 were claims. The calls drained in about 45 s and the jobs in 320, and every check but the backlog's passed.

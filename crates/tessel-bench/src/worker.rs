@@ -35,8 +35,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// The timers of the workers on one core go off together, since each interrupt is dear. A call may
 /// therefore be made this much after it is due, and is still timed from when it was.
 const CROWD_GRAIN: Micros = 500;
-/// What an open call is taken to hold on the heap, beside its future.
-const CALL_HEAP_BYTES: u64 = 1 << 10;
+/// What an open call holds on the heap, beside its future. Dispatch's were measured at 2.5 KiB.
+const CALL_HEAP_BYTES: u64 = 3 << 10;
 const MIN_OPEN_CALLS: u64 = 64;
 const RESOLVING: Duration = Duration::from_secs(30);
 

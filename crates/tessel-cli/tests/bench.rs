@@ -98,7 +98,7 @@ fn a_crowd_is_pinned_if_there_are_cores_enough() {
 #[test]
 fn dispatch_across_a_kill_and_a_restart() {
     let flags = "dispatch --bins 5000 --rate 300 --seconds 4 --kill-at 1 --restart-at 2.5";
-    passes_alone(flags, FAILOVER);
+    assert!(passes_alone(flags, FAILOVER)["lead_changes"].as_u64() > Some(0));
 }
 
 const BURST: &str = "--bins 5000 --rate 100 --seconds 4 --burst 4,1,2 --bystanders 2";
