@@ -10,7 +10,7 @@ use std::task::{Context, Poll, Waker};
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use pyo3::prelude::*;
-use tessel::{Abort, Dynamic, Error, Failure, Tx};
+use tessel::{Abort, Dynamic, Error, Failure, Tx, binding};
 
 use crate::errors::Fault;
 use crate::local::Local;
@@ -78,7 +78,7 @@ async fn run(
     hatch: Arc<Mutex<Hatch>>,
 ) -> Result<(), Failure> {
     let body = async move |tx: &Tx| {
-        lock(&hatch).attempt = Some(tx.on(tx.home()));
+        lock(&hatch).attempt = Some(binding::share(tx));
         // Python polls again after it has set this, so no waker is needed.
         match poll_fn(|_| lock(&hatch).succeeded.take().map_or(Poll::Pending, Poll::Ready)).await {
             true => Ok(()),

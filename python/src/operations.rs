@@ -4,7 +4,7 @@
 
 use std::collections::VecDeque;
 
-use futures_util::future::try_join;
+use futures_util::future::join;
 use rmpv::ext::{from_value, to_value};
 use tessel::{
     AnyHandle, Attempt, Dynamic, Error, Handle, Kind, TBag, TChan, TCounter, TMVar, TMap, TQueue,
@@ -182,8 +182,9 @@ pub async fn read_many(tx: &Tx, cells: &[AnyHandle]) -> Attempt<Dynamic> {
     let is_counter = |cell: &&AnyHandle| cell.kind() == Kind::Counter;
     let counters: Vec<TCounter> = cast_all(cells.iter().filter(is_counter))?;
     let vars: Vec<TVar<Dynamic>> = cast_all(cells.iter().filter(|cell| !is_counter(cell)))?;
-    let (counts, values) = try_join(tx.read_many(&counters), tx.read_many(&vars)).await?;
-    let (mut counts, mut values) = (counts.into_iter().map(Dynamic::from), values.into_iter());
+    // If one read fails, the other still finishes, so the body may carry on without them.
+    let (counts, values) = join(tx.read_many(&counters), tx.read_many(&vars)).await;
+    let (mut counts, mut values) = (counts?.into_iter().map(Dynamic::from), values?.into_iter());
     let next = |cell| if is_counter(&cell) { counts.next() } else { values.next() };
     Ok(cells.iter().filter_map(next).collect())
 }

@@ -54,12 +54,16 @@ impl Limit {
         if self.cancel.is_cancelled() { Error::Closed } else { Error::Timeout }
     }
 
+    pub fn is_reached(&self) -> bool {
+        self.cancel.is_cancelled() || self.deadline.is_some_and(|at| at <= Instant::now())
+    }
+
     pub async fn reached(&self) {
         let timer = OptionFuture::from(self.deadline.map(|at| sleep_until(at.into())));
         // No one runs the timers while a blocking body computes, so the clock is asked as well.
-        let is_late = |_: &mut Context| match self.deadline {
-            Some(deadline) if deadline <= Instant::now() => Poll::Ready(()),
-            _ => Poll::Pending,
+        let is_late = |_: &mut Context| match self.is_reached() {
+            true => Poll::Ready(()),
+            false => Poll::Pending,
         };
         select! {
             biased;

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use pyo3::prelude::*;
 use tessel::{Attempt, Dynamic, HostId, Reason, binding};
 
-use crate::errors::Fault;
+use crate::errors::{Fault, exception};
 use crate::local::Local;
 use crate::reference::Reference;
 use crate::task::{Limit, Reply, Task, span};
@@ -77,6 +77,11 @@ impl Tx {
         F: Future<Output = Attempt<Dynamic>> + Send + 'static,
     {
         let (tx, limit) = self.0.get()?.clone();
+        // An operation that need not wait would otherwise never meet the limit.
+        if limit.is_reached() {
+            binding::time_out(&tx);
+            return Err(exception(limit.error()));
+        }
         let work = work(tx);
         Ok(Task::within(limit, async { Ok(Reply::Value(work.await?)) }))
     }

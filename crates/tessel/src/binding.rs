@@ -33,6 +33,18 @@ impl Branch {
     }
 }
 
+/// A handle on the attempt for a body that runs on another stack. Unlike the result of [`Tx::on`],
+/// it need not be dropped before the commit.
+pub fn share(tx: &Tx) -> Tx {
+    tx.share()
+}
+
+/// Ends an attempt whose call has passed its limit. Its operations fail from now on, and no
+/// [`Branch`] can catch that.
+pub fn time_out(tx: &Tx) {
+    tx.core.time_out();
+}
+
 /// The error that stopped an operation, or none if it was a retry or a conflict.
 pub fn error_of(abort: Abort) -> Option<Error> {
     (!abort.is::<Stop>()).then(|| abort.into_error())

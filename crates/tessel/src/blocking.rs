@@ -109,7 +109,8 @@ impl Tessel {
         self.engine.run(self.inner.atomically(async move |tx| body(&Tx(tx))))
     }
 
-    /// See [`crate::Tessel::atomically_within`]. A body that is running is not interrupted.
+    /// See [`crate::Tessel::atomically_within`]. After `limit`, each operation that the body waits
+    /// for fails with [`Error::Timeout`]. Nothing else can interrupt a body that is running.
     pub fn atomically_within<T>(
         &self,
         limit: Duration,

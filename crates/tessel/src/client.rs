@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::task::Poll;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -16,7 +17,7 @@ use tessel_wire::status::NodeStatus;
 use tessel_wire::worker::{Reason, Request, Response, Welcome};
 use tessel_wire::{ClusterId, ClusterMap, HostId, NodeId};
 use tokio::task::{JoinHandle, spawn_blocking};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::delay::Alarm;
 use crate::handle::holding::Listed;
@@ -137,7 +138,7 @@ impl Tessel {
         &self,
         body: impl AsyncFnOnce(&Tx) -> Attempt<T> + Clone,
     ) -> Result<T> {
-        match self.transact(body, pending(), || Error::Cancelled).await {
+        match self.transact(body, None, pending(), || Error::Cancelled).await {
             Ok(result) => return Ok(result),
             Err(Failure::NotApplied(error)) => return Err(error),
             Err(Failure::InDoubt(_)) => {}
@@ -174,7 +175,14 @@ impl Tessel {
         limit: Duration,
         body: impl AsyncFnOnce(&Tx) -> Attempt<T> + Clone,
     ) -> Result<T, Failure> {
-        self.transact(body, sleep(limit), || Error::Timeout).await
+        let deadline = Instant::now().checked_add(limit);
+        let mut timer = pin!(sleep(limit));
+        // Timers do not run while a body has the thread, so the clock is asked as well.
+        let stop = poll_fn(|cx| match deadline {
+            Some(deadline) if deadline <= Instant::now() => Poll::Ready(()),
+            _ => timer.as_mut().poll(cx),
+        });
+        self.transact(body, deadline, stop, || Error::Timeout).await
     }
 
     /// As [`atomically_within`](Self::atomically_within), but gives up when `stop` completes, with
@@ -184,7 +192,7 @@ impl Tessel {
         stop: impl Future<Output = ()>,
         body: impl AsyncFnOnce(&Tx) -> Attempt<T> + Clone,
     ) -> Result<T, Failure> {
-        self.transact(body, stop, || Error::Cancelled).await
+        self.transact(body, None, stop, || Error::Cancelled).await
     }
 
     /// Learns what became of a commit that was left in doubt, waiting for its hosts if need be.
@@ -198,6 +206,7 @@ impl Tessel {
     async fn transact<T>(
         &self,
         body: impl AsyncFnOnce(&Tx) -> Attempt<T> + Clone,
+        deadline: Option<Instant>,
         stop: impl Future<Output = ()>,
         stopped: fn() -> Error,
     ) -> Result<T, Failure> {
@@ -208,7 +217,16 @@ impl Tessel {
             let reason = if alarm.reset() { Reason::Woken } else { core.reason() };
             *notes.lock() = Notes::default();
             let (welcome, notes) = (self.session.welcome.clone(), notes.clone());
-            let tx = Tx { core: core.clone(), welcome, home: self.home, attempt, reason, notes };
+            let tx = Tx {
+                core: core.clone(),
+                welcome,
+                home: self.home,
+                attempt,
+                reason,
+                notes,
+                deadline,
+                _in_use: None,
+            };
             let result = body(&tx).await;
             alarm.set_by(&tx);
             result

@@ -74,6 +74,10 @@ pub enum Error {
     EmptyRetry,
     #[error("a connection was used inside a transaction; use its `tx` instead")]
     Nested,
+    /// The body left an operation unawaited, or stored a handle on a variable whose creation was
+    /// abandoned.
+    #[error("{0}")]
+    Misuse(String),
     #[error("{0}")]
     Invalid(String),
 }
@@ -117,7 +121,8 @@ impl Error {
             Core::Nested => Self::Nested,
             Core::WrongCluster { expected, found } => Self::WrongCluster { expected, found },
             Core::Closed => Self::Closed,
-            misuse => Self::Invalid(misuse.to_string()),
+            Core::Unawaited(_) | Core::Dangling(_) => Self::Misuse(error.to_string()),
+            other => Self::Invalid(other.to_string()),
         }
     }
 }

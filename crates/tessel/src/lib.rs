@@ -104,6 +104,7 @@ mod kinds;
 mod link;
 mod names;
 mod open;
+mod operation;
 mod tx;
 mod value;
 

@@ -3,7 +3,7 @@
 //! Each host is born with a map of names, and a name's hash says whose it is in. So naming is
 //! transactional, and a name conflicts and parks alone. `docs/values.md` specifies the layout.
 
-use futures_util::future::try_join_all;
+use futures_util::future::join_all;
 use tessel_wire::{HostId, VarId};
 
 use crate::kinds::index_of;
@@ -15,48 +15,65 @@ type Names = TMap<String, AnyHandle>;
 
 impl Tx {
     /// Gives `handle` a name. Fails with [`Error::NameTaken`] if something else has that name.
-    pub async fn register(&self, name: &str, handle: &impl Handle) -> Attempt<()> {
-        match self.find(name).await? {
-            None => self.replace(name, handle).await.map(drop),
-            Some(holder) if holder == *handle.any() => Ok(()),
-            Some(_) => Err(Error::NameTaken(name.into()).into()),
-        }
+    pub fn register(&self, name: &str, handle: &impl Handle) -> impl Future<Output = Attempt<()>> {
+        self.operation("`Tx::register`", async move {
+            match self.find(name).await? {
+                None => self.replace(name, handle).await.map(drop),
+                Some(holder) if holder == *handle.any() => Ok(()),
+                Some(_) => Err(Error::NameTaken(name.into()).into()),
+            }
+        })
     }
 
     /// Gives `handle` a name, and returns whatever had that name before.
-    pub async fn replace(&self, name: &str, handle: &impl Handle) -> Attempt<Option<AnyHandle>> {
-        self.map_of(name)?.insert(self, name.to_owned(), handle.any()).await
+    pub fn replace(
+        &self,
+        name: &str,
+        handle: &impl Handle,
+    ) -> impl Future<Output = Attempt<Option<AnyHandle>>> {
+        self.operation("`Tx::replace`", async move {
+            self.map_of(name)?.insert(self, name.to_owned(), handle.any()).await
+        })
     }
 
     /// Frees a name and returns what had it, or fails with [`Error::NotFound`].
-    pub async fn unregister(&self, name: &str) -> Attempt<AnyHandle> {
-        let holder = self.map_of(name)?.remove(self, name.to_owned()).await?;
-        Ok(holder.ok_or_else(|| Error::NotFound(name.into()))?)
+    pub fn unregister(&self, name: &str) -> impl Future<Output = Attempt<AnyHandle>> {
+        self.operation("`Tx::unregister`", async move {
+            let holder = self.map_of(name)?.remove(self, name.to_owned()).await?;
+            Ok(holder.ok_or_else(|| Error::NotFound(name.into()))?)
+        })
     }
 
     /// What has this name. Fails with [`Error::NotFound`] or [`Error::WrongKind`].
-    pub async fn lookup<H: Handle>(&self, name: &str) -> Attempt<H> {
-        Ok(self.find(name).await?.ok_or_else(|| Error::NotFound(name.into()))?.cast()?)
+    pub fn lookup<H: Handle>(&self, name: &str) -> impl Future<Output = Attempt<H>> {
+        self.operation("`Tx::lookup`", async move {
+            Ok(self.find(name).await?.ok_or_else(|| Error::NotFound(name.into()))?.cast()?)
+        })
     }
 
     /// As [`lookup`](Self::lookup), but [retries](Self::retry) while nothing has the name.
-    pub async fn wait_for<H: Handle>(&self, name: &str) -> Attempt<H> {
-        match self.find(name).await? {
-            Some(holder) => Ok(holder.cast()?),
-            None => self.retry(),
-        }
+    pub fn wait_for<H: Handle>(&self, name: &str) -> impl Future<Output = Attempt<H>> {
+        self.operation("`Tx::wait_for`", async move {
+            match self.find(name).await? {
+                Some(holder) => Ok(holder.cast()?),
+                None => self.retry(),
+            }
+        })
     }
 
     /// The names that start with `prefix`, in order. This conflicts with every change to any name.
     ///
     /// It reads them all, whatever the prefix, and one transaction can read about 200,000.
-    pub async fn names(&self, prefix: &str) -> Attempt<Vec<(String, AnyHandle)>> {
-        let list = async |host| self.map_on(host)?.entries(self).await;
-        let mut names =
-            try_join_all(self.welcome.name_hosts.iter().copied().map(list)).await?.concat();
-        names.retain(|(name, _)| name.starts_with(prefix));
-        names.sort_by(|(a, _), (b, _)| a.cmp(b));
-        Ok(names)
+    pub fn names(&self, prefix: &str) -> impl Future<Output = Attempt<Vec<(String, AnyHandle)>>> {
+        self.operation("`Tx::names`", async move {
+            let list = async |host| self.map_on(host)?.entries(self).await;
+            // If one host fails, the other listings still finish, so the body may carry on without them.
+            let lists = join_all(self.welcome.name_hosts.iter().copied().map(list)).await;
+            let mut names = lists.into_iter().collect::<Attempt<Vec<_>>>()?.concat();
+            names.retain(|(name, _)| name.starts_with(prefix));
+            names.sort_by(|(a, _), (b, _)| a.cmp(b));
+            Ok(names)
+        })
     }
 
     async fn find(&self, name: &str) -> Attempt<Option<AnyHandle>> {

@@ -16,6 +16,7 @@ use tessel_wire::worker::{Reason, Welcome};
 use tessel_wire::{HostId, Shape, Value};
 
 use crate::handle::holding;
+use crate::operation::InUse;
 use crate::{AnyHandle, Attempt, Element, Error, Handle, Id, Kind, Result, value};
 
 /// One attempt at a transaction, lent to its body by [`atomically`](crate::Tessel::atomically).
@@ -23,6 +24,11 @@ use crate::{AnyHandle, Attempt, Element, Error, Handle, Id, Kind, Result, value}
 /// Everything read through it comes from one state of the whole cluster, even in an attempt that
 /// will be thrown away. Writes are kept here until the commit. Any function that takes a `&Tx`
 /// composes with any other.
+///
+/// An operation that returns a future must be awaited to its end. If the body returns `Ok` before
+/// that, the call fails with [`Error::Misuse`] and applies nothing. An operation may be dropped
+/// unfinished only along with the writes around it: when the body fails or retries, as after a
+/// `try_join!` in which another operation did, or in a branch that is abandoned.
 pub struct Tx {
     pub(crate) core: worker::Tx,
     pub(crate) welcome: Arc<Welcome>,
@@ -30,6 +36,10 @@ pub struct Tx {
     pub(crate) attempt: u32,
     pub(crate) reason: Reason,
     pub(crate) notes: Arc<Mutex<Notes>>,
+    /// When its operations start to fail with [`Error::Timeout`].
+    pub(crate) deadline: Option<tokio::time::Instant>,
+    /// Set in one that the body owns, and so could give to a task.
+    pub(crate) _in_use: Option<InUse>,
 }
 
 /// What an attempt leaves for its call to do, besides commit it.
@@ -70,24 +80,26 @@ impl Tx {
     /// to what either read wakes the transaction. An error in `first` is passed on.
     ///
     /// A program that nests more than eight branches may have to raise its `recursion_limit`.
-    pub async fn or_else<T>(
+    pub fn or_else<T>(
         &self,
         first: impl AsyncFnOnce(&Tx) -> Attempt<T>,
         second: impl AsyncFnOnce(&Tx) -> Attempt<T>,
-    ) -> Attempt<T> {
-        // Each async layer here would count towards the compiler's recursion limit once for every
-        // nested branch in a program, so the core's branch is stepped by hand.
-        let mut branch = self.branch();
-        let result = {
-            let mut first = pin!(first(self));
-            poll_fn(|cx| self.step(&mut branch, || first.as_mut().poll(cx))).await
-        };
-        if !self.core.abandon_if_retried(branch.core) {
-            self.notes.lock().actions.append(&mut branch.actions);
-            return result;
-        }
-        drop(result);
-        second(self).await
+    ) -> impl Future<Output = Attempt<T>> {
+        self.operation("`Tx::or_else`", async move {
+            // Each async layer here would count towards the compiler's recursion limit once for every
+            // nested branch in a program, so the core's branch is stepped by hand.
+            let mut branch = self.branch();
+            let result = {
+                let mut first = pin!(first(self));
+                poll_fn(|cx| self.step(&mut branch, || first.as_mut().poll(cx))).await
+            };
+            if !self.core.abandon_if_retried(branch.core) {
+                self.notes.lock().actions.append(&mut branch.actions);
+                return result;
+            }
+            drop(result);
+            second(self).await
+        })
     }
 
     /// Runs `body`, and if that fails with an `E`, undoes its writes and returns the error.
@@ -122,24 +134,26 @@ impl Tx {
     /// assert_eq!(error.downcast_ref(), Some(&Overdrawn));
     /// # Ok(()) }
     /// ```
-    pub async fn catch<T, E: StdError + 'static>(
+    pub fn catch<T, E: StdError + 'static>(
         &self,
         body: impl AsyncFnOnce(&Tx) -> Attempt<T>,
-    ) -> Attempt<Result<T, E>> {
-        let mut branch = self.branch();
-        let result = {
-            let mut body = pin!(body(self));
-            poll_fn(|cx| self.step(&mut branch, || body.as_mut().poll(cx))).await
-        };
-        match result {
-            Err(abort) if abort.is::<E>() && self.core.abandon_failed(branch.core) => {
-                abort.downcast().map(Err)
+    ) -> impl Future<Output = Attempt<Result<T, E>>> {
+        self.operation("`Tx::catch`", async move {
+            let mut branch = self.branch();
+            let result = {
+                let mut body = pin!(body(self));
+                poll_fn(|cx| self.step(&mut branch, || body.as_mut().poll(cx))).await
+            };
+            match result {
+                Err(abort) if abort.is::<E>() && self.core.abandon_failed(branch.core) => {
+                    abort.downcast().map(Err)
+                }
+                other => {
+                    self.notes.lock().actions.append(&mut branch.actions);
+                    other.map(Ok)
+                }
             }
-            other => {
-                self.notes.lock().actions.append(&mut branch.actions);
-                other.map(Ok)
-            }
-        }
+        })
     }
 
     /// Has `action` run once, after the transaction has committed and before its call returns.
@@ -171,7 +185,7 @@ impl Tx {
         cells: impl IntoIterator<Item = &'a E>,
     ) -> impl Future<Output = Attempt<Vec<E::Content>>> + Send {
         let ids: Result<Vec<_>> = cells.into_iter().map(|cell| self.admit(cell)).collect();
-        async move { E::read_all(self, ids?).await }
+        self.operation("`Tx::read_many`", async move { E::read_all(self, ids?).await })
     }
 
     /// Why this attempt runs.
@@ -190,9 +204,17 @@ impl Tx {
     }
 
     /// The same attempt, but creating its variables on `host`: `tx.on(host).var(0)`.
+    ///
+    /// The result must be dropped before the body returns, so a task that is given one must be
+    /// awaited. Otherwise the call fails with [`Error::Misuse`].
     pub fn on(&self, host: HostId) -> Self {
+        Self { home: host, _in_use: Some(InUse::new(&self.core)), ..self.share() }
+    }
+
+    /// Another handle on the attempt, which may outlive the body.
+    pub(crate) fn share(&self) -> Self {
         let (core, welcome, notes) = (self.core.clone(), self.welcome.clone(), self.notes.clone());
-        Self { core, welcome, notes, home: host, ..*self }
+        Self { core, welcome, notes, _in_use: None, ..*self }
     }
 
     fn branch(&self) -> Branch {

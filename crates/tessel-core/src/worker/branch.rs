@@ -1,6 +1,7 @@
 //! `or_else` and `catch`: an abandoned branch leaves no writes, but what it read still counts.
 
 use std::future::poll_fn;
+use std::ops::Range;
 use std::pin::pin;
 use std::task::Poll;
 
@@ -8,7 +9,7 @@ use tessel_wire::worker::Request;
 
 use super::changes::Savepoint;
 use super::tx::State;
-use super::{Error, Items, Stop, Tx};
+use super::{Error, Items, OperationId, Stop, Tx};
 
 /// The start of a part of a body that may be abandoned. Dropping it keeps what that part wrote.
 pub struct Branch {
@@ -17,6 +18,10 @@ pub struct Branch {
     /// Whether something outside the branch has retried, which is not the branch's to clear.
     outer_retry: bool,
     paused: Option<Pause>,
+    /// The operations that it started are those from `operations_from` on, and those in
+    /// `earlier_operations`. The gaps belong to futures that are joined with it.
+    operations_from: OperationId,
+    earlier_operations: Vec<Range<OperationId>>,
 }
 
 /// How the attempt stood when a branch last had to wait.
@@ -24,6 +29,7 @@ struct Pause {
     savepoint: Savepoint,
     mutations: u64,
     retried: bool,
+    next_operation: OperationId,
 }
 
 impl Pause {
@@ -33,6 +39,7 @@ impl Pause {
             savepoint: changes.savepoint(),
             mutations: changes.mutations(),
             retried: retried(state),
+            next_operation: state.operations.next_id(),
         }
     }
 }
@@ -41,6 +48,10 @@ impl Branch {
     /// Accounts for what futures joined with this branch did while it waited.
     fn resume(&mut self, then: &Pause, now: &Pause) {
         self.outer_retry |= now.retried && !then.retried;
+        if now.next_operation != then.next_operation {
+            self.earlier_operations.push(self.operations_from..then.next_operation);
+            self.operations_from = now.next_operation;
+        }
         if now.mutations != then.mutations {
             let wrote_nothing = self.start == Some(then.savepoint);
             self.start = wrote_nothing.then_some(now.savepoint);
@@ -82,7 +93,13 @@ impl Tx {
     pub fn branch(&self) -> Branch {
         let now = self.pause();
         let outer_retry = now.as_ref().is_some_and(|now| now.retried);
-        Branch { start: now.map(|now| now.savepoint), outer_retry, paused: None }
+        Branch {
+            start: now.as_ref().map(|now| now.savepoint),
+            outer_retry,
+            paused: None,
+            operations_from: now.map(|now| now.next_operation).unwrap_or_default(),
+            earlier_operations: Vec::new(),
+        }
     }
 
     /// Polls a branch's body once. Other futures may use the attempt between such polls.
@@ -121,6 +138,10 @@ impl Tx {
             state.note(Error::Tangled.into());
             return false;
         };
+        let latest = branch.operations_from..state.operations.next_id();
+        for started in branch.earlier_operations.into_iter().chain([latest]) {
+            state.operations.excuse(started);
+        }
         let untaken = state.attempt.changes.roll_back(start);
         // The attempt still relies on those items being there. After a conflict it therefore keeps
         // their loans, or other takers could starve it.

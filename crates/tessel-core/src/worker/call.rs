@@ -136,6 +136,9 @@ impl Call {
     /// worth running again. After an error the call is over.
     pub async fn finish(&mut self, succeeded: bool) -> Result<Finish, Error> {
         let tx = self.tx.as_ref().expect("an attempt has begun");
+        if succeeded {
+            tx.require_finished_operations();
+        }
         if succeeded
             && tx.stopped().is_none()
             && let Err(Stop::Error(error)) = tx.take_locks().await
@@ -237,6 +240,7 @@ impl Call {
             let presumed = !attempt.presumed.is_empty();
             return if presumed { Ok(Finish::Rerun) } else { self.confirm(attempt).await };
         }
+        self.worker.refuse_dangling(&attempt.changes, parts.values())?;
         self.enrol(attempt, parts.keys().next().copied()).await?;
         for (host, conditions) in attempt.view.conditions() {
             let conditions = conditions.into_iter().map(|condition| attempt.view.weaken(condition));
@@ -256,9 +260,13 @@ impl Call {
         let (priority, parts) = (self.locks().priority, parts.into_iter().collect());
         let pending =
             self.worker.submit(Request::Commit { id, priority, parts }, attempt.is_holding())?;
+        self.worker.set_uncommitted(&attempt.changes, false);
         let response = self.commit.insert(pending).await;
         if let Some(doubt) = self.commit.take().and_then(Pending::give_up) {
             return Ok(Finish::InDoubt(doubt));
+        }
+        if !matches!(response, Ok(Response::Committed(_))) {
+            self.worker.set_uncommitted(&attempt.changes, true);
         }
         match response? {
             Response::Committed(timestamp) => {

@@ -61,6 +61,10 @@ impl Changes {
         self.created.get(&var)
     }
 
+    pub fn created_vars(&self) -> impl Iterator<Item = VarId> {
+        self.created.keys().copied()
+    }
+
     pub fn cell(&self, key: Key) -> Option<&Change> {
         self.cells.get(&key)
     }

@@ -1,6 +1,6 @@
 //! The ways that an operation or a call can end short of its result.
 
-use tessel_wire::{ClusterId, HostId, Key};
+use tessel_wire::{ClusterId, HostId, Key, VarId};
 
 use super::InDoubt;
 
@@ -31,6 +31,13 @@ pub enum Error {
          run `or_else` and `catch` before or after the other writes, not joined with them"
     )]
     Tangled,
+    #[error("the body returned before {0} had finished; await each operation, and each task")]
+    Unawaited(&'static str),
+    #[error(
+        "a handle on variable {0} cannot be stored, as the branch or attempt that created the \
+         variable was abandoned; create it again"
+    )]
+    Dangling(VarId),
     #[error("a `tx` was used after its attempt had ended; use the one passed to the body")]
     Ended,
     #[error("expected cluster {expected} but met cluster {found}; check the address")]

@@ -3,11 +3,16 @@
 //! An attempt holds every variable that it creates, or reads or writes a reference to. Before it
 //! ends, its connection is enrolled, and what it read is confirmed. So each reference that reaches
 //! the program was still stored after its hold was known, and one in flight needs no protocol.
+//!
+//! A reference can also dangle because its variable never came to exist: it escaped from a branch
+//! or an attempt that was abandoned. The session marks its hold on each new variable as
+//! *uncommitted* until a commit that creates it is sent, and no other commit may store it meanwhile.
 
 use std::time::Duration;
 
-use tessel_wire::{HostId, Priority, Query, VarId};
+use tessel_wire::{HostId, Part, Priority, Query, VarId};
 
+use super::changes::Changes;
 use super::{Error, Hold, Worker};
 use crate::rules::Rule;
 
@@ -24,6 +29,25 @@ impl Worker {
         self.query(priority, 1, vec![(var.host, Query::Export(var, life_ms))], false)
             .await
             .map(drop)
+    }
+
+    /// Fails if these parts of a commit would store a reference to an uncommitted variable, other
+    /// than one that the same commit creates.
+    pub(super) fn refuse_dangling<'a>(
+        &self,
+        changes: &Changes,
+        parts: impl Iterator<Item = &'a Part>,
+    ) -> Result<(), Error> {
+        let mut others = parts.flat_map(Part::refs).filter(|&var| changes.created(var).is_none());
+        let dangling = others.find(|&var| self.session().holds.is_uncommitted(var));
+        dangling.map_or(Ok(()), |var| Err(Error::Dangling(var)))
+    }
+
+    /// Marks or unmarks the variables that `changes` creates.
+    pub(super) fn set_uncommitted(&self, changes: &Changes, uncommitted: bool) {
+        changes
+            .created_vars()
+            .for_each(|var| self.session().holds.set_uncommitted(var, uncommitted));
     }
 
     /// Has `host` log this connection, unless some host has. The attempt needs that host anyway.

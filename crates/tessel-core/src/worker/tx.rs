@@ -4,7 +4,9 @@
 //! the attempt ends. So a body that swallows one still cannot commit.
 
 use std::collections::BTreeMap;
+use std::future::poll_fn;
 use std::sync::{Arc, Mutex};
+use std::task::Poll;
 
 use futures_util::lock::Mutex as AsyncMutex;
 use rustc_hash::FxHashMap;
@@ -13,10 +15,15 @@ use tessel_wire::{HostId, Key, Listing, Priority, Shape, Value, VarId};
 
 use super::attempt::{Attempt, Halt, each};
 use super::locks::Locks;
+use super::operations::Operations;
 use super::pending::Running;
 use super::prefetch::Prefetch;
 use super::view::Sighting;
 use super::{Error, Items, Stop, Worker, lock};
+
+/// An operation that is answered from the view never has to wait, so a body that loops on reads
+/// would never let its call be cancelled. One operation in this many yields to the executor first.
+const OPERATIONS_PER_YIELD: u64 = 1024;
 
 /// One attempt at a transaction. Its operations may be joined, and then share their rounds.
 #[derive(Clone)]
@@ -35,6 +42,9 @@ pub(super) struct State {
     pub attempt: Attempt,
     pub locks: Locks,
     pub noted: Option<Stop>,
+    pub operations: Operations,
+    /// How many operations that may wait have been run.
+    runs: u64,
     /// What a rerun would fetch ahead.
     pub asked: Prefetch,
     /// Fetched ahead. None of it counts unless the body asks for it.
@@ -77,6 +87,16 @@ impl Tx {
         self.with(|_| Err::<(), _>(Stop::Retry)).expect_err("it was given an error")
     }
 
+    /// Ends the attempt because its call's deadline has passed. Every later operation fails too,
+    /// and no branch can catch the error.
+    pub fn time_out(&self) -> Stop {
+        _ = self.with(|state| {
+            state.note(Error::Timeout.into());
+            Ok(())
+        });
+        Error::Timeout.into()
+    }
+
     /// What has been noted, and will end the attempt whatever the body returns.
     pub fn stopped(&self) -> Option<Stop> {
         self.with(|state| Ok(state.noted.clone())).unwrap_or_else(Some)
@@ -86,6 +106,7 @@ impl Tx {
     pub fn create(&self, host: HostId, shape: Shape) -> Result<VarId, Stop> {
         let var = self.worker().session().names.variable(host);
         self.hold(&[var]);
+        self.worker().session().holds.set_uncommitted(var, true);
         self.hold(shape.refs());
         self.with(|state| Ok(state.attempt.create(var, shape)?))?;
         Ok(var)
@@ -172,6 +193,8 @@ impl Tx {
             attempt: Attempt { may_presume: reason == Reason::First, ..Attempt::default() },
             locks,
             noted: None,
+            operations: Operations::default(),
+            runs: 0,
             asked: Prefetch::default(),
             prefetched: FxHashMap::default(),
             rounds_done: 0,
@@ -225,6 +248,13 @@ impl Tx {
 
     /// Runs an operation, learning what it needs until it completes.
     async fn run<T>(&self, operation: impl Fn(&mut Attempt) -> Result<T, Halt>) -> Result<T, Stop> {
+        let runs = self.with(|state| {
+            state.runs += 1;
+            Ok(state.runs)
+        })?;
+        if runs % OPERATIONS_PER_YIELD == 0 {
+            yield_now().await;
+        }
         loop {
             let step = self.with(|state| match operation(&mut state.attempt) {
                 Ok(result) => Ok(Ok(result)),
@@ -247,4 +277,17 @@ impl Tx {
         let _alone = takers.lock().await;
         self.run(operation).await
     }
+}
+
+/// Returns to the executor once, and asks to be polled again.
+async fn yield_now() {
+    let mut has_yielded = false;
+    poll_fn(|cx| {
+        if std::mem::replace(&mut has_yielded, true) {
+            return Poll::Ready(());
+        }
+        cx.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await;
 }

@@ -46,16 +46,20 @@ impl<T> TBag<T> {
     }
 
     /// Removes the oldest free item, or [retries](Tx::retry) if the bag is empty.
-    pub async fn take(&self, tx: &Tx) -> Attempt<T>
+    pub fn take(&self, tx: &Tx) -> impl Future<Output = Attempt<T>>
     where
         T: DeserializeOwned,
     {
-        Ok(tx.decode(&tx.core.pop(self.items(tx)?).await?, self.id())?)
+        tx.operation("`TBag::take`", async move {
+            Ok(tx.decode(&tx.core.pop(self.items(tx)?).await?, self.id())?)
+        })
     }
 
     /// How many items it holds. This conflicts with every put and take.
-    pub async fn len(&self, tx: &Tx) -> Attempt<u64> {
-        Ok(tx.core.len(self.items(tx)?).await?.cast_unsigned())
+    pub fn len(&self, tx: &Tx) -> impl Future<Output = Attempt<u64>> {
+        tx.operation("`TBag::len`", async move {
+            Ok(tx.core.len(self.items(tx)?).await?.cast_unsigned())
+        })
     }
 
     fn items(&self, tx: &Tx) -> Result<Items> {

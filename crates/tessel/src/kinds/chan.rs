@@ -51,30 +51,38 @@ typed_handle!([T] TChan<T>, Kind::Chan);
 
 impl<T> TChan<T> {
     /// Adds an item for every reader. Takes a `T` or a `&T`.
-    pub async fn write(&self, tx: &Tx, item: impl Borrow<T>) -> Attempt<()>
+    pub fn write(&self, tx: &Tx, item: impl Borrow<T>) -> impl Future<Output = Attempt<()>>
     where
         T: Serialize,
     {
-        let tail = self.tail(tx).await?;
-        let (last, hole) = (tail.read(tx).await?, tx.on(tail.host()).var(())?);
-        tx.core.write(last.id().key(), tx.encode(&(item.borrow(), &hole))?)?;
-        tail.write(tx, hole)
+        tx.operation("`TChan::write`", async move {
+            let tail = self.tail(tx).await?;
+            let (last, hole) = (tail.read(tx).await?, tx.on(tail.host()).var(())?);
+            tx.core.write(last.id().key(), tx.encode(&(item.borrow(), &hole))?)?;
+            tail.write(tx, hole)
+        })
     }
 
     /// A new reader, on [`Tx::home`], which gets what is written from now on.
-    pub async fn dup(&self, tx: &Tx) -> Attempt<Self> {
-        let tail = self.tail(tx).await?;
-        tx.reader(&tail, Some(&tail.read(tx).await?))
+    pub fn dup(&self, tx: &Tx) -> impl Future<Output = Attempt<Self>> {
+        tx.operation("`TChan::dup`", async move {
+            let tail = self.tail(tx).await?;
+            tx.reader(&tail, Some(&tail.read(tx).await?))
+        })
     }
 
     /// As [`dup`](Self::dup), but the new reader also gets what this one has yet to read.
-    pub async fn fork(&self, tx: &Tx) -> Attempt<Self> {
-        tx.reader(&self.tail(tx).await?, Some(&self.place(tx).await?))
+    pub fn fork(&self, tx: &Tx) -> impl Future<Output = Attempt<Self>> {
+        tx.operation("`TChan::fork`", async move {
+            tx.reader(&self.tail(tx).await?, Some(&self.place(tx).await?))
+        })
     }
 
     /// Whether this reader has nothing to read.
-    pub async fn is_empty(&self, tx: &Tx) -> Attempt<bool> {
-        Ok(self.next_link(tx).await? == tx.encode(&())?)
+    pub fn is_empty(&self, tx: &Tx) -> impl Future<Output = Attempt<bool>> {
+        tx.operation("`TChan::is_empty`", async move {
+            Ok(self.next_link(tx).await? == tx.encode(&())?)
+        })
     }
 
     /// What the link at this reader's place holds.
@@ -107,15 +115,17 @@ impl<T> TChan<T> {
 
 impl<T: DeserializeOwned> TChan<T> {
     /// This reader's next item, or [retries](Tx::retry) if it has read them all.
-    pub async fn read(&self, tx: &Tx) -> Attempt<T> {
-        let (item, next) = self.front(tx).await?;
-        tx.core.write(self.part(tx, PLACE)?, tx.encode(&next)?)?;
-        Ok(item)
+    pub fn read(&self, tx: &Tx) -> impl Future<Output = Attempt<T>> {
+        tx.operation("`TChan::read`", async move {
+            let (item, next) = self.front(tx).await?;
+            tx.core.write(self.part(tx, PLACE)?, tx.encode(&next)?)?;
+            Ok(item)
+        })
     }
 
     /// As [`read`](Self::read), but leaves the item to be read again.
-    pub async fn peek(&self, tx: &Tx) -> Attempt<T> {
-        Ok(self.front(tx).await?.0)
+    pub fn peek(&self, tx: &Tx) -> impl Future<Output = Attempt<T>> {
+        tx.operation("`TChan::peek`", async move { Ok(self.front(tx).await?.0) })
     }
 
     async fn front(&self, tx: &Tx) -> Attempt<(T, Link)> {

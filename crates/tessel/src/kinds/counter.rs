@@ -41,8 +41,10 @@ impl TCounter {
     }
 
     /// Lowers the count, or [retries](Tx::retry) if it is less than `amount`.
-    pub async fn take(&self, tx: &Tx, amount: i64) -> Attempt<()> {
-        Ok(tx.core.take(tx.admit(self)?.key(), amount).await?)
+    pub fn take(&self, tx: &Tx, amount: i64) -> impl Future<Output = Attempt<()>> {
+        tx.operation("`TCounter::take`", async move {
+            Ok(tx.core.take(tx.admit(self)?.key(), amount).await?)
+        })
     }
 
     /// As [`take`](Self::take), but it saves a round trip by not asking whether there is enough.
@@ -50,13 +52,18 @@ impl TCounter {
     /// The commit checks instead. If the count is short, the body runs again and this time retries
     /// here, so the transaction comes to the same end either way. But that it returns tells a first
     /// attempt nothing about the count, so the rest of the body must not depend on that.
-    pub async fn deduct(&self, tx: &Tx, amount: i64) -> Attempt<()> {
-        Ok(tx.core.deduct(tx.admit(self)?.key(), amount).await?)
+    pub fn deduct(&self, tx: &Tx, amount: i64) -> impl Future<Output = Attempt<()>> {
+        tx.operation("`TCounter::deduct`", async move {
+            Ok(tx.core.deduct(tx.admit(self)?.key(), amount).await?)
+        })
     }
 
     /// The exact count. This conflicts with every change to it.
-    pub async fn get(&self, tx: &Tx) -> Attempt<i64> {
-        Ok(tx.core.count(tx.admit(self)?.key()).await?)
+    pub fn get(&self, tx: &Tx) -> impl Future<Output = Attempt<i64>> {
+        tx.operation(
+            "`TCounter::get`",
+            async move { Ok(tx.core.count(tx.admit(self)?.key()).await?) },
+        )
     }
 }
 

@@ -24,8 +24,9 @@ const REMOVALS: u64 = 1;
 /// Millions of entries on one host, under one reference.
 ///
 /// Transactions conflict only if they use the same key, and one that parks on a missing key is
-/// woken by no other. Two keys are the same if they are encoded alike, so a key should not hold a
-/// `HashMap` or a `HashSet`. A removed key keeps a few dozen bytes until the map is reclaimed.
+/// woken by no other. Two keys are the same if they are encoded alike, whatever the order of their
+/// fields or of the entries in their maps. A set is encoded as a sequence, so a key may hold a
+/// `BTreeSet` but not a `HashSet`. A removed key keeps a few dozen bytes until the map is reclaimed.
 ///
 /// ```
 /// # #[tokio::main(flavor = "current_thread")]
@@ -51,6 +52,9 @@ typed_handle!([K, V] TMap<K, V>, Kind::Map);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cursor(u64);
 
+/// Some of a map's entries, and where the next page starts.
+type Page<K, V> = (Vec<(K, V)>, Option<Cursor>);
+
 /// The cell that a key hashes to, as read, with the key's own entry taken out.
 struct Slot<V> {
     cell: Key,
@@ -61,104 +65,156 @@ struct Slot<V> {
 
 impl<K: Serialize, V: DeserializeOwned> TMap<K, V> {
     /// The value for `key`, if there is one. Takes a `K` or a `&K`, as the others do.
-    pub async fn get(&self, tx: &Tx, key: impl Borrow<K>) -> Attempt<Option<V>> {
-        Ok(self.slot(tx, key.borrow()).await?.value)
+    pub fn get(&self, tx: &Tx, key: impl Borrow<K>) -> impl Future<Output = Attempt<Option<V>>> {
+        tx.operation("`TMap::get`", async move { Ok(self.slot(tx, key.borrow()).await?.value) })
     }
 
     /// As [`get`](Self::get), but [retries](Tx::retry) while there is none.
-    pub async fn wait_for(&self, tx: &Tx, key: impl Borrow<K>) -> Attempt<V> {
-        self.get(tx, key).await?.map_or_else(|| tx.retry(), Ok)
+    pub fn wait_for(&self, tx: &Tx, key: impl Borrow<K>) -> impl Future<Output = Attempt<V>> {
+        tx.operation("`TMap::wait_for`", async move {
+            self.get(tx, key).await?.map_or_else(|| tx.retry(), Ok)
+        })
     }
 
     /// Sets the value for `key`, and returns the one that it replaces.
-    pub async fn insert(
+    pub fn insert(
         &self,
         tx: &Tx,
         key: impl Borrow<K>,
         value: impl Borrow<V>,
-    ) -> Attempt<Option<V>>
+    ) -> impl Future<Output = Attempt<Option<V>>>
     where
         V: Serialize,
     {
-        let slot = self.slot(tx, key.borrow()).await?;
-        slot.store(tx, Some(value.borrow()))?;
-        if slot.value.is_none() {
-            tx.core.add(slot.cell.var.at(TURNOVER), 1)?;
-        }
-        Ok(slot.value)
+        tx.operation("`TMap::insert`", async move {
+            let slot = self.slot(tx, key.borrow()).await?;
+            slot.store(tx, Some(value.borrow()))?;
+            if slot.value.is_none() {
+                tx.core.add(slot.cell.var.at(TURNOVER), 1)?;
+            }
+            Ok(slot.value)
+        })
     }
 
     /// Removes `key`, and returns the value that it had.
-    pub async fn remove(&self, tx: &Tx, key: impl Borrow<K>) -> Attempt<Option<V>>
+    pub fn remove(&self, tx: &Tx, key: impl Borrow<K>) -> impl Future<Output = Attempt<Option<V>>>
     where
         V: Serialize,
     {
-        let slot = self.slot(tx, key.borrow()).await?;
-        if slot.value.is_some() {
-            slot.store(tx, None)?;
-            tx.core.add(slot.cell.var.at(TURNOVER), 1)?;
-            tx.core.add(slot.cell.var.at(REMOVALS), 1)?;
-        }
-        Ok(slot.value)
+        tx.operation("`TMap::remove`", async move {
+            let slot = self.slot(tx, key.borrow()).await?;
+            if slot.value.is_some() {
+                slot.store(tx, None)?;
+                tx.core.add(slot.cell.var.at(TURNOVER), 1)?;
+                tx.core.add(slot.cell.var.at(REMOVALS), 1)?;
+            }
+            Ok(slot.value)
+        })
     }
 
     async fn slot(&self, tx: &Tx, key: &K) -> Attempt<Slot<V>> {
-        let (id, encoded) = (tx.admit(self)?, tx.encode(key)?);
-        let cell = id.var.at(index_of(encoded.clone()));
-        let key: Dynamic = tx.decode(&encoded, id)?;
-        let mut others: Vec<(Dynamic, V)> = self.entries_in(tx, &tx.core.read(cell).await?)?;
-        let at =
-            others.iter().position(|(other, _)| tx.encode(other).is_ok_and(|it| it == encoded));
-        Ok(Slot { cell, key, value: at.map(|at| others.remove(at).1), others })
+        let (id, given) = (tx.admit(self)?, tx.encode(key)?);
+        let mut key: Dynamic = tx.decode(&given, id)?;
+        make_canonical(tx, &mut key)?;
+        let canonical = tx.encode(&key)?;
+        let cell_of = |key: &Value| id.var.at(index_of(key.clone()));
+        let cell = cell_of(&canonical);
+        if canonical == given {
+            return self.slot_in(tx, cell, &tx.core.read(cell).await?, &canonical);
+        }
+        // Earlier versions stored a key as it was given. Such an entry stays where it is.
+        let old_cell = cell_of(&given);
+        let stored = tx.core.read_many(&[cell, old_cell]).await?;
+        match self.slot_in(tx, old_cell, &stored[1], &given)? {
+            old if old.value.is_some() => Ok(old),
+            _ => self.slot_in(tx, cell, &stored[0], &canonical),
+        }
+    }
+
+    fn slot_in(&self, tx: &Tx, cell: Key, stored: &Value, key: &Value) -> Attempt<Slot<V>> {
+        let mut others: Vec<(Dynamic, V)> = self.entries_in(tx, stored)?;
+        let at = others.iter().position(|(other, _)| tx.encode(other).is_ok_and(|it| it == *key));
+        let value = at.map(|at| others.remove(at).1);
+        Ok(Slot { cell, key: tx.decode(key, self.id())?, value, others })
     }
 }
 
-/// Restoring a backup changes the cluster and host of a handle, so the hash leaves them out.
+/// Gives equal keys one encoding: it sorts the entries of each map, and drops the sign of a zero.
+fn make_canonical(tx: &Tx, key: &mut Dynamic) -> Result<()> {
+    match key {
+        Dynamic::F32(number) if *number == 0.0 => *number = 0.0,
+        Dynamic::F64(number) if *number == 0.0 => *number = 0.0,
+        Dynamic::Array(items) => items.iter_mut().try_for_each(|item| make_canonical(tx, item))?,
+        Dynamic::Map(entries) => {
+            let mut sorted = Vec::with_capacity(entries.len());
+            for (mut name, mut value) in entries.drain(..) {
+                make_canonical(tx, &mut name)?;
+                make_canonical(tx, &mut value)?;
+                sorted.push((without_addresses(tx.encode(&name)?), (name, value)));
+            }
+            sorted.sort_by(|(a, _), (b, _)| a.bytes().cmp(b.bytes()));
+            entries.extend(sorted.into_iter().map(|(_, entry)| entry));
+        }
+        _ => {}
+    }
+    Ok(())
+}
+
 pub(crate) fn index_of(key: Value) -> u64 {
-    let key = readdress(key, ClusterId(0), |_| HostId(0));
-    XxHash64::oneshot(0, key.bytes()).max(Shape::TABLE_COUNTERS)
+    XxHash64::oneshot(0, without_addresses(key).bytes()).max(Shape::TABLE_COUNTERS)
+}
+
+/// Restoring a backup changes the cluster and host of a handle, so a key's hash and order ignore them.
+fn without_addresses(key: Value) -> Value {
+    readdress(key, ClusterId(0), |_| HostId(0))
 }
 
 impl<K, V: DeserializeOwned> TMap<K, V> {
     /// How many entries it has. This conflicts with the adding and removing of any key.
-    pub async fn len(&self, tx: &Tx) -> Attempt<u64> {
-        let table = tx.admit(self)?.var;
-        let counts = tx.core.count_many(&[table.at(TURNOVER), table.at(REMOVALS)]).await?;
-        Ok((counts[0] - 2 * counts[1]).cast_unsigned())
+    pub fn len(&self, tx: &Tx) -> impl Future<Output = Attempt<u64>> {
+        tx.operation("`TMap::len`", async move {
+            let table = tx.admit(self)?.var;
+            let counts = tx.core.count_many(&[table.at(TURNOVER), table.at(REMOVALS)]).await?;
+            Ok((counts[0] - 2 * counts[1]).cast_unsigned())
+        })
     }
 
     /// Every entry, in an order that means nothing. This conflicts with every change.
     ///
     /// One transaction can read about 200,000 entries. Go through more by [`page`](Self::page).
-    pub async fn entries(&self, tx: &Tx) -> Attempt<Vec<(K, V)>>
+    pub fn entries(&self, tx: &Tx) -> impl Future<Output = Attempt<Vec<(K, V)>>>
     where
         K: DeserializeOwned,
     {
-        let (mut entries, mut next) = (Vec::new(), Some(Cursor::default()));
-        while let Some(cursor) = next {
-            let mut page;
-            (page, next) = self.page(tx, cursor).await?;
-            entries.append(&mut page);
-        }
-        Ok(entries)
+        tx.operation("`TMap::entries`", async move {
+            let (mut entries, mut next) = (Vec::new(), Some(Cursor::default()));
+            while let Some(cursor) = next {
+                let mut page;
+                (page, next) = self.page(tx, cursor).await?;
+                entries.append(&mut page);
+            }
+            Ok(entries)
+        })
     }
 
     /// Up to about a thousand entries, and where the next page starts unless this is the last.
     ///
     /// Each page may be read in a transaction of its own. A key that is there throughout is then
     /// seen exactly once.
-    pub async fn page(&self, tx: &Tx, from: Cursor) -> Attempt<(Vec<(K, V)>, Option<Cursor>)>
+    pub fn page(&self, tx: &Tx, from: Cursor) -> impl Future<Output = Attempt<Page<K, V>>>
     where
         K: DeserializeOwned,
     {
-        let table = tx.admit(self)?.var;
-        let listing = tx.core.list(table, from.0).await?;
-        let cells: Vec<_> = listing.indexes.iter().map(|&index| table.at(index)).collect();
-        let mut entries = Vec::with_capacity(cells.len());
-        for stored in tx.core.read_many(&cells).await? {
-            entries.append(&mut self.entries_in(tx, &stored)?);
-        }
-        Ok((entries, listing.next.map(Cursor)))
+        tx.operation("`TMap::page`", async move {
+            let table = tx.admit(self)?.var;
+            let listing = tx.core.list(table, from.0).await?;
+            let cells: Vec<_> = listing.indexes.iter().map(|&index| table.at(index)).collect();
+            let mut entries = Vec::with_capacity(cells.len());
+            for stored in tx.core.read_many(&cells).await? {
+                entries.append(&mut self.entries_in(tx, &stored)?);
+            }
+            Ok((entries, listing.next.map(Cursor)))
+        })
     }
 
     fn entries_in<Q: DeserializeOwned>(&self, tx: &Tx, stored: &Value) -> Result<Vec<(Q, V)>> {

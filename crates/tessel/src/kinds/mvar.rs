@@ -34,8 +34,11 @@ typed_handle!([T] TMVar<T>, Kind::MVar);
 
 impl<T> TMVar<T> {
     /// Whether it holds nothing.
-    pub async fn is_empty(&self, tx: &Tx) -> Attempt<bool> {
-        Ok(self.stored(tx).await?.bytes().is_empty())
+    pub fn is_empty(&self, tx: &Tx) -> impl Future<Output = Attempt<bool>> {
+        tx.operation(
+            "`TMVar::is_empty`",
+            async move { Ok(self.stored(tx).await?.bytes().is_empty()) },
+        )
     }
 
     async fn stored(&self, tx: &Tx) -> Attempt<Value> {
@@ -45,9 +48,11 @@ impl<T> TMVar<T> {
 
 impl<T: Serialize> TMVar<T> {
     /// Fills it, or [retries](Tx::retry) if it is full. Takes a `T` or a `&T`.
-    pub async fn put(&self, tx: &Tx, value: impl Borrow<T>) -> Attempt<()> {
-        tx.check(self.is_empty(tx).await?)?;
-        self.write(tx, value)
+    pub fn put(&self, tx: &Tx, value: impl Borrow<T>) -> impl Future<Output = Attempt<()>> {
+        tx.operation("`TMVar::put`", async move {
+            tx.check(self.is_empty(tx).await?)?;
+            self.write(tx, value)
+        })
     }
 
     /// Fills it, in place of whatever it holds.
@@ -58,17 +63,21 @@ impl<T: Serialize> TMVar<T> {
 
 impl<T: DeserializeOwned> TMVar<T> {
     /// Empties it and returns what it held, or [retries](Tx::retry) if it is empty.
-    pub async fn take(&self, tx: &Tx) -> Attempt<T> {
-        let value = self.read(tx).await?;
-        tx.core.write(self.id().key(), Value::default())?;
-        Ok(value)
+    pub fn take(&self, tx: &Tx) -> impl Future<Output = Attempt<T>> {
+        tx.operation("`TMVar::take`", async move {
+            let value = self.read(tx).await?;
+            tx.core.write(self.id().key(), Value::default())?;
+            Ok(value)
+        })
     }
 
     /// As [`take`](Self::take), but leaves it full.
-    pub async fn read(&self, tx: &Tx) -> Attempt<T> {
-        let stored = self.stored(tx).await?;
-        tx.check(!stored.bytes().is_empty())?;
-        Ok(tx.decode(&stored, self.id())?)
+    pub fn read(&self, tx: &Tx) -> impl Future<Output = Attempt<T>> {
+        tx.operation("`TMVar::read`", async move {
+            let stored = self.stored(tx).await?;
+            tx.check(!stored.bytes().is_empty())?;
+            Ok(tx.decode(&stored, self.id())?)
+        })
     }
 }
 

@@ -41,36 +41,44 @@ typed_handle!([T] TQueue<T>, Kind::Queue);
 impl<T> TQueue<T> {
     /// Adds an item at the back, or [retries](Tx::retry) if the queue is full. Takes a `T` or a
     /// `&T`.
-    pub async fn push(&self, tx: &Tx, item: impl Borrow<T>) -> Attempt<()>
+    pub fn push(&self, tx: &Tx, item: impl Borrow<T>) -> impl Future<Output = Attempt<()>>
     where
         T: Serialize,
     {
-        let (items, item) = (self.items(tx)?, tx.encode(item.borrow())?);
-        match self.capacity() {
-            Some(most) => Ok(tx.core.put_bounded(self.id().var, as_count(most), item).await?),
-            None => Ok(tx.core.put(items, item)?),
-        }
+        tx.operation("`TQueue::push`", async move {
+            let (items, item) = (self.items(tx)?, tx.encode(item.borrow())?);
+            match self.capacity() {
+                Some(most) => Ok(tx.core.put_bounded(self.id().var, as_count(most), item).await?),
+                None => Ok(tx.core.put(items, item)?),
+            }
+        })
     }
 
     /// Removes the item at the front, or [retries](Tx::retry) if the queue is empty.
-    pub async fn pop(&self, tx: &Tx) -> Attempt<T>
+    pub fn pop(&self, tx: &Tx) -> impl Future<Output = Attempt<T>>
     where
         T: DeserializeOwned,
     {
-        Ok(tx.decode(&tx.core.pop(self.items(tx)?).await?, self.id())?)
+        tx.operation("`TQueue::pop`", async move {
+            Ok(tx.decode(&tx.core.pop(self.items(tx)?).await?, self.id())?)
+        })
     }
 
     /// As [`pop`](Self::pop), but leaves the item there.
-    pub async fn peek(&self, tx: &Tx) -> Attempt<T>
+    pub fn peek(&self, tx: &Tx) -> impl Future<Output = Attempt<T>>
     where
         T: DeserializeOwned,
     {
-        Ok(tx.decode(&tx.core.peek(self.items(tx)?).await?, self.id())?)
+        tx.operation("`TQueue::peek`", async move {
+            Ok(tx.decode(&tx.core.peek(self.items(tx)?).await?, self.id())?)
+        })
     }
 
     /// How many items it holds. This conflicts with every push and pop.
-    pub async fn len(&self, tx: &Tx) -> Attempt<u64> {
-        Ok(tx.core.len(self.items(tx)?).await?.cast_unsigned())
+    pub fn len(&self, tx: &Tx) -> impl Future<Output = Attempt<u64>> {
+        tx.operation("`TQueue::len`", async move {
+            Ok(tx.core.len(self.items(tx)?).await?.cast_unsigned())
+        })
     }
 
     /// The most items that it can hold, if it is bounded.

@@ -32,8 +32,10 @@ typed_handle!([] TSem, Kind::Sem);
 
 impl TSem {
     /// Takes `units`, or [retries](Tx::retry) if fewer are free.
-    pub async fn wait(&self, tx: &Tx, units: i64) -> Attempt<()> {
-        Ok(tx.core.take(tx.admit(self)?.key(), units).await?)
+    pub fn wait(&self, tx: &Tx, units: i64) -> impl Future<Output = Attempt<()>> {
+        tx.operation("`TSem::wait`", async move {
+            Ok(tx.core.take(tx.admit(self)?.key(), units).await?)
+        })
     }
 
     /// Frees `units`.
@@ -42,8 +44,11 @@ impl TSem {
     }
 
     /// How many units are free. This conflicts with every wait and signal.
-    pub async fn available(&self, tx: &Tx) -> Attempt<i64> {
-        Ok(tx.core.count(tx.admit(self)?.key()).await?)
+    pub fn available(&self, tx: &Tx) -> impl Future<Output = Attempt<i64>> {
+        tx.operation(
+            "`TSem::available`",
+            async move { Ok(tx.core.count(tx.admit(self)?.key()).await?) },
+        )
     }
 }
 

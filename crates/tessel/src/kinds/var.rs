@@ -39,12 +39,14 @@ typed_handle!([T] TVar<T>, Kind::Var);
 
 impl<T> TVar<T> {
     /// Its value, with this transaction's own writes taken into account.
-    pub async fn read(&self, tx: &Tx) -> Attempt<T>
+    pub fn read(&self, tx: &Tx) -> impl Future<Output = Attempt<T>>
     where
         T: DeserializeOwned,
     {
-        let id = tx.admit(self)?;
-        Ok(tx.decode(&tx.core.read(id.key()).await?, id)?)
+        tx.operation("`TVar::read`", async move {
+            let id = tx.admit(self)?;
+            Ok(tx.decode(&tx.core.read(id.key()).await?, id)?)
+        })
     }
 
     /// Sets it, if the transaction commits. Takes a `T` or a `&T`.
@@ -56,11 +58,11 @@ impl<T> TVar<T> {
     }
 
     /// Reads it, and writes what `change` makes of that.
-    pub async fn modify(&self, tx: &Tx, change: impl FnOnce(T) -> T) -> Attempt<()>
+    pub fn modify(&self, tx: &Tx, change: impl FnOnce(T) -> T) -> impl Future<Output = Attempt<()>>
     where
         T: Serialize + DeserializeOwned,
     {
-        self.write(tx, change(self.read(tx).await?))
+        tx.operation("`TVar::modify`", async move { self.write(tx, change(self.read(tx).await?)) })
     }
 }
 

@@ -5,6 +5,7 @@ mod contention;
 mod errors;
 mod faults;
 mod kinds;
+mod mistakes;
 mod models;
 mod names;
 mod nodes;

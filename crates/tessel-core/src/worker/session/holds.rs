@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tessel_wire::limits::BATCH;
 use tessel_wire::reclaim::{Holder, Process};
 use tessel_wire::worker::{Request, Welcome};
@@ -31,6 +31,8 @@ pub struct Holds {
     /// The last connection that a host is known to have logged.
     pub enrolled: u32,
     held: FxHashMap<VarId, Arc<()>>,
+    /// Those of `held` that this session created, and that no commit can have brought to exist.
+    uncommitted: FxHashSet<VarId>,
     untold: Vec<VarId>,
     /// What the last heartbeat found unused, in order, and has yet to drop. It may be in use again.
     unused: Vec<VarId>,
@@ -52,6 +54,7 @@ impl Holds {
             },
             enrolled: 0,
             held: FxHashMap::default(),
+            uncommitted: FxHashSet::default(),
             untold: Vec::new(),
             unused: Vec::new(),
             has_held: false,
@@ -70,6 +73,17 @@ impl Holds {
         Hold(count.clone())
     }
 
+    pub fn is_uncommitted(&self, var: VarId) -> bool {
+        self.uncommitted.contains(&var)
+    }
+
+    pub fn set_uncommitted(&mut self, var: VarId, uncommitted: bool) {
+        match uncommitted && self.held.contains_key(&var) {
+            true => self.uncommitted.insert(var),
+            false => self.uncommitted.remove(&var),
+        };
+    }
+
     pub fn is_enrolled(&self) -> bool {
         self.enrolled == self.holder.connection
     }
@@ -84,6 +98,7 @@ impl Holds {
         (self.attached, self.heartbeat) =
             (false, Duration::from_millis(welcome.heartbeat_ms.max(1)));
         self.held.retain(|_, count| is_used(count));
+        self.uncommitted.retain(|var| self.held.contains_key(var));
         self.unused.clear();
         self.untold = self.held.keys().copied().collect();
     }
@@ -130,9 +145,13 @@ impl Holds {
         }
         let mut dropped = self.unused.split_off(self.unused.len().saturating_sub(DROPS));
         dropped.retain(|var| self.held.get(var).is_some_and(|count| !is_used(count)));
-        dropped.iter().for_each(|var| _ = self.held.remove(var));
+        for var in &dropped {
+            self.held.remove(var);
+            self.uncommitted.remove(var);
+        }
         if self.held.capacity() > 8 * self.held.len() {
             self.held.shrink_to_fit();
+            self.uncommitted.shrink_to_fit();
         }
         dropped
     }
@@ -140,7 +159,7 @@ impl Holds {
     /// Lets go of everything. Says whether there is a gateway to tell.
     pub fn end(&mut self) -> bool {
         (self.has_held, self.next_beat, self.untold) = (false, Time::NEVER, Vec::new());
-        (self.held, self.unused) = Default::default();
+        (self.held, self.uncommitted, self.unused) = Default::default();
         std::mem::take(&mut self.attached)
     }
 }

@@ -1,0 +1,68 @@
+//! The operations that a body has started and not finished.
+//!
+//! A future does nothing until it is polled, so a body that forgets to await a take would commit
+//! the other half of a transfer. The library therefore reports each operation when it makes the
+//! future, and again when that future completes. An attempt that would commit with an operation
+//! unfinished fails with [`Error::Unawaited`].
+//!
+//! Nothing is lost by an unfinished operation if the writes around it are discarded. So the rule
+//! does not apply to an attempt that retries or fails, nor to the operations of an abandoned branch.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use super::{Error, Tx};
+
+/// Identifies an operation within its attempt. Later operations have greater ids.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct OperationId(u64);
+
+#[derive(Default)]
+pub(super) struct Operations {
+    next: OperationId,
+    /// The name of each unfinished operation.
+    unfinished: BTreeMap<OperationId, &'static str>,
+}
+
+impl Operations {
+    /// The id that the next operation will get.
+    pub fn next_id(&self) -> OperationId {
+        self.next
+    }
+
+    /// Lets these operations stay unfinished.
+    pub fn excuse(&mut self, ids: Range<OperationId>) {
+        self.unfinished.extract_if(ids, |_, _| true).for_each(drop);
+    }
+}
+
+impl Tx {
+    /// Keeps the attempt from committing until [`Self::finish_operation`] is called with the
+    /// result. The error then names the operation as `name`.
+    pub fn start_operation(&self, name: &'static str) -> OperationId {
+        let started = self.with(|state| {
+            let Operations { next, unfinished } = &mut state.operations;
+            unfinished.insert(*next, name);
+            Ok(std::mem::replace(next, OperationId(next.0 + 1)))
+        });
+        // Otherwise the attempt can no longer commit, and ids do not matter.
+        started.unwrap_or_default()
+    }
+
+    /// Records that an operation has given the body its result, whether a value or an error.
+    pub fn finish_operation(&self, id: OperationId) {
+        _ = self.with(|state| Ok(state.operations.unfinished.remove(&id)));
+    }
+
+    /// Fails an attempt whose body has succeeded, if it would commit with an operation unfinished.
+    pub(super) fn require_finished_operations(&self) {
+        _ = self.with(|state| {
+            if state.noted.is_none()
+                && let Some((_, &name)) = state.operations.unfinished.first_key_value()
+            {
+                state.note(Error::Unawaited(name).into());
+            }
+            Ok(())
+        });
+    }
+}
