@@ -30,6 +30,7 @@ mod _native {
         reference::Reference,
         task::Task,
         tx::{Branch, Delay, Tx},
+        values::as_stored,
     };
 }
 

@@ -19,6 +19,12 @@ pub fn from_python(object: &Bound<PyAny>) -> PyResult<Dynamic> {
     Encoder { bytes: 0 }.encode(object, 0)
 }
 
+/// What reading `object` back with no type would give.
+#[pyfunction]
+pub fn as_stored<'py>(object: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
+    to_python(object.py(), from_python(object)?)
+}
+
 struct Encoder {
     /// No more than the value will take.
     bytes: usize,
@@ -103,9 +109,12 @@ pub fn to_python(py: Python<'_>, value: Dynamic) -> PyResult<Bound<'_, PyAny>> {
             items.collect::<PyResult<Vec<_>>>()?.into_bound_py_any(py)
         }
         Dynamic::Map(entries) => {
-            let dict = PyDict::new(py);
+            let (dict, len) = (PyDict::new(py), entries.len());
             for (key, value) in entries {
                 dict.set_item(to_key(py, key)?, to_python(py, value)?)?;
+            }
+            if dict.len() < len {
+                return Err(raise("WrongType", "the value has keys that are equal in Python"));
             }
             Ok(dict.into_any())
         }

@@ -10,7 +10,7 @@ from . import _native
 from ._errors import Misuse, WrongType
 from ._handle import Handle, reference_of
 from ._typing import Any, Literal, NoReturn
-from ._values import revive
+from ._values import check_unions
 from ._variables import Variables
 
 Then = Callable[[Any], Any] | None
@@ -40,7 +40,7 @@ class Attempt(Variables):
     composes with any other.
     """
 
-    __slots__ = ("_actions", "_ended", "_native")
+    __slots__ = ("_actions", "_ended", "_native", "_read_with_unknown")
 
     #: What an operation returns that has nothing to return and no need to wait.
     _DONE: Any = None
@@ -49,6 +49,8 @@ class Attempt(Variables):
         self._native = native
         self._actions: list[Callable[[], object]] = []
         self._ended = False
+        #: The variables whose record was read with unknown fields, and the class it was read as.
+        self._read_with_unknown: dict[Handle, type] = {}
 
     @property
     def reason(self) -> Literal["first", "conflict", "woken"]:
@@ -112,9 +114,11 @@ class Attempt(Variables):
         cells = list(cells)
 
         def revive_all(values: list[Any]) -> list[Any]:
-            return [revive(value, cell._type()) for value, cell in zip(values, cells, strict=True)]
+            return [cell._revive(self, value) for value, cell in zip(values, cells, strict=True)]
 
-        return self._wait(self._native.read_many(list(map(reference_of, cells))), revive_all)
+        return self._wait(
+            self._native.read_many(list(map(reference_of, cells))), "read_many", revive_all
+        )
 
     def _do(self, handle: Handle, verb: str, *args: Any) -> Any:
         """An operation that sends no message."""
@@ -124,16 +128,18 @@ class Attempt(Variables):
 
     def _ask(self, handle: Handle, verb: str, *args: Any, then: Then = None) -> Any:
         """An operation that may have to wait."""
-        return self._wait(self._native.apply(handle._reference, verb, args), then)
+        return self._wait(self._native.apply(handle._reference, verb, args), verb, then)
 
     def _create(self, kind: str, host: int | None, args: list[Any], *types: Any) -> Any:
         self._admit()
+        if kind in ("var", "mvar") and args:
+            check_unions(args[0], types[0])
         handle = self._native.create(kind, host, args).now()
         return handle.of(*types) if any(types) else handle
 
     def _name(self, verb: str, name: str, handle: Handle | None = None, then: Then = None) -> Any:
         target = reference_of(handle) if verb in ("register", "replace") else None
-        return self._wait(self._native.name(verb, name, target), then)
+        return self._wait(self._native.name(verb, name, target), verb, then)
 
     @staticmethod
     def _report_failed_action() -> None:
@@ -145,5 +151,5 @@ class Attempt(Variables):
         """Raises if the caller may not use the attempt just now."""
 
     @abstractmethod
-    def _wait(self, task: _native.Task, then: Then) -> Any:
-        """Runs `task`, and gives what `then` makes of its result."""
+    def _wait(self, task: _native.Task, verb: str, then: Then) -> Any:
+        """Runs `task`, which is the operation `verb`, and gives what `then` makes of its result."""

@@ -118,7 +118,7 @@ class Tx(Attempt):
             del self._actions[kept:]
             return handler(self, error)
 
-    def _wait(self, task: _native.Task, then: Then) -> Any:
+    def _wait(self, task: _native.Task, verb: str, then: Then) -> Any:
         result = _block(task)
         return then(result) if then else result
 
@@ -133,7 +133,8 @@ class Tessel(Client):
 
         The body may run many times, so it should do nothing but use `tx`. If it raises, nothing is
         applied. After `timeout` seconds this raises `Timeout`, or `InDoubt` if a commit was on its
-        way. Without one it waits for as long as the outcome is unknown.
+        way. A body that is running by then gets `Timeout` from its next operation. Without a
+        timeout this waits for as long as the outcome is unknown.
         """
         call = self._call(timeout)
         try:

@@ -45,6 +45,10 @@ class Handle:
     def _type(self, place: int = 0) -> Any:
         return self._types[place] if place < len(self._types) else None
 
+    def _revive(self, tx: Any, value: Any) -> Any:
+        """What `tx` has read from it, as its type."""
+        return value
+
     def __eq__(self, other: object) -> bool:
         return isinstance(other, Handle) and self._reference == other._reference
 

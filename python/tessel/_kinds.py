@@ -4,13 +4,15 @@ from __future__ import annotations
 
 import operator
 from collections.abc import Callable, Iterator
+from functools import partial
 
 from . import _native
 from ._errors import Misuse
 from ._handle import Handle
 from ._running import in_body
 from ._typing import TYPE_CHECKING, Any, Generic, TypeVar
-from ._values import frozen, revive
+from ._unknown import class_of, layout_of
+from ._values import check_unions, frozen, revive
 
 if TYPE_CHECKING:
     from ._attempt import Attempt
@@ -24,10 +26,13 @@ class _Holder(Handle):
     __slots__ = ()
 
     def _fetch(self, tx: Attempt, verb: str) -> Any:
-        return tx._ask(self, verb, then=self._revive if self._types else None)
+        return tx._ask(self, verb, then=partial(self._revive, tx) if self._types else None)
 
-    def _revive(self, value: Any) -> Any:
+    def _revive(self, tx: Attempt, value: Any) -> Any:
         return revive(value, self._type())
+
+    def _checked(self, value: Any) -> Any:
+        return check_unions(value, self._type())
 
 
 class TVar(_Holder, Generic[T]):
@@ -41,16 +46,27 @@ class TVar(_Holder, Generic[T]):
 
     def write(self, tx: Attempt, value: T) -> Any:
         """Sets it, if the transaction commits."""
-        return tx._do(self, "write", value)
+        if self._types and getattr(tx, "_read_with_unknown", {}).get(self) is type(value):
+            raise Misuse(
+                f"this would drop the stored fields that {type(value).__qualname__} does not have; "
+                "keep them with `dataclasses.replace`, or drop them by writing to `var.of()`"
+            )
+        return tx._do(self, "write", self._checked(value))
 
     def modify(self, tx: Attempt, change: Callable[[T], T]) -> Any:
         """Writes what `change` makes of its value, and returns that."""
 
         def write(stored: Any) -> T:
-            self.write(tx, value := change(self._revive(stored)))
+            self.write(tx, value := change(self._revive(tx, stored)))
             return value
 
         return tx._ask(self, "read", then=write)
+
+    def _revive(self, tx: Attempt, value: Any) -> Any:
+        record = super()._revive(tx, value)
+        if self._types and layout_of(record):
+            tx._read_with_unknown[self] = class_of(record)
+        return record
 
 
 class TCounter(Handle):
@@ -88,7 +104,7 @@ class TBag(_Holder, Generic[T]):
 
     def put(self, tx: Attempt, item: T) -> Any:
         """Adds an item."""
-        return tx._do(self, "put", item)
+        return tx._do(self, "put", self._checked(item))
 
     def take(self, tx: Attempt) -> Any:
         """Removes the oldest free item, or retries if there is none."""
@@ -111,7 +127,7 @@ class TQueue(_Holder, Generic[T]):
 
     def push(self, tx: Attempt, item: T) -> Any:
         """Adds an item at the back, or retries if it is full."""
-        return (tx._ask if self.capacity else tx._do)(self, "push", item)
+        return (tx._ask if self.capacity else tx._do)(self, "push", self._checked(item))
 
     def pop(self, tx: Attempt) -> Any:
         """Removes the item at the front, or retries if there is none."""
@@ -148,7 +164,8 @@ class TArray(Handle, Generic[E]):
 class TMap(Handle, Generic[K, T]):
     """Millions of entries. Transactions conflict, and wake each other, only over the same key.
 
-    A key is any value. Two are the same if they are stored alike, so 1 is not 1.0 or True.
+    A key is any value. Two are the same if they are stored alike, whatever the order of their
+    dicts' entries or their fields. So 1 is not 1.0 or True.
     """
 
     __slots__ = ()
@@ -167,6 +184,8 @@ class TMap(Handle, Generic[K, T]):
 
     def insert(self, tx: Attempt, key: K, value: T) -> Any:
         """Sets the value for `key`, and returns the one that it replaces, or None."""
+        check_unions(key, self._type(0))
+        check_unions(value, self._type(1))
         return tx._ask(self, "insert", key, value, then=self._or(None))
 
     def remove(self, tx: Attempt, key: K, default: Any = None) -> Any:
@@ -207,7 +226,7 @@ class TMVar(_Holder, Generic[T]):
 
     def put(self, tx: Attempt, value: T) -> Any:
         """Fills it, or retries if it is full."""
-        return tx._ask(self, "put", value)
+        return tx._ask(self, "put", self._checked(value))
 
     def take(self, tx: Attempt) -> Any:
         """Empties it and returns what it held, or retries if it is empty."""
@@ -219,7 +238,7 @@ class TMVar(_Holder, Generic[T]):
 
     def write(self, tx: Attempt, value: T) -> Any:
         """Fills it, in place of whatever it holds."""
-        return tx._do(self, "write", value)
+        return tx._do(self, "write", self._checked(value))
 
     def is_empty(self, tx: Attempt) -> Any:
         """Whether it holds nothing."""
@@ -236,7 +255,7 @@ class TChan(_Holder, Generic[T]):
 
     def write(self, tx: Attempt, item: T) -> Any:
         """Adds an item for every reader."""
-        return tx._ask(self, "write", item)
+        return tx._ask(self, "write", self._checked(item))
 
     def read(self, tx: Attempt) -> Any:
         """This reader's next item, or retries if it has read them all."""

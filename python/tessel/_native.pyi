@@ -3,6 +3,7 @@ from os import PathLike
 from typing import Any, Literal, NoReturn
 
 def forked() -> None: ...
+def as_stored(value: Any) -> Any: ...
 
 class Connection:
     home: int

@@ -2,14 +2,18 @@
 
 An attempt has one list of writes, and abandoning a branch cuts off its end. So while a branch is
 open only it, and the tasks that it started, may use the attempt. The others wait their turn.
+
+The scopes also track unfinished operations, by the rule that the Rust library has: an attempt may
+commit only if each of those belongs to a branch that was abandoned.
 """
 
 from __future__ import annotations
 
 import asyncio
+import traceback
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
-from contextvars import ContextVar
+from contextvars import Context, ContextVar
 from dataclasses import dataclass
 
 from ._errors import Misuse, Retry
@@ -20,8 +24,22 @@ class Scope:
     """A whole body, or one branch of it."""
 
     owner: Scopes
+    outer: Scope | None = None
     operations: int = 0
     closed: bool = False
+    abandoned: bool = False
+
+    def is_kept(self) -> bool:
+        """Whether its writes are still part of the attempt."""
+        return not self.abandoned and (self.outer is None or self.outer.is_kept())
+
+    def abandon(self, error: Exception | None) -> None:
+        """Records that its writes were undone, after it ended with `error`."""
+        self.abandoned = True
+        # The coroutines that the traceback holds must be dropped as part of this scope.
+        token = _scope.set(self)
+        traceback.clear_frames(error.__traceback__ if error else None)
+        _scope.reset(token)
 
 
 _scope: ContextVar[Scope | None] = ContextVar("scope", default=None)
@@ -33,6 +51,27 @@ class Scopes:
     def __init__(self) -> None:
         self._open = [Scope(self)]
         self._waiting: list[asyncio.Future[None]] = []
+        self._unfinished: dict[object, tuple[Scope, str]] = {}
+
+    def start(self, name: str, context: Context | None = None) -> object:
+        """Counts `name` as unfinished, until `finish` is called with the result.
+
+        It belongs to the scope of the caller, or to that of the task with this `context`.
+        """
+        self._unfinished[token := object()] = self._own(context), name
+        return token
+
+    def finish(self, token: object) -> None:
+        del self._unfinished[token]
+
+    def require_finished(self) -> None:
+        """Raises if a body that has returned may not commit."""
+        for scope, name in self._unfinished.values():
+            if scope.is_kept():
+                raise Misuse(
+                    f"the body returned before {name} had finished; "
+                    "await each operation, and each task"
+                )
 
     def admit(self) -> None:
         """Checks that an operation that cannot wait may go ahead."""
@@ -54,14 +93,15 @@ class Scopes:
         self._stir()
 
     @asynccontextmanager
-    async def branch(self) -> AsyncIterator[None]:
+    async def branch(self) -> AsyncIterator[Scope]:
         """Has the attempt to itself, from when all else is quiet until all that it started is."""
-        outer, inner = self._own(), Scope(self)
+        outer = self._own()
+        inner = Scope(self, outer)
         await self._until(lambda: self._may_go(outer) and not outer.operations)
         self._open.append(inner)
         token = _scope.set(inner)
         try:
-            yield
+            yield inner
         finally:
             inner.closed = True
             _scope.reset(token)
@@ -71,12 +111,13 @@ class Scopes:
                 self._open.remove(inner)
                 self._stir()
 
-    def _own(self) -> Scope:
-        scope = _scope.get()
+    def _own(self, context: Context | None = None) -> Scope:
+        scope = _scope.get() if context is None else context.get(_scope)
         return scope if scope and scope.owner is self else self._open[0]
 
     def _may_go(self, scope: Scope) -> bool:
         if scope.closed:
+            self.start("a task that a branch started")
             raise Retry("the branch that started this task is over")
         return scope is self._open[-1]
 

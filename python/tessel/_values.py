@@ -6,29 +6,43 @@ choosing, and Rust sees an ordinary struct. The reader gives the type, as an ann
 
 from __future__ import annotations
 
+import contextlib
 import functools
 import sys
 import types
+from collections import abc
 
+from . import _native
 from ._errors import BadValue, WrongType
 from ._handle import Handle
 from ._typing import Any
+from ._unknown import class_of, layout_of, with_unknown
 
 _COLLECTIONS = (list, tuple, set, frozenset)
+_CONCRETE: dict[Any, type] = {
+    **dict.fromkeys((abc.Sequence, abc.MutableSequence, abc.Collection, abc.Iterable), list),
+    **dict.fromkeys((abc.Mapping, abc.MutableMapping), dict),
+    **dict.fromkeys((abc.Set, abc.MutableSet), set),
+}
+#: What else a stored value may be, when it was written as one of these types.
+_STORED_AS = {float: int, bytearray: bytes}
+_NO_FIT = float("inf")
 
 
 def simplify(value: Any) -> Any:
     """One step towards what can be stored, for a value that cannot be as it is."""
-    kind: Any = type(value)
+    kind = class_of(value)
     if isinstance(value, Handle):
         return value._reference
     if _is_dataclass(kind):
-        return {name: getattr(value, name) for name in _fields(kind)}
+        return layout_of(value) | {name: getattr(value, name) for name in _fields(kind)}
     if _is_enum(kind):
+        if value.name not in kind.__members__:
+            raise BadValue(f"{value!r} has no name to be stored by; use an `IntFlag`")
         return value.name
     if isinstance(value, (set, frozenset)):
         # In order, so that the same set is always the same bytes.
-        return sorted(value, key=repr)
+        return sorted(value, key=lambda item: repr(_in_order(item)))
     if isinstance(value, (bytearray, memoryview)):
         return bytes(value)
     raise BadValue(
@@ -39,7 +53,7 @@ def simplify(value: Any) -> Any:
 
 def type_of(value: Any) -> Any:
     """The type that reading `value` back would otherwise lose, if any."""
-    kind = type(value)
+    kind = class_of(value)
     is_lost = _is_dataclass(kind) or _is_enum(kind) or issubclass(kind, (tuple, set, frozenset))
     return kind if is_lost else None
 
@@ -48,9 +62,9 @@ def revive(value: Any, hint: Any) -> Any:
     """A stored value, as the type that `hint` describes. What needs no change is not checked."""
     if hint is None or value is None:
         return value
-    kind, parts = getattr(hint, "__origin__", hint), getattr(hint, "__args__", ())
-    if isinstance(hint, types.UnionType) or kind is _loaded("typing", "Union"):
-        return _revive_any(value, [part for part in parts if part is not type(None)])
+    kind, parts = _split(hint)
+    if kind is types.UnionType:
+        return _revive_union(value, [part for part in parts if part is not type(None)])
     if not isinstance(kind, type):
         return value
     if issubclass(kind, Handle):
@@ -67,26 +81,130 @@ def revive(value: Any, hint: Any) -> Any:
     return value
 
 
+def check_unions(value: Any, hint: Any) -> Any:
+    """Returns `value`, unless a union in `hint` would keep it from being read back."""
+    if hint is not None and _has_union(hint):
+        try:
+            revive(_native.as_stored(value), hint)
+        except WrongType as error:
+            raise BadValue(f"the value could not be read back: {error}") from None
+    return value
+
+
 def frozen(value: Any) -> Any:
     """With its lists as tuples, as a key must have had them."""
     return tuple(map(frozen, value)) if isinstance(value, list) else value
 
 
-def _revive_any(value: Any, hints: list[Any]) -> Any:
-    """The first that fits. Those that would fit anything go last."""
-    for hint in hints:
-        try:
-            if (revived := revive(value, hint)) is not value:
-                return revived
-        except WrongType:
-            if len(hints) == 1:
-                raise
-    return value
+def _revive_union(value: Any, members: list[Any]) -> Any:
+    """As the member that fits best. It is an error if none fits, or if two fit equally."""
+    if len(members) == 1:
+        return revive(value, members[0])
+    misfits = [_misfit(value, member) for member in members]
+    best = [it for it, misfit in zip(members, misfits, strict=True) if misfit == min(misfits)]
+    if min(misfits) == _NO_FIT:
+        raise WrongType(f"{value!r} is none of {members}")
+    first, *others = (revive(value, member) for member in best)
+    if any(
+        type(other) is not type(first) or other != first for other in others if other is not first
+    ):
+        raise WrongType(
+            f"{value!r} could be any of {best}, as a stored value does not name its class; "
+            'use dataclasses, each with a field such as `kind: Literal["refund"] = "refund"`'
+        )
+    return first
+
+
+def _misfit(value: Any, hint: Any) -> float:
+    """How unlike a stored value is to one of the type `hint`, from 0 to `_NO_FIT`."""
+    kind, parts = _split(hint)
+    if kind is types.UnionType:
+        return min(_misfit(value, part) for part in parts)
+    if kind is _loaded("typing", "Literal"):
+        fits = any(type(it) is type(value) and it == value for it in map(_native.as_stored, parts))
+    elif not isinstance(kind, type) or kind in (object, _loaded("typing", "Any")):
+        fits = True
+    elif _is_dataclass(kind):
+        return _dataclass_misfit(value, kind)
+    elif _is_enum(kind):
+        with contextlib.suppress(WrongType):
+            _revive_enum(value, kind)
+            return 0
+        fits = False
+    elif issubclass(kind, dict) and isinstance(value, dict):
+        pairs = value.items() if len(parts) == 2 else ()
+        return sum(_misfit(key, parts[0]) + _misfit(item, parts[1]) for key, item in pairs)
+    elif issubclass(kind, _COLLECTIONS) and isinstance(value, (list, tuple)):
+        hints = _item_hints(len(value), kind, parts)
+        return sum(map(_misfit, value, hints)) if len(hints) == len(value) else _NO_FIT
+    else:
+        fits = kind in type(value).__mro__ or type(value) is _STORED_AS.get(kind)
+    return 0 if fits else _NO_FIT
+
+
+def _dataclass_misfit(value: Any, kind: Any) -> float:
+    """The names of the fields count for more than their types, which Python does not enforce."""
+    stored, hints, fields = _as_dict(value), _hints(kind), _fields(kind)
+    if stored is None:
+        return _NO_FIT
+    misfits = {name: _misfit(stored[name], hints.get(name)) for name in fields if name in stored}
+    tags = [name for name in misfits if _split(hints.get(name))[0] is _loaded("typing", "Literal")]
+    # With no tag, unknown fields could as well mean a member that a newer program has added.
+    is_other = any(misfits[name] for name in tags) if tags else len(stored) > len(misfits)
+    missing = [field for name, field in fields.items() if name not in stored]
+    if is_other or any(it.init and it.default is it.default_factory for it in missing):
+        return _NO_FIT
+    return len(missing) + sum(min(it, 1) for it in misfits.values()) / (len(misfits) + 1)
+
+
+@functools.lru_cache(maxsize=1024)
+def _has_union(hint: Any) -> bool:
+    """Whether reading as `hint` may involve a choice between types."""
+    pending, seen = [hint], set()
+    while pending:
+        kind, parts = _split(pending.pop())
+        if kind is types.UnionType and len(parts) - (type(None) in parts) > 1:
+            return True
+        if isinstance(kind, type) and issubclass(kind, Handle):
+            continue
+        pending.extend(parts)
+        if (_is_dataclass(kind) or hasattr(kind, "_fields")) and kind not in seen:
+            seen.add(kind)
+            with contextlib.suppress(WrongType):  # Reading it will say so.
+                pending.extend(_hints(kind).values())
+    return False
+
+
+def _split(hint: Any) -> tuple[Any, tuple[Any, ...]]:
+    """A type's class and its arguments. Every union has the class `UnionType`."""
+    if hasattr(hint, "__metadata__"):  # Annotated
+        return _split(hint.__origin__)
+    if hasattr(hint, "__supertype__"):  # NewType
+        return _split(hint.__supertype__)
+    kind, parts = getattr(hint, "__origin__", hint), getattr(hint, "__args__", ())
+    if isinstance(hint, types.UnionType) or kind is _loaded("typing", "Union"):
+        return types.UnionType, parts
+    return (_CONCRETE.get(kind, kind) if isinstance(kind, type) else kind), parts
+
+
+def _as_dict(value: Any) -> dict[Any, Any] | None:
+    """A stored record. As the key of a dict, one comes back as a tuple of pairs."""
+    if isinstance(value, tuple) and all(isinstance(it, tuple) and len(it) == 2 for it in value):
+        return dict(value)
+    return value if isinstance(value, dict) else None
+
+
+def _in_order(item: Any) -> Any:
+    """A stand-in for sorting a set's item. Equal items have stand-ins with the same `repr`."""
+    if isinstance(item, (set, frozenset)):
+        return tuple(sorted(map(_in_order, item), key=repr))
+    if _is_dataclass(type(item)):
+        item = tuple(simplify(item).values())
+    return tuple(map(_in_order, item)) if isinstance(item, tuple) else item
 
 
 def _revive_dataclass(value: Any, kind: Any) -> Any:
-    # As the key of a dict, one comes back as a tuple of pairs.
-    stored = dict(value) if isinstance(value, tuple) else _expect(value, dict)
+    stored = _as_dict(value) or _expect({} if value == () else value, dict)
     hints, fields = _hints(kind), _fields(kind)
     found = {name: revive(stored[name], hints.get(name)) for name in fields if name in stored}
     try:
@@ -96,7 +214,9 @@ def _revive_dataclass(value: Any, kind: Any) -> Any:
     for name in found:
         if not fields[name].init:
             object.__setattr__(made, name, found[name])
-    return made
+    if len(found) == len(stored):
+        return made
+    return with_unknown(made, {name: None if name in fields else it for name, it in stored.items()})
 
 
 def _revive_enum(value: Any, kind: Any) -> Any:
@@ -108,11 +228,17 @@ def _revive_enum(value: Any, kind: Any) -> Any:
         raise WrongType(f"{value!r} is not a {kind.__qualname__}") from None
 
 
-def _revive_collection(items: Any, kind: Any, parts: tuple[Any, ...]) -> Any:
+def _item_hints(count: int, kind: Any, parts: tuple[Any, ...]) -> tuple[Any, ...]:
+    """The type of each item of a collection that has `count`. A tuple's may be more or fewer."""
     if hasattr(kind, "_fields"):
-        parts = tuple(_hints(kind).get(name) for name in kind._fields)
-    elif kind is not tuple or not parts or parts[-1] is ...:
-        parts = (parts[0] if parts else None,) * len(items)
+        return tuple(_hints(kind).get(name) for name in kind._fields)
+    if kind is not tuple or not parts or parts[-1] is ...:
+        return (parts[0] if parts else None,) * count
+    return parts
+
+
+def _revive_collection(items: Any, kind: Any, parts: tuple[Any, ...]) -> Any:
+    parts = _item_hints(len(items), kind, parts)
     if len(parts) != len(items):
         raise WrongType(f"{items!r} does not have {len(parts)} items")
     revived = map(revive, items, parts)

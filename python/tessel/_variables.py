@@ -8,7 +8,7 @@ from collections.abc import Callable
 from ._handle import Handle
 from ._kinds import TArray, TBag, TChan, TCounter, TMap, TMVar, TQueue, TSem, TVar
 from ._typing import Any, TypeVar
-from ._values import type_of
+from ._values import check_unions, type_of
 
 T = TypeVar("T")
 
@@ -47,6 +47,7 @@ class Variables(ABC):
     ) -> TArray[TVar[Any]]:
         """Makes `length` variables that each hold `fill`, in the time that it takes to make one."""
         of = of or type_of(fill)
+        check_unions(fill, of)
         return self._create("array", host, [length, fill], of and TVar[of])
 
     def counters(self, length: int, fill: int = 0, *, host: int | None = None) -> TArray[TCounter]:

@@ -11,14 +11,17 @@
     await t.atomically(swap)
 
 An operation that never waits, such as `write`, `add`, `put` or `check`, takes effect when it is
-called, and may be awaited or not.
+called, and may be awaited or not. Any other must be awaited to its end, and so must a coroutine
+or a task that is given `tx`. If the body returns before that, the call raises `Misuse`.
 """
 
 from __future__ import annotations
 
 import asyncio
 import inspect
+import weakref
 from collections.abc import Awaitable, Callable, Coroutine, Generator, Iterable
+from contextvars import Context
 from typing import Any, TypeVar, overload
 
 import tessel
@@ -28,9 +31,10 @@ from ._attempt import Attempt, Then
 from ._bell import complete
 from ._client import COMMITTED, Addresses, Client, Folder, raise_doubt, routes, transactional
 from ._errors import InDoubt
+from ._forgotten import holds, on_dropped_coroutine, other_tasks
 from ._kinds import TChan, TCounter, TMVar, TVar
 from ._running import running
-from ._scope import Scopes
+from ._scope import Scope, Scopes
 
 __all__ = ["Cancelled", "Tessel", "Tx", "connect", "open", "transactional"]
 
@@ -77,13 +81,15 @@ async def _settle(result: Any) -> Any:
 class Tx(Attempt):
     """One attempt at a transaction. Its operations may be gathered, and then wait together."""
 
-    __slots__ = ("_scopes",)
+    __slots__ = ("__weakref__", "_scopes")
 
     _DONE = _Done()
 
-    def __init__(self, native: _native.Tx) -> None:
+    def __init__(self, native: _native.Tx, twin: Tx | None = None) -> None:
         super().__init__(native)
-        self._scopes = Scopes()
+        self._scopes: Scopes = twin._scopes if twin else Scopes()
+        if twin:
+            self._actions = twin._actions
 
     @overload
     def read(self, cell: TVar[T] | TMVar[T] | TChan[T]) -> Coroutine[Any, Any, T]: ...
@@ -93,49 +99,70 @@ class Tx(Attempt):
         """The same as `cell.read(tx)`."""
         return self._read(cell)
 
-    async def read_many(self, cells: Iterable[TVar[Any] | TCounter]) -> list[Any]:
+    def read_many(self, cells: Iterable[TVar[Any] | TCounter]) -> Coroutine[Any, Any, list[Any]]:
         """See `tessel.Tx.read_many`."""
-        return await self._read_many(cells)
+        return self._read_many(cells)
 
-    async def or_else(self, first: Branch[T], *others: Branch[T]) -> T:
+    def or_else(self, first: Branch[T], *others: Branch[T]) -> Coroutine[Any, Any, T]:
         """See `tessel.Tx.or_else`."""
-        if not others:
-            return await _settle(first(self))
-        result, error, branch, kept = await self._in_branch(first)
-        if branch.abandon_if_retried():
-            del self._actions[kept:]
-            return await self.or_else(*others)
-        if error is not None:
-            raise error
-        return result
+        return self._finish(self._scopes.start("`or_else`"), self._or_else, first, *others)
 
-    async def catch(
+    def catch(
         self,
         body: Branch[T],
         handler: Callable[[Tx, Any], Awaitable[T] | T],
         errors: type[Exception] | tuple[type[Exception], ...] = Exception,
-    ) -> T:
+    ) -> Coroutine[Any, Any, T]:
         """See `tessel.Tx.catch`."""
-        result, error, branch, kept = await self._in_branch(body)
+        return self._finish(self._scopes.start("`catch`"), self._catch, body, handler, errors)
+
+    def _wait(self, task: _native.Task, verb: str, then: Then) -> Any:
+        return self._finish(self._scopes.start(f"`{verb}`"), self._complete, task, then)
+
+    async def _finish(self, token: object, operation: Callable[..., Any], *args: Any) -> Any:
+        """Runs an operation. It has finished once it returns or fails, but not if cancelled."""
+        try:
+            result = await operation(*args)
+        except Exception:
+            self._scopes.finish(token)
+            raise
+        self._scopes.finish(token)
+        return result
+
+    async def _or_else(self, first: Branch[T], *others: Branch[T]) -> T:
+        if not others:
+            return await _settle(first(self))
+        result, error, branch, scope, kept = await self._in_branch(first)
+        if branch.abandon_if_retried():
+            scope.abandon(error)
+            del self._actions[kept:]
+            return await self._or_else(*others)
+        if error is not None:
+            raise error
+        return result
+
+    async def _catch(self, body: Branch[T], handler: Callable[..., Any], errors: Any) -> T:
+        result, error, branch, scope, kept = await self._in_branch(body)
         if error is None:
             return result
         if not (isinstance(error, errors) and branch.abandon_failed()):
             raise error
+        scope.abandon(error)
         del self._actions[kept:]
         return await _settle(handler(self, error))
 
-    async def _in_branch(self, body: Branch[T]) -> tuple[Any, Exception | None, Any, int]:
-        async with self._scopes.branch():
+    async def _in_branch(self, body: Branch[T]) -> tuple[Any, Exception | None, Any, Scope, int]:
+        async with self._scopes.branch() as scope:
             branch, kept = self._native.branch(), len(self._actions)
             try:
-                return await _settle(body(self)), None, branch, kept
+                return await _settle(body(self)), None, branch, scope, kept
             except Exception as error:
-                return None, error, branch, kept
+                return None, error, branch, scope, kept
 
     def _admit(self) -> None:
         self._scopes.admit()
 
-    async def _wait(self, task: _native.Task, then: Then) -> Any:
+    async def _complete(self, task: _native.Task, then: Then) -> Any:
         scope = await self._scopes.enter()
         try:
             result = await complete(task)
@@ -213,12 +240,36 @@ async def _run(
 ) -> tuple[Any, Exception | None]:
     token = running.set(tx)
     try:
-        return await _settle(body(tx, *args, **kwargs)), None
+        # The body gets a twin that nothing else refers to. Only if that outlives the body can a
+        # task still be using it, so other attempts need not search the loop's tasks.
+        lent = Tx(tx._native, tx)
+        leaked = weakref.ref(lent)
+        result = await _settle(body(lent, *args, **kwargs))
+        del lent
+        if leaked() is not None:
+            _report_forgotten(result)
+            for coroutine, context in other_tasks():
+                if context.get(running) is tx:
+                    _report_forgotten(coroutine, context)
+        tx._scopes.require_finished()
+        return result, None
     except Exception as error:
         return None, error
     finally:
         tx._ended = True
         running.reset(token)
+
+
+def _report_forgotten(coroutine: Any, context: Context | None = None) -> None:
+    """Counts a coroutine as an unfinished operation, if it has the running attempt's `tx`."""
+    tx = running.get()
+    if not isinstance(tx, Tx) or getattr(coroutine, "cr_code", None) is Tx._finish.__code__:
+        return  # The library's own coroutines were counted when they were made.
+    if holds(coroutine, lambda it: type(it) is Tx and it._native is tx._native):
+        tx._scopes.start(f"`{coroutine.__qualname__}`", context)
+
+
+on_dropped_coroutine(_report_forgotten)
 
 
 def __getattr__(name: str) -> Any:

@@ -1,8 +1,11 @@
 """What can be stored, and how Rust sees it."""
 
+import copy
 import enum
-from dataclasses import dataclass, field
-from typing import NamedTuple, Optional
+import pickle
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field, replace
+from typing import Annotated, Literal, NamedTuple, Optional
 
 import pytest
 
@@ -86,3 +89,112 @@ def test_what_cannot_be_stored_is_an_error_and_applies_nothing(t):
     with pytest.raises(tessel.TooLarge):
         t.atomically(lambda tx: [tx.write(a, 1)] + [tx.var(bytes(10**6)) for _ in range(9)])
     assert t.atomically(lambda tx: tx.read_many([a, b])) == [0, 0]
+
+
+@dataclass(frozen=True, order=True, slots=True)
+class Pick:
+    id: int
+
+
+@dataclass
+class Refund:
+    id: int
+    amount: int
+
+
+@dataclass
+class Label:
+    id: str
+
+
+@dataclass
+class Cancel:
+    id: int
+
+
+@dataclass
+class Start:
+    id: int
+    kind: Literal["start"] = "start"
+
+
+@dataclass
+class Stop:
+    id: int
+    kind: Literal["stop"] = "stop"
+
+
+@pytest.mark.parametrize(
+    ("union", "values"),
+    [
+        (Pick | Refund | Label, [Refund(7, 500), Refund(7, 0.5), Pick(7), Label("7")]),
+        (Start | Stop | Pick | None, [Stop(1), Start(1), Pick(1), None]),
+        (list[Pick] | list[Refund], [[Refund(7, 500)], [Pick(7)], []]),
+        (set[int] | tuple[str, str], [{1, 2}, ("a", "b")]),
+        (Colour | str | float, ["blue", 1.5, 2]),
+    ],
+    ids=str,
+)
+def test_a_union_gives_back_what_was_put(t, union, values):
+    bag = t.bag(of=union)
+    for value in values:
+        t.atomically(bag.put, value)
+        taken = t.atomically(bag.take)
+        assert (taken, type(taken)) == (value, type(value))
+
+
+def test_what_a_union_cannot_tell_apart_is_neither_written_nor_guessed(t):
+    for union, value in [(Pick | Cancel, Cancel(1)), (Colour | str, "RED"), (list | set, {1})]:
+        with pytest.raises(tessel.BadValue, match="could be any of"):
+            t.atomically(t.bag(of=list[union]).put, [value])
+        with pytest.raises(tessel.BadValue, match="could be any of"):
+            t.var(value, of=union)
+        with pytest.raises(tessel.WrongType, match="could be any of"):
+            t.atomically(t.var(value).of(union).read)
+    with pytest.raises(tessel.WrongType, match="none of"):
+        t.atomically(t.var(Refund(7, 500)).of(Pick | Label).read)
+    newer = t.var({"id": 1, "kind": "stop", "why": "late"})
+    assert t.atomically(newer.of(Start | Stop).read) == Stop(1)
+
+
+def test_an_older_dataclass_keeps_the_fields_of_a_newer_one(t):
+    stock = t.counter(3)
+    stored = {"stock": stock, "id": 7, "amount": 500}
+    var, many, bag = t.var(stored), t.var([stored, {"id": 1}]), t.bag()
+
+    t.atomically(var.of(Pick).modify, lambda it: replace(it, id=8))
+    assert list(t.atomically(var.read).items()) == list((stored | {"id": 8}).items())
+    t.atomically(many.of(list[Pick]).modify, lambda all: [replace(it, id=9) for it in sorted(all)])
+    assert t.atomically(many.read) == [{"id": 9}, stored | {"id": 9}]
+
+    for kind in (Pick, Cancel):
+        old = t.atomically(var.of(kind).read)
+        assert (old, kind(8), repr(old)) == (kind(8), old, repr(kind(8)))
+        t.atomically(bag.put, pickle.loads(pickle.dumps(copy.copy(old))))
+        assert t.atomically(bag.take) == stored | {"id": 8}
+        with pytest.raises(tessel.Misuse, match="dataclasses.replace"):
+            t.atomically(var.of(kind).modify, lambda it, kind=kind: kind(it.id + 1))
+    assert {t.atomically(var.of(Pick).read)} == {Pick(8)}
+
+
+def test_equal_keys_find_one_entry(t):
+    # These numbers collide in a small set, so each set lists them in the order that they came.
+    sets = [{frozenset(order), frozenset([1, 2])} for order in ([0, 8], [8, 0])]
+    for first, second in [({"a": 1, "b": 2}, {"b": 2, "a": 1}), (0.0, -0.0), sets]:
+        table = t.map()
+        t.atomically(table.insert, [first], "found")
+        assert t.atomically(table.insert, [second], "again") == "found"
+        assert t.atomically(table.len) == 1
+
+
+def test_abstract_and_annotated_types_are_read_as_they_say(t):
+    value = {"a": [Pick(1)]}
+    var = t.var(value, of=Annotated[Mapping[str, Sequence[Pick]], "picks"])
+    assert t.atomically(var.read) == value
+
+
+def test_what_would_come_back_as_something_else_is_an_error(t):
+    with pytest.raises(tessel.BadValue, match="IntFlag"):
+        t.var(enum.Flag("Mode", "READ WRITE")(0))
+    with pytest.raises(tessel.WrongType, match="equal in Python"):
+        t.atomically(t.var({Colour.RED: 1, "RED": 2}).read)

@@ -1,0 +1,61 @@
+"""Keeping the fields of a stored record that the reader's dataclass does not have.
+
+A newer program may have added them, and an older one must not drop them when it writes the record
+back. Such a record is read as an instance of a subclass that is made for it and holds those fields.
+They live in the class because that is all that `dataclasses.replace` carries over.
+"""
+
+from __future__ import annotations
+
+import operator
+
+from ._typing import Any
+
+
+def with_unknown(record: Any, layout: dict[Any, Any]) -> Any:
+    """Makes `record` carry unknown fields. `layout` has every stored field, in the stored order."""
+    kind: Any = type(record)
+    namespace = {
+        "__slots__": (),
+        "__module__": kind.__module__,
+        "__qualname__": kind.__qualname__,
+        "__reduce__": lambda self: (with_unknown, (_without_unknown(self), layout)),
+        "_tessel_layout": layout,
+    }
+    # A dataclass compares itself only with instances of its very own class.
+    if kind.__eq__ is not object.__eq__:
+        for name in ("__eq__", "__lt__", "__le__", "__gt__", "__ge__"):
+            namespace[name] = _comparison(name)
+        namespace["__hash__"] = kind.__hash__
+    object.__setattr__(record, "__class__", type(kind)(kind.__name__, (kind,), namespace))
+    return record
+
+
+def layout_of(record: Any) -> dict[Any, Any]:
+    """What `with_unknown` was given for this record. It is empty for any other value."""
+    return getattr(type(record), "_tessel_layout", {})
+
+
+def class_of(value: Any) -> Any:
+    """Its class as the program declared it."""
+    return type(value).__base__ if layout_of(value) else type(value)
+
+
+def _without_unknown(value: Any) -> Any:
+    if not layout_of(value):
+        return value
+    plain = object.__new__(class_of(value))
+    for name in (*value.__dataclass_fields__, *getattr(value, "__dict__", ())):
+        if hasattr(value, name):
+            object.__setattr__(plain, name, getattr(value, name))
+    return plain
+
+
+def _comparison(name: str) -> Any:
+    def compare(a: Any, b: Any) -> Any:
+        # Two such records must stay two in a set, or writing the set back would lose one.
+        if name == "__eq__" and layout_of(b) and layout_of(a) != layout_of(b):
+            return False
+        return getattr(operator, name)(_without_unknown(a), _without_unknown(b))
+
+    return compare
