@@ -25,6 +25,7 @@ the wrong guesses. Figures are of the commit and the machine that the entry name
 | [worker](worker.md) | one retry loop for the library, Python and the simulator |
 | [library](library.md) | what a round trip costs |
 | [python](python.md) | the package, and the kinds of variable that came with it |
+| [mistakes](mistakes.md) | forgotten awaits, unions, unknown fields, equal keys and dangling handles |
 | [local-clusters](local-clusters.md) | ports, orphans and readiness |
 
 | checking and measuring | |

@@ -125,6 +125,12 @@ requests, either.
 | **(safety)** A copy skipped a committed entry that it could not decode, and would have diverged. | It is refused on arrival, and stops the node if it is on its own disk. |
 | **(safety)** A map's keys were hashed with their handles' cluster and host, so a restore would have lost those entries. | The hash leaves them out. |
 | **(safety)** `Resolve` took its list of hosts on trust, so a wrong list could split a commit. | An id is [sealed](security.md#forged-ids) to its hosts. |
+| **(safety)** A body that forgot an `await` committed the rest of its writes, in asyncio and in Rust. | It [fails with `Misuse`](mistakes.md). |
+| **(safety)** Python read a union as the first member that could be built, and dropped the fields that its dataclass lacked. | It takes the best fit or refuses, and keeps those fields. |
+| **(safety)** Equal keys missed each other in a map if their dicts, fields or nested sets were in another order. | Keys are sorted before they are hashed. |
+| **(safety)** A commit could store a handle from an abandoned branch or attempt. | The session refuses it. |
+| No timeout or cancellation ended a body that looped on reads, and a blocking Rust body that overran still committed. | Operations check the deadline, and yield now and then. |
+| Python stored an unnamed `Flag` as `None`, merged dict keys that it holds equal, and ignored `Sequence[Job]` and the like. | The first two are errors, and the last is honoured. |
 | A worker stayed with a node that was cut off from its peers, for the whole cut (P6). | After 5 s it moves, if another node can reach the host. Not if it is itself the node. |
 | It still stayed if all its calls were parked, since a park sends nothing (P4). | While one of its copies has no leader, a node sounds out the hosts that are parked on, and tells the workers. A slow probe at all times would also catch one broken link, but would set every worker searching whenever a host was down. |
 | A worker that was only parked never left its own node if that was paused (P4). | A [watchdog](lanes.md#the-watchdog) tells it. |
