@@ -31,7 +31,7 @@ use self::plan::Plan;
 pub use self::report::{Probes, Report};
 use self::work::Mix;
 pub use self::work::{Patience, Step};
-pub use self::world::{Comeback, Fault, Order, Packet, Weather, World};
+pub use self::world::{Comeback, Costs, Fault, Order, Packet, Weather, World};
 
 /// How to run a seed.
 #[derive(Clone, Copy, Debug, Default)]

@@ -10,6 +10,7 @@ use tessel_core::reclaim::Pace;
 use crate::dice::{Dice, ms, us};
 use crate::hazard::Hazard;
 use crate::work::Theme;
+use crate::world::Costs;
 
 /// The machines of one run.
 #[derive(Clone, Debug)]
@@ -31,6 +32,8 @@ pub struct Hardware {
     pub encodes: bool,
     /// How often the nodes trace. A run of seconds needs it far quicker than it is shipped.
     pub pace: Pace,
+    /// How long nodes and the network take over their work.
+    pub costs: Costs,
 }
 
 impl Hardware {
@@ -45,6 +48,7 @@ impl Hardware {
             log_limit: 1000,
             encodes: true,
             pace: Pace::default(),
+            costs: Costs::default(),
         }
     }
 }
@@ -87,6 +91,7 @@ impl Plan {
             encodes: dice.chance(0.2),
             reorders: dice.chance(0.6),
             pace: Pace(dice.pick(&[ms(200), ms(200), ms(400), ms(1000)])),
+            costs: Costs::default(),
         };
         let (hazards, lull) = match dice.below(10) {
             0 => (Vec::new(), ms(1000)),

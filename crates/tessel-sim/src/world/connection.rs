@@ -71,7 +71,8 @@ impl World {
             self.sight("sent: commit acknowledged", node, node);
         }
         if !broken {
-            self.post_down(conn, Arrival::Message(message), Duration::ZERO);
+            let rest_of_turn = self.occupancy.core_free_at(node) - self.now();
+            self.post_down(conn, Arrival::Message(message), rest_of_turn);
         }
     }
 
@@ -100,7 +101,7 @@ impl World {
     }
 
     fn post_down(&mut self, conn: ConnId, arrival: Arrival, extra: Duration) {
-        let arrives = self.passage(conn).max(self.connection(conn).down) + extra;
+        let arrives = (self.passage(conn) + extra).max(self.connection(conn).down);
         self.connection(conn).down = arrives;
         self.agenda.at(arrives, Event::Down(conn, arrival));
     }

@@ -97,6 +97,7 @@ impl World {
     }
 
     pub(super) fn run_node_at(&mut self, id: NodeId, time: Time) {
+        let time = time.max(self.occupancy.core_free_at(id));
         if self.process(id).is_some_and(|process| process.schedule.book(time)) {
             self.agenda.at(time, Event::RunNode(id));
         }
@@ -109,6 +110,7 @@ impl World {
             return;
         }
         let (local, had_input) = (process.clock.read(now), !process.inbox.is_empty());
+        self.occupancy.begin_turn(id, process.inbox.len(), self.hardware.costs, now);
         let reads = self.dormant_reads.all();
         for input in process.inbox.drain(..) {
             self.trace.note(now, format_args!("node {id} takes {input:?}"));

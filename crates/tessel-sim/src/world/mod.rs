@@ -6,6 +6,7 @@
 mod agenda;
 mod client;
 mod connection;
+mod costs;
 mod disk;
 mod dormant;
 mod fault;
@@ -30,6 +31,8 @@ use tessel_wire::{ClusterId, ClusterMap, HostId, NodeId, TxId};
 use self::agenda::Agenda;
 use self::client::{Arrival, Client};
 use self::connection::Connection;
+pub use self::costs::Costs;
+use self::costs::Occupancy;
 use self::disk::Disk;
 use self::dormant::DormantReads;
 pub use self::fault::{Comeback, Fault};
@@ -83,6 +86,7 @@ pub struct World {
     agenda: Agenda<Event>,
     machines: Vec<Machine>,
     network: Network,
+    occupancy: Occupancy,
     clients: Vec<Client>,
     connections: Vec<Connection>,
     health: Health,
@@ -114,6 +118,7 @@ impl World {
             dice: Dice::new(seed),
             agenda: Agenda::new(),
             network: Network::default(),
+            occupancy: Occupancy::default(),
             clients: Vec::new(),
             connections: Vec::new(),
             health: Health::default(),
@@ -175,6 +180,11 @@ impl World {
     /// What the workers have sent and got so far.
     pub fn history(&self) -> Ref<'_, History> {
         self.history.borrow()
+    }
+
+    /// Changes what work costs from now on.
+    pub fn set_costs(&mut self, costs: Costs) {
+        self.hardware.costs = costs;
     }
 
     /// Returns the events since this was last called, a line each. None are kept until it first is.

@@ -137,7 +137,7 @@ impl World {
         if self.network.cuts.contains(&(from, to)) || self.dice.chance(loss) {
             return self.trace.note(self.now(), format_args!("lost {packet:?}"));
         }
-        let mut arrives = self.now() + self.latency();
+        let mut arrives = self.occupancy.send(from, to, self.hardware.costs) + self.latency();
         if self.dice.chance(lateness) {
             arrives = arrives + self.dice.span(ms(1), delay);
         } else if !self.hardware.reorders {
