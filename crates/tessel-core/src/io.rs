@@ -26,7 +26,10 @@ pub enum Input {
     PeerLinked(NodeId),
     /// A peer's message.
     Peer(NodeId, PeerMessage),
-    /// This peer's machine closed or refused a connection, so the peer has probably died. A hint.
+    /// Messages to or from this peer may have been lost. Nothing is repeated unless this is said.
+    LinkBroken(NodeId),
+    /// As `LinkBroken`, because the peer's machine closed or refused a connection. So the peer has
+    /// probably died.
     PeerLost(NodeId),
     /// News from the disk.
     Disk(DiskEvent),
@@ -44,7 +47,7 @@ pub enum Input {
 /// Something for the driver to do.
 #[derive(Debug)]
 pub enum Effect {
-    /// Send this, or drop it if the peer cannot be reached or is not keeping up. Never send it twice.
+    /// Send this, or else report [`Input::LinkBroken`]. Never send it twice.
     Peer(NodeId, PeerMessage),
     /// There may soon be messages for this peer, so get a link ready. A hint.
     Expect(NodeId),

@@ -11,6 +11,7 @@
 //! cuts one state out of a running cluster. [`rules`] names what the promises rest on.
 
 pub mod backup;
+pub mod detector;
 pub mod disk;
 pub mod gateway;
 pub mod host;
@@ -22,6 +23,7 @@ pub mod replica;
 pub mod rules;
 pub mod state;
 mod time;
+pub mod timing;
 pub mod worker;
 
 pub use time::{Clock, Time};

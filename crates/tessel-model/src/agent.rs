@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tessel_core::Time;
+use tessel_core::detector::Detector;
 use tessel_core::gateway::{Gateway, Outgoing};
 use tessel_core::node::ConnId;
 use tessel_wire::host::{FromHost, Reply, Request};
@@ -100,7 +101,7 @@ impl Agent {
             _ => None,
         });
         let tells = self.gateway.take_responses().filter_map(|(conn, it)| match it.response {
-            Response::Welcome(_) => None,
+            Response::Welcome(_) | Response::Credits => None,
             Response::Committed(timestamp) => Some(Output::Tell(conn, Some(timestamp))),
             Response::Refused(_) | Response::Unreachable(_) => Some(Output::Tell(conn, None)),
             other => panic!("a commit was answered with {other:?}"),
@@ -120,7 +121,7 @@ impl Machine for Agent {
             Input::Deliver(message) => self.deliver((*message).clone()),
             Input::Hear(host, term) => self.hear(host, term),
             Input::Timeout(host, term) => {
-                self.gateway.handle_peer_lost(leader_node(host, term), self.now);
+                self.gateway.handle_broken_link(leader_node(host, term), true, self.now);
                 self.hear(host, term);
             }
             Input::Recover(doubt) => self.gateway.recover(doubt.0, doubt.1.clone(), self.now),
@@ -138,7 +139,7 @@ impl Machine for Agent {
         let mut outputs = self.take_outputs();
         // Time passes only when something comes of it, or there would be no end of states.
         let mut later = Self { now: self.now + MOMENT, ..self.clone() };
-        later.gateway.poll(later.now);
+        later.gateway.poll(&mut Detector::new(self.node), later.now);
         let gathered = later.take_outputs();
         if !gathered.is_empty() {
             *self = later;

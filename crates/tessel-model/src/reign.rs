@@ -8,6 +8,7 @@
 use std::time::Duration;
 
 use tessel_core::Time;
+use tessel_core::detector::Detector;
 use tessel_core::host::{self, Leader, Step};
 use tessel_core::state::{SpeculativeState, State};
 use tessel_wire::host::{FromHost, Reply, Request, ToHost, Vote};
@@ -105,7 +106,7 @@ impl Reign {
             self.checked = round;
         }
         let mut step = Step { speculative: &mut self.speculative, now: self.now };
-        leader.poll(self.checked, &mut step, out);
+        leader.poll(self.checked, &mut Detector::default(), &mut step, out);
         if let Some((entry, position)) = step.speculative.take_batch() {
             let mutations = frame::decode(&entry).expect("a batch decodes");
             if self.cut_off {
@@ -215,11 +216,13 @@ impl Machine for Reign {
             }
         }
         let output = |output| match output {
+            // The model has any gateway take it up, and not only the one that the leader asks.
+            host::Output::Send(_, FromHost { reply: Reply::Undecided(id, hosts), .. }) => {
+                Output::Recover(Known::new((id, hosts)))
+            }
             host::Output::Send(to, reply) | host::Output::SendLater(to, reply) => {
                 Output::Send(Message::from_host(to, reply))
             }
-            host::Output::Recover(id, hosts) => Output::Recover(Known::new((id, hosts))),
-            host::Output::Glance(..) => unreachable!("no lease here is ever lengthened"),
             host::Output::Release(id, it) => {
                 Output::Release(Known::new((id, it.hosts.clone())), it.timestamp)
             }

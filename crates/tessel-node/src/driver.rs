@@ -86,6 +86,7 @@ impl Driver {
                 tracing::warn!(?length, ?cpu, "the node stood still");
             }
             self.core.poll(time(now), &mut self.effects);
+            self.network.set_timeout(self.core.timeout(time(now)));
             self.carry_out(now);
             let timer = started.checked_add(self.core.next_timer() - Time(0));
             let deadline = self.check_ending(now)?;

@@ -93,7 +93,8 @@ fn a_disk_from_when_it_was_the_only_copy_is_discarded() {
         world.inflict(Fault::Restart(ONE, Comeback::Ancient));
         world.run_for(ms(500));
         world.settle()?;
-        world.complete(0, [Append(A)]).map(drop)
+        let beside_it = world.start_worker(ONE);
+        world.complete(beside_it, [Append(A)]).map(drop)
     });
 }
 

@@ -311,8 +311,12 @@ fn absence_uses_read_index() {
             among_copies && [packet.from, packet.to].contains(&ONE)
         });
         world.run_for(ms(4000));
-        slow_node_one(world, ms(200));
-        world.run_for(ms(20));
+        // It stops hearing the commit's gateway, pings that in vain, and then asks for itself.
+        world.hold(|it| it.to == ONE && it.from == NodeId(3) && it.reply().is_none());
+        for _ in 0..2 {
+            slow_node_one(world, ms(100));
+            world.run_for(ms(20));
+        }
         begin(world, 0, [Read(B), Read(A)]);
         Ok(())
     });

@@ -15,6 +15,7 @@ const RARE_PATHS: &[&str] = &[
     "call: overflowed",
     "commit shown by a leader, then dropped",
     "draft shown, then dropped",
+    "link broken",
     "node came back with an old, empty or damaged disk",
     "node crashed, losing writes",
     "reclaim: a worker proven dead",

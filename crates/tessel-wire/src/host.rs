@@ -1,9 +1,9 @@
 //! Between a gateway and the leader of a host.
 //!
-//! These messages may be lost, delayed and reordered, but the network never repeats one.
+//! A message is lost only if its link breaks, and the network never repeats one. A replica answers
+//! every request that has a reply, if only to hand it back.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -29,7 +29,7 @@ pub enum Request {
     /// Asks for a transaction's status. A host with no record fences it out for good. Gets `Vote`.
     QueryAndFence(TxId),
     /// A decision to commit gets `Done` once it is durable. An abort gets no reply: if it is
-    /// lost, the participant starts recovery.
+    /// lost, the participant sends [`Reply::Undecided`].
     Decide(TxId, Decision),
     /// No one will ask about these commits again. Gets `Done`.
     Forget(Vec<TxId>),
@@ -42,18 +42,12 @@ pub enum Request {
     Unwatch(Vec<(Key, RequestId)>),
     /// Acknowledges the [`News`] of this term with this number.
     Heard(Term, u64),
-    /// Renews the leases on these priorities' locks and places in wait queues.
-    Renew(Vec<Priority>),
     /// Releases all of a priority's locks and places in wait queues.
     Leave(Priority),
     /// Releases a priority's lock on one key.
     Return(Priority, Key),
     /// Looks for the leader, which answers `Serving`.
     Probe,
-    /// As `Renew`, but from now on the priority's lease is this long. It need have no lock yet.
-    Prolong(Priority, Duration),
-    /// As `QueryAndFence` if the host has a record. If not, it gets `Done`, and nothing is fenced out.
-    Glance(TxId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,14 +99,23 @@ pub enum Reply {
     Versions(Vec<Change>),
     Done,
     Serving,
-    /// Unprompted, and repeated until it is acknowledged.
+    /// Unprompted. It is sent again if its link breaks before it is acknowledged.
     News(News),
+    /// Unprompted: the leader has long kept locks for these priorities. The gateway sends
+    /// [`Request::Leave`] for each that it no longer wants.
+    Holding(Vec<Priority>),
+    /// Unprompted: the leader has long been waiting for the decision on a transaction with these
+    /// participants. The gateway recovers it, unless it is coordinating it already.
+    Undecided(TxId, Vec<HostId>),
     /// This replica does not lead, and did nothing with the request.
     NotLeader,
     /// The leader did nothing with the request, and asks for it again in a moment.
     Busy,
     /// The leader was deposed with the request in hand. It may or may not take effect.
     Unknown,
+    /// The request was overtaken by its transaction's decision, or by a `Leave`, and gets no other
+    /// answer. A gateway that still wants one treats this like `Unknown`.
+    Dropped,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,6 +10,8 @@ pub const FRAME_BYTES: usize = 32 << 20;
 pub const ARRAY_LEN: u64 = 1 << 28;
 /// The requests that one connection may have unanswered, parks aside.
 pub const OPEN_REQUESTS: usize = 8192;
+/// The credits that a connection has however busy its node is.
+pub const MIN_CREDITS: usize = 2;
 /// The keys that one request reads, relies on, writes or parks on.
 pub const KEYS: usize = 1 << 18;
 /// The keys of a transaction that may go in a batch.

@@ -8,7 +8,8 @@ use crate::host::{FromHost, ToHost};
 use crate::log::Configuration;
 use crate::{ClusterMap, HostId, TxId, reclaim, replica};
 
-/// May be lost, delayed or reordered, but is never delivered twice.
+/// Never delivered twice. It may be lost, or overtaken by much, only if its link breaks, and both
+/// nodes learn of a break by the time that they next hear each other.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum PeerMessage {
     ToHost(ToHost),
@@ -24,4 +25,23 @@ pub enum PeerMessage {
     RollCall,
     /// The epoch of the sender's map, and the configurations by which its hosts have finished moving.
     Present(u64, Vec<(HostId, Configuration)>),
+    Timing(Timing),
+}
+
+/// Travels with other messages to measure a link's round trip, or alone as a ping or its answer.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Timing {
+    /// The time on the sender's own clock.
+    pub sent_us: u64,
+    pub echo: Option<Echo>,
+    /// The receiver is to echo this at once, and not wait until it has something else to send.
+    pub is_ping: bool,
+}
+
+/// Returns the last [`Timing::sent_us`] to the node that sent it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Echo {
+    pub sent_us: u64,
+    /// How long the echoing node kept it.
+    pub held_us: u64,
 }

@@ -124,6 +124,8 @@ pub struct ToWorker {
     pub id: RequestId,
     /// The gateway's clock, which the worker's follows.
     pub clock: Timestamp,
+    /// The worker starts no new call while it has this many requests outstanding, parks aside.
+    pub credits: u32,
     pub response: Response,
 }
 
@@ -161,6 +163,8 @@ pub enum Response {
     /// The answers are large, and the worker has many responses still to read. It should send such
     /// queries again, a few at a time.
     Later,
+    /// Unprompted, and says nothing but its [`ToWorker::credits`].
+    Credits,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -29,6 +29,7 @@ mod sessions;
 mod transport;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tessel_wire::activity::Activity;
 use tessel_wire::host::{FromHost, Reply};
@@ -46,6 +47,7 @@ use self::scheduler::{Eviction, Occasion, Scheduler, Submitted};
 use self::sessions::{Open, Sessions};
 pub use self::transport::Outgoing;
 use self::transport::{Purpose, Stranded, Transport};
+use crate::detector::Detector;
 use crate::io::ConnId;
 use crate::reclaim::{Holds, Statement};
 use crate::{Clock, Time};
@@ -103,6 +105,7 @@ impl Gateway {
         for priority in self.parking.reruns_of(conn) {
             self.end_rerun(priority, Ending::Left, now);
         }
+        self.scheduler.admission.on_left(conn);
         self.sessions.leave(conn);
     }
 
@@ -117,6 +120,7 @@ impl Gateway {
             }
             Request::Resolve { id, hosts } => {
                 sessions.open(caller, Open::Resolve(id));
+                self.scheduler.admission.on_resolve(caller, now);
                 self.coordinator.resolve(Some(caller), id, hosts, transport, now);
                 self.drain_coordinator(now);
             }
@@ -152,10 +156,19 @@ impl Gateway {
         self.drain_transport(now);
     }
 
-    /// Stops waiting for a node that has probably died.
-    pub fn handle_peer_lost(&mut self, node: NodeId, now: Time) {
-        self.transport.lose(node, now);
-        self.drain_transport(now);
+    /// Repeats what may have been lost on the link to `node`, which may also have died.
+    pub fn handle_broken_link(&mut self, node: NodeId, is_dead: bool, now: Time) {
+        self.transport.handle_broken_link(node, is_dead, now);
+    }
+
+    /// Takes in how long a round trip to `node` has just spent in queues.
+    pub fn handle_delay(&mut self, node: NodeId, delay: Duration, now: Time) {
+        self.scheduler.admission.observe(node, delay, now);
+    }
+
+    /// Whether the budget has room for background work that can wait.
+    pub fn has_spare_budget(&self) -> bool {
+        self.scheduler.admission.has_spare()
     }
 
     /// Prepares for workers that move here after a failover, with calls that have long been queued.
@@ -174,16 +187,6 @@ impl Gateway {
     pub fn recover(&mut self, id: TxId, hosts: Vec<HostId>, now: Time) {
         self.coordinator.recover(id, hosts, &mut self.transport, now);
         self.drain_coordinator(now);
-    }
-
-    /// Like [`Self::recover`], but gives up if some participant has no record of the transaction.
-    pub fn glance(&mut self, id: TxId, hosts: Vec<HostId>, now: Time) {
-        self.coordinator.glance(id, hosts, &mut self.transport, now);
-    }
-
-    /// Asks other nodes to recover a transaction too, if one of its participants seems to be down.
-    pub fn seek_help(&mut self, id: TxId, now: Time) {
-        self.coordinator.seek_help(id, &mut self.transport, now);
     }
 
     /// Lets the hosts forget a commit that no worker will ask about again.
@@ -210,8 +213,8 @@ impl Gateway {
     }
 
     /// Runs the timers, and sends what the parts have been gathering since the last poll.
-    pub fn poll(&mut self, now: Time) {
-        self.transport.poll(now);
+    pub fn poll(&mut self, detector: &mut Detector, now: Time) {
+        self.transport.poll(detector, now);
         self.drain_transport(now);
         self.poll_leases(now);
         while let Some((caller, request)) = self.scheduler.next_rested(now) {
@@ -244,9 +247,11 @@ impl Gateway {
         self.transport.take_outgoing(now, out);
     }
 
-    /// Takes the messages for workers.
+    /// Takes the messages for workers, each with its session's credits.
     pub fn take_responses(&mut self) -> impl Iterator<Item = (ConnId, ToWorker)> {
-        self.sessions.take_responses()
+        let admission = &mut self.scheduler.admission;
+        let grant = |(conn, it)| (conn, ToWorker { credits: admission.grant(conn), ..it });
+        self.sessions.take_responses().map(grant)
     }
 
     /// Takes the nodes to which the driver should get a link ready.
@@ -449,9 +454,10 @@ impl Gateway {
     /// Ends a request, if it is open. Every request ends here, whether answered or cancelled.
     fn close(&mut self, caller: Caller, now: Time) -> Option<Open> {
         let open = self.sessions.close(caller)?;
+        self.scheduler.admission.on_closed(caller, now);
         match open {
             Open::Query { priority, since } | Open::Commit { priority, since, .. } => {
-                self.scheduler.on_answer(caller, priority, since, &self.transport.clock, now);
+                self.scheduler.on_answer(priority, since, &self.transport.clock, now);
                 self.combiner.withdraw(caller);
             }
             Open::Waking { priority, .. } => self.scheduler.on_prefetched(priority, now),
@@ -495,6 +501,13 @@ impl Gateway {
                     self.on_reply(purpose, host, term, reply, now)
                 }
                 transport::Event::News(term, changes) => self.parking.on_news(term, &changes, now),
+                transport::Event::Holding(host, priorities) => {
+                    self.scheduler.on_holding(host, priorities, &mut self.transport, now)
+                }
+                transport::Event::Undecided(id, hosts) => {
+                    self.coordinator.recover(id, hosts, &mut self.transport, now);
+                    self.coordinator.seek_help(id, &mut self.transport, now);
+                }
                 transport::Event::NewTerm(host) => {
                     self.parking.on_new_leader(host);
                     self.scheduler.on_failover(now);
@@ -515,7 +528,6 @@ impl Gateway {
             (Purpose::Query(id), Reply::Answer(it)) => reads.on_answer(id, Ok(it), transport),
             (Purpose::Snapshot(batch), Reply::Answer(it)) => combiner.on_snapshot(batch, host, it),
             (Purpose::Vote(id), Reply::Vote(vote)) => coordinator.on_vote(id, vote, transport, now),
-            (Purpose::Vote(id), Reply::Done) => coordinator.end_glance(id, transport, now),
             (Purpose::Decide(id), Reply::Done) => coordinator.on_decided(id, now),
             (Purpose::Watch, Reply::Versions(changes)) => parking.on_versions(term, &changes, now),
             (Purpose::Tidy, Reply::Done) => {}
@@ -555,7 +567,6 @@ impl Gateway {
                 reads::Event::Unreachable(caller, host) => self.deliver(caller, Err(host), now),
                 reads::Event::Unlock(priority, key) => scheduler.unlock(priority, key, transport),
                 reads::Event::Refetch(priority, refetch) => {
-                    scheduler.on_refetch(priority);
                     let clock = &mut transport.clock;
                     let at_hosts = scheduler.priority(priority, Occasion::Read, clock, now);
                     reads.refetch(refetch, at_hosts, transport, now);
@@ -638,7 +649,7 @@ impl Gateway {
         if self.scheduler.begin_sweep(now) {
             self.evict(self.scheduler.misjudged(&self.transport.clock, now), now);
             let last_heard = |conn| self.sessions.last_heard(conn, now);
-            let expired = self.scheduler.renew(last_heard, &mut self.transport, now);
+            let expired = self.scheduler.expired(last_heard, now);
             self.evict(expired, now);
             self.evict(self.scheduler.over_lock_limit(), now);
         }
@@ -657,12 +668,15 @@ impl Gateway {
     }
 
     fn poll_admission(&mut self, now: Time) {
-        for gate in self.scheduler.poll_admission(now) {
-            while let Some((caller, request)) =
-                self.scheduler.next_admitted(gate, &mut self.transport, now)
-            {
-                self.start(caller, request, now);
-            }
+        let background = self.coordinator.recovery_load(&mut self.transport, now);
+        self.scheduler.admission.poll(background, &mut self.transport, now);
+        while let Some((caller, request)) =
+            self.scheduler.admission.next_admitted(&mut self.transport, now)
+        {
+            self.start(caller, request, now);
+        }
+        for conn in self.scheduler.admission.take_short_sessions() {
+            self.sessions.notify(conn, Response::Credits, &self.transport, now);
         }
     }
 

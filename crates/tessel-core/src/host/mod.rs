@@ -40,6 +40,7 @@ use self::request::{Asker, Wait, Work, is_prepare};
 use self::scheduler::{Pass, Pending, Scheduler};
 use self::watch::Watches;
 use crate::Time;
+use crate::detector::Detector;
 use crate::state::{SpeculativeState, State};
 
 /// New work is answered `Busy` while more than this many bytes of mutations wait to be logged.
@@ -68,10 +69,6 @@ pub enum Output {
     Send(NodeId, FromHost),
     /// Send this with the next packet to that node, or soon.
     SendLater(NodeId, FromHost),
-    /// Have the gateway find out what became of a transaction, and tell its participants.
-    Recover(TxId, Vec<HostId>),
-    /// As `Recover`, but without fencing: it succeeds only if every participant has a record.
-    Glance(TxId, Vec<HostId>),
     /// Have the gateway see that a batch is forgotten.
     Release(TxId, Arc<Arrival>),
 }
@@ -108,22 +105,31 @@ impl Leader {
         self.retry_ready(step);
     }
 
+    /// Notes that messages to or from `node` may have been lost.
+    pub fn handle_broken_link(&mut self, node: NodeId, now: Time) {
+        self.watches.on_broken_link(node, now);
+    }
+
     /// Runs the timers. `confirmed` is the latest read index round that has succeeded.
-    pub fn poll(&mut self, confirmed: u64, step: &mut Step, out: &mut Vec<Output>) {
+    pub fn poll(
+        &mut self,
+        confirmed: u64,
+        detector: &mut Detector,
+        step: &mut Step,
+        out: &mut Vec<Output>,
+    ) {
         while let Some(aborted) = self.participant.abort_next_confirmed(confirmed, step) {
             self.on_resolved(aborted, step);
         }
         self.retry_deferred(step);
-        for asker in self.scheduler.expire(step.now) {
-            self.reply(asker, Reply::Busy);
-        }
+        self.scheduler.expire(detector, step.now);
         while let Some(pending) = self.scheduler.next_due(step.now) {
             self.attempt(pending, step);
         }
         self.retry_ready(step);
-        self.participant.recover(step.now, out);
+        self.participant.recover(detector, step.now);
         self.participant.sweep(step, out);
-        self.watches.poll(|item| self.scheduler.is_reserved(item), step);
+        self.watches.poll(|item| self.scheduler.is_reserved(item), detector, step);
     }
 
     /// Sends the replies whose wait is over. It makes no mutation, so it may be called while the
@@ -135,12 +141,16 @@ impl Leader {
         while let Some(vote) = self.participant.next_durable_vote(step) {
             self.vote(vote, step.now);
         }
+        for (asker, reply) in self.scheduler.take_messages() {
+            self.participant.outbox().now(asker, reply);
+        }
         self.participant.settle(confirmed, step);
         self.watches.send_news(step.speculative.durable(), step.now, self.participant.outbox());
         for (node, message) in self.participant.drain_replies(step.now) {
             self.messages += 1;
-            // No one is waiting for a bare acknowledgement.
-            let send = if message.reply == Reply::Done { Output::SendLater } else { Output::Send };
+            // No one is waiting for a bare acknowledgement, and seldom for a dropped request.
+            let can_wait = matches!(message.reply, Reply::Done | Reply::Dropped);
+            let send = if can_wait { Output::SendLater } else { Output::Send };
             out.push(send(node, message));
         }
     }
@@ -219,10 +229,7 @@ impl Leader {
                 self.submit(asker, Work::Query(priority, query), step)
             }
             Request::Commit(proposal) => self.submit(asker, Work::Commit(proposal), step),
-            Request::Glance(id) if step.state().outcome(id).is_none() => {
-                self.reply(asker, Reply::Done)
-            }
-            Request::QueryAndFence(id) | Request::Glance(id) => {
+            Request::QueryAndFence(id) => {
                 if let Some(voted) = self.participant.query_and_fence(asker, id, step) {
                     self.scheduler.on_vote(voted);
                 }
@@ -249,11 +256,9 @@ impl Leader {
                 self.reply(asker, Reply::Done);
             }
             Request::Heard(term, number) if term == self.term() => {
-                self.watches.on_acknowledged(asker.node, number, now)
+                self.watches.on_acknowledged(asker.node, number)
             }
             Request::Heard(..) => {}
-            Request::Renew(priorities) => self.scheduler.renew(&priorities, now),
-            Request::Prolong(priority, length) => self.scheduler.set_lease(priority, length, now),
             Request::Leave(priority) => self.scheduler.release(priority),
             Request::Return(priority, key) => self.scheduler.release_key(priority, key),
             Request::Probe => self.reply(asker, Reply::Serving),
@@ -326,10 +331,7 @@ impl Leader {
     ) -> Result<(), Wait> {
         let policy = self.scheduler.start_commit(proposal);
         match self.participant.validate(proposal, &policy, step) {
-            Ok(valid) if is_prepare(proposal) => {
-                let fence_delay = self.scheduler.fence_delay(proposal.priority);
-                self.participant.prepare(asker, valid, fence_delay, step);
-            }
+            Ok(valid) if is_prepare(proposal) => self.participant.prepare(asker, valid, step),
             Ok(valid) => {
                 for key in self.participant.commit(asker, valid, step) {
                     self.watches.fire(key, Some(step.now), step);

@@ -12,6 +12,13 @@ pub struct Asker {
     pub id: RequestId,
 }
 
+impl Asker {
+    /// The address of a message to `node` that answers no request.
+    pub fn unprompted(node: NodeId) -> Self {
+        Self { node, id: RequestId::default() }
+    }
+}
+
 /// A request that may have to wait for a key.
 #[derive(Clone, Debug)]
 pub enum Work {

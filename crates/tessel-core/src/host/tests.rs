@@ -8,6 +8,7 @@ use tessel_wire::*;
 
 use super::*;
 
+const GATEWAY: NodeId = NodeId(1);
 const HOST: HostId = HostId(1);
 const VALUE: Key = VarId::root(HOST).head();
 const COUNT: Key = VarId { host: HOST, maker: 1, serial: 1 }.head();
@@ -23,6 +24,8 @@ thread_local! {
 struct Bench {
     speculative: SpeculativeState,
     leader: Leader,
+    /// It is that of the gateway's own node, and so never suspects the gateway, unless it is replaced.
+    detector: Detector,
     now: Time,
     out: Vec<Output>,
 }
@@ -46,13 +49,19 @@ impl Bench {
             0,
             &mut Step { speculative: &mut speculative, now: Time(0) },
         );
-        Self { speculative, leader, now: Time(0), out: Vec::new() }
+        Self {
+            speculative,
+            leader,
+            detector: Detector::new(GATEWAY),
+            now: Time(0),
+            out: Vec::new(),
+        }
     }
 
     fn send(&mut self, n: u64, request: Request) {
         let message = ToHost { host: HOST, id: RequestId(n), clock: Timestamp::NEVER, request };
         let step = &mut Step { speculative: &mut self.speculative, now: self.now };
-        self.leader.handle(NodeId(1), message, step);
+        self.leader.handle(GATEWAY, message, step);
         self.poll();
         self.wait_ms(1);
     }
@@ -88,7 +97,7 @@ impl Bench {
 
     fn poll(&mut self) {
         let step = &mut Step { speculative: &mut self.speculative, now: self.now };
-        self.leader.poll(0, step, &mut self.out);
+        self.leader.poll(0, &mut self.detector, step, &mut self.out);
         step.speculative.settle(step.speculative.head());
         self.leader.release(0, step, &mut self.out);
     }
@@ -114,7 +123,9 @@ impl Bench {
 
     fn reply(&self, n: u64) -> Option<&Reply> {
         self.out.iter().find_map(|output| match output {
-            Output::Send(_, message) if message.id == RequestId(n) => Some(&message.reply),
+            Output::Send(_, it) | Output::SendLater(_, it) if it.id == RequestId(n) => {
+                Some(&it.reply)
+            }
             _ => None,
         })
     }
@@ -134,23 +145,27 @@ fn reads_that_were_given_up_do_not_pile_up_behind_an_intent() {
     b.wait_ms(3000);
     assert_eq!(b.leader.status().waiting, 0);
     // A gateway that does still want it is asked to send it again.
-    assert_eq!(b.reply(3), Some(&Reply::Busy));
+    assert_eq!(b.reply(3), Some(&Reply::Dropped));
 }
 
 #[test]
-fn a_queued_query_keeps_its_other_locks_only_while_it_is_repeated() {
+fn a_queued_query_keeps_its_other_locks_only_while_its_gateway_answers_pings() {
     let (mut b, other) = (Bench::new(), VarId::root(HOST).at(1));
     let asks =
         [other, COUNT].map(|key| Ask { key, want: Want::Exact, lock: Lock::Exclusive }).into();
     let both = Request::Query(priority(100), Query::Read { asks, at: Timestamp::NEVER }.into());
     b.prepare(10, Write::Add(COUNT, 1));
-    for _ in 0..3 {
-        b.send(100, both.clone());
-        b.wait_ms(800);
-        b.ask(101, other, Want::Exact, Lock::Exclusive);
-        assert_eq!([100, 101].map(|n| b.reply(n)), [None; 2]);
-    }
-    b.wait_ms(500);
+    b.send(100, both);
+    b.wait_ms(2400);
+    b.ask(101, other, Want::Exact, Lock::Exclusive);
+    assert_eq!([100, 101].map(|n| b.reply(n)), [None; 2]);
+    b.detector = Detector::new(NodeId(2));
+    b.wait_ms(100);
+    assert_eq!(b.reply(100), Some(&Reply::Dropped));
+    // The younger query came from the same gateway, which asks again once it is back.
+    b.detector = Detector::new(GATEWAY);
+    b.out.clear();
+    b.ask(101, other, Want::Exact, Lock::Exclusive);
     assert!(matches!(b.reply(101), Some(Reply::Answer(Answer::Read { .. }))));
 }
 

@@ -14,6 +14,7 @@ use super::shrink::Shrink;
 use super::{ConnId, Effect, bounce};
 use crate::Time;
 use crate::backup::Images;
+use crate::detector::Detector;
 use crate::disk::{DiskEvent, DiskJob, Litter};
 use crate::host::{Leader, Output, Step};
 use crate::replica::{Lead, Replica};
@@ -30,7 +31,7 @@ pub struct HostCopy {
     /// The epoch of the last map that this leader was shown.
     epoch: u64,
     shrink: Shrink,
-    /// Each node's last probe that was handed back. A new leader here answers them.
+    /// Each node's last probe that was handed back. They are answered once a leader here serves.
     seekers: BTreeMap<NodeId, ToHost>,
 }
 
@@ -116,7 +117,24 @@ impl HostCopy {
         self.images.abandon(conn, self.leader.as_mut(), now);
     }
 
-    pub fn poll_leader(&mut self, map: &ClusterMap, now: Time, out: &mut Vec<Output>) {
+    pub fn handle_broken_link(&mut self, node: NodeId, now: Time) {
+        self.leader.iter_mut().for_each(|leader| leader.handle_broken_link(node, now));
+    }
+
+    /// Hands back every request that a leader here holds, since the copy is being discarded.
+    pub fn discard(mut self, now: Time, out: &mut Vec<Output>) {
+        if let Some(leader) = self.leader {
+            leader.depose(&Step { speculative: self.replica.speculative_mut(), now }, out);
+        }
+    }
+
+    pub fn poll_leader(
+        &mut self,
+        map: &ClusterMap,
+        detector: &mut Detector,
+        now: Time,
+        out: &mut Vec<Output>,
+    ) {
         self.follow_lead(now, out);
         let Some(leader) = &mut self.leader else { return };
         let (lead, checked) = (self.replica.lead(), self.replica.checked());
@@ -125,7 +143,10 @@ impl HostCopy {
             if std::mem::replace(&mut self.epoch, map.epoch) != map.epoch {
                 leader.drop_dismissed(map, &mut step);
             }
-            leader.poll(checked, &mut step, out);
+            for (node, probe) in std::mem::take(&mut self.seekers) {
+                leader.handle(node, probe, &mut step);
+            }
+            leader.poll(checked, detector, &mut step, out);
         }
         leader.release(checked, &step, out);
     }
@@ -158,6 +179,7 @@ impl HostCopy {
     pub fn next_timer(&self) -> Time {
         let timer = self.replica.next_timer().min(self.shrink.due);
         match (&self.leader, self.replica.lead()) {
+            (Some(_), Lead::Serving(_)) if !self.seekers.is_empty() => Time(0),
             (Some(leader), Lead::Serving(_)) => leader.next_timer().min(timer),
             _ => timer,
         }
@@ -203,10 +225,7 @@ impl HostCopy {
         }
         let (None, Lead::Serving(term)) = (&self.leader, lead) else { return false };
         self.epoch = 0;
-        let leader = self.leader.insert(Leader::new(self.host, term, self.round, &mut step));
-        for (node, probe) in std::mem::take(&mut self.seekers) {
-            leader.handle(node, probe, &mut step);
-        }
+        self.leader = Some(Leader::new(self.host, term, self.round, &mut step));
         true
     }
 }

@@ -4,16 +4,13 @@
 //! quiet host counts exactly, and a busy one does little for most commits. Windows turn when they
 //! are next used, so an idle host needs no timer.
 
-use std::time::Duration;
-
 use rustc_hash::FxHashMap;
 use tessel_wire::activity::Hot;
 use tessel_wire::{Key, Part, ReadCondition};
 
-use crate::Time;
 use crate::state::State;
+use crate::{Time, timing};
 
-const WINDOW: Duration = Duration::from_secs(5);
 /// Between two samples, one more commit is skipped for each this many that the window has seen.
 const THIN_EVERY: u32 = 256;
 /// At this many keys, the colder half is dropped.
@@ -48,10 +45,12 @@ impl Heat {
     /// Notes a part that is about to be judged against `state`.
     pub fn note(&mut self, part: &Part, state: &State, now: Time) {
         self.skipped += 1;
-        if self.skipped <= self.current.seen / THIN_EVERY && now < self.current.start + WINDOW {
+        if self.skipped <= self.current.seen / THIN_EVERY
+            && now < self.current.start + timing::HEAT_WINDOW
+        {
             return;
         }
-        if now >= self.current.start + WINDOW {
+        if now >= self.current.start + timing::HEAT_WINDOW {
             self.last = std::mem::take(&mut self.current);
             (self.current.start, self.skipped) = (now, 1);
         }
@@ -62,7 +61,7 @@ impl Heat {
     pub fn hot(&self, now: Time) -> impl Iterator<Item = Hot> {
         let (mut sums, mut start) = (FxHashMap::<Key, Tally>::default(), now);
         for window in [&self.last, &self.current] {
-            if window.seen > 0 && now < window.start + WINDOW * 2 {
+            if window.seen > 0 && now < window.start + timing::HEAT_WINDOW * 2 {
                 start = start.min(window.start);
                 window.tallies.iter().for_each(|(&key, &it)| sums.entry(key).or_default().add(it));
             }
@@ -125,5 +124,5 @@ fn one_hot_key_stands_out_among_a_million_cold_ones_and_then_cools() {
     let [hot] = heat.hot(end).collect::<Vec<_>>()[..] else { panic!("cold keys were named") };
     assert_eq!(hot.key, array.at(0));
     assert!((3500.0..6500.0).contains(&hot.writes_per_s), "{hot:?}");
-    assert_eq!(heat.hot(end + WINDOW * 2).count(), 0);
+    assert_eq!(heat.hot(end + timing::HEAT_WINDOW * 2).count(), 0);
 }

@@ -4,7 +4,6 @@
 //! then no leader can count on it, unless by a later order, which the copy's own log would show.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use tessel_wire::host::{Request, ToHost};
 use tessel_wire::log::{Configuration, Point};
@@ -13,11 +12,9 @@ use tessel_wire::replica::{Incarnation, Message};
 use tessel_wire::{Cell, ClusterMap, Content, HostId, NodeId, RequestId, Term, Timestamp, frame};
 
 use super::{HostCopy, Node, steward};
-use crate::Time;
 use crate::disk::{DiskEvent, Stored, StoredCopy};
 use crate::replica::{Lead, Replica, Wish};
-
-const INQUIRE_EVERY: Duration = Duration::from_millis(500);
+use crate::{Time, timing};
 
 impl Node {
     /// Starts to hand over, so that the node can stop without anyone noticing. First the leads go.
@@ -81,7 +78,7 @@ impl Node {
     /// A leaver that holds nothing may have no other cause to speak, and is told only once.
     pub(super) fn ask_if_dropped(&mut self, now: Time) {
         if now >= self.inquiry_timer() {
-            self.next_inquiry = now + INQUIRE_EVERY;
+            self.next_inquiry = now + timing::DEPARTURE_CHECK_INTERVAL;
             self.map().clone().members.keys().for_each(|&peer| self.redirect(peer));
         }
     }
@@ -94,7 +91,7 @@ impl Node {
     pub(super) fn turn_away(&mut self, from: NodeId, message: &PeerMessage) {
         match *message {
             PeerMessage::Epoch(epoch) => self.compare_epochs(from, epoch),
-            PeerMessage::Map(_) => {}
+            PeerMessage::Map(_) | PeerMessage::Timing(_) => {}
             _ => self.redirect(from),
         }
     }
@@ -223,7 +220,8 @@ impl Node {
             let is_held = map.holders(host).any(|node| node == self.id);
             !(is_held || copy.replica.is_ahead_of_map()) || copy.replica.is_usurper()
         };
-        for (host, _) in self.copies.extract_if(.., is_surplus) {
+        for (host, copy) in self.copies.extract_if(.., is_surplus) {
+            copy.discard(now, &mut self.from_leaders);
             tracing::info!(%host, "discarding this node's copy");
             self.discarding.insert(host);
             self.post.discard(host);

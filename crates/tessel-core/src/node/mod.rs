@@ -14,6 +14,7 @@ mod steward;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use tessel_wire::activity::{self, Activity};
 use tessel_wire::handshake::Rejection;
@@ -27,6 +28,7 @@ pub(crate) use self::copy::HostCopy;
 use self::post::Post;
 use self::steward::Steward;
 use crate::Time;
+use crate::detector::Detector;
 use crate::disk::{DiskEvent, Stored, StoredCopy};
 use crate::gateway::{Gateway, Outgoing};
 use crate::host::Output;
@@ -42,6 +44,7 @@ pub struct Node {
     id: NodeId,
     seed: u64,
     seeds: Seeds,
+    detector: Detector,
     gateway: Gateway,
     copies: BTreeMap<HostId, HostCopy>,
     reclaimer: Reclaimer,
@@ -86,6 +89,7 @@ impl Node {
             id,
             seed,
             seeds,
+            detector: Detector::new(id),
             gateway,
             copies,
             reclaimer,
@@ -133,8 +137,9 @@ impl Node {
             }
             Input::Seeded(address, map) => self.hear_seed(&address, map, now),
             Input::Dead(session) => self.reclaimer.note_dead(session),
+            Input::LinkBroken(peer) => self.handle_broken_link(peer, false, now),
             Input::PeerLost(peer) => {
-                self.gateway.handle_peer_lost(peer, now);
+                self.handle_broken_link(peer, true, now);
                 self.copies.values_mut().for_each(|copy| copy.replica.handle_peer_lost(peer, now));
             }
             Input::Retire => self.retire(),
@@ -151,6 +156,8 @@ impl Node {
     /// Runs the timers that are due, and appends all that there is to do to `effects`.
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) {
         let first = effects.len();
+        let timeout = self.timeout(now);
+        self.copies.values_mut().for_each(|copy| copy.replica.set_timeout(timeout));
         self.serve_requests(now);
         self.poll_steward(now);
         self.ask_if_dropped(now);
@@ -158,10 +165,15 @@ impl Node {
         self.reclaimer.poll(&mut site, effects);
         // The gateway and the leaders here finish talking before the mutations are cut into an entry.
         loop {
-            self.copies
-                .values_mut()
-                .for_each(|copy| copy.poll_leader(self.gateway.map(), now, &mut self.from_leaders));
-            self.gateway.poll(now);
+            for copy in self.copies.values_mut() {
+                copy.poll_leader(
+                    self.gateway.map(),
+                    &mut self.detector,
+                    now,
+                    &mut self.from_leaders,
+                );
+            }
+            self.gateway.poll(&mut self.detector, now);
             if self.pass_on(now) {
                 continue;
             }
@@ -174,7 +186,7 @@ impl Node {
         }
         self.follow_directory(now);
         self.gateway.set_adrift(self.is_adrift(), now);
-        self.post.flush(now, effects, first);
+        self.post.flush(&mut self.detector, now, effects, first);
         effects.extend(self.gateway.take_expected().map(Effect::Expect));
         effects.extend(
             self.gateway.take_responses().map(|(conn, message)| Effect::Worker(conn, message)),
@@ -189,6 +201,11 @@ impl Node {
             self.inquiry_timer(),
         ]);
         copies.fold(self.gateway.next_timer().min(self.post.next_timer()), Time::min)
+    }
+
+    /// How long an answer from a peer may take before that means anything, by recent round trips.
+    pub fn timeout(&self, now: Time) -> Duration {
+        self.detector.timeout(now)
     }
 
     /// The newest map that this node has seen.
@@ -223,6 +240,11 @@ impl Node {
 
     fn site(&mut self, now: Time) -> Site<'_> {
         Site { gateway: &mut self.gateway, copies: &mut self.copies, now }
+    }
+
+    fn handle_broken_link(&mut self, peer: NodeId, is_dead: bool, now: Time) {
+        self.gateway.handle_broken_link(peer, is_dead, now);
+        self.copies.values_mut().for_each(|copy| copy.handle_broken_link(peer, now));
     }
 
     fn handle_disk(&mut self, event: DiskEvent, now: Time) {
@@ -307,6 +329,11 @@ impl Node {
             }
             PeerMessage::Map(map) => self.adopt(map, now),
             PeerMessage::Recover(id, hosts) => self.gateway.recover(id, hosts, now),
+            PeerMessage::Timing(timing) => {
+                if let Some(delay) = self.detector.handle(from, timing, now) {
+                    self.gateway.handle_delay(from, delay, now);
+                }
+            }
             PeerMessage::Reclaim(message) => self.reclaimer.handle(from, message),
         }
     }
@@ -351,15 +378,6 @@ impl Node {
                 Output::SendLater(to, reply) => (to, reply, false),
                 Output::Release(id, arrival) => {
                     self.gateway.release(id, arrival.hosts.clone(), arrival.timestamp, now);
-                    continue;
-                }
-                Output::Glance(id, hosts) => {
-                    self.gateway.glance(id, hosts, now);
-                    continue;
-                }
-                Output::Recover(id, hosts) => {
-                    self.gateway.recover(id, hosts, now);
-                    self.gateway.seek_help(id, now);
                     continue;
                 }
             };

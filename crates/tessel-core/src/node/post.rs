@@ -1,21 +1,19 @@
 //! Messages on their way to other nodes.
 //!
 //! Packets are the cost, not messages. One that no one is waiting for stays here until a packet
-//! goes to the same node anyway, or until it has waited long enough.
+//! goes to the same node anyway, or until it has waited long enough. The failure detector's
+//! measurements travel in those packets too.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::{ClusterMap, HostId, NodeId};
 
 use super::Effect;
-use crate::Time;
+use crate::detector::Detector;
 use crate::disk::DiskJob;
-
-/// Well under the time after which anything is sent again.
-const LINGER: Duration = Duration::from_millis(50);
+use crate::{Time, timing};
 
 #[derive(Default)]
 pub struct Post {
@@ -32,8 +30,8 @@ impl Post {
     }
 
     pub fn send_later(&mut self, to: NodeId, message: PeerMessage, now: Time) {
-        self.due.get_or_insert(now + LINGER);
-        self.lingering.entry(to).or_insert((now + LINGER, Vec::new())).1.push(message);
+        self.due.get_or_insert(now + timing::LINGER);
+        self.lingering.entry(to).or_insert((now + timing::LINGER, Vec::new())).1.push(message);
     }
 
     pub fn save(&mut self, map: Arc<ClusterMap>) {
@@ -45,24 +43,35 @@ impl Post {
     }
 
     /// Adds what is ready to `effects`, of which those from `first` on are about to be carried out.
-    pub fn flush(&mut self, now: Time, effects: &mut Vec<Effect>, first: usize) {
+    pub fn flush(
+        &mut self,
+        detector: &mut Detector,
+        now: Time,
+        effects: &mut Vec<Effect>,
+        first: usize,
+    ) {
         if let Some(map) = self.map.take() {
             // It comes first, as it has the addresses of new peers and the hosts of new copies.
             effects.insert(first, Effect::Disk(DiskJob::Map(map)));
         }
         effects.append(&mut self.ready);
-        let mut leaving = Vec::new();
+        let mut packets = detector.take_due();
         for effect in &effects[first..] {
             if let Effect::Peer(to, _) = effect {
-                leaving.extend(self.lingering.remove_entry(to));
+                packets.push(*to);
             }
         }
         if self.due.is_some_and(|due| due <= now) {
-            leaving.extend(self.lingering.extract_if(.., |_, (due, _)| *due <= now));
-            self.due = self.lingering.values().map(|(due, _)| *due).min();
+            let dues = self.lingering.iter().map(|(&to, &(due, _))| (to, due));
+            packets.extend(dues.clone().filter(|&(_, due)| due <= now).map(|(to, _)| to));
+            self.due = dues.map(|(_, due)| due).filter(|&due| now < due).min();
         }
-        for (to, (_, messages)) in leaving {
-            effects.extend(messages.into_iter().map(|message| Effect::Peer(to, message)));
+        packets.sort_unstable();
+        packets.dedup();
+        for to in packets {
+            let lingering = self.lingering.remove(&to).into_iter().flat_map(|(_, all)| all);
+            let timing = detector.stamp(to, now).map(PeerMessage::Timing);
+            effects.extend(lingering.chain(timing).map(|message| Effect::Peer(to, message)));
         }
     }
 

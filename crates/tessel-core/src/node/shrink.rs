@@ -7,14 +7,10 @@ use std::time::Duration;
 
 use tessel_wire::NodeId;
 
-use crate::Time;
+use crate::{Time, timing};
 
 /// So much must have been deleted since the last snapshot.
 const FREED_BYTES: usize = 32 << 20;
-/// For the sweep to end.
-const LEAST_WAIT: Duration = Duration::from_secs(5);
-/// Nodes with consecutive numbers are this far apart, up to so many.
-const APART: Duration = Duration::from_secs(4);
 const PLACES: u32 = 8;
 
 pub struct Shrink {
@@ -24,7 +20,10 @@ pub struct Shrink {
 
 impl Shrink {
     pub fn new(node: NodeId) -> Self {
-        Self { wait: LEAST_WAIT + APART * (node.0 % PLACES), due: Time::NEVER }
+        Self {
+            wait: timing::SHRINK_DELAY + timing::SHRINK_STAGGER * (node.0 % PLACES),
+            due: Time::NEVER,
+        }
     }
 
     /// Says whether to take one now.

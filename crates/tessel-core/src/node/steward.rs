@@ -6,7 +6,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use tessel_wire::host::{Proposal, Request};
 use tessel_wire::log::Configuration;
@@ -14,14 +13,11 @@ use tessel_wire::*;
 
 use crate::rules::Rule;
 use crate::state::State;
-use crate::{Time, placement};
+use crate::{Time, placement, timing};
 
-const ROLL_EVERY: Duration = Duration::from_secs(3);
 /// A node is absent once it has missed this many calls: after 45 seconds. Calls are counted rather
 /// than time, so the steward never takes its own pause for another's silence.
 const MISSED_CALLS: u32 = 15;
-/// While something is under way.
-const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// No worker draws this.
 const SESSION: SessionId = SessionId(0);
 
@@ -49,7 +45,7 @@ impl Steward {
 
     /// There is news, so it should not sleep until the next roll call.
     pub fn stir(&mut self, now: Time) {
-        self.next_look = self.next_look.min(now + LOOK_EVERY);
+        self.next_look = self.next_look.min(now + timing::PLACEMENT_INTERVAL);
     }
 
     pub fn next_timer(&self) -> Time {
@@ -62,11 +58,11 @@ impl Steward {
         let is_alone = map.members.len() == 1;
         if now < self.next_roll || is_alone {
             let idle_until = if is_alone { Time::NEVER } else { self.next_roll };
-            self.next_look = if is_busy { now + LOOK_EVERY } else { idle_until };
+            self.next_look = if is_busy { now + timing::PLACEMENT_INTERVAL } else { idle_until };
             return map.moves.values().map(|under_way| under_way.to[0]).collect();
         }
-        self.next_roll = now + ROLL_EVERY;
-        self.next_look = now + LOOK_EVERY;
+        self.next_roll = now + timing::ROLL_CALL_INTERVAL;
+        self.next_look = now + timing::PLACEMENT_INTERVAL;
         let missed = |node: &NodeId| (*node, self.missed.get(node).map_or(1, |calls| calls + 1));
         self.missed = map.members.keys().map(missed).collect();
         map.members.keys().copied().collect()

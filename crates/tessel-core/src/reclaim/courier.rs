@@ -1,7 +1,9 @@
 //! Carrying marks to the nodes that have frozen their hosts.
 //!
-//! One batch is out to each node at a time, and is repeated until it is acknowledged. A repeat goes
-//! by way of the conductor, which both ends are known to reach.
+//! One batch is out to each node at a time, and only a few in all, so marks leave as quickly as the
+//! network takes them. They come after every call: while the gateway's budget is spent, one batch is
+//! out. A batch that is long overdue is sent again by way of the
+//! conductor, which both ends are known to reach.
 //!
 //! Every node may have marks for every other, and all start at the same moment. So a route is
 //! **opened** only every so often, and each node goes round the others from its own place.
@@ -89,16 +91,28 @@ impl Courier {
 
     /// While `more_will_come`, only full batches leave. Marks are found a few at a time, and the same
     /// ones again for each worker that holds them.
-    pub fn poll(&mut self, now: Time, patience: Duration, more_will_come: bool, out: &mut Outbox) {
+    pub fn poll(
+        &mut self,
+        now: Time,
+        patience: Duration,
+        more_will_come: bool,
+        has_spare_budget: bool,
+        out: &mut Outbox,
+    ) {
         if self.opening_timer(more_will_come) <= now {
             self.open_next(now);
         }
+        let is_prompt =
+            |(to, route): &(&NodeId, &Route)| route.out.is_some() && !self.detours.contains(to);
+        let window = if has_spare_budget { FEW_ROUTES } else { 1 };
+        let mut room = window.saturating_sub(self.routes.iter().filter(is_prompt).count());
         for (&to, route) in &mut self.routes {
             match &route.out {
                 Some((.., again)) if now < *again => continue,
                 Some(_) => drop(self.detours.insert(to)),
                 None if more_will_come && route.waiting.len() < BATCH => continue,
-                None => self.numbered += 1,
+                None if room == 0 => continue,
+                None => (self.numbered, room) = (self.numbered + 1, room - 1),
             }
             let (number, vars, again) = route.out.get_or_insert_with(|| {
                 let batch = std::iter::from_fn(|| route.waiting.pop_first()).take(BATCH);
@@ -142,7 +156,7 @@ mod tests {
         for more_will_come in [true, true, false] {
             assert!(out.0.is_empty());
             courier.add(NodeId(2), Shade::Bright, VarId::root(HostId(2)));
-            courier.poll(Time(0), Duration::from_secs(1), more_will_come, &mut out);
+            courier.poll(Time(0), Duration::from_secs(1), more_will_come, true, &mut out);
         }
         assert_eq!(out.0.len(), 1);
     }
@@ -153,7 +167,7 @@ mod tests {
         for node in 2..20 {
             courier.add(NodeId(node), Shade::Bright, VarId::root(HostId(node)));
         }
-        courier.poll(Time(5), Duration::from_secs(1), true, &mut Outbox::default());
+        courier.poll(Time(5), Duration::from_secs(1), true, true, &mut Outbox::default());
         assert_eq!(courier.next_timer(true), Time::NEVER);
     }
 
@@ -166,7 +180,7 @@ mod tests {
         let (mut now, mut rounds) = (Time(0), Vec::new());
         while !courier.is_idle() {
             let mut out = Outbox::default();
-            courier.poll(now, Duration::from_secs(1), false, &mut out);
+            courier.poll(now, Duration::from_secs(1), false, true, &mut out);
             for (to, message) in &out.0 {
                 let Body::Errand { number, .. } = message.body else { panic!("{message:?}") };
                 courier.acknowledge(*to, number);
@@ -174,7 +188,7 @@ mod tests {
             rounds.push(out.0.iter().map(|(to, _)| to.0).collect::<Vec<_>>());
             now = courier.next_timer(false);
         }
-        assert_eq!(rounds[..2], [vec![1, 2, 3, 4, 5, 6, 7, 8, 51], vec![52]]);
+        assert_eq!(rounds[..2], [vec![1, 2, 3, 4, 5, 6, 7, 8], vec![51, 52]]);
         assert_eq!(rounds.concat().len(), 99);
     }
 }

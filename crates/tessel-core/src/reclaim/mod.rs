@@ -38,7 +38,6 @@ use tessel_wire::{HostId, NodeId, SessionId, VarId};
 use self::conductor::Conductor;
 pub(crate) use self::holds::{Holds, Statement};
 use self::tracer::Tracer;
-use crate::Time;
 use crate::disk::DiskJob;
 use crate::gateway::Gateway;
 use crate::host::{Leader, Step};
@@ -46,6 +45,7 @@ use crate::io::Effect;
 use crate::node::HostCopy;
 use crate::replica::Lead;
 use crate::rules::Rule;
+use crate::{Time, timing};
 
 /// The time from one trace to the next. Every other interval follows from it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,7 +72,7 @@ impl Pace {
     }
 
     fn resend(self) -> Duration {
-        (self.0 / 10).min(Duration::from_millis(100))
+        (self.0 / 10).min(timing::MAX_BACKOFF)
     }
 
     /// How long a node may leave an order unanswered before it is left out, or ends the trace.

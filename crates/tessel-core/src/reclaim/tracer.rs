@@ -147,7 +147,8 @@ impl Tracer {
         let Some(part) = &mut self.part else { return };
         part.marker.work(site.now);
         let more_will_come = part.marker.has_work();
-        part.marker.courier.poll(site.now, site.pace().resend(), more_will_come, out);
+        let (patience, has_spare_budget) = (site.pace().resend(), site.gateway.has_spare_budget());
+        part.marker.courier.poll(site.now, patience, more_will_come, has_spare_budget, out);
         if let Some(answer) = part.finish_task(site) {
             part.task = Task::Answered(answer.clone());
             out.send(part.conductor, self.begun, Body::Answer { step: part.step, answer });

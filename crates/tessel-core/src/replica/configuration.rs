@@ -21,8 +21,8 @@ use tessel_wire::{ClusterMap, HostId, NodeId};
 
 use super::witness::{Seeds, Witnesses};
 use super::{Lead, Replica, codec};
-use crate::Time;
 use crate::rules::Rule;
+use crate::{Time, timing};
 
 /// What a map says of one host.
 #[derive(Clone, Debug)]
@@ -75,7 +75,7 @@ impl Replica {
         }
         self.rejoin.hear_of((&wish.settled).into());
         self.wish = wish;
-        self.next_tick = self.next_tick.min(now + super::TICK);
+        self.next_tick = self.next_tick.min(now + timing::HEARTBEAT);
         self.try_to_join();
     }
 

@@ -7,6 +7,7 @@
 //! itself, and "better" is a strict order, so the two do not split the vote.
 
 use std::cmp::Reverse;
+use std::time::Duration;
 
 use raft::eraftpb::{self, MessageType};
 use raft::{Raft, StateRole};
@@ -17,9 +18,11 @@ use tessel_wire::{NodeId, Term};
 use super::log::Log;
 use super::office::APPENDS_IN_FLIGHT;
 use super::{Replica, Sizes, codec};
+use crate::timing;
 
-/// A follower stands after this much silence from its leader: 250 to 300 ms.
-pub const PATIENCE_TICKS: usize = 6;
+/// A follower stands after this much silence from its leader: 250 to 300 ms. It waits longer by as
+/// much as the failure detector's timeout has risen, so that load alone moves no lead.
+pub const PATIENCE_TICKS: usize = timing::ELECTION_TICKS as usize;
 /// Until this much, it backs no one else. One less, since copies tick out of step.
 const LOYALTY_TICKS: usize = PATIENCE_TICKS - 1;
 /// How long a candidate waits for votes at first. Slow disks and links need the doublings.
@@ -50,6 +53,12 @@ pub fn member(me: NodeId, log: Log, sizes: Sizes) -> Raft<Log> {
 }
 
 impl Replica {
+    /// Goes by the failure detector's timeout.
+    pub fn set_timeout(&mut self, timeout: Duration) {
+        let extra = timeout.saturating_sub(timing::MIN_TIMEOUT).div_duration_f32(timing::HEARTBEAT);
+        self.patience_ticks = PATIENCE_TICKS + extra as usize;
+    }
+
     pub(super) fn tick_election(&mut self) {
         if self.leader().is_some() {
             self.lost_races = 0;
@@ -73,7 +82,9 @@ impl Replica {
     }
 
     pub(super) fn stand_if_due(&mut self) {
-        if self.raft.state == StateRole::Follower && self.raft.election_elapsed >= PATIENCE_TICKS {
+        if self.raft.state == StateRole::Follower
+            && self.raft.election_elapsed >= self.patience_ticks
+        {
             self.stand();
         }
     }
@@ -86,7 +97,7 @@ impl Replica {
     }
 
     pub(super) fn lose_patience(&mut self) {
-        self.raft.election_elapsed = PATIENCE_TICKS;
+        self.raft.election_elapsed = self.raft.election_elapsed.max(u32::MAX as usize);
     }
 
     pub(super) fn handle_canvass(&mut self, from: NodeId, term: Term, race: Race, end: Point) {

@@ -31,7 +31,6 @@ mod witness;
 mod writer;
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use raft::{Raft, StateRole};
 use tessel_wire::log::{Mutation, Point};
@@ -49,14 +48,10 @@ use self::rejoin::Rejoin;
 use self::unpack::Unpacker;
 pub use self::witness::Seeds;
 use self::writer::Writer;
-use crate::Time;
 use crate::disk::{DiskEvent, StoredCopy};
 use crate::io::Effect;
 use crate::state::{Fetched, SpeculativeState};
-
-/// The time between heartbeats. Every timeout counts ticks, and ticks that were missed count as
-/// one, so a copy never takes its own pause for another's silence.
-const TICK: Duration = Duration::from_millis(50);
+use crate::{Time, timing};
 
 /// Who leads, as far as this copy knows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -109,6 +104,8 @@ pub struct Replica {
     incoming: Option<Incoming>,
     /// Elections in a row that this copy called and that came to nothing.
     lost_races: u32,
+    /// For how many ticks a leader or its followers may be silent.
+    patience_ticks: usize,
     /// The highest round given to [`Self::check_lead`].
     wanted_round: u64,
     awaited: bool,
@@ -158,6 +155,7 @@ impl Replica {
             office: None,
             incoming: None,
             lost_races: 0,
+            patience_ticks: election::PATIENCE_TICKS,
             wanted_round: 0,
             awaited: true,
             next_tick: now,
@@ -325,13 +323,16 @@ impl Replica {
         }
     }
 
+    /// Every timeout here counts ticks, and ticks that were missed count as one. So a replica never
+    /// takes its own pause for another's silence.
     fn tick(&mut self, now: Time) {
         // On a common grid, so that a node's copies wake once and share their packets.
-        let period = TICK.as_micros() as u64;
+        let period = timing::HEARTBEAT.as_micros() as u64;
         let alone = self.configuration().is_exactly(&[self.me])
             && self.wanted() == [self.me]
             && self.rejoin.has_joined();
-        self.next_tick = if alone { Time::NEVER } else { Time(now.0 - now.0 % period) + TICK };
+        self.next_tick =
+            if alone { Time::NEVER } else { Time(now.0 - now.0 % period) + timing::HEARTBEAT };
         self.writer.tick();
         self.ask_around();
         self.drop_abandoned_snapshot();

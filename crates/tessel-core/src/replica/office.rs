@@ -6,7 +6,6 @@
 //! that as well as anything, so a round rides on the next entry if there is one to come.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use raft::eraftpb;
 use tessel_wire::log::Configuration;
@@ -17,16 +16,15 @@ use super::election::PATIENCE_TICKS;
 use super::hand_back::HandBack;
 use super::refill::Outgoing;
 use super::{Replica, codec};
-use crate::Time;
 use crate::rules::Rule;
 use crate::state::{Position, SpeculativeState};
+use crate::{Time, timing};
 
 /// While this many entries are unsettled, the next batch stays open and grows.
 const ENTRIES_IN_FLIGHT: usize = 2;
 /// Whatever its size, an entry costs four packets and three flushes. So a small one does not follow
 /// an unsettled one more closely than this.
 const SMALL_BATCH_BYTES: usize = 2 << 10;
-const SMALL_BATCH_SPACING: Duration = Duration::from_millis(2);
 /// A batch this large gains nothing by growing, so a few more may be unsettled.
 const FULL_BATCH_BYTES: usize = 1 << 20;
 const FULL_ENTRIES_IN_FLIGHT: usize = 4;
@@ -132,9 +130,9 @@ impl Office {
         self.followers.values().filter(|follower| follower.votes)
     }
 
-    fn is_cut_off(&self) -> bool {
+    fn is_cut_off(&self, patience_ticks: usize) -> bool {
         // The first answers take a whole round trip, however long that is.
-        let patience = if self.serving { PATIENCE_TICKS } else { 2 * PATIENCE_TICKS };
+        let patience = if self.serving { patience_ticks } else { 2 * patience_ticks };
         self.voters().filter(|follower| follower.silent_ticks < patience).count() < self.needed
     }
 
@@ -165,7 +163,7 @@ impl Replica {
             (0, _) | (..FULL_BATCH_BYTES, ENTRIES_IN_FLIGHT..) | (_, FULL_ENTRIES_IN_FLIGHT..) => {
                 Time::NEVER
             }
-            (..SMALL_BATCH_BYTES, 1..) => office.last_proposed + SMALL_BATCH_SPACING,
+            (..SMALL_BATCH_BYTES, 1..) => office.last_proposed + timing::SMALL_ENTRY_SPACING,
             _ => Time(0),
         }
     }
@@ -212,7 +210,9 @@ impl Replica {
         let Some(office) = &mut self.office else { return };
         office.followers.values_mut().for_each(|follower| follower.silent_ticks += 1);
         let outrun = self.raft.raft_log.committed > self.raft.raft_log.persisted;
-        if office.is_cut_off() || (outrun && self.writer.stalled_ticks() >= STUCK_DISK_TICKS) {
+        if office.is_cut_off(self.patience_ticks)
+            || (outrun && self.writer.stalled_ticks() >= STUCK_DISK_TICKS)
+        {
             // If the followers can still hear it, they would otherwise wait out a timeout of their own.
             self.tell_all(&Body::Resign);
             return self.raft.become_follower(self.raft.term, raft::INVALID_ID);

@@ -26,9 +26,9 @@ use tessel_wire::replica::{Company, Incarnation};
 use tessel_wire::status::{Hindrance, Role};
 use tessel_wire::{NodeId, Term};
 
-use super::{Replica, TICK, codec};
-use crate::Time;
+use super::{Replica, codec};
 use crate::rules::Rule;
+use crate::{Time, timing};
 
 /// Where a founded log starts.
 const FIRST: Point = Point { term: Term(1), index: 1 };
@@ -170,7 +170,7 @@ impl Replica {
     pub(super) fn call_back(&mut self, node: NodeId, now: Time) {
         if !self.peers.is_linked(node) {
             self.rejoin.callers.insert(node);
-            self.next_tick = self.next_tick.min(now + TICK);
+            self.next_tick = self.next_tick.min(now + timing::HEARTBEAT);
         }
     }
 

@@ -22,7 +22,7 @@ use super::prefetch::Prefetch;
 use super::recall::NOTES;
 use super::tx::State;
 use super::view::View;
-use super::{Error, Failure, InDoubt, Stop, Tx, Worker};
+use super::{Error, Failure, InDoubt, Kind, Stop, Tx, Worker};
 use crate::rules::Rule;
 
 /// The most asks that are sent with a park. A rerun that has more fetches them for itself.
@@ -54,6 +54,7 @@ pub enum Finish {
 /// [`finish`](Self::finish), and again until it is done.
 pub struct Call {
     worker: Worker,
+    kind: Kind,
     reason: Reason,
     attempts: u32,
     timestamp: Option<Timestamp>,
@@ -63,6 +64,8 @@ pub struct Call {
     /// While it is parked, the locks of its rerun, for which the gateway may borrow an item.
     next: Option<Locks>,
     prefetch: Prefetch,
+    /// Whether the last attempt's body retried.
+    retried: bool,
     /// What came with the wake.
     handed: Option<(Asks, Vec<Answer>)>,
     /// Kept here, so that it outlives a `finish` that is dropped.
@@ -76,7 +79,7 @@ impl Worker {
         body: impl AsyncFnOnce(&Tx) -> Result<T, E> + Clone,
         cancel: impl Future<Output = ()>,
     ) -> Outcome<T, E> {
-        let mut call = self.call();
+        let mut call = self.call(Kind::of(&body));
         let result = call.run(body, pin!(cancel)).await;
         let (attempts, timestamp) = (call.attempts, call.timestamp);
         let result = match result {
@@ -89,9 +92,10 @@ impl Worker {
     }
 
     /// A transaction to step by hand.
-    pub fn call(&self) -> Call {
+    pub fn call(&self, kind: Kind) -> Call {
         Call {
             worker: self.clone(),
+            kind,
             reason: Reason::First,
             attempts: 0,
             timestamp: None,
@@ -100,6 +104,7 @@ impl Worker {
             next: None,
             handed: None,
             prefetch: Prefetch::default(),
+            retried: false,
             commit: None,
         }
     }
@@ -118,12 +123,17 @@ impl Call {
             return Err(Error::Nested);
         }
         let home = self.worker.ready().await?.home;
+        if self.attempts == 0 {
+            self.worker.await_credit(self.kind).await;
+        }
         let locks = self.locks.take().unwrap_or_else(|| self.draw_priority());
         let tx = self.tx.insert(Tx::new(self.worker.clone(), self.reason, home, locks));
         if self.attempts > 0 {
             // The body may no longer need what failed. If it does, it will ask for itself.
             let _ = match (self.handed.take(), mem::take(&mut self.prefetch)) {
                 (Some((asks, answers)), _) => tx.hand_over(asks, answers),
+                // A body that retried is owed its rerun in time, however long the locks take.
+                (None, prefetch) if self.retried => tx.prefetch_at_first_read(prefetch),
                 (None, prefetch) => tx.prefetch(prefetch).await,
             };
             tx.resume(0);
@@ -147,7 +157,7 @@ impl Call {
         }
         let State { attempt, locks, noted, asked, .. } = self.tx.take().expect("as above").end();
         self.locks = Some(locks);
-        self.prefetch = asked;
+        (self.prefetch, self.retried) = (asked, matches!(noted, Some(Stop::Retry)));
         self.learn_habit(&attempt.view);
         let presumed = !attempt.presumed.is_empty();
         let finish = match &noted {

@@ -4,7 +4,9 @@
 //! hold of the lock, it finds that every span overlaps and admits them.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use futures_util::lock::Mutex as AsyncMutex;
 use tessel_wire::{Answer, Ask, Found, HostId, Key, Query, Taken, Timestamp, Want};
 
 use super::pending::Running;
@@ -48,6 +50,7 @@ impl Tx {
         {
             return Ok(());
         }
+        self.finish_prefetch().await;
         wants.truncate(ASKS_PER_ROUND);
         let (mut new, mut asks) = (Vec::new(), Vec::new());
         self.with(|state| {
@@ -79,6 +82,24 @@ impl Tx {
         asks.truncate(ASKS_PER_ROUND);
         let Fetched { sightings, .. } = self.fetch(asks).await?;
         self.keep(sightings)
+    }
+
+    /// As [`Self::prefetch`], but lets the body start first.
+    pub(super) fn prefetch_at_first_read(&self, prefetch: Prefetch) -> Result<(), Stop> {
+        self.with(|state| {
+            state.deferred = Some(Arc::new(AsyncMutex::new(Some(prefetch))));
+            Ok(())
+        })
+    }
+
+    /// Runs the deferred prefetch, if there is one, or waits for the joined read that is running it.
+    async fn finish_prefetch(&self) {
+        let Ok(Some(deferred)) = self.with(|state| Ok(state.deferred.clone())) else { return };
+        let mut deferred = deferred.lock().await;
+        if let Some(prefetch) = deferred.take() {
+            // The body may no longer need what failed. If it does, it asks for itself.
+            let _ = Box::pin(self.prefetch(prefetch)).await;
+        }
     }
 
     /// Takes in the answers that came with a wake.

@@ -42,8 +42,8 @@ pub use self::call::{Call, Finish, Outcome, as_body};
 pub use self::doubt::InDoubt;
 pub use self::error::{Error, Failure, Stop};
 pub use self::operations::OperationId;
-pub use self::session::Hold;
 use self::session::Session;
+pub use self::session::{Hold, Kind};
 pub use self::tx::Tx;
 use crate::Time;
 

@@ -1,6 +1,7 @@
 //! A call's hold on the session: a request it awaits, or a body it runs. Dropping either is enough
 //! to clean up, so it makes no difference how a call ends.
 
+use std::future::poll_fn;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
@@ -8,6 +9,7 @@ use tessel_wire::worker::{Request, Response};
 use tessel_wire::{Answer, HostId, Priority, Query, RequestId, frame, limits};
 
 use super::error::check_size;
+use super::session::{Kind, Place};
 use super::{Error, InDoubt, Worker};
 use crate::Time;
 
@@ -27,6 +29,23 @@ impl Worker {
         check_size(frame::encoded_len(&request) + ID_BYTES, limits::TRANSACTION_BYTES)?;
         let id = self.update(|session, _| session.submit(request, ends_holding))?;
         Ok(Pending { worker: self.clone(), id: Some(id) })
+    }
+
+    /// Waits until a new call of this kind may start.
+    pub(super) async fn await_credit(&self, kind: Kind) {
+        struct Waiting<'a>(&'a Worker, Option<Place>);
+        impl Drop for Waiting<'_> {
+            fn drop(&mut self) {
+                if let Some(place) = self.1 {
+                    self.0.update(|session, _| session.stop_waiting_for_credit(place));
+                }
+            }
+        }
+        let mut waiting = Waiting(self, None);
+        poll_fn(|cx| {
+            self.update(|session, now| session.poll_credit(kind, &mut waiting.1, cx.waker(), now))
+        })
+        .await
     }
 
     /// One round: an answer for each query, in order.

@@ -49,6 +49,8 @@ pub(super) struct State {
     pub asked: Prefetch,
     /// Fetched ahead. None of it counts unless the body asks for it.
     pub prefetched: FxHashMap<Key, Sighting>,
+    /// What to fetch ahead once the body first reads.
+    pub deferred: Option<Arc<AsyncMutex<Option<Prefetch>>>>,
     pub rounds_done: u32,
     pub rounds_open: u32,
     pub running: Option<Running>,
@@ -197,6 +199,7 @@ impl Tx {
             runs: 0,
             asked: Prefetch::default(),
             prefetched: FxHashMap::default(),
+            deferred: None,
             rounds_done: 0,
             rounds_open: 0,
             running: None,

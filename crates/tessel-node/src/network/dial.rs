@@ -4,8 +4,8 @@
 //! partition heals. So a dial starts a fresh connect every tenth of a second. It also keeps its
 //! oldest one going, for a peer that is merely far away.
 //!
-//! That haste would swamp a network that is only congested, so among hundreds of nodes these times
-//! are [stretched](Dialler::stretch).
+//! That haste would swamp a network that is only congested. So these times follow the round trips
+//! that the core measures, many dials share the pace of a few, and the wait for a greeting backs off.
 //!
 //! Messages are held here, and none is written before the peer's greeting. Giving up a dial in
 //! favour of the peer's own therefore loses nothing.
@@ -35,8 +35,10 @@ const HOLD: Duration = Duration::from_secs(1);
 /// How long a retransmission may go unacknowledged before a link is given up. It is the peer's
 /// kernel that acknowledges, so a peer that is only busy does not trip this.
 const STALL: Duration = Duration::from_millis(300);
-/// Those times are for a cluster of up to this many, and grow in proportion beyond.
-const NODES: u32 = 100;
+/// Beyond this many dials at once, each connects less often in proportion.
+const DIALS_AT_FULL_PACE: usize = 16;
+/// How often the wait for a greeting may double.
+const MAX_DOUBLINGS: u32 = 4;
 
 /// What all of a node's dials share.
 pub struct Dialler {
@@ -45,16 +47,20 @@ pub struct Dialler {
     pub registry: Registry,
     pub identity: Option<&'static Identity>,
     pub last_link: LinkId,
+    /// The core's timeout, as a multiple of its least.
+    pub slowdown: u32,
+    /// How many dials are under way.
+    pub dials: usize,
 }
 
 impl Dialler {
-    fn stretch(&self, time: Duration) -> Duration {
-        time * NODES.max(self.addresses.map.members.len() as u32) / NODES
-    }
-
     /// Has the kernel end `connection` if it stalls.
     pub fn watch(&self, connection: &Connection) -> io::Result<()> {
-        connection.socket().set_tcp_user_timeout(Some(self.stretch(STALL)))
+        connection.socket().set_tcp_user_timeout(Some(STALL * self.slowdown))
+    }
+
+    fn pause(&self, least: Duration) -> Duration {
+        least * self.slowdown.max(self.dials.div_ceil(DIALS_AT_FULL_PACE) as u32)
     }
 
     pub fn next_link(&mut self) -> LinkId {
@@ -81,6 +87,8 @@ pub enum Progress {
     Linked(Box<Connection>, LinkId),
     /// The peer is not there, and messages for it were dropped. Dialling goes on.
     Refused,
+    /// Messages for the peer have waited too long, and were dropped. Dialling goes on.
+    Dropped,
     /// There has been no traffic for a while.
     Unwanted,
 }
@@ -92,6 +100,8 @@ pub struct Dial {
     /// One that has connected and said hello. There are then no others.
     hailing: Option<Connection>,
     tries: usize,
+    /// How many hellos it has sent.
+    hellos: u32,
     /// When to connect again.
     pub due: Instant,
     pub held: Vec<u8>,
@@ -106,6 +116,7 @@ impl Dial {
             connecting: Vec::new(),
             hailing: None,
             tries: 0,
+            hellos: 0,
             due: now,
             held: Vec::new(),
             held_until: now,
@@ -141,10 +152,7 @@ impl Dial {
     }
 
     pub fn advance(&mut self, dialler: &mut Dialler, now: Instant) -> Progress {
-        if self.held_until <= now {
-            self.held = Vec::new();
-        }
-        self.step(dialler, now).unwrap_or_else(|why| {
+        let progress = self.step(dialler, now).unwrap_or_else(|why| {
             tracing::debug!(peer = %self.peer, %why, "could not link");
             self.rest(dialler, now);
             if matches!(why, Broken::Failed(_)) || self.held.is_empty() {
@@ -152,13 +160,20 @@ impl Dial {
             }
             self.held = Vec::new();
             Progress::Refused
-        })
+        });
+        let is_stale = self.held_until <= now && self.hailing.is_none() && !self.held.is_empty();
+        if is_stale && matches!(progress, Progress::Pending | Progress::Unwanted) {
+            self.held = Vec::new();
+            return Progress::Dropped;
+        }
+        progress
     }
 
     fn step(&mut self, dialler: &mut Dialler, now: Instant) -> Result<Progress, Broken> {
         if let Some(connection) = self.take_connected()? {
             self.hail(connection, dialler)?;
-            self.due = now + dialler.stretch(PATIENCE);
+            self.due = now + PATIENCE * (1 << self.hellos.min(MAX_DOUBLINGS));
+            self.hellos += 1;
         }
         if let Some(connection) = &mut self.hailing {
             match connection.receive_opening()? {
@@ -186,12 +201,12 @@ impl Dial {
 
     fn connect(&mut self, dialler: &mut Dialler, now: Instant) -> io::Result<()> {
         self.hailing = None;
-        self.due = now + dialler.stretch(CONNECT_EVERY);
+        self.due = now + dialler.pause(CONNECT_EVERY);
         self.connecting.retain(|(_, deadline)| now < *deadline);
         self.connecting.truncate(1);
         if let Some(address) = dialler.addresses.pick(self.peer, self.tries, now) {
             self.tries += 1;
-            let deadline = now + dialler.stretch(PATIENCE);
+            let deadline = now + dialler.pause(PATIENCE);
             self.connecting.push((dialler.connect(self.peer, address)?, deadline));
         }
         Ok(())
@@ -226,6 +241,6 @@ impl Dial {
     fn rest(&mut self, dialler: &Dialler, now: Instant) {
         self.connecting.clear();
         self.hailing = None;
-        self.due = now + dialler.stretch(RETRY_AFTER);
+        self.due = now + dialler.pause(RETRY_AFTER);
     }
 }

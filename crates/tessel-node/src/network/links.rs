@@ -3,6 +3,8 @@
 //!
 //! - A message is encoded once, into one buffer, and a connection's buffer dies with it. So a
 //!   message may be lost but is never sent twice.
+//! - Whenever a message may have been lost, the core is told that the link broke. It repeats
+//!   nothing otherwise.
 //! - A peer has a link, or a dial, or neither. With neither, or with an idle link, it costs nothing.
 //! - When dials cross, the lower node's wins if it has said hello, and otherwise the higher's.
 //!   Neither side has sent a message by then.
@@ -18,6 +20,7 @@ use std::time::{Duration, Instant};
 use mio::event::Event;
 use rustc_hash::FxHashMap;
 use tessel_core::node::Input;
+use tessel_core::timing;
 use tessel_tls::Identity;
 use tessel_wire::handshake::{Greeting, LinkId, Rejection};
 use tessel_wire::peer::PeerMessage;
@@ -48,11 +51,13 @@ struct Link {
     theirs: LinkId,
     /// Whether the peer is known to use it. If not, it may be a dial that the peer had given up.
     confirmed: bool,
+    /// The [`Dialler::slowdown`] that the kernel was last told of.
+    slowdown: u32,
 }
 
 impl Link {
     fn new(connection: Connection, theirs: LinkId, confirmed: bool) -> Self {
-        Self { connection, siding: Siding::default(), theirs, confirmed }
+        Self { connection, siding: Siding::default(), theirs, confirmed, slowdown: 0 }
     }
 
     /// Writes once, and tops up from the siding. So that is empty if nothing is unsent.
@@ -98,6 +103,8 @@ impl Links {
                 registry,
                 identity,
                 last_link,
+                slowdown: 1,
+                dials: 0,
             },
             links: FxHashMap::default(),
             dials: FxHashMap::default(),
@@ -116,6 +123,16 @@ impl Links {
 
     pub fn set_map(&mut self, map: Arc<ClusterMap>) {
         self.dialler.addresses.map = map;
+    }
+
+    /// Goes by the timeout that the core has derived from its round trips.
+    pub fn set_timeout(&mut self, timeout: Duration) {
+        let slowdown = (timeout.div_duration_f32(timing::MIN_TIMEOUT) as u32).next_power_of_two();
+        // A link that is stalling already must hear of a rise at once. A fall can wait for its next write.
+        if mem::replace(&mut self.dialler.slowdown, slowdown) < slowdown {
+            let behind = self.links.iter().filter(|(_, link)| link.slowdown < slowdown);
+            self.unflushed.extend(behind.map(|(&peer, _)| peer));
+        }
     }
 
     pub fn resolved(&mut self, peer: NodeId, found: Vec<SocketAddr>, now: Instant) {
@@ -176,7 +193,9 @@ impl Links {
         if let Some(mut dial) = self.dials.remove(&peer) {
             link.connection.outbox().append(&mut dial.held);
         }
-        self.links.insert(peer, link);
+        if self.links.insert(peer, link).is_some() {
+            inputs.push(Input::LinkBroken(peer));
+        }
         self.expected.remove(&peer);
         self.ready.insert(peer);
         self.unflushed.push(peer);
@@ -250,12 +269,14 @@ impl Links {
     }
 
     fn advance(&mut self, peer: NodeId, now: Instant, inputs: &mut Vec<Input>) {
+        self.dialler.dials = self.dials.len();
         let Some(dial) = self.dials.get_mut(&peer) else { return };
         let progress = dial.advance(&mut self.dialler, now);
         self.dials_due = Some(self.dials_due.map_or(dial.due, |due| due.min(dial.due)));
         match progress {
             Progress::Pending => {}
             Progress::Refused => inputs.push(Input::PeerLost(peer)),
+            Progress::Dropped => inputs.push(Input::LinkBroken(peer)),
             Progress::Unwanted => drop(self.dials.remove(&peer)),
             Progress::Linked(connection, theirs) => {
                 self.establish(peer, Link::new(*connection, theirs, true), inputs);
@@ -266,11 +287,13 @@ impl Links {
     fn unlink(&mut self, peer: NodeId, why: &Broken, now: Instant, inputs: &mut Vec<Input>) {
         let link = self.links.remove(&peer).expect("only a link can break");
         tracing::info!(%peer, %why, "lost a link");
-        match why {
-            Broken::Closed if link.confirmed => inputs.push(Input::PeerLost(peer)),
-            Broken::Closed | Broken::Garbled(_) | Broken::Untrusted(_) => {}
-            // It stalled with messages on their way, and the core will want to repeat them.
-            Broken::Failed(_) => _ = self.dial(peer, now),
+        inputs.push(match why {
+            Broken::Closed if link.confirmed => Input::PeerLost(peer),
+            _ => Input::LinkBroken(peer),
+        });
+        // It stalled with messages on their way, and the core will want to repeat them.
+        if let Broken::Failed(_) = why {
+            self.dial(peer, now);
         }
     }
 
@@ -314,6 +337,10 @@ impl Links {
         let mut topped_up = BTreeSet::new();
         while let Some(peer) = self.unflushed.pop() {
             let Some(link) = self.links.get_mut(&peer) else { continue };
+            if mem::replace(&mut link.slowdown, self.dialler.slowdown) != self.dialler.slowdown {
+                // If the socket has failed, the write says so.
+                _ = self.dialler.watch(&link.connection);
+            }
             match link.flush() {
                 Ok(()) => topped_up.extend(link.connection.can_flush().then_some(peer)),
                 Err(why) => self.unlink(peer, &why, now, inputs),

@@ -53,6 +53,10 @@ impl Network {
         self.links.set_map(map);
     }
 
+    pub fn set_timeout(&mut self, timeout: Duration) {
+        self.links.set_timeout(timeout);
+    }
+
     /// Sleeps until there is something to do, or until `deadline`.
     pub fn wait(&mut self, deadline: Option<Instant>) -> io::Result<()> {
         let deadline = deadline.into_iter().chain(self.next_timer()).min();

@@ -200,7 +200,8 @@ impl Workers {
         if let Broken::Garbled(error) = why {
             tracing::warn!(%error, "dropped a worker");
             let response = Response::Invalid(error.to_string());
-            let complaint = ToWorker { id: RequestId(0), clock: Timestamp::NEVER, response };
+            let complaint =
+                ToWorker { id: RequestId(0), clock: Timestamp::NEVER, credits: 0, response };
             frame::put(&complaint, worker.connection.outbox());
             _ = worker.connection.flush();
         }

@@ -190,6 +190,7 @@ impl World {
             }
         }
         for peer in self.all_nodes() {
+            self.network.gaps.insert((node, peer));
             if self.process(peer).is_some_and(|process| process.linked.remove(&node)) && noticed {
                 let takes = self.latency();
                 self.agenda.after(takes, Event::Lost { node: peer, peer: node });

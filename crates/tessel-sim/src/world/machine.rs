@@ -7,6 +7,7 @@ use tessel_core::Time;
 use tessel_core::disk::{DiskEvent, DiskJob};
 use tessel_core::node::{Effect, Input, Node};
 use tessel_wire::NodeId;
+use tessel_wire::peer::PeerMessage;
 
 use super::agenda::{LocalClock, Schedule};
 use super::disk::{Disk, Platter};
@@ -110,7 +111,10 @@ impl World {
             return;
         }
         let (local, had_input) = (process.clock.read(now), !process.inbox.is_empty());
-        self.occupancy.begin_turn(id, process.inbox.len(), self.hardware.costs, now);
+        // A round-trip measurement is a few bytes in another message's packet.
+        let is_work = |input: &&Input| !matches!(input, Input::Peer(_, PeerMessage::Timing(_)));
+        let work = process.inbox.iter().filter(is_work).count();
+        self.occupancy.begin_turn(id, work, self.hardware.costs, now);
         let reads = self.dormant_reads.all();
         for input in process.inbox.drain(..) {
             self.trace.note(now, format_args!("node {id} takes {input:?}"));

@@ -62,6 +62,11 @@ enum Event {
         node: NodeId,
         peer: NodeId,
     },
+    Overdue {
+        from: NodeId,
+        to: NodeId,
+        number: u64,
+    },
     Fault(Fault),
     ReviewHealth,
 }
@@ -242,6 +247,7 @@ impl World {
             }
             Event::Flushed(..) | Event::Saved(..) | Event::Chores(..) | Event::Fetched(..) => {}
             Event::Lost { node, peer } => self.tell_lost(node, peer),
+            Event::Overdue { from, to, number } => self.check_overdue(from, to, number),
             Event::Fault(fault) => self.inflict(fault),
             Event::ReviewHealth => self.review_health_as_booked(),
         }

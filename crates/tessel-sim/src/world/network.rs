@@ -1,4 +1,8 @@
 //! Messages between nodes: lost, delayed and reordered, but never delivered twice.
+//!
+//! As over TCP, a message is lost only with its link. Nodes learn of that as late as any driver may
+//! tell them: not until a later message gets through. A message that is long overdue breaks its
+//! link too, and may then arrive all the same.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -23,7 +27,12 @@ pub struct Packet {
     pub from: NodeId,
     pub to: NodeId,
     pub message: PeerMessage,
+    /// Counts the messages of a run.
+    number: u64,
 }
+
+/// A connection that has not delivered a message for this long has been replaced.
+const OVERDUE: Duration = ms(200);
 
 /// How badly every link behaves.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -50,6 +59,13 @@ pub struct Network {
     pub cuts: BTreeSet<(NodeId, NodeId)>,
     pub filters: Vec<Filter>,
     pub held: Vec<Packet>,
+    /// The second node of each pair has missed a message from the first, and does not yet know.
+    pub gaps: BTreeSet<(NodeId, NodeId)>,
+    /// The second node of each pair has hung up on the first, which does not yet know.
+    hang_ups: BTreeSet<(NodeId, NodeId)>,
+    /// The numbers of the messages that are late or held back, and have not arrived.
+    delayed: BTreeSet<u64>,
+    sent: u64,
     /// When the last punctual message on each link arrives.
     last: FxHashMap<(NodeId, NodeId), Time>,
 }
@@ -91,7 +107,6 @@ impl Packet {
             (Some(Request::Commit(proposal)), _) if proposal.hosts.len() > 1 => "sent: prepare",
             (Some(Request::Commit(_)), _) => "sent: one-host commit",
             (Some(Request::QueryAndFence(_)), _) => "sent: inquiry",
-            (Some(Request::Glance(_)), _) => "sent: glance",
             (Some(Request::Decide(..)), _) => "sent: decision",
             (Some(Request::Forget(_)), _) => "sent: forget",
             (Some(Request::Watch(_)), _) => "sent: watch",
@@ -102,6 +117,8 @@ impl Packet {
             (_, Some(Reply::News(news))) if news.changes.is_empty() => "sent: new leader",
             (_, Some(Reply::News(_))) => "sent: news",
             (_, Some(Reply::Unknown)) => "sent: deposed, unknown",
+            (_, Some(Reply::Undecided(..))) => "sent: undecided",
+            (_, Some(Reply::Holding(_))) => "sent: holding",
             (_, Some(Reply::Busy)) => "sent: busy",
             _ => return None,
         })
@@ -123,22 +140,26 @@ impl World {
         {
             self.history.borrow_mut().led(*host, *term, self.now());
         }
-        let packet = Packet { from, to, message };
+        self.network.sent += 1;
+        let packet = Packet { from, to, message, number: self.network.sent };
         let moment = packet.moment();
         if let Some(moment) = moment {
             self.sight(moment, from, to);
         }
         if self.network.filters.iter().any(|holds| holds(&packet)) {
+            self.delay(&packet);
             return self.network.held.push(packet);
         }
         let spared = self.network.weather.only.is_some_and(|only| moment != Some(only));
         let Weather { loss, lateness, delay, .. } =
             if spared { Weather::default() } else { self.network.weather };
         if self.network.cuts.contains(&(from, to)) || self.dice.chance(loss) {
+            self.network.gaps.insert((from, to));
             return self.trace.note(self.now(), format_args!("lost {packet:?}"));
         }
         let mut arrives = self.occupancy.send(from, to, self.hardware.costs) + self.latency();
         if self.dice.chance(lateness) {
+            self.delay(&packet);
             arrives = arrives + self.dice.span(ms(1), delay);
         } else if !self.hardware.reorders {
             arrives = arrives.max(self.network.last.get(&(from, to)).copied().unwrap_or_default());
@@ -151,9 +172,30 @@ impl World {
         self.dice.span(self.hardware.latency / 2, self.hardware.latency)
     }
 
-    pub(super) fn deliver(&mut self, Packet { from, to, message }: Packet) {
+    fn delay(&mut self, &Packet { from, to, number, .. }: &Packet) {
+        self.network.delayed.insert(number);
+        self.agenda.after(OVERDUE, Event::Overdue { from, to, number });
+    }
+
+    pub(super) fn check_overdue(&mut self, from: NodeId, to: NodeId, number: u64) {
+        if self.network.delayed.remove(&number) {
+            self.network.gaps.insert((from, to));
+        }
+    }
+
+    pub(super) fn deliver(&mut self, Packet { from, to, message, number }: Packet) {
+        self.network.delayed.remove(&number);
         if self.process(to).is_none() {
+            self.network.gaps.insert((from, to));
             return;
+        }
+        let has_gap = self.network.gaps.remove(&(from, to));
+        if has_gap | self.network.hang_ups.remove(&(to, from)) {
+            self.probes.hit("link broken");
+            self.feed(to, Input::LinkBroken(from));
+        }
+        if has_gap {
+            self.network.hang_ups.insert((from, to));
         }
         for (node, peer) in [(from, to), (to, from)] {
             let both_up = self.process(peer).is_some();

@@ -25,7 +25,6 @@ mod waiting;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tessel_wire::host::Request;
@@ -37,15 +36,8 @@ use self::waiting::{Entry, Scope, WaitingCalls, asks};
 use super::coordinator::{BatchCommit, Commit};
 use super::ids::Caller;
 use super::transport::{Purpose, Transport};
-use crate::Time;
+use crate::{Time, timing};
 
-/// How long a batch may take to read its snapshot. Added to the two durations below, this is less
-/// than a lease, so a batch's locks need no renewal.
-const SNAPSHOT_TIMEOUT: Duration = Duration::from_millis(50);
-/// For how long a batch with a snapshot starts new calls.
-const RUN_TIME: Duration = Duration::from_millis(15);
-/// How much longer it waits for the commits of the calls that it has started.
-const DRAIN_TIMEOUT: Duration = Duration::from_millis(15);
 /// How many times a batch may read its snapshot.
 const MAX_READS: u32 = 3;
 /// A batch of fewer calls saves less than its snapshot costs.
@@ -182,7 +174,7 @@ impl Combiner {
             scope,
             locked: Vec::new(),
             stage: Stage::Reading(Reading::default()),
-            deadline: now + SNAPSHOT_TIMEOUT,
+            deadline: now + timing::BATCH_SNAPSHOT_TIMEOUT,
             is_notified: false,
         };
         self.read_snapshot(priority, &mut batch, 1, transport, now);
@@ -288,10 +280,10 @@ impl Combiner {
             self.waiting.drop_unanswerable(&mut batch.calls, priority, |key| snapshot.has(key));
             let (bodies, commit) = Default::default();
             batch.stage = Stage::Running(Running { snapshot, bodies, commit });
-            batch.deadline = now + RUN_TIME + DRAIN_TIMEOUT;
+            batch.deadline = now + timing::BATCH_RUN_TIME + timing::BATCH_DRAIN_TIMEOUT;
         }
         let Stage::Running(running) = &mut batch.stage else { unreachable!("it has its snapshot") };
-        if now + DRAIN_TIMEOUT < batch.deadline && !running.commit.is_full() {
+        if now + timing::BATCH_DRAIN_TIMEOUT < batch.deadline && !running.commit.is_full() {
             batch.calls.retain(|&entry| self.try_answer(entry, priority, running));
         }
         !running.bodies.is_empty()
@@ -348,7 +340,7 @@ impl Combiner {
                 for (host, (request, ..)) in parts.into_iter().filter(|(_, it)| it.2.is_none()) {
                     transport.cancel(request);
                     // No batch waits long enough to find out that a host is down, so probe it.
-                    transport.ask_for_a_word(host, now);
+                    transport.sound_out(host, now);
                 }
                 Default::default()
             }

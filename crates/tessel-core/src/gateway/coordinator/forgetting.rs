@@ -5,21 +5,16 @@
 //! decision.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use tessel_wire::host::Request;
 use tessel_wire::{HostId, Timestamp, TxId, limits};
 
 use super::Coordinator;
 use super::round::{Origin, Phase, Round};
-use crate::Time;
 use crate::gateway::transport::{Purpose, Transport};
 use crate::rules::Rule;
+use crate::{Time, timing};
 
-/// How often each host is sent the commits that it may forget.
-const FORGET_INTERVAL: Duration = Duration::from_millis(50);
-/// How long a decided round waits for its release. After that, a release repeats the decision.
-const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
 /// With this many rounds open, a release starts no new round, and the hosts keep that record.
 const MAX_ROUNDS: usize = 1 << 18;
 
@@ -44,7 +39,7 @@ impl Forgetting {
 
     pub fn next_timer(&self) -> Time {
         let is_idle = self.forgettable.is_empty() && self.unreleased.is_empty();
-        if is_idle { Time::NEVER } else { self.last_sent + FORGET_INTERVAL }
+        if is_idle { Time::NEVER } else { self.last_sent + timing::FORGET_INTERVAL }
     }
 }
 
@@ -60,7 +55,7 @@ impl Coordinator {
         if released {
             self.forget(id);
         } else {
-            self.forgetting.unreleased.push_back((now + RELEASE_TIMEOUT, id));
+            self.forgetting.unreleased.push_back((now + timing::RELEASE_TIMEOUT, id));
         }
         if let Origin::Batch { members, .. } = origin {
             members.into_iter().for_each(|member| self.on_decided(member, now));
@@ -96,7 +91,7 @@ impl Coordinator {
 
     pub(super) fn poll_forgetting(&mut self, transport: &mut Transport, now: Time) {
         let Forgetting { unreleased, forgettable, last_sent } = &mut self.forgetting;
-        if now < *last_sent + FORGET_INTERVAL {
+        if now < *last_sent + timing::FORGET_INTERVAL {
             return;
         }
         *last_sent = now;

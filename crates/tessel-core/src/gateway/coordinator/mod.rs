@@ -21,13 +21,11 @@
 
 mod batch;
 mod forgetting;
-mod help;
 mod recovery;
 mod round;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tessel_wire::activity::{Histogram, Stage};
@@ -41,12 +39,9 @@ use self::forgetting::Forgetting;
 use self::round::{Origin, Phase, Round};
 use super::activity::CallSummary;
 use super::ids::Caller;
-use super::transport::{LAST_CHANCE, Purpose, Transport};
-use crate::Time;
+use super::transport::{Purpose, Transport};
 use crate::rules::Rule;
-
-/// How often the coordinator checks whether the participants of an unsent commit are back.
-const UNSENT_CHECK_INTERVAL: Duration = Duration::from_millis(10);
+use crate::{Time, timing};
 
 const CONFLICT: Response = Response::Refused(Refusal::Conflict);
 
@@ -102,6 +97,8 @@ pub struct Coordinator {
     /// The rounds in [`Phase::Unsent`], and when they were last checked.
     unsent: Vec<TxId>,
     unsent_checked: Time,
+    /// The rounds that recover a transaction for a participant. Some may have ended.
+    recoveries: Vec<TxId>,
     /// The commit decisions that are to be sent once their outcomes have been reported.
     decisions: VecDeque<(TxId, Timestamp, Arc<[HostId]>)>,
     forgetting: Forgetting,
@@ -191,7 +188,7 @@ impl Coordinator {
     }
 
     pub fn poll(&mut self, transport: &mut Transport, now: Time) {
-        if now >= self.unsent_checked + UNSENT_CHECK_INTERVAL {
+        if now >= self.unsent_checked + timing::SWEEP_INTERVAL {
             self.unsent_checked = now;
             for id in std::mem::take(&mut self.unsent) {
                 self.try_prepare(id, transport, now);
@@ -201,7 +198,7 @@ impl Coordinator {
     }
 
     pub fn next_timer(&self) -> Time {
-        let check = (!self.unsent.is_empty()).then(|| self.unsent_checked + UNSENT_CHECK_INTERVAL);
+        let check = (!self.unsent.is_empty()).then(|| self.unsent_checked + timing::SWEEP_INTERVAL);
         check.unwrap_or(Time::NEVER).min(self.forgetting.next_timer())
     }
 
@@ -245,7 +242,7 @@ impl Coordinator {
             return;
         }
         match down.into_iter().find(|&&host| transport.is_unreachable(host, now)) {
-            Some(&host) if now - *since > LAST_CHANCE => {
+            Some(&host) if now - *since > timing::LAST_CHANCE => {
                 self.fail(id, None, Response::Unreachable(host), transport, now)
             }
             _ => self.unsent.push(id),
@@ -305,7 +302,7 @@ impl Coordinator {
 
     /// Ends a round without committing. `decision` is set if a participant has voted against it.
     ///
-    /// The decision is sent only once, because a participant that misses it will start recovery.
+    /// The decision is sent only once, because a participant that misses it asks for it.
     fn fail(
         &mut self,
         id: TxId,

@@ -4,22 +4,53 @@
 //! participant with no record of the transaction fences it before answering, so the outcome that
 //! recovery finds can never change.
 
+use tessel_wire::peer::PeerMessage;
 use tessel_wire::worker::Response;
 use tessel_wire::{HostId, TxId};
 
 use super::round::{Origin, Phase, Round};
 use super::{CONFLICT, Coordinator, Outcome};
-use crate::Time;
 use crate::gateway::ids::Caller;
 use crate::gateway::transport::Transport;
+use crate::{Time, timing};
 
 impl Coordinator {
-    /// Recovers a transaction on behalf of a participant on this node.
+    /// Recovers a transaction on behalf of a participant, unless it has a round here already.
     pub fn recover(&mut self, id: TxId, hosts: Vec<HostId>, transport: &mut Transport, now: Time) {
-        // An abort is sent only once, to each host's known leader. It must reach the participant
-        // that asked, so the transport has to learn that this node leads that host.
-        transport.probe_copies_on(transport.node, &hosts);
+        if !self.has_round(id) {
+            self.recoveries.push(id);
+        }
         self.resolve(None, id, hosts, transport, now);
+    }
+
+    /// Asks the replicas of each participant that seems to be down to recover the transaction too.
+    /// If only a link is down, they can reach it, and the intents need not outlast the fault.
+    pub fn seek_help(&mut self, id: TxId, transport: &mut Transport, now: Time) {
+        let is_due = |round: &&mut Round| round.seek_help_at <= now;
+        let Some(round) = self.rounds.get_mut(&id).filter(is_due) else { return };
+        for &host in round.hosts.iter() {
+            if !transport.is_sound(host, now) {
+                // A replica that has been asked keeps trying, so this matters only if it was lost.
+                round.seek_help_at = now + timing::LOST_AFTER;
+                transport.tell_replicas(host, PeerMessage::Recover(id, round.hosts.to_vec()));
+            }
+        }
+    }
+
+    /// How many status queries the recoveries are waiting for from hosts that are up.
+    pub fn recovery_load(&mut self, transport: &mut Transport, now: Time) -> usize {
+        let mut load = 0;
+        self.recoveries.retain(|id| {
+            let Some(Round { phase: Phase::Voting { missing, .. }, hosts, .. }) =
+                self.rounds.get(id)
+            else {
+                return false;
+            };
+            let is_live = hosts.iter().all(|&host| transport.is_sound(host, now));
+            load += if is_live { *missing } else { 0 };
+            is_live
+        });
+        load
     }
 
     /// Settles a transaction's outcome, and reports it to the participants and to `caller`.
@@ -62,4 +93,31 @@ impl Coordinator {
             self.fail(id, None, Response::Again, transport, now);
         }
     }
+}
+
+#[test]
+fn a_silent_hosts_replicas_are_seldom_asked_for_help_with_one_commit() {
+    use std::sync::Arc;
+    use std::time::Duration;
+
+    use tessel_wire::{ClusterMap, NodeId, SessionId, Timestamp};
+
+    use crate::detector::Detector;
+
+    let (hosts, replicas) = (vec![HostId(1), HostId(2)], |host: &HostId| vec![NodeId(host.0)]);
+    let map = ClusterMap {
+        hosts: hosts.iter().map(|host| (*host, replicas(host))).collect(),
+        ..ClusterMap::default()
+    };
+    let (mut coordinator, mut detector) = (Coordinator::default(), Detector::new(NodeId(1)));
+    let mut transport = Transport::new(NodeId(1), Arc::new(map), 0);
+    let (id, mut sent) = (TxId::new(Timestamp(1), SessionId(1), hosts.clone()), Vec::new());
+    for now in (0..15).map(|step| Time(0) + Duration::from_millis(200) * step) {
+        coordinator.recover(id, hosts.clone(), &mut transport, now);
+        coordinator.seek_help(id, &mut transport, now);
+        transport.poll(&mut detector, now);
+        transport.take_outgoing(now, &mut sent);
+    }
+    sent.retain(|it| it.to == NodeId(2) && matches!(it.message, PeerMessage::Recover(..)));
+    assert_eq!(sent.len(), 3);
 }

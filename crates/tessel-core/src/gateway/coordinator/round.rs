@@ -19,7 +19,7 @@ pub struct Round {
     pub callers: Vec<Caller>,
     /// The prepares or status queries that have been sent in this phase.
     pub requests: Vec<RequestId>,
-    /// The earliest time at which to ask for [help](super::help) again.
+    /// The earliest time at which to ask other nodes for [help](super::Coordinator::seek_help) again.
     pub seek_help_at: Time,
 }
 
@@ -87,19 +87,14 @@ impl Round {
         Self::new(hosts.into(), phase, Origin::Other)
     }
 
-    /// Starts the vote afresh, by sending `query` to every participant.
-    pub fn ask_all(&mut self, id: TxId, query: &Request, transport: &mut Transport, now: Time) {
+    /// Starts the vote afresh, by asking every participant for its vote. A participant that has no
+    /// record of the transaction logs a fence, so that it can never vote yes.
+    pub fn query_and_fence(&mut self, id: TxId, transport: &mut Transport, now: Time) {
         assert!(self.phase.committed_at().is_none(), "a committed transaction has no more votes");
         self.cancel_requests(transport);
-        let ask = |&host| transport.ask(host, query.clone(), Purpose::Vote(id), now);
+        let ask = |&host| transport.ask(host, Request::QueryAndFence(id), Purpose::Vote(id), now);
         self.requests = self.hosts.iter().map(ask).collect();
         self.phase = Phase::voting(&self.hosts);
-    }
-
-    /// Asks every participant for its vote. A participant that has no record of the transaction
-    /// logs a fence, so that it can never vote yes.
-    pub fn query_and_fence(&mut self, id: TxId, transport: &mut Transport, now: Time) {
-        self.ask_all(id, &Request::QueryAndFence(id), transport, now);
     }
 
     pub fn cancel_requests(&mut self, transport: &mut Transport) {

@@ -25,12 +25,8 @@ use self::waves::{Cause, Waves};
 use super::activity::ParkSummary;
 use super::ids::{Caller, ParkId, WaveId};
 use super::transport::Transport;
-use crate::Time;
 use crate::io::ConnId;
-
-/// Deadlines are rounded down to a multiple of this, so that more parks wake together and can share
-/// their reads.
-const DEADLINE_GRANULARITY: Duration = Duration::from_millis(50);
+use crate::{Time, timing};
 
 /// The rerun that a park leads to.
 #[derive(Clone, Debug)]
@@ -197,7 +193,7 @@ impl Parking {
         let park = self.parks.get_mut(&id).expect("a watch holds only current parks");
         // If the host cannot say when the change was made, it may be as old as the park.
         let start = changed.max(park.since);
-        let at = start.map_or(Time(0), |start| (start + max_delay).floor(DEADLINE_GRANULARITY));
+        let at = start.map_or(Time(0), |start| (start + max_delay).floor(timing::WAKE_GRANULARITY));
         if park.deadline.is_none() || reason == Reason::Woken {
             park.rerun.reason = reason;
         }

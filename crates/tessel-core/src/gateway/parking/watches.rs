@@ -18,20 +18,14 @@ use tessel_wire::host::{Change, Request};
 use tessel_wire::worker::{Parked, Reason};
 use tessel_wire::{HostId, Key, RequestId, Term, Timestamp, limits};
 
-use crate::Time;
 use crate::gateway::ids::ParkId;
 use crate::gateway::transport::{Purpose, Transport};
+use crate::{Time, timing};
 
 /// Up to this many readers of one key are woken all at once.
 const SMALL_GROUP: usize = 16;
-/// The longest that a due park is left asleep. The rest of the promised second is for a failover,
-/// the delivery and a busy machine.
-const MAX_WAKE_DELAY: Duration = Duration::from_millis(590);
 /// How many deadlines a large group of readers is spread over.
 const WAVES: u32 = 3;
-/// How long a watch that only consumers need is put off. They normally hear of items through their
-/// subscription. Their deadlines still count from the change.
-const CONSUMER_WATCH_DELAY: Duration = Duration::from_millis(250);
 
 /// A key, and what a park is waiting for there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -58,9 +52,9 @@ impl Interest {
     /// The longest delay between a change and the wake of the park at `place` among `count`.
     fn max_delay(self, place: usize, count: usize) -> Duration {
         match self.wants_item {
-            true => MAX_WAKE_DELAY,
+            true => timing::MAX_WAKE_DELAY,
             false if count <= SMALL_GROUP => Duration::ZERO,
-            false => MAX_WAKE_DELAY / WAVES * (1 + (place * WAVES as usize / count) as u32),
+            false => timing::MAX_WAKE_DELAY / WAVES * (1 + (place * WAVES as usize / count) as u32),
         }
     }
 }
@@ -296,7 +290,8 @@ impl Watches {
 
     fn plan(&mut self, key: Key, now: Time) {
         let watch = self.watches.get_mut(&key).expect("only a watch is planned for");
-        let at = if watch.readers.asleep.is_empty() { now + CONSUMER_WATCH_DELAY } else { now };
+        let at =
+            if watch.readers.asleep.is_empty() { now + timing::CONSUMER_WATCH_DELAY } else { now };
         if watch.needs_setting() && watch.set_at.is_none_or(|old| at < old) {
             watch.set_at = Some(at);
             self.reviews.insert((at, key));

@@ -9,21 +9,16 @@
 //! - If readers finish and leave their key unchanged, many more readers are woken.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tessel_wire::worker::Parked;
 use tessel_wire::{HostId, Part, Priority, Write};
 
 use super::watches::Interest;
-use crate::Time;
 use crate::gateway::ids::{Caller, WaveId};
 use crate::io::ConnId;
+use crate::{Time, timing};
 
-/// How long the next wave waits for this one. Calls still running after that count as inconclusive.
-const WAVE_TIMEOUT: Duration = Duration::from_millis(100);
-/// How long a wave is remembered, and so how long its calls may share reads.
-const WAVE_LIFETIME: Duration = Duration::from_secs(1);
 /// How many times larger the next wave is, after a wave in which at least half the readers passed.
 const GROWTH_FACTOR: usize = 16;
 
@@ -174,7 +169,7 @@ impl Waves {
     /// Returns the next wave that has timed out.
     pub fn next_late(&mut self, now: Time) -> Option<Late> {
         let next = self.waves.range_mut(self.awaited..).next();
-        let (&id, wave) = next.filter(|(_, wave)| wave.began + WAVE_TIMEOUT <= now)?;
+        let (&id, wave) = next.filter(|(_, wave)| wave.began + timing::WAVE_TIMEOUT <= now)?;
         self.awaited = WaveId(id.0 + 1);
         // A wave of slow readers suggests a busy host, so they count as one between them.
         let unfinished = if wave.interest.wants_item { wave.running } else { wave.running.min(1) };
@@ -184,17 +179,21 @@ impl Waves {
     }
 
     pub fn next_timer(&self) -> Time {
-        let late =
-            self.waves.range(self.awaited..).next().map(|(_, wave)| wave.began + WAVE_TIMEOUT);
-        let old = self.waves.values().next().map(|wave| wave.began + WAVE_LIFETIME);
+        let late = self
+            .waves
+            .range(self.awaited..)
+            .next()
+            .map(|(_, wave)| wave.began + timing::WAVE_TIMEOUT);
+        let old = self.waves.values().next().map(|wave| wave.began + timing::WAVE_LIFETIME);
         late.unwrap_or(Time::NEVER).min(old.unwrap_or(Time::NEVER))
     }
 
     /// Forgets the next wave that has reached the end of its lifetime, and returns its id.
     pub fn next_expired(&mut self, now: Time) -> Option<WaveId> {
         let first = self.waves.first_entry();
-        let first =
-            first.filter(|it| *it.key() < self.awaited && it.get().began + WAVE_LIFETIME <= now)?;
+        let first = first.filter(|it| {
+            *it.key() < self.awaited && it.get().began + timing::WAVE_LIFETIME <= now
+        })?;
         let (id, wave) = first.remove_entry();
         for (priority, _) in wave.members {
             if self.reruns.get(&priority).is_some_and(|rerun| rerun.wave == id) {

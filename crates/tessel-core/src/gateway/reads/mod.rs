@@ -14,8 +14,8 @@ use tessel_wire::host::Request;
 use tessel_wire::{Answer, HostId, Key, Priority, Query, RequestId, Seen, limits};
 
 use self::coalesce::Coalescer;
+pub use self::straddle::Refetch;
 use self::straddle::Straddle;
-pub use self::straddle::{Refetch, is_straddle};
 use super::ids::{Caller, FetchId, WaveId};
 use super::transport::{Purpose, Transport};
 use crate::{Clock, Time};

@@ -78,7 +78,7 @@ impl Straddle {
     }
 }
 
-pub fn is_straddle(queries: &[(HostId, Query)]) -> bool {
+fn is_straddle(queries: &[(HostId, Query)]) -> bool {
     queries.len() > 1 && queries.iter().all(|(_, query)| first_asks(query).is_some())
 }
 

@@ -14,13 +14,9 @@ use std::time::Duration;
 use tessel_wire::activity::Stage;
 use tessel_wire::{HostId, Priority};
 
-use crate::Time;
 use crate::gateway::activity::CallSummary;
 use crate::io::ConnId;
-
-/// Long enough for three of a worker's heartbeats to be missed.
-const INITIAL_IDLE_TIMEOUT: Duration = Duration::from_millis(65);
-const INITIAL_HOLD_LIMIT: Duration = Duration::from_secs(1);
+use crate::{Time, timing};
 
 #[derive(Clone, Debug)]
 pub struct Call {
@@ -53,8 +49,6 @@ pub struct Locks {
     pub last_answered: Time,
     /// Whether it was given a younger priority than it claims, and has had no answer since.
     pub is_age_capped: bool,
-    /// Whether it holds no lock yet, and only has a query in its hosts' wait queues.
-    pub is_only_queued: bool,
 }
 
 impl Locks {
@@ -70,8 +64,8 @@ impl Call {
             priority,
             attempt,
             attempt_began: now,
-            idle_timeout: INITIAL_IDLE_TIMEOUT,
-            hold_limit: INITIAL_HOLD_LIMIT,
+            idle_timeout: timing::INITIAL_IDLE_TIMEOUT,
+            hold_limit: timing::INITIAL_HOLD_LIMIT,
             held: Duration::ZERO,
             is_too_slow_to_batch: false,
             locks: Locks::new(now),
@@ -101,7 +95,6 @@ impl Call {
     /// Counts a request that is about to go to `hosts`.
     pub fn send(&mut self, hosts: impl Iterator<Item = HostId>) {
         self.locks.open_requests += 1;
-        self.locks.is_only_queued = false;
         hosts.for_each(|host| add_once(&mut self.locks.contacted, host));
     }
 
@@ -109,12 +102,7 @@ impl Call {
     pub fn receive(&mut self, now: Time) {
         let locks = &mut self.locks;
         (locks.open_requests, locks.last_answered) = (locks.open_requests.saturating_sub(1), now);
-        (locks.is_age_capped, locks.is_only_queued) = (false, false);
-    }
-
-    /// The lease that the hosts are to give the call, if their default lease is too short for it.
-    pub fn long_lease(&self) -> Option<Duration> {
-        (self.idle_timeout > INITIAL_IDLE_TIMEOUT).then_some(self.idle_timeout * 3 / 2)
+        locks.is_age_capped = false;
     }
 
     /// Counts time in which the call has worked with its locks. Returns whether it is over its limit.

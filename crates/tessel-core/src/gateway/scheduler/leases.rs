@@ -1,35 +1,21 @@
-//! Keeping locks alive for the workers that are using them, and for no others.
+//! Ending the locks that no worker is using.
 //!
-//! A host lets a call's locks expire unless its gateway renews them. The gateway renews them while
-//! the call is waiting for a host or its worker is being heard from, so a paused or dead worker
-//! soon loses them. So does a call whose host has gone silent, since others may still reach theirs,
-//! and a body that never ends. How soon depends on the call's [lease terms](super::call).
+//! A host keeps a call's locks until this gateway releases them or stops answering pings, so they
+//! need no renewal. The gateway releases the locks of a worker that is paused or dead, and those of a
+//! body that never ends. How soon depends on the call's [lease terms](super::call).
 //!
-//! A call that is only queued needs no renewal: its query is repeated, and that keeps its place.
+//! A host asks about any lock that it has kept for long. The gateway then releases it if its call is
+//! gone, in case an earlier release was lost, or if the call is waiting for a host that is down.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
-use rustc_hash::FxHashMap;
 use tessel_wire::host::Request;
-use tessel_wire::{HostId, Priority, Query, Timestamp, limits};
+use tessel_wire::{HostId, Priority, limits};
 
 use super::{Call, Occasion, Scheduler};
-use crate::gateway::reads::is_straddle;
 use crate::gateway::transport::Transport;
 use crate::io::ConnId;
-use crate::{Clock, Time};
-
-const RENEW_INTERVAL: Duration = Duration::from_millis(20);
-/// The most that one connection counts for in a crowd, so that it cannot slow the others by itself.
-const MOST_OF_A_CROWD: usize = 8;
-
-#[derive(Clone, Debug, Default)]
-pub struct Sweep {
-    last: Time,
-    /// How many reruns have locks at each host, or are queued for them, as of the last sweep.
-    crowds: BTreeMap<HostId, usize>,
-}
+use crate::{Clock, Time, timing};
 
 /// Some calls of one connection that are to lose their locks and their places in the wait queues.
 /// The gateway answers their open queries, and then calls [`Scheduler::evict`].
@@ -49,12 +35,12 @@ enum Cause {
 }
 
 impl Scheduler {
-    /// Starts a sweep if one is due. Its steps are [`Self::misjudged`], [`Self::renew`] and
+    /// Starts a sweep if one is due. Its steps are [`Self::misjudged`], [`Self::expired`] and
     /// [`Self::over_lock_limit`], and each step's evictions are made before the next step.
     pub fn begin_sweep(&mut self, now: Time) -> bool {
         let is_due = now >= self.next_sweep();
         if is_due {
-            self.sweep = Sweep { last: now, crowds: self.count_crowds() };
+            self.swept_at = now;
         }
         is_due
     }
@@ -73,14 +59,8 @@ impl Scheduler {
             .collect()
     }
 
-    /// Renews the leases, and returns the calls that are past their hold limit or idle timeout.
-    pub fn renew(
-        &mut self,
-        last_heard: impl Fn(ConnId) -> Time,
-        transport: &mut Transport,
-        now: Time,
-    ) -> Vec<Eviction> {
-        self.send_renewals(transport, now);
+    /// The calls that are past their hold limit or idle timeout.
+    pub fn expired(&mut self, last_heard: impl Fn(ConnId) -> Time, now: Time) -> Vec<Eviction> {
         let (mut silent, mut overrun) = (BTreeSet::new(), BTreeSet::new());
         for (&claimed, call) in &mut self.calls {
             let (is_in_body, answered) = (call.locks.open_requests == 0, call.locks.last_answered);
@@ -88,7 +68,8 @@ impl Scheduler {
                 silent.insert(call.conn);
             }
             // Time in which the call is kept waiting does not count.
-            if (is_in_body || now - answered < RENEW_INTERVAL) && call.charge(RENEW_INTERVAL) {
+            if (is_in_body || now - answered < timing::KEEPALIVE) && call.charge(timing::KEEPALIVE)
+            {
                 overrun.insert((claimed, call.conn));
             }
         }
@@ -143,58 +124,27 @@ impl Scheduler {
         }
     }
 
-    /// The call keeps what it has been granted while it asks for more, so it needs renewals.
-    pub fn on_refetch(&mut self, claimed: Priority) {
-        if let Some(call) = self.calls.get_mut(&claimed) {
-            call.locks.is_only_queued = false;
+    /// Answers a host that has long kept locks for these `priorities`.
+    pub fn on_holding(
+        &mut self,
+        host: HostId,
+        priorities: Vec<Priority>,
+        transport: &mut Transport,
+        now: Time,
+    ) {
+        for priority in priorities {
+            let call = self.claims.get(&priority).and_then(|claimed| self.calls.get(claimed));
+            let is_wanted = call.is_some_and(|Call { locks, .. }| {
+                let mut hosts = locks.contacted.iter();
+                locks.open_requests == 0 || hosts.all(|&it| transport.is_sound(it, now))
+            });
+            if !is_wanted {
+                transport.tell(host, Request::Leave(priority));
+            }
         }
     }
 
     pub(super) fn next_sweep(&self) -> Time {
-        if self.calls.is_empty() { Time::NEVER } else { self.sweep.last + RENEW_INTERVAL }
+        if self.calls.is_empty() { Time::NEVER } else { self.swept_at + timing::KEEPALIVE }
     }
-
-    pub(super) fn crowd(&self, host: HostId) -> usize {
-        self.sweep.crowds.get(&host).map_or(0, |&crowd| crowd.min(self.calls.len()))
-    }
-
-    fn count_crowds(&self) -> BTreeMap<HostId, usize> {
-        let mut of_conn = FxHashMap::<(HostId, ConnId), usize>::default();
-        for Call { conn, locks, .. } in self.calls.values().filter(|call| call.attempt > 1) {
-            locks.hosts.iter().for_each(|&host| *of_conn.entry((host, *conn)).or_default() += 1);
-        }
-        let mut reruns = BTreeMap::<HostId, usize>::new();
-        for ((host, _), count) in of_conn {
-            *reruns.entry(host).or_default() += count.min(MOST_OF_A_CROWD);
-        }
-        reruns
-    }
-
-    fn send_renewals(&self, transport: &mut Transport, now: Time) {
-        let mut renewals = BTreeMap::<HostId, Vec<Priority>>::new();
-        for Call { priority, locks, .. } in self.calls.values() {
-            let is_due = !locks.is_only_queued && now - locks.since >= RENEW_INTERVAL;
-            let mut hosts = locks.contacted.iter();
-            if is_due && (locks.open_requests == 0 || hosts.all(|&it| transport.is_sound(it, now)))
-            {
-                locks
-                    .hosts
-                    .iter()
-                    .for_each(|&host| renewals.entry(host).or_default().push(*priority));
-            }
-        }
-        for (host, priorities) in renewals {
-            transport.tell(host, Request::Renew(priorities));
-        }
-    }
-}
-
-/// Whether a call that is about to send `queries` has no lock to renew until they are answered.
-pub fn holds_nothing_meanwhile(call: &Call, queries: &[(HostId, Query)]) -> bool {
-    let hosts = &call.locks.hosts;
-    let is_first =
-        |(_, query): &(_, Query)| matches!(query, Query::Read { at: Timestamp::NEVER, .. });
-    call.locks.open_requests == 0
-        && (matches!(queries, [only] if is_first(only)) || is_straddle(queries))
-        && queries.iter().filter(|(host, _)| hosts.contains(host)).count() == hosts.len()
 }

@@ -13,7 +13,6 @@ mod call;
 mod leases;
 mod priority;
 mod respite;
-mod window;
 
 use rustc_hash::FxHashMap;
 use tessel_wire::worker::Request;
@@ -22,7 +21,6 @@ use tessel_wire::{Ask, HostId, Key, Lock, Part, Priority, Query, Want, host};
 use self::admission::Admission;
 use self::call::Call;
 pub use self::leases::Eviction;
-use self::leases::Sweep;
 pub use self::priority::Occasion;
 use self::priority::Priorities;
 use self::respite::Respites;
@@ -50,9 +48,11 @@ pub struct Scheduler {
     calls: FxHashMap<Priority, Call>,
     /// The calls whose locks were revoked. A record moves back to `calls` with its next lock.
     revoked: FxHashMap<Priority, Call>,
+    /// For each call in `calls`, by the priority that the hosts know, the priority that it claims.
+    claims: FxHashMap<Priority, Priority>,
     priorities: Priorities,
-    sweep: Sweep,
-    admission: Admission,
+    swept_at: Time,
+    pub admission: Admission,
     respites: Respites,
 }
 
@@ -71,15 +71,22 @@ impl Scheduler {
                 self.respites.add(until, caller, request);
                 Submitted::Resting(priority)
             }
-            None => self.admit(caller, request, bytes, transport, now),
+            None => {
+                let (Request::Query { priority, .. } | Request::Commit { priority, .. }) = &request
+                else {
+                    unreachable!("only queries and commits are scheduled");
+                };
+                let has_locks = self.calls.contains_key(priority);
+                let admitted =
+                    self.admission.submit(caller, request, bytes, has_locks, transport, now);
+                admitted.map_or(Submitted::Queued, Submitted::Start)
+            }
         }
     }
 
     /// Drops a request that has not started.
     pub fn withdraw(&mut self, caller: Caller) {
-        if !self.admission.withdraw(caller) {
-            self.respites.withdraw(caller);
-        }
+        self.respites.withdraw(caller);
     }
 
     /// The priority that the hosts are to give a request of the call that claims `claimed`.
@@ -115,13 +122,7 @@ impl Scheduler {
         let Some(call) = self.calls.get_mut(&claimed) else { return };
         call.conn = conn;
         call.begin_attempt(attempt, now);
-        if let Some(length) = call.long_lease() {
-            let prolong = host::Request::Prolong(call.priority, length);
-            queries.iter().for_each(|&(host, _)| transport.tell(host, prolong.clone()));
-        }
-        let is_only_queued = leases::holds_nothing_meanwhile(call, queries);
         call.send(queries.iter().map(|&(host, _)| host));
-        call.locks.is_only_queued = is_only_queued;
     }
 
     /// Like [`Self::on_query`], for the reads that are prefetched for a call that has been woken.
@@ -136,7 +137,9 @@ impl Scheduler {
         self.on_query(conn, (claimed, 1), queries, transport, now);
         if let Some(call) = self.calls.get_mut(&claimed) {
             let clock = &mut transport.clock;
+            self.claims.remove(&call.priority);
             call.priority = self.priorities.assign(claimed, Occasion::Wake, clock, now);
+            self.claims.insert(call.priority, claimed);
             call.locks.is_age_capped = false;
         }
     }
@@ -149,19 +152,11 @@ impl Scheduler {
     }
 
     /// Records that a query or a commit, which started at `since`, was answered or cancelled.
-    pub fn on_answer(
-        &mut self,
-        caller: Caller,
-        claimed: Priority,
-        since: Time,
-        clock: &Clock,
-        now: Time,
-    ) {
+    pub fn on_answer(&mut self, claimed: Priority, since: Time, clock: &Clock, now: Time) {
         match self.calls.get_mut(&claimed) {
             Some(call) => call.receive(now),
             None => self.priorities.observe_age(claimed, since, clock.read(now), now),
         }
-        self.admission.note_closed(caller, now);
     }
 
     /// Records that a prefetch was answered or cancelled.
@@ -231,15 +226,17 @@ impl Scheduler {
         clock: &mut Clock,
         now: Time,
     ) -> &mut Call {
-        self.calls.entry(claimed).or_insert_with(|| match self.revoked.remove(&claimed) {
-            Some(call) => call.resume(conn, now),
-            None => {
+        self.calls.entry(claimed).or_insert_with(|| {
+            let call = self.revoked.remove(&claimed).map(|call| call.resume(conn, now));
+            let call = call.unwrap_or_else(|| {
                 let priority = self.priorities.assign(claimed, Occasion::Read, clock, now);
                 self.priorities.forget(claimed);
                 let mut call = Call::new(conn, priority, attempt, now);
                 call.locks.is_age_capped = priority != claimed;
                 call
-            }
+            });
+            self.claims.insert(call.priority, claimed);
+            call
         })
     }
 
@@ -250,6 +247,7 @@ impl Scheduler {
         transport: &mut Transport,
     ) -> Option<Call> {
         let call = self.calls.remove(&claimed)?;
+        self.claims.remove(&call.priority);
         for &host in call.locks.hosts.iter().filter(|host| !released.contains(host)) {
             transport.tell(host, host::Request::Leave(call.priority));
         }

@@ -4,7 +4,7 @@
 //! A priority is a timestamp, and the older call wins. Workers may lie, so the gateway accepts only
 //! an age that it has seen pass.
 //!
-//! - A priority that is new to the gateway has its age capped at [`MAX_CLAIMED_AGE`]. So a call
+//! - A priority that is new to the gateway has its age capped at [`timing::MAX_CLAIMED_AGE`]. So a call
 //!   that has waited that long is ahead of every forged priority that is yet to come.
 //! - A first attempt takes no locks, and may be slow. If its priority was acceptable when a request
 //!   started, it stays acceptable for a while after the answer, but for one call only.
@@ -16,15 +16,7 @@ use std::time::Duration;
 use rustc_hash::FxHashSet;
 use tessel_wire::{Priority, Timestamp};
 
-use crate::{Clock, Time};
-
-/// How old a priority may be when the gateway first sees it.
-const MAX_CLAIMED_AGE: Duration = Duration::from_millis(250);
-/// For this long after a failover any age is accepted, since a clock jump makes honest priorities
-/// look arbitrarily old.
-const FAILOVER_WINDOW: Duration = Duration::from_secs(10);
-/// A priority that has aged here is remembered for this long after its last answer, or up to twice as long.
-const AGE_MEMORY: Duration = Duration::from_secs(1);
+use crate::{Clock, Time, timing};
 
 /// Why a call needs a priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,7 +47,7 @@ pub struct Priorities {
 
 impl Priorities {
     pub fn on_failover(&mut self, now: Time) {
-        self.uncapped_until = now + FAILOVER_WINDOW;
+        self.uncapped_until = now + timing::FAILOVER_WINDOW;
     }
 
     pub fn accepts(&self, priority: Priority, clock: Timestamp, now: Time) -> bool {
@@ -67,12 +59,12 @@ impl Priorities {
     /// Remembers a priority that has grown old during a request which started at `since`.
     pub fn observe_age(&mut self, priority: Priority, since: Time, clock: Timestamp, now: Time) {
         let age = Duration::from_micros(clock.0.saturating_sub(priority.drawn.0));
-        if age > MAX_CLAIMED_AGE / 2
-            && (age <= MAX_CLAIMED_AGE + (now - since) || self.knows(priority, now))
+        if age > timing::MAX_CLAIMED_AGE / 2
+            && (age <= timing::MAX_CLAIMED_AGE + (now - since) || self.knows(priority, now))
         {
-            if self.aged[0].0 < now + AGE_MEMORY {
+            if self.aged[0].0 < now + timing::AGE_MEMORY {
                 self.aged[1] = std::mem::take(&mut self.aged[0]);
-                self.aged[0].0 = now + 2 * AGE_MEMORY;
+                self.aged[0].0 = now + 2 * timing::AGE_MEMORY;
             }
             self.aged[0].1.insert(priority);
         }
@@ -109,7 +101,7 @@ impl Priorities {
 }
 
 fn oldest_accepted(clock: Timestamp) -> Timestamp {
-    Timestamp(clock.0.saturating_sub(MAX_CLAIMED_AGE.as_micros() as u64))
+    Timestamp(clock.0.saturating_sub(timing::MAX_CLAIMED_AGE.as_micros() as u64))
 }
 
 #[test]
@@ -123,8 +115,8 @@ fn an_old_priority_is_believed_only_just_after_a_failover() {
     };
     assert_ne!(assign(&mut priorities, Time(0)), priority);
     priorities.on_failover(Time(0));
-    assert_eq!(assign(&mut priorities, Time(0) + FAILOVER_WINDOW / 2), priority);
-    assert_ne!(assign(&mut priorities, Time(0) + FAILOVER_WINDOW), priority);
+    assert_eq!(assign(&mut priorities, Time(0) + timing::FAILOVER_WINDOW / 2), priority);
+    assert_ne!(assign(&mut priorities, Time(0) + timing::FAILOVER_WINDOW), priority);
 }
 
 #[test]
@@ -133,7 +125,7 @@ fn a_priority_is_believed_for_a_while_if_it_grew_old_during_a_request() {
     let aged = |micros| Priority { drawn: Timestamp(clock.0 - micros), ..Priority::default() };
     let (honest, forged) = (aged(1_000_000), aged(1_200_000));
     [honest, forged].into_iter().for_each(|it| priorities.observe_age(it, Time(0), clock, now));
-    assert!(priorities.accepts(honest, clock, now + AGE_MEMORY));
-    assert!(!priorities.accepts(honest, clock, now + 2 * AGE_MEMORY));
+    assert!(priorities.accepts(honest, clock, now + timing::AGE_MEMORY));
+    assert!(!priorities.accepts(honest, clock, now + 2 * timing::AGE_MEMORY));
     assert!(!priorities.accepts(forged, clock, now));
 }

@@ -9,22 +9,16 @@
 //! generations away. A worker that is too far ahead is told to try again while the gateway catches
 //! up.
 
-use std::time::Duration;
-
 use tessel_wire::Timestamp;
 use tessel_wire::host::Request;
 
 use crate::gateway::transport::Transport;
-use crate::{Time, placement};
+use crate::{Time, placement, timing};
 
 /// 142 years in microseconds, which is a thousandth of the limit.
 const TRUSTED_UP_TO: Timestamp = Timestamp(1 << 52);
 /// How many times faster than real time workers may advance the clock.
 const MAX_SPEEDUP: u64 = 10;
-/// The size of the token bucket, in real time.
-const MAX_BURST: Duration = Duration::from_secs(1);
-/// How often a gateway that seems to be behind asks its home host for the time.
-const PROBE_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ClockLimiter {
@@ -40,12 +34,12 @@ impl ClockLimiter {
         if timestamp <= clock {
             return true;
         }
-        let since = self.spent.max(now - MAX_BURST);
+        let since = self.spent.max(now - timing::CLOCK_BURST);
         let advance = (timestamp.0 - clock.0).min(now.0.saturating_sub(since.0) * MAX_SPEEDUP);
         self.spent = Time(since.0 + advance.div_ceil(MAX_SPEEDUP));
         transport.clock.observe(Timestamp(clock.0 + advance), now);
         let has_caught_up = timestamp.0 <= clock.0 + advance;
-        if !has_caught_up && now - self.probed >= PROBE_INTERVAL {
+        if !has_caught_up && now - self.probed >= timing::CLOCK_PROBE_INTERVAL {
             self.probed = now;
             transport.tell(placement::home_host(transport.node), Request::Probe);
         }

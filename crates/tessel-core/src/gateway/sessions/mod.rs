@@ -181,10 +181,11 @@ impl Sessions {
         Some(open)
     }
 
-    /// Queues a response. It carries the gateway's clock, which the worker's follows.
+    /// Queues a response. It carries the gateway's clock, which the worker's follows. Its credits
+    /// are filled in as it leaves.
     pub fn respond(&mut self, to: Caller, response: Response, transport: &Transport, now: Time) {
         let clock = transport.clock.read(now);
-        self.responses.push((to.conn, ToWorker { id: to.id, clock, response }));
+        self.responses.push((to.conn, ToWorker { id: to.id, clock, credits: 0, response }));
     }
 
     /// Queues a message that answers no request.

@@ -1,55 +1,55 @@
 //! Getting each request to its host's leader, and a reply back.
 //!
-//! Requests are repeated until they are answered, with one exception. A refusal is not logged, so
-//! a second copy of a commit could be accepted after the first was refused. A commit is therefore
-//! sent again only when a copy says that it did nothing with it. In any other doubt it turns into
-//! an inquiry, which either finds the commit or fences it out.
+//! A link loses nothing until it breaks, and a leader answers every request that it is given. So a
+//! request is sent once, and repeated only on an event: its link breaks, the host has a new leader,
+//! or the leader hands the request back. Delay alone repeats nothing, so it cannot add to the load
+//! that caused it.
+//!
+//! A commit is special. A refusal is not logged, so a second copy of a commit could be accepted
+//! after the first was refused. A commit is therefore sent again only when a replica says that it
+//! did nothing with it. In any other doubt it becomes a status query, which either finds the commit
+//! or fences it out.
 
-mod ration;
 mod route;
 mod stranded;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tessel_wire::host::{Change, FromHost, Reply, Request, ToHost};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::{ClusterMap, HostId, NodeId, Priority, RequestId, Term, Timestamp, TxId};
 
-use self::ration::Ration;
 use self::route::Route;
 pub use self::stranded::Stranded;
 use super::ids::FetchId;
+use crate::detector::Detector;
 use crate::rules::Rule;
+use crate::timing::{self, TokenBucket};
 use crate::{Clock, Time};
 
-const SWEEP: Duration = Duration::from_millis(10);
-/// How long a request goes unanswered before it is taken for lost. It doubles, up to the most.
-const FIRST_PATIENCE: Duration = Duration::from_millis(200);
-const MOST_PATIENCE: Duration = Duration::from_millis(800);
-/// A host has nothing to say to those in its lines, so for them its silence counts only after this.
-/// Otherwise each node would be for ever probing the copies of every busy host.
-const LINE_SILENCE: Duration = Duration::from_millis(200);
-const FEW_HOSTS: usize = 8;
-/// However many hosts are silent. Every gateway asks the same few nodes.
-const ASK_FOR_MAP_EVERY: Duration = Duration::from_millis(100);
-/// A host that has been silent for long gets this much more time for each new query. It covers an
-/// election, in case the host's majority has only just come back.
-pub const LAST_CHANCE: Duration = Duration::from_secs(1);
+/// How many hosts may be searched for at once, before the searches share one pace.
+const PROBE_BURST: u32 = 16;
 
 /// What the gateway wants a reply for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
     Query(FetchId),
-    /// That of the batch with this priority.
+    /// The snapshot of the batch that has this priority.
     Snapshot(Priority),
     Vote(TxId),
     Decide(TxId),
     Watch,
-    /// Only to know that it need not be sent again.
+    /// Only to know that the request need not be sent again.
     Tidy,
+}
+
+impl Purpose {
+    /// Whether the reply is more than an acknowledgement, which hosts are in no hurry to send.
+    fn is_awaited(self) -> bool {
+        !matches!(self, Self::Decide(_) | Self::Tidy)
+    }
 }
 
 /// What the transport has to tell the rest of the gateway.
@@ -62,7 +62,11 @@ pub enum Event {
         reply: Reply,
     },
     News(Term, Vec<Change>),
-    /// Whatever the last leader held in memory is gone.
+    /// The host has long kept locks for these priorities.
+    Holding(HostId, Vec<Priority>),
+    /// A participant has long been waiting for this transaction's decision.
+    Undecided(TxId, Vec<HostId>),
+    /// Whatever the host's last leader held in memory is gone.
     NewTerm(HostId),
     Unreachable(FetchId, HostId),
 }
@@ -78,33 +82,21 @@ pub struct Outgoing {
     pub urgent: bool,
 }
 
+/// A request that has not been answered.
 #[derive(Clone, Debug)]
 struct Pending {
     host: HostId,
     request: Request,
     purpose: Purpose,
     made: Time,
-    /// The copy that has it, and when to give up on that.
-    sent: Option<(NodeId, Time)>,
-    patience: Duration,
+    /// The replica that has it.
+    holder: Option<NodeId>,
 }
 
 impl Pending {
-    /// Acknowledgements come late by design, so their absence says nothing about the leader at first.
-    fn is_awaited(&self) -> bool {
-        !matches!(self.purpose, Purpose::Decide(_) | Purpose::Tidy)
-            || self.sent.is_none()
-            || self.patience > FIRST_PATIENCE
-    }
-
-    /// A query that has had to be repeated is most likely waiting for a lock.
-    fn is_in_line(&self) -> bool {
-        matches!(self.purpose, Purpose::Query(_)) && self.patience > FIRST_PATIENCE
-    }
-
-    /// It may or may not have arrived.
+    /// The request may or may not have taken effect.
     fn doubt(&mut self) {
-        self.sent = None;
+        self.holder = None;
         if let Request::Commit(proposal) = &self.request
             && Rule::PrepareOnce.kept()
         {
@@ -119,41 +111,38 @@ pub struct Transport {
     pub map: Arc<ClusterMap>,
     /// The gateway's clock. It follows every reply, and every message carries it.
     pub clock: Clock,
-    routes: BTreeMap<HostId, Route>,
+    routes: FxHashMap<HostId, Route>,
     pending: FxHashMap<RequestId, Pending>,
-    /// Hosts that a commit is being held back for.
-    wanted: BTreeSet<HostId>,
-    /// Whether some route is counting its leader's silence, which a sweep must stop.
-    awaiting: bool,
-    /// How many hosts were unsound at the last sweep.
-    unsound: usize,
-    ration: Ration,
-    members_asked: usize,
+    /// The requests that a busy leader has handed back, and when to send each again.
+    postponed: BTreeSet<(Time, RequestId)>,
+    /// When some route is next to be checked.
+    check_at: Time,
+    /// When many hosts are silent at once the fault is the network's, and to probe them all again
+    /// and again would keep it congested.
+    probes: TokenBucket,
     ask_for_map_at: Time,
+    members_asked: usize,
     last_id: RequestId,
-    swept: Time,
     events: VecDeque<Event>,
     out: Vec<Outgoing>,
 }
 
+/// Sending.
 impl Transport {
     pub fn new(node: NodeId, map: Arc<ClusterMap>, seed: u64) -> Self {
-        let (routes, pending, wanted, events, out) = Default::default();
-        let last_id = RequestId(seed >> 8);
+        let (clock, routes, pending, postponed, events, out) = Default::default();
         Self {
             node,
             map,
-            clock: Clock::default(),
+            clock,
             routes,
             pending,
-            wanted,
-            awaiting: false,
-            unsound: 0,
-            ration: Ration::default(),
-            members_asked: seed as u16 as usize,
+            postponed,
+            check_at: Time::NEVER,
+            probes: TokenBucket::new(timing::PROBE_INTERVAL, PROBE_BURST),
             ask_for_map_at: Time(0),
-            last_id,
-            swept: Time(0),
+            members_asked: seed as u16 as usize,
+            last_id: RequestId(seed >> 8),
             events,
             out,
         }
@@ -168,187 +157,32 @@ impl Transport {
         now: Time,
     ) -> RequestId {
         self.last_id.0 += 1;
-        let (leader, patience) = (self.route(host).leader, FIRST_PATIENCE);
-        if let Some(leader) = leader {
+        let holder = self.change_route(host, |route| {
+            route.add_request(purpose, now);
+            route.leader
+        });
+        if let Some(leader) = holder {
             self.post(leader, host, self.last_id, request.clone());
         }
-        let sent = leader.map(|leader| (leader, now + patience));
-        let pending = Pending { host, request, purpose, made: now, sent, patience };
-        self.pending.insert(self.last_id, pending);
+        self.pending.insert(self.last_id, Pending { host, request, purpose, made: now, holder });
         self.last_id
     }
 
-    /// A host is not looked for where it no longer has a copy: that node may never answer again.
-    pub fn set_map(&mut self, map: Arc<ClusterMap>) {
-        for (&host, route) in &mut self.routes {
-            if route.leader.take_if(|leader| !map.holders(host).any(|it| it == *leader)).is_some() {
-                self.wanted.insert(host);
-            }
-        }
-        self.map = map;
-    }
-
     pub fn cancel(&mut self, id: RequestId) {
-        self.pending.remove(&id);
+        self.remove(id);
     }
 
-    /// Sends a request that has no reply, and that a timer at the host makes up for if it is lost.
+    /// Sends a request that has no reply. If it is lost, the host asks about what it left behind.
     pub fn tell(&mut self, host: HostId, request: Request) {
-        if let Some(leader) = self.route(host).leader {
+        if let Some(leader) = self.leader(host) {
             self.post(leader, host, RequestId::default(), request);
         }
     }
 
-    /// Sends `message` once to each node that has a copy of `host`.
-    pub fn tell_copies(&mut self, host: HostId, message: PeerMessage) {
-        let copy = |to| Outgoing { to, message: message.clone(), urgent: true };
-        self.out.extend(self.map.holders(host).map(copy));
-    }
-
-    /// Asks whether `node` leads any of `hosts`, where it may and is not known to.
-    pub fn probe_copies_on(&mut self, node: NodeId, hosts: &[HostId]) {
-        for &host in hosts {
-            if self.route(host).leader != Some(node) && self.map.holders(host).any(|it| it == node)
-            {
-                self.post(node, host, RequestId::default(), Request::Probe);
-            }
-        }
-    }
-
-    /// Whether `host` seems well enough to prepare at. If not, it is looked for.
-    pub fn is_sound(&mut self, host: HostId, now: Time) -> bool {
-        let sound = self.route(host).is_sound(now);
-        if !sound {
-            self.wanted.insert(host);
-        }
-        sound
-    }
-
-    /// Whether `host` is unsound. While many are, the network is more likely slow, so it takes longer.
-    pub fn seems_down(&mut self, host: HostId, now: Time) -> bool {
-        !self.is_sound(host, now)
-            && (self.unsound <= FEW_HOSTS || self.route(host).is_long_silent(now))
-    }
-
-    /// Wants a word from `host`, unless one is wanted already.
-    pub fn sound_out(&mut self, host: HostId, now: Time) {
-        if !self.route(host).is_expected() {
-            self.ask_for_a_word(host, now);
-        }
-    }
-
-    /// Its silence is counted until it answers, whatever else is cancelled.
-    pub fn ask_for_a_word(&mut self, host: HostId, now: Time) {
-        self.route(host).expect_answer(now);
-        self.ask(host, Request::Watch(Vec::new()), Purpose::Watch, now);
-    }
-
-    pub fn is_unreachable(&mut self, host: HostId, now: Time) -> bool {
-        self.route(host).is_unreachable(now)
-    }
-
-    pub fn any_unreachable(&self, now: Time) -> Option<HostId> {
-        self.routes.iter().find(|(_, route)| route.is_unreachable(now)).map(|(&host, _)| host)
-    }
-
-    pub fn handle(&mut self, from: NodeId, message: FromHost, now: Time) {
-        let FromHost { host, id, term, reply, clock } = message;
-        self.clock.observe(clock, now);
-        let route = self.route(host);
-        let (old_leader, old_term) = (route.leader, route.term);
-        let probed = route.probed;
-        let is_current = match reply {
-            Reply::NotLeader | Reply::Unknown => {
-                route.hear_denial(from, term);
-                false
-            }
-            _ => route.hear_leader(from, term, now),
-        };
-        if let Some(probed) = probed.filter(|_| is_current) {
-            self.ration.note_answer(now - probed);
-        }
-        match reply {
-            Reply::Serving => {}
-            Reply::News(news) => {
-                self.post(from, host, RequestId::default(), Request::Heard(term, news.number));
-                self.events.push_back(Event::News(term, news.changes));
-            }
-            Reply::NotLeader | Reply::Busy | Reply::Unknown => self.take_back(id, from, &reply),
-            // A watch is only as good as the leader that holds it.
-            Reply::Versions(_) if !is_current => {}
-            reply => {
-                if let Some(Pending { purpose, .. }) = self.pending.remove(&id) {
-                    self.events.push_back(Event::Reply { purpose, host, term, reply });
-                }
-            }
-        }
-        if is_current && term != old_term && old_term != Term(0) {
-            self.events.push_back(Event::NewTerm(host));
-        }
-        if self.route(host).leader != old_leader {
-            self.reroute(host, now);
-        }
-    }
-
-    pub fn lose(&mut self, node: NodeId, now: Time) {
-        for pending in
-            self.pending.values_mut().filter(|it| it.sent.is_some_and(|(to, _)| to == node))
-        {
-            pending.doubt();
-        }
-        let led = self.routes.iter().filter(|(_, route)| route.leader == Some(node));
-        for host in led.map(|(&host, _)| host).collect::<Vec<_>>() {
-            self.route(host).leader = None;
-            self.reroute(host, now);
-        }
-    }
-
-    /// Repeats what is overdue, and looks for the leaders that have gone quiet.
-    pub fn poll(&mut self, now: Time) {
-        if now < self.next_timer() {
-            return;
-        }
-        self.swept = now;
-        let mut awaited = std::mem::take(&mut self.wanted);
-        let mut unsent = Vec::new();
-        for (&id, pending) in &mut self.pending {
-            if pending.sent.is_some_and(|(_, deadline)| deadline <= now) {
-                pending.patience = MOST_PATIENCE.min(pending.patience * 2);
-                pending.doubt();
-            }
-            // A host that has long been silent is only probed, until it speaks.
-            let is_gone = |route: &Route| route.is_long_silent(now);
-            if pending.sent.is_none() && !self.routes.get(&pending.host).is_some_and(is_gone) {
-                unsent.push(id);
-            }
-            let is_lively = |route: &Route| route.was_heard_within(LINE_SILENCE, now);
-            let is_excused =
-                pending.is_in_line() && self.routes.get(&pending.host).is_some_and(is_lively);
-            if pending.is_awaited() && !is_excused {
-                awaited.insert(pending.host);
-            }
-        }
-        self.send_all(unsent, now);
-        self.awaiting = false;
-        for (_, route) in self.routes.iter_mut().filter(|(host, _)| !awaited.contains(host)) {
-            route.expect_nothing();
-        }
-        self.unsound = self.routes.values().filter(|route| !route.is_sound(now)).count();
-        let mut awaited = Vec::from_iter(awaited);
-        awaited.sort_by_key(|host| self.routes.get(host).and_then(|route| route.probed));
-        for host in awaited {
-            self.probe(host, now);
-            self.fail_if_unreachable(host, now);
-        }
-    }
-
-    pub fn next_timer(&self) -> Time {
-        let idle = self.pending.is_empty() && self.wanted.is_empty() && !self.awaiting;
-        if idle { Time::NEVER } else { self.swept + SWEEP }
-    }
-
-    pub fn next_event(&mut self) -> Option<Event> {
-        self.events.pop_front()
+    /// Sends `message` once to each node that has a replica of `host`.
+    pub fn tell_replicas(&mut self, host: HostId, message: PeerMessage) {
+        let to_replica = |to| Outgoing { to, message: message.clone(), urgent: true };
+        self.out.extend(self.map.holders(host).map(to_replica));
     }
 
     pub fn take_outgoing(&mut self, now: Time, out: &mut Vec<Outgoing>) {
@@ -361,67 +195,252 @@ impl Transport {
         out.append(&mut self.out);
     }
 
+    /// Sends a request to its host's leader, if it has one and the request is still to be sent.
+    fn send(&mut self, id: RequestId) {
+        let Some(pending) = self.pending.get_mut(&id).filter(|it| it.holder.is_none()) else {
+            return;
+        };
+        pending.holder = self.routes[&pending.host].leader;
+        if let Some(leader) = pending.holder {
+            let (host, request) = (pending.host, pending.request.clone());
+            self.post(leader, host, id, request);
+        }
+    }
+
+    fn post(&mut self, to: NodeId, host: HostId, id: RequestId, request: Request) {
+        let urgent =
+            !matches!(request, Request::Forget(_) | Request::Unwatch(_) | Request::Heard(..));
+        let message = PeerMessage::ToHost(ToHost { host, id, clock: Timestamp::NEVER, request });
+        self.out.push(Outgoing { to, message, urgent });
+    }
+
+    fn remove(&mut self, id: RequestId) -> Option<Purpose> {
+        let Pending { host, purpose, .. } = self.pending.remove(&id)?;
+        self.route(host).remove_request(purpose);
+        Some(purpose)
+    }
+}
+
+/// What is known of the hosts.
+impl Transport {
+    pub fn leader(&mut self, host: HostId) -> Option<NodeId> {
+        self.route(host).leader
+    }
+
+    /// The node that leads `host`, unless none is known to or it is suspected. In that case the
+    /// leader is searched for.
+    pub fn sound_leader(&mut self, host: HostId, now: Time) -> Option<NodeId> {
+        self.change_route(host, |route| {
+            let leader = route.leader.filter(|_| route.is_sound());
+            if leader.is_none() {
+                route.want(now);
+            }
+            leader
+        })
+    }
+
+    pub fn is_sound(&mut self, host: HostId, now: Time) -> bool {
+        self.sound_leader(host, now).is_some()
+    }
+
+    /// Finds out whether the leader of `host` answers requests, though none may be waiting for it.
+    pub fn sound_out(&mut self, host: HostId, now: Time) {
+        if self.change_route(host, |route| route.sound_out(now)) {
+            self.tell(host, Request::Probe);
+        }
+    }
+
+    pub fn is_unreachable(&self, host: HostId, now: Time) -> bool {
+        self.routes.get(&host).is_some_and(|route| route.is_unreachable(now))
+    }
+
+    pub fn any_unreachable(&self, now: Time) -> Option<HostId> {
+        self.routes.iter().find(|(_, route)| route.is_unreachable(now)).map(|(&host, _)| host)
+    }
+
+    /// Whether some host's leader is being searched for.
+    pub fn is_searching(&self) -> bool {
+        self.routes.values().any(Route::is_searching)
+    }
+
     fn route(&mut self, host: HostId) -> &mut Route {
-        let home = || self.map.hosts.get(&host).and_then(|copies| copies.first().copied());
+        let home = || self.map.hosts.get(&host).and_then(|replicas| replicas.first().copied());
         self.routes.entry(host).or_insert_with(|| Route::new(home()))
     }
 
-    /// The copy that was sent a request has handed it back. It goes out again at the next sweep.
-    fn take_back(&mut self, id: RequestId, from: NodeId, reply: &Reply) {
-        let held_by_sender = |it: &&mut Pending| it.sent.is_some_and(|(to, _)| to == from);
-        match (self.pending.get_mut(&id).filter(held_by_sender), reply) {
-            (Some(pending), Reply::Unknown) => pending.doubt(),
-            (Some(pending), _) => pending.sent = None,
-            (None, _) => {}
+    /// Changes a route, and sets the timer for its next check.
+    fn change_route<T>(&mut self, host: HostId, change: impl FnOnce(&mut Route) -> T) -> T {
+        let route = self.route(host);
+        let before = route.next_check();
+        let (result, after) = (change(route), route.next_check());
+        if after < before {
+            self.check_at = self.check_at.min(after);
         }
+        result
+    }
+}
+
+/// Events.
+impl Transport {
+    pub fn next_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
     }
 
-    /// Sends everything for `host` to its new leader, or starts looking for one.
-    fn reroute(&mut self, host: HostId, now: Time) {
-        let Some(leader) = self.route(host).leader else { return self.probe(host, now) };
-        let mut stray = Vec::new();
-        for (&id, pending) in self.pending.iter_mut().filter(|(_, it)| it.host == host) {
-            match pending.sent {
-                Some((to, _)) if to == leader => continue,
-                Some(_) => pending.doubt(),
-                None => {}
+    pub fn handle(&mut self, from: NodeId, message: FromHost, now: Time) {
+        let FromHost { host, id, term, reply, clock } = message;
+        self.clock.observe(clock, now);
+        let route = self.route(host);
+        let (old_leader, old_term) = (route.leader, route.term);
+        let is_denial = matches!(reply, Reply::NotLeader | Reply::Unknown);
+        let is_current = !is_denial && route.believes(term, now);
+        // An unprompted message does not show that the leader gets this gateway's requests.
+        let is_prompted =
+            !matches!(reply, Reply::News(_) | Reply::Holding(_) | Reply::Undecided(..));
+        let is_found = is_current && (is_prompted || (old_leader, old_term) != (Some(from), term));
+        if is_found && route.is_searching() {
+            // If the fault was the network's, the other searches will now succeed too.
+            self.probes.add(2);
+            self.routes.values_mut().for_each(|route| route.probe_again(now));
+        }
+        self.dispatch(from, FromHost { host, id, term, reply, clock }, is_current, now);
+        let leader = self.change_route(host, |route| {
+            if is_found {
+                route.hear_leader(from, term, now);
+            } else if is_denial {
+                route.hear_denial(from, term);
             }
-            stray.push(id);
+            route.leader
+        });
+        if is_current && term != old_term && old_term != Term(0) {
+            self.events.push_back(Event::NewTerm(host));
         }
-        self.send_all(stray, now);
+        if let Some(leader) = leader.filter(|_| leader != old_leader) {
+            self.redirect(host, leader);
+        }
     }
 
-    fn send_all(&mut self, mut ids: Vec<RequestId>, now: Time) {
-        ids.sort();
-        ids.into_iter().for_each(|id| self.send(id, now));
+    /// The link to `node` has broken, so requests or their replies may have been lost. They are sent
+    /// again once a leader has been heard from.
+    pub fn handle_broken_link(&mut self, node: NodeId, is_dead: bool, now: Time) {
+        self.pending.values_mut().filter(|it| it.holder == Some(node)).for_each(Pending::doubt);
+        for (&host, route) in &mut self.routes {
+            route.leader.take_if(|leader| *leader == node);
+            if !is_dead && self.map.holders(host).any(|replica| replica == node) {
+                route.probe_again(now);
+            }
+            self.check_at = self.check_at.min(route.next_check());
+        }
     }
 
-    fn send(&mut self, id: RequestId, now: Time) {
-        let host = self.pending[&id].host;
-        let Some(leader) = self.route(host).leader else { return };
-        let pending = self.pending.get_mut(&id).expect("it was there a moment ago");
-        pending.sent = Some((leader, now + pending.patience));
-        let request = pending.request.clone();
-        self.post(leader, host, id, request);
+    /// A host is not looked for where it no longer has a replica: that node may never answer again.
+    pub fn set_map(&mut self, map: Arc<ClusterMap>) {
+        for (&host, route) in &mut self.routes {
+            route.leader.take_if(|leader| !map.holders(host).any(|it| it == *leader));
+            if !map.holders(host).eq(self.map.holders(host)) {
+                route.probe_again(Time(0));
+            }
+            self.check_at = self.check_at.min(route.next_check());
+        }
+        self.map = map;
+    }
+
+    fn dispatch(&mut self, from: NodeId, message: FromHost, is_current: bool, now: Time) {
+        let FromHost { host, id, term, reply, .. } = message;
+        let event = match reply {
+            Reply::News(news) => {
+                self.post(from, host, RequestId::default(), Request::Heard(term, news.number));
+                Event::News(term, news.changes)
+            }
+            Reply::Holding(priorities) => Event::Holding(host, priorities),
+            Reply::Undecided(id, hosts) => Event::Undecided(id, hosts),
+            Reply::NotLeader | Reply::Busy => return self.take_back(id, from, false, now),
+            Reply::Unknown | Reply::Dropped => return self.take_back(id, from, true, now),
+            // A watch is only as good as the leader that holds it.
+            Reply::Versions(_) if !is_current => return self.take_back(id, from, false, now),
+            reply => match self.remove(id) {
+                Some(purpose) => Event::Reply { purpose, host, term, reply },
+                None => return,
+            },
+        };
+        self.events.push_back(event);
+    }
+
+    /// A replica has handed a request back. If the replica is still taken for the leader, the
+    /// request goes to it again after a pause.
+    fn take_back(&mut self, id: RequestId, from: NodeId, is_in_doubt: bool, now: Time) {
+        let Some(pending) = self.pending.get_mut(&id).filter(|it| it.holder == Some(from)) else {
+            return;
+        };
+        pending.holder = None;
+        if is_in_doubt {
+            pending.doubt();
+        }
+        let pause = ((now - pending.made) / 4).clamp(timing::SWEEP_INTERVAL, timing::MIN_TIMEOUT);
+        self.postponed.insert((now + pause, id));
+    }
+
+    /// Sends a host's new leader, in their order, all the requests that it does not have.
+    fn redirect(&mut self, host: HostId, leader: NodeId) {
+        let mut stray = Vec::new();
+        for (&id, pending) in &mut self.pending {
+            if pending.host == host && pending.holder != Some(leader) {
+                if pending.holder.is_some() {
+                    pending.doubt();
+                }
+                stray.push(id);
+            }
+        }
+        stray.sort();
+        stray.into_iter().for_each(|id| self.send(id));
+    }
+}
+
+/// Timers.
+impl Transport {
+    /// Sends the postponed requests that are due, and searches for the leaders that have gone quiet.
+    pub fn poll(&mut self, detector: &mut Detector, now: Time) {
+        while let Some(&(_, id)) = self.postponed.first().filter(|(due, _)| *due <= now) {
+            self.postponed.pop_first();
+            self.send(id);
+        }
+        if now < self.check_at {
+            return;
+        }
+        let (mut to_probe, mut any_unreachable, mut next) = (Vec::new(), false, Time::NEVER);
+        for (&host, route) in &mut self.routes {
+            if route.next_check() <= now {
+                to_probe.extend(route.check(detector, now).map(|due| (due, host)));
+            }
+            any_unreachable |= route.is_unreachable(now);
+            next = next.min(route.next_check());
+        }
+        self.check_at = next.max(now + timing::SWEEP_INTERVAL);
+        to_probe.sort();
+        for (_, host) in to_probe {
+            if self.probes.take(now) {
+                self.route(host).note_probed(2 * detector.timeout(now), now);
+                self.probe(host, now);
+            }
+        }
+        if any_unreachable {
+            self.fail_unreachable_queries(now);
+        }
+    }
+
+    pub fn next_timer(&self) -> Time {
+        self.postponed.first().map_or(Time::NEVER, |&(due, _)| due).min(self.check_at)
     }
 
     fn probe(&mut self, host: HostId, now: Time) {
-        self.awaiting = true;
-        self.route(host).expect_answer(now);
-        let route = self.routes.get_mut(&host).expect("it was just made");
-        if !route.start_probe(&mut self.ration, now) {
-            return;
+        let (map, is_lost) = (self.map.clone(), self.route(host).is_lost(now));
+        for replica in map.holders(host) {
+            self.post(replica, host, RequestId::default(), Request::Probe);
         }
-        let map = self.map.clone();
-        for copy in map.holders(host) {
-            self.post(copy, host, RequestId::default(), Request::Probe);
-        }
-        // It may have joined, or moved, since this node last heard.
-        let is_lost = !map.hosts.contains_key(&host) || self.route(host).is_long_silent(now);
-        if is_lost && now >= self.ask_for_map_at {
-            self.ask_for_map_at = now + ASK_FOR_MAP_EVERY;
-            self.tell_copies(HostId::DIRECTORY, PeerMessage::Epoch(map.epoch));
-            // So may the directory. Each time it tries another member too.
+        // The host may have joined, or moved, since this node last had a map.
+        if (is_lost || !map.hosts.contains_key(&host)) && now >= self.ask_for_map_at {
+            self.ask_for_map_at = now + timing::MAX_BACKOFF;
+            self.tell_replicas(HostId::DIRECTORY, PeerMessage::Epoch(map.epoch));
+            // The directory may have moved too, so each time another member is asked as well.
             self.members_asked += 1;
             let place = self.members_asked % map.members.len().max(1);
             let ask = |&to| Outgoing { to, message: PeerMessage::Epoch(map.epoch), urgent: true };
@@ -430,23 +449,19 @@ impl Transport {
     }
 
     /// Only queries fail. A commit that may have been delivered must wait for its outcome.
-    fn fail_if_unreachable(&mut self, host: HostId, now: Time) {
-        if !self.route(host).is_unreachable(now) {
-            return;
-        }
-        self.pending.retain(|_, pending| match pending.purpose {
-            Purpose::Query(fetch) if pending.host == host && now - pending.made > LAST_CHANCE => {
-                self.events.push_back(Event::Unreachable(fetch, host));
-                false
+    fn fail_unreachable_queries(&mut self, now: Time) {
+        let mut failed = Vec::new();
+        for (&id, &Pending { host, purpose, made, .. }) in &self.pending {
+            if let Purpose::Query(fetch) = purpose
+                && now - made > timing::LAST_CHANCE
+                && self.is_unreachable(host, now)
+            {
+                failed.push((id, Event::Unreachable(fetch, host)));
             }
-            _ => true,
-        });
-    }
-
-    fn post(&mut self, to: NodeId, host: HostId, id: RequestId, request: Request) {
-        let urgent =
-            !matches!(request, Request::Forget(_) | Request::Unwatch(_) | Request::Heard(..));
-        let message = PeerMessage::ToHost(ToHost { host, id, clock: Timestamp::NEVER, request });
-        self.out.push(Outgoing { to, message, urgent });
+        }
+        for (id, event) in failed {
+            self.remove(id);
+            self.events.push_back(event);
+        }
     }
 }

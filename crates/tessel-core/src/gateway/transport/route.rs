@@ -1,51 +1,87 @@
-//! What a gateway believes about who leads one host.
+//! What a gateway believes about who leads one host, and how it searches for that leader.
 //!
-//! It believes only a leader's own word. A follower's would often name a node that has just died,
-//! and a commit sent there could never be sent again.
+//! The gateway believes only a leader's own word. A follower's would often name a node that has just
+//! died, and a commit that was sent there could never be sent again.
+//!
+//! Only a host's own replicas judge whether its leader is alive. A gateway that has lost the leader,
+//! or suspects it, probes the replicas. A replica that does not lead keeps the probe, and answers it
+//! again if it is elected. So a failover is announced to those who are waiting for it, and the
+//! repeats of a probe matter only if it was lost.
 
 use std::time::Duration;
 
 use tessel_wire::{NodeId, Term};
 
-use super::ration::Ration;
-use crate::Time;
+use super::Purpose;
+use crate::detector::Detector;
+use crate::{Time, timing};
 
-/// After this much silence, all the copies are asked who leads.
-const PROBE_AFTER: Duration = Duration::from_millis(50);
-/// A silent leader is mostly just busy, and every gateway is asking. If it is replaced, its successor
-/// answers the last probe again.
-const PROBE_EVERY: Duration = Duration::from_millis(100);
-const PROBE_EVERY_WHEN_LOST: Duration = Duration::from_millis(20);
-/// After this much, new prepares are held back, so as not to leave marks on healthy hosts.
-const SUSPECT_AFTER: Duration = Duration::from_millis(100);
-/// After this much, probes slow down and even a leader of an earlier term is believed: an operator
-/// may have brought the host back from an old disk.
-const LONG: Duration = Duration::from_secs(1);
-/// After this much, what can safely fail does.
-const UNREACHABLE_AFTER: Duration = Duration::from_secs(5);
-
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Route {
     pub leader: Option<NodeId>,
     pub term: Term,
-    /// Since when an answer has been wanted and none has come from a leader.
-    silent_since: Option<Time>,
-    pub probed: Option<Time>,
-    heard: Option<Time>,
+    /// The unanswered requests that someone is waiting for, and those that only get acknowledged.
+    awaited: u32,
+    unacknowledged: u32,
+    /// From when on the leader owes an answer.
+    owed_from: Option<Time>,
+    /// Until then the gateway counts as holding something back for this host.
+    wanted_until: Time,
+    /// When the leader was sent a probe that it has yet to answer.
+    sounded_at: Option<Time>,
+    search: Option<Search>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Search {
+    since: Time,
+    probe_at: Time,
 }
 
 impl Route {
     pub fn new(home: Option<NodeId>) -> Self {
-        Self { leader: home, term: Term(0), silent_since: None, probed: None, heard: None }
+        Self { leader: home, ..Self::default() }
     }
 
-    /// `node` has answered as the leader in `term`. Says whether it is believed.
-    pub fn hear_leader(&mut self, node: NodeId, term: Term, now: Time) -> bool {
-        let believed = term >= self.term || self.is_long_silent(now);
-        if believed {
-            *self = Self { leader: Some(node), term, heard: Some(now), ..Self::new(None) };
-        }
-        believed
+    pub fn add_request(&mut self, purpose: Purpose, now: Time) {
+        *self.count(purpose) += 1;
+        let from = if purpose.is_awaited() { now } else { now + timing::ACKNOWLEDGEMENT_DELAY };
+        self.owed_from = Some(self.owed_from.map_or(from, |earlier| earlier.min(from)));
+    }
+
+    /// A request has been answered or cancelled. The leader's silence still counts, so callers with
+    /// short deadlines notice a dead leader too.
+    pub fn remove_request(&mut self, purpose: Purpose) {
+        *self.count(purpose) -= 1;
+    }
+
+    /// Keeps the search for the leader going, though no request is out.
+    pub fn want(&mut self, now: Time) {
+        self.wanted_until = now + timing::MAX_TIMEOUT;
+        self.owed_from.get_or_insert(now);
+    }
+
+    /// Has the leader suspected unless it answers a probe. Returns whether one is to be sent.
+    pub fn sound_out(&mut self, now: Time) -> bool {
+        self.owed_from.get_or_insert(now);
+        let is_new = self.sounded_at.is_none();
+        self.sounded_at.get_or_insert(now);
+        is_new
+    }
+
+    /// Whether to believe a node that claims to lead in `term`. After a long search even an earlier
+    /// term is believed, since an operator may have brought the host back from an old disk.
+    pub fn believes(&self, term: Term, now: Time) -> bool {
+        term >= self.term || self.is_lost(now)
+    }
+
+    pub fn hear_leader(&mut self, node: NodeId, term: Term, now: Time) {
+        (self.leader, self.term, self.search, self.sounded_at) = (Some(node), term, None, None);
+        self.owed_from = match (self.awaited, self.unacknowledged) {
+            (1.., _) => Some(now),
+            (0, 1..) => Some(now + timing::ACKNOWLEDGEMENT_DELAY),
+            (0, 0) => None,
+        };
     }
 
     /// `node` has said that it does not lead, as of `term`.
@@ -55,50 +91,73 @@ impl Route {
         }
     }
 
-    pub fn expect_answer(&mut self, now: Time) {
-        self.silent_since.get_or_insert(now);
-    }
-
-    pub fn was_heard_within(&self, span: Duration, now: Time) -> bool {
-        self.leader.is_some() && self.heard.is_some_and(|at| now - at < span)
-    }
-
-    pub fn is_expected(&self) -> bool {
-        self.silent_since.is_some()
-    }
-
-    pub fn expect_nothing(&mut self) {
-        self.silent_since = None;
-    }
-
-    /// Whether to ask the copies who leads. If so, they count as asked.
-    pub fn start_probe(&mut self, ration: &mut Ration, now: Time) -> bool {
-        let is_just_lost = self.leader.is_none() && !self.is_long_silent(now);
-        let every = if is_just_lost { PROBE_EVERY_WHEN_LOST } else { PROBE_EVERY };
-        let in_doubt = self.leader.is_none() || self.silence(now) > PROBE_AFTER;
-        let due = self.silent_since.is_some()
-            && in_doubt
-            && self.probed.is_none_or(|at| now - at >= every)
-            && ration.take(now);
-        if due {
-            self.probed = Some(now);
+    /// Has the next check probe the replicas, if a search is under way.
+    pub fn probe_again(&mut self, now: Time) {
+        if let Some(search) = &mut self.search {
+            search.probe_at = search.probe_at.min(now);
         }
-        due
     }
 
-    pub fn is_sound(&self, now: Time) -> bool {
-        self.leader.is_some() && self.silence(now) < SUSPECT_AFTER
+    /// Starts or ends the search for the leader. Returns when a probe fell due, if one has.
+    pub fn check(&mut self, detector: &mut Detector, now: Time) -> Option<Time> {
+        let owed_from = self.owed_from?;
+        let is_idle = self.awaited + self.unacknowledged == 0
+            && self.wanted_until <= now
+            && self.sounded_at.is_none();
+        let is_alive = self.leader.is_some_and(|leader| detector.has_heard(leader, owed_from));
+        if is_idle && (is_alive || self.is_lost(now)) {
+            (self.owed_from, self.search) = (None, None);
+            return None;
+        }
+        let is_trusted = self.leader.is_some_and(|leader| {
+            let is_prompt = |sounded_at| now - sounded_at < detector.timeout_for(leader, now);
+            self.sounded_at.is_none_or(is_prompt) && !detector.suspects(leader, owed_from, now)
+        });
+        if is_trusted {
+            self.search = None;
+            return None;
+        }
+        let search = self.search.get_or_insert(Search { since: now, probe_at: now });
+        (search.probe_at <= now).then_some(search.probe_at)
     }
 
-    pub fn is_long_silent(&self, now: Time) -> bool {
-        self.silence(now) > LONG
+    /// Notes that the replicas have been probed, and backs off from `least` before the next time.
+    pub fn note_probed(&mut self, least: Duration, now: Time) {
+        if let Some(search) = &mut self.search {
+            search.probe_at = timing::back_off(search.since, least, now);
+        }
+    }
+
+    /// The earliest time at which [`Self::check`] may have something to do.
+    pub fn next_check(&self) -> Time {
+        match (self.owed_from, self.is_sound()) {
+            (None, _) => Time::NEVER,
+            (Some(owed_from), true) => owed_from + timing::MIN_TIMEOUT,
+            (Some(_), false) => Time(0),
+        }
+    }
+
+    pub fn is_sound(&self) -> bool {
+        self.leader.is_some() && self.search.is_none()
+    }
+
+    pub fn is_searching(&self) -> bool {
+        self.search.is_some()
+    }
+
+    pub fn is_lost(&self, now: Time) -> bool {
+        self.searched_for(now) > timing::LOST_AFTER
     }
 
     pub fn is_unreachable(&self, now: Time) -> bool {
-        self.silence(now) > UNREACHABLE_AFTER
+        self.searched_for(now) > timing::UNREACHABLE_AFTER
     }
 
-    fn silence(&self, now: Time) -> Duration {
-        self.silent_since.map_or(Duration::ZERO, |since| now - since)
+    fn searched_for(&self, now: Time) -> Duration {
+        self.search.map_or(Duration::ZERO, |search| now - search.since)
+    }
+
+    fn count(&mut self, purpose: Purpose) -> &mut u32 {
+        if purpose.is_awaited() { &mut self.awaited } else { &mut self.unacknowledged }
     }
 }

@@ -5,16 +5,12 @@
 //! so a healthy node spends nothing on this, and a dead host does not set every worker searching.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use tessel_wire::HostId;
 
 use super::Transport;
-use crate::Time;
 use crate::io::ConnId;
-
-/// Longer than an election.
-const LOOK_EVERY: Duration = Duration::from_secs(2);
+use crate::{Time, timing};
 
 #[derive(Clone, Debug, Default)]
 pub struct Stranded {
@@ -30,7 +26,8 @@ impl Stranded {
         let has_changed = self.was_adrift == Some(!is_adrift);
         self.was_adrift = (self.was_adrift.is_some() || !is_adrift).then_some(is_adrift);
         let should_look = is_adrift && has_parks;
-        self.next_look = should_look.then(|| self.next_look.unwrap_or(now + LOOK_EVERY));
+        self.next_look =
+            should_look.then(|| self.next_look.unwrap_or(now + timing::CUT_OFF_CHECK_INTERVAL));
         has_changed
     }
 
@@ -47,7 +44,7 @@ impl Stranded {
     ) -> BTreeMap<ConnId, HostId> {
         let mut stranded = BTreeMap::new();
         if let Some(next_look) = self.next_look.as_mut().filter(|at| **at <= now) {
-            *next_look = now + LOOK_EVERY;
+            *next_look = now + timing::CUT_OFF_CHECK_INTERVAL;
             for (host, conn) in parked.collect::<BTreeSet<_>>() {
                 transport.sound_out(host, now);
                 stranded.extend(transport.is_unreachable(host, now).then_some((conn, host)));

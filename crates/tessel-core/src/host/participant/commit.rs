@@ -7,13 +7,12 @@
 //! - A key's version only rises, and only when its content changes. The clock is never behind it.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use tessel_wire::host::{Proposal, Reply, Vote};
 use tessel_wire::log::{Arrival, Mutation, Outcome};
 use tessel_wire::{Cell, Content, Key, Timestamp, Write};
 
-use super::recovery::RecoveryTimer;
+use super::recovery::Recovery;
 use super::validate::Valid;
 use super::{Participant, Prepared, View};
 use crate::host::Step;
@@ -29,15 +28,14 @@ impl Participant {
         changed
     }
 
-    /// Logs a prepare and leaves its intents. For `fence_delay`, recovery will not fence the
-    /// transaction out of its other participants.
-    pub fn prepare(&mut self, asker: Asker, valid: Valid, fence_delay: Duration, step: &mut Step) {
+    /// Logs a prepare and leaves its intents.
+    pub fn prepare(&mut self, asker: Asker, valid: Valid, step: &mut Step) {
         // The timestamp is chosen at the vote, but a bound that covers it can share this flush.
         self.accept(&valid, step);
         let (proposal, accesses) = (valid.proposal.clone(), valid.accesses);
         let id = proposal.id;
         step.speculative.mutation(Mutation::Outcome(id, Some(Outcome::Prepared(proposal.clone()))));
-        let (since, recovery) = (Some(step.now), RecoveryTimer::new(step.now, fence_delay));
+        let (since, recovery) = (Some(step.now), Recovery::new(Some(asker.node), step.now));
         self.add_prepared(Prepared { proposal, accesses, vote: None, since, recovery });
         self.unflushed_votes.push_back((step.speculative.head(), id, asker));
     }
@@ -57,7 +55,7 @@ impl Participant {
 
     pub(super) fn add_prepared(&mut self, prepared: Prepared) {
         self.members.add(&prepared.proposal);
-        self.recover_at = self.recover_at.min(prepared.recovery.due_at());
+        self.recover_at = self.recover_at.min(prepared.recovery.first_check());
         self.intents.insert(prepared);
     }
 

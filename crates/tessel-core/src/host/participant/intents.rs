@@ -16,7 +16,7 @@ use tessel_wire::host::Proposal;
 use tessel_wire::{Access, Key, Timestamp, TxId};
 
 use super::access::KeyAccess;
-use super::recovery::RecoveryTimer;
+use super::recovery::Recovery;
 use crate::Time;
 use crate::rules::Rule;
 
@@ -29,12 +29,12 @@ pub struct Prepared {
     pub vote: Option<Timestamp>,
     /// When this leader prepared the transaction, or `None` if an earlier leader did.
     pub since: Option<Time>,
-    pub(super) recovery: RecoveryTimer,
+    pub(super) recovery: Recovery,
 }
 
 impl Prepared {
     pub(super) fn inherited(proposal: Arc<Proposal>, accesses: Vec<KeyAccess>, now: Time) -> Self {
-        Self { proposal, accesses, vote: None, since: None, recovery: RecoveryTimer::due(now) }
+        Self { proposal, accesses, vote: None, since: None, recovery: Recovery::new(None, now) }
     }
 }
 

@@ -7,20 +7,15 @@
 //! - A deposed leader may have missed a decision that has since been forgotten everywhere else. So
 //!   a leader acts on the absence of a record, its own or another host's, only after a read index.
 
-use std::time::Duration;
-
 use tessel_wire::host::{Decision, Proposal, Reply, Vote};
 use tessel_wire::log::{Mutation, Outcome};
 use tessel_wire::{Key, Timestamp, TxId};
 
 use super::{Participant, Prepared};
-use crate::Time;
 use crate::host::request::Asker;
 use crate::host::{Output, Step};
 use crate::rules::Rule;
-
-/// How far the watermark trails the clock. A commit delayed by more than this may have to rerun.
-const FENCE_LIFETIME: Duration = Duration::from_secs(5);
+use crate::{Time, timing};
 
 /// A transaction that has just been decided, and whose intents are gone.
 pub struct Resolved {
@@ -144,7 +139,7 @@ impl Participant {
     }
 
     pub(super) fn sweep_later(&mut self, now: Time) {
-        self.sweep_at = self.sweep_at.min(now + FENCE_LIFETIME);
+        self.sweep_at = self.sweep_at.min(now + timing::FENCE_LIFETIME);
     }
 
     /// Disposes of the old records that no worker will release. Old batches are handed to the gateway
@@ -154,7 +149,7 @@ impl Participant {
             return;
         }
         self.sweep_at = Time::NEVER;
-        let lifetime = FENCE_LIFETIME.as_micros() as u64;
+        let lifetime = timing::FENCE_LIFETIME.as_micros() as u64;
         let old = Timestamp(self.clock.cluster_time(step.now).0.saturating_sub(lifetime));
         let mut swept = Vec::new();
         for (id, outcome) in step.state().outcomes() {

@@ -3,16 +3,9 @@
 //! Both pauses expire by themselves, so a backup that dies stops no one for long. They also end with
 //! the leader, so a backup that finds them in force knows that they were never interrupted.
 
-use std::time::Duration;
-
-use crate::Time;
 use crate::node::ConnId;
 use crate::rules::Rule;
-
-/// How long forgetting stays paused.
-const FORGET_PAUSE_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long commits stay paused.
-const COMMIT_PAUSE_TIMEOUT: Duration = Duration::from_millis(250);
+use crate::{Time, timing};
 
 #[derive(Clone, Debug, Default)]
 pub struct Pause {
@@ -28,7 +21,7 @@ impl Pause {
         if is_free {
             *self = Self {
                 owner: Some(conn),
-                forgetting_paused_until: now + FORGET_PAUSE_TIMEOUT,
+                forgetting_paused_until: now + timing::FORGET_PAUSE_TIMEOUT,
                 ..Self::default()
             };
         }
@@ -37,10 +30,10 @@ impl Pause {
 
     /// Pauses commits too, if forgetting will stay paused throughout. Returns whether it did.
     pub fn hold(&mut self, conn: ConnId, now: Time) -> bool {
-        let may =
-            self.owner == Some(conn) && now + COMMIT_PAUSE_TIMEOUT < self.forgetting_paused_until;
+        let may = self.owner == Some(conn)
+            && now + timing::COMMIT_PAUSE_TIMEOUT < self.forgetting_paused_until;
         if may {
-            self.commits_paused_until = now + COMMIT_PAUSE_TIMEOUT;
+            self.commits_paused_until = now + timing::COMMIT_PAUSE_TIMEOUT;
         }
         may
     }

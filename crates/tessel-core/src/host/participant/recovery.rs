@@ -1,57 +1,73 @@
 //! What a participant does when a decision is late.
 //!
-//! A participant never aborts on a timeout, since the transaction may be committed already. It asks
-//! its node's gateway to query the other participants and to finish the protocol.
+//! A participant never aborts on a timeout, since the transaction may be committed already. While the
+//! gateway that sent the prepare answers pings, the participant only reminds it, which costs one
+//! message and changes nothing if that gateway is still at work. Once that gateway is suspected, or
+//! if an earlier leader took the prepare, the participant turns to its own node's gateway. That one
+//! queries the other participants and finishes the protocol.
 
-use std::time::Duration;
-
+use tessel_wire::NodeId;
 use tessel_wire::host::Reply;
 
 use super::Participant;
-use crate::Time;
-use crate::host::Output;
+use crate::detector::Detector;
+use crate::host::request::Asker;
+use crate::{Time, timing};
 
-/// How long a participant waits for a decision before it starts recovery, and between attempts.
-const DECISION_TIMEOUT: Duration = Duration::from_millis(200);
-
-/// When to recover one undecided transaction.
+/// Whom to ask for one transaction's decision, and when.
 #[derive(Clone, Copy, Debug)]
-pub struct RecoveryTimer {
-    due_at: Time,
-    /// Until then the transaction's other prepares may only be slow, so recovery does not fence them.
-    fence_from: Time,
+pub struct Recovery {
+    /// The node that sent the prepare, unless it is unknown or has been suspected.
+    coordinator: Option<NodeId>,
+    since: Time,
+    asked_at: Option<Time>,
 }
 
-impl RecoveryTimer {
-    pub fn new(now: Time, fence_delay: Duration) -> Self {
-        Self { due_at: now + DECISION_TIMEOUT, fence_from: now + fence_delay }
+impl Recovery {
+    pub fn new(coordinator: Option<NodeId>, now: Time) -> Self {
+        Self { coordinator, since: now, asked_at: None }
     }
 
-    /// A timer that has run out already.
-    pub fn due(now: Time) -> Self {
-        Self { due_at: now, fence_from: now }
+    /// The earliest time at which the decision may count as late.
+    pub fn first_check(self) -> Time {
+        if self.coordinator.is_some() { self.since + timing::MIN_TIMEOUT } else { self.since }
     }
 
-    pub fn due_at(self) -> Time {
-        self.due_at
+    /// The node to ask now, if it is time to ask.
+    fn poll(&mut self, detector: &mut Detector, now: Time) -> Option<NodeId> {
+        let is_orphaned = self.coordinator.take_if(|it| detector.suspects(*it, self.since, now));
+        let pause = 2 * detector.timeout(now);
+        let due = match (self.asked_at, self.coordinator) {
+            (Some(at), _) => timing::back_off(self.since, pause, at),
+            (None, Some(_)) => self.since + pause,
+            (None, None) => now,
+        };
+        (is_orphaned.is_some() || due <= now).then(|| {
+            self.asked_at = Some(now);
+            self.coordinator.unwrap_or(detector.me())
+        })
     }
 }
 
 impl Participant {
-    /// Starts recovery of every transaction whose decision is late.
-    pub fn recover(&mut self, now: Time, out: &mut Vec<Output>) {
+    /// Asks for every decision that is late.
+    pub fn recover(&mut self, detector: &mut Detector, now: Time) {
         if now < self.recover_at {
             return;
         }
-        for prepared in self.intents.transactions_mut().filter(|it| it.recovery.due_at <= now) {
-            prepared.recovery.due_at = now + DECISION_TIMEOUT;
-            let may_fence = now >= prepared.recovery.fence_from;
-            let output = if may_fence { Output::Recover } else { Output::Glance };
-            out.push(output(prepared.proposal.id, prepared.proposal.hosts.clone()));
-            // A gateway does not say when it abandons a request, so deferred requests would pile up.
-            self.members.drain().for_each(|asker| self.outbox.now(asker, Reply::Busy));
+        let mut next = Time::NEVER;
+        for prepared in self.intents.transactions_mut() {
+            let first_check = prepared.recovery.first_check();
+            next = next.min(first_check);
+            if first_check <= now
+                && let Some(node) = prepared.recovery.poll(detector, now)
+            {
+                let (id, hosts) = (prepared.proposal.id, prepared.proposal.hosts.clone());
+                self.outbox.now(Asker::unprompted(node), Reply::Undecided(id, hosts));
+                // A gateway does not say when it abandons a request, so deferred ones would pile up.
+                self.members.drain().for_each(|asker| self.outbox.now(asker, Reply::Busy));
+            }
         }
-        let timers = self.intents.transactions().map(|it| it.recovery.due_at);
-        self.recover_at = timers.min().unwrap_or(Time::NEVER);
+        self.recover_at = next.max(now + timing::SWEEP_INTERVAL);
     }
 }

@@ -42,8 +42,10 @@ impl Participant {
 
     /// Sends a yes if `may_vote` allows it. Otherwise the caller keeps the vote, to offer it again.
     pub fn vote(&mut self, vote: DurableVote, now: Time, may_vote: impl FnOnce(&Prepared) -> bool) {
-        // If the transaction has been decided meanwhile, a gateway that does not know how will ask.
-        let Some(prepared) = self.intents.get_mut(vote.id) else { return };
+        let Some(prepared) = self.intents.get_mut(vote.id) else {
+            // It has been decided meanwhile. A gateway that does not know how will ask.
+            return self.outbox.now(vote.asker, Reply::Dropped);
+        };
         if may_vote(prepared) {
             let timestamp = propose(prepared, &self.clock, now);
             self.outbox.now(vote.asker, Reply::Vote(Vote::Yes(timestamp)));

@@ -5,7 +5,7 @@
 //!
 //! 1. **Holding votes.** Later votes on the reader's counts are held until the transactions that have
 //!    voted are decided. Nothing is refused, and the held prepares are being flushed meanwhile.
-//! 2. **Closed.** If the reader is still being overtaken after [`HOLD_STAGE_TIMEOUT`], its counts are
+//! 2. **Closed.** If the reader is still being overtaken after [`timing::HOLD_STAGE_TIMEOUT`], its counts are
 //!    also closed to new locks, and to prepares that have no lock. This is the last resort, since each
 //!    refused prepare comes back as three requests.
 //!
@@ -18,31 +18,17 @@
 
 use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
-use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tessel_wire::host::Proposal;
 use tessel_wire::{Access, Key, Timestamp, TxId};
 
-use crate::Time;
 use crate::host::participant::{DurableVote, Prepared, View};
 use crate::host::request::Asker;
-
-/// A barrier holds votes for as long as its reader has waited already, within these bounds. If it held
-/// them much longer, their gateways would take them for lost.
-const MIN_VOTE_HOLD: Duration = Duration::from_millis(30);
-const MAX_VOTE_HOLD: Duration = Duration::from_millis(150);
-/// An intent this old that was there before the reader may be waiting for a failover. Holding votes
-/// behind it would only spread the delay.
-const STUCK_INTENT_TIMEOUT: Duration = Duration::from_millis(60);
-/// How long a reader relies on holding votes before its barrier closes.
-const HOLD_STAGE_TIMEOUT: Duration = Duration::from_millis(600);
+use crate::{Time, timing};
 
 /// Up to this many requests blocked on a key are retried whenever the key is notified.
 const MAX_UNPACED_BLOCKED: usize = 16;
-/// More than that are retried at intervals of this much for each request, up to the maximum.
-const RETRY_INTERVAL_EACH: Duration = Duration::from_micros(50);
-const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// When a transaction left its gateway, as nearly as all its hosts can agree.
 ///
@@ -98,15 +84,17 @@ impl Barriers {
         arrived: Time,
         view: View,
     ) {
-        if view.now - arrived > HOLD_STAGE_TIMEOUT && is_overtaken(blocked, arrived, view) {
+        if view.now - arrived > timing::HOLD_STAGE_TIMEOUT && is_overtaken(blocked, arrived, view) {
             self.close(reader, &counts);
         }
         let is_moving = |writer: &Prepared| {
-            writer.since.is_some_and(|at| view.now - at < STUCK_INTENT_TIMEOUT || at > arrived)
+            writer
+                .since
+                .is_some_and(|at| view.now - at < timing::STUCK_INTENT_TIMEOUT || at > arrived)
         };
         let is_holding = self.holds.get(&reader).is_some_and(|hold| view.now < hold.until);
         if !is_holding && view.intents.writers(blocked).all(is_moving) {
-            let length = (view.now - arrived).clamp(MIN_VOTE_HOLD, MAX_VOTE_HOLD);
+            let length = (view.now - arrived).clamp(timing::MIN_VOTE_HOLD, timing::MAX_VOTE_HOLD);
             self.hold_votes(reader, counts, view.now + length);
         }
     }
@@ -184,7 +172,9 @@ impl Barriers {
             self.retries.insert((*from, key));
             return false;
         }
-        *from = view.now + MAX_RETRY_INTERVAL.min(RETRY_INTERVAL_EACH * count as u32);
+        *from = view.now
+            + timing::MAX_BLOCKED_RETRY_INTERVAL
+                .min(timing::BLOCKED_RETRY_INTERVAL_EACH * count as u32);
         true
     }
 

@@ -4,18 +4,13 @@
 //! may wait for them. A prepare is refused instead, because the older transaction may be waiting for
 //! its intents on another host.
 
-use std::time::Duration;
-
 use tessel_wire::Access;
 use tessel_wire::host::Proposal;
 
 use super::Scheduler;
-use crate::Time;
 use crate::host::participant::{CommitPolicy, KeyAccess, Objection};
 use crate::host::request::{Wait, is_prepare};
-
-/// How long a one-host commit waits before it is refused, so that it retries with locks.
-pub const COMMIT_WAIT_TIMEOUT: Duration = Duration::from_millis(100);
+use crate::{Time, timing};
 
 /// The policy for one attempt at a commit.
 pub struct CommitAttempt<'a> {
@@ -32,7 +27,7 @@ impl Scheduler {
 impl CommitAttempt<'_> {
     /// Whether the commit waits for whatever is in its way, rather than being refused.
     pub fn may_wait(&self, arrived: Time, now: Time) -> bool {
-        now < arrived + COMMIT_WAIT_TIMEOUT && !is_prepare(self.proposal)
+        now < arrived + timing::COMMIT_WAIT_TIMEOUT && !is_prepare(self.proposal)
     }
 }
 

@@ -12,23 +12,18 @@ use tessel_wire::host::Proposal;
 use tessel_wire::*;
 
 use super::Scheduler;
-use crate::Time;
 use crate::host::participant::View;
 use crate::host::request::{Wait, Work};
 use crate::state::{Items, State, Variable};
+use crate::{Time, timing};
 
 /// A consumer that finds no free item looks for a younger holder among this many reservations.
 /// There may be thousands, and the oldest transaction is older than the holder of any of them.
 const MAX_WOUND_CANDIDATES: usize = 8;
-/// How long a query with speculative takes waits for a free item.
-const GUESS_TIMEOUT: Duration = Duration::from_millis(90);
 
 /// A queue's consumers commit one at a time, and its producers all at once. So that producers do not
 /// starve consumers of CPU, a push is delayed once this many consumers are waiting.
 const MIN_CONSUMERS_FOR_DELAY: usize = 32;
-/// The delay is this much for each further consumer, up to the maximum.
-const PUSH_DELAY_EACH: Duration = Duration::from_micros(100);
-const MAX_PUSH_DELAY: Duration = Duration::from_millis(150);
 
 /// Where to start looking for each bag's free items.
 #[derive(Clone, Debug, Default)]
@@ -68,7 +63,7 @@ impl Reservations {
 /// leave a take unanswered. It is a first attempt that holds nothing, so no one is waiting for it.
 pub fn guess_deadline(query: &Query, arrived: Time) -> Option<Time> {
     let Query::Read { asks, .. } = query else { return None };
-    asks.last().filter(|ask| ask.want == Want::Guess).map(|_| arrived + GUESS_TIMEOUT)
+    asks.last().filter(|ask| ask.want == Want::Guess).map(|_| arrived + timing::GUESS_TIMEOUT)
 }
 
 /// Where a consumer waits for an item of a bag. It conflicts with no one there.
@@ -177,7 +172,7 @@ impl Scheduler {
         let consumers = self.locks.queue_len(queue.head(), Access::POP);
         let excess = consumers.checked_sub(MIN_CONSUMERS_FOR_DELAY)?;
         let has_locks = self.leases.locked_keys(*priority).next().is_some();
-        (!has_locks).then(|| MAX_PUSH_DELAY.min(PUSH_DELAY_EACH * excess as u32))
+        (!has_locks).then(|| timing::MAX_PUSH_DELAY.min(timing::PUSH_DELAY_EACH * excess as u32))
     }
 
     /// An item that was reserved by an earlier attempt, or by a query whose answer was lost.

@@ -1,62 +1,41 @@
-//! Leases, which end the locks and queue places of a transaction whose gateway has gone silent.
+//! Leases, which end the locks and queue places of a transaction whose gateway has gone.
+//!
+//! A lease needs no renewal. It lasts until its transaction commits or its gateway releases it, or
+//! until the failure detector suspects that gateway. In case a release was lost, the gateway is
+//! reminded of each lock that is kept for long.
 
-use std::collections::BTreeSet;
-use std::time::Duration;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
 use tessel_wire::{Access, Key, NodeId, Priority};
 
-use crate::Time;
+use crate::detector::Detector;
 use crate::host::request::Asker;
-
-/// How long a lease lasts after its last renewal, unless its gateway has asked for longer.
-const LEASE_TIMEOUT: Duration = Duration::from_millis(90);
-/// How much longer a lease lasts while one of its queries is queued here. The gateway repeats such a
-/// query at least every 800 ms, and need send no other renewal.
-const QUEUED_LEASE_TIMEOUT: Duration = Duration::from_millis(1200);
-/// How often expired leases are looked for.
-const SWEEP_INTERVAL: Duration = Duration::from_millis(10);
+use crate::{Time, timing};
 
 /// What one transaction holds at this host.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Lease {
-    length: Duration,
-    expires: Time,
-    stage: Stage,
+    /// The node that sent its last query.
+    gateway: NodeId,
+    /// When it was last granted a lock, and when its gateway was last reminded since.
+    since: Time,
+    reminded_at: Option<Time>,
     /// The locks that it was granted. Older transactions may have taken some of them since.
     pub locks: Vec<(Key, Access)>,
-    /// Its queries that have been queued. Some may have been answered since.
+    /// Its queries that are in locks' wait queues.
     pub queued: Vec<Asker>,
     /// When it last [yielded](super::batch_locks) its locks.
     yielded_at: Option<Time>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Stage {
-    Running,
-    /// The transaction has a queued query, which this node sent.
-    Queued(NodeId),
-    /// That query has been answered, and the node has not renewed the lease since.
-    Answered(NodeId),
-}
-
-impl Lease {
-    fn new(now: Time) -> Self {
-        let (locks, queued, yielded_at) = Default::default();
-        let (length, stage) = (LEASE_TIMEOUT, Stage::Running);
-        Self { length, expires: now + length, stage, locks, queued, yielded_at }
-    }
-
-    fn has_expired(&self, now: Time) -> bool {
-        let is_queued = matches!(self.stage, Stage::Queued(_));
-        self.expires + if is_queued { QUEUED_LEASE_TIMEOUT } else { Duration::ZERO } <= now
-    }
-
-    /// The node that was granted this lease's locks after a wait, and has said nothing since.
-    fn silent_node(&self) -> Option<NodeId> {
-        let Stage::Answered(node) = self.stage else { return None };
-        (!self.locks.is_empty()).then_some(node)
-    }
+/// What a sweep has found.
+#[derive(Default)]
+pub struct Sweep {
+    /// The leases whose gateways are suspected.
+    pub expired: Vec<Priority>,
+    /// The leases to remind each gateway of.
+    pub reminders: BTreeMap<NodeId, Vec<Priority>>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -71,14 +50,9 @@ impl Leases {
         self.leases.get(&priority).into_iter().flat_map(|lease| &lease.locks).map(|&(key, _)| key)
     }
 
-    pub fn length(&self, priority: Priority) -> Duration {
-        self.leases.get(&priority).map_or(LEASE_TIMEOUT, |lease| lease.length)
-    }
-
-    /// Records a new lock, which also renews the lease.
     pub fn add_lock(&mut self, priority: Priority, key: Key, access: Access, now: Time) {
-        let lease = self.get_or_start(priority, now);
-        lease.expires = now + lease.length;
+        let lease = self.leases.entry(priority).or_default();
+        (lease.since, lease.reminded_at) = (now, None);
         lease.locks.push((key, access));
     }
 
@@ -91,35 +65,17 @@ impl Leases {
         self.leases.remove(&priority)
     }
 
-    pub fn renew(&mut self, priority: Priority, now: Time) {
-        let Some(lease) = self.leases.get_mut(&priority) else { return };
-        lease.expires = now + lease.length;
-        if let Stage::Answered(_) = lease.stage {
-            lease.stage = Stage::Running;
-        }
-    }
-
-    pub fn set_length(&mut self, priority: Priority, length: Duration, now: Time) {
-        let lease = self.get_or_start(priority, now);
-        (lease.length, lease.expires) = (length, now + length);
-    }
-
-    /// Makes a query's place in a wait queue last only as long as its transaction's lease.
-    pub fn on_queued(&mut self, priority: Priority, asker: Asker, now: Time) {
-        let lease = self.get_or_start(priority, now);
-        if !lease.queued.contains(&asker) {
-            lease.queued.push(asker);
-        }
-        lease.stage = Stage::Queued(asker.node);
-    }
-
-    /// Notes that a queued query has been answered, so that its gateway must renew the lease again.
-    pub fn on_answered(&mut self, priority: Priority, now: Time) {
-        if let Some(lease) = self.leases.get_mut(&priority)
-            && let Stage::Queued(node) = lease.stage
-        {
-            (lease.stage, lease.expires) = (Stage::Answered(node), now + lease.length);
-        }
+    /// Notes that a query has been attempted, and whether it is now in a lock's wait queue. Its place
+    /// there lasts only as long as the lease.
+    pub fn on_query(&mut self, priority: Priority, asker: Asker, is_queued: bool, now: Time) {
+        let lease = match is_queued {
+            true => Some(self.leases.entry(priority).or_insert_with(|| Lease::new(now))),
+            false => self.leases.get_mut(&priority),
+        };
+        let Some(lease) = lease else { return };
+        lease.gateway = asker.node;
+        lease.queued.retain(|&other| other != asker);
+        lease.queued.extend(is_queued.then_some(asker));
     }
 
     /// Whether the transaction has locks to yield, and has not yielded any at this instant already.
@@ -128,27 +84,41 @@ impl Leases {
         !lease.locks.is_empty() && lease.yielded_at.replace(now) != Some(now)
     }
 
-    /// The leases that have run out. A silent node's queued leases expire together, so that the node
-    /// delays each queue once, and not once for each of its transactions.
-    pub fn expired(&mut self, now: Time) -> Vec<Priority> {
+    /// All the leases of a suspected gateway expire together, so that it delays each queue once, and
+    /// not once for each of its transactions.
+    pub fn sweep(&mut self, detector: &mut Detector, now: Time) -> Sweep {
+        let mut sweep = Sweep::default();
         if now < self.next_timer() {
-            return Vec::new();
+            return sweep;
         }
         self.swept_at = now;
-        let expired = self.leases.values().filter(|lease| lease.has_expired(now));
-        let silent: BTreeSet<_> = expired.filter_map(Lease::silent_node).collect();
-        let ends = |lease: &Lease| match lease.stage {
-            Stage::Queued(node) if silent.contains(&node) => lease.expires <= now,
-            _ => lease.has_expired(now),
-        };
-        self.leases.iter().filter(|(_, lease)| ends(lease)).map(|(&priority, _)| priority).collect()
+        self.leases.retain(|_, lease| !lease.locks.is_empty() || !lease.queued.is_empty());
+        let (mut suspects, pause) = (BTreeSet::new(), 2 * detector.timeout(now));
+        for (&priority, lease) in &mut self.leases {
+            if lease.locks.is_empty() || now - lease.since < timing::MIN_TIMEOUT {
+                continue;
+            }
+            let due =
+                timing::back_off(lease.since, pause, lease.reminded_at.unwrap_or(lease.since));
+            if detector.suspects(lease.gateway, lease.since, now) {
+                suspects.insert(lease.gateway);
+            } else if due <= now {
+                lease.reminded_at = Some(now);
+                sweep.reminders.entry(lease.gateway).or_default().push(priority);
+            }
+        }
+        let expired = self.leases.iter().filter(|(_, lease)| suspects.contains(&lease.gateway));
+        sweep.expired.extend(expired.map(|(&priority, _)| priority));
+        sweep
     }
 
     pub fn next_timer(&self) -> Time {
-        if self.leases.is_empty() { Time::NEVER } else { self.swept_at + SWEEP_INTERVAL }
+        if self.leases.is_empty() { Time::NEVER } else { self.swept_at + timing::SWEEP_INTERVAL }
     }
+}
 
-    fn get_or_start(&mut self, priority: Priority, now: Time) -> &mut Lease {
-        self.leases.entry(priority).or_insert_with(|| Lease::new(now))
+impl Lease {
+    fn new(now: Time) -> Self {
+        Self { since: now, ..Self::default() }
     }
 }

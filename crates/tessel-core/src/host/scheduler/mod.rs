@@ -20,9 +20,7 @@ mod locks;
 mod queue;
 mod read;
 
-use std::time::Duration;
-
-use tessel_wire::host::Proposal;
+use tessel_wire::host::{Proposal, Reply};
 use tessel_wire::{Access, Key, Priority, VarId};
 
 use self::barrier::Barriers;
@@ -45,6 +43,7 @@ pub struct Scheduler {
     reservations: Reservations,
     /// The keys whose waiters may now be able to proceed.
     notified: Vec<Key>,
+    messages: Vec<(Asker, Reply)>,
 }
 
 impl Scheduler {
@@ -85,9 +84,9 @@ impl Scheduler {
 
     /// Releases all of a transaction's locks, and drops its queued requests.
     pub fn release(&mut self, priority: Priority) {
-        for asker in self.end_lease(priority) {
-            self.cancel(asker);
-        }
+        let Some(lease) = self.leases.remove(priority) else { return };
+        lease.locks.into_iter().for_each(|(key, access)| self.unlock(priority, key, access));
+        lease.queued.into_iter().for_each(|asker| self.cancel(asker));
     }
 
     /// Releases a transaction's locks on one key.
@@ -97,31 +96,15 @@ impl Scheduler {
         }
     }
 
-    /// Releases all of a transaction's locks, and returns the requests that it may still have queued.
-    fn end_lease(&mut self, priority: Priority) -> Vec<Asker> {
-        let Some(lease) = self.leases.remove(priority) else { return Vec::new() };
-        lease.locks.into_iter().for_each(|(key, access)| self.unlock(priority, key, access));
-        lease.queued
-    }
-
     fn unlock(&mut self, priority: Priority, key: Key, access: Access) {
         if self.locks.unlock(key, access, priority) || self.reservations.covers(key) {
             self.notify(key);
         }
     }
 
-    pub fn renew(&mut self, priorities: &[Priority], now: Time) {
-        priorities.iter().for_each(|&priority| self.leases.renew(priority, now));
-    }
-
-    /// Renews a transaction's lease, and gives it this length from now on.
-    pub fn set_lease(&mut self, priority: Priority, length: Duration, now: Time) {
-        self.leases.set_length(priority, length, now);
-    }
-
-    /// How long after a prepare its transaction's other prepares may still be on their way.
-    pub fn fence_delay(&self, priority: Priority) -> Duration {
-        self.leases.length(priority) * 2
+    /// Takes the scheduler's own messages for gateways.
+    pub fn take_messages(&mut self) -> impl Iterator<Item = (Asker, Reply)> {
+        self.messages.drain(..)
     }
 
     /// Has the key's waiters try again.

@@ -4,20 +4,18 @@
 //! The key's blocked requests are then retried, and after them its wait queue, oldest first.
 
 use std::collections::{BTreeMap, BTreeSet, btree_set};
-use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tessel_wire::{Access, Key, Priority};
+use tessel_wire::host::Reply;
+use tessel_wire::{Access, Key, Priority, limits};
 
+use super::leases::Sweep;
 use super::locks::Tidied;
-use super::{Scheduler, commit, items};
-use crate::Time;
+use super::{Scheduler, items};
+use crate::detector::Detector;
 use crate::host::participant::View;
 use crate::host::request::{Asker, Wait, Work};
-
-/// A query that has been blocked on an intent for this long is answered `Busy`. A gateway does not
-/// say when it abandons a query, and an intent lasts for as long as another participant is down.
-const BLOCKED_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
+use crate::{Time, timing};
 
 /// A request that is to be attempted now, and then given to [`Scheduler::on_attempted`].
 pub struct Pending {
@@ -54,7 +52,11 @@ impl Waiters {
     }
 
     fn next_sweep(&self) -> Time {
-        if self.by_asker.is_empty() { Time::NEVER } else { self.swept_at + BLOCKED_QUERY_TIMEOUT }
+        if self.by_asker.is_empty() {
+            Time::NEVER
+        } else {
+            self.swept_at + timing::BLOCKED_QUERY_TIMEOUT
+        }
     }
 
     fn is_at(&self, asker: Asker, wait: Wait) -> bool {
@@ -69,7 +71,7 @@ impl Waiters {
         self.swept_at = now;
         let is_old = |waiter: &Waiter| {
             matches!((&waiter.work, waiter.wait), (Work::Query(..), Wait::Blocked(_)))
-                && now - waiter.arrived >= BLOCKED_QUERY_TIMEOUT
+                && now - waiter.arrived >= timing::BLOCKED_QUERY_TIMEOUT
         };
         self.by_asker.iter().filter(|(_, it)| is_old(it)).map(|(&asker, _)| asker).collect()
     }
@@ -96,8 +98,7 @@ impl Scheduler {
             self.waiters.delayed.insert((now + delay, asker), work);
             None
         } else if self.waiters.by_asker.contains_key(&asker) {
-            // A gateway repeats a query that has gone long unanswered, which renews its lease.
-            self.leases.renew(priority_of(&work), now);
+            // A gateway repeats its queries after a broken link. The first copy is still waiting.
             None
         } else {
             Some(Pending { asker, work, arrived: now, waited: None })
@@ -108,19 +109,16 @@ impl Scheduler {
     pub fn on_attempted(&mut self, pending: Pending, wait: Option<Wait>, now: Time) {
         let Pending { asker, work, arrived, waited } = pending;
         let priority = priority_of(&work);
+        if let Work::Query(..) = work {
+            self.leases.on_query(priority, asker, matches!(wait, Some(Wait::Queued(..))), now);
+        }
         if let Some(wait) = wait {
             self.locks.add_waiter(wait, priority, asker);
             let deadline = deadline_of(&work, arrived).filter(|&deadline| now < deadline);
             self.waiters.deadlines.extend(deadline.map(|deadline| (deadline, asker)));
-            if let (Work::Query(..), Wait::Queued(..)) = (&work, wait) {
-                self.leases.on_queued(priority, asker, now);
-            }
             self.waiters.by_asker.insert(asker, Waiter { work, arrived, wait, deadline });
         }
         let Some(waited) = waited else { return };
-        if wait.is_none() {
-            self.leases.on_answered(priority, now);
-        }
         if wait != Some(waited) {
             self.notify(waited.key());
         }
@@ -198,19 +196,16 @@ impl Scheduler {
         tidied
     }
 
-    /// Ends the leases and the waits that have run out. Returns the requests that were dropped: a
-    /// gateway that still wants one sends it again, and its priority gets it its place back.
-    pub fn expire(&mut self, now: Time) -> Vec<Asker> {
-        let mut dropped = self.waiters.timed_out(now);
-        for priority in self.leases.expired(now) {
-            dropped.extend(self.end_lease(priority));
+    /// Ends the leases and the waits that have run out. A gateway that still wants a request that
+    /// is dropped sends it again, and its priority gets it its place back.
+    pub fn expire(&mut self, detector: &mut Detector, now: Time) {
+        self.waiters.timed_out(now).into_iter().for_each(|asker| self.cancel(asker));
+        let Sweep { expired, reminders } = self.leases.sweep(detector, now);
+        expired.into_iter().for_each(|priority| self.release(priority));
+        for (node, priorities) in reminders {
+            let reminders = priorities.chunks(limits::BATCH).map(|few| Reply::Holding(few.into()));
+            self.messages.extend(reminders.map(|reply| (Asker::unprompted(node), reply)));
         }
-        dropped.retain(|&asker| {
-            let Some(priority) = self.cancel(asker) else { return false };
-            self.leases.on_answered(priority, now);
-            true
-        });
-        dropped
     }
 
     /// The next request whose deadline has come or whose delay is over.
@@ -235,12 +230,13 @@ impl Scheduler {
         self.waiters.by_asker.len() + self.waiters.delayed.len()
     }
 
-    /// Drops a request without answering it. Returns its priority if it was still waiting.
-    pub(super) fn cancel(&mut self, asker: Asker) -> Option<Priority> {
+    /// Drops a request if it is still waiting, and tells its gateway so.
+    pub(super) fn cancel(&mut self, asker: Asker) {
         self.lift_barrier(asker);
-        let pending = self.take_waiter(asker)?;
-        self.notified.extend(pending.waited.map(Wait::key));
-        Some(priority_of(&pending.work))
+        if let Some(pending) = self.take_waiter(asker) {
+            self.notified.extend(pending.waited.map(Wait::key));
+            self.messages.push((asker, Reply::Dropped));
+        }
     }
 
     fn take_waiter(&mut self, asker: Asker) -> Option<Pending> {
@@ -264,6 +260,6 @@ fn priority_of(work: &Work) -> Priority {
 fn deadline_of(work: &Work, arrived: Time) -> Option<Time> {
     match work {
         Work::Query(_, query) => items::guess_deadline(query, arrived),
-        Work::Commit(_) => Some(arrived + commit::COMMIT_WAIT_TIMEOUT),
+        Work::Commit(_) => Some(arrived + timing::COMMIT_WAIT_TIMEOUT),
     }
 }

@@ -1,20 +1,15 @@
 //! The scheduler's say in a read: which locks it takes, and how long it waits.
 
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
 use tessel_wire::*;
 
 use super::{Scheduler, barrier, items};
-use crate::Time;
 use crate::host::participant::{ReadPolicy, View, passes_unvoted};
 use crate::host::request::{Asker, Wait};
 use crate::state::Items;
+use crate::{Time, timing};
 
-/// A read without a lock that has waited this long, and still meets new intents, is refused so that it
-/// retries with one. A read of a count uses a [`barrier`] instead, since on a busy count each such
-/// lock would stop all changes for two round trips.
-const UNLOCKED_READ_TIMEOUT: Duration = Duration::from_millis(800);
 /// A count below this is far from overflowing, and a bound above it only guards against overflow.
 const FAR_FROM_OVERFLOW: i64 = i64::MAX / 2;
 
@@ -67,7 +62,8 @@ impl Scheduler {
             return true;
         }
         self.lift_barrier(reader);
-        view.now - arrived <= UNLOCKED_READ_TIMEOUT || !barrier::is_overtaken(key, arrived, view)
+        view.now - arrived <= timing::UNLOCKED_READ_TIMEOUT
+            || !barrier::is_overtaken(key, arrived, view)
     }
 
     /// A queued reader may not keep others out, since the older transaction that it waits for may be

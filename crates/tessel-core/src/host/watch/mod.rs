@@ -1,16 +1,15 @@
 //! Telling gateways that keys have changed.
 //!
-//! A watch fires once, when the key's next change is durable. The [`News`] of it is repeated until the
-//! gateway acknowledges it. Watches end with the leader. The log records only which nodes are
+//! A watch fires once, when the key's next change is durable. The [`News`] of it is kept until the
+//! gateway acknowledges it, and sent again if the link breaks. Watches end with the leader. The log records only which nodes are
 //! subscribers, so that the next leader can announce itself to them and they can watch again.
 //!
 //! - A node is told that its watch is set only once it is durably a subscriber.
 //! - No version is reported before it is durable.
 //! - A key's many watchers are notified one after another, so that neither the news nor the reads
-//!   that follow it come in a burst. The last is notified within [`MAX_NOTIFY_SPREAD`] of the commit.
+//!   that follow it come in a burst. The last is notified within [`timing::MAX_NOTIFY_SPREAD`] of the commit.
 //!
-//! News also carries [`offers`] of items. An unresponsive subscriber gets no offers, and is sent only
-//! its oldest news, slowly. It gets the rest as soon as it acknowledges that.
+//! News also carries [`offers`] of items. A subscriber that is suspected gets no offers.
 
 mod offers;
 
@@ -26,26 +25,15 @@ use self::offers::Offers;
 use super::Step;
 use super::participant::Outbox;
 use super::request::Asker;
-use crate::Time;
+use crate::detector::Detector;
 use crate::rules::Rule;
 use crate::state::{Items, Position};
+use crate::{Time, timing};
 
-/// How long news goes unacknowledged before it is sent again.
-const NEWS_TIMEOUT: Duration = Duration::from_millis(100);
-/// After this many repeats a subscriber counts as unresponsive.
-const MAX_NEWS_REPEATS: u32 = 3;
-/// The timeout for an unresponsive subscriber, which must still be told soon after it recovers.
-const UNRESPONSIVE_NEWS_TIMEOUT: Duration = Duration::from_millis(400);
 /// This many of a key's watchers are notified at once.
 const MAX_NOTIFIED_AT_ONCE: usize = 4;
-/// The other watchers are notified at most this far apart.
-const MAX_NOTIFY_INTERVAL: Duration = Duration::from_millis(1);
-/// All of a key's watchers are notified within this long of the commit.
-const MAX_NOTIFY_SPREAD: Duration = Duration::from_millis(100);
 /// The most items that a second round of offers is made for.
 const MAX_REOFFERED: usize = 1024;
-/// How long a node stays a subscriber with nothing watched.
-const IDLE_SUBSCRIBER_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A change, and the earliest time at which it may have been committed.
 type Fired = (Change, Option<Time>);
@@ -54,14 +42,18 @@ type Fired = (Change, Option<Time>);
 struct Subscriber {
     watches: usize,
     last_used: Time,
+    /// Whether it has news to acknowledge, and the failure detector suspects it.
     unresponsive: bool,
+    /// Whether its link has broken since its unacknowledged news was sent.
+    may_have_missed_news: bool,
 }
 
 #[derive(Clone, Debug)]
 struct Unacked {
     changes: Vec<Fired>,
-    send_at: Time,
-    sent: u32,
+    /// When it is to be sent, or else when it last was.
+    at: Time,
+    is_sent: bool,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -77,8 +69,10 @@ pub struct Watches {
     unacked: BTreeMap<(NodeId, u64), Unacked>,
     /// The number of the latest news.
     last_number: u64,
-    /// No later than the earliest `send_at`.
+    /// No later than the earliest time at which some news is to be sent.
     send_at: Option<Time>,
+    /// When to look at the subscribers that owe an acknowledgement.
+    check_at: Option<Time>,
     swept_at: Time,
 }
 
@@ -149,7 +143,13 @@ impl Watches {
     }
 
     /// Offers the free items to subscribers, and runs the timers.
-    pub fn poll(&mut self, is_reserved: impl Fn(Key) -> bool, step: &mut Step) {
+    pub fn poll(
+        &mut self,
+        is_reserved: impl Fn(Key) -> bool,
+        detector: &mut Detector,
+        step: &mut Step,
+    ) {
+        self.check_subscribers(detector, step.now);
         self.offer_new(&is_reserved, step);
         self.offer_again(&is_reserved, step);
         self.sweep(step);
@@ -189,24 +189,42 @@ impl Watches {
         }
     }
 
-    pub fn on_acknowledged(&mut self, node: NodeId, number: u64, now: Time) {
+    pub fn on_acknowledged(&mut self, node: NodeId, number: u64) {
         self.unacked.remove(&(node, number));
-        if self
-            .subscribers
-            .get_mut(&node)
-            .is_some_and(|subscriber| std::mem::take(&mut subscriber.unresponsive))
+        self.subscribers.entry(node).and_modify(|subscriber| subscriber.unresponsive = false);
+    }
+
+    pub fn on_broken_link(&mut self, node: NodeId, now: Time) {
+        if let Some(subscriber) = self.subscribers.get_mut(&node)
+            && self.unacked.range((node, 0)..=(node, u64::MAX)).any(|(_, news)| news.is_sent)
         {
-            for (_, unacked) in self.unacked.range_mut((node, 0)..=(node, u64::MAX)) {
-                (unacked.send_at, unacked.sent) = (now, 0);
-            }
-            self.send_at = Some(now);
-        }
-        if self.unacked.is_empty() {
-            self.send_at = None;
+            (subscriber.may_have_missed_news, self.check_at) = (true, Some(now));
         }
     }
 
-    /// Sends the news that has become durable, and repeats the news that is unacknowledged.
+    /// Has news sent again to each subscriber that is up, and may not have it. An acknowledgement can
+    /// also be turned away while the leadership is being transferred, so very old news is sent too.
+    fn check_subscribers(&mut self, detector: &mut Detector, now: Time) {
+        if self.check_at.take_if(|at| *at <= now).is_none() {
+            return;
+        }
+        for (&node, subscriber) in &mut self.subscribers {
+            let its = (node, 0)..=(node, u64::MAX);
+            let sent = self.unacked.range(its.clone()).filter(|(_, news)| news.is_sent);
+            let Some(oldest) = sent.map(|(_, news)| news.at).next() else { continue };
+            self.check_at = Some(now + timing::SWEEP_INTERVAL);
+            subscriber.unresponsive = detector.suspects(node, oldest + timing::LINGER, now);
+            if !subscriber.unresponsive
+                && (std::mem::take(&mut subscriber.may_have_missed_news)
+                    || now - oldest > timing::LOST_AFTER)
+            {
+                self.unacked.range_mut(its).for_each(|(_, news)| news.is_sent = false);
+                self.send_at = Some(now);
+            }
+        }
+    }
+
+    /// Sends the news that has become durable, or is to be sent again.
     pub fn send_news(&mut self, durable: Position, now: Time, outbox: &mut Outbox) {
         let mut fresh = BTreeMap::<(NodeId, Time), Vec<Fired>>::new();
         while let Some((_, node, at, fired)) = self.for_disk.pop_front_if(|it| it.0 <= durable) {
@@ -216,35 +234,25 @@ impl Watches {
         if self.send_at.is_none_or(|at| now < at) {
             return;
         }
-        let mut last = None;
-        for (&(node, number), unacked) in &mut self.unacked {
-            let is_oldest = last.replace(node) != Some(node);
-            if now < unacked.send_at {
+        self.send_at = None;
+        for (&(node, number), unacked) in self.unacked.iter_mut().filter(|(_, it)| !it.is_sent) {
+            if now < unacked.at {
+                self.send_at = Some(self.send_at.map_or(unacked.at, |at| at.min(unacked.at)));
                 continue;
             }
-            let subscriber = self.subscribers.get_mut(&node).expect("news is for a subscriber");
-            subscriber.unresponsive |= is_oldest && unacked.sent > MAX_NEWS_REPEATS;
-            if subscriber.unresponsive && !is_oldest {
-                unacked.send_at = Time::NEVER;
-                continue;
-            }
-            unacked.sent = unacked.sent.saturating_add(1);
-            unacked.send_at = now
-                + if subscriber.unresponsive { UNRESPONSIVE_NEWS_TIMEOUT } else { NEWS_TIMEOUT };
+            (unacked.at, unacked.is_sent) = (now, true);
+            self.check_at.get_or_insert(now + timing::LINGER + timing::MIN_TIMEOUT);
             let age = |began: Time| (now - began).as_micros() as u64;
-            let changes = unacked
-                .changes
-                .iter()
-                .map(|&(change, began)| Change { age_us: began.map(age), ..change });
+            let changes = unacked.changes.iter();
+            let changes = changes.map(|&(it, began)| Change { age_us: began.map(age), ..it });
             let news = News { number, changes: changes.collect() };
-            outbox.now(Asker { node, id: RequestId::default() }, Reply::News(news));
+            outbox.now(Asker::unprompted(node), Reply::News(news));
         }
-        self.send_at = self.unacked.values().map(|unacked| unacked.send_at).min();
     }
 
     /// Drops the subscribers that have long been idle, and the watches that no one wants any more.
     fn sweep(&mut self, step: &mut Step) {
-        if step.now < self.swept_at + IDLE_SUBSCRIBER_TIMEOUT {
+        if step.now < self.swept_at + timing::IDLE_SUBSCRIBER_TIMEOUT {
             return;
         }
         self.swept_at = step.now;
@@ -266,7 +274,7 @@ impl Watches {
         }
         let is_idle = |&node: &NodeId, subscriber: &mut Subscriber| {
             subscriber.watches == 0
-                && step.now - subscriber.last_used >= IDLE_SUBSCRIBER_TIMEOUT
+                && step.now - subscriber.last_used >= timing::IDLE_SUBSCRIBER_TIMEOUT
                 && self.for_disk.is_empty()
                 && self.unacked.range((node, 0)..=(node, u64::MAX)).next().is_none()
         };
@@ -283,9 +291,10 @@ impl Watches {
         let sweep_at = if self.subscribers.is_empty() {
             Time::NEVER
         } else {
-            self.swept_at + IDLE_SUBSCRIBER_TIMEOUT
+            self.swept_at + timing::IDLE_SUBSCRIBER_TIMEOUT
         };
-        sweep_at.min(self.offers.next_timer()).min(self.send_at.unwrap_or(Time::NEVER))
+        let news = self.send_at.into_iter().chain(self.check_at);
+        news.fold(sweep_at.min(self.offers.next_timer()), Time::min)
     }
 
     fn add_subscriber(&mut self, node: NodeId, step: &mut Step) {
@@ -311,8 +320,9 @@ impl Watches {
         if count > MAX_NOTIFIED_AT_ONCE {
             watchers.rotate_left(step.now.0 as usize % count);
         }
-        let left = began.map_or(Duration::ZERO, |began| began + MAX_NOTIFY_SPREAD - step.now);
-        let apart = MAX_NOTIFY_INTERVAL.min(left / count as u32);
+        let left =
+            began.map_or(Duration::ZERO, |began| began + timing::MAX_NOTIFY_SPREAD - step.now);
+        let apart = timing::MAX_NOTIFY_INTERVAL.min(left / count as u32);
         for (place, asker) in watchers.into_iter().enumerate() {
             let at = step.now + apart * (place + 1).saturating_sub(MAX_NOTIFIED_AT_ONCE) as u32;
             self.announce(asker, (current(key, asker, step), began), at, step);
@@ -342,7 +352,7 @@ impl Watches {
             return changes.chunks(limits::BATCH).for_each(|few| self.post(node, few.into(), at));
         }
         self.last_number += 1;
-        self.unacked.insert((node, self.last_number), Unacked { changes, send_at: at, sent: 0 });
+        self.unacked.insert((node, self.last_number), Unacked { changes, at, is_sent: false });
         self.send_at = Some(self.send_at.map_or(at, |earlier| earlier.min(at)));
     }
 

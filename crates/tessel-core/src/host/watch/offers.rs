@@ -6,16 +6,12 @@
 //! asks first gets the item.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tessel_wire::{Key, NodeId};
 
-use crate::Time;
 use crate::host::request::Asker;
-
-/// How long a node has to act on an offer before the item is offered to the next.
-const OFFER_TIMEOUT: Duration = Duration::from_millis(20);
+use crate::{Time, timing};
 
 /// The subscribers of one bag or queue.
 #[derive(Clone, Debug, Default)]
@@ -94,7 +90,7 @@ impl Offers {
             rotation.unoffered -= 1;
         }
         if items > 0 || rotation.review_at.is_none() {
-            self.schedule_review(key, now + OFFER_TIMEOUT);
+            self.schedule_review(key, now + timing::OFFER_TIMEOUT);
         }
         let nodes = chosen.len();
         let portion = |place| items / nodes + usize::from(place < items % nodes);

@@ -18,22 +18,16 @@
 use std::mem;
 use std::time::Duration;
 
-use crate::Time;
+use crate::{Time, timing};
 
-const TICK: Duration = Duration::from_millis(100);
-const MOST_JITTER: Duration = Duration::from_millis(10);
 /// The most ticks of silence before a ping, when the last request sent was a query.
 const MOST_TICKS_IN_LINE: u32 = 16;
 /// The ticks of silence before a watched node is pinged. Its answer says if a host is unreachable.
 const TICKS_WHEN_WATCHED: u32 = 10;
-/// How long an unwatched node may be silent when only parks are waiting on it. With a ping's
-/// patience, it leaves enough of the second to park again elsewhere and be woken.
-const PARKED_SILENCE: Duration = Duration::from_millis(300);
 /// The ticks that a ping is given. They double with each hang-up, in case every node is just busy.
-const LEAST_PATIENCE: u32 = 5;
+/// A parked call cannot afford that, so while there is one, a ping gets only twice what the last took.
+const LEAST_PATIENCE: u32 = timing::PING_TICKS;
 const MOST_PATIENCE: u32 = 80;
-/// After this long without a hang-up, the earlier ones are forgotten.
-const CALM: Duration = Duration::from_secs(30);
 
 /// What the worker is waiting for from its node.
 #[derive(Clone, Copy)]
@@ -61,6 +55,8 @@ pub struct Health {
     owed: bool,
     /// The ticks left, while the node owes an answer to a ping.
     ticks_left: Option<u32>,
+    /// The ticks that the outstanding ping has taken so far, or else that the last one took.
+    ticks_taken: u32,
     /// The ticks of silence that earn the next ping, if the last request sent was a query.
     ticks_in_line: Option<u32>,
     most_silence: Option<Duration>,
@@ -72,13 +68,13 @@ pub struct Health {
 
 impl Health {
     pub fn new(seed: u64) -> Self {
-        let jitter = Duration::from_micros(seed % MOST_JITTER.as_micros() as u64);
+        let jitter = Duration::from_micros(seed % timing::MAX_PING_JITTER.as_micros() as u64);
         Self { jitter, ..Self::default() }
     }
 
     pub fn connected(&mut self, watched: bool, now: Time) {
         (self.watched, self.stalled) = (watched, false);
-        self.probe(now);
+        self.probe(false, now);
     }
 
     pub fn stalled(&mut self) {
@@ -107,11 +103,13 @@ impl Health {
     }
 
     /// The node owes a prompt word: a pong, or the welcome on a new connection.
-    fn probe(&mut self, now: Time) {
-        if self.patience == 0 || now - self.hung_up > CALM {
+    fn probe(&mut self, has_parks: bool, now: Time) {
+        if self.patience == 0 || now - self.hung_up > timing::HANG_UP_MEMORY {
             self.patience = LEAST_PATIENCE;
         }
-        (self.since, self.ticks_left) = (now, Some(self.patience));
+        let measured = (2 * mem::take(&mut self.ticks_taken)).max(LEAST_PATIENCE);
+        let ticks = if has_parks { measured.min(self.patience) } else { self.patience };
+        (self.since, self.ticks_left) = (now, Some(ticks));
     }
 
     /// From now on the node is pinged after this much silence, even if nothing is asked of it.
@@ -123,22 +121,22 @@ impl Health {
         let is_trusted = self.watched && !self.stalled;
         let least = if is_trusted { TICKS_WHEN_WATCHED } else { 1 };
         match (self.ticks_left, expecting) {
-            (Some(_), _) => self.since + (TICK - self.jitter),
+            (Some(_), _) => self.since + (timing::PING_TICK - self.jitter),
             (None, Expecting::Response) => {
-                self.since + TICK * self.ticks_in_line.unwrap_or(1).max(least)
+                self.since + timing::PING_TICK * self.ticks_in_line.unwrap_or(1).max(least)
             }
-            (None, Expecting::Wakeup) if !is_trusted => self.since + PARKED_SILENCE,
+            (None, Expecting::Wakeup) if !is_trusted => self.since + timing::PARKED_SILENCE,
             (None, _) => self.most_silence.map_or(Time::NEVER, |most| self.since + most),
         }
     }
 
-    pub fn check(&mut self, expecting: Expecting, now: Time) -> Verdict {
+    pub fn check(&mut self, expecting: Expecting, has_parks: bool, now: Time) -> Verdict {
         if now < self.next_check(expecting) {
             return Verdict::Wait;
         }
         match self.ticks_left {
             None => {
-                self.probe(now);
+                self.probe(has_parks, now);
                 self.ticks_in_line = self.ticks_in_line.map(|n| MOST_TICKS_IN_LINE.min(n * 4));
                 Verdict::Ping
             }
@@ -149,6 +147,7 @@ impl Health {
             }
             Some(ticks) => {
                 (self.since, self.ticks_left) = (now, Some(ticks - 1));
+                self.ticks_taken += 1;
                 Verdict::Wait
             }
         }

@@ -13,11 +13,10 @@ use tessel_wire::reclaim::{Holder, Process};
 use tessel_wire::worker::{Request, Welcome};
 use tessel_wire::{SessionId, VarId};
 
-use crate::Time;
+use crate::{Time, timing};
 
 /// The most drops that are told at once, since the gateway does nothing else meanwhile.
 const DROPS: usize = 256;
-const BETWEEN_DROPS: Duration = Duration::from_millis(2);
 /// Three traces.
 const BEATS_TO_A_ROLL_CALL: u32 = 6;
 
@@ -133,7 +132,7 @@ impl Holds {
             say(Request::Holds { taken: Vec::new(), dropped });
         }
         if !self.unused.is_empty() {
-            self.next_beat = now + BETWEEN_DROPS;
+            self.next_beat = now + timing::DROP_INTERVAL;
         }
         say(Request::Alive);
     }

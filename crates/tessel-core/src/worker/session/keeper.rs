@@ -8,10 +8,7 @@
 use std::mem;
 use std::time::Duration;
 
-use crate::Time;
-
-/// The longest silence while a body that holds locks is running.
-const ALIVE_EVERY: Duration = Duration::from_millis(20);
+use crate::{Time, timing};
 
 /// How many quick bodies in a row show that the keeper is not needed.
 const QUICK_RUN: u32 = 4;
@@ -37,17 +34,17 @@ impl Keeper {
     pub fn body_stopped(&mut self, ran: Duration) {
         self.bodies -= 1;
         self.quick_in_a_row =
-            if ran < ALIVE_EVERY { self.quick_in_a_row.saturating_add(1) } else { 0 };
+            if ran < timing::KEEPALIVE { self.quick_in_a_row.saturating_add(1) } else { 0 };
     }
 
     /// Returns whether to speak now, and when to tick again.
     pub fn tick(&mut self, last_sent: Time, now: Time) -> (bool, Option<Time>) {
         self.awake = mem::take(&mut self.needed) || self.bodies > 0;
-        let due = last_sent + ALIVE_EVERY;
+        let due = last_sent + timing::KEEPALIVE;
         match self.bodies {
             1.. if now < due => (false, Some(due)),
-            1.. => (true, Some(now + ALIVE_EVERY)),
-            0 => (false, self.awake.then_some(now + ALIVE_EVERY)),
+            1.. => (true, Some(now + timing::KEEPALIVE)),
+            0 => (false, self.awake.then_some(now + timing::KEEPALIVE)),
         }
     }
 }

@@ -5,6 +5,7 @@
 //! - A commit that has left ends in its outcome or in doubt, never in an error.
 //! - A commit is released only if it succeeded and no doubt about it was handed out.
 
+mod credits;
 mod health;
 mod holds;
 mod keeper;
@@ -24,6 +25,8 @@ use tessel_wire::RequestId;
 use tessel_wire::reclaim::Process;
 use tessel_wire::worker::{FromWorker, Receipt, Request, Response, ToWorker, Welcome};
 
+use self::credits::Credits;
+pub use self::credits::{Kind, Place};
 use self::health::Health;
 pub use self::holds::Hold;
 use self::holds::Holds;
@@ -61,6 +64,7 @@ pub struct Session {
     lost: Time,
     health: Health,
 
+    credits: Credits,
     open: BTreeMap<RequestId, Open>,
     last_id: RequestId,
     unsent: VecDeque<RequestId>,
@@ -97,6 +101,7 @@ impl Session {
             closed: false,
             link: Link::Down,
             lost: now,
+            credits: Credits::new(),
             open: BTreeMap::new(),
             last_id: NO_ID,
             unsent: VecDeque::new(),
@@ -113,10 +118,32 @@ impl Session {
         }
     }
 
+    /// Ready once a new call may start. Until then the call keeps its `place` among those waiting.
+    pub fn poll_credit(
+        &mut self,
+        kind: Kind,
+        place: &mut Option<Place>,
+        waker: &Waker,
+        now: Time,
+    ) -> Poll<()> {
+        *place = match *place {
+            Some(place) => self.credits.is_waiting(place, waker).then_some(place),
+            None if self.credits.is_free(self.outstanding()) => None,
+            None if self.closed || self.is_unreachable(now) => None,
+            None => Some(self.credits.join(kind, waker)),
+        };
+        if place.is_some() { Poll::Pending } else { Poll::Ready(()) }
+    }
+
+    pub fn stop_waiting_for_credit(&mut self, place: Place) {
+        self.credits.leave(place);
+    }
+
     pub fn submit(&mut self, request: Request, ends_holding: bool) -> Result<RequestId, Error> {
         if self.closed {
             return Err(Error::Closed);
         }
+        self.credits.end_reservation();
         self.last_id.0 += 1;
         self.open.insert(self.last_id, Open::new(request, ends_holding));
         self.unsent.push_back(self.last_id);
@@ -172,6 +199,7 @@ impl Session {
             self.notify(Request::Goodbye);
         }
         self.unsent.clear();
+        self.woken.extend(self.credits.start_all());
         self.woken.extend(self.open.values_mut().filter_map(|open| open.waker.take()));
     }
 
@@ -197,6 +225,11 @@ impl Session {
             self.releases.push(Receipt { id, hosts, timestamp, secret: self.names.secret }, now);
         }
         result
+    }
+
+    /// The requests that count against its credits.
+    fn outstanding(&self) -> usize {
+        self.unsent.len() + self.shelf.len() + self.awaited
     }
 
     fn tally(&mut self, park: bool) -> &mut usize {
@@ -237,7 +270,7 @@ impl Session {
     }
 
     pub fn handle(&mut self, message: ToWorker, now: Time) -> Result<(), Error> {
-        let ToWorker { id, clock, response } = message;
+        let ToWorker { id, clock, credits, response } = message;
         if let Response::Committed(_) | Response::Answers(_) = response {
             self.releases.note_service(now);
         }
@@ -252,6 +285,7 @@ impl Session {
             _ => return Err(Error::Invalid("the node spoke before its welcome".into())),
         }
         self.names.clock.observe(clock, now);
+        self.credits.grant(credits as usize);
         self.health.heard(now);
         self.shelf.let_go(&mut self.unsent, now);
         Ok(())
@@ -274,6 +308,9 @@ impl Session {
         };
         if !open.suits(&response) {
             return Err(Error::Invalid(format!("the node's response does not fit: {response:?}")));
+        }
+        if open.leads_to_another(&response) {
+            self.credits.reserve(now);
         }
         let park = open.is_park();
         *self.tally(park) -= 1;

@@ -4,7 +4,7 @@ use std::mem;
 use std::task::Waker;
 
 use tessel_wire::worker::{Request, Response};
-use tessel_wire::{Answer, HostId, Refusal, TxId};
+use tessel_wire::{Answer, HostId, Query, Refusal, TxId};
 
 use crate::rules::Rule;
 use crate::worker::Error;
@@ -46,6 +46,16 @@ impl Open {
 
     pub fn is_park(&self) -> bool {
         matches!(self.request, Request::Park(_))
+    }
+
+    /// Whether a call that gets this response usually goes on to make another request.
+    pub fn leads_to_another(&self, response: &Response) -> bool {
+        match (&self.request, response) {
+            (Request::Query { queries, .. }, Response::Answers(_)) => {
+                !matches!(queries[0].1, Query::Confirm { .. })
+            }
+            (_, response) => matches!(response, Response::Refused(_)),
+        }
     }
 
     /// What it comes to, rather than go out on a connection that is not enrolled.

@@ -5,18 +5,13 @@
 //! little memory and nothing more.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use smallvec::SmallVec;
 use tessel_wire::HostId;
 use tessel_wire::worker::{Receipt, Request};
 
-use crate::Time;
+use crate::{Time, timing};
 
-/// How long a release waits for a message to ride with.
-const WAIT: Duration = Duration::from_secs(1);
-/// If the node still reaches hosts this long after a commit, it has passed the release on.
-const KEPT: Duration = Duration::from_secs(3);
 /// Beyond this many, sent ones go sooner, so that a worker's memory does not grow with its speed.
 const MOST_KEPT: usize = 4_000;
 
@@ -37,7 +32,9 @@ impl Releases {
 
     /// When the oldest unsent release has waited long enough.
     pub fn due(&self) -> Time {
-        self.recent.get(self.sent).map_or(Time::NEVER, |&(known, ..)| known + WAIT)
+        self.recent
+            .get(self.sent)
+            .map_or(Time::NEVER, |&(known, ..)| known + timing::RELEASE_LINGER)
     }
 
     pub fn take_unsent(&mut self) -> impl Iterator<Item = Request> {
@@ -49,7 +46,9 @@ impl Releases {
 
     /// The node has brought a host's answer. Its own word is not enough: it may have been removed.
     pub fn note_service(&mut self, now: Time) {
-        while self.sent > 0 && (self.recent[0].0 + KEPT < now || self.recent.len() > MOST_KEPT) {
+        while self.sent > 0
+            && (self.recent[0].0 + timing::RELEASE_KEPT < now || self.recent.len() > MOST_KEPT)
+        {
             self.recent.pop_front();
             self.sent -= 1;
         }

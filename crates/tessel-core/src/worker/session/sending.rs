@@ -4,7 +4,6 @@
 //! two polls leave together, and a busy session seldom moves its timer.
 
 use std::mem;
-use std::time::Duration;
 
 use tessel_wire::limits;
 use tessel_wire::worker::{FromWorker, Request};
@@ -12,15 +11,8 @@ use tessel_wire::worker::{FromWorker, Request};
 use super::health::{Expecting, Verdict};
 use super::open::Stage;
 use super::{Link, NO_ID, Session};
-use crate::Time;
 use crate::worker::{Error, Next};
-
-/// How long calls wait for a connection.
-const UNREACHABLE_AFTER: Duration = Duration::from_secs(10);
-/// After that a new call still waits this long, so that a caller who loops does not spin.
-const UNREACHABLE_AGAIN: Duration = Duration::from_millis(500);
-/// A busy worker moves its timer only when it is this close, and not after every response.
-const NEAR: Duration = Duration::from_millis(700);
+use crate::{Time, timing};
 
 impl Session {
     pub fn poll(&mut self, out: &mut Vec<FromWorker>, now: Time) -> Next {
@@ -35,18 +27,22 @@ impl Session {
         if self.has_output(now) {
             self.transmit(out, now);
         }
+        while let Some(call) = self.credits.start_next(self.outstanding(), now) {
+            self.woken.push(call);
+        }
         // While requests are out, a timer that is too early is left to fire. Otherwise it would wake
         // a sleeping process for nothing, so it is moved once it draws near.
         let next = self.next_timer(now);
         let is_idle = self.awaited == 0 && self.link == Link::Up;
-        let is_put_off = is_idle && (self.timer < now + NEAR || next == Time::NEVER);
+        let is_put_off = is_idle && (self.timer < now + timing::TIMER_SLACK || next == Time::NEVER);
         self.timer = if is_put_off { next } else { self.timer.min(next) };
         Next { timer: self.timer, hang_up }
     }
 
     /// Whether the driver needs to poll, and has not yet been asked to.
     pub fn ask_for_poll(&mut self, now: Time) -> bool {
-        let ask = !self.poll_asked && (self.has_output(now) || self.next_timer(now) < self.timer);
+        let has_work = || self.has_output(now) || self.credits.can_start(self.outstanding());
+        let ask = !self.poll_asked && (has_work() || self.next_timer(now) < self.timer);
         self.poll_asked |= ask;
         ask
     }
@@ -114,24 +110,30 @@ impl Session {
         let check = self.health.next_check(self.expecting());
         let unreachable = match self.unsent.is_empty() {
             true => Time::NEVER,
-            false => (self.lost + UNREACHABLE_AFTER).max(now + UNREACHABLE_AGAIN),
+            false => (self.lost + timing::CONNECT_TIMEOUT).max(now + timing::CONNECT_LAST_CHANCE),
         };
-        match self.link {
+        self.credits.next_timer().min(match self.link {
             Link::Down => unreachable,
             Link::Greeting => check,
             Link::Up => check.min(self.releases.due()).min(self.holds_due()),
-        }
+        })
+    }
+
+    /// Whether it has been without a node for so long that calls fail.
+    pub(super) fn is_unreachable(&self, now: Time) -> bool {
+        self.link != Link::Up && now - self.lost >= timing::CONNECT_TIMEOUT
     }
 
     /// Returns whether to hang up.
     fn run_timers(&mut self, now: Time) -> bool {
-        if self.link != Link::Up && now - self.lost >= UNREACHABLE_AFTER {
+        if self.is_unreachable(now) {
+            self.woken.extend(self.credits.start_all());
             self.fail_unsent(now);
         }
         if self.link == Link::Down {
             return false;
         }
-        let verdict = self.health.check(self.expecting(), now);
+        let verdict = self.health.check(self.expecting(), self.parks > 0, now);
         if verdict == Verdict::Ping {
             self.notify(Request::Ping);
         }

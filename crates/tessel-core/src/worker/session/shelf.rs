@@ -3,16 +3,13 @@
 //! Asked for all at once they would all be fetched again, and most of them turned away again.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use tessel_wire::RequestId;
 
-use crate::Time;
+use crate::{Time, timing};
 
 /// So many of the largest values fit in what a node keeps for a worker.
 const AT_ONCE: usize = 6;
-/// A query that is out for this long is waiting for something else, so the rest go without it.
-const PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Shelf {
@@ -22,6 +19,10 @@ pub struct Shelf {
 }
 
 impl Shelf {
+    pub fn len(&self) -> usize {
+        self.waiting.len()
+    }
+
     pub fn put(&mut self, id: RequestId) {
         self.waiting.push_back(id);
     }
@@ -38,7 +39,7 @@ impl Shelf {
 
     /// Moves those whose lock has come to `unsent`.
     pub fn let_go(&mut self, unsent: &mut VecDeque<RequestId>, now: Time) {
-        if self.out.front().is_some_and(|&(_, since)| now - since >= PATIENCE) {
+        if self.out.front().is_some_and(|&(_, since)| now - since >= timing::LARGE_READ_TIMEOUT) {
             self.out.clear();
             unsent.append(&mut self.waiting);
         }

@@ -212,6 +212,21 @@ fn a_node_that_answers_pings_is_kept_and_a_silent_one_is_dropped_with_growing_pa
 }
 
 #[test]
+fn earlier_hang_ups_do_not_keep_a_parked_call_on_a_silent_node_for_longer() {
+    let mut s = Script::connected(false);
+    start!(s, wait);
+    s.request();
+    s.respond(Response::Answers(vec![text("", 5, 9)]));
+    for _ in 0..4 {
+        assert!(matches!(s.request(), Request::Park(_)));
+        s.wait_ms(800);
+        assert!(s.next.hang_up);
+        s.sent.clear();
+        s.reconnect();
+    }
+}
+
+#[test]
 fn a_query_that_waits_in_line_pings_less_and_less_but_still_notices_a_stall() {
     let mut s = Script::connected(false);
     start!(s, wait);

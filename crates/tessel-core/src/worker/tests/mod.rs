@@ -1,6 +1,7 @@
 //! The worker against a scripted gateway: each test says what must be sent, and what comes back.
 
 mod connections;
+mod credits;
 mod kinds;
 mod reading;
 mod recalling;
@@ -131,6 +132,8 @@ struct Script<T> {
     next: Next,
     /// Whether the driver would report a stall of the node.
     watched: bool,
+    /// The credits that the gateway grants with each response.
+    credits: u32,
 }
 
 /// Starts `atomically` on a connected worker. Being a macro, it also checks that the call is `Send`.
@@ -164,6 +167,7 @@ impl<T> Script<T> {
             last: RequestId(0),
             next: Next { timer: Time::NEVER, hang_up: false },
             watched,
+            credits: limits::OPEN_REQUESTS as u32,
         };
         script.connect(ClusterId(1), watched).unwrap();
         script
@@ -218,7 +222,12 @@ impl<T> Script<T> {
     }
 
     fn deliver(&mut self, id: RequestId, response: Response) -> Result<(), Error> {
-        self.worker.handle(ToWorker { id, clock: Timestamp(1000), response })?;
+        self.worker.handle(ToWorker {
+            id,
+            clock: Timestamp(1000),
+            credits: self.credits,
+            response,
+        })?;
         self.poll();
         self.settle();
         Ok(())

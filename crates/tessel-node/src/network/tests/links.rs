@@ -179,7 +179,7 @@ fn garbage_from_a_peer_ends_the_link() {
     let (mut two, _) = one.greet(hello_from_two(1, 1));
     two.send(&[0xff_u8; 20]);
     two.expect_close(&mut one);
-    assert_eq!((one.inputs.len(), one.linked()), (1, 1));
+    assert!(matches!(one.inputs[..], [Input::PeerLinked(TWO), Input::LinkBroken(TWO)]));
 }
 
 #[test]
@@ -300,9 +300,11 @@ fn a_peer_that_is_expected_is_dialled_with_nothing_to_send() {
 }
 
 #[test]
-fn among_a_thousand_nodes_a_dial_is_repeated_a_tenth_as_often() {
+fn among_many_dials_each_is_repeated_a_tenth_as_often() {
     let listener = listener();
-    let mut rig = Rig::first(&[listener.address(); 999]);
+    // The other peers have no address, so their dials never end.
+    let mut rig = Rig::first(&[&[listener.address()][..], &[""; 159]].concat());
+    (3..162).for_each(|peer| rig.say(NodeId(peer), 1));
     let (began, mut dials) = (Instant::now(), 0);
     until(|| {
         rig.say(TWO, 1);

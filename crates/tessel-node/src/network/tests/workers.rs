@@ -14,6 +14,7 @@ pub fn ping(id: u64) -> FromWorker {
 
 pub fn response(bytes: usize) -> ToWorker {
     ToWorker {
+        credits: 1,
         id: RequestId(1),
         clock: Timestamp(1),
         response: Response::Invalid("x".repeat(bytes)),
@@ -172,8 +173,10 @@ fn a_worker_that_is_behind_is_told_to_ask_again_for_large_values_and_is_still_wo
     for response in
         [vec![read.clone(); 200], vec![wake(vec![heavy_answer()]), light.clone()]].concat()
     {
-        rig.network
-            .send_to_worker(id, &ToWorker { id: RequestId(1), clock: Timestamp(1), response });
+        rig.network.send_to_worker(
+            id,
+            &ToWorker { id: RequestId(1), clock: Timestamp(1), credits: 1, response },
+        );
     }
     assert_eq!(rig.turn().left(), 0);
     for due in [vec![read; 8], vec![Response::Later; 192], vec![wake(Vec::new()), light]].concat() {

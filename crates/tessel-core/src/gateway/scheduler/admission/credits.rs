@@ -1,0 +1,126 @@
+//! Dealing the budget out to the sessions.
+//!
+//! Every message to a worker says how many requests it may have outstanding before its new calls
+//! wait. The busy sessions share twice the budget equally, so that the gateway always has the next
+//! request at hand. Requests that are only waiting earn extra credits, so that they do not hold up
+//! their session's other calls.
+
+use rustc_hash::FxHashMap;
+use tessel_wire::limits;
+
+use crate::io::ConnId;
+
+/// A session may start this many calls beyond twice what it has outstanding. So idle sessions hoard
+/// no credits, which they might all spend at one moment.
+const BURST: usize = 16;
+/// How many blocked requests the sessions may have together, beyond their shares of the budget.
+const BLOCKED_ALLOWANCE: usize = 256;
+
+/// What an unanswered request costs its session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Use {
+    /// It is being worked on, or waits only for the budget. It uses a credit.
+    Active,
+    /// It waits in the queue for a lock or for a swamped node. It uses a credit once the allowance
+    /// for such requests is spent, so that those queues are bounded.
+    Blocked,
+    /// It waits for a host that is down. It uses no credit.
+    Stuck,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Accounts {
+    accounts: FxHashMap<ConnId, Account>,
+    /// How many sessions have an active request, and how many have a blocked one.
+    active: usize,
+    blocked: usize,
+    /// The sessions that have gained a waiting request while they had no credit to spare.
+    maybe_short: Vec<ConnId>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Account {
+    active: usize,
+    blocked: usize,
+    stuck: usize,
+    /// The credits that the session was last granted.
+    granted: usize,
+    /// The start tag of its last request in the fair queue.
+    tag: u64,
+}
+
+impl Account {
+    fn outstanding(&self) -> usize {
+        self.active + self.blocked + self.stuck
+    }
+
+    fn count(&mut self, usage: Use) -> &mut usize {
+        match usage {
+            Use::Active => &mut self.active,
+            Use::Blocked => &mut self.blocked,
+            Use::Stuck => &mut self.stuck,
+        }
+    }
+}
+
+impl Accounts {
+    pub fn add(&mut self, conn: ConnId, usage: Use) {
+        let account = self.accounts.entry(conn).or_default();
+        *account.count(usage) += 1;
+        self.active += usize::from(usage == Use::Active && account.active == 1);
+        self.blocked += usize::from(usage == Use::Blocked && account.blocked == 1);
+        if account.outstanding() >= account.granted && account.outstanding() > account.active {
+            self.maybe_short.push(conn);
+        }
+    }
+
+    pub fn remove(&mut self, conn: ConnId, usage: Use) {
+        let account = self.accounts.get_mut(&conn).expect("a request is on its session's account");
+        *account.count(usage) -= 1;
+        self.active -= usize::from(usage == Use::Active && account.active == 0);
+        self.blocked -= usize::from(usage == Use::Blocked && account.blocked == 0);
+    }
+
+    /// Forgets a session whose requests have all been closed.
+    pub fn close(&mut self, conn: ConnId) {
+        self.accounts.remove(&conn);
+    }
+
+    /// The start tag of a session's next request. A session that has been idle goes to the front.
+    pub fn next_tag(&mut self, conn: ConnId, virtual_time: u64) -> u64 {
+        let account = self.accounts.entry(conn).or_default();
+        account.tag = virtual_time.max(account.tag + 1);
+        account.tag
+    }
+
+    pub fn grant(&mut self, conn: ConnId, budget: usize) -> u32 {
+        let credits = self.credits(conn, budget);
+        if let Some(account) = self.accounts.get_mut(&conn) {
+            account.granted = credits;
+        }
+        credits as u32
+    }
+
+    /// Takes the sessions that can start nothing, though they are owed more credits and have no
+    /// active request whose answer would bring those.
+    pub fn take_short(&mut self, budget: usize) -> Vec<ConnId> {
+        let mut short = std::mem::take(&mut self.maybe_short);
+        short.sort();
+        short.dedup();
+        short.retain(|conn| {
+            self.accounts.get(conn).is_some_and(|it| {
+                let has_none = it.active == 0 && it.outstanding() >= it.granted;
+                has_none && self.credits(*conn, budget) > it.outstanding()
+            })
+        });
+        short
+    }
+
+    fn credits(&self, conn: ConnId, budget: usize) -> usize {
+        let idle = Account::default();
+        let account = self.accounts.get(&conn).unwrap_or(&idle);
+        let share = (2 * budget / self.active.max(1)).min(2 * account.outstanding() + BURST);
+        let excused = account.blocked.min(BLOCKED_ALLOWANCE / self.blocked.max(1)) + account.stuck;
+        (share.max(limits::MIN_CREDITS) + excused).min(limits::OPEN_REQUESTS)
+    }
+}

@@ -1,0 +1,416 @@
+//! Admission control: one budget bounds all that the gateway has in flight.
+//!
+//! Past the cluster's capacity, more requests in flight only make each of them slower. So a new
+//! call's first request waits here until the budget has room. The budget is a congestion
+//! [window](Window), counted in requests to hosts. It is dealt out to the sessions as
+//! [credits](credits), so nearly all of a backlog waits in the workers, and little of it here.
+//!
+//! - Work that is under way never waits: reruns, later reads, commits that rely on reads, and woken
+//!   calls. It is counted all the same, and so is recovery.
+//! - The sessions are served in turn, by start-time fair queueing. One that floods delays only itself.
+//! - A request that is only waiting causes no load, and uses none of the budget. So a dead host or a
+//!   hot key does not hold up the calls that do not need it.
+//! - Each node has a window of its own, so one that is swamped is spared while the rest are not
+//!   slowed. Large commits have a limit in bytes for each host, and small ones pass them.
+//! - A request that waits here has had no effect. To drop it is as if it had never been sent.
+
+mod credits;
+#[cfg(test)]
+mod tests;
+mod window;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+use tessel_wire::worker::Request;
+use tessel_wire::{HostId, Lock, NodeId, Part, Query, ReadCondition, Timestamp, Want, frame};
+
+use self::credits::{Accounts, Use};
+use self::window::{Policy, Window};
+use super::wants_lock;
+use crate::gateway::ids::Caller;
+use crate::gateway::transport::Transport;
+use crate::io::ConnId;
+use crate::{Time, timing};
+
+const BUDGET: Policy = Policy { target: timing::TARGET_DELAY, least: 4.0, initial: 32.0 };
+/// The gateways of a small cluster share at least this much. So few requests cause no long queue, and
+/// sending fewer would not help a machine that is slow for some other reason.
+const LEAST_FOR_A_CLUSTER: f64 = 128.0;
+const NODE_WINDOW: Policy = Policy { target: timing::TARGET_NODE_DELAY, least: 8.0, initial: 32.0 };
+/// A commit of this size is large.
+const LARGE_BYTES: usize = 32 << 10;
+/// No more large commits go to a host while this much of them is on its way there.
+const MAX_LARGE_BYTES: usize = 4 << 20;
+
+/// What a request is waiting for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Gate {
+    /// Only room in the budget. Requests at the other gates need that too.
+    Budget,
+    /// Room in this node's window.
+    Node(NodeId),
+    /// Room among the large commits for this host.
+    Large(HostId),
+    /// A leader for this host.
+    Leader(HostId),
+}
+
+/// A request's start tag in the fair queue, and its number in the order of arrival.
+type Place = (u64, u64);
+
+/// A request that has not started.
+#[derive(Clone, Debug)]
+struct Waiting {
+    caller: Caller,
+    request: Request,
+    large: Option<Large>,
+}
+
+/// The size of a large commit, and the host that gets most of it.
+#[derive(Clone, Copy, Debug)]
+struct Large {
+    host: HostId,
+    bytes: usize,
+}
+
+/// A request that has not been answered.
+#[derive(Clone, Debug)]
+struct Entry {
+    state: State,
+    /// What it costs its session.
+    usage: Use,
+}
+
+#[derive(Clone, Debug)]
+enum State {
+    Waiting(Gate, Place),
+    Started(Started),
+}
+
+#[derive(Clone, Debug)]
+struct Started {
+    at: Time,
+    is_query: bool,
+    /// Its hosts, each with the node whose window it was counted in.
+    hosts: SmallVec<[(HostId, Option<NodeId>); 4]>,
+    large: Option<Large>,
+}
+
+/// See the [module](self).
+#[derive(Clone, Debug)]
+pub struct Admission {
+    budget: Window,
+    /// The work in flight that is no worker's request.
+    background: usize,
+    nodes: FxHashMap<NodeId, Window>,
+    large_bytes: FxHashMap<HostId, usize>,
+    /// Only open requests wait, so the limits on connections bound these. No queue is empty.
+    queues: BTreeMap<Gate, BTreeMap<Place, Waiting>>,
+    /// The start tag of the request that was admitted last.
+    virtual_time: u64,
+    arrivals: u64,
+    entries: FxHashMap<Caller, Entry>,
+    accounts: Accounts,
+    swept_at: Time,
+}
+
+impl Default for Admission {
+    fn default() -> Self {
+        let (background, nodes, large_bytes, queues) = Default::default();
+        let (virtual_time, arrivals, entries, accounts, swept_at) = Default::default();
+        Self {
+            budget: Window::new(BUDGET),
+            background,
+            nodes,
+            large_bytes,
+            queues,
+            virtual_time,
+            arrivals,
+            entries,
+            accounts,
+            swept_at,
+        }
+    }
+}
+
+impl Admission {
+    /// Takes in a worker's request of `bytes`, and hands it back if it may start now.
+    pub fn submit(
+        &mut self,
+        caller: Caller,
+        request: Request,
+        bytes: usize,
+        has_locks: bool,
+        transport: &mut Transport,
+        now: Time,
+    ) -> Option<Request> {
+        let large = as_large(&request, bytes).filter(|_| !has_locks);
+        let may_wait = large.is_some() || (!has_locks && is_new(&request));
+        let new = Waiting { caller, request, large };
+        let gate = may_wait.then(|| self.obstacle(&new, transport, now).unwrap_or(Gate::Budget));
+        let is_clear = self.queues.is_empty() && self.budget.has_room(self.background);
+        match gate.filter(|&gate| gate != Gate::Budget || !is_clear) {
+            Some(gate) => {
+                self.arrivals += 1;
+                let tag = self.accounts.next_tag(caller.conn, self.virtual_time);
+                self.enqueue(gate, (tag, self.arrivals), new);
+                None
+            }
+            None => Some(self.start(new, transport, now)),
+        }
+    }
+
+    /// The next waiting request that may start.
+    pub fn next_admitted(
+        &mut self,
+        transport: &mut Transport,
+        now: Time,
+    ) -> Option<(Caller, Request)> {
+        loop {
+            let (gate, place) = self.next_open_gate(transport, now)?;
+            let waiting = self.dequeue(gate, place);
+            match self.obstacle(&waiting, transport, now) {
+                Some(other) => self.enqueue(other, place, waiting),
+                None => {
+                    self.virtual_time = self.virtual_time.max(place.0);
+                    return Some((waiting.caller, self.start(waiting, transport, now)));
+                }
+            }
+        }
+    }
+
+    /// Notes that a worker has asked for a commit's outcome, which may take as long as an outage.
+    pub fn on_resolve(&mut self, caller: Caller, now: Time) {
+        let started = Started { at: now, is_query: false, hosts: SmallVec::new(), large: None };
+        self.record(caller, State::Started(started), Use::Stuck);
+    }
+
+    /// Notes that a request has been answered or cancelled.
+    pub fn on_closed(&mut self, caller: Caller, now: Time) {
+        let Some(Entry { state, usage }) = self.entries.remove(&caller) else { return };
+        self.accounts.remove(caller.conn, usage);
+        match state {
+            State::Waiting(gate, place) => drop(self.dequeue(gate, place)),
+            State::Started(started) if usage == Use::Active => self.uncount(&started, now),
+            State::Started(_) => {}
+        }
+    }
+
+    pub fn on_left(&mut self, conn: ConnId) {
+        self.accounts.close(conn);
+    }
+
+    /// Takes in the queueing delay of a round trip to `node`.
+    pub fn observe(&mut self, node: NodeId, delay: Duration, now: Time) {
+        self.budget.observe(delay, now);
+        self.node(node).observe(delay, now);
+    }
+
+    /// Whether background work that can wait may be sent now. It comes after every call.
+    pub fn has_spare(&self) -> bool {
+        !self.queues.contains_key(&Gate::Budget) && self.budget.has_room(self.background)
+    }
+
+    /// The credits to grant a session, in a message that is about to be sent to it.
+    pub fn grant(&mut self, conn: ConnId) -> u32 {
+        self.accounts.grant(conn, self.budget.limit())
+    }
+
+    /// Takes the sessions that have used all their credits, and are owed more.
+    pub fn take_short_sessions(&mut self) -> Vec<ConnId> {
+        self.accounts.take_short(self.budget.limit())
+    }
+
+    /// Counts the `background` work in flight, and stops counting the requests that are stuck.
+    pub fn poll(&mut self, background: usize, transport: &mut Transport, now: Time) {
+        self.background = background;
+        if now < self.next_timer() {
+            return;
+        }
+        self.swept_at = now;
+        let share = LEAST_FOR_A_CLUSTER / transport.map.members.len().max(1) as f64;
+        self.budget.set_least(share.max(BUDGET.least));
+        let is_outage = transport.is_searching();
+        let mut stuck = Vec::new();
+        for (&caller, Entry { state, usage }) in &self.entries {
+            let State::Started(Started { at, is_query, hosts, .. }) = state else { continue };
+            let is_old_query = *is_query && now - *at > timing::STUCK_AFTER;
+            let is_stuck = match usage {
+                Use::Stuck => false,
+                _ if is_outage && hosts.iter().any(|it| !transport.is_sound(it.0, now)) => true,
+                Use::Active => is_old_query,
+                // A lock's queue that moves is backpressure, but during an outage it may not move.
+                Use::Blocked => is_old_query && is_outage,
+            };
+            stuck.extend(is_stuck.then_some(caller));
+        }
+        for caller in stuck {
+            let Entry { state, usage } = self.entries[&caller].clone();
+            if let (State::Started(started), Use::Active) = (&state, usage) {
+                self.uncount(started, now);
+            }
+            self.record(caller, state, Use::Stuck);
+        }
+    }
+
+    pub fn next_timer(&self) -> Time {
+        if self.entries.is_empty() { Time::NEVER } else { self.swept_at + timing::MIN_TIMEOUT }
+    }
+
+    /// What keeps a request from starting, apart from the budget.
+    fn obstacle(&mut self, it: &Waiting, transport: &mut Transport, now: Time) -> Option<Gate> {
+        let mut full = None;
+        for host in hosts_of(&it.request) {
+            match transport.sound_leader(host, now) {
+                Some(node) => full = full.or((!self.node(node).has_room(0)).then_some(node)),
+                // It goes on, to be told so.
+                None if transport.is_unreachable(host, now) => return None,
+                None => return Some(Gate::Leader(host)),
+            }
+        }
+        let large = it.large.filter(|large| !self.has_room_for_large(large.host));
+        large.map(|large| Gate::Large(large.host)).or(full.map(Gate::Node))
+    }
+
+    /// The gate with room whose first request has the earliest place.
+    fn next_open_gate(&mut self, transport: &mut Transport, now: Time) -> Option<(Gate, Place)> {
+        let has_budget = self.budget.has_room(self.background);
+        let mut next: Option<(Gate, Place)> = None;
+        for (&gate, queue) in &self.queues {
+            let is_open = match gate {
+                Gate::Budget => true,
+                Gate::Node(node) => {
+                    let window = self.nodes.get_mut(&node).expect("a full window exists");
+                    window.note_full();
+                    window.has_room(0)
+                }
+                Gate::Large(host) => self.has_room_for_large(host),
+                Gate::Leader(host) => {
+                    transport.is_sound(host, now) || transport.is_unreachable(host, now)
+                }
+            };
+            let place = *queue.keys().next().expect("no queue is empty");
+            if is_open && next.is_none_or(|(_, earliest)| place < earliest) {
+                next = Some((gate, place));
+            }
+        }
+        if next.is_some() && !has_budget {
+            self.budget.note_full();
+        }
+        next.filter(|_| has_budget)
+    }
+
+    fn has_room_for_large(&self, host: HostId) -> bool {
+        self.large_bytes.get(&host).is_none_or(|&bytes| bytes < MAX_LARGE_BYTES)
+    }
+
+    fn enqueue(&mut self, gate: Gate, place: Place, waiting: Waiting) {
+        let usage = match gate {
+            Gate::Budget => Use::Active,
+            Gate::Node(_) | Gate::Large(_) => Use::Blocked,
+            Gate::Leader(_) => Use::Stuck,
+        };
+        self.record(waiting.caller, State::Waiting(gate, place), usage);
+        self.queues.entry(gate).or_default().insert(place, waiting);
+    }
+
+    fn dequeue(&mut self, gate: Gate, place: Place) -> Waiting {
+        let queue = self.queues.get_mut(&gate).expect("a waiting request has a queue");
+        let waiting = queue.remove(&place).expect("a waiting request has a place");
+        if queue.is_empty() {
+            self.queues.remove(&gate);
+        }
+        waiting
+    }
+
+    fn start(&mut self, waiting: Waiting, transport: &mut Transport, now: Time) -> Request {
+        let Waiting { caller, request, large } = waiting;
+        let hosts: SmallVec<_> = hosts_of(&request).map(|it| (it, transport.leader(it))).collect();
+        let usage = match hosts.iter().any(|&(host, _)| transport.is_unreachable(host, now)) {
+            true => Use::Stuck,
+            false if asks_for_locks(&request) => Use::Blocked,
+            false => Use::Active,
+        };
+        if usage == Use::Active {
+            self.budget.add(hosts.len());
+            hosts.iter().filter_map(|&(_, node)| node).for_each(|node| self.node(node).add(1));
+            large.inspect(|it| *self.large_bytes.entry(it.host).or_default() += it.bytes);
+        }
+        let is_query = matches!(request, Request::Query { .. });
+        self.record(caller, State::Started(Started { at: now, is_query, hosts, large }), usage);
+        request
+    }
+
+    fn uncount(&mut self, Started { hosts, large, .. }: &Started, now: Time) {
+        self.budget.remove(hosts.len(), now);
+        hosts.iter().filter_map(|&(_, node)| node).for_each(|node| self.node(node).remove(1, now));
+        large.inspect(|it| *self.large_bytes.entry(it.host).or_default() -= it.bytes);
+    }
+
+    fn record(&mut self, caller: Caller, state: State, usage: Use) {
+        let old = self.entries.insert(caller, Entry { state, usage }).map(|old| old.usage);
+        if old != Some(usage) {
+            self.accounts.add(caller.conn, usage);
+            old.inspect(|&old| self.accounts.remove(caller.conn, old));
+        }
+    }
+
+    fn node(&mut self, node: NodeId) -> &mut Window {
+        self.nodes.entry(node).or_insert_with(|| Window::new(NODE_WINDOW))
+    }
+}
+
+fn hosts_of(request: &Request) -> impl Iterator<Item = HostId> {
+    let (queries, parts): (&[_], &[_]) = match request {
+        Request::Query { queries, .. } => (queries, &[]),
+        Request::Commit { parts, .. } => (&[], parts),
+        _ => (&[], &[]),
+    };
+    queries.iter().map(|(host, _)| *host).chain(parts.iter().map(|(host, _)| *host))
+}
+
+/// Whether a request may wait in a host's queues for as long as older calls keep it there.
+fn asks_for_locks(request: &Request) -> bool {
+    let Request::Query { queries, .. } = request else { return false };
+    queries.iter().any(|(_, query)| match query {
+        Query::Read { asks, .. } => asks.iter().any(wants_lock),
+        _ => false,
+    })
+}
+
+/// Whether a request is its call's first, and so relies on nothing that could grow stale. A request
+/// for an item is let through, since consumers work off a backlog.
+fn is_new(request: &Request) -> bool {
+    let is_first_read = |query: &Query| {
+        let Query::Read { asks, at: Timestamp::NEVER } = query else { return false };
+        asks.iter()
+            .all(|ask| ask.lock == Lock::None && matches!(ask.want, Want::Exact | Want::Within(_)))
+    };
+    let is_blind = |part: &Part| {
+        part.conditions.iter().all(|it| matches!(it, ReadCondition::Within(..)))
+            && has_no_refs(part)
+    };
+    match request {
+        Request::Query { queries, .. } => queries.iter().all(|(_, query)| is_first_read(query)),
+        Request::Commit { parts, .. } => parts.iter().all(|(_, part)| is_blind(part)),
+        _ => false,
+    }
+}
+
+/// What a commit of `bytes` counts for, if it is large and may wait.
+fn as_large(request: &Request, bytes: usize) -> Option<Large> {
+    let Request::Commit { parts, .. } = request else { return None };
+    if bytes < LARGE_BYTES || !parts.iter().all(|(_, part)| has_no_refs(part)) {
+        return None;
+    }
+    let (host, _) = parts.iter().max_by_key(|(_, part)| frame::encoded_len(part))?;
+    Some(Large { host: *host, bytes })
+}
+
+/// A commit with references must not be overtaken by its worker's word that it has dropped them.
+fn has_no_refs(part: &Part) -> bool {
+    part.refs().next().is_none()
+}

@@ -1,0 +1,239 @@
+//! Admission, as a gateway's workers and hosts see it.
+
+use std::sync::Arc;
+
+use tessel_wire::host::{self, FromHost, Reply, ToHost, Vote};
+use tessel_wire::peer::PeerMessage;
+use tessel_wire::worker::{FromWorker, Response};
+use tessel_wire::*;
+
+use super::*;
+use crate::detector::Detector;
+use crate::gateway::Gateway;
+
+const FLOOD: ConnId = ConnId(1);
+const LIGHT: ConnId = ConnId(2);
+const A: HostId = HostId(1);
+const B: HostId = HostId(2);
+const HOSTS: u32 = 40;
+const MS: Duration = Duration::from_millis(1);
+
+/// A gateway among forty nodes, and the time.
+struct Rig {
+    gateway: Gateway,
+    now: Time,
+    last: u64,
+}
+
+impl Rig {
+    fn new() -> Self {
+        let hosts = (1..=HOSTS).map(|host| (HostId(host), vec![NodeId(host)])).collect();
+        let members = (1..=HOSTS).map(|node| (NodeId(node), Member::default())).collect();
+        let map = Arc::new(ClusterMap { hosts, members, ..ClusterMap::default() });
+        let mut gateway = Gateway::new(NodeId(HOSTS), map, 0);
+        [FLOOD, LIGHT]
+            .into_iter()
+            .for_each(|conn| gateway.handle_joined(conn, Role::Worker, Time(0)));
+        Self { gateway, now: Time(0), last: 0 }
+    }
+
+    /// A gateway that has been sent many more commits for `A` than it has room for, and those it sent.
+    fn swamped() -> (Self, Vec<ToHost>) {
+        let mut rig = Self::new();
+        (0..100).for_each(|_| _ = rig.commit(FLOOD, &[A]));
+        let sent = rig.sent();
+        assert_eq!(sent.len(), BUDGET.initial as usize);
+        (rig, sent)
+    }
+
+    fn send(&mut self, conn: ConnId, request: Request) -> RequestId {
+        let id = RequestId(self.last);
+        self.gateway.handle_worker(conn, FromWorker { id, request }, self.now);
+        id
+    }
+
+    fn commit(&mut self, conn: ConnId, hosts: &[HostId]) -> RequestId {
+        self.write(conn, hosts, |key| Write::Add(key, 1))
+    }
+
+    fn write(&mut self, conn: ConnId, hosts: &[HostId], write: impl Fn(Key) -> Write) -> RequestId {
+        self.last += 1;
+        let part = |host| Part { writes: vec![write(VarId::root(host).head())], ..Part::default() };
+        let id = TxId::new(Timestamp(self.last), SessionId(conn.0), hosts.iter().copied());
+        let parts = hosts.iter().map(|&host| (host, part(host))).collect();
+        self.send(conn, Request::Commit { id, priority: Priority::default(), parts })
+    }
+
+    fn read(&mut self, conn: ConnId, lock: Lock) {
+        self.last += 1;
+        let asks = vec![Ask { key: VarId::root(A).head(), want: Want::Exact, lock }];
+        let queries = vec![(A, Query::Read { asks, at: Timestamp::NEVER })];
+        let priority = Priority { drawn: Timestamp(self.last), session: SessionId(conn.0) };
+        self.send(conn, Request::Query { priority, attempt: 2, queries });
+    }
+
+    /// Polls, with a detector that suspects no one, and returns the commits that have left.
+    fn sent(&mut self) -> Vec<ToHost> {
+        let mut out = Vec::new();
+        self.gateway.poll(&mut Detector::default(), self.now);
+        self.gateway.take_outgoing(self.now, &mut out);
+        let commit = |message| match message {
+            PeerMessage::ToHost(it @ ToHost { request: host::Request::Commit(_), .. }) => Some(it),
+            _ => None,
+        };
+        out.into_iter().filter_map(|outgoing| commit(outgoing.message)).collect()
+    }
+
+    fn answer(&mut self, &ToHost { host, id, .. }: &ToHost) {
+        let (term, clock, reply) =
+            (Term(2), Timestamp(9), Reply::Vote(Vote::Committed(Timestamp(9))));
+        self.gateway.handle_host(
+            NodeId(host.0),
+            FromHost { host, id, term, clock, reply },
+            self.now,
+        );
+    }
+
+    /// Keeps the gateway flooded with commits for `hosts` in turn, and answers each after a control
+    /// interval. Returns how many were in flight after each round.
+    fn run(
+        &mut self,
+        hosts: u32,
+        rounds: usize,
+        delay: impl Fn(NodeId) -> Duration,
+    ) -> Vec<Vec<ToHost>> {
+        let mut history = vec![self.sent()];
+        for _ in 0..rounds {
+            let sent = history.last().expect("there is one").clone();
+            while self.gateway.scheduler.admission.entries.len() < 4000 {
+                self.commit(FLOOD, &[HostId(1 + self.last as u32 % hosts)]);
+            }
+            self.now = self.now + timing::CONTROL_INTERVAL;
+            for node in (1..HOSTS).map(NodeId) {
+                self.gateway.handle_delay(node, delay(node), self.now);
+            }
+            let mut next = self.sent();
+            sent.iter().for_each(|commit| self.answer(commit));
+            next.extend(self.sent());
+            history.push(next);
+        }
+        history
+    }
+
+    fn credits(&mut self, conn: ConnId) -> Option<u32> {
+        let its = self.gateway.take_responses().filter(|(to, _)| *to == conn);
+        its.last().map(|(_, message)| message.credits)
+    }
+}
+
+fn born(commit: &ToHost) -> (u64, u64) {
+    let host::Request::Commit(proposal) = &commit.request else { panic!("{commit:?}") };
+    (proposal.id.session.0, proposal.id.born.0)
+}
+
+#[test]
+fn an_answer_lets_in_the_next_request_that_is_still_wanted() {
+    let (mut rig, sent) = Rig::swamped();
+    let next = sent.len() as u64 + 1;
+    let cancel = FromWorker { id: RequestId(next), request: Request::Cancel };
+    rig.gateway.handle_worker(FLOOD, cancel, rig.now);
+    rig.answer(&sent[0]);
+    assert_eq!(born(&rig.sent()[0]), (FLOOD.0, next + 1));
+}
+
+#[test]
+fn a_cancelled_request_is_neither_kept_nor_run_under_its_reused_id() {
+    let (mut rig, sent) = Rig::swamped();
+    rig.commit(LIGHT, &[A, B]);
+    rig.send(LIGHT, Request::Cancel);
+    rig.last -= 1;
+    rig.commit(LIGHT, &[A]);
+    assert_eq!(rig.gateway.scheduler.admission.entries.len(), 101);
+    sent.iter().for_each(|commit| rig.answer(commit));
+    let its = rig.sent().into_iter().filter(|commit| born(commit).0 == LIGHT.0);
+    assert_eq!(Vec::from_iter(its.map(|commit| commit.host)), [A]);
+}
+
+#[test]
+fn a_light_session_goes_ahead_of_a_flood() {
+    let (mut rig, sent) = Rig::swamped();
+    rig.commit(LIGHT, &[A]);
+    sent[..2].iter().for_each(|commit| rig.answer(commit));
+    assert_eq!(born(&rig.sent()[1]).0, LIGHT.0);
+}
+
+#[test]
+fn slow_requests_keep_their_places() {
+    let (mut rig, _) = Rig::swamped();
+    rig.now = rig.now + 3000 * MS;
+    assert!(rig.sent().is_empty());
+}
+
+#[test]
+fn the_budget_grows_while_round_trips_are_quick_and_shrinks_once_most_are_slow() {
+    let mut rig = Rig::new();
+    let in_flight = |history: Vec<Vec<ToHost>>| history.last().map_or(0, Vec::len);
+    let slow = |count| move |node: NodeId| if node.0 <= count { 500 * MS } else { MS };
+    assert!(in_flight(rig.run(30, 8, slow(0))) > 500);
+    assert!(in_flight(Rig::new().run(30, 8, |node| slow(10)(NodeId(HOSTS - node.0)))) > 64);
+    assert!(in_flight(Rig::new().run(30, 8, slow(HOSTS))) <= 5);
+}
+
+#[test]
+fn a_swamped_node_is_sent_little_and_holds_up_no_other() {
+    let history = Rig::new().run(4, 8, |node| if node.0 == A.0 { 500 * MS } else { MS });
+    let to = |host| history[8].iter().filter(|commit| commit.host == host).count();
+    assert!(to(A) <= 10 && to(B) > 100, "{} and {}", to(A), to(B));
+}
+
+#[test]
+fn large_commits_go_a_few_at_a_time_and_small_ones_pass_them() {
+    let (mut rig, value) = (Rig::new(), Value::from(&vec![0; MAX_LARGE_BYTES / 4][..]));
+    (0..10).for_each(|_| _ = rig.write(FLOOD, &[A], |key| Write::Set(key, value.clone())));
+    let sent = rig.sent();
+    assert_eq!(sent.len(), 4);
+    rig.commit(FLOOD, &[A]);
+    assert_eq!(rig.sent().len(), 1);
+    rig.answer(&sent[0]);
+    assert_eq!(rig.sent().len(), 1);
+}
+
+#[test]
+fn calls_that_wait_for_a_hot_key_use_no_budget_and_only_so_many_credits() {
+    let mut rig = Rig::new();
+    (0..100).for_each(|_| rig.read(FLOOD, Lock::Exclusive));
+    (0..20).for_each(|_| _ = rig.commit(LIGHT, &[A]));
+    assert_eq!(rig.sent().len(), 20);
+    assert!(rig.credits(FLOOD) > Some(100));
+    (0..1000).for_each(|_| rig.read(FLOOD, Lock::Exclusive));
+    rig.send(FLOOD, Request::Ping);
+    assert!(rig.credits(FLOOD) < Some(1000));
+}
+
+#[test]
+fn requests_for_a_dead_host_use_neither_the_budget_nor_their_sessions_credits() {
+    let mut rig = Rig::new();
+    (0..1000).for_each(|_| _ = rig.commit(FLOOD, &[A, B]));
+    rig.sent();
+    rig.gateway.handle_broken_link(NodeId(B.0), true, rig.now);
+    (0..1000).for_each(|_| _ = rig.commit(FLOOD, &[A, B]));
+    rig.now = rig.now + timing::MIN_TIMEOUT;
+    assert!(rig.sent().is_empty());
+    assert!(rig.credits(FLOOD) > Some(2000));
+    (0..20).for_each(|_| _ = rig.commit(FLOOD, &[A]));
+    assert_eq!(rig.sent().len(), 20);
+}
+
+#[test]
+fn a_long_queue_does_not_delay_word_that_its_host_is_unreachable() {
+    let mut rig = Rig::new();
+    rig.commit(FLOOD, &[B]);
+    rig.gateway.handle_broken_link(NodeId(B.0), true, rig.now);
+    (0..7000).for_each(|_| _ = rig.commit(FLOOD, &[B]));
+    for _ in 0..130 {
+        rig.now = rig.now + 50 * MS;
+        rig.sent();
+    }
+    let responses = rig.gateway.take_responses().map(|(_, message)| message.response);
+    assert_eq!(responses.filter(|it| *it == Response::Unreachable(B)).count(), 7000);
+}

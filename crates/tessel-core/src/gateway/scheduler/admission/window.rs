@@ -1,0 +1,151 @@
+//! A congestion window: how much may be in flight, judged by the queueing delay in round trips.
+//!
+//! The law is that of TCP Vegas and Swift. The window grows while it is the limit and the delay is
+//! under a target, and shrinks while the delay is over it. The delay includes no wait for a disk or a
+//! lock, because sending less would not shorten those.
+
+use std::time::Duration;
+
+use crate::{Time, timing};
+
+/// The share of a window that one interval can take away.
+const MAX_CUT: f64 = 0.4;
+/// A delay that outlasts this many intervals at the least window is not this gateway's doing.
+const INTERVALS_TO_REBASE: u32 = 5;
+/// What is left of the base delay after an interval in which the window was well above its least.
+const BASE_DECAY: f64 = 0.98;
+
+/// What a window aims for.
+#[derive(Clone, Copy, Debug)]
+pub struct Policy {
+    pub target: Duration,
+    pub least: f64,
+    pub initial: f64,
+}
+
+#[derive(Clone, Debug)]
+pub struct Window {
+    policy: Policy,
+    limit: f64,
+    in_flight: usize,
+    /// The delay that remains however little is sent. The target is on top of it.
+    base: Duration,
+    /// The last interval's mean delay above the base, as a multiple of the target.
+    load: f64,
+    /// How many intervals in a row have been over the target at the least window.
+    intervals_at_least: u32,
+    /// How much has finished lately. It settles at the amount that finishes in `MAX_BACKLOG`.
+    finished: f64,
+    interval: Interval,
+}
+
+/// What has happened since the window was last adjusted.
+#[derive(Clone, Copy, Debug, Default)]
+struct Interval {
+    began: Time,
+    delays: Duration,
+    samples: u32,
+    peak_in_flight: usize,
+    was_full: bool,
+}
+
+impl Window {
+    pub fn new(policy: Policy) -> Self {
+        let (in_flight, base, load, intervals_at_least, finished, interval) = Default::default();
+        let limit = policy.initial;
+        Self { policy, limit, in_flight, base, load, intervals_at_least, finished, interval }
+    }
+
+    pub fn set_least(&mut self, least: f64) {
+        self.policy.least = least;
+        self.policy.initial = self.policy.initial.max(least);
+        self.limit = self.limit.max(least);
+    }
+
+    pub fn limit(&self) -> usize {
+        self.limit as usize
+    }
+
+    /// Whether more may be sent, given the `background` work that is in flight as well.
+    pub fn has_room(&self, background: usize) -> bool {
+        self.in_flight + background < self.limit()
+    }
+
+    pub fn add(&mut self, amount: usize) {
+        self.in_flight += amount;
+        self.interval.peak_in_flight = self.interval.peak_in_flight.max(self.in_flight);
+    }
+
+    /// Stops counting work that has finished, or that now waits without causing any load.
+    pub fn remove(&mut self, amount: usize, now: Time) {
+        self.adjust(now);
+        self.in_flight -= amount;
+        self.finished += amount as f64;
+        // With no queue anywhere this doubles the window each round trip, as in slow start.
+        let headroom = 1.0 - self.load.max(self.mean_load()).min(1.0);
+        if self.interval.was_full {
+            self.limit = (self.limit + amount as f64 * headroom * headroom).min(self.ceiling());
+        }
+    }
+
+    /// Notes that a request is waiting for room.
+    pub fn note_full(&mut self) {
+        self.interval.was_full = true;
+    }
+
+    /// Takes in the queueing delay of one round trip. It counts for at most twice the target, so the
+    /// mean is over the target only if most round trips are.
+    pub fn observe(&mut self, delay: Duration, now: Time) {
+        self.adjust(now);
+        self.interval.delays += delay.min(self.base + 2 * self.policy.target);
+        self.interval.samples += 1;
+    }
+
+    fn adjust(&mut self, now: Time) {
+        let Interval { began, peak_in_flight, was_full, .. } = self.interval;
+        if now - began < timing::CONTROL_INTERVAL {
+            return;
+        }
+        self.load = self.mean_load();
+        if self.load > 1.0 {
+            let used = self.limit.min(peak_in_flight as f64);
+            self.limit = (used * (1.0 - MAX_CUT * (self.load - 1.0))).max(self.policy.least);
+        } else if was_full {
+            // An equal step for every gateway is what brings them to equal shares.
+            self.limit += 1.0;
+        }
+        self.finished /= 1.0 + (now - began).div_duration_f64(timing::MAX_BACKLOG);
+        self.limit = self.limit.min(self.ceiling());
+        self.rebase(was_full);
+        self.interval =
+            Interval { began: now, peak_in_flight: self.in_flight, ..Interval::default() };
+    }
+
+    fn rebase(&mut self, was_full: bool) {
+        let is_squeezed = was_full && self.load > 1.0 && self.limit <= self.policy.least;
+        self.intervals_at_least = if is_squeezed { self.intervals_at_least + 1 } else { 0 };
+        let Some(mean) = self.mean_delay() else { return };
+        self.base = if self.intervals_at_least >= INTERVALS_TO_REBASE {
+            // Any more would squeeze the other gateways, which would then raise theirs.
+            mean - self.policy.target
+        } else if self.limit > 2.0 * self.policy.least {
+            self.base.mul_f64(BASE_DECAY).min(mean)
+        } else {
+            self.base.min(mean)
+        };
+    }
+
+    /// Little's law bounds the wait where round trips show no queue, as at a disk that is saturated.
+    fn ceiling(&self) -> f64 {
+        self.policy.initial + self.finished
+    }
+
+    fn mean_delay(&self) -> Option<Duration> {
+        self.interval.delays.checked_div(self.interval.samples)
+    }
+
+    fn mean_load(&self) -> f64 {
+        let excess = self.mean_delay().unwrap_or_default().saturating_sub(self.base);
+        excess.div_duration_f64(self.policy.target)
+    }
+}

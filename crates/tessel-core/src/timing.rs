@@ -1,0 +1,275 @@
+//! Every span of time that the protocols wait for, and how each follows from another.
+//!
+//! Three spans are chosen: [`WAKE_DEADLINE`], [`HEARTBEAT`] and [`KEEPALIVE`]. One is measured: the
+//! timeout of the [failure detector](crate::detector), which follows round trips between
+//! [`MIN_TIMEOUT`] and [`MAX_TIMEOUT`]. The rest are derived here, and the relations that must hold
+//! between them are checked as this file is compiled.
+//!
+//! No safety rule rests on any of them. A wrong value costs time, and never a right answer.
+
+use std::time::Duration;
+
+use crate::Time;
+
+/// Promise P4: a parked transaction reruns within this long of a change to what it read.
+pub const WAKE_DEADLINE: Duration = Duration::from_secs(1);
+/// A leader's heartbeat, and the tick that elections count.
+pub const HEARTBEAT: Duration = Duration::from_millis(50);
+/// How often a worker speaks while a body that holds locks is running.
+pub const KEEPALIVE: Duration = Duration::from_millis(20);
+
+// Detecting failures.
+
+/// The failure detector's timeout on an idle cluster.
+pub const MIN_TIMEOUT: Duration = HEARTBEAT;
+/// The failure detector's longest timeout, unless most links are slower still. A peer is suspected
+/// after two timeouts.
+pub const MAX_TIMEOUT: Duration = part(WAKE_DEADLINE, 1, 5);
+/// How often a link that is in use has its round trip measured.
+pub const SAMPLE_INTERVAL: Duration = part(HEARTBEAT, 1, 5);
+/// How quickly the detector forgets a long round trip.
+pub const DELAY_HALF_LIFE: Duration = WAKE_DEADLINE;
+/// How often a part that has something overdue looks at it.
+pub const SWEEP_INTERVAL: Duration = part(HEARTBEAT, 1, 5);
+/// The longest pause between two tries at anything that is polled for, such as a leader.
+pub const MAX_BACKOFF: Duration = times(MAX_TIMEOUT, 2);
+/// A gateway that is searching for many leaders probes one host's replicas this often.
+pub const PROBE_INTERVAL: Duration = part(MAX_BACKOFF, 1, 10);
+/// How long a message that no one is waiting for waits for a packet to travel in.
+pub const LINGER: Duration = HEARTBEAT;
+/// How long a gateway waits for a bare acknowledgement before it wonders. No call is waiting for it.
+pub const ACKNOWLEDGEMENT_DELAY: Duration = WAKE_DEADLINE;
+/// A host that has had no leader for this long may have moved, or been restored from an old disk.
+pub const LOST_AFTER: Duration = WAKE_DEADLINE;
+/// A host that has had no leader for this long is unreachable, and what can safely fail does.
+pub const UNREACHABLE_AFTER: Duration = times(WAKE_DEADLINE, 5);
+/// Even then a new request waits this long, in case the host's majority has only just come back.
+pub const LAST_CHANCE: Duration = WAKE_DEADLINE;
+
+// Controlling overload.
+
+/// The queueing delay, in a round trip, at which a gateway stops admitting more work.
+pub const TARGET_DELAY: Duration = part(MIN_TIMEOUT, 1, 2);
+/// The same for the work that it sends to one node. That node's own gateway gives way first.
+pub const TARGET_NODE_DELAY: Duration = times(TARGET_DELAY, 3);
+/// How often a congestion window is adjusted. It covers the two round trips of a commit.
+pub const CONTROL_INTERVAL: Duration = times(TARGET_DELAY, 4);
+/// Whatever the round trips say, a gateway has no more in flight than it finishes in this long.
+pub const MAX_BACKLOG: Duration = times(WAKE_DEADLINE, 2);
+/// A read that has waited this long is taken to be waiting for a host that is down.
+pub const STUCK_AFTER: Duration = WAKE_DEADLINE;
+
+// Waking parked calls. `WAKE_DEADLINE` is spent as the assertions below show.
+
+/// The longest that a due park is left asleep, counted from the commit.
+pub const MAX_WAKE_DELAY: Duration = part(WAKE_DEADLINE, 59, 100);
+/// How long a wave of wakeups waits for the one before it, and a wakeup for its prefetched reads.
+pub const WAVE_TIMEOUT: Duration = part(WAKE_DEADLINE, 1, 10);
+/// How long a wave is remembered, and so how long its calls may share reads.
+pub const WAVE_LIFETIME: Duration = WAKE_DEADLINE;
+/// Parks' deadlines are rounded down to this, so that more wake together and can share their reads.
+pub const WAKE_GRANULARITY: Duration = HEARTBEAT;
+/// How long a watch that only consumers need is put off. They normally hear of items by offers.
+pub const CONSUMER_WATCH_DELAY: Duration = part(WAKE_DEADLINE, 1, 4);
+/// All of a key's watchers are notified within this long of the commit.
+pub const MAX_NOTIFY_SPREAD: Duration = part(WAKE_DEADLINE, 1, 10);
+/// A key's watchers are notified at most this far apart.
+pub const MAX_NOTIFY_INTERVAL: Duration = part(MAX_NOTIFY_SPREAD, 1, 100);
+/// How long a node has to act on an offer before the item is offered to the next.
+pub const OFFER_TIMEOUT: Duration = KEEPALIVE;
+/// How long a node stays a subscriber with nothing watched.
+pub const IDLE_SUBSCRIBER_TIMEOUT: Duration = times(WAKE_DEADLINE, 60);
+/// How often a node that may be cut off probes the hosts that its workers are parked on.
+pub const CUT_OFF_CHECK_INTERVAL: Duration = times(LOST_AFTER, 2);
+
+// Locks and priorities.
+
+/// A worker may at first be silent for this long before its running bodies lose their locks.
+pub const INITIAL_IDLE_TIMEOUT: Duration = part(KEEPALIVE, 13, 4);
+/// A call may at first work with locks for this long before it loses its age.
+pub const INITIAL_HOLD_LIMIT: Duration = WAKE_DEADLINE;
+/// How old a priority may be when a gateway first sees it.
+pub const MAX_CLAIMED_AGE: Duration = part(WAKE_DEADLINE, 1, 4);
+/// For this long after a failover, while workers move, a priority of any age is accepted.
+pub const FAILOVER_WINDOW: Duration = times(UNREACHABLE_AFTER, 2);
+/// A priority that has aged at a gateway is remembered for this long, or up to twice as long.
+pub const AGE_MEMORY: Duration = WAKE_DEADLINE;
+/// How long a one-host commit waits before it is refused, so that it retries with locks.
+pub const COMMIT_WAIT_TIMEOUT: Duration = times(MIN_TIMEOUT, 2);
+/// A read without a lock that still meets new intents after this long is refused, to retry with one.
+pub const UNLOCKED_READ_TIMEOUT: Duration = part(STUCK_AFTER, 4, 5);
+/// A host drops a query that is blocked on an intent for this long, in case it has been abandoned.
+pub const BLOCKED_QUERY_TIMEOUT: Duration = STUCK_AFTER;
+/// How long a query with speculative takes waits for a free item.
+pub const GUESS_TIMEOUT: Duration = part(WAVE_TIMEOUT, 9, 10);
+/// The longest that a push is delayed for the consumers that wait in a queue's line.
+pub const MAX_PUSH_DELAY: Duration = times(HEARTBEAT, 3);
+/// The delay for each of those consumers.
+pub const PUSH_DELAY_EACH: Duration = part(MAX_PUSH_DELAY, 1, 1500);
+
+// Batches of calls on hot variables.
+
+/// How long a batch may take to read its snapshot.
+pub const BATCH_SNAPSHOT_TIMEOUT: Duration = MIN_TIMEOUT;
+/// For how long a batch with a snapshot starts new calls.
+pub const BATCH_RUN_TIME: Duration = part(KEEPALIVE, 3, 4);
+/// How much longer it waits for the commits of the calls that it has started.
+pub const BATCH_DRAIN_TIMEOUT: Duration = BATCH_RUN_TIME;
+
+// Read barriers on busy counters.
+
+/// A barrier holds votes for as long as its reader has waited already, up to this long.
+pub const MAX_VOTE_HOLD: Duration = times(HEARTBEAT, 3);
+/// It holds them for at least this long.
+pub const MIN_VOTE_HOLD: Duration = part(MAX_VOTE_HOLD, 1, 5);
+/// No votes are held behind an intent this old, which may be waiting for a failover.
+pub const STUCK_INTENT_TIMEOUT: Duration = times(MIN_VOTE_HOLD, 2);
+/// How long a reader relies on holding votes before its barrier closes.
+pub const HOLD_STAGE_TIMEOUT: Duration = times(MAX_VOTE_HOLD, 4);
+/// Many requests that are blocked on one key are retried at most this far apart.
+pub const MAX_BLOCKED_RETRY_INTERVAL: Duration = times(HEARTBEAT, 2);
+/// That interval is this much for each of them.
+pub const BLOCKED_RETRY_INTERVAL_EACH: Duration = part(MAX_BLOCKED_RETRY_INTERVAL, 1, 2000);
+
+// Logging, forgetting and backing up.
+
+/// A small log entry does not follow an unsettled one more closely than this.
+pub const SMALL_ENTRY_SPACING: Duration = part(HEARTBEAT, 1, 25);
+/// How often each host is sent the commits that it may forget.
+pub const FORGET_INTERVAL: Duration = HEARTBEAT;
+/// How long a worker's release of a commit waits for a message to travel with.
+pub const RELEASE_LINGER: Duration = WAKE_DEADLINE;
+/// How long a decided round waits for its release. After that, a release repeats the decision.
+pub const RELEASE_TIMEOUT: Duration = times(RELEASE_LINGER, 2);
+/// If a node still reaches hosts this long after a commit, it has passed the release on.
+pub const RELEASE_KEPT: Duration = times(RELEASE_LINGER, 3);
+/// How far the watermark trails the clock. A commit delayed by more than this may have to rerun.
+pub const FENCE_LIFETIME: Duration = UNREACHABLE_AFTER;
+/// The longest that a backup keeps a host from forgetting.
+pub const FORGET_PAUSE_TIMEOUT: Duration = UNREACHABLE_AFTER;
+/// The longest that a backup keeps a host from committing.
+pub const COMMIT_PAUSE_TIMEOUT: Duration = part(WAKE_DEADLINE, 1, 4);
+/// How long after many variables were deleted a replica saves a smaller snapshot.
+pub const SHRINK_DELAY: Duration = times(WAKE_DEADLINE, 5);
+/// How much later each next node does so.
+pub const SHRINK_STAGGER: Duration = times(WAKE_DEADLINE, 4);
+
+// Membership and reports.
+
+/// How often the directory's leader calls the roll.
+pub const ROLL_CALL_INTERVAL: Duration = times(LOST_AFTER, 3);
+/// How often it reviews the map while a change is under way.
+pub const PLACEMENT_INTERVAL: Duration = times(HEARTBEAT, 2);
+/// How often a node that is leaving, and holds nothing, asks whether it has been dropped.
+pub const DEPARTURE_CHECK_INTERVAL: Duration = part(LOST_AFTER, 1, 2);
+/// The span over which the hottest keys are counted.
+pub const HEAT_WINDOW: Duration = times(WAKE_DEADLINE, 5);
+/// How much unused time workers may save up for advancing a gateway's clock.
+pub const CLOCK_BURST: Duration = WAKE_DEADLINE;
+/// How often a gateway whose clock seems to be behind asks its home host for the time.
+pub const CLOCK_PROBE_INTERVAL: Duration = KEEPALIVE;
+
+// A worker's connection.
+
+/// The unit in which a worker counts its node's silence.
+pub const PING_TICK: Duration = part(WAKE_DEADLINE, 1, 10);
+/// How much shorter one worker's ticks may be, so that workers do not all leave a node together.
+pub const MAX_PING_JITTER: Duration = part(PING_TICK, 1, 10);
+/// How long a node may be silent before a worker that is only parked pings it.
+pub const PARKED_SILENCE: Duration = times(PING_TICK, 3);
+/// After this long without a hang-up, a worker forgets the earlier ones.
+pub const HANG_UP_MEMORY: Duration = times(WAKE_DEADLINE, 30);
+/// How long calls wait for a connection.
+pub const CONNECT_TIMEOUT: Duration = times(UNREACHABLE_AFTER, 2);
+/// After that a new call still waits this long, so that a caller who loops does not spin.
+pub const CONNECT_LAST_CHANCE: Duration = part(LAST_CHANCE, 1, 2);
+/// A busy worker moves its timer only when it is this close, and not after every response.
+pub const TIMER_SLACK: Duration = part(RELEASE_LINGER, 7, 10);
+/// A large read that is out for this long no longer holds up those that were deferred behind it.
+pub const LARGE_READ_TIMEOUT: Duration = STUCK_AFTER;
+/// The pause between the messages in which a worker reports many dropped references.
+pub const DROP_INTERVAL: Duration = part(KEEPALIVE, 1, 10);
+
+/// The ticks for which a follower waits for its leader, on an idle cluster.
+pub const ELECTION_TICKS: u32 = 6;
+/// The ticks for which a worker waits for the answer to a ping, at first.
+pub const PING_TICKS: u32 = 5;
+
+const _: () = {
+    // A wakeup is in time, though its prefetch is slow or its consumer's watch was put off.
+    assert!(fits(&[MAX_WAKE_DELAY, WAVE_TIMEOUT], WAKE_DEADLINE));
+    assert!(fits(&[CONSUMER_WATCH_DELAY, MAX_NOTIFY_SPREAD], MAX_WAKE_DELAY));
+    assert!(fits(&[GUESS_TIMEOUT], WAVE_TIMEOUT));
+    // It is in time though its host's leader dies: an election takes about two more heartbeats.
+    let election = times(HEARTBEAT, ELECTION_TICKS + 2);
+    assert!(fits(&[election, MAX_TIMEOUT.saturating_sub(MIN_TIMEOUT)], MAX_WAKE_DELAY));
+    assert!(fits(&[election], CUT_OFF_CHECK_INTERVAL));
+    // It is in time though the commit's gateway dies, or the worker's own.
+    assert!(fits(&[MAX_TIMEOUT, MAX_TIMEOUT, WAVE_TIMEOUT], MAX_WAKE_DELAY));
+    assert!(fits(&[PARKED_SILENCE, times(PING_TICK, PING_TICKS), WAVE_TIMEOUT], WAKE_DEADLINE));
+    // A body keeps its locks though three of its worker's keepalives are late.
+    assert!(fits(&[times(KEEPALIVE, 3)], INITIAL_IDLE_TIMEOUT));
+    // A batch is over before a host asks whether its locks are still wanted.
+    let batch = [BATCH_SNAPSHOT_TIMEOUT, BATCH_RUN_TIME, BATCH_DRAIN_TIMEOUT];
+    assert!(fits(&batch, times(MIN_TIMEOUT, 2)));
+    // A reader has every remedy before its query is dropped.
+    assert!(fits(&[HOLD_STAGE_TIMEOUT, MAX_VOTE_HOLD], BLOCKED_QUERY_TIMEOUT));
+    assert!(fits(&[UNLOCKED_READ_TIMEOUT], BLOCKED_QUERY_TIMEOUT));
+    // Admission gives way well before delay looks like failure, or a commit's id grows too old.
+    assert!(fits(&[TARGET_DELAY], MIN_TIMEOUT) && fits(&[TARGET_NODE_DELAY], MAX_TIMEOUT));
+    assert!(fits(&[MAX_BACKLOG, MAX_BACKLOG], FENCE_LIFETIME));
+    // An acknowledgement that waits for a heartbeat and then for a packet is not yet late.
+    assert!(fits(&[HEARTBEAT, LINGER], ACKNOWLEDGEMENT_DELAY));
+};
+
+/// When next to try something that was first tried at `since`: after as long again as it has been
+/// waited for, within `least` and [`MAX_BACKOFF`].
+pub fn back_off(since: Time, least: Duration, now: Time) -> Time {
+    now + (now - since).min(MAX_BACKOFF).max(least)
+}
+
+/// Limits how often something is done, while letting a burst through.
+#[derive(Clone, Copy, Debug)]
+pub struct TokenBucket {
+    interval: Duration,
+    burst: u32,
+    /// When the bucket will be full again.
+    full_at: Time,
+}
+
+impl TokenBucket {
+    /// A full bucket of `burst` tokens, which gains one each `interval`.
+    pub fn new(interval: Duration, burst: u32) -> Self {
+        Self { interval, burst, full_at: Time(0) }
+    }
+
+    /// Takes a token, if there is one.
+    pub fn take(&mut self, now: Time) -> bool {
+        let has_one = self.full_at < now + self.interval * self.burst;
+        if has_one {
+            self.full_at = self.full_at.max(now) + self.interval;
+        }
+        has_one
+    }
+
+    /// Adds tokens ahead of their time.
+    pub fn add(&mut self, tokens: u32) {
+        self.full_at = self.full_at - self.interval * tokens;
+    }
+}
+
+const fn times(span: Duration, count: u32) -> Duration {
+    span.saturating_mul(count)
+}
+
+const fn part(span: Duration, numerator: u32, denominator: u32) -> Duration {
+    Duration::from_micros(span.as_micros() as u64 * numerator as u64 / denominator as u64)
+}
+
+/// Whether `spans`, one after another, take less than `limit`.
+const fn fits(spans: &[Duration], limit: Duration) -> bool {
+    match spans {
+        [] => !limit.is_zero(),
+        [first, rest @ ..] => fits(rest, limit.saturating_sub(*first)),
+    }
+}

@@ -1,0 +1,120 @@
+//! Making new calls wait, before their bodies run, until the gateway has room for them.
+//!
+//! The gateway grants each session a number of **credits**, as in Breakwater (Cho et al., OSDI 2020).
+//! A call starts only while the session has fewer requests outstanding than that. A waiting call has
+//! no priority, id or reads that could grow stale, so it costs the cluster nothing and can be
+//! cancelled without a word to anyone.
+//!
+//! - Only a call's start waits. Reruns, woken bodies and commits go ahead at once.
+//! - Parked calls and running bodies use no credit, so calls cannot deadlock over credits.
+//! - The kinds of transaction take turns, and each kind is served oldest first. A backlog of one
+//!   kind therefore does not hold up the others.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::task::Waker;
+
+use tessel_wire::limits;
+
+use crate::{Time, timing};
+
+/// Tells apart the calls that run different code.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Kind(pub u64);
+
+impl Kind {
+    /// The kind of every call whose body has the same type as `body`.
+    pub fn of<T>(body: &T) -> Self {
+        Self(std::any::type_name_of_val(body).as_ptr().addr() as u64)
+    }
+}
+
+/// A waiting call's kind, and its number in the order of arrival.
+pub type Place = (Kind, u64);
+
+pub struct Credits {
+    granted: usize,
+    waiting: BTreeMap<Place, Waker>,
+    arrivals: u64,
+    /// The kind of the call that was started last.
+    served: Kind,
+    /// When each reservation ends, soonest first. A reservation keeps a credit for a call that has
+    /// been woken, and has yet to run and make its next request.
+    reservations: VecDeque<Time>,
+}
+
+impl Credits {
+    pub fn new() -> Self {
+        let (waiting, arrivals, served, reservations) = Default::default();
+        Self { granted: limits::MIN_CREDITS, waiting, arrivals, served, reservations }
+    }
+
+    pub fn grant(&mut self, credits: usize) {
+        self.granted = credits.max(1);
+    }
+
+    /// Whether a new call may start without waiting, given the requests that are `outstanding`.
+    pub fn is_free(&self, outstanding: usize) -> bool {
+        self.waiting.is_empty() && self.has_spare(outstanding)
+    }
+
+    pub fn join(&mut self, kind: Kind, waker: &Waker) -> Place {
+        self.arrivals += 1;
+        self.waiting.insert((kind, self.arrivals), waker.clone());
+        (kind, self.arrivals)
+    }
+
+    /// Whether the call at `place` is still waiting. If so, `waker` is woken when it may start.
+    pub fn is_waiting(&mut self, place: Place, waker: &Waker) -> bool {
+        self.waiting.get_mut(&place).map(|old| old.clone_from(waker)).is_some()
+    }
+
+    /// The call at `place` is gone, and will make no request.
+    pub fn leave(&mut self, place: Place) {
+        if self.waiting.remove(&place).is_none() {
+            self.end_reservation();
+        }
+    }
+
+    /// Keeps a credit from the waiting calls, for a call that is about to make a request.
+    pub fn reserve(&mut self, now: Time) {
+        if !self.waiting.is_empty() {
+            self.reservations.push_back(now + timing::KEEPALIVE);
+        }
+    }
+
+    pub fn end_reservation(&mut self) {
+        self.reservations.pop_back();
+    }
+
+    /// Whether [`Self::start_next`] would start a call.
+    pub fn can_start(&self, outstanding: usize) -> bool {
+        !self.waiting.is_empty() && self.has_spare(outstanding)
+    }
+
+    /// Lets one more call start, if there is a credit for it. Returns its waker.
+    pub fn start_next(&mut self, outstanding: usize, now: Time) -> Option<Waker> {
+        while self.reservations.pop_front_if(|end| *end <= now).is_some() {}
+        if !self.can_start(outstanding) {
+            return None;
+        }
+        let mut places = self.waiting.range((self.served, u64::MAX)..).chain(&self.waiting);
+        let (&place, _) = places.next()?;
+        self.reserve(now);
+        self.served = place.0;
+        self.waiting.remove(&place)
+    }
+
+    /// Lets every call start, so that each can find out that it must fail.
+    pub fn start_all(&mut self) -> impl Iterator<Item = Waker> + use<> {
+        std::mem::take(&mut self.waiting).into_values()
+    }
+
+    pub fn next_timer(&self) -> Time {
+        let first = self.reservations.front().filter(|_| !self.waiting.is_empty());
+        first.copied().unwrap_or(Time::NEVER)
+    }
+
+    fn has_spare(&self, outstanding: usize) -> bool {
+        outstanding + self.reservations.len() < self.granted
+    }
+}

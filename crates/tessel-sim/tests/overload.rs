@@ -1,0 +1,185 @@
+//! Overload makes callers wait, but never lowers the rate of commits for long (P6).
+//!
+//! Each test runs a small warehouse on nodes whose work [costs time](Costs). It first finds the
+//! cluster's capacity with a closed loop, and then offers more.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use tessel_core::Time;
+use tessel_sim::Step::*;
+use tessel_sim::check::Verdict;
+use tessel_sim::history::End;
+use tessel_sim::{Comeback, Costs, Fault, Step, World, ms, us};
+use tessel_wire::{Content, HostId, Key, NodeId, Shape, VarId};
+
+const NODES: usize = 24;
+/// The workers that carry the load. One more makes a few calls of its own.
+const WORKERS: usize = 4 * NODES;
+const BINS: u64 = 100_000;
+const SECOND: Duration = Duration::from_secs(1);
+
+const SLOW_NETWORK: Costs = Costs { input: us(0), send: us(0), packet: us(100) };
+const SLOW_CORES: Costs = Costs { input: us(500), send: us(500), packet: us(0) };
+
+struct Warehouse {
+    world: World,
+    /// An array of counters on each host.
+    bins: Vec<VarId>,
+    random: fastrand::Rng,
+}
+
+impl Warehouse {
+    fn new(costs: Costs) -> Verdict<Self> {
+        let mut world = World::ready(NODES, WORKERS + 1, 0)?;
+        let shape = Shape::Array { len: BINS, fill: Content::Count(1000) };
+        let create = |host| Create(HostId(host), shape.clone());
+        let bins = world.create(0, Vec::from_iter((1..=NODES as u32).map(create)))?;
+        world.set_costs(costs);
+        Ok(Self { world, bins, random: fastrand::Rng::with_seed(0) })
+    }
+
+    fn bin_on(&mut self, host: usize) -> Key {
+        self.bins[host % NODES].at(self.random.u64(..BINS))
+    }
+
+    /// Draws a move on one host, a transfer among up to six, or a look.
+    fn errand(&mut self) -> Vec<Step> {
+        let host = self.random.usize(..NODES);
+        let (hosts, stride) = match self.random.u32(..12) {
+            0 => return vec![Count(self.bin_on(host))],
+            1..4 => (self.random.usize(2..=6), 1),
+            _ => (2, 0),
+        };
+        let mut steps = vec![Deduct(self.bin_on(host), hosts as i64 - 1)];
+        steps.extend((1..hosts).map(|nth| Add(self.bin_on(host + nth * stride), 1)));
+        steps
+    }
+
+    /// The most commits a second that the cluster reaches with few callers or with many.
+    fn capacity(&mut self) -> usize {
+        self.closed_loop(NODES).max(self.closed_loop(WORKERS))
+    }
+
+    /// The commits a second when each of `workers` makes one call at a time.
+    fn closed_loop(&mut self, workers: usize) -> usize {
+        let (start, mut calls) = (self.world.now(), vec![0; workers]);
+        while self.world.now() < start + 3 * SECOND {
+            for (worker, call) in calls.iter_mut().enumerate() {
+                if self.world.history().calls[*call].end.is_some() {
+                    let errand = self.errand();
+                    *call = self.world.call(worker, errand);
+                }
+            }
+            self.world.run_for(ms(1));
+        }
+        self.commits(start + SECOND..start + 3 * SECOND) / 2
+    }
+
+    /// Starts `rate` calls a second, whatever became of the earlier ones. Returns each second's commits.
+    fn offer(&mut self, rate: usize, seconds: usize) -> Vec<usize> {
+        Vec::from_iter((0..seconds).map(|_| self.offer_for(rate, SECOND)))
+    }
+
+    fn offer_for(&mut self, rate: usize, span: Duration) -> usize {
+        let start = self.world.now();
+        while self.world.now() < start + span {
+            let (worker, errand) = (self.random.usize(..WORKERS), self.errand());
+            self.world.call(worker, errand);
+            self.world.run_for(SECOND / rate as u32);
+        }
+        self.commits(start..start + span)
+    }
+
+    fn commits(&self, span: Range<Time>) -> usize {
+        let history = self.world.history();
+        let ends = history.calls.iter().filter_map(|call| call.end.as_ref());
+        ends.filter(|(at, end)| *end == End::Done && span.contains(at)).count()
+    }
+
+    fn took(&self, call: usize) -> Duration {
+        let call = &self.world.history().calls[call];
+        call.ended().min(self.world.now()) - call.began
+    }
+
+    fn terms(&self) -> u64 {
+        let nodes = self.world.nodes().into_iter().filter_map(|id| self.world.node(id));
+        nodes.flat_map(|node| node.status().copies).map(|copy| copy.replica.term.0).sum()
+    }
+}
+
+fn assert_keeps_up(seconds: &[usize], capacity: usize) {
+    let holds = seconds.iter().all(|&commits| commits >= capacity * 8 / 10);
+    assert!(holds, "a capacity of {capacity} a second fell to {seconds:?}");
+}
+
+fn keeps_its_rate_and_its_leaders(costs: Costs) -> Verdict {
+    let mut warehouse = Warehouse::new(costs)?;
+    let (capacity, terms) = (warehouse.capacity(), warehouse.terms());
+    // Long enough for a trace, at the shipped pace.
+    assert_keeps_up(&warehouse.offer(4 * capacity, 12)[1..], capacity);
+    assert_eq!(warehouse.terms(), terms, "load alone caused an election");
+    Ok(())
+}
+
+#[test]
+fn a_congested_network_keeps_its_rate_and_its_leaders() -> Verdict {
+    keeps_its_rate_and_its_leaders(SLOW_NETWORK)
+}
+
+#[test]
+fn busy_cores_keep_their_rate_and_their_leaders() -> Verdict {
+    keeps_its_rate_and_its_leaders(SLOW_CORES)
+}
+
+#[test]
+fn the_rate_comes_back_after_a_kill_under_overload() -> Verdict {
+    for costs in [SLOW_NETWORK, SLOW_CORES] {
+        let mut warehouse = Warehouse::new(costs)?;
+        let capacity = warehouse.capacity();
+        warehouse.offer(2 * capacity, 2);
+        warehouse.world.inflict(Fault::Kill(NodeId(2)));
+        warehouse.offer(2 * capacity, 2);
+        warehouse.world.inflict(Fault::Restart(NodeId(2), Comeback::Intact));
+        assert_keeps_up(&warehouse.offer(2 * capacity, 8)[2..], capacity);
+    }
+    Ok(())
+}
+
+#[test]
+fn overload_ends_when_the_load_does() -> Verdict {
+    let mut warehouse = Warehouse::new(SLOW_NETWORK)?;
+    let capacity = warehouse.capacity();
+    warehouse.offer(4 * capacity, 2);
+    // The backlog is six seconds' work, and three quarters of the capacity are left for it.
+    warehouse.offer(capacity / 4, 10);
+    let first = warehouse.world.history().calls.len();
+    warehouse.offer(capacity / 4, 1);
+    let last = warehouse.world.history().calls.len();
+    warehouse.world.run_for(SECOND);
+    let slowest = (first..last).map(|call| warehouse.took(call)).max();
+    assert!(slowest < Some(ms(100)), "a call still took {slowest:?}");
+    Ok(())
+}
+
+#[test]
+fn a_light_worker_is_served_and_woken_promptly_beside_a_flood() -> Verdict {
+    let (own, flag) = (VarId::root(HostId(1)).at(0), VarId::root(HostId(9)).at(0));
+    for costs in [SLOW_NETWORK, SLOW_CORES] {
+        let mut warehouse = Warehouse::new(costs)?;
+        let rate = 4 * warehouse.capacity();
+        // This worker floods too, but its park was made in time.
+        let parked = warehouse.world.call(5, [AwaitChange(flag)]);
+        warehouse.offer(rate, 2);
+        for _ in 0..10 {
+            let call = warehouse.world.call(WORKERS, [Append(own)]);
+            warehouse.offer_for(rate, ms(500));
+            let took = warehouse.took(call);
+            assert!(took < ms(500), "beside a backlog of seconds, a call took {took:?}");
+        }
+        warehouse.world.call(WORKERS, [Set(flag)]);
+        warehouse.offer(rate, 1);
+        assert_eq!(warehouse.world.history().calls[parked].attempts.len(), 2);
+    }
+    Ok(())
+}
