@@ -19,6 +19,7 @@ mod world;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 
+use tessel_core::host::RandomScheduler;
 use tessel_core::rules::Rule;
 
 use self::check::residue::Fences;
@@ -44,6 +45,8 @@ pub struct Options {
     pub hours: bool,
     /// Whether nodes also join, drain and leave.
     pub reshapes: bool,
+    /// Whether the hosts' schedulers misbehave at random for as long as there are faults.
+    pub random_scheduler: bool,
 }
 
 /// Runs one seed. The same seed always gives the same report.
@@ -56,7 +59,7 @@ pub fn run(seed: u64, options: Options) -> Report {
     let plan = Plan { reshapes: options.reshapes, ..plan };
     let mut world = World::new(plan.hardware.clone(), dice.seed());
     world.trace.lines = options.trace.then(|| format!("{plan:?}\n{:?}\n", world.map().hosts));
-    let verdict = catching(|| play(&mut world, &plan, &mut dice));
+    let verdict = catching(|| play(&mut world, &plan, options, &mut dice));
     let (trace, digest) = (world.trace.lines.unwrap_or_default(), world.trace.digest);
     Report { verdict, probes: world.probes, trace, digest }
 }
@@ -70,7 +73,7 @@ pub fn catching(story: impl FnOnce() -> Verdict) -> Verdict {
     })
 }
 
-fn play(world: &mut World, plan: &Plan, dice: &mut Dice) -> Verdict {
+fn play(world: &mut World, plan: &Plan, options: Options, dice: &mut Dice) -> Verdict {
     world.settle()?;
     let hosts = dice.some_of(&[&world.map().name_hosts[..]; 2].concat());
     let mix = Rc::new(Mix::new(plan.clone(), hosts, dice, |steps| world.create(0, steps))?);
@@ -82,6 +85,10 @@ fn play(world: &mut World, plan: &Plan, dice: &mut Dice) -> Verdict {
     };
     world.workers().into_iter().for_each(|worker| employ(world, worker, dice));
 
+    let scheduler = options.random_scheduler.then(|| RandomScheduler::start(dice.seed()));
+    if scheduler.is_some() {
+        world.excuse_delays(true);
+    }
     let mut nemesis = Nemesis::new(plan, dice.fork());
     while world.now() < end {
         nemesis.strike(world, end);
@@ -91,6 +98,11 @@ fn play(world: &mut World, plan: &Plan, dice: &mut Dice) -> Verdict {
         }
     }
     world.run_for(dice.span(plan.outage / 16, plan.outage));
+    if let Some(scheduler) = scheduler {
+        scheduler.stop().into_iter().for_each(|misdeed| world.probes.hit(misdeed));
+        world.settle()?;
+        world.excuse_delays(false);
+    }
 
     world.settle()?;
     world.complete(dice.pick(&world.workers()), mix.stir())?;

@@ -32,6 +32,9 @@ struct Arguments {
     /// Have nodes join, drain and leave as well
     #[arg(long)]
     reshape: bool,
+    /// Have the hosts' schedulers ignore locks, delay and refuse at random, and check safety only
+    #[arg(long)]
+    random_scheduler: bool,
     /// Switch off a safety rule, such as VoteWaitsForDisk, to see seeds fail
     #[arg(long = "break", value_name = "RULE", value_parser = rule)]
     broken: Option<Rule>,
@@ -51,6 +54,7 @@ fn main() -> ExitCode {
         trace: arguments.trace,
         hours: arguments.hours,
         reshapes: arguments.reshape,
+        random_scheduler: arguments.random_scheduler,
     };
     let limit = if options.hours { 10 * RUNAWAY } else { RUNAWAY };
     std::thread::spawn(move || stop_runaways(limit));

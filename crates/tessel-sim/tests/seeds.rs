@@ -43,6 +43,21 @@ fn so_do_they_while_nodes_come_and_go() {
     check_seeds(Options { reshapes: true, ..Options::default() }, &paths);
 }
 
+#[test]
+fn safety_does_not_depend_on_the_scheduler() {
+    let paths = [
+        "scheduler: ignored locks",
+        "scheduler: forgot a lock",
+        "scheduler: made a request wait",
+        "scheduler: held a vote",
+        "scheduler: refused",
+        "scheduler: chose any item",
+        "attempt: woken",
+        "rider across hosts: committed amid faults",
+    ];
+    check_seeds(Options { random_scheduler: true, ..Options::default() }, &paths);
+}
+
 fn check_seeds(options: Options, rare_paths: &[&str]) {
     let reports: Vec<_> = (0..SEEDS).into_par_iter().map(|seed| run(seed, options)).collect();
     let mut probes = Probes::default();

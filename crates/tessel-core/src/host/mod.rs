@@ -37,6 +37,8 @@ use tessel_wire::{
 pub(crate) use self::participant::wake_dormant;
 use self::participant::{DurableVote, Obstacle, Participant, Pause, Resolved};
 use self::request::{Asker, Wait, Work, is_prepare};
+#[cfg(feature = "sabotage")]
+pub use self::scheduler::random::RandomScheduler;
 use self::scheduler::{Pass, Pending, Scheduler};
 use self::watch::Watches;
 use crate::Time;
@@ -311,6 +313,8 @@ impl Leader {
         step: &mut Step,
     ) -> Result<(), Wait> {
         let mut policy = self.scheduler.start_read(asker, priority, query, arrived, step.now)?;
+        #[cfg(feature = "sabotage")]
+        let mut policy = scheduler::random::RandomRead::new(&mut policy, step.now);
         if let Err(wait) = self.participant.read(asker, query, &mut policy, step) {
             let view = self.participant.view(step);
             if self.scheduler.read_may_wait(asker, query, wait, arrived, view) {
@@ -330,6 +334,8 @@ impl Leader {
         step: &mut Step,
     ) -> Result<(), Wait> {
         let policy = self.scheduler.start_commit(proposal);
+        #[cfg(feature = "sabotage")]
+        let policy = scheduler::random::RandomCommit::new(policy, step.now);
         match self.participant.validate(proposal, &policy, step) {
             Ok(valid) if is_prepare(proposal) => self.participant.prepare(asker, valid, step),
             Ok(valid) => {

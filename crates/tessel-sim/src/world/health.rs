@@ -25,12 +25,20 @@ pub struct Health {
     /// When a node last began or ceased to ail.
     changed: Option<Time>,
     review_booked: bool,
+    /// Whether the limits on time and attempts are suspended, however healthy the nodes are.
+    delays_excused: bool,
 }
 
 impl World {
     /// Whether every node is up and caught up, and nothing is wrong between them.
     pub fn is_healthy(&self) -> bool {
         self.health.ailing.is_empty() && !self.is_stormy()
+    }
+
+    /// Suspends or restores the limits on time and attempts.
+    pub(crate) fn excuse_delays(&mut self, excused: bool) {
+        self.health.delays_excused = excused;
+        self.review_health();
     }
 
     pub(super) fn review_health_as_booked(&mut self) {
@@ -53,7 +61,8 @@ impl World {
         }
         let is_lost = |copy: &&NodeId| ailing.contains(copy) || self.map.has_dismissed(**copy);
         let short = |copies: &[NodeId]| 2 * copies.iter().filter(is_lost).count() >= copies.len();
-        let troubled = self.is_stormy()
+        let troubled = self.health.delays_excused
+            || self.is_stormy()
             || self.map.hosts.values().any(|copies| short(copies))
             || self.moving_voters().any(|voters| short(&voters));
         self.health.ailing = ailing;

@@ -130,7 +130,10 @@ impl Barriers {
 
     /// Whether a vote may be sent now. If not, it is held.
     pub fn may_vote(&mut self, vote: DurableVote, prepared: &Prepared, now: Time) -> bool {
-        match self.held_until(prepared, now) {
+        let until = self.held_until(prepared, now);
+        #[cfg(feature = "sabotage")]
+        let until = super::random::hold_vote(until, now);
+        match until {
             Some(until) if prepared.vote.is_none() => {
                 self.held_votes.push(vote);
                 self.review_at = Some(self.review_at.map_or(until, |at| at.min(until)));
@@ -176,6 +179,14 @@ impl Barriers {
             + timing::MAX_BLOCKED_RETRY_INTERVAL
                 .min(timing::BLOCKED_RETRY_INTERVAL_EACH * count as u32);
         true
+    }
+
+    /// Has `key` come back from [`Self::next_retry`] at `time`, unless it is to come back already.
+    #[cfg(feature = "sabotage")]
+    pub fn retry_later(&mut self, key: Key, time: Time) {
+        if self.retries.iter().all(|&(_, other)| other != key) {
+            self.retries.insert((time, key));
+        }
     }
 
     /// A key whose blocked requests are now due for the retry that they were denied.

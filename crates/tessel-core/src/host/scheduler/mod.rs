@@ -18,6 +18,8 @@ mod items;
 mod leases;
 mod locks;
 mod queue;
+#[cfg(feature = "sabotage")]
+pub mod random;
 mod read;
 
 use tessel_wire::host::{Proposal, Reply};

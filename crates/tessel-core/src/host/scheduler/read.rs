@@ -15,7 +15,7 @@ const FAR_FROM_OVERFLOW: i64 = i64::MAX / 2;
 
 /// The policy for one attempt at a query.
 pub struct ReadAttempt<'a> {
-    scheduler: &'a mut Scheduler,
+    pub(super) scheduler: &'a mut Scheduler,
     priority: Priority,
     /// Whether the query waits for a free item when all of a bag's items are reserved.
     waits_for_item: bool,
@@ -52,6 +52,10 @@ impl Scheduler {
         arrived: Time,
         view: View,
     ) -> bool {
+        #[cfg(feature = "sabotage")]
+        if super::random::refuses_read() {
+            return false;
+        }
         let Wait::Blocked(key) = wait else {
             self.reopen_barrier(reader);
             return true;
