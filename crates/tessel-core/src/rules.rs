@@ -24,6 +24,8 @@ rules! {
     ReadWaitsForIntents,
     /// So does a confirmation or an extension, for those that have voted.
     ConfirmWaitsForIntents,
+    /// A read of a bag's or queue's item waits for an undecided take, whatever the scheduler chose.
+    ItemReadWaitsForIntents,
     /// A confirmation raises the host's clock.
     ConfirmRaisesClock,
     /// Every participant raises its clock to the final timestamp before it removes its intents.

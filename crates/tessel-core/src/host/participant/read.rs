@@ -287,6 +287,9 @@ fn read_item(
         (index, Timestamp(index))
     };
     debug_assert!(!taken.has(index), "an attempt is given an item at most once");
+    // An undecided transaction that takes the item may commit inside the answer's validity interval.
+    let item = ask.key.var.at(index);
+    block_if(view.intents.any_on(item) && Rule::ItemReadWaitsForIntents.kept(), item)?;
     Ok(Some((Found::Item { index, value: items.items[&index].clone() }, since)))
 }
 
