@@ -30,7 +30,7 @@ use self::nemesis::Nemesis;
 pub use self::plan::Hardware;
 use self::plan::Plan;
 pub use self::report::{Probes, Report};
-use self::work::Mix;
+use self::work::{Mix, Theme};
 pub use self::work::{Patience, Step};
 pub use self::world::{Comeback, Costs, Fault, Order, Packet, Weather, World};
 
@@ -56,7 +56,11 @@ pub fn run(seed: u64, options: Options) -> Report {
     }
     let mut dice = Dice::new(seed);
     let plan = if options.hours { Plan::draw_hours(&mut dice) } else { Plan::draw(&mut dice) };
-    let plan = Plan { reshapes: options.reshapes, ..plan };
+    let mut plan = Plan { reshapes: options.reshapes, ..plan };
+    if options.random_scheduler && dice.chance(0.5) {
+        // The scheduler has most say over items, and ordinary seeds seldom contend for them.
+        plan.themes = vec![Theme::Bags, Theme::Queues, Theme::Joins, dice.pick(Theme::ALL)];
+    }
     let mut world = World::new(plan.hardware.clone(), dice.seed());
     world.trace.lines = options.trace.then(|| format!("{plan:?}\n{:?}\n", world.map().hosts));
     let verdict = catching(|| play(&mut world, &plan, options, &mut dice));

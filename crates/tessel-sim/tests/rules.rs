@@ -32,10 +32,14 @@ fn is_wrong_answer(verdict: &Verdict) -> bool {
 
 /// Each of these shows in more than one seed in a hundred, so no lucky seed is needed.
 fn seeds_need(rule: Rule) {
-    let options = Options { broken: Some(rule), ..Options::default() };
+    seeds_with_options_need(rule, Options::default());
+}
+
+fn seeds_with_options_need(rule: Rule, sound: Options) {
+    let options = Options { broken: Some(rule), ..sound };
     let fails = |&seed: &u64| is_wrong_answer(&run(seed, options).verdict);
     let seed = (0..3000).into_par_iter().find_any(fails).expect("no seed noticed");
-    run(seed, Options::default()).verdict.unwrap_or_else(|it| panic!("seed {seed}: {it}"));
+    run(seed, sound).verdict.unwrap_or_else(|it| panic!("seed {seed}: {it}"));
 }
 
 /// The story goes the same way whatever the delays, so it is told with several.
@@ -119,6 +123,13 @@ fn read_waits_for_intents() {
 #[test]
 fn confirm_waits_for_intents() {
     seeds_need(Rule::ConfirmWaitsForIntents);
+}
+
+/// The real scheduler never chooses an item that is being taken, so only a random one shows this.
+#[test]
+fn item_read_waits_for_intents() {
+    let options = Options { random_scheduler: true, ..Options::default() };
+    seeds_with_options_need(Rule::ItemReadWaitsForIntents, options);
 }
 
 #[test]
