@@ -21,6 +21,7 @@ marked **(safety)**. Most of those were found by reading; the worst took the sim
 | A query that stood behind an older call gave back its ticket's turns, another of the same ticket took them again, and each stirred the other. | a leader's loop never returned; 1 seed, after 5,500 had passed | A ticket gives back once at a time. |
 | Once additions shared their turns until the twelfth attempt, one that might overflow, or break a mark's bound, was refused for as long as that mark was stuck. | P6; 2 in 16,000 | Its turn is then sole, and so waits for the mark. |
 | A write that was taken back left a page behind, so equal copies compared unequal. | copies must converge | Arrays are compared by their elements. |
+| The kernel showed a bag's or queue's item without looking for an undecided take of it. Only the scheduler's reservation looked, so P2 depended on the scheduler. The real scheduler always did look. | with `--random-scheduler`, a body saw an inconsistent state; 15 seeds in 1,000 | The kernel waits for the item's intent itself (`ItemReadWaitsForIntents`). |
 
 With `--reshape`, where nodes come and go:
 

@@ -29,3 +29,35 @@ raise a false alarm but cannot hide a fault.
 **What it found in the core.** That starvation; watches left at a host for ever after a gateway restarted
 (about 1 seed in 70); calls failing as unreachable during the election after a long outage (2 in 100,000);
 and marks kept for as long as a home was silent, because each abort was sent to it and not to its stand-in (1 in 100,000).
+
+## A scheduler that misbehaves
+
+**The problem.** The hosts' scheduler was said to affect only speed, and nothing tested that. Its `acquire`
+also waits for intents, so it could be doing some of the kernel's work unnoticed.
+
+**The options.** A second, wholly random scheduler would need its own queues and timers, and would never reach
+states that need working locks, such as batches. We wrap the real scheduler's policies instead, and override
+some answers. Each seed draws a rate for each kind of misbehaviour, zero included. The cost is four hooks behind the
+`sabotage` feature: reads, commits, votes, and the choice between waiting and refusing.
+
+**What it found.** In its first 1,000 seeds, three bodies saw an inconsistent state. The kernel gave out an item that
+a transaction which had voted was taking, with a validity interval that reached past that commit. The real scheduler
+never chooses such an item, so no shipped run was wrong: 1,000 ordinary seeds have the same histories with the fix and without it.
+With the fix, 100,000 seeds of the mode pass.
+
+**It can fail.** Each of these was put into the kernel, and taken out again.
+
+| the bug | ordinary seeds that fail | with `--random-scheduler` |
+| --- | --- | --- |
+| An item is shown despite an undecided take (the bug above) | 0 of 1,000 | 15 of 1,000 |
+| An exact read that asked for a lock does not wait for intents | 0 of 1,000 | 29 of 1,000 |
+| A take is not validated, since its item was reserved | 12 of 600 | 116 of 600 |
+
+**Wrong guesses.**
+
+- We expected only a random scheduler to expose an unvalidated take. Ordinary seeds do too, ten times less often.
+  Removing the check that a taken item exists failed none of 500 seeds of either kind, until the check of its version was removed as well.
+- Each random wait first booked its own timer. A timer retries all of a key's waiters, and each booked more, so some
+  seeds ran for minutes. A key now has one timer at a time, and the misbehaviour stops after 100 attempts at one instant.
+- With ordinary workloads the mode chose a random item only three times a seed, and found the bug in 3 seeds of 1,000.
+  Half of its seeds now use mostly bags and queues.
