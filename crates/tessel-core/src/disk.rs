@@ -86,6 +86,14 @@ impl Snapshot {
     pub fn founding(host: HostId) -> Self {
         Self { point: Point { term: Term(1), index: 1 }, state: State::founding(host) }
     }
+
+    /// What a host of a restored cluster starts from. Raft takes two logs that share a point to
+    /// share all before it, so the backup's data counts as an entry after the founding one. A
+    /// replica that was founded empty is then merely behind. No leader writes this point, because
+    /// the first election is for term 2.
+    pub fn restored(state: State) -> Self {
+        Self { point: Point { term: Term(1), index: 2 }, state }
+    }
 }
 
 /// All the copies that a node found on its disk.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tessel_tls::Stream;
 use tessel_wire::frame::{self, FrameError};
-use tessel_wire::handshake::{self, Charter, Founding, Greeting, Hello, Rejection};
+use tessel_wire::handshake::{self, Founding, Greeting, Hello, Rejection};
 use tessel_wire::{ClusterMap, limits};
 
 use crate::system;
@@ -78,9 +78,9 @@ impl Call {
     }
 
     /// Returns once the candidate has the charter on its disk.
-    pub fn grant(mut self, charter: &Charter, timeout: Duration) -> Result<(), CallError> {
+    pub fn grant(mut self, charter: &Founding, timeout: Duration) -> Result<(), CallError> {
         let mut bytes = Vec::new();
-        frame::put(&Founding::Charter(charter.clone()), &mut bytes);
+        frame::put(charter, &mut bytes);
         let verdict: Result<(), Rejection> = self.exchange(&bytes, timeout, frame::take)?;
         Ok(verdict?)
     }

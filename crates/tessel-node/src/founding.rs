@@ -12,7 +12,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use tessel_core::placement;
-use tessel_wire::handshake::{Charter, Greeting, Hello};
+use tessel_wire::handshake::{Charter, Founding, Greeting, Hello};
 use tessel_wire::{ClusterId, ClusterMap, Member};
 
 use crate::call::{Call, in_parallel};
@@ -88,7 +88,7 @@ pub fn found_cluster(
         let (&node, _) = (map.members.iter())
             .find(|(_, listed)| **listed == member)
             .expect("every candidate is in the map");
-        call.grant(&Charter { node, map: map.clone() }, CHARTER_TIMEOUT)
+        call.grant(&Founding::Charter(Charter { node, map: map.clone() }), CHARTER_TIMEOUT)
             .map_err(|error| FoundError::Interrupted(address.clone(), error))
     });
     verdicts.into_iter().collect::<Result<(), _>>().map(|()| map)

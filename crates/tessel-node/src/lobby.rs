@@ -3,8 +3,7 @@
 //! - A founder sends it a charter, after its hosts' data if the cluster is being restored.
 //! - A seed's map has a member at its address. The node is that member, back with an empty disk.
 //!
-//! Either way its copies start founded only if the map carries this folder's token, which shows that
-//! the folder has never held anything else. Otherwise they start blank, and are refilled.
+//! [`enrolment`] says which of its replicas start founded. The others start blank, and are refilled.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,6 +11,8 @@ use std::time::Instant;
 
 use tessel_core::disk::Snapshot;
 use tessel_core::node::Input;
+use tessel_core::placement::enrolment::{self, Enrolment};
+use tessel_core::state::State;
 use tessel_store::{Folder, Identity};
 use tessel_wire::handshake::{Charter, Founding, Greeting, Hello, Rejection};
 use tessel_wire::{ClusterMap, HostId, Member, NodeId, frame, limits};
@@ -24,7 +25,7 @@ use crate::reactor::{Owner, Reactor};
 
 const READ_BYTES: usize = 64 << 10;
 
-type Stock = BTreeMap<HostId, Snapshot>;
+type Stock = BTreeMap<HostId, State>;
 
 pub struct Lobby<'a> {
     folder: &'a mut Folder,
@@ -97,11 +98,13 @@ impl<'a> Lobby<'a> {
                 self.founder = Some(founder);
                 return Ok(());
             }
-            Ok(Some(Charter { node, map })) if map.members.get(&node) == Some(&self.candidate) => {
+            Ok(Some(Founding::Charter(Charter { node, map })))
+                if map.members.get(&node) == Some(&self.candidate) =>
+            {
                 Ok(self.enrol(node, &map)?)
             }
-            Ok(Some(Charter { node, map }))
-                if map.members.get(&node) == Some(&self.candidate.restored()) =>
+            Ok(Some(Founding::Restore(Charter { node, map })))
+                if map.members.get(&node).is_some_and(|it| it.address == self.candidate.address) =>
             {
                 Ok(self.restore(node, &map)?)
             }
@@ -115,7 +118,10 @@ impl<'a> Lobby<'a> {
     }
 
     fn restore(&mut self, node: NodeId, map: &ClusterMap) -> Result<(), NodeError> {
-        let found = |host| (host, self.stock.remove(&host).unwrap_or(Snapshot::founding(host)));
+        let found = |host| {
+            let state = self.stock.remove(&host).unwrap_or_else(|| State::founding(host));
+            (host, Snapshot::restored(state))
+        };
         let identity = Identity { node, token: map.members[&node].token };
         self.folder.enrol_with(identity, map, map.copies_on(node).map(found).collect())?;
         tracing::info!(%node, cluster = %map.cluster, "enrolled with a backup's data");
@@ -139,24 +145,23 @@ impl<'a> Lobby<'a> {
     }
 
     fn enrol(&mut self, node: NodeId, map: &Arc<ClusterMap>) -> Result<(), NodeError> {
-        let token = map.members[&node].token;
-        let is_new = token == self.candidate.token;
-        let founded: Vec<_> = map.copies_on(node).filter(|_| is_new).collect();
+        let Enrolment { token, founded, .. } = enrolment::recognise(map, node, self.candidate.token);
         self.folder.enrol(Identity { node, token }, map, &founded)?;
-        let how = if is_new { "as a new member" } else { "with an empty disk" };
+        let how = if founded.is_empty() { "with an empty disk" } else { "as a new member" };
         tracing::info!(%node, cluster = %map.cluster, "enrolled {how}");
         Ok(())
     }
 }
 
-fn receive_charter(founder: &mut Connection, stock: &mut Stock) -> Result<Option<Charter>, Broken> {
+/// Returns the message that holds the charter, once it has come.
+fn receive_charter(founder: &mut Connection, stock: &mut Stock) -> Result<Option<Founding>, Broken> {
     let mut charter = None;
     while charter.is_none() && founder.can_receive() {
         founder.receive(&mut [0; READ_BYTES], limits::FRAME_BYTES, |message| match message {
-            Founding::Charter(new) => charter = Some(new),
+            Founding::Charter(_) | Founding::Restore(_) => charter = Some(message),
             Founding::Stock(host, mutations) => {
-                let founding = stock.entry(host).or_insert_with(|| Snapshot::founding(host));
-                mutations.into_iter().for_each(|mutation| founding.state.apply(mutation));
+                let state = stock.entry(host).or_insert_with(|| State::founding(host));
+                mutations.into_iter().for_each(|mutation| state.apply(mutation));
             }
         })?;
     }

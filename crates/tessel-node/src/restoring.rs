@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use tessel_wire::handshake::{Charter, Founding};
 use tessel_wire::log::Mutation;
-use tessel_wire::{ClusterMap, HostId, NodeId, frame};
+use tessel_wire::{ClusterMap, HostId, Member, NodeId, frame};
 
 use crate::FoundError;
 use crate::call::{Call, in_parallel};
@@ -36,7 +36,7 @@ impl Restoring {
             match membership {
                 Ok(Membership::Candidate(call, member)) => {
                     calls.push((address, call));
-                    members.push(member.restored());
+                    members.push(Member { token: crate::system::random(), ..member });
                 }
                 Ok(Membership::Member(map)) => {
                     return Err(FoundError::AlreadyFounded { address, cluster: map.cluster });
@@ -65,7 +65,7 @@ impl Restoring {
     /// Returns once every node has its copies on its disk.
     pub fn finish(self) -> Result<Arc<ClusterMap>, FoundError> {
         let verdicts = in_parallel(self.calls, |(node, (address, call))| {
-            call.grant(&Charter { node, map: self.map.clone() }, TIMEOUT)
+            call.grant(&Founding::Restore(Charter { node, map: self.map.clone() }), TIMEOUT)
                 .map_err(|error| FoundError::HalfRestored(address, error))
         });
         verdicts.into_iter().collect::<Result<(), _>>().map(|()| self.map)

@@ -81,9 +81,9 @@ fn receive<T: DeserializeOwned>(stream: &mut TcpStream) -> T {
     frame::decode(&body).unwrap()
 }
 
-fn grant(stream: &mut TcpStream, node: NodeId, map: &Arc<ClusterMap>) -> Result<(), Rejection> {
+fn grant(stream: &mut TcpStream, charter: &Founding) -> Result<(), Rejection> {
     let mut bytes = Vec::new();
-    frame::put(&Founding::Charter(Charter { node, map: map.clone() }), &mut bytes);
+    frame::put(charter, &mut bytes);
     stream.write_all(&bytes).unwrap();
     receive(stream)
 }
@@ -94,14 +94,18 @@ fn is_waiting(address: &str) -> bool {
 
 /// Holds every site, gives only the first its charter, and goes away.
 fn interrupt_founding(sites: &[Site]) -> Arc<ClusterMap> {
-    interrupt(sites, Member::clone)
+    interrupt(sites, Member::clone, Founding::Charter)
 }
 
 /// The same, with the members listed as `listed` has them.
-fn interrupt(sites: &[Site], listed: fn(&Member) -> Member) -> Arc<ClusterMap> {
+fn interrupt(
+    sites: &[Site],
+    listed: fn(&Member) -> Member,
+    charter: fn(Charter) -> Founding,
+) -> Arc<ClusterMap> {
     let (mut streams, members): (Vec<_>, Vec<_>) = sites.iter().map(Site::hold).unzip();
     let map = Arc::new(placement::found(ClusterId(7), members.iter().map(listed).collect()));
-    grant(&mut streams[0], NodeId(1), &map).unwrap();
+    grant(&mut streams[0], &charter(Charter { node: NodeId(1), map: map.clone() })).unwrap();
     for mut stream in streams {
         stream.shutdown(std::net::Shutdown::Write).unwrap();
         stream.read_to_end(&mut Vec::new()).unwrap();
@@ -147,7 +151,8 @@ fn a_node_hears_one_founder_and_takes_only_its_own_charter() {
     ));
     let other = Member { token: member.token ^ 1, ..member };
     let map = Arc::new(placement::found(ClusterId(7), vec![other]));
-    assert!(matches!(grant(&mut stream, NodeId(1), &map), Err(Rejection::Invalid(_))));
+    let charter = Founding::Charter(Charter { node: NodeId(1), map });
+    assert!(matches!(grant(&mut stream, &charter), Err(Rejection::Invalid(_))));
     assert!(is_waiting(&addresses[0]));
 
     let twice = [addresses[0].clone(), addresses[0].clone()];
@@ -214,7 +219,8 @@ fn a_folder_from_another_cluster_stops_its_node_and_no_other() {
 #[test]
 fn a_node_that_missed_the_end_of_a_restore_is_never_founded_empty() {
     let (mut sites, addresses) = sites(3);
-    let map = interrupt(&sites, Member::restored);
+    let listed = |member: &Member| Member { token: member.token ^ 1, ..member.clone() };
+    let map = interrupt(&sites, listed, Founding::Restore);
     assert!(matches!(found_cluster(&addresses, PATIENCE), Err(FoundError::AlreadyFounded { .. })));
     // Stopped, so that nothing refills the second node before it is looked at.
     sites[2].node = None;

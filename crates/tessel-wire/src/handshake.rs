@@ -90,6 +90,8 @@ pub enum Founding {
     Charter(Charter),
     /// Mutations that a host of a restored cluster starts with.
     Stock(HostId, Vec<Mutation>),
+    /// The last message of a restore. Its map lists the candidate under a newly drawn token.
+    Restore(Charter),
 }
 
 /// Makes a candidate a member. It answers with a `Result<(), Rejection>` once that is on its disk.

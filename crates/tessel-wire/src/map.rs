@@ -66,15 +66,6 @@ pub struct Member {
     pub token: u64,
 }
 
-impl Member {
-    /// As the map of a restored cluster lists it: with another token, so that the map alone never
-    /// makes it found its hosts.
-    #[must_use]
-    pub fn restored(&self) -> Self {
-        Self { token: !self.token, ..self.clone() }
-    }
-}
-
 impl ClusterMap {
     /// Where the directory keeps it, encoded. The value is empty until the first change.
     pub const KEY: Key = VarId::root(HostId::DIRECTORY).head();

@@ -1,5 +1,6 @@
 //! Where copies go: when a cluster is founded, when a node joins, and (`plan`) from then on.
 
+pub mod enrolment;
 mod plan;
 #[cfg(test)]
 mod tests;

@@ -11,31 +11,28 @@
 use std::time::Duration;
 
 use tessel_core::placement;
+use tessel_core::placement::enrolment::{self, Enrolment};
 use tessel_node::fetch_map;
-use tessel_store::Identity;
-use tessel_wire::{ClusterMap, HostId, Member, NodeId, Value, frame};
+use tessel_wire::{ClusterMap, Member, NodeId, Value, frame};
 use tokio::task::spawn_blocking;
 
 use crate::{Abort, Attempt, Result, Tessel};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
-pub(super) fn is_applicant(map: &ClusterMap, me: Identity) -> bool {
-    map.members.get(&me.node).is_some_and(|member| member.token == !me.token)
-}
-
-/// Finds a place in the map for a folder with no data, and the host that it may found, if any.
+/// Finds a place in the map for a folder with no data, and the hosts that it founds.
 pub(super) async fn apply(
     tessel: &Tessel,
     me: &Member,
     fixed_address: bool,
-) -> Result<(Identity, ClusterMap, Option<HostId>)> {
+) -> Result<(Enrolment, ClusterMap)> {
     let (known, applicant) = (tessel.map().await?, me.clone());
     let silent =
         spawn_blocking(move || silent_followers(&known, &applicant)).await.unwrap_or_default();
-    let ((identity, unborn), map) =
-        change(tessel, |map| place(map, me, fixed_address, &silent)).await?;
-    Ok((identity, map, unborn))
+    let place = |map: &mut ClusterMap| {
+        enrolment::apply(map, me, fixed_address, &silent).map_err(|why| Abort::new(why.to_string()))
+    };
+    change(tessel, place).await
 }
 
 /// Calls the nodes that would follower a new host, and others in place of those that do not answer.
@@ -53,49 +50,15 @@ fn silent_followers(map: &ClusterMap, me: &Member) -> Vec<NodeId> {
     }
 }
 
-fn place(
-    map: &mut ClusterMap,
-    me: &Member,
-    fixed_address: bool,
-    silent: &[NodeId],
-) -> Attempt<(Identity, Option<HostId>)> {
-    let find = |test: &dyn Fn(&Member) -> bool| {
-        let mut members = map.members.iter().filter(|(node, _)| !map.has_dismissed(**node));
-        members.rfind(|(_, it)| test(it)).map(|(&node, it)| Identity { node, token: it.token })
-    };
-    let applicant = find(&|member| member.token == !me.token);
-    let veteran = find(&|member| member.token == me.token)
-        .or_else(|| find(&|member| fixed_address && member.address == me.address));
-    let node = match (applicant, veteran) {
-        (Some(applicant), _) => applicant.node,
-        (None, Some(veteran)) => {
-            return check_refillable(map, veteran.node).map(|()| (veteran, None));
-        }
-        (None, None) => {
-            placement::join_avoiding(map, Member { token: !me.token, ..me.clone() }, silent)
-        }
-    };
-    Ok((Identity { node, token: me.token }, Some(placement::home_host(node))))
-}
-
-fn check_refillable(map: &ClusterMap, node: NodeId) -> Attempt<()> {
-    match map.hosts.iter().find(|(_, copies)| **copies == [node]) {
-        None => Ok(()),
-        Some((host, _)) => Err(Abort::new(format!(
-            "it should hold node {node}'s data, and host {host} has no other copy; restore it from \
-             a backup, or join as a new node with an empty folder and another address"
-        ))),
-    }
-}
-
 /// Makes the map say `member` of `node`, and returns it.
 pub(super) async fn record(tessel: &Tessel, node: NodeId, member: &Member) -> Result<ClusterMap> {
     let update = |map: &mut ClusterMap| {
         if map.has_dismissed(node) {
             return Err(Abort::new(tessel_node::NodeError::Dismissed(node).to_string()));
         }
+        let is_applicant = enrolment::is_applicant(map, node, member.token);
         let entry = (map.members.get_mut(&node))
-            .filter(|entry| entry.token == member.token || entry.token == !member.token)
+            .filter(|entry| entry.token == member.token || is_applicant)
             .ok_or_else(|| Abort::new(format!("it is not this cluster's node {node}")))?;
         if entry != member {
             *entry = member.clone();

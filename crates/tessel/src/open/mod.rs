@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tessel_core::placement;
+use tessel_core::placement::enrolment::{self, Enrolment};
 use tessel_node::{Config, Listener, Node, Pace};
 use tessel_store::{Folder, Identity};
 use tessel_wire::{ClusterId, ClusterMap, HostId, Member, NodeId};
@@ -220,7 +221,7 @@ impl Start {
 
     /// Whether joining has yet to begin, or was cut short.
     fn must_join(&self) -> bool {
-        self.folder.membership().is_none_or(|(me, map)| directory::is_applicant(&map, me))
+        self.folder.membership().is_none_or(|(me, map)| enrolment::is_applicant(&map, me.node, me.token))
     }
 
     /// Takes the steps that [`directory`] describes, through a seed.
@@ -228,19 +229,19 @@ impl Start {
         let seed = Tessel::connect(&self.options.seeds).await?;
         if self.folder.membership().is_none() {
             let place = directory::apply(&seed, &self.member, self.options.has_fixed_address());
-            let (identity, map, unborn) = place.await?;
-            self.member.token = identity.token;
-            self = self.enrol(identity, map, unborn).await?;
+            let (Enrolment { node, token, founded }, map) = place.await?;
+            self.member.token = token;
+            self = self.enrol(Identity { node, token }, map, founded).await?;
         }
         let identity = self.identity();
         let map = directory::record(&seed, identity.node, &self.member).await?;
         seed.close().await;
-        self.enrol(identity, map, None).await
+        self.enrol(identity, map, Vec::new()).await
     }
 
-    async fn enrol(mut self, me: Identity, map: ClusterMap, found: Option<HostId>) -> Step<Self> {
+    async fn enrol(mut self, me: Identity, map: ClusterMap, founded: Vec<HostId>) -> Step<Self> {
         unblock(move || {
-            self.folder.enrol(me, &map, found.as_slice())?;
+            self.folder.enrol(me, &map, &founded)?;
             Ok(self)
         })
         .await

@@ -1,0 +1,131 @@
+//! Which member a folder with no data is, and which hosts it may found.
+//!
+//! To **found** a replica is to give it the first state of its host. Every other replica starts
+//! blank, and is refilled by its leader. A folder with no data may be new, emptied, or a copy from
+//! before its node first ran, so the decision rests on the folder's random **token** and the map:
+//!
+//! | the map lists the member under | because | the folder founds |
+//! | --- | --- | --- |
+//! | the token, as a founder | the cluster was founded with this folder | all its replicas |
+//! | the token's complement, as a joiner | it has applied to join, and has never run | its home host |
+//! | anything else | the member has run, or was restored from a backup | nothing |
+//!
+//! A restore lists its members under tokens that no folder has drawn, so only the restore itself
+//! can found their replicas.
+
+use tessel_wire::{ClusterMap, HostId, Member, NodeId};
+
+use super::{home_host, join_avoiding};
+
+/// What a folder with no data becomes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Enrolment {
+    /// The member that it is.
+    pub node: NodeId,
+    /// The token that it keeps from now on.
+    pub token: u64,
+    /// The hosts whose replicas it founds.
+    pub founded: Vec<HostId>,
+}
+
+/// An emptied folder cannot take a member's place, because no other replica could refill it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "it should hold node {node}'s data, and host {host} has no other copy; restore it from a \
+     backup, or join as a new node with an empty folder and another address"
+)]
+pub struct OnlyReplica {
+    node: NodeId,
+    host: HostId,
+}
+
+/// Enrols a folder that has `token` as the existing member `node`, without changing the map.
+pub fn recognise(map: &ClusterMap, node: NodeId, token: u64) -> Enrolment {
+    let listed = map.members[&node].token;
+    let founds = listed == token && is_founder(map, node);
+    Enrolment { node, token: listed, founded: map.copies_on(node).filter(|_| founds).collect() }
+}
+
+/// Enrols a folder that asks to join. It is added to the map as an applicant, unless the map knows
+/// it by its token or by its `fixed_address`. A new host gets no follower on the `silent` nodes.
+pub fn apply(
+    map: &mut ClusterMap,
+    me: &Member,
+    fixed_address: bool,
+    silent: &[NodeId],
+) -> Result<Enrolment, OnlyReplica> {
+    let find = |test: &dyn Fn(NodeId, &Member) -> bool| {
+        let mut members = map.members.iter().filter(|(node, _)| !map.has_dismissed(**node));
+        members.rfind(|(node, member)| test(**node, member)).map(|(&node, _)| node)
+    };
+    let applicant = find(&|node, _| is_applicant(map, node, me.token));
+    let returning = find(&|_, member| member.token == me.token)
+        .or_else(|| find(&|_, member| fixed_address && member.address == me.address));
+    let node = match (applicant, returning) {
+        (Some(node), _) => node,
+        (None, Some(node)) => return refill(map, node),
+        (None, None) => join_avoiding(map, Member { token: !me.token, ..me.clone() }, silent),
+    };
+    Ok(Enrolment { node, token: me.token, founded: vec![home_host(node)] })
+}
+
+/// Whether the folder that has `token` has applied to join as `node`, and has not finished.
+///
+/// A founder is never an applicant. The maps of clusters that earlier builds restored list their
+/// founders under the complements of their tokens.
+pub fn is_applicant(map: &ClusterMap, node: NodeId, token: u64) -> bool {
+    map.members.get(&node).is_some_and(|member| member.token == !token)
+        && !is_founder(map, node)
+}
+
+/// Whether `node` has been a member since the cluster was founded or restored.
+fn is_founder(map: &ClusterMap, node: NodeId) -> bool {
+    map.name_hosts.contains(&home_host(node))
+}
+
+fn refill(map: &ClusterMap, node: NodeId) -> Result<Enrolment, OnlyReplica> {
+    match map.hosts.iter().find(|(_, replicas)| **replicas == [node]) {
+        Some((&host, _)) => Err(OnlyReplica { node, host }),
+        None => Ok(Enrolment { node, token: map.members[&node].token, founded: Vec::new() }),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tessel_wire::ClusterId;
+
+    use super::*;
+    use crate::placement::found;
+
+    fn member(number: u32, token: u64) -> Member {
+        Member { address: format!("node{number}"), permanent: true, token, ..Member::default() }
+    }
+
+    fn cluster(token: impl Fn(u64) -> u64) -> ClusterMap {
+        found(ClusterId(1), (1..=3).map(|number| member(number, token(number.into()))).collect())
+    }
+
+    #[test]
+    fn a_founder_listed_under_the_complement_of_its_token_founds_nothing() {
+        let mut map = cluster(|token| !token);
+        let blank = Enrolment { node: NodeId(2), token: !2, founded: Vec::new() };
+        assert_eq!(recognise(&map, NodeId(2), 2), blank);
+        assert_eq!(apply(&mut map, &member(2, 2), true, &[]), Ok(blank));
+    }
+
+    #[test]
+    fn a_founder_that_missed_its_charter_founds_all_its_replicas() {
+        assert_eq!(recognise(&cluster(|token| token), NodeId(2), 2).founded.len(), 4);
+    }
+
+    #[test]
+    fn a_joiner_founds_its_home_host_only_until_it_has_finished_joining() {
+        let (mut map, joiner) = (cluster(|token| token), member(4, 4));
+        for _attempt in 0..2 {
+            assert_eq!(apply(&mut map, &joiner, true, &[]).unwrap().founded, [HostId(4)]);
+        }
+        map.members.insert(NodeId(4), joiner.clone());
+        assert_eq!(apply(&mut map, &joiner, true, &[]).unwrap().founded, []);
+        assert_eq!(recognise(&map, NodeId(4), 4).founded, []);
+    }
+}
