@@ -6,9 +6,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use tessel_wire::consistency::Digest;
 use tessel_wire::log::{Ballot, Entry, Point, Record};
 use tessel_wire::{ClusterMap, HostId, Term};
 
+pub use crate::replica::CheckId;
 use crate::state::{Bundle, Fetch, Fetched, State};
 
 /// Work for the disk.
@@ -32,6 +34,8 @@ pub enum DiskJob {
     Shelve(Arc<Bundle>),
     /// Calls [`Fetch::read`], without waiting for appends or snapshots.
     Fetch(HostId, Fetch),
+    /// Calls [`State::into_digest`], without holding up appends.
+    Digest(HostId, CheckId, Box<State>),
     /// Drops this, at any time and on any thread but the node's own.
     Dispose(Litter),
     /// Deletes the node's copy of the host, once every earlier job is done. A crash may leave its
@@ -65,6 +69,8 @@ pub enum DiskEvent {
     WantSnapshot(HostId),
     /// Some of the host's dormant variables have been read back.
     Fetched(HostId, Fetched),
+    /// The state that was given for this consistency check has been hashed.
+    Digested(HostId, CheckId, Digest),
     /// The copy is deleted, and there will be no more news of it.
     Discarded(HostId),
     /// The map of this epoch is durable.

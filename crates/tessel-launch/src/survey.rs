@@ -3,7 +3,7 @@
 //! The answers are not from one instant, so a survey informs an operator or a test, and no safety
 //! rule may rest on one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
@@ -67,6 +67,11 @@ impl Survey {
             is_current && voters.contains(node) && takes_part(&copy.replica.role)
         });
         (backers.count() > voters.len() / 2).then_some(node)
+    }
+
+    /// The nodes whose replicas of `host` have diverged, according to any replica that answered.
+    pub fn divergent(&self, host: HostId) -> BTreeSet<NodeId> {
+        self.copies(host).flat_map(|(_, copy)| &copy.replica.divergent).copied().collect()
     }
 
     /// Whether every host has a leader.

@@ -104,7 +104,10 @@ impl<'a> Lobby<'a> {
                 Ok(self.enrol(node, &map)?)
             }
             Ok(Some(Founding::Restore(Charter { node, map })))
-                if map.members.get(&node).is_some_and(|it| it.address == self.candidate.address) =>
+                if map
+                    .members
+                    .get(&node)
+                    .is_some_and(|it| it.address == self.candidate.address) =>
             {
                 Ok(self.restore(node, &map)?)
             }
@@ -145,7 +148,8 @@ impl<'a> Lobby<'a> {
     }
 
     fn enrol(&mut self, node: NodeId, map: &Arc<ClusterMap>) -> Result<(), NodeError> {
-        let Enrolment { token, founded, .. } = enrolment::recognise(map, node, self.candidate.token);
+        let Enrolment { token, founded, .. } =
+            enrolment::recognise(map, node, self.candidate.token);
         self.folder.enrol(Identity { node, token }, map, &founded)?;
         let how = if founded.is_empty() { "with an empty disk" } else { "as a new member" };
         tracing::info!(%node, cluster = %map.cluster, "enrolled {how}");
@@ -154,7 +158,10 @@ impl<'a> Lobby<'a> {
 }
 
 /// Returns the message that holds the charter, once it has come.
-fn receive_charter(founder: &mut Connection, stock: &mut Stock) -> Result<Option<Founding>, Broken> {
+fn receive_charter(
+    founder: &mut Connection,
+    stock: &mut Stock,
+) -> Result<Option<Founding>, Broken> {
     let mut charter = None;
     while charter.is_none() && founder.can_receive() {
         founder.receive(&mut [0; READ_BYTES], limits::FRAME_BYTES, |message| match message {

@@ -1,7 +1,7 @@
 //! The four threads that use a data folder. Each sleeps until it has work.
 //!
-//! One appends to the log and does nothing else. One saves snapshots and dormant variables, and drops
-//! litter. The *keeper* does the log's slow chores ahead of need, and saves the map. The last reads
+//! One appends to the log and does nothing else. One saves snapshots and dormant variables, hashes
+//! states and drops litter. The *keeper* does the log's slow chores ahead of need, and saves the map. The last reads
 //! dormant variables back.
 //!
 //! An order to discard a copy goes round the first three, and so follows whatever each had been given. The
@@ -13,8 +13,8 @@ use std::sync::{Arc, Mutex, Weak};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use tessel_core::disk::{DiskEvent, DiskJob, Litter, Snapshot};
-use tessel_core::state::{Bundle, Fetch};
+use tessel_core::disk::{CheckId, DiskEvent, DiskJob, Litter, Snapshot};
+use tessel_core::state::{Bundle, Fetch, State};
 use tessel_wire::log::{Point, Record};
 use tessel_wire::{ClusterMap, HostId};
 
@@ -54,6 +54,7 @@ pub struct Store {
 enum Bulk {
     Snapshot(HostId, Box<Snapshot>),
     Dormant(Arc<Bundle>),
+    Digest(HostId, CheckId, Box<State>),
     Litter(Litter),
     Discard(HostId),
 }
@@ -113,6 +114,9 @@ impl Store {
                 }
                 DiskJob::Shelve(bundle) => _ = self.snapshots.send(Bulk::Dormant(bundle)),
                 DiskJob::Fetch(host, fetch) => _ = self.fetches.send((host, fetch)),
+                DiskJob::Digest(host, check, state) => {
+                    _ = self.snapshots.send(Bulk::Digest(host, check, state))
+                }
                 DiskJob::Dispose(litter) => _ = self.snapshots.send(Bulk::Litter(litter)),
                 DiskJob::Map(map) => _ = self.chores.send(Chore::Map(map)),
             }
@@ -203,6 +207,11 @@ impl Crew {
                 Bulk::Snapshot(host, snapshot) => (host, *snapshot),
                 Bulk::Discard(host) => {
                     _ = chores.send(Chore::Delete(host));
+                    continue;
+                }
+                Bulk::Digest(host, check, state) => {
+                    let digest = self.reading_dormant(|| state.into_digest())?;
+                    self.report([DiskEvent::Digested(host, check, digest)]);
                     continue;
                 }
                 Bulk::Litter(litter) => {

@@ -23,6 +23,7 @@
 pub mod activity;
 pub mod backup;
 mod codec;
+pub mod consistency;
 pub mod frame;
 pub mod handshake;
 pub mod host;

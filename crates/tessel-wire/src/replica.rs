@@ -113,6 +113,7 @@ pub enum Body {
     },
     /// The sender is about to stop, and will not take the lead.
     Retiring,
+    Consistency(crate::consistency::Message),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

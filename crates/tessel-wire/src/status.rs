@@ -64,6 +64,10 @@ pub struct ReplicaStatus {
     /// The addresses that it is [waiting](Role::Waiting) for too, which are no member's.
     pub unheard_seeds: Vec<String>,
     pub hindrance: Option<Hindrance>,
+    /// The host's replicas, perhaps this one too, whose states a consistency check found to differ.
+    pub divergent: Vec<NodeId>,
+    /// How many checks have found this replica with the majority, since it started.
+    pub checks_passed: u64,
 }
 
 /// Why a host's only copy has not started on an order to move.

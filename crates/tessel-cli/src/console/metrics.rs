@@ -28,10 +28,16 @@ const GAUGES: [Metric<NodeStatus>; 6] = [
     ("process_resident_memory_bytes", "Resident memory", |it| it.process.rss_bytes),
 ];
 
-const COPY_GAUGES: [Metric<CopyStatus>; 9] = [
+const COPY_GAUGES: [Metric<CopyStatus>; 11] = [
     ("tessel_copy_leads", "Whether this copy leads its host", |it| it.leader.is_some().into()),
     ("tessel_copy_takes_part", "Whether it counts towards a majority", |it| {
         matches!(it.replica.role, Role::Leader | Role::Follower).into()
+    }),
+    ("tessel_copy_divergent", "Replicas of its host whose states were found to differ", |it| {
+        it.replica.divergent.len() as u64
+    }),
+    ("tessel_copy_checks_passed", "Consistency checks that it has passed since it started", |it| {
+        it.replica.checks_passed
     }),
     ("tessel_copy_term", "Its Raft term, which rises with each election", |it| it.replica.term.0),
     ("tessel_copy_applied_index", "The last entry it applied", |it| it.replica.applied_index),

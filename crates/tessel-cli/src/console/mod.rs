@@ -135,6 +135,10 @@ impl Console {
 
 /// A ready node counts towards the majority of each of its hosts, so another may be restarted.
 fn check_ready(status: &NodeStatus) -> Result<(), String> {
+    let divergent = status.copies.iter().filter(|it| it.replica.divergent.contains(&status.node));
+    if let hosts @ [_, ..] = &divergent.map(|copy| copy.host).collect::<Vec<_>>()[..] {
+        return Err(format!("the node's replica of {} has diverged", listed("host", hosts)));
+    }
     let behind = status.copies.iter().filter(|copy| {
         !matches!(copy.replica.role, Role::Leader | Role::Follower) || copy.replica.leader.is_none()
     });

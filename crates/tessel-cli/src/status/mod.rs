@@ -168,6 +168,8 @@ fn host_json(survey: &Survey, host: HostId) -> Value {
             "last_index": copy.map(|copy| copy.replica.last_index),
             "applied_index": copy.map(|copy| copy.replica.applied_index),
             "outcomes": copy.map(|copy| copy.outcomes),
+            "divergent": survey.divergent(host).contains(&node),
+            "checks_passed": copy.map(|copy| copy.replica.checks_passed),
         })
     });
     json!({

@@ -18,7 +18,8 @@ pub fn find(survey: &Survey) -> Vec<String> {
     let returning = survey.nodes.keys().flat_map(|&node| returning_copies(survey, node));
     let lone = survey.nodes.keys().flat_map(|&node| lone_copies(survey, node));
     let hosts = survey.map.hosts.keys().filter_map(|&host| host_trouble(survey, host));
-    silent.chain(returning).chain(lone).chain(hosts).collect()
+    let divergent = survey.map.hosts.keys().filter_map(|&host| divergence(survey, host));
+    divergent.chain(silent).chain(returning).chain(lone).chain(hosts).collect()
 }
 
 /// Whether no one expects `node` to be running.
@@ -97,11 +98,30 @@ fn lone_copies(survey: &Survey, node: NodeId) -> Vec<String> {
     unheard.chain(is_adrift.then(|| under_way::ask_for_peers(&survey.map, node))).collect()
 }
 
+fn divergence(survey: &Survey, host: HostId) -> Option<String> {
+    let divergent = survey.divergent(host);
+    let nodes = listed("node", &divergent);
+    match divergent.len() {
+        0 => None,
+        1 => Some(format!(
+            "The replica of host {host} on {nodes} has diverged from the others, and serves \
+             nothing. Stop that node, move its folder aside and keep it, and start it on an empty \
+             one with --peers."
+        )),
+        _ => Some(format!(
+            "The replicas of host {host} on {nodes} have diverged from each other, and serve \
+             nothing. Start the host's other replicas, which may show which is right. Otherwise see \
+             \"When replicas diverge\" in the operator's guide."
+        )),
+    }
+}
+
 fn host_trouble(survey: &Survey, host: HostId) -> Option<String> {
     let copies = &survey.map.hosts[&host];
     let home = copies[0];
     match survey.leader(host) {
         Some(leader) if leader == home || survey.map.moves.contains_key(&host) => None,
+        _ if survey.divergent(host).contains(&home) => None,
         Some(leader) => Some(format!(
             "Node {leader} stands in for node {home} as the leader of host {host}, and will hand \
              back by itself."

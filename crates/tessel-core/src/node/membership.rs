@@ -239,6 +239,7 @@ impl Node {
         let wish = Wish::of(self.map(), host, self.id, &self.seeds);
         let mut replica = Replica::start(host, self.id, wish, stored, self.seed, now);
         replica.handle_disk(DiskEvent::MapSaved(self.saved_epoch), now);
+        replica.check_consistency_every(self.gateway.holds().pace.consistency_period());
         if self.retiring {
             replica.retire();
         }

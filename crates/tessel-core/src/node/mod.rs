@@ -112,6 +112,9 @@ impl Node {
     #[must_use]
     pub fn reclaiming(mut self, pace: Pace, machine: String) -> Self {
         self.gateway.holds_mut().pace = pace;
+        for copy in self.copies.values_mut() {
+            copy.replica.check_consistency_every(pace.consistency_period());
+        }
         self.reclaimer.set_machine(machine);
         self
     }
@@ -264,6 +267,7 @@ impl Node {
             }
             DiskEvent::Flushed(host, _)
             | DiskEvent::Saved(host, _)
+            | DiskEvent::Digested(host, ..)
             | DiskEvent::WantSnapshot(host) => {
                 self.copies.entry(host).and_modify(|copy| copy.replica.handle_disk(event, now));
             }

@@ -74,8 +74,7 @@ pub fn apply(
 /// A founder is never an applicant. The maps of clusters that earlier builds restored list their
 /// founders under the complements of their tokens.
 pub fn is_applicant(map: &ClusterMap, node: NodeId, token: u64) -> bool {
-    map.members.get(&node).is_some_and(|member| member.token == !token)
-        && !is_founder(map, node)
+    map.members.get(&node).is_some_and(|member| member.token == !token) && !is_founder(map, node)
 }
 
 /// Whether `node` has been a member since the cluster was founded or restored.

@@ -71,6 +71,11 @@ impl Pace {
         self.0 * 3
     }
 
+    /// How often a host's replicas compare their states.
+    pub fn consistency_period(self) -> Duration {
+        self.0 * 3
+    }
+
     fn resend(self) -> Duration {
         (self.0 / 10).min(timing::MAX_BACKOFF)
     }

@@ -96,6 +96,22 @@ impl Replica {
         }
     }
 
+    /// If this replica leads, it stops, and the next election is for a term after `term`.
+    pub fn step_down(&mut self, term: Term) {
+        if self.office.is_none() {
+            return;
+        }
+        self.tell_all(&Body::Resign);
+        if term > self.term() {
+            self.raft.become_follower(term.0, raft::INVALID_ID);
+            // It may have voted in that term and forgotten. A vote for itself can elect no one.
+            self.raft.vote = self.raft.id;
+        } else {
+            self.raft.become_follower(self.raft.term, raft::INVALID_ID);
+        }
+        self.keep_up();
+    }
+
     pub(super) fn lose_patience(&mut self) {
         self.raft.election_elapsed = self.raft.election_elapsed.max(u32::MAX as usize);
     }
@@ -145,8 +161,11 @@ impl Replica {
         }
     }
 
-    /// Zero for the home. It goes by the configuration, which copies with equal logs agree on.
+    /// Zero for the home. It goes by the configuration, which copies with equal logs agree on,
+    /// except that divergent replicas come last.
     fn rank(&self, node: NodeId) -> usize {
-        self.configuration().nodes().take_while(|&copy| copy != node).count()
+        let nodes = || self.configuration().nodes();
+        let penalty = if self.checker.is_divergent(node) { nodes().count() } else { 0 };
+        nodes().take_while(|&copy| copy != node).count() + penalty
     }
 }

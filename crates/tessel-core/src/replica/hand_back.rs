@@ -68,9 +68,9 @@ impl Replica {
     }
 
     pub(super) fn tick_hand_back(&mut self) {
-        let heir = self.heir();
+        let (heir, hurried) = (self.heir(), self.retiring || self.is_divergent());
         if let Some(office) = self.office.as_mut().filter(|office| office.serving) {
-            office.hand_back.tick(heir, self.retiring);
+            office.hand_back.tick(heir, hurried);
         }
     }
 
@@ -78,8 +78,9 @@ impl Replica {
         let (followers, wanted) = (&self.office.as_ref()?.followers, self.wanted());
         let is_fit = |node: &NodeId| {
             followers.get(node).is_some_and(|it| it.votes && it.is_level() && !it.retiring)
+                && !self.checker.is_divergent(*node)
         };
-        if self.retiring || !self.raft.promotable() {
+        if self.retiring || self.is_divergent() || !self.raft.promotable() {
             wanted.iter().chain(&self.configuration().voters).copied().find(is_fit)
         } else if wanted.contains(&self.me) {
             Some(wanted[0]).filter(is_fit)

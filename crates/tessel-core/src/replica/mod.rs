@@ -8,6 +8,7 @@
 //! - `election` says when to stand, and `hand_back` when to give the lead to the home;
 //! - `configuration` moves the copies to where the map wants them;
 //! - `office` proposes a leader's mutations, and checks that it still leads;
+//! - `consistency` compares the replicas' states, and keeps one that differs from serving;
 //! - `unpack` reads the mutations in another leader's entries;
 //! - `writer` logs and saves, and holds back whatever speaks for the disk until it is flushed;
 //! - `refill` streams a snapshot to a copy that the `log` in memory no longer reaches.
@@ -17,6 +18,7 @@
 
 mod codec;
 mod configuration;
+mod consistency;
 mod election;
 mod hand_back;
 mod log;
@@ -40,6 +42,8 @@ use tessel_wire::status::{ReplicaStatus, Role};
 use tessel_wire::{HostId, NodeId, Term, VarId};
 
 pub use self::configuration::Wish;
+pub use self::consistency::CheckId;
+use self::consistency::Checker;
 use self::log::Log;
 use self::office::Office;
 use self::peers::Peers;
@@ -97,6 +101,7 @@ pub struct Replica {
     saved_epoch: u64,
     writer: Writer,
     unpacker: Unpacker,
+    checker: Checker,
     /// The next entry to apply wakes variables that are still on the disk.
     awaits_fetch: bool,
     /// Exactly while Raft says that this copy leads.
@@ -151,6 +156,7 @@ impl Replica {
             writer: Writer::new(stored.ballot, &log),
             raft: election::member(me, log, sizes),
             unpacker: Unpacker::default(),
+            checker: Checker::default(),
             awaits_fetch: false,
             office: None,
             incoming: None,
@@ -164,6 +170,7 @@ impl Replica {
             conformed: None,
             retiring: false,
         };
+        replica.checker.note_restart(me);
         replica.conform();
         replica.set_wish(wish, now);
         replica
@@ -203,6 +210,7 @@ impl Replica {
             DiskEvent::Flushed(_, number) => self.handle_flushed(number),
             DiskEvent::Saved(_, point) => self.handle_saved(point),
             DiskEvent::WantSnapshot(_) => self.save_own_snapshot(),
+            DiskEvent::Digested(_, check, digest) => self.handle_digested(check, digest),
             DiskEvent::MapSaved(epoch) => self.saved_epoch = epoch,
             DiskEvent::Fetched(..) | DiskEvent::Discarded(_) => {}
         }
@@ -275,6 +283,7 @@ impl Replica {
     /// Who leads.
     pub fn lead(&self) -> Lead {
         match &self.office {
+            Some(_) if self.is_divergent() => Lead::Elsewhere(None),
             Some(office) if office.hand_back.is_draining() => Lead::Draining(office.term),
             Some(office) if office.serving => Lead::Serving(office.term),
             Some(_) => Lead::Elsewhere(None),
@@ -320,6 +329,8 @@ impl Replica {
             voters: self.configuration().voters.clone(),
             unheard_seeds: self.unheard_seeds().to_vec(),
             hindrance: self.hindrance(),
+            divergent: self.divergent_replicas(),
+            checks_passed: self.checker.passed(),
         }
     }
 
@@ -336,6 +347,7 @@ impl Replica {
         self.writer.tick();
         self.ask_around();
         self.drop_abandoned_snapshot();
+        self.tick_consistency();
         if self.office.is_some() {
             self.tick_in_office();
         } else {
@@ -362,6 +374,8 @@ impl Replica {
             Body::Received { stream, chunks } if current => {
                 self.handle_received(from, stream, chunks)
             }
+            Body::Consistency(message) if current => self.handle_consistency(from, message),
+            Body::TakeOver if self.is_divergent() => {}
             Body::TakeOver if self.retiring || !self.may_stand() || self.has_backlog() => {}
             Body::Append { .. } if self.writer.is_swamped() => {}
             // Raft trusts that these name an entry that it has.
@@ -417,6 +431,7 @@ impl Replica {
             }
             self.raft.commit_apply(index);
             self.raft.mut_store().note_applied(index);
+            self.hash_if_asked();
         }
     }
 

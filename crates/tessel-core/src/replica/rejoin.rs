@@ -188,6 +188,7 @@ impl Replica {
             if Rule::LeaderForgetsAcks.kept() {
                 self.forget_follower(node);
             }
+            self.checker.note_restart(node);
             self.doubt(node);
             self.send(node, self.peers.question(node));
         }

@@ -100,6 +100,15 @@ impl Heap {
         live.chain(self.dormant.into_iter().map(|(var, sleeper)| (var, sleeper.born)))
     }
 
+    /// Every variable with its birth, in no order. The dormant ones are read from the disk.
+    pub(super) fn into_variables(
+        self,
+    ) -> impl Iterator<Item = (VarId, TraceId, Residence, Variable)> {
+        let live = |(var, it): (_, Live)| (var, it.born, Residence::Live, it.variable);
+        let dormant = |(var, it): (_, Sleeper)| (var, it.born, Residence::Dormant, it.read());
+        self.live.into_entries().map(live).chain(self.dormant.into_iter().map(dormant))
+    }
+
     /// Starts a walk through a variable's references.
     pub fn scan(&self, var: VarId) -> Option<Scan> {
         let live = self.live.get(&var).cloned().map(Place::Live);

@@ -51,6 +51,7 @@ impl Workload {
             DiskEvent::Saved(host, point) => self.story(host).saved = point,
             DiskEvent::WantSnapshot(_)
             | DiskEvent::Fetched(..)
+            | DiskEvent::Digested(..)
             | DiskEvent::Discarded(_)
             | DiskEvent::MapSaved(_) => {}
         }

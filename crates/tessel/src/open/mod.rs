@@ -221,7 +221,9 @@ impl Start {
 
     /// Whether joining has yet to begin, or was cut short.
     fn must_join(&self) -> bool {
-        self.folder.membership().is_none_or(|(me, map)| enrolment::is_applicant(&map, me.node, me.token))
+        self.folder
+            .membership()
+            .is_none_or(|(me, map)| enrolment::is_applicant(&map, me.node, me.token))
     }
 
     /// Takes the steps that [`directory`] describes, through a seed.

@@ -45,6 +45,7 @@ impl Disk {
             DiskJob::Map(_)
             | DiskJob::Shelve(_)
             | DiskJob::Fetch(..)
+            | DiskJob::Digest(..)
             | DiskJob::Dispose(_)
             | DiskJob::Discard(_) => {
                 unreachable!("only a node asks for this")
