@@ -13,6 +13,7 @@ pub mod model;
 mod nemesis;
 mod plan;
 mod report;
+mod restore;
 mod work;
 mod world;
 
@@ -32,7 +33,7 @@ use self::plan::Plan;
 pub use self::report::{Probes, Report};
 use self::work::{Mix, Theme};
 pub use self::work::{Patience, Step};
-pub use self::world::{Comeback, Costs, Fault, Order, Packet, Weather, World};
+pub use self::world::{Backup, Comeback, Costs, Fault, Order, Packet, Weather, World};
 
 /// How to run a seed.
 #[derive(Clone, Copy, Debug, Default)]
@@ -47,6 +48,8 @@ pub struct Options {
     pub reshapes: bool,
     /// Whether the hosts' schedulers misbehave at random for as long as there are faults.
     pub random_scheduler: bool,
+    /// Whether a backup is taken amid the faults, and the run goes on in a cluster restored from it.
+    pub restores: bool,
 }
 
 /// Runs one seed. The same seed always gives the same report.
@@ -56,14 +59,20 @@ pub fn run(seed: u64, options: Options) -> Report {
     }
     let mut dice = Dice::new(seed);
     let plan = if options.hours { Plan::draw_hours(&mut dice) } else { Plan::draw(&mut dice) };
-    let mut plan = Plan { reshapes: options.reshapes, ..plan };
+    let mut plan = Plan { reshapes: options.reshapes, random_scheduler: options.random_scheduler, ..plan };
     if options.random_scheduler && dice.chance(0.5) {
         // The scheduler has most say over items, and ordinary seeds seldom contend for them.
         plan.themes = vec![Theme::Bags, Theme::Queues, Theme::Joins, dice.pick(Theme::ALL)];
     }
     let mut world = World::new(plan.hardware.clone(), dice.seed());
     world.trace.lines = options.trace.then(|| format!("{plan:?}\n{:?}\n", world.map().hosts));
-    let verdict = catching(|| play(&mut world, &plan, options, &mut dice));
+    let verdict = catching(|| {
+        let mix = lay_out(&mut world, &plan, &mut dice)?;
+        match options.restores {
+            true => restore::play(&mut world, &plan, &mix, &mut dice),
+            false => play(&mut world, &plan, &mix, &mut dice, |_, _| {}),
+        }
+    });
     let (trace, digest) = (world.trace.lines.unwrap_or_default(), world.trace.digest);
     Report { verdict, probes: world.probes, trace, digest }
 }
@@ -77,10 +86,21 @@ pub fn catching(story: impl FnOnce() -> Verdict) -> Verdict {
     })
 }
 
-fn play(world: &mut World, plan: &Plan, options: Options, dice: &mut Dice) -> Verdict {
+/// Creates the variables that the run works on.
+fn lay_out(world: &mut World, plan: &Plan, dice: &mut Dice) -> Verdict<Rc<Mix>> {
     world.settle()?;
     let hosts = dice.some_of(&[&world.map().name_hosts[..]; 2].concat());
-    let mix = Rc::new(Mix::new(plan.clone(), hosts, dice, |steps| world.create(0, steps))?);
+    Mix::new(plan.clone(), hosts, dice, |steps| world.create(0, steps)).map(Rc::new)
+}
+
+/// Runs the load and the faults, and judges them. `interlude` is called before each fault.
+fn play(
+    world: &mut World,
+    plan: &Plan,
+    mix: &Rc<Mix>,
+    dice: &mut Dice,
+    mut interlude: impl FnMut(&mut World, &mut Nemesis),
+) -> Verdict {
     let end = world.now() + plan.length;
     let employ = |world: &mut World, worker, dice: &mut Dice| {
         for _ in 0..plan.tasks {
@@ -89,12 +109,13 @@ fn play(world: &mut World, plan: &Plan, options: Options, dice: &mut Dice) -> Ve
     };
     world.workers().into_iter().for_each(|worker| employ(world, worker, dice));
 
-    let scheduler = options.random_scheduler.then(|| RandomScheduler::start(dice.seed()));
+    let scheduler = plan.random_scheduler.then(|| RandomScheduler::start(dice.seed()));
     if scheduler.is_some() {
         world.excuse_delays(true);
     }
     let mut nemesis = Nemesis::new(plan, dice.fork());
     while world.now() < end {
+        interlude(world, &mut nemesis);
         nemesis.strike(world, end);
         while world.workers().len() < plan.hardware.workers {
             let worker = world.start_worker(dice.pick(&world.nodes()));

@@ -35,6 +35,9 @@ struct Arguments {
     /// Have the hosts' schedulers ignore locks, delay and refuse at random, and check safety only
     #[arg(long)]
     random_scheduler: bool,
+    /// Take a backup amid the faults, restore it, and go on in the new cluster
+    #[arg(long)]
+    restore: bool,
     /// Switch off a safety rule, such as VoteWaitsForDisk, to see seeds fail
     #[arg(long = "break", value_name = "RULE", value_parser = rule)]
     broken: Option<Rule>,
@@ -55,6 +58,7 @@ fn main() -> ExitCode {
         hours: arguments.hours,
         reshapes: arguments.reshape,
         random_scheduler: arguments.random_scheduler,
+        restores: arguments.restore,
     };
     let limit = if options.hours { 10 * RUNAWAY } else { RUNAWAY };
     std::thread::spawn(move || stop_runaways(limit));

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use tessel_core::Time;
+use tessel_wire::NodeId;
 
 use crate::dice::{Dice, ms};
 use crate::hazard::{Hazard, Strike};
@@ -49,14 +50,29 @@ impl<'a> Nemesis<'a> {
             let round = self.plan.hardware.latency + self.plan.hardware.flush;
             world.run_for(self.dice.span(round / 8, round * 2));
         }
+        let lasts = self.hit(world, victim);
+        if self.plan.hazards == Hazard::FAILOVERS {
+            self.watch(world, end.min(world.now() + lasts + ms(1200)), None);
+        }
+    }
+
+    /// Inflicts a fault at once, if the plan has any. The next fault needs a worker to aim at, so
+    /// this never risks the last one.
+    pub fn strike_now(&mut self, world: &mut World) {
+        if !self.plan.hazards.is_empty() && world.workers().len() > 1 {
+            let victim = self.dice.pick(&world.nodes());
+            self.hit(world, victim);
+        }
+    }
+
+    /// Returns how long the fault lasts.
+    fn hit(&mut self, world: &mut World, victim: NodeId) -> Duration {
         let reshapes = self.plan.reshapes && self.dice.chance(0.35);
         let hazard = self.dice.pick(if reshapes { Hazard::MEMBERSHIP } else { &self.plan.hazards });
         let lasts = self.dice.span(self.plan.outage / 16, self.plan.outage);
         let (dice, moments) = (&mut self.dice, &self.moments);
         Strike { world, dice, moments, node: victim, lasts }.inflict(hazard);
-        if self.plan.hazards == Hazard::FAILOVERS {
-            self.watch(world, end.min(world.now() + lasts + ms(1200)), None);
-        }
+        lasts
     }
 
     fn watch(&mut self, world: &mut World, limit: Time, awaited: Option<&str>) -> Option<Sighting> {

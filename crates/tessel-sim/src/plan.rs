@@ -78,6 +78,8 @@ pub(crate) struct Plan {
     pub lingers: bool,
     /// Whether nodes also join, drain and leave.
     pub reshapes: bool,
+    /// Whether the hosts' schedulers misbehave at random.
+    pub random_scheduler: bool,
 }
 
 impl Plan {
@@ -119,6 +121,7 @@ impl Plan {
             outage: dice.pick(&[ms(100), ms(800), ms(800), ms(3000)]),
             lingers: dice.chance(0.01),
             reshapes: false,
+            random_scheduler: false,
         };
         if plan.hazards == Hazard::FAILOVERS {
             // Some calls must be parked, and the node away for longer than they may wait.

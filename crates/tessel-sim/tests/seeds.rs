@@ -58,6 +58,18 @@ fn safety_does_not_depend_on_the_scheduler() {
     check_seeds(Options { random_scheduler: true, ..Options::default() }, &paths);
 }
 
+#[test]
+fn so_do_they_in_a_cluster_restored_from_a_backup_taken_amid_faults() {
+    let paths = [
+        "backup: given up",
+        "backup: taken amid faults",
+        "backup: settled an undecided commit",
+        "digests compared",
+        "restore: an old folder came back",
+    ];
+    check_seeds(Options { restores: true, ..Options::default() }, &paths);
+}
+
 fn check_seeds(options: Options, rare_paths: &[&str]) {
     let reports: Vec<_> = (0..SEEDS).into_par_iter().map(|seed| run(seed, options)).collect();
     let mut probes = Probes::default();

@@ -4,6 +4,7 @@
 //! to guess at a serial order, which is then replayed on the [model](crate::model). A wrong timestamp can
 //! therefore fail a sound run, but cannot pass an unsound one.
 
+pub mod backup;
 pub mod consistent;
 pub mod order;
 pub mod progress;

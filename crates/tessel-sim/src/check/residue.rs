@@ -19,6 +19,9 @@ pub enum Fences {
 /// See the [module](self). Every node must be up.
 pub fn check(world: &World, fences: Fences) -> Verdict {
     let node = |id| world.node(id).expect("every node is up");
+    if let Some(host) = world.diverged() {
+        return Promise::Tidy.broken(format!("the replicas of host {host} had different digests"));
+    }
     for id in world.nodes() {
         is_idle(&node(id).status())?;
     }

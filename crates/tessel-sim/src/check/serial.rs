@@ -20,7 +20,7 @@ pub struct Serial<'a> {
 pub struct Change<'a> {
     pub timestamp: Timestamp,
     pub commit: &'a Commit,
-    thing: Thing,
+    pub(super) thing: Thing,
 }
 
 impl<'a> Serial<'a> {
@@ -54,6 +54,11 @@ impl<'a> Serial<'a> {
 
     pub(super) fn changes(&self, key: Key) -> &[Change<'a>] {
         self.changes.get(&key).map_or(&[], Vec::as_slice)
+    }
+
+    /// Every key that some commit changed.
+    pub(super) fn keys(&self) -> impl Iterator<Item = Key> {
+        self.changes.keys().copied()
     }
 
     /// What `key` held once every commit up to `timestamp` was applied.

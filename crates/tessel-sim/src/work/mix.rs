@@ -74,6 +74,11 @@ pub struct Mix {
 }
 
 impl Mix {
+    /// For a restored cluster, which knows nothing of the old one's commits.
+    pub fn forget_doubts(&self) {
+        self.doubts.take();
+    }
+
     /// Lays the variables out over `hosts`. `create` makes them all, and returns their ids in order.
     pub fn new(
         plan: Plan,

@@ -65,7 +65,7 @@ impl World {
             message = frame::decode(&frame::encode(&message)).expect("a response decodes");
         }
         let Some(&Connection { node, broken, .. }) = self.connections.get(conn.0 as usize) else {
-            return;
+            return self.operator.receive(conn, message);
         };
         if let Response::Committed(_) = message.response {
             self.sight("sent: commit acknowledged", node, node);

@@ -22,7 +22,7 @@ pub struct Platter {
 
 #[derive(Clone, Default)]
 pub struct Files {
-    snapshot: Option<Snapshot>,
+    pub snapshot: Option<Snapshot>,
     records: Vec<Record>,
 }
 
@@ -46,7 +46,15 @@ pub struct Disk {
 
 impl Disk {
     pub fn founding(map: &Arc<ClusterMap>, hosts: impl Iterator<Item = HostId>) -> Self {
-        let files = |host| Files { snapshot: Some(Snapshot::founding(host)), records: Vec::new() };
+        Self::starting(map, hosts, Snapshot::founding)
+    }
+
+    pub fn starting(
+        map: &Arc<ClusterMap>,
+        hosts: impl Iterator<Item = HostId>,
+        first: impl Fn(HostId) -> Snapshot,
+    ) -> Self {
+        let files = |host| Files { snapshot: Some(first(host)), records: Vec::new() };
         let copies = hosts.map(|host| (host, files(host))).collect();
         Self { platter: Platter { map: map.clone(), copies }, ..Self::default() }
     }

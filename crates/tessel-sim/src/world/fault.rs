@@ -8,7 +8,7 @@ use std::time::Duration;
 use tessel_core::node::{ConnId, Input};
 use tessel_wire::{ClusterMap, NodeId};
 
-use super::disk::Platter;
+use super::disk::Disk;
 use super::{Event, Order, Weather, World};
 use crate::dice::{ms, us};
 
@@ -72,6 +72,10 @@ pub enum Comeback {
     Empty,
     /// One of its copies is unreadable, and so blank.
     Damaged,
+    /// What it held before it was a member, which is only its token.
+    Unenrolled,
+    /// Its replicas as a new cluster's would be, even if this cluster was restored with data.
+    Refounded,
 }
 
 impl World {
@@ -212,13 +216,18 @@ impl World {
         if comeback != Comeback::Intact && self.may_lose_disk(node) {
             let damaged = self.dice.pick(&self.map.copies_on(node).collect::<Vec<_>>());
             let map = self.map.clone();
+            let founded = match comeback {
+                Comeback::Unenrolled => self.enrol_old_folder(node),
+                Comeback::Refounded => map.copies_on(node).collect(),
+                _ => Vec::new(),
+            };
             let machine = self.machine(node);
             machine.suspect = true;
             machine.seeds.retain(|_| comeback != Comeback::Ancient);
             match comeback {
                 Comeback::Old | Comeback::Ancient => machine.disk.platter = machine.backup.clone(),
                 Comeback::Damaged => drop(machine.disk.platter.copies.remove(&damaged)),
-                _ => machine.disk.platter = Platter { map, ..Platter::default() },
+                _ => machine.disk.platter = Disk::founding(&map, founded.into_iter()).platter,
             }
             self.probes.hit("node came back with an old, empty or damaged disk");
         }

@@ -154,6 +154,7 @@ impl World {
                 let event = DiskEvent::Fetched(host, fetch.read());
                 self.after_disk(id, takes, |id, life| Event::Fetched(id, life, event));
             }
+            Effect::Disk(DiskJob::Digest(host, check, state)) => self.hash(id, host, check, *state),
             Effect::Disk(DiskJob::Dispose(_)) | Effect::Expect(_) => {}
             Effect::Suspect(holder) => self.look_for(id, &holder),
             Effect::Disk(DiskJob::Map(map)) => {
@@ -190,7 +191,7 @@ impl World {
         }
     }
 
-    fn after_disk(
+    pub(super) fn after_disk(
         &mut self,
         id: NodeId,
         takes: Duration,

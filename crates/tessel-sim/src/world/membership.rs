@@ -215,7 +215,8 @@ impl World {
         }
     }
 
-    fn tell_nodes(&mut self, request: &Request) {
+    /// Gives every node an operator's request.
+    pub fn tell_nodes(&mut self, request: &Request) {
         for node in self.nodes() {
             let message = FromWorker { id: RequestId::default(), request: request.clone() };
             self.feed(node, Input::WorkerJoined(OPERATOR, Role::Operator));

@@ -4,9 +4,11 @@
 //! so the same calls on a [`World`] always tell the same story.
 
 mod agenda;
+mod backup;
 mod client;
 mod connection;
 mod costs;
+mod consistency;
 mod disk;
 mod dormant;
 mod fault;
@@ -21,7 +23,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tessel_core::disk::DiskEvent;
+use tessel_core::disk::{DiskEvent, Snapshot};
 use tessel_core::node::{ConnId, Input, Node};
 use tessel_core::reclaim::Pace;
 use tessel_core::worker::InDoubt;
@@ -29,10 +31,13 @@ use tessel_core::{Time, placement};
 use tessel_wire::{ClusterId, ClusterMap, HostId, NodeId, TxId};
 
 use self::agenda::Agenda;
+pub use self::backup::Backup;
+use self::backup::Operator;
 use self::client::{Arrival, Client};
 use self::connection::Connection;
 pub use self::costs::Costs;
 use self::costs::Occupancy;
+use self::consistency::Digests;
 use self::disk::Disk;
 use self::dormant::DormantReads;
 pub use self::fault::{Comeback, Fault};
@@ -99,6 +104,8 @@ pub struct World {
     /// The node, and its life, that each commit's release last reached.
     releases: FxHashMap<TxId, (NodeId, u32)>,
     dormant_reads: DormantReads,
+    digests: Digests,
+    operator: Operator,
     /// During the last step.
     pub(crate) sightings: Vec<Sighting>,
     pub(crate) probes: Probes,
@@ -112,8 +119,18 @@ impl World {
             ClusterId(seed),
             (1..=hardware.nodes).map(membership::member).collect(),
         );
+        Self::start(hardware, seed, map, Snapshot::founding)
+    }
+
+    /// Starts a cluster in which each replica has its host's `first` snapshot.
+    fn start(
+        hardware: Hardware,
+        seed: u64,
+        map: ClusterMap,
+        first: impl Fn(HostId) -> Snapshot,
+    ) -> Self {
         let map = Arc::new(map);
-        let machine = |&node| Machine::new(Disk::founding(&map, map.copies_on(node)));
+        let machine = |&node| Machine::new(Disk::starting(&map, map.copies_on(node), &first));
         let mut world = Self {
             machines: map.members.keys().map(machine).collect(),
             map,
@@ -130,6 +147,8 @@ impl World {
             history: Rc::default(),
             releases: FxHashMap::default(),
             dormant_reads: DormantReads::default(),
+            digests: Digests::default(),
+            operator: Operator::default(),
             sightings: Vec::new(),
             probes: Probes::default(),
             trace: Trace::default(),

@@ -1,0 +1,50 @@
+//! Hashing states for the consistency check, and making a replica differ so that it has work to do.
+
+use rustc_hash::FxHashMap;
+use tessel_core::disk::{CheckId, DiskEvent};
+use tessel_core::state::State;
+use tessel_wire::consistency::Digest;
+use tessel_wire::log::Mutation;
+use tessel_wire::{HostId, NodeId};
+
+use super::{Event, World};
+use crate::dice::{ms, us};
+
+/// The simulator compares the digests too, so a difference fails a run even if it does not last.
+#[derive(Default)]
+pub struct Digests {
+    /// The first that was computed for each check.
+    first: FxHashMap<(HostId, CheckId), Digest>,
+    diverged: Option<HostId>,
+}
+
+impl World {
+    /// A host whose replicas have had different digests in some check.
+    pub fn diverged(&self) -> Option<HostId> {
+        self.digests.diverged
+    }
+
+    /// For a story that made replicas differ, once it has repaired them.
+    pub fn forget_divergence(&mut self) {
+        self.digests = Digests::default();
+    }
+
+    /// Changes the snapshot of `host` on one node's disk, as a bug might. It shows after a restart.
+    pub fn tamper(&mut self, node: NodeId, host: HostId, mutation: Mutation) {
+        let files = self.machine(node).disk.platter.copies.get_mut(&host);
+        let snapshot = files.and_then(|files| files.snapshot.as_mut());
+        snapshot.expect("the node has a snapshot of the host").state.apply(mutation);
+    }
+
+    pub(super) fn hash(&mut self, node: NodeId, host: HostId, check: CheckId, state: State) {
+        let digest = state.into_digest();
+        match self.digests.first.insert((host, check), digest) {
+            Some(other) if other != digest => self.digests.diverged = Some(host),
+            Some(_) => self.probes.hit("digests compared"),
+            None => {}
+        }
+        let takes = self.dice.span(us(200), ms(10));
+        let event = DiskEvent::Digested(host, check, digest);
+        self.after_disk(node, takes, |node, life| Event::Fetched(node, life, event));
+    }
+}
