@@ -123,6 +123,8 @@ pub enum Answer {
         life: u64,
         machine: String,
         leads: Vec<(HostId, Term)>,
+        /// The highest-numbered trace that the node has heard of, or that its replicas have logged.
+        newest: TraceId,
     },
     Done,
     Frozen(Timestamp),

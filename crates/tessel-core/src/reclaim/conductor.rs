@@ -2,7 +2,9 @@
 //!
 //! - No node is given an order until every node has answered the one before.
 //! - Whoever misses the muster is left out. Whoever fails after it ends the trace.
-//! - A trace's number is never used twice: it starts with the directory's term.
+//! - A trace's number is never used twice: it starts with the directory's term. An operator's override
+//!   can take that term back, so a conductor that musters a later number than its own steps down,
+//!   and the directory's next term is above it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,6 +16,9 @@ use super::census::{Attendance, Census, Findings};
 use super::{Outbox, Site};
 use crate::Time;
 use crate::rules::Rule;
+
+/// A trace's number is the directory's term, and then this many bits that count that term's traces.
+const COUNT_BITS: u32 = 32;
 
 pub struct Conductor {
     term: Term,
@@ -56,12 +61,14 @@ enum Stage {
 enum Ending {
     Finished,
     Failed,
+    /// A node has seen this trace, whose number is not below the new one's.
+    Superseded(TraceId),
 }
 
 impl Conductor {
     pub fn new(term: Term, site: &Site) -> Self {
         let (census, progress) = Default::default();
-        let (last, due) = (TraceId(term.0 << 32), site.now + site.pace().0 / 2);
+        let (last, due) = (TraceId(term.0 << COUNT_BITS), site.now + site.pace().0 / 2);
         Self { term, last, due, trace: None, census, progress }
     }
 
@@ -106,6 +113,12 @@ impl Conductor {
                     unheard: std::mem::take(&mut trace.findings.unheard),
                 };
                 self.trace = None;
+            }
+            Err(Ending::Superseded(newest)) => {
+                if let Some(directory) = site.copies.get_mut(&HostId::DIRECTORY) {
+                    directory.replica.step_down(Term(newest.0 >> COUNT_BITS));
+                }
+                (self.due, self.trace) = (now + pace.retry(), None);
             }
             Err(Ending::Failed) => {
                 tracing::debug!(step = trace.step, "a trace was given up");
@@ -210,9 +223,12 @@ impl Trace {
     fn muster(&mut self, answers: BTreeMap<NodeId, Answer>) -> Result<Cast, Ending> {
         let mut leaders = BTreeMap::new();
         for (node, answer) in answers {
-            let Answer::Present { life, machine, leads } = answer else {
+            let Answer::Present { life, machine, leads, newest } = answer else {
                 return Err(Ending::Failed);
             };
+            if newest >= self.id {
+                return Err(Ending::Superseded(newest));
+            }
             self.present.nodes.insert(node, (life, machine));
             for (host, term) in
                 leads.into_iter().filter(|(host, _)| self.map.hosts.contains_key(host))

@@ -97,6 +97,11 @@ impl Holds {
         }
     }
 
+    /// The highest-numbered trace that this gateway has begun or been told of.
+    pub fn newest(&self) -> TraceId {
+        self.known.max(self.begun)
+    }
+
     /// The last roll call. A connection made since need not answer it.
     pub fn called(&self) -> TraceId {
         self.called

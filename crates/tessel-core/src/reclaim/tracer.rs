@@ -165,7 +165,9 @@ impl Tracer {
     fn present(&self, site: &mut Site) -> Answer {
         let led = |(&host, copy): (_, &mut HostCopy)| Some((host, copy.reign(site.now)?.0.term()));
         let leads = site.copies.iter_mut().filter_map(led).collect();
-        Answer::Present { life: self.life, machine: self.machine.clone(), leads }
+        let logged = site.copies.values().map(|copy| copy.replica.speculative().state().trace());
+        let newest = logged.fold(site.gateway.holds().newest(), TraceId::max);
+        Answer::Present { life: self.life, machine: self.machine.clone(), leads, newest }
     }
 
     fn begin(&mut self, conductor: NodeId, trace: TraceId, cast: Arc<Cast>, site: &mut Site) {
