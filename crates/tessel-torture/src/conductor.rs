@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
-use tessel::{TCounter, Tessel};
+use tessel::Tessel;
 use tokio::runtime::Runtime;
 use tokio::time::{sleep, timeout};
 
@@ -13,7 +13,7 @@ use crate::PATIENCE;
 use crate::journal::{Job, Journal, Step, now};
 use crate::record::Closing;
 use crate::worker::{Client, Worker, persist};
-use crate::world::{BELLS_PER_HOST, CHESTS, TASKS, World};
+use crate::world::{BELLS_PER_HOST, CHESTS, World};
 
 pub struct Conductor<'a> {
     runtime: &'a Runtime,
@@ -71,15 +71,8 @@ impl<'a> Conductor<'a> {
             try_join_all(doubts.iter().map(|doubt| persist(async || client.resolve(doubt).await)))
                 .await?;
         }
-        let mut closing = Closing { start: now(), ..Closing::default() };
-        for tallies in &client.world.tallies {
-            let used: Vec<TCounter> = tallies.iter().take(processes * TASKS).collect();
-            let read =
-                async || client.tessel.atomically(async |tx| tx.read_many(&used).await).await;
-            for (place, count) in persist(read).await?.into_iter().enumerate() {
-                *closing.tallies.entry((place / TASKS, place % TASKS)).or_default() += count;
-            }
-        }
+        let start = now();
+        let tallies = client.world.read_tallies(&client.tessel, processes).await?;
         client.insist(0, &Job::Bump { long: true }).await;
         for chest in 0..CHESTS {
             let take = Job::Take { chests: vec![chest], wait: false, pass_on: None };
@@ -93,6 +86,6 @@ impl<'a> Conductor<'a> {
             client.clear(hook).await?;
         }
         client.tessel.unregister(&self.orders.world).await?;
-        Ok(closing)
+        Ok(Closing { start, tallies })
     }
 }

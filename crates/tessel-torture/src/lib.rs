@@ -13,6 +13,7 @@ mod inquest;
 mod journal;
 mod record;
 mod report;
+mod restore;
 mod rig;
 mod run;
 mod run_queue;

@@ -9,6 +9,7 @@ use tessel::NodeId;
 use crate::flood::FloodRecord;
 use crate::inquest::Inquest;
 use crate::journal::{Attempt, Ending, Event, Job, Nanos, Saw};
+use crate::restore::Restored;
 use crate::wreath::Deed;
 
 #[derive(Default)]
@@ -32,6 +33,8 @@ pub struct Record {
     pub flood: Option<FloodRecord>,
     /// Nothing if the run did not get as far as its last reading.
     pub closing: Option<Closing>,
+    /// Nothing if no backup was restored.
+    pub restored: Option<Restored>,
 }
 
 /// What a process did with a wreath.

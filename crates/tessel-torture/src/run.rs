@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
@@ -19,6 +20,7 @@ use crate::inquest::{Aim, Inquest};
 use crate::journal::{Journal, Nanos, SECOND, now};
 use crate::record::{Record, Scope};
 use crate::report::Report;
+use crate::restore::{self, Backup};
 use crate::rig::{Rig, route};
 use crate::stalls::Meter;
 use crate::{Options, PATIENCE};
@@ -79,7 +81,10 @@ impl Run<'_> {
         let asleep = now();
         crew.seats[sleeper].signal(Signal::STOP);
 
-        let (of_nodes, of_workers) = thread::scope(|scope| {
+        let (addresses, folder) = (&cluster.addresses(), self.folder);
+        let (of_nodes, of_workers, mut backups) = thread::scope(|scope| {
+            let (stop_backups, stop) = mpsc::channel();
+            let backups = scope.spawn(|| restore::keep_backing_up(addresses, folder, stop));
             let workers = WorkerFaults { stage, crew: &mut crew, seats: sleeper, nodes };
             let workers = scope.spawn(move || workers.run(seed));
             let nodes = NodeFaults {
@@ -88,7 +93,10 @@ impl Run<'_> {
                 nodes,
                 ring: &|place| conductor.ring(place),
             };
-            (nodes.run(seed), workers.join().expect("it does not panic"))
+            let (of_nodes, of_workers) = (nodes.run(seed), workers.join());
+            drop(stop_backups);
+            let backups = backups.join().expect("it does not panic");
+            (of_nodes, of_workers.expect("it does not panic"), backups)
         });
         of_workers?;
         self.faults = stage.log().fired.clone();
@@ -103,6 +111,8 @@ impl Run<'_> {
 
         stage.say(format_args!("healed"));
         let healed = now();
+        self.findings.most("backups_amid_faults", backups.len() as u64);
+        let backup = backups.pop().map_or_else(|| Backup::take(addresses, folder, PATIENCE), Ok);
         self.await_eviction(&cluster, &crew, sleeper)?;
         self.finish_flood(flood, healed)?;
         crew.dismiss(0..sleeper, PATIENCE)?;
@@ -124,6 +134,31 @@ impl Run<'_> {
             serde_json::to_vec(&(&troubles, &self.record.stalls))?,
         )?;
         self.record.troubles = Some(troubles);
+
+        self.check_digests(&cluster)?;
+        cluster.kill_all();
+        let world = (conductor.orders.world.as_str(), crew.processes());
+        match backup.and_then(|backup| backup.restore(self.runtime, folder, nodes, world)) {
+            Ok(restored) => self.record.restored = Some(restored),
+            Err(why) => self.findings.broke(Promise::P1, format!("no restore was read: {why:#}")),
+        }
+        Ok(())
+    }
+
+    /// The replicas compare their states all through a run. A divergence that a later fault has
+    /// wiped out shows only in the logs.
+    fn check_digests(&mut self, cluster: &Cluster) -> Result<()> {
+        for node in cluster.nodes() {
+            let log = fs::read(node.log())?;
+            if let Some(line) =
+                String::from_utf8_lossy(&log).lines().find(|it| it.contains("DIVERGED"))
+            {
+                self.findings.broke(Promise::P1, format!("node {} logged: {line}", node.id()));
+            }
+        }
+        for copy in cluster.survey()?.nodes.values().flatten().flat_map(|node| &node.copies) {
+            self.findings.most("consistency_checks_passed", copy.replica.checks_passed);
+        }
         Ok(())
     }
 

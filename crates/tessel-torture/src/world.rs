@@ -1,9 +1,12 @@
 //! The variables that a run works on, spread over all hosts.
 
+use std::collections::HashMap;
+
 use serde::{Deserialize, Serialize};
-use tessel::{Attempt, HostId, TArray, TBag, TCounter, TQueue, TVar, Tx};
+use tessel::{Attempt, HostId, TArray, TBag, TCounter, TQueue, TVar, Tessel, Tx};
 
 use crate::journal::{Nanos, SECOND};
+use crate::worker::persist;
 use crate::wreath::Hook;
 
 /// Lists are used for one era and then left, which keeps them short and their history easy to judge.
@@ -110,6 +113,23 @@ impl World {
     pub fn list(&self, key: u64) -> tessel::Result<TVar<Vec<i64>>> {
         let hosts = self.hosts.len() as u64;
         self.lists[(key % hosts) as usize].at(key / hosts)
+    }
+
+    /// Each task's count of its commits, by process and task.
+    pub async fn read_tallies(
+        &self,
+        tessel: &Tessel,
+        processes: usize,
+    ) -> anyhow::Result<HashMap<(usize, usize), i64>> {
+        let mut counts = HashMap::new();
+        for tallies in &self.tallies {
+            let used: Vec<TCounter> = tallies.iter().take(processes * TASKS).collect();
+            let read = async || tessel.atomically(async |tx| tx.read_many(&used).await).await;
+            for (place, count) in persist(read).await?.into_iter().enumerate() {
+                *counts.entry((place / TASKS, place % TASKS)).or_default() += count;
+            }
+        }
+        Ok(counts)
     }
 
     /// A task's tally on the host of `cell`, so that tallying adds no host to a transaction.

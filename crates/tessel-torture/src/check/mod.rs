@@ -10,6 +10,7 @@ mod lists;
 pub mod outside;
 mod overload;
 mod progress;
+mod restored;
 #[cfg(test)]
 mod tests;
 mod wakes;
@@ -82,6 +83,7 @@ pub fn judge(record: &mut Record, findings: &mut Findings) -> Vec<Entry> {
     bank::check(record, findings);
     chests::check(record, findings);
     hot::check(record, findings);
+    restored::check(record, findings);
     wakes::check_causes(record, findings);
     wreaths::check_walks(record, findings);
     if let Some(health) = Health::of(record) {

@@ -4,7 +4,7 @@
 //! every kind once and is shuffled anew when it runs out. A fault's choices come from a seed of its
 //! own, so the schedule does not depend on how long anything took.
 
-mod disks;
+pub mod disks;
 mod members;
 mod nodes;
 #[allow(missing_docs, reason = "it is public only for the benchmarks to borrow")]

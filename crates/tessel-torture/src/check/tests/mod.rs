@@ -2,6 +2,7 @@
 
 mod overloaded;
 mod reclaiming;
+mod restoring;
 mod safety;
 mod timing;
 

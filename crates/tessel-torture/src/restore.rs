@@ -1,0 +1,150 @@
+//! Backups taken amid the load and the faults, and a new cluster restored from the last of them.
+//!
+//! One node of the new cluster then comes back with its folder from before the restore, and asks
+//! to join. All that the run wrote is read before that, after it, and with that node dead.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output};
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::{Duration, Instant};
+use std::{env, fs, thread};
+
+use anyhow::{Context, Result, ensure};
+use futures_util::future::try_join_all;
+use tessel::{TVar, Tessel};
+use tessel_launch::{Cluster, Plan};
+use tokio::runtime::Runtime;
+
+use crate::PATIENCE;
+use crate::faults::disks;
+use crate::journal::{Nanos, now};
+use crate::worker::persist;
+use crate::world::World;
+
+const BACK_UP_EVERY: Duration = Duration::from_secs(3);
+
+/// A backup, and when the command that took it ran.
+pub struct Backup {
+    file: PathBuf,
+    pub span: Range<Nanos>,
+}
+
+/// What a restored cluster holds.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Contents {
+    /// By key, unless it is empty.
+    pub lists: HashMap<u64, Vec<i64>>,
+    pub balances: Vec<i64>,
+    /// By process and task.
+    pub tallies: HashMap<(usize, usize), i64>,
+}
+
+/// What came of a restore.
+pub struct Restored {
+    /// When its backup was taken.
+    pub span: Range<Nanos>,
+    /// Each reading, with the circumstances in which it was made.
+    pub readings: Vec<(&'static str, Contents)>,
+}
+
+/// Takes backups until `stop` hangs up. Returns those that succeeded, of which only the last is
+/// still on the disk.
+pub fn keep_backing_up(addresses: &[String], run: &Path, stop: Receiver<()>) -> Vec<Backup> {
+    let mut taken = Vec::<Backup>::new();
+    while stop.recv_timeout(BACK_UP_EVERY) == Err(RecvTimeoutError::Timeout) {
+        // A fault may well spoil one.
+        if let Ok(backup) = Backup::take(addresses, run, Duration::from_secs(1)) {
+            taken.last().inspect(|earlier| _ = fs::remove_file(&earlier.file));
+            taken.push(backup);
+        }
+    }
+    taken
+}
+
+impl Backup {
+    pub fn take(addresses: &[String], run: &Path, timeout: Duration) -> Result<Self> {
+        let (start, seconds) = (now(), timeout.as_secs().to_string());
+        let file = run.join(format!("backup-{start}"));
+        tessel("backup", &file, &["--address", &addresses.join(","), "--timeout", &seconds])?;
+        Ok(Self { file, span: start..now() })
+    }
+
+    /// Restores it into `nodes` new nodes, and reads the world named `name`.
+    pub fn restore(
+        &self,
+        runtime: &Runtime,
+        run: &Path,
+        nodes: usize,
+        (name, processes): (&str, usize),
+    ) -> Result<Restored> {
+        let mut cluster = Plan::new(env::current_exe()?, run.join("restored"), nodes).lay_out()?;
+        (0..nodes).try_for_each(|index| cluster.node_mut(index).restart())?;
+        let (victim, old_folder) = (nodes / 2, run.join("before-the-restore"));
+        await_token(cluster.node(victim).dir())?;
+        disks::copy(cluster.node(victim).dir(), &old_folder)?;
+        tessel("restore", &self.file, &[&cluster.addresses().join(",")])?;
+
+        let read = |cluster: &mut Cluster| {
+            cluster.wait_until_settled(PATIENCE)?;
+            let addresses = cluster.addresses();
+            let reading =
+                async { tokio::time::timeout(PATIENCE, read(&addresses, name, processes)).await };
+            runtime.block_on(reading).context("the reading did not end")?
+        };
+        let mut readings = vec![("after the restore", read(&mut cluster)?)];
+        // Below three nodes a host has one replica, whose disk must survive.
+        if nodes >= 3 {
+            let seed = cluster.node(0).address().to_owned();
+            let node = cluster.node_mut(victim);
+            node.kill();
+            disks::copy(&old_folder, node.dir())?;
+            node.add_flags(&["--join", &seed]);
+            node.restart()?;
+            readings.push(("once an old folder was back", read(&mut cluster)?));
+            cluster.node_mut(victim).kill();
+            readings.push(("once that node was dead", read(&mut cluster)?));
+        }
+        Ok(Restored { span: self.span.clone(), readings })
+    }
+}
+
+fn tessel(command: &str, file: &Path, args: &[&str]) -> Result<()> {
+    let Output { status, stderr, .. } =
+        Command::new(env::current_exe()?).arg(command).arg(file).args(args).output()?;
+    ensure!(status.success(), "{command} failed: {}", String::from_utf8_lossy(&stderr).trim());
+    Ok(())
+}
+
+/// A node draws its token once it is waiting to be made part of a cluster.
+fn await_token(folder: &Path) -> Result<()> {
+    let deadline = Instant::now() + PATIENCE;
+    while !folder.join("token").exists() {
+        ensure!(Instant::now() < deadline, "a new node did not start");
+        thread::sleep(Duration::from_millis(10));
+    }
+    Ok(())
+}
+
+async fn read(addresses: &[String], name: &str, processes: usize) -> Result<Contents> {
+    let tessel = Tessel::connect(addresses).await?;
+    let world: TVar<World> = persist(async || tessel.lookup(name).await).await?;
+    let world = persist(async || tessel.atomically(async |tx| world.read(tx).await).await).await?;
+    let balances = async |tx: &tessel::Tx| {
+        try_join_all(world.accounts.iter().map(|account| account.count(tx))).await
+    };
+    let mut contents = Contents {
+        balances: persist(async || tessel.atomically(balances).await).await?,
+        tallies: world.read_tallies(&tessel, processes).await?,
+        lists: HashMap::new(),
+    };
+    for era in 0..world.eras {
+        let vars: Vec<_> = world.keys(era).map(|key| world.list(key)).collect::<Result<_, _>>()?;
+        let lists = async || tessel.atomically(async |tx| tx.read_many(&vars).await).await;
+        let lists = world.keys(era).zip(persist(lists).await?);
+        contents.lists.extend(lists.filter(|(_, list)| !list.is_empty()));
+    }
+    tessel.close().await;
+    Ok(contents)
+}
