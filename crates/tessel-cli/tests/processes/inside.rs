@@ -32,7 +32,7 @@ fn fetch(address: &str, head: &str, identity: Option<&Identity>) -> Option<(u16,
     Some((head[..3].parse().unwrap(), body.to_owned()))
 }
 
-fn get(node: &Node, path: &str) -> (u16, String) {
+pub fn get(node: &Node, path: &str) -> (u16, String) {
     let head = format!("GET {path} HTTP/1.1\r\nHost: localhost");
     eventually("the node answers HTTP", || fetch(&http_address(node), &head, None))
 }

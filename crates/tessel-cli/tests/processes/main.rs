@@ -4,6 +4,7 @@ mod backup;
 mod bad_input;
 mod browser;
 mod commands;
+mod divergence;
 mod hostile;
 mod inside;
 mod ledger;
