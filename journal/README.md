@@ -16,6 +16,7 @@ the wrong guesses. Figures are of the commit and the machine that the entry name
 | [replication](replication.md) | Raft when a disk may be old, and quick elections |
 | [membership](membership.md) | moving copies while that is so |
 | [backup](backup.md) | one state of a running cluster, and seeing inside a node |
+| [divergence](divergence.md) | old folders after a restore, and comparing the replicas' states |
 | [security](security.md) | TLS, and forged ids and stamps |
 
 | around them | |
