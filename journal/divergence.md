@@ -44,9 +44,10 @@ Tessel hashes a clone, as CockroachDB does, and checks after each start and ever
   applied past. So the disk's format is unchanged, and a restart replays no old checks. A follower that gets the request late says so, and is checked again.
 - **The snapshot thread does the hashing.** The event loop only clones, which it already does for each trace.
 
-| state, on a busy 32-core machine | clone, on the event loop | hash, on the other thread |
+| state (development build, load average 100 on 32 cores) | clone, on the event loop | hash, on the other thread |
 | --- | --- | --- |
-COSTS
+| an array of 30 million counters, all written | 5 µs | 1.3 s |
+| a million lone variables | 5 µs | 0.14 s |
 
 A replica rests 100 times as long as it hashed, so a large host is checked less often than each minute and costs at most 1% of a core.
 After a restart it rests 10 times as long.
@@ -60,6 +61,9 @@ After a restart it rests 10 times as long.
 | Refill it from the majority | It may hold the only right data. Two old folders make a wrong majority, and so does a wrong leader that has refilled a blank replica. |
 | Never stand for election | It may be the only live replica with the last entry, and the host would stay down. |
 | **Keep logging and voting, serve nothing, and hand the lead over** | Chosen. |
+
+The first version still let a divergent replica that fell behind be sent a snapshot, which overwrote it. Now it is refilled only once it
+answers that it is blank.
 
 When two replicas differ and the third is away, both stop serving, and the third decides when it returns. A fault may cost time, but not a right answer.
 

@@ -15,6 +15,7 @@ use tessel_sim::{Comeback, Fault, Hardware, World, ms};
 use tessel_wire::log::Mutation;
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::reclaim::{Body, Order, Residence};
+use tessel_wire::replica;
 use tessel_wire::status::ReplicaStatus;
 use tessel_wire::worker::Request;
 use tessel_wire::{Content, HostId, Key, NodeId, Timestamp, Value, VarId};
@@ -53,6 +54,10 @@ fn corrupt(world: &mut World, node: NodeId) {
     restart(world, node, Comeback::Intact);
 }
 
+fn planted(world: &World, node: NodeId) -> Option<&tessel_wire::Cell> {
+    world.node(node)?.state(HOST)?.state().cell(PLANTED)
+}
+
 fn replica(world: &World, node: NodeId) -> ReplicaStatus {
     let copies = world.node(node).expect("it is up").status().copies;
     copies.into_iter().find(|copy| copy.host == HOST).expect("it has the host").replica
@@ -83,6 +88,7 @@ fn use_host(world: &mut World) -> Verdict {
 fn repair(world: &mut World, node: NodeId) -> Verdict {
     restart(world, node, Comeback::Empty);
     await_verdict(world, &[ONE, TWO, THREE], &[])?;
+    world.run_until("a passed check", |world| replica(world, node).checks_passed > 0)?;
     world.run_until("the home to lead", |world| world.leader(HOST) == Some(ONE))
 }
 
@@ -97,8 +103,7 @@ fn a_divergent_home_is_reported_and_serves_nothing_until_it_is_refilled() {
         restart(world, ONE, Comeback::Intact);
         run_unserved_by(world, &[ONE], 2 * SECOND);
         assert_eq!(replica(world, ONE).divergent, [ONE]);
-        let planted = |node| world.node(node)?.state(HOST)?.state().cell(PLANTED).cloned();
-        assert_ne!(planted(ONE), planted(TWO));
+        assert_ne!(planted(world, ONE), planted(world, TWO));
         repair(world, ONE)
     });
 }
@@ -126,7 +131,11 @@ fn two_replicas_that_differ_both_stop_until_the_third_shows_which_is_right() {
     tell(|world| {
         // The third must answer the restarted one, but it gets no request for a digest.
         world.hold(|packet| {
-            packet.to == THREE && format!("{:?}", packet.message).contains("Consistency")
+            let PeerMessage::Replica(_, replica::Message::Linked { body, .. }) = &packet.message
+            else {
+                return false;
+            };
+            packet.to == THREE && matches!(body, replica::Body::Consistency(_))
         });
         corrupt(world, TWO);
         world.run_for(ms(400));
@@ -149,6 +158,30 @@ fn three_replicas_that_all_differ_serve_nothing_and_refill_no_one() {
     restart(&mut world, TWO, Comeback::Empty);
     run_unserved_by(&mut world, &[ONE, TWO, THREE], 5 * SECOND);
     assert_eq!(replica(&world, TWO).applied_index, 0);
+}
+
+#[test]
+fn a_divergent_replica_that_falls_behind_is_not_overwritten_by_a_snapshot() {
+    let mut world = World::new(Hardware { log_limit: 4, ..Hardware::plain(3, 3) }, 0);
+    world.settle().unwrap();
+    corrupt(&mut world, THREE);
+    await_verdict(&mut world, &[ONE, TWO, THREE], &[THREE]).unwrap();
+    world.hold(|packet| match &packet.message {
+        PeerMessage::Replica(HOST, replica::Message::Linked { .. }) => packet.to == THREE,
+        _ => false,
+    });
+    (0..20).for_each(|_| _ = world.complete(0, [Append(A)]).unwrap());
+    // After a restart, the leader's log goes back only as far as its last snapshot.
+    restart(&mut world, ONE, Comeback::Intact);
+    world.run_until("the home to lead", |world| world.leader(HOST) == Some(ONE)).unwrap();
+    world.held().clear();
+    world.release();
+    world.run_for(5 * SECOND);
+    assert!(replica(&world, THREE).applied_index < replica(&world, ONE).applied_index);
+    assert_ne!(planted(&world, THREE), planted(&world, ONE));
+    repair(&mut world, THREE).unwrap();
+    world.forget_divergence();
+    world.judge(Fences::MayStay).unwrap();
 }
 
 #[test]

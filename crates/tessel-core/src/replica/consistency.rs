@@ -12,9 +12,9 @@
 //!   reaches neither a client nor another disk.
 //! - It still votes and logs, because its log is as good as any. It may even be elected, since it
 //!   may hold the end of the log, and then hands the lead to a sound replica.
-//! - Its state is never deleted or replaced. A majority can be wrong, so that is for an operator.
-//! - It stays divergent until a later check finds it with the majority. Every replica remembers
-//!   the verdict, so a restart of the divergent one does not clear it.
+//! - No snapshot replaces its state. A majority can be wrong, so that is for an operator to decide.
+//! - It stays divergent until it is emptied, or a later check finds it with the majority. Every
+//!   replica remembers the verdict, so a restart of the divergent one does not clear it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -86,6 +86,11 @@ impl Checker {
         }
     }
 
+    /// `node` has said that it has no data, so whatever made it divergent is gone.
+    pub fn note_blank(&mut self, node: NodeId) {
+        self.divergent.remove(&node);
+    }
+
     pub fn is_divergent(&self, node: NodeId) -> bool {
         self.divergent.contains(&node)
     }
@@ -138,6 +143,11 @@ impl Replica {
         self.checker.is_divergent(self.me)
     }
 
+    /// A snapshot must neither spread a divergent state nor overwrite one.
+    pub(super) fn may_send_snapshot(&self, to: NodeId) -> bool {
+        !self.is_divergent() && !self.checker.is_divergent(to)
+    }
+
     pub(super) fn divergent_replicas(&self) -> Vec<NodeId> {
         self.configuration().nodes().filter(|&node| self.checker.is_divergent(node)).collect()
     }
@@ -163,11 +173,15 @@ impl Replica {
     /// A replica that restarts, or that missed a verdict, does not know who is divergent. So the
     /// followers tell a new leader until it has run a check, and from then on it tells them.
     fn repeat_verdict(&mut self) {
-        let divergent = self.divergent_replicas();
+        let (me, divergent) = (self.me, self.divergent_replicas());
         let Some(leader) = self.leader().filter(|_| !divergent.is_empty()) else { return };
+        // One that an operator has emptied says so in its answer, and can then be refilled.
+        for &node in divergent.iter().filter(|&&node| node != me) {
+            self.send(node, self.peers.question(node));
+        }
         let verdict =
             |check| Body::Consistency(Message::Verdict { check, sound: Vec::new(), divergent });
-        match (leader == self.me, self.has_current_verdict()) {
+        match (leader == me, self.has_current_verdict()) {
             (true, true) => self.tell_all(&verdict(self.checker.last_verdict.1)),
             (false, false) => self.tell(leader, verdict(HEARSAY)),
             _ => {}

@@ -118,7 +118,7 @@ impl Incoming {
 impl Replica {
     pub(super) fn refill_if_needed(&mut self, node: NodeId) {
         let progress = self.progress(node);
-        if progress.state == ProgressState::Snapshot || self.is_divergent() {
+        if progress.state == ProgressState::Snapshot || !self.may_send_snapshot(node) {
             return;
         }
         let out_of_reach = progress.next_idx <= self.raft.store().base().index;

@@ -195,6 +195,9 @@ impl Replica {
     }
 
     pub(super) fn handle_answer(&mut self, from: NodeId, term: Term, end: Point, company: Company) {
+        if end == Point::default() {
+            self.checker.note_blank(from);
+        }
         self.rejoin.hear_of(company);
         let Some(answer) = self.rejoin.answers.get_mut(&from) else { return self.try_to_join() };
         *answer = Answer::End(match *answer {
