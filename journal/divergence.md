@@ -87,3 +87,6 @@ A node that misses the muster cannot report its number, but neither is it traced
 `tessel-sim --restore` takes backups amid a seed's faults, and judges each against the history. It restores the last, brings back an old
 folder, and runs the same load on the same variables under every checker. It keeps the same hosts, so rewriting handles is
 left to real processes. `tessel torture` takes a backup every 3 seconds, and ends by restoring the last.
+
+Seed 4961 failed because of the simulator itself. Its fallback backup, which gets one try, met a leader that was handing back, and was rightly
+refused. That try now waits until every home leads.

@@ -27,11 +27,16 @@ impl World {
     /// A cluster of [plain](Hardware::plain) machines, once every host is led by its home.
     pub fn ready(nodes: usize, workers: usize, seed: u64) -> Verdict<Self> {
         let mut world = Self::new(Hardware::plain(nodes, workers), seed);
-        world.run_until("every home to lead", |world| {
+        world.await_homes()?;
+        Ok(world)
+    }
+
+    /// Lets time pass until the cluster is healthy, and every host is led by its home.
+    pub(crate) fn await_homes(&mut self) -> Verdict {
+        self.run_until("every home to lead", |world| {
             let mut hosts = world.map().hosts.iter();
             world.is_healthy() && hosts.all(|(&host, copies)| world.leader(host) == Some(copies[0]))
-        })?;
-        Ok(world)
+        })
     }
 
     /// Lets time pass until `done`, which is `what` should happen.

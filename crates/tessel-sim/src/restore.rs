@@ -50,6 +50,8 @@ fn back_up_amid_faults(
         backups.extend(taken);
     })?;
     if backups.is_empty() {
+        // A leader that is still handing back to its home would rightly spoil the one try.
+        world.await_homes()?;
         let failed = |why| Promise::Progress.broken(format!("a calm backup failed: {why}"));
         backups.push(world.back_up(|_| {}).or_else(failed)?);
     }
