@@ -128,6 +128,7 @@ impl StoredCopy {
             match record {
                 Record::Ballot(latest) => ballot = latest,
                 Record::Restart(point) => (entries, needed) = (Vec::new(), point.index),
+                Record::Rewrite(point, kept) => (entries, needed) = (kept, point.index),
                 Record::Entries(new) => {
                     let Some(first) = new.first().map(|entry| entry.point.index) else { continue };
                     entries.truncate(entries.partition_point(|entry| entry.point.index < first));

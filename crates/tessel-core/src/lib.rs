@@ -8,7 +8,8 @@
 //!
 //! That is a transaction's path, and `docs/architecture.md` follows one along it. Beside it,
 //! [`reclaim`] deletes what no one can reach, [`placement`] says where copies go, and [`backup`]
-//! cuts one state out of a running cluster. [`rules`] names what the promises rest on.
+//! cuts one state out of a running cluster. [`pieces`] carries messages of any size between nodes, and
+//! [`rules`] names what the promises rest on.
 
 pub mod backup;
 pub mod disk;
@@ -16,6 +17,7 @@ pub mod gateway;
 pub mod host;
 mod io;
 pub mod node;
+pub mod pieces;
 pub mod placement;
 pub mod reclaim;
 pub mod replica;

@@ -178,9 +178,19 @@ impl Connection {
         limit: usize,
         mut deliver: impl FnMut(T),
     ) -> Result<(), Broken> {
+        self.receive_raw(buffer, limit, |body| frame::decode(body).map(&mut deliver))
+    }
+
+    /// As [`Self::receive`], but delivers the body of each frame without decoding it.
+    pub fn receive_raw(
+        &mut self,
+        buffer: &mut [u8],
+        limit: usize,
+        mut deliver: impl FnMut(&[u8]) -> Result<(), FrameError>,
+    ) -> Result<(), Broken> {
         let mut take_all = |mut input: &[u8]| {
-            while let Some(message) = frame::take(&mut input, limit)? {
-                deliver(message);
+            while let Some(body) = frame::take_raw(&mut input, limit)? {
+                deliver(body)?;
             }
             Ok::<_, FrameError>(input.len())
         };

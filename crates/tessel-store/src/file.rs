@@ -23,7 +23,9 @@ use tessel_wire::{ClusterId, NodeId, frame};
 use crate::error::{Doing, Result, StoreError};
 
 /// The version of the disk format. It covers the encoding of the map, the records and the mutations.
-pub const VERSION: u32 = 3;
+pub const VERSION: u32 = 4;
+/// Later versions have only added to this one, so its files can still be read.
+const OLDEST_VERSION: u32 = 3;
 
 const MAGIC: [u8; 8] = *b"TESSELDB";
 /// The extension of a file or folder that is not yet in its place.
@@ -148,7 +150,7 @@ impl Reader {
         self.owner.cluster = ClusterId(u64::from_le_bytes(cluster));
         self.owner.node = NodeId(u32::from_le_bytes(node));
         match u32::from_le_bytes(version) {
-            VERSION => Ok(()),
+            OLDEST_VERSION..=VERSION => Ok(()),
             found => Err(StoreError::Version { path: self.path.clone(), found }),
         }
     }
@@ -278,4 +280,12 @@ fn replacing_a_file_leaves_another_link_to_it_whole() {
     fs::hard_link(shelf.path.join("file"), shelf.path.join("link")).unwrap();
     shelf.save("file", &0).unwrap();
     assert!(shelf.load::<Vec<u8>>("link").unwrap() == long);
+}
+
+#[test]
+fn a_file_of_version_3_can_be_read() {
+    let fields = [&MAGIC[..], &3_u32.to_le_bytes(), &[0; 12]].concat();
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, [&fields[..], &crc32fast::hash(&fields).to_le_bytes()].concat()).unwrap();
+    assert!(Reader::open(file.path()).is_ok());
 }

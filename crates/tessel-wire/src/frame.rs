@@ -28,6 +28,8 @@ pub enum FrameError {
     Garbled(#[from] postcard::Error),
     #[error("a message was followed by {0} stray bytes")]
     Trailing(usize),
+    #[error("a frame was lost on the way")]
+    Gap,
 }
 
 pub fn preamble() -> [u8; PREAMBLE_BYTES] {
@@ -48,10 +50,12 @@ pub fn check_preamble(bytes: [u8; PREAMBLE_BYTES]) -> Result<(), FrameError> {
 
 /// Appends `message` to `out`, unframed.
 pub fn encode_into<T: Serialize + ?Sized>(message: &T, out: &mut Vec<u8>) {
-    postcard::serialize_with_flavor(message, Appender(out)).expect("wire types always encode")
+    postcard::serialize_with_flavor(message, Appender(out, usize::MAX))
+        .expect("wire types always encode")
 }
 
-struct Appender<'a>(&'a mut Vec<u8>);
+/// Appends to a buffer. It fails rather than copy a run of bytes that would take it past a length.
+struct Appender<'a>(&'a mut Vec<u8>, usize);
 
 impl Flavor for Appender<'_> {
     type Output = ();
@@ -68,6 +72,7 @@ impl Flavor for Appender<'_> {
         match bytes.len() {
             8 => self.0.extend_from_slice(&bytes[..8]),
             ..=10 => bytes.iter().for_each(|&byte| self.0.push(byte)),
+            size if self.0.len() + size > self.1 => Err(postcard::Error::SerializeBufferFull)?,
             _ => self.0.extend_from_slice(bytes),
         }
         Ok(())
@@ -98,15 +103,38 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, FrameError> {
 
 /// Appends `message` to `out` as one frame.
 pub fn put<T: Serialize>(message: &T, out: &mut Vec<u8>) {
+    assert!(put_within(message, u32::MAX as usize, out), "a frame's length fits in its header");
+}
+
+/// Appends `message` to `out` as one frame if it encodes to at most `limit` bytes, and says whether
+/// it did. Finding that a large value does not fit costs no copy of it.
+pub fn put_within<T: Serialize>(message: &T, limit: usize, out: &mut Vec<u8>) -> bool {
     let start = out.len();
     out.extend_from_slice(&[0; LENGTH_BYTES]);
-    encode_into(message, out);
+    let end = out.len().saturating_add(limit);
+    if postcard::serialize_with_flavor(message, Appender(out, end)).is_err() || out.len() > end {
+        out.truncate(start);
+        return false;
+    }
     let size = (out.len() - start - LENGTH_BYTES) as u32;
     out[start..][..LENGTH_BYTES].copy_from_slice(&size.to_le_bytes());
+    true
+}
+
+/// Appends one frame whose body is these bytes, one part after another.
+pub fn put_raw(parts: &[&[u8]], out: &mut Vec<u8>) {
+    let size = parts.iter().map(|part| part.len() as u32).sum::<u32>();
+    out.extend_from_slice(&size.to_le_bytes());
+    parts.iter().for_each(|part| out.extend_from_slice(part));
 }
 
 /// Takes one frame off the front of `input`, if all of it has arrived.
 pub fn take<T: DeserializeOwned>(input: &mut &[u8], limit: usize) -> Result<Option<T>, FrameError> {
+    take_raw(input, limit)?.map(decode).transpose()
+}
+
+/// As [`take`], but returns the frame's body without decoding it.
+pub fn take_raw<'a>(input: &mut &'a [u8], limit: usize) -> Result<Option<&'a [u8]>, FrameError> {
     let Some((length, rest)) = input.split_first_chunk::<LENGTH_BYTES>() else { return Ok(None) };
     let size = u32::from_le_bytes(*length) as usize;
     if size > limit {
@@ -114,5 +142,5 @@ pub fn take<T: DeserializeOwned>(input: &mut &[u8], limit: usize) -> Result<Opti
     }
     let Some((body, rest)) = rest.split_at_checked(size) else { return Ok(None) };
     *input = rest;
-    decode(body).map(Some)
+    Ok(Some(body))
 }

@@ -4,7 +4,7 @@
 pub const VALUE_BYTES: usize = 1 << 20;
 /// One encoded request from a worker, and so one transaction. Also one answer to a read.
 pub const TRANSACTION_BYTES: usize = 8 << 20;
-/// One frame on any connection.
+/// One frame on any connection. Between nodes a message may be larger, since it travels in pieces.
 pub const FRAME_BYTES: usize = 32 << 20;
 /// The elements of one array.
 pub const ARRAY_LEN: u64 = 1 << 28;

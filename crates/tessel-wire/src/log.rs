@@ -119,4 +119,7 @@ pub enum Record {
     Ballot(Ballot),
     /// Drops every entry: the log goes on from a snapshot at this point, which is already saved.
     Restart(Point),
+    /// A `Restart` and the entries after it, as one step. It repeats entries that were logged long
+    /// ago, so that the old part of the log can be dropped.
+    Rewrite(Point, Vec<Entry>),
 }

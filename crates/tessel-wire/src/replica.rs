@@ -113,6 +113,10 @@ pub enum Body {
     },
     /// The sender is about to stop, and will not take the lead.
     Retiring,
+    /// The leader's log ends here, and the receiver has acknowledged none of the rest for a while.
+    Behind {
+        end: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

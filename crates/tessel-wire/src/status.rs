@@ -64,6 +64,8 @@ pub struct ReplicaStatus {
     /// The addresses that it is [waiting](Role::Waiting) for too, which are no member's.
     pub unheard_seeds: Vec<String>,
     pub hindrance: Option<Hindrance>,
+    /// Whether it has had entries to apply for several seconds, and has applied none.
+    pub stalled: bool,
 }
 
 /// Why a host's only copy has not started on an order to move.

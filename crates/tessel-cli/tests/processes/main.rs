@@ -6,6 +6,7 @@ mod browser;
 mod commands;
 mod hostile;
 mod inside;
+mod large;
 mod ledger;
 mod membership;
 mod nonsense;

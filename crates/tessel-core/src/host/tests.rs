@@ -301,3 +301,44 @@ fn a_take_from_a_window_examines_few_items_and_skips_those_of_others() {
     assert!(taken.is_sorted_by(|a, b| a < b) && !taken.contains(&others));
     assert!(HOLDER_LOOKUPS.get() < 2 * ITEMS as usize, "{} lookups", HOLDER_LOOKUPS.get());
 }
+
+fn megabyte(fill: u64) -> Value {
+    Value::from(&vec![fill as u8; 1_000_000][..])
+}
+
+impl Bench {
+    /// Hears these decisions together, and checks the size of the log entries that come of them.
+    fn expect_small_entries_after(&mut self, decided: impl Iterator<Item = u64>) {
+        while self.speculative.take_batch().is_some() {}
+        decided.for_each(|n| self.decide(n));
+        let sizes = std::iter::from_fn(|| self.speculative.take_batch().map(|it| it.0.len()));
+        let sizes: Vec<_> = sizes.collect();
+        assert!(sizes.iter().sum::<usize>() > limits::FRAME_BYTES);
+        assert!(sizes.iter().all(|&size| size < 2 << 20), "{sizes:?}");
+    }
+}
+
+#[test]
+fn large_decisions_that_come_together_are_logged_in_several_entries() {
+    let mut b = Bench::new();
+    for n in 1..=34 {
+        b.prepare(n, Write::Set(VALUE.var.at(n), megabyte(n)));
+        b.speculative.take_batch();
+    }
+    b.expect_small_entries_after(1..=34);
+}
+
+#[test]
+fn so_are_the_large_commits_that_waited_for_one_intent() {
+    let mut b = Bench::new();
+    let queue = VarId { serial: 2, ..COUNT.var };
+    b.speculative.mutation(Mutation::Create(queue, Shape::Queue { capacity: None }, Timestamp(1)));
+    b.prepare(1, Write::Put(queue, Value::default()));
+    for n in 2..=35 {
+        let part = Part { writes: vec![Write::Put(queue, megabyte(n))], ..Part::default() };
+        let (id, priority, hosts, (members, trace)) =
+            (id(n), priority(n), vec![HOST], Default::default());
+        b.send(n, Request::Commit(Proposal { id, priority, hosts, part, members, trace }.into()));
+    }
+    b.expect_small_entries_after(1..=1);
+}

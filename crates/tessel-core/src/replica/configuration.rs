@@ -121,7 +121,7 @@ impl Replica {
             return;
         }
         let Some(mut configuration) = self.next_configuration(order) else { return };
-        self.append_batch();
+        while self.append_batch() {}
         configuration.at = Point { term: self.term(), index: self.end().index + 1 };
         let place = |node: &NodeId| self.wish.copies.iter().take_while(|&it| it != node).count();
         configuration.voters.sort_by_key(place);

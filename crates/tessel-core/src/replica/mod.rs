@@ -9,6 +9,7 @@
 //! - `configuration` moves the copies to where the map wants them;
 //! - `office` proposes a leader's mutations, and checks that it still leads;
 //! - `unpack` reads the mutations in another leader's entries;
+//! - `stall` notices a log that has stopped committing;
 //! - `writer` logs and saves, and holds back whatever speaks for the disk until it is flushed;
 //! - `refill` streams a snapshot to a copy that the `log` in memory no longer reaches.
 //!
@@ -24,6 +25,7 @@ mod office;
 mod peers;
 mod refill;
 mod rejoin;
+mod stall;
 #[cfg(test)]
 mod tests;
 mod unpack;
@@ -46,6 +48,7 @@ use self::office::Office;
 use self::peers::Peers;
 use self::refill::Incoming;
 use self::rejoin::Rejoin;
+use self::stall::Stall;
 use self::unpack::Unpacker;
 pub use self::witness::Seeds;
 use self::writer::Writer;
@@ -56,7 +59,7 @@ use crate::state::{Fetched, SpeculativeState};
 
 /// The time between heartbeats. Every timeout counts ticks, and ticks that were missed count as
 /// one, so a copy never takes its own pause for another's silence.
-const TICK: Duration = Duration::from_millis(50);
+pub(crate) const TICK: Duration = Duration::from_millis(50);
 
 /// Who leads, as far as this copy knows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -74,7 +77,8 @@ pub enum Lead {
 struct Sizes {
     /// Applied entries kept in memory, in case a copy turns out to lag.
     tail_bytes: usize,
-    /// The most kept for a copy that is known to need them, and is catching up.
+    /// The most kept for a copy that is known to need them, and is catching up. A snapshot
+    /// transfer [adds](Replica::kept_for_snapshots) to this.
     catch_up_bytes: usize,
     /// One append, chunk of a snapshot or spell of applying, unless one entry or mutation is larger.
     message_bytes: usize,
@@ -102,6 +106,7 @@ pub struct Replica {
     saved_epoch: u64,
     writer: Writer,
     unpacker: Unpacker,
+    stall: Stall,
     /// The next entry to apply wakes variables that are still on the disk.
     awaits_fetch: bool,
     /// Exactly while Raft says that this copy leads.
@@ -154,6 +159,7 @@ impl Replica {
             writer: Writer::new(stored.ballot, &log),
             raft: election::member(me, log, sizes),
             unpacker: Unpacker::default(),
+            stall: Stall::default(),
             awaits_fetch: false,
             office: None,
             incoming: None,
@@ -204,7 +210,7 @@ impl Replica {
         match event {
             DiskEvent::Flushed(_, number) => self.handle_flushed(number),
             DiskEvent::Saved(_, point) => self.handle_saved(point),
-            DiskEvent::WantSnapshot(_) => self.save_own_snapshot(),
+            DiskEvent::WantSnapshot(_) => self.free_old_log(),
             DiskEvent::MapSaved(epoch) => self.saved_epoch = epoch,
             DiskEvent::Fetched(..) | DiskEvent::Discarded(_) => {}
         }
@@ -249,6 +255,7 @@ impl Replica {
         }
         self.hand_over_if_drained();
         self.write();
+        self.watch_for_stall(now);
         self.dispatch();
         effects.append(&mut self.outbox);
     }
@@ -267,10 +274,11 @@ impl Replica {
 
     /// When to poll again, if nothing else happens first. It may be in the past.
     pub fn next_timer(&self) -> Time {
+        let timer = self.next_tick.min(self.stall.next_timer());
         match (self.can_apply(), self.may_dawdle()) {
             (true, _) => Time::default(),
-            (false, true) => self.next_tick,
-            (false, false) => self.next_tick.min(self.proposal_due()),
+            (false, true) => timer,
+            (false, false) => timer.min(self.proposal_due()),
         }
     }
 
@@ -322,6 +330,7 @@ impl Replica {
             voters: self.configuration().voters.clone(),
             unheard_seeds: self.unheard_seeds().to_vec(),
             hindrance: self.hindrance(),
+            stalled: self.stall.is_stalled(),
         }
     }
 
@@ -353,6 +362,7 @@ impl Replica {
         let current = term == self.term();
         match body {
             Body::Canvass { race, end } => self.handle_canvass(from, term, race, end),
+            Body::Behind { end } if current => self.stall.hear_of(end),
             Body::Resign if current => self.doubt(from),
             Body::Check { round } if current => self.tell(from, Body::Checked { round }),
             Body::Checked { round } if current => self.handle_checked(from, round),
@@ -366,7 +376,9 @@ impl Replica {
             // Raft trusts that these name an entry that it has.
             Body::Heartbeat { commit: index } | Body::Appended { index }
                 if term >= self.term() && index > self.end().index => {}
-            Body::Appended { .. } | Body::Mismatch { .. } | Body::Alive if current => {
+            Body::Alive if current => self.handle_alive(from),
+            Body::Appended { index } if current => self.handle_appended(from, index),
+            Body::Mismatch { .. } if current => {
                 self.step(from, term, body);
                 self.heard_from_follower(from);
             }
@@ -438,9 +450,10 @@ impl Replica {
 
     fn trim_log(&mut self) {
         let (applied, needed) = (self.raft.raft_log.applied, self.oldest_needed());
+        let most = self.sizes.catch_up_bytes + self.kept_for_snapshots();
         let log = self.raft.mut_store();
         log.trim(applied.min(needed), self.sizes.tail_bytes);
-        log.trim(applied, self.sizes.catch_up_bytes);
+        log.trim(applied, most);
     }
 
     /// The last entry of the log, flushed or not.

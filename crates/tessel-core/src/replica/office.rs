@@ -8,8 +8,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use raft::eraftpb;
-use tessel_wire::log::Configuration;
+use raft::{ProgressState, eraftpb};
+use tessel_wire::log::{Configuration, Point};
 use tessel_wire::replica::Body;
 use tessel_wire::{NodeId, Term};
 
@@ -19,7 +19,7 @@ use super::refill::Outgoing;
 use super::{Replica, codec};
 use crate::Time;
 use crate::rules::Rule;
-use crate::state::{Position, SpeculativeState};
+use crate::state::{FULL_BATCH_BYTES, Position, SpeculativeState};
 
 /// While this many entries are unsettled, the next batch stays open and grows.
 const ENTRIES_IN_FLIGHT: usize = 2;
@@ -27,8 +27,7 @@ const ENTRIES_IN_FLIGHT: usize = 2;
 /// an unsettled one more closely than this.
 const SMALL_BATCH_BYTES: usize = 2 << 10;
 const SMALL_BATCH_SPACING: Duration = Duration::from_millis(2);
-/// A batch this large gains nothing by growing, so a few more may be unsettled.
-const FULL_BATCH_BYTES: usize = 1 << 20;
+/// A full batch gains nothing by waiting, so a few more may be unsettled.
 const FULL_ENTRIES_IN_FLIGHT: usize = 4;
 /// Unacknowledged appends to one follower, and the same when some of them may be large.
 pub const APPENDS_IN_FLIGHT: usize = 16;
@@ -78,6 +77,12 @@ pub struct Follower {
     checked_round: u64,
     /// As of the last tick.
     kept_up: bool,
+    /// The last entry that it had acknowledged at the last tick, and for how many ticks it has been
+    /// stuck there with later entries to come.
+    pub matched: u64,
+    pub stuck_ticks: usize,
+    /// The size so far of the snapshot that it is being sent, or is catching up from.
+    pub snapshot_bytes: usize,
 }
 
 impl Follower {
@@ -170,9 +175,10 @@ impl Replica {
         }
     }
 
-    pub(super) fn append_batch(&mut self) {
-        let Some(office) = &mut self.office else { return };
-        let Some((data, position)) = self.speculative.take_batch() else { return };
+    /// Proposes the oldest batch, and says whether there was one.
+    pub(super) fn append_batch(&mut self) -> bool {
+        let Some(office) = &mut self.office else { return false };
+        let Some((data, position)) = self.speculative.take_batch() else { return false };
         assert!(office.serving, "only a serving leader edits");
         let entry = eraftpb::Entry { data: data.into(), ..Default::default() };
         assert!(self.raft.append_entry(&mut [entry]), "Raft has no limit on uncommitted entries");
@@ -180,6 +186,7 @@ impl Replica {
         office.unsettled.push_back(Proposed { index, position, round });
         office.sent_round = round;
         self.raft.bcast_append();
+        true
     }
 
     pub(super) fn ask_for_check(&mut self) {
@@ -229,6 +236,7 @@ impl Replica {
             self.tick_refill(node);
         }
         self.note_who_keeps_up();
+        self.tell_laggards();
         self.tick_hand_back();
     }
 
@@ -241,11 +249,55 @@ impl Replica {
         for (&node, follower) in &mut office.followers {
             let progress = self.raft.prs().get(codec::id(node));
             follower.kept_up = progress.is_some_and(|progress| progress.matched >= level);
+            if follower.kept_up {
+                follower.snapshot_bytes = 0;
+            }
         }
     }
 
     pub(super) fn follower_nodes(&self) -> Vec<NodeId> {
         self.office.iter().flat_map(|office| office.followers.keys().copied()).collect()
+    }
+
+    /// A follower has answered a heartbeat.
+    ///
+    /// Raft would take that to mean that its unanswered appends are lost, and send more. But heartbeats
+    /// overtake large appends, so on a slow link each would add another copy to the queue. An empty
+    /// append keeps its place behind the others, and the answer to it shows whether they were lost.
+    pub(super) fn handle_alive(&mut self, node: NodeId) {
+        if self.follower(node).is_none() {
+            return;
+        }
+        let (progress, log) = (self.progress(node), self.raft.store());
+        let last_sent = progress.next_idx - 1;
+        let lacks_entries = progress.matched < self.end().index
+            && progress.state != ProgressState::Snapshot
+            && last_sent >= log.base().index;
+        if lacks_entries && !progress.is_paused() {
+            self.raft.send_append(codec::id(node));
+        } else if lacks_entries && let Ok(term) = self.raft.raft_log.term(last_sent) {
+            // It goes by way of Raft's outbox, to follow the appends that are still there.
+            let after = Point { term: Term(term), index: last_sent };
+            let commit = self.raft.raft_log.committed;
+            let empty = Body::Append { after, entries: Vec::new(), commit };
+            self.raft.msgs.extend(codec::to_raft(self.me, node, self.term(), empty));
+        }
+        self.heard_from_follower(node);
+    }
+
+    pub(super) fn handle_appended(&mut self, node: NodeId, index: u64) {
+        if self.follower(node).is_none() {
+            return;
+        }
+        // Raft ends a probe only on news of a later entry, which an empty append does not bring.
+        let progress = self.progress_mut(node);
+        let is_found = progress.matched == index && progress.next_idx == index + 1;
+        if progress.state == ProgressState::Probe && is_found {
+            progress.become_replicate();
+            self.raft.send_append(codec::id(node));
+        }
+        self.step(node, self.term(), Body::Appended { index });
+        self.heard_from_follower(node);
     }
 
     pub(super) fn heard_from_follower(&mut self, node: NodeId) {
@@ -261,6 +313,7 @@ impl Replica {
     pub(super) fn forget_follower(&mut self, node: NodeId) {
         let Some(follower) = self.follower(node) else { return };
         (follower.refill, follower.retiring, follower.kept_up) = (None, false, false);
+        follower.snapshot_bytes = 0;
         let next = self.end().index + 1;
         *self.progress_mut(node) = raft::Progress::new(next, APPENDS_IN_FLIGHT);
     }
@@ -272,9 +325,9 @@ impl Replica {
         let needs = present.map(|(&node, _)| {
             let progress = self.progress(node);
             match progress.state {
-                raft::ProgressState::Probe => progress.next_idx - 1,
-                raft::ProgressState::Replicate => progress.matched,
-                raft::ProgressState::Snapshot => progress.pending_snapshot,
+                ProgressState::Probe => progress.next_idx - 1,
+                ProgressState::Replicate => progress.matched,
+                ProgressState::Snapshot => progress.pending_snapshot,
             }
         });
         needs.min().unwrap_or(u64::MAX)

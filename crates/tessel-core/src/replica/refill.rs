@@ -130,7 +130,7 @@ impl Replica {
         let Some(office) = &mut self.office else { return };
         let Some(follower) = office.followers.get_mut(&node) else { return };
         follower.refill = snapshot.map(|snapshot| {
-            office.streams += 1;
+            (office.streams, follower.snapshot_bytes) = (office.streams + 1, 0);
             Outgoing::new(office.streams, snapshot)
         });
         self.fill_window(node);
@@ -163,8 +163,24 @@ impl Replica {
     fn fill_window(&mut self, node: NodeId) {
         let bytes = self.sizes.message_bytes;
         while let Some(chunk) = self.outgoing(node).and_then(|refill| refill.cut(bytes)) {
+            self.follower(node).into_iter().for_each(|it| it.snapshot_bytes += chunk.data.len());
             self.tell(node, Body::Chunk(chunk));
         }
+    }
+
+    /// How much more of the log to keep in memory, for followers that will go on from a snapshot.
+    ///
+    /// A follower can catch up at all only if its link and its disk are each faster than the log grows.
+    /// Then less than the snapshot's size is logged while it travels, and again while it is saved. Any
+    /// fixed allowance would run out for some size of snapshot, and the transfer would repeat for ever.
+    pub(super) fn kept_for_snapshots(&self) -> usize {
+        let followers = self.office.iter().flat_map(|office| office.followers.values());
+        2 * followers.map(|follower| follower.snapshot_bytes).max().unwrap_or(0)
+    }
+
+    /// How many chunks of the latest snapshot this replica has taken in.
+    pub(super) fn chunks_received(&self) -> u64 {
+        self.incoming.as_ref().map_or(0, |incoming| incoming.chunks)
     }
 
     fn outgoing(&mut self, node: NodeId) -> Option<&mut Outgoing> {
@@ -175,7 +191,7 @@ impl Replica {
         if self.leader() != Some(from) || self.is_installing() {
             return;
         }
-        // On a slow link the heartbeats are queued behind the chunks.
+        // A chunk shows that the leader is alive as well as a heartbeat does.
         self.raft.election_elapsed = 0;
         let (id, point) = ((self.term(), chunk.stream), chunk.point);
         self.incoming.take_if(|incoming| incoming.id < id);

@@ -114,7 +114,11 @@ impl Replica {
             let waits = speaks_for_disk(&body) && Rule::AckWaitsForDisk.kept();
             let Some(message) = self.peers.seal(to, Term(raw.term), body) else { continue };
             if waits && !self.writer.unflushed.is_empty() {
-                self.writer.held.push_back((self.writer.issued, to, message));
+                // The empty appends that queued behind a large one all get the same answer.
+                let held = (self.writer.issued, to, message);
+                if self.writer.held.back() != Some(&held) {
+                    self.writer.held.push_back(held);
+                }
             } else {
                 self.send(to, message);
             }
@@ -139,10 +143,21 @@ impl Replica {
             && self.raft.raft_log.unstable_entries().is_empty()
     }
 
-    pub(super) fn save_own_snapshot(&mut self) {
-        let idle = self.writer.saving == self.writer.saved;
-        if idle && self.raft.raft_log.applied > self.writer.saved.index {
+    /// The disk wants to drop the oldest part of the node's log, and this replica has entries there.
+    ///
+    /// A snapshot covers the entries that are applied. A stalled replica cannot apply the rest, and
+    /// would keep all that the node's other replicas log meanwhile. So it logs those entries again.
+    pub(super) fn free_old_log(&mut self) {
+        let (saved, applied) = (self.writer.saved, self.raft.raft_log.applied);
+        if self.writer.saving != saved {
+            return;
+        }
+        if applied > saved.index {
             self.save(self.applied_snapshot());
+        } else if applied == saved.index && self.stall.is_stalled() && self.is_flushed() {
+            let log = self.raft.store();
+            let entries = (applied + 1..=log.end().index).map(|index| log.entry(index).clone());
+            self.writer.records.push(Record::Rewrite(saved, entries.collect()));
         }
     }
 

@@ -28,7 +28,7 @@ pub use dormant::{Bundle, Shelved};
 pub use fetch::{Fetch, Fetched};
 use heap::Place;
 pub use heap::{Chores, Heap, Scan};
-pub use speculative::{Position, SpeculativeState};
+pub use speculative::{FULL_BATCH_BYTES, Position, SpeculativeState};
 pub use table::Table;
 pub use variable::{Items, Variable};
 

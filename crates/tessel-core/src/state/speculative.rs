@@ -11,6 +11,10 @@ use tessel_wire::{VarId, frame};
 
 use super::{Chores, Fetch, Fetched, State, Undo};
 
+/// A batch this large takes no further transaction. A log entry is one batch, so it holds at most
+/// this much and the writes of one more transaction.
+pub const FULL_BATCH_BYTES: usize = 1 << 20;
+
 /// A count of the mutations made through a speculative state.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Position(u64);
@@ -22,7 +26,10 @@ pub struct SpeculativeState {
     /// For the mutations after `durable`, oldest first.
     undo: VecDeque<Undo>,
     durable: Position,
-    /// The encoded mutations that have not been handed to the log, and how many they are.
+    /// The batches that are full and have not been handed to the log, oldest first, and their size.
+    full: VecDeque<(Vec<u8>, Position)>,
+    full_bytes: usize,
+    /// The encoded mutations after those, and how many they are.
     batch: Vec<u8>,
     batched: usize,
     /// The dormant variables for the next fetch. One is out at a time.
@@ -56,6 +63,17 @@ impl SpeculativeState {
         self.undo.push_back(self.state.exchange(mutation));
     }
 
+    /// Starts another batch if this one is full. A leader calls this before it logs a transaction's
+    /// writes, so the state between two batches never has part of a transaction.
+    pub fn begin_transaction(&mut self) {
+        if self.batch.len() >= FULL_BATCH_BYTES
+            && let Some(batch) = self.close_batch()
+        {
+            self.full_bytes += batch.0.len();
+            self.full.push_back(batch);
+        }
+    }
+
     /// Everything in [`Self::state`] is durable once this position is.
     pub fn head(&self) -> Position {
         Position(self.durable.0 + self.undo.len() as u64)
@@ -66,13 +84,18 @@ impl SpeculativeState {
         self.durable
     }
 
-    /// The size of the next batch so far.
+    /// The size of the mutations that have not been handed to the log.
     pub fn batch_bytes(&self) -> usize {
-        self.batch.len()
+        self.full_bytes + self.batch.len()
     }
 
-    /// The mutations since the last batch, as an encoded `Vec<Mutation>`, and the position they reach.
+    /// The oldest batch, as an encoded `Vec<Mutation>`, and the position that it reaches.
     pub fn take_batch(&mut self) -> Option<(Vec<u8>, Position)> {
+        let full = self.full.pop_front().inspect(|(data, _)| self.full_bytes -= data.len());
+        full.or_else(|| self.close_batch())
+    }
+
+    fn close_batch(&mut self) -> Option<(Vec<u8>, Position)> {
         if self.batched == 0 {
             return None;
         }
@@ -92,7 +115,8 @@ impl SpeculativeState {
     pub fn roll_back(&mut self) {
         self.undo.drain(..).rev().for_each(|undo| self.state.undo(undo));
         self.batch.clear();
-        self.batched = 0;
+        self.full.clear();
+        (self.batched, self.full_bytes) = (0, 0);
     }
 
     /// Applies mutations that some leader has committed.

@@ -20,6 +20,7 @@ use socket2::{Domain, Socket, Type};
 use tessel_tls::Identity;
 use tessel_wire::NodeId;
 use tessel_wire::handshake::{Greeting, Hello, LinkId, Rejection};
+use tessel_wire::peer::PeerMessage;
 
 use super::addresses::Addresses;
 use crate::connection::{Broken, Connection};
@@ -94,7 +95,7 @@ pub struct Dial {
     tries: usize,
     /// When to connect again.
     pub due: Instant,
-    pub held: Vec<u8>,
+    pub held: Vec<PeerMessage>,
     held_until: Instant,
     wanted_until: Instant,
 }
@@ -114,7 +115,7 @@ impl Dial {
     }
 
     /// Where to put a message until there is a link.
-    pub fn hold(&mut self, now: Instant) -> &mut Vec<u8> {
+    pub fn hold(&mut self, now: Instant) -> &mut Vec<PeerMessage> {
         self.wanted_until = now + HOLD;
         if self.held.is_empty() {
             self.held_until = now + HOLD;

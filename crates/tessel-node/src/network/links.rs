@@ -21,21 +21,17 @@ use tessel_core::node::Input;
 use tessel_tls::Identity;
 use tessel_wire::handshake::{Greeting, LinkId, Rejection};
 use tessel_wire::peer::PeerMessage;
-use tessel_wire::{ClusterId, ClusterMap, NodeId, frame, limits};
+use tessel_wire::{ClusterId, ClusterMap, NodeId};
 
 use super::addresses::Addresses;
-use super::bulk::Siding;
 use super::dial::{Dial, Dialler, Progress};
+use super::framing::Framing;
 use crate::connection::{Broken, Connection};
 use crate::mailbox::Mailbox;
 use crate::reactor::{Owner, Registry};
 use crate::system;
 
 const READ_BYTES: usize = 256 << 10;
-/// With this much unsent, further messages for a peer are dropped.
-const BACKLOG_BYTES: usize = 2 * limits::FRAME_BYTES;
-/// With this much unsent, large answers wait for other messages to go first.
-const BUSY_BYTES: usize = 256 << 10;
 /// Between dials that no message is waiting for. Every node may expect every other at one moment.
 const DIAL_AHEAD_EVERY: Duration = Duration::from_millis(8);
 /// None is begun while this many are under way, so a slow network sets the pace.
@@ -43,7 +39,7 @@ const FEW_DIALS: usize = 4;
 
 struct Link {
     connection: Connection,
-    siding: Siding,
+    framing: Framing,
     /// The peer's name for it.
     theirs: LinkId,
     /// Whether the peer is known to use it. If not, it may be a dial that the peer had given up.
@@ -52,18 +48,7 @@ struct Link {
 
 impl Link {
     fn new(connection: Connection, theirs: LinkId, confirmed: bool) -> Self {
-        Self { connection, siding: Siding::default(), theirs, confirmed }
-    }
-
-    /// Writes once, and tops up from the siding. So that is empty if nothing is unsent.
-    fn flush(&mut self) -> Result<(), Broken> {
-        self.connection.flush()?;
-        while self.connection.unsent() < BUSY_BYTES
-            && let Some(answer) = self.siding.pop()
-        {
-            frame::put(&answer, self.connection.outbox());
-        }
-        Ok(())
+        Self { connection, framing: Framing::new(), theirs, confirmed }
     }
 }
 
@@ -78,7 +63,7 @@ pub struct Links {
     dial_ahead_at: Instant,
     /// Peers whose sockets have news.
     ready: BTreeSet<NodeId>,
-    unflushed: Vec<NodeId>,
+    unflushed: BTreeSet<NodeId>,
     buffer: Box<[u8]>,
 }
 
@@ -105,7 +90,7 @@ impl Links {
             expected: BTreeSet::new(),
             dial_ahead_at: Instant::now(),
             ready: BTreeSet::new(),
-            unflushed: Vec::new(),
+            unflushed: BTreeSet::new(),
             buffer: vec![0; READ_BYTES].into(),
         }
     }
@@ -173,13 +158,13 @@ impl Links {
 
     fn establish(&mut self, peer: NodeId, mut link: Link, inputs: &mut Vec<Input>) {
         tracing::debug!(%peer, "linked");
-        if let Some(mut dial) = self.dials.remove(&peer) {
-            link.connection.outbox().append(&mut dial.held);
+        if let Some(dial) = self.dials.remove(&peer) {
+            dial.held.iter().for_each(|message| link.framing.send(message, &mut link.connection));
         }
         self.links.insert(peer, link);
         self.expected.remove(&peer);
         self.ready.insert(peer);
-        self.unflushed.push(peer);
+        self.unflushed.insert(peer);
         inputs.push(Input::PeerLinked(peer));
     }
 
@@ -187,7 +172,7 @@ impl Links {
         if let Some(link) = self.links.get_mut(&peer) {
             link.connection.note(event);
             if link.connection.can_flush() {
-                self.unflushed.push(peer);
+                self.unflushed.insert(peer);
             }
         } else if let Some(dial) = self.dials.get_mut(&peer) {
             dial.note(event);
@@ -243,8 +228,12 @@ impl Links {
             link.confirmed = true;
             inputs.push(Input::Peer(peer, message));
         };
-        match link.connection.receive(&mut self.buffer, limits::FRAME_BYTES, deliver) {
-            Ok(()) => self.ready.extend(link.connection.can_receive().then_some(peer)),
+        match link.framing.receive(&mut link.connection, &mut self.buffer, now, deliver) {
+            Ok(()) => {
+                self.ready.extend(link.connection.can_receive().then_some(peer));
+                self.unflushed
+                    .extend(link.framing.can_flush(&link.connection, now).then_some(peer));
+            }
             Err(why) => self.unlink(peer, &why, now, inputs),
         }
     }
@@ -281,44 +270,24 @@ impl Links {
         })
     }
 
-    /// Queues a message for the next flush, or drops it.
+    /// Queues a message for the next flush, or holds it until there is a link.
     pub fn send(&mut self, peer: NodeId, message: &PeerMessage, now: Instant) {
-        let (backlog, out) = match self.links.get_mut(&peer) {
-            Some(Link { connection, siding, .. }) => {
-                let is_busy = connection.unsent() >= BUSY_BYTES || !siding.is_empty();
-                if is_busy && siding.divert(message) {
-                    return;
-                }
-                if connection.unsent() == 0 {
-                    self.unflushed.push(peer);
-                }
-                (connection.unsent(), connection.outbox())
-            }
-            None => {
-                let held = self.dial(peer, now).hold(now);
-                (held.len(), held)
-            }
+        let Some(link) = self.links.get_mut(&peer) else {
+            return self.dial(peer, now).hold(now).push(message.clone());
         };
-        let start = out.len();
-        if backlog < BACKLOG_BYTES {
-            frame::put(message, out);
-        }
-        // The peer would hang up on it, and lose every other message too.
-        if out.len() - start > limits::FRAME_BYTES {
-            tracing::error!(%peer, "dropped a message of {} bytes", out.len() - start);
-            out.truncate(start);
-        }
+        link.framing.send(message, &mut link.connection);
+        self.unflushed.insert(peer);
     }
 
     pub fn flush(&mut self, now: Instant, inputs: &mut Vec<Input>) {
-        let mut topped_up = BTreeSet::new();
-        while let Some(peer) = self.unflushed.pop() {
-            let Some(link) = self.links.get_mut(&peer) else { continue };
-            match link.flush() {
-                Ok(()) => topped_up.extend(link.connection.can_flush().then_some(peer)),
+        for peer in mem::take(&mut self.unflushed) {
+            let Some(Link { connection, framing, .. }) = self.links.get_mut(&peer) else {
+                continue;
+            };
+            match framing.flush(connection, now) {
+                Ok(()) => self.unflushed.extend(framing.can_flush(connection, now).then_some(peer)),
                 Err(why) => self.unlink(peer, &why, now, inputs),
             }
         }
-        self.unflushed.extend(topped_up);
     }
 }

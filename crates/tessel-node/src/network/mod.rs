@@ -7,6 +7,7 @@
 mod addresses;
 mod bulk;
 mod dial;
+mod framing;
 mod lanes;
 mod links;
 #[cfg(test)]

@@ -1,7 +1,7 @@
 //! One node's disk: a log that its copies share, and a snapshot for each.
 //!
 //! A crash keeps what was flushed and any prefix of the rest. A saved snapshot drops the records
-//! that it covers, so recovery cannot lean on them.
+//! that it covers, and a rewrite drops those before it, so recovery cannot lean on them.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -88,7 +88,10 @@ impl Disk {
     pub fn finish_flush(&mut self, log_limit: usize) -> Vec<DiskEvent> {
         let mut reached = BTreeMap::new();
         for append in self.unflushed.drain(..std::mem::take(&mut self.flushing)) {
-            self.platter.copies.entry(append.host).or_default().records.extend(append.records);
+            let files = self.platter.copies.entry(append.host).or_default();
+            files.records.extend(append.records);
+            let rewrite = files.records.iter().rposition(|it| matches!(it, Record::Rewrite(..)));
+            files.drop_oldest(rewrite.unwrap_or(0));
             reached.insert(append.host, append.number);
         }
         let mut events = Vec::new();
@@ -168,11 +171,17 @@ impl Files {
     /// Drops the oldest records, as far as a snapshot at `point` stands for them.
     fn drop_covered(&mut self, point: Point) {
         let covered = |record: &&Record| match record {
-            Record::Entries(entries) => entries.iter().all(|e| e.point.index <= point.index),
+            Record::Entries(entries) | Record::Rewrite(_, entries) => {
+                entries.iter().all(|entry| entry.point.index <= point.index)
+            }
             Record::Restart(from) => from.index <= point.index,
             Record::Ballot(_) => true,
         };
-        let count = self.records.iter().take_while(covered).count();
+        self.drop_oldest(self.records.iter().take_while(covered).count());
+    }
+
+    /// Drops this many records, except for the last ballot among them.
+    fn drop_oldest(&mut self, count: usize) {
         let ballot = self.records.drain(..count).rfind(|r| matches!(r, Record::Ballot(_)));
         self.records.splice(..0, ballot);
     }

@@ -75,7 +75,8 @@ impl Keeper {
 
     pub fn is_over_limit(&self) -> bool {
         let ledger = self.ledger.lock();
-        ledger.closed_bytes() > self.limit.bytes(&ledger)
+        // Rewritten entries are not asked for again until more than their size has been logged.
+        ledger.closed_bytes() > self.limit.bytes(&ledger) + 2 * ledger.rewritten_bytes()
     }
 
     /// The hosts to ask for a snapshot now. None is asked twice within `gap` about one segment.

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use tessel_wire::log::{Ballot, Point, Record};
-use tessel_wire::{HostId, Term};
+use tessel_wire::{HostId, Term, frame};
 
 use super::batch::Batch;
 use super::manifest::{FIRST_OFFSET, Manifest, Segment};
@@ -56,6 +56,8 @@ struct Account {
     saved: Saved,
     /// How many snapshots are on their way to the disk.
     saving: usize,
+    /// The size of its last [`Record::Rewrite`], if it has saved no snapshot since.
+    rewritten_bytes: u64,
 }
 
 impl Ledger {
@@ -119,7 +121,12 @@ impl Ledger {
     fn note_record(&mut self, host: HostId, record: &Record) {
         match record {
             Record::Ballot(ballot) => self.account(host).ballot = *ballot,
-            Record::Restart(_) => self.used.iter_mut().for_each(|used| _ = used.tops.remove(&host)),
+            Record::Restart(_) => self.drop_entries(host),
+            Record::Rewrite(_, entries) => {
+                self.drop_entries(host);
+                self.last().tops.extend(entries.last().map(|last| (host, last.point)));
+                self.account(host).rewritten_bytes = frame::encoded_len(entries) as u64;
+            }
             Record::Entries(entries) => {
                 let Some((first, last)) = entries.first().zip(entries.last()) else { return };
                 // The term of what is left on top is unknown, and no snapshot has term 0.
@@ -131,12 +138,18 @@ impl Ledger {
         }
     }
 
+    fn drop_entries(&mut self, host: HostId) {
+        self.used.iter_mut().for_each(|used| _ = used.tops.remove(&host));
+        self.account(host).rewritten_bytes = 0;
+    }
+
     pub fn begin_saving(&mut self, host: HostId) {
         self.account(host).saving += 1;
     }
 
     pub fn end_saving(&mut self, host: HostId, saved: Saved) {
         self.account(host).saving -= 1;
+        self.account(host).rewritten_bytes = 0;
         self.note_saved(host, saved);
     }
 
@@ -181,6 +194,11 @@ impl Ledger {
 
     pub fn snapshot_bytes(&self) -> u64 {
         self.hosts.values().map(|account| account.saved.bytes).sum()
+    }
+
+    /// The size of the entries that their replicas can only log again, and not put in a snapshot.
+    pub fn rewritten_bytes(&self) -> u64 {
+        self.hosts.values().map(|account| account.rewritten_bytes).sum()
     }
 
     fn last(&mut self) -> &mut Used {

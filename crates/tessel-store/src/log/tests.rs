@@ -55,6 +55,15 @@ fn entries_that_were_replaced_or_dropped_hold_no_segment() {
 }
 
 #[test]
+fn entries_that_were_rewritten_hold_only_their_new_segment() {
+    let Record::Entries(waiting) = entries(1, 2..=5) else { unreachable!() };
+    let (rewrite, other) =
+        (Record::Rewrite(point(1, 1), waiting), Record::Ballot(Default::default()));
+    let log = [entries(1, 2..=5), other.clone(), rewrite, other];
+    assert_eq!(retired(&log, point(1, 1)), 2);
+}
+
+#[test]
 fn the_entry_that_disagrees_with_a_leaders_snapshot_is_kept() {
     assert_eq!(retired(&[entries(1, 2..=5), entries(1, 6..=9)], point(2, 5)), 0);
 }

@@ -117,6 +117,9 @@ impl Story {
                 let point = Point { term: self.next_term(), index: unsettled + 1 };
                 return Some(self.settle(host, point));
             }
+            19 if self.saved == self.settled && log.points.contains(&self.saved) => {
+                Record::Rewrite(self.saved, log.after(self.saved))
+            }
             6 | 7 => log.extend(self.next_term(), unsettled + 1, 1),
             _ => log.extend(self.term, last.index + 1, rng.random_range(1..4)),
         };

@@ -118,3 +118,31 @@ fn a_full_disk_stops_the_store() {
     assert_eq!(running.events.iter().count(), 0);
     assert_eq!(read_back(&root).unwrap()[&BUSY].entries, [entry(2, 10)]);
 }
+
+#[test]
+fn entries_that_no_snapshot_can_cover_are_rewritten_seldom_and_read_back() {
+    let root = enrolled(&map(1));
+    let mut running = Running::start(&root);
+    let waiting: Vec<_> = (2..=5).map(|index| entry(index, LOG_LIMIT as usize / 2)).collect();
+    running.log(QUIET, Record::Entries(waiting.clone()));
+    let (mut index, mut rewrites) = (1, 0);
+    while rewrites < 5 {
+        index += 1;
+        assert!(index < 20_000, "the old segments are not asked for");
+        running.append(BUSY, index, 4000);
+        let wanted = std::mem::take(&mut running.wanted);
+        if wanted.contains(&BUSY) {
+            running.save(BUSY, snapshot_at(BUSY, index));
+        }
+        if wanted.contains(&QUIET) {
+            running.log(QUIET, Record::Rewrite(snapshot_at(QUIET, 1).point, waiting.clone()));
+            running.wanted.retain(|&host| host != QUIET);
+            rewrites += 1;
+        }
+    }
+    drop(running);
+    assert!(index * 4000 > 4 * LOG_LIMIT, "only {index} entries came between five rewrites");
+    let stored = read_back(&root).unwrap();
+    assert!(stored[&QUIET].entries == waiting);
+    assert!(stored[&BUSY].snapshot.as_ref().unwrap().point.index > 1, "the log never moved on");
+}

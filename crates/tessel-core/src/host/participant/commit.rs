@@ -36,6 +36,7 @@ impl Participant {
         self.accept(&valid, step);
         let (proposal, accesses) = (valid.proposal.clone(), valid.accesses);
         let id = proposal.id;
+        step.speculative.begin_transaction();
         step.speculative.mutation(Mutation::Outcome(id, Some(Outcome::Prepared(proposal.clone()))));
         let (since, recovery) = (Some(step.now), RecoveryTimer::new(step.now, fence_delay));
         self.add_prepared(Prepared { proposal, accesses, vote: None, since, recovery });
@@ -68,6 +69,7 @@ impl Participant {
         timestamp: Timestamp,
         step: &mut Step,
     ) -> Vec<Key> {
+        step.speculative.begin_transaction();
         // An earlier leader may have shown this timestamp as the version of something else.
         let version = timestamp.max(self.clock.first());
         for (var, shape) in &proposal.part.creates {

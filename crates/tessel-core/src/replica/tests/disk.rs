@@ -28,6 +28,8 @@ impl Image {
 pub struct Disk {
     pub image: Image,
     pub stalled: bool,
+    /// How long a snapshot takes to save, if not ten times as long as a flush.
+    pub save_ms: Option<u64>,
     /// Each is due at its millisecond. The two queues overtake each other.
     appends: VecDeque<(u64, u64, Vec<Record>)>,
     snapshots: VecDeque<(u64, Snapshot)>,
@@ -40,7 +42,7 @@ impl Disk {
                 self.appends.push_back((now + takes, number, records))
             }
             DiskJob::Snapshot(_, snapshot) => {
-                self.snapshots.push_back((now + 10 * takes, *snapshot))
+                self.snapshots.push_back((now + self.save_ms.unwrap_or(10 * takes), *snapshot))
             }
             DiskJob::Map(_)
             | DiskJob::Shelve(_)

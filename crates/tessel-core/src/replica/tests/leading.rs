@@ -116,7 +116,7 @@ fn a_stand_in_hands_back_in_a_few_round_trips() {
     }
 }
 
-fn body(packet: &Packet) -> Option<&Body> {
+pub fn body(packet: &Packet) -> Option<&Body> {
     if let Message::Linked { body, .. } = &packet.message { Some(body) } else { None }
 }
 

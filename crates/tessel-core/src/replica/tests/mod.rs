@@ -5,6 +5,7 @@ mod disk;
 mod garbled;
 mod group;
 mod history;
+mod lagging;
 mod leading;
 mod moving;
 mod seeded;

@@ -50,6 +50,13 @@ impl Rig {
     }
 }
 
+impl Remote {
+    /// The next small message on a link, without its frame's number.
+    fn hear(&mut self, rig: &mut Rig) -> PeerMessage {
+        self.message::<(u8, PeerMessage)>(rig).1
+    }
+}
+
 fn pair() -> [Rig; 2] {
     let (first, second) = (listener(), listener());
     let map = map_of(&[first.address(), second.address()]);
@@ -95,7 +102,7 @@ fn of_two_hellos_in_flight_the_lower_nodes_wins() {
         let greeting: Greeting = theirs.opening(&mut rig);
         assert_eq!(greeting == Greeting::Refused(Rejection::Duplicate), me < peer);
         let mut winner = if me < peer { rig.answer(&far, 2) } else { theirs };
-        assert_eq!(winner.message::<PeerMessage>(&mut rig), PeerMessage::Epoch(1));
+        assert_eq!(winner.hear(&mut rig), PeerMessage::Epoch(1));
     }
 }
 
@@ -144,7 +151,7 @@ fn a_dead_peer_is_reported_and_its_successor_hears_nothing_old() {
 fn a_newer_dial_replaces_the_link_and_a_belated_one_does_not() {
     let mut one = Rig::first(&[""]);
     let (mut old, _) = one.greet(hello_from_two(1, 5));
-    old.send(&PeerMessage::Epoch(1));
+    old.send(&(0_u8, PeerMessage::Epoch(1)));
     until(|| one.turn().heard() == [1]);
     assert_eq!(one.greet(hello_from_two(1, 4)).1, Greeting::Refused(Rejection::Duplicate));
 
@@ -153,7 +160,7 @@ fn a_newer_dial_replaces_the_link_and_a_belated_one_does_not() {
     let (mut restarted, _) = one.greet(hello_from_two(2, 1));
     redialled.expect_close(&mut one);
     one.say(TWO, 9);
-    assert_eq!(restarted.message::<PeerMessage>(&mut one), PeerMessage::Epoch(9));
+    assert_eq!(restarted.hear(&mut one), PeerMessage::Epoch(9));
     assert_eq!((one.linked(), one.lost()), (3, 0));
 }
 
@@ -177,7 +184,7 @@ fn a_dial_for_another_cluster_or_node_is_refused() {
 fn garbage_from_a_peer_ends_the_link() {
     let mut one = Rig::first(&[""]);
     let (mut two, _) = one.greet(hello_from_two(1, 1));
-    two.send(&[0xff_u8; 20]);
+    two.send(&(0_u8, [0xff_u8; 20]));
     two.expect_close(&mut one);
     assert_eq!((one.inputs.len(), one.linked()), (1, 1));
 }
@@ -190,7 +197,7 @@ fn a_partition_is_outlasted_by_redialling_and_nothing_is_sent_twice() {
     let mut one = Rig::first(&[two.address()]);
     one.say(TWO, 1);
     let mut old = one.answer(&two, 1);
-    assert_eq!(old.message::<PeerMessage>(&mut one), PeerMessage::Epoch(1));
+    assert_eq!(old.hear(&mut one), PeerMessage::Epoch(1));
 
     old.socket.attach_filter(&DROP_ALL).unwrap();
     two.tcp.attach_filter(&DROP_ALL).unwrap();
@@ -209,7 +216,7 @@ fn a_partition_is_outlasted_by_redialling_and_nothing_is_sent_twice() {
     let mut new = one.answer(&two, 2);
     let mut last = 2;
     while last < u64::MAX {
-        let PeerMessage::Epoch(number) = new.message(&mut one) else { panic!("not what was sent") };
+        let PeerMessage::Epoch(number) = new.hear(&mut one) else { panic!("not what was sent") };
         assert!(number > last);
         last = number;
     }
@@ -228,7 +235,7 @@ fn a_peer_that_is_only_slow_keeps_its_link() {
         std::thread::sleep(Duration::from_millis(15));
     }
     for number in 0..=100 {
-        assert_eq!(link.message::<PeerMessage>(&mut one), PeerMessage::Epoch(number));
+        assert_eq!(link.hear(&mut one), PeerMessage::Epoch(number));
     }
     assert_eq!((one.linked(), one.lost()), (1, 0));
 }
@@ -278,9 +285,32 @@ fn large_answers_let_other_messages_pass_and_go_once_however_often_they_are_aske
             Input::Peer(_, PeerMessage::FromHost(answer)) => Some(answer.id.0),
             _ => None,
         }));
-        arrived.len() > 101 || arrived.len() > 1 && arrived[1].is_some()
+        arrived.len() > 101 || arrived.first().is_some_and(Option::is_some)
     });
-    assert!(arrived.into_iter().eq([Some(0), None].into_iter().chain((1..=100).map(Some))));
+    assert!(arrived.into_iter().eq([None].into_iter().chain((0..=100).map(Some))));
+}
+
+#[test]
+fn a_message_larger_than_any_frame_arrives_even_if_it_had_to_wait_for_the_link() {
+    let [mut one, mut two] = pair();
+    let huge = PeerMessage::Map(map_of(&[&"x".repeat(limits::FRAME_BYTES + 1)]));
+    one.network.send_to_peer(TWO, &huge, Instant::now());
+    one.say(TWO, 1);
+    until(|| {
+        one.turn();
+        two.turn().count(|input| matches!(input, Input::Peer(..))) == 2
+    });
+    assert!(matches!(two.inputs.last(), Some(Input::Peer(_, message)) if *message == huge));
+}
+
+#[test]
+fn a_lost_frame_breaks_the_link_and_the_peer_is_not_taken_for_dead() {
+    let mut one = Rig::first(&[""]);
+    let (mut two, _) = one.greet(hello_from_two(1, 1));
+    two.send(&(0_u8, PeerMessage::Epoch(1)));
+    two.send(&(2_u8, PeerMessage::Epoch(3)));
+    two.expect_close(&mut one);
+    assert_eq!((one.heard(), one.lost()), (vec![1], 0));
 }
 
 #[test]

@@ -1,0 +1,41 @@
+//! A log entry that is larger than any frame, such as earlier versions could write.
+
+use tessel_core::disk::DiskJob;
+use tessel_store::Folder;
+use tessel_wire::log::{Entry, Mutation, Point, Record};
+use tessel_wire::{Content, HostId, Shape, Timestamp, Value, VarId, frame, limits};
+
+use crate::rig::{Rig, eventually, in_time, read, text};
+
+const HOST: HostId = HostId(1);
+
+#[tokio::test]
+async fn a_host_with_an_oversize_entry_on_one_disk_commits_restarts_and_is_backed_up() {
+    let mut rig = Rig::new(3);
+    let worker = rig.worker(1).await;
+    let var = in_time(worker.atomically(async |tx| tx.on(HOST).var(1_i64))).await.unwrap();
+    rig.kill_all();
+
+    let (store, stored) = Folder::open(rig.node(0).dir()).unwrap().start(|_| {}).unwrap();
+    let last = stored[&HOST].entries.last().unwrap().point;
+    let shape = Shape::One(Content::Value(Value::from(&vec![7; limits::VALUE_BYTES][..])));
+    let create = |serial| VarId { host: HOST, maker: 1, serial };
+    let create = |serial| Mutation::Create(create(serial), shape.clone(), Timestamp(1));
+    let data = frame::encode(&Vec::from_iter((0..33).map(create)));
+    assert!(data.len() > limits::FRAME_BYTES);
+    let entry = Entry { point: Point { index: last.index + 1, ..last }, data: data.into() };
+    let records = vec![Record::Entries(vec![entry])];
+    store.submit([DiskJob::Append { host: HOST, number: 1, records }]);
+    drop(store);
+
+    for value in [2, 3] {
+        (0..3).for_each(|index| rig.node_mut(index).restart().unwrap());
+        eventually("every replica has the entry", || {
+            let survey = rig.survey().ok().filter(|survey| survey.is_settled())?;
+            survey.copies(HOST).all(|(_, it)| it.replica.applied_index > last.index).then_some(())
+        });
+        assert_eq!(read(&worker, &var).await, value - 1);
+        in_time(worker.atomically(async |tx| var.write(tx, value))).await.unwrap();
+    }
+    rig.tessel(&["backup", text(&rig.dir.path().join("backup"))]).ok();
+}

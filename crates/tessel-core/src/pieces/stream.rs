@@ -1,0 +1,131 @@
+//! A queue of large messages for one peer, and the rules for which message goes in which queue.
+
+use std::collections::VecDeque;
+
+use rustc_hash::FxHashSet;
+use tessel_wire::host::{FromHost, Reply, Request, ToHost};
+use tessel_wire::peer::PeerMessage;
+use tessel_wire::replica::{Body, Message};
+use tessel_wire::{RequestId, Term, frame};
+
+use super::Overrun;
+
+/// A stream's number on the wire. A host's log has the host's own number.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct StreamId(pub u64);
+
+impl StreamId {
+    const REQUESTS: Self = Self(1 << 32);
+    const REPLIES: Self = Self(2 << 32);
+    const OTHERS: Self = Self(3 << 32);
+
+    pub fn of(message: &PeerMessage) -> Self {
+        match message {
+            PeerMessage::Replica(host, _) => Self(host.0.into()),
+            PeerMessage::ToHost(_) => Self::REQUESTS,
+            PeerMessage::FromHost(_) => Self::REPLIES,
+            _ => Self::OTHERS,
+        }
+    }
+
+    /// With this much waiting, the stream takes no more.
+    fn limit(self) -> usize {
+        match self {
+            Self::REQUESTS | Self::OTHERS => 64 << 20,
+            Self::REPLIES => 256 << 20,
+            // A leader limits its own appends and chunks in flight, and none may be refused for its size.
+            _ => usize::MAX,
+        }
+    }
+}
+
+/// Whether `message`, however small, must not overtake the messages in its stream.
+///
+/// A follower rejects an append that overtakes another, and the leader would send both again. A host
+/// that is asked about a commit before it arrives fences the commit out. A probe is like a heartbeat.
+pub fn keeps_order(message: &PeerMessage) -> bool {
+    match message {
+        PeerMessage::Replica(_, Message::Linked { body: Body::Append { .. }, .. }) => true,
+        PeerMessage::ToHost(message) => message.request != Request::Probe,
+        _ => false,
+    }
+}
+
+/// What makes two messages the same for their receiver, for the kinds that a sender may repeat.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Identity {
+    Request(RequestId),
+    Answer(RequestId, Term),
+    Chunk { link: u64, term: Term, snapshot: u64, number: u64 },
+}
+
+impl Identity {
+    fn of(message: &PeerMessage) -> Option<Self> {
+        match message {
+            // A commit is never repeated, but an inquiry about it may use the same id.
+            PeerMessage::ToHost(ToHost { request: Request::Commit(_), .. }) => None,
+            PeerMessage::ToHost(ToHost { id, .. }) => {
+                (*id != RequestId::default()).then_some(Self::Request(*id))
+            }
+            PeerMessage::FromHost(FromHost { id, term, reply: Reply::Answer(_), .. }) => {
+                Some(Self::Answer(*id, *term))
+            }
+            &PeerMessage::Replica(_, Message::Linked { link, term, body: Body::Chunk(ref it) }) => {
+                Some(Self::Chunk { link, term, snapshot: it.stream, number: it.number })
+            }
+            _ => None,
+        }
+    }
+}
+
+/// See the [module](self).
+#[derive(Default)]
+pub struct Stream {
+    /// Oldest first, each with its encoded size. A message stays until its last piece is cut.
+    messages: VecDeque<(PeerMessage, usize)>,
+    identities: FxHashSet<Identity>,
+    bytes: usize,
+    /// The encoding of the first message once it has been started, and how much of that has been cut.
+    encoded: Vec<u8>,
+    offset: usize,
+}
+
+impl Stream {
+    pub fn is_empty(&self) -> bool {
+        self.messages.is_empty()
+    }
+
+    /// Adds `message`, unless it repeats one that is waiting. An empty stream takes any message.
+    pub fn push(&mut self, id: StreamId, message: &PeerMessage) -> Result<(), Overrun> {
+        let identity = Identity::of(message);
+        if identity.is_some_and(|identity| self.identities.contains(&identity)) {
+            return Ok(());
+        }
+        if self.bytes >= id.limit() {
+            return Err(Overrun);
+        }
+        let bytes = frame::encoded_len(message);
+        self.identities.extend(identity);
+        self.messages.push_back((message.clone(), bytes));
+        self.bytes += bytes;
+        Ok(())
+    }
+
+    /// Gives `write` the next piece, and whether it ends its message. Returns the size of the piece.
+    pub fn cut(&mut self, most: usize, write: impl FnOnce(&[u8], bool)) -> usize {
+        let &(ref message, bytes) = self.messages.front().expect("an empty stream is removed");
+        if self.offset == 0 {
+            self.encoded = Vec::with_capacity(bytes);
+            frame::encode_into(message, &mut self.encoded);
+        }
+        let size = most.min(bytes - self.offset);
+        write(&self.encoded[self.offset..][..size], self.offset + size == bytes);
+        self.offset += size;
+        if self.offset == bytes {
+            Identity::of(message).inspect(|identity| _ = self.identities.remove(identity));
+            self.messages.pop_front();
+            (self.bytes, self.offset) = (self.bytes - bytes, 0);
+        }
+        size
+    }
+}
