@@ -28,13 +28,14 @@ const GAUGES: [Metric<NodeStatus>; 6] = [
     ("process_resident_memory_bytes", "Resident memory", |it| it.process.rss_bytes),
 ];
 
-const COPY_GAUGES: [Metric<CopyStatus>; 9] = [
+const COPY_GAUGES: [Metric<CopyStatus>; 10] = [
     ("tessel_copy_leads", "Whether this copy leads its host", |it| it.leader.is_some().into()),
     ("tessel_copy_takes_part", "Whether it counts towards a majority", |it| {
         matches!(it.replica.role, Role::Leader | Role::Follower).into()
     }),
     ("tessel_copy_term", "Its Raft term, which rises with each election", |it| it.replica.term.0),
     ("tessel_copy_applied_index", "The last entry it applied", |it| it.replica.applied_index),
+    ("tessel_copy_stalled", "Whether its log has stopped", |it| it.replica.stalled.into()),
     ("tessel_copy_live_variables", "Variables in memory; an array is one", |it| it.variables),
     ("tessel_copy_dormant_variables", "Variables kept only on disk", |it| it.dormant),
     ("tessel_copy_undecided", "Prepared transactions that await a decision", |it| it.undecided),

@@ -15,7 +15,7 @@ use hyper::StatusCode;
 use serde_json::json;
 use tessel_launch::{Probe, Survey};
 use tessel_wire::activity::Histogram;
-use tessel_wire::status::{NodeStatus, Role};
+use tessel_wire::status::{NodeStatus, ReplicaStatus, Role};
 use tessel_wire::{ClusterId, NodeId};
 
 use crate::output::listed;
@@ -135,11 +135,24 @@ impl Console {
 
 /// A ready node counts towards the majority of each of its hosts, so another may be restarted.
 fn check_ready(status: &NodeStatus) -> Result<(), String> {
-    let behind = status.copies.iter().filter(|copy| {
-        !matches!(copy.replica.role, Role::Leader | Role::Follower) || copy.replica.leader.is_none()
-    });
-    match behind.map(|copy| copy.host).collect::<Vec<_>>()[..] {
-        [] => Ok(()),
-        ref hosts => Err(format!("the node is not serving with {}", listed("host", hosts))),
+    let hosts_where = |test: fn(&ReplicaStatus) -> bool| -> Vec<_> {
+        status.copies.iter().filter(|copy| test(&copy.replica)).map(|copy| copy.host).collect()
+    };
+    let behind =
+        hosts_where(|it| !matches!(it.role, Role::Leader | Role::Follower) || it.leader.is_none());
+    match (&behind[..], &hosts_where(|it| it.stalled)[..]) {
+        ([], []) => Ok(()),
+        ([], hosts) => Err(format!("the log has stopped committing for {}", listed("host", hosts))),
+        (hosts, _) => Err(format!("the node is not serving with {}", listed("host", hosts))),
     }
+}
+
+#[test]
+fn a_node_with_a_stalled_log_is_not_ready() {
+    let is_ready = |stalled| {
+        let replica = ReplicaStatus { leader: Some(NodeId(1)), stalled, ..Default::default() };
+        let copies = vec![tessel_wire::status::CopyStatus { replica, ..Default::default() }];
+        check_ready(&NodeStatus { copies, ..Default::default() }).is_ok()
+    };
+    assert_eq!([false, true].map(is_ready), [true, false]);
 }

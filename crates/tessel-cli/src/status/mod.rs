@@ -167,6 +167,7 @@ fn host_json(survey: &Survey, host: HostId) -> Value {
             "term": copy.map(|copy| copy.replica.term),
             "last_index": copy.map(|copy| copy.replica.last_index),
             "applied_index": copy.map(|copy| copy.replica.applied_index),
+            "stalled": copy.map(|copy| copy.replica.stalled),
             "outcomes": copy.map(|copy| copy.outcomes),
         })
     });

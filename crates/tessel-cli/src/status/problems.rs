@@ -18,7 +18,30 @@ pub fn find(survey: &Survey) -> Vec<String> {
     let returning = survey.nodes.keys().flat_map(|&node| returning_copies(survey, node));
     let lone = survey.nodes.keys().flat_map(|&node| lone_copies(survey, node));
     let hosts = survey.map.hosts.keys().filter_map(|&host| host_trouble(survey, host));
-    silent.chain(returning).chain(lone).chain(hosts).collect()
+    let stalled = survey.map.hosts.keys().filter_map(|&host| stalled_log(survey, host));
+    silent.chain(returning).chain(lone).chain(hosts).chain(stalled).collect()
+}
+
+/// A host that has a leader, and whose log has stopped there or on a follower.
+fn stalled_log(survey: &Survey, host: HostId) -> Option<String> {
+    let leader = survey.leader(host)?;
+    let stalled = survey
+        .copies(host)
+        .filter(|(_, copy)| copy.replica.stalled && !matches!(copy.replica.role, Role::Waiting(_)));
+    let stalled: Vec<_> = stalled.map(|(node, _)| node).collect();
+    if stalled.contains(&leader) {
+        return Some(format!(
+            "Host {host} has stopped committing: its leader, node {leader}, has had entries waiting \
+             for several seconds. Check the disks of its copies, and the network between them."
+        ));
+    }
+    (!stalled.is_empty()).then(|| {
+        format!(
+            "The log of host {host} has stopped on {}. Check the disk there, and the network from \
+             node {leader}.",
+            listed("node", &stalled)
+        )
+    })
 }
 
 /// Whether no one expects `node` to be running.
@@ -127,4 +150,25 @@ fn host_trouble(survey: &Survey, host: HostId) -> Option<String> {
             Some(format!("Host {host} is not served: {why}."))
         }
     }
+}
+
+#[test]
+fn a_stalled_log_is_a_problem_though_every_host_has_its_leader() {
+    use tessel_wire::status::{CopyStatus, NodeStatus, ReplicaStatus};
+    let (host, nodes) = (HostId(1), [1, 2, 3].map(NodeId));
+    let problems = |stalled: &[u32]| {
+        let report = |node: NodeId| {
+            let leader = (node == nodes[0]).then(Default::default);
+            let (voters, stalled) = (nodes.to_vec(), stalled.contains(&node.0));
+            let replica = ReplicaStatus { voters, stalled, ..Default::default() };
+            let copies = vec![CopyStatus { host, replica, leader, ..Default::default() }];
+            (node, Ok(NodeStatus { copies, ..Default::default() }))
+        };
+        let hosts = [(host, nodes.to_vec())].into();
+        let map = tessel_wire::ClusterMap { hosts, ..Default::default() }.into();
+        find(&Survey { map, nodes: nodes.map(report).into() }).concat()
+    };
+    assert_eq!(problems(&[]), "");
+    assert!(problems(&[1, 2, 3]).starts_with("Host 1 has stopped committing"));
+    assert!(problems(&[3]).starts_with("The log of host 1 has stopped on node 3."));
 }
