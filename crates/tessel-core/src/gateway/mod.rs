@@ -302,6 +302,10 @@ impl Gateway {
         self.sessions.catch_up(trace, &self.transport, now);
     }
 
+    pub(crate) fn delays_trace(&self, began: Time, now: Time) -> bool {
+        self.coordinator.delays_trace(began, now)
+    }
+
     pub(crate) fn report_holds(&mut self, now: Time) -> Statement {
         self.sessions.report_holds(now)
     }

@@ -57,6 +57,8 @@ struct Part {
 type Mutations = Vec<(HostId, Term, Position)>;
 
 enum Task {
+    /// Answer once the large commits that the gateway had at this time have reached their hosts.
+    Begin(Time),
     /// Answer once these mutations are durable.
     Log(Mutations, Answer),
     Mark,
@@ -197,7 +199,7 @@ impl Tracer {
         suspects: &mut Vec<Holder>,
     ) -> Option<Task> {
         Some(match order {
-            Order::Muster | Order::Begin(_) => Task::Log(Vec::new(), Answer::Done),
+            Order::Muster | Order::Begin(_) => Task::Begin(site.now),
             Order::Freeze => {
                 let (mutations, clock) = part.log(self.begun, site)?;
                 for &host in &part.hosts {
@@ -264,6 +266,7 @@ impl Part {
 
     fn finish_task(&mut self, site: &mut Site) -> Option<Answer> {
         match &mut self.task {
+            Task::Begin(at) => (!site.gateway.delays_trace(*at, site.now)).then_some(Answer::Done),
             Task::Log(mutations, answer) => {
                 for &(host, term, position) in &*mutations {
                     match site.reign(host).filter(|(leader, _)| leader.term() == term) {

@@ -24,6 +24,7 @@ mod forgetting;
 mod help;
 mod recovery;
 mod round;
+mod traces;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -104,6 +105,8 @@ pub struct Coordinator {
     unsent_checked: Time,
     /// The commit decisions that are to be sent once their outcomes have been reported.
     decisions: VecDeque<(TxId, Timestamp, Arc<[HostId]>)>,
+    /// The commits that a [trace waits for](traces), and when each came.
+    large_commits: Vec<(TxId, Time)>,
     forgetting: Forgetting,
     events: VecDeque<Event>,
     stats: Stats,
@@ -147,6 +150,7 @@ impl Coordinator {
         now: Time,
     ) {
         let Commit { caller, id, call, parts } = commit;
+        self.note_if_large(id, &parts, now);
         let hosts: Arc<[_]> = parts.iter().map(|(host, _)| *host).collect();
         let proposal = |(_, part)| Proposal {
             id,
