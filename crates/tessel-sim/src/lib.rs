@@ -44,6 +44,8 @@ pub struct Options {
     pub hours: bool,
     /// Whether nodes also join, drain and leave.
     pub reshapes: bool,
+    /// Whether some values and transactions are of the largest size, and links of limited speed.
+    pub large: bool,
 }
 
 /// Runs one seed. The same seed always gives the same report.
@@ -54,6 +56,7 @@ pub fn run(seed: u64, options: Options) -> Report {
     let mut dice = Dice::new(seed);
     let plan = if options.hours { Plan::draw_hours(&mut dice) } else { Plan::draw(&mut dice) };
     let plan = Plan { reshapes: options.reshapes, ..plan };
+    let plan = if options.large { plan.enlarged(&mut dice) } else { plan };
     let mut world = World::new(plan.hardware.clone(), dice.seed());
     world.trace.lines = options.trace.then(|| format!("{plan:?}\n{:?}\n", world.map().hosts));
     let verdict = catching(|| play(&mut world, &plan, &mut dice));

@@ -32,6 +32,9 @@ struct Arguments {
     /// Have nodes join, drain and leave as well
     #[arg(long)]
     reshape: bool,
+    /// Add the largest legal values and transactions, and limit the speed of the links
+    #[arg(long)]
+    large: bool,
     /// Switch off a safety rule, such as VoteWaitsForDisk, to see seeds fail
     #[arg(long = "break", value_name = "RULE", value_parser = rule)]
     broken: Option<Rule>,
@@ -51,6 +54,7 @@ fn main() -> ExitCode {
         trace: arguments.trace,
         hours: arguments.hours,
         reshapes: arguments.reshape,
+        large: arguments.large,
     };
     let limit = if options.hours { 10 * RUNAWAY } else { RUNAWAY };
     std::thread::spawn(move || stop_runaways(limit));

@@ -23,6 +23,8 @@ pub struct Hardware {
     /// Whether they overtake each other even then. Over TCP only a broken link lets them, but the
     /// protocols may lose nothing by it except time.
     pub reorders: bool,
+    /// The speed of each link between nodes, each way. Without one, size costs a message no time.
+    pub mbit_per_second: Option<u64>,
     /// The longest that a healthy disk takes to flush.
     pub flush: Duration,
     /// How many records a host logs before its disk asks for a snapshot.
@@ -41,6 +43,7 @@ impl Hardware {
             workers,
             latency: us(400),
             reorders: false,
+            mbit_per_second: None,
             flush: us(400),
             log_limit: 1000,
             encodes: true,
@@ -74,6 +77,8 @@ pub(crate) struct Plan {
     pub lingers: bool,
     /// Whether nodes also join, drain and leave.
     pub reshapes: bool,
+    /// Whether some transactions are of the largest size.
+    pub is_large: bool,
 }
 
 impl Plan {
@@ -86,6 +91,7 @@ impl Plan {
             log_limit: dice.pick(&[4, 20, 100, 1000]),
             encodes: dice.chance(0.2),
             reorders: dice.chance(0.6),
+            mbit_per_second: None,
             pace: Pace(dice.pick(&[ms(200), ms(200), ms(400), ms(1000)])),
         };
         let (hazards, lull) = match dice.below(10) {
@@ -114,6 +120,7 @@ impl Plan {
             outage: dice.pick(&[ms(100), ms(800), ms(800), ms(3000)]),
             lingers: dice.chance(0.01),
             reshapes: false,
+            is_large: false,
         };
         if plan.hazards == Hazard::FAILOVERS {
             // Some calls must be parked, and the node away for longer than they may wait.
@@ -121,6 +128,12 @@ impl Plan {
             plan.outage = ms(6000);
         }
         plan
+    }
+
+    /// Adds the largest values and transactions, and links on which they take time.
+    pub fn enlarged(mut self, dice: &mut Dice) -> Self {
+        self.hardware.mbit_per_second = Some(dice.pick(&[200, 1000, 10_000]));
+        Self { calls: 40, is_large: true, ..self }
     }
 
     /// A run of hours at the shipped pace, in which a fault may last for one.

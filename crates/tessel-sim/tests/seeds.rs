@@ -63,6 +63,14 @@ fn runs_of_hours_keep_every_promise() {
 }
 
 #[test]
+fn runs_with_the_largest_transactions_keep_every_promise() {
+    (0..24).into_par_iter().for_each(|seed| {
+        let report = run(seed, Options { large: true, ..Options::default() });
+        report.verdict.unwrap_or_else(|it| panic!("seed {seed}: {:.2000}", it.to_string()));
+    });
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let trace = |seed| run(seed, Options { trace: true, ..Options::default() }).trace;
     (0..20).into_par_iter().for_each(|seed| {

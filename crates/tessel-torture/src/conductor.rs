@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
-use tessel::{TCounter, Tessel};
+use tessel::{Attempt, TCounter, Tessel};
+use tessel_wire::limits;
 use tokio::runtime::Runtime;
 use tokio::time::{sleep, timeout};
 
 use crate::PATIENCE;
+use crate::check::{Promise, Violation};
 use crate::journal::{Job, Journal, Step, now};
 use crate::record::Closing;
 use crate::worker::{Client, Worker, persist};
@@ -57,6 +59,39 @@ impl<'a> Conductor<'a> {
         let bells = (place * BELLS_PER_HOST..(place + 1) * BELLS_PER_HOST).collect();
         let stop = async { sleep(Duration::from_secs(2)).await };
         self.runtime.block_on(self.client.call(0, &Job::Ring { bells }, stop));
+    }
+
+    /// Commits `count` transactions of the largest size at once, and reads each back. Each writes its
+    /// values on the host at this place, and counts itself on the next host.
+    pub fn commit_largest(&self, place: usize, count: usize) -> Result<(), Violation> {
+        let commits = try_join_all((0..count).map(|nth| self.write_and_read_largest(place, nth)));
+        let (promise, what) =
+            match self.runtime.block_on(async { timeout(PATIENCE, commits).await }) {
+                Ok(Ok(whole)) if !whole.contains(&false) => return Ok(()),
+                Ok(Ok(_)) => (Promise::P1, "did not read back as it was written".to_owned()),
+                Ok(Err(error)) => (Promise::P6, format!("failed: {error}")),
+                Err(_) => (Promise::P6, "did not end".to_owned()),
+            };
+        Err(Violation::new(promise, format!("a transaction of the largest size {what}")))
+    }
+
+    async fn write_and_read_largest(&self, place: usize, nth: usize) -> tessel::Result<bool> {
+        const VALUES: usize = limits::TRANSACTION_BYTES / limits::VALUE_BYTES;
+        let Client { tessel, world, .. } = &self.client;
+        let host = |place: usize| world.hosts[place % world.hosts.len()];
+        // Each leaves a little room for its encoding, and for the rest of the request.
+        let value = |at| format!("{nth:2}{at:2}").repeat(limits::VALUE_BYTES / 4 - 32);
+        let write = async |tx: &tessel::Tx| {
+            let vars = (0..VALUES).map(|at| tx.on(host(place)).var(value(at)));
+            Ok((vars.collect::<Attempt<Vec<_>>>()?, tx.on(host(place + 1)).counter(1)?))
+        };
+        let (vars, counter) = persist(async || tessel.atomically(write).await).await?;
+        let mut is_whole = true;
+        for (at, var) in vars.iter().enumerate() {
+            let read = async |tx: &tessel::Tx| Ok((var.read(tx).await?, counter.get(tx).await?));
+            is_whole &= persist(async || tessel.atomically(read).await).await? == (value(at), 1);
+        }
+        Ok(is_whole)
     }
 
     /// Resolves every doubt once more, and reads everything that `processes` processes wrote.

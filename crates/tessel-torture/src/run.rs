@@ -87,6 +87,7 @@ impl Run<'_> {
                 cluster: &mut cluster,
                 nodes,
                 ring: &|place| conductor.ring(place),
+                commit_largest: &|place, count| conductor.commit_largest(place, count),
             };
             (nodes.run(seed), workers.join().expect("it does not panic"))
         });

@@ -62,6 +62,11 @@ impl Body<'_> {
             }
             Step::Append(key) => self.append(key).await,
             Step::Set(key) => self.write(key, self.fresh()),
+            Step::Fill(key, size) => {
+                let mut bytes = self.fresh().bytes().to_vec();
+                bytes.resize(size, b'.');
+                self.write(key, bytes[..].into())
+            }
             Step::Rewrite(key) => self.write(key, self.read(key).await?),
             Step::Transfer(from, to, amount) => self.transfer(from, to, amount).await,
             Step::Choose(key, ref steps) => {

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use tessel_core::Time;
 use tessel_core::worker::{InDoubt, Items};
-use tessel_wire::{Content, HostId, Key, Shape, Value, VarId};
+use tessel_wire::{Content, HostId, Key, Shape, Value, VarId, limits};
 
 use super::{Context, Patience, Step};
 use crate::check::Violation;
@@ -178,10 +178,25 @@ impl Mix {
     }
 
     fn transaction(&self, dice: &mut Dice) -> Vec<Step> {
+        if self.plan.is_large && dice.chance(0.3) {
+            return self.large(dice);
+        }
         match dice.below(20) {
             0 => vec![Step::Read(dice.pick(&self.lists)), Step::Fail],
             1..4 => self.reads(dice),
             _ => self.steps(dice, 2),
+        }
+    }
+
+    /// Writes or reads values of the largest size, up to as many as one transaction may write.
+    fn large(&self, dice: &mut Dice) -> Vec<Step> {
+        let (root, list) = (VarId::root(dice.pick(&self.hosts)), dice.pick(&self.lists));
+        let fill =
+            |at| Step::Fill(root.at(at), limits::VALUE_BYTES - if at == 8 { 4096 } else { 0 });
+        match dice.below(4) {
+            0 | 1 => (1..=8).map(fill).chain([Step::Set(list)]).collect(),
+            2 => vec![Step::Read(root.at(dice.within(1..=8))), Step::Append(list)],
+            _ => vec![fill(dice.within(1..=8))],
         }
     }
 

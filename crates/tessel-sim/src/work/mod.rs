@@ -29,6 +29,8 @@ pub enum Step {
     Append(Key),
     /// Writes a variable without reading it.
     Set(Key),
+    /// The same, with a value of this many bytes.
+    Fill(Key, usize),
     /// Writes back what it reads.
     Rewrite(Key),
     /// Moves an amount from the first variable to the second. Retries while the first is short.

@@ -74,6 +74,7 @@ impl World {
         let (pace, name) = (self.pace(), map.members[&id].machine.clone());
         let seeds = self.seeds(id);
         self.history.borrow_mut().elected = now;
+        self.ends.reset(id);
         let machine = self.machine(id);
         machine.life += 1;
         machine.process = Some(Process {
@@ -130,7 +131,7 @@ impl World {
 
     fn carry_out(&mut self, id: NodeId, effect: Effect) {
         match effect {
-            Effect::Peer(to, message) => self.send(id, to, message),
+            Effect::Peer(to, message) => self.transmit(id, to, message),
             Effect::Worker(conn, message) => self.send_down(conn, message),
             Effect::Disk(DiskJob::Append { host, number, records }) => {
                 self.note_sweeps(&records);

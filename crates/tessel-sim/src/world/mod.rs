@@ -4,6 +4,7 @@
 //! so the same calls on a [`World`] always tell the same story.
 
 mod agenda;
+mod bandwidth;
 mod client;
 mod connection;
 mod disk;
@@ -28,6 +29,7 @@ use tessel_core::{Time, placement};
 use tessel_wire::{ClusterId, ClusterMap, HostId, NodeId, TxId};
 
 use self::agenda::Agenda;
+use self::bandwidth::{Ends, Frame};
 use self::client::{Arrival, Client};
 use self::connection::Connection;
 use self::disk::Disk;
@@ -48,6 +50,7 @@ enum Event {
     RunNode(NodeId),
     RunWorker(usize),
     Packet(Packet),
+    Frame(Frame),
     Up(ConnId, Input),
     Down(ConnId, Arrival),
     /// For this life of the node only.
@@ -83,6 +86,7 @@ pub struct World {
     agenda: Agenda<Event>,
     machines: Vec<Machine>,
     network: Network,
+    ends: Ends,
     clients: Vec<Client>,
     connections: Vec<Connection>,
     health: Health,
@@ -114,6 +118,7 @@ impl World {
             dice: Dice::new(seed),
             agenda: Agenda::new(),
             network: Network::default(),
+            ends: Ends::default(),
             clients: Vec::new(),
             connections: Vec::new(),
             health: Health::default(),
@@ -218,6 +223,7 @@ impl World {
             Event::RunNode(node) => self.run_node(node),
             Event::RunWorker(worker) => self.run_worker(worker),
             Event::Packet(packet) => self.deliver(packet),
+            Event::Frame(frame) => self.finish_frame(frame),
             Event::Up(conn, input) => self.arrive_up(conn, input),
             Event::Down(conn, arrival) => self.arrive_down(conn, arrival),
             Event::Flushed(node, life) if self.machine(node).life == life => {

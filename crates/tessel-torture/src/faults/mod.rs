@@ -49,6 +49,10 @@ pub enum Fault {
     CutLink,
     Partition,
     LoseMessages,
+    /// Every link is slowed to 50 Mbit/s, and must carry a transaction of the largest size.
+    SlowLinks,
+    /// One host is sent several transactions of the largest size at once, more than a frame holds.
+    LargeCommits,
     JumpClock,
     FullDisk,
     EmptyDisk,

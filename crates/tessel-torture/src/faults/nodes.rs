@@ -27,7 +27,7 @@ use Fault::*;
 
 const ALWAYS: [Fault; 4] = [KillAll, PauseAll, JumpClock, FullDisk];
 /// Below three nodes a host has one copy.
-const WITH_FOLLOWERS: [Fault; 17] = [
+const WITH_FOLLOWERS: [Fault; 19] = [
     KillNode,
     KillSeveral,
     PauseNode,
@@ -37,6 +37,8 @@ const WITH_FOLLOWERS: [Fault; 17] = [
     CutLink,
     Partition,
     LoseMessages,
+    SlowLinks,
+    LargeCommits,
     EmptyDisk,
     OldDisk,
     DamagedDisk,
@@ -58,6 +60,8 @@ pub struct NodeFaults<'a> {
     pub nodes: usize,
     /// Commits a change that parked transactions wait for, on the host of the node at this index.
     pub ring: &'a dyn Fn(usize),
+    /// Commits this many transactions of the largest size, at once, on the host of that node.
+    pub commit_largest: &'a dyn Fn(usize, usize) -> Result<(), Violation>,
 }
 
 impl NodeFaults<'_> {
@@ -72,7 +76,7 @@ impl NodeFaults<'_> {
         let mut nodes: Vec<_> = (0..self.nodes).collect();
         nodes.shuffle(rng);
         let struck = match fault {
-            KillAll | PauseAll | LoseMessages | PileUp => nodes.len(),
+            KillAll | PauseAll | LoseMessages | SlowLinks | LargeCommits | PileUp => nodes.len(),
             KillSeveral | PauseSeveral => rng.random_range(2..nodes.len()),
             Partition => nodes.len() / 2,
             CutLink => 2,
@@ -127,6 +131,11 @@ impl NodeFaults<'_> {
             CutOneWay => self.cut(others, victims),
             CutLink => self.sever(&victims[..1], &victims[1..]),
             LoseMessages => self.lose(rng),
+            SlowLinks => {
+                self.stage.network.change(|weather| weather.mbit_per_second = Some(50));
+                self.load(first, 1);
+            }
+            LargeCommits => self.load(first, 5),
             StopNode => self.cluster.node_mut(first).stop(),
             DrainNode => return self.drain(first, rng).map(|()| true),
             AddNode | ReplaceNode => {
@@ -206,6 +215,11 @@ impl NodeFaults<'_> {
         self.cluster.node(node).pid().is_some_and(|pid| self.stage.shim.jump(pid, rng).is_ok())
     }
 
+    fn load(&self, node: usize, transactions: usize) {
+        let broken = (self.commit_largest)(node, transactions).err();
+        self.stage.log().violations.extend(broken);
+    }
+
     fn lose(&self, rng: &mut StdRng) {
         self.stage.network.change(|weather| weather.loss = rng.random_range(0.01..0.3));
     }
@@ -224,7 +238,7 @@ impl NodeFaults<'_> {
     fn mend_network(&self) {
         self.stage.network.change(|weather| {
             weather.cuts.retain(|cut| !matches!(cut, (End::Node(_), End::Node(_))));
-            weather.loss = 0.0;
+            (weather.loss, weather.mbit_per_second) = (0.0, None);
         });
     }
 

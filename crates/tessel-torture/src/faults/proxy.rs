@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tessel_wire::frame;
 use tessel_wire::handshake::{self, Greeting, Hello};
@@ -16,6 +17,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
 
 /// One end of a connection: a node's index, or a worker's seat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,6 +34,8 @@ pub struct Weather {
     pub cuts: BTreeSet<(End, End)>,
     /// The share of messages between nodes that vanish.
     pub loss: f64,
+    /// The speed of each link between nodes, each way, if it is limited.
+    pub mbit_per_second: Option<u32>,
     /// Workers whose next message, either way, vanishes. Since TCP never skips, the connection breaks.
     pub doomed: BTreeSet<End>,
 }
@@ -113,6 +117,7 @@ impl Network {
     ) -> io::Result<()> {
         let (mut input, mut batch) = (BufReader::with_capacity(64 << 10, input), Vec::new());
         let between_nodes = matches!((from, to), (End::Node(_), End::Node(_)));
+        let mut busy_until = Instant::now();
         loop {
             let frame = whole_frame(&mut input).await;
             // Not even a hang-up crosses a cut.
@@ -121,6 +126,16 @@ impl Network {
                 return Ok(());
             }
             let frame = frame?;
+            let speed = self.weather.borrow().mbit_per_second.filter(|_| between_nodes);
+            if let Some(bits_per_us) = speed {
+                let takes = Duration::from_micros(8 * frame.len() as u64) / bits_per_us;
+                busy_until = busy_until.max(Instant::now()) + takes;
+                // A timer cannot wait for less than a millisecond, so small frames wait together.
+                if busy_until > Instant::now() + Duration::from_millis(1) {
+                    output.write_all(&std::mem::take(&mut batch)).await?;
+                    sleep_until(busy_until).await;
+                }
+            }
             if !(between_nodes && rand::random_bool(self.weather.borrow().loss)) {
                 batch.extend(frame);
             }

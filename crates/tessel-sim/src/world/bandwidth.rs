@@ -1,0 +1,95 @@
+//! Links of limited speed. Messages pass through the shipped [`Pieces`], and every frame takes its
+//! time and is held to the real limit. A message that is whole again goes on into the network,
+//! where it meets the latency and the faults.
+
+use std::collections::BTreeMap;
+
+use tessel_core::Time;
+use tessel_core::pieces::Pieces;
+use tessel_wire::peer::PeerMessage;
+use tessel_wire::{NodeId, frame, limits};
+
+use super::{Event, World};
+use crate::dice::us;
+
+/// Both ends of every link.
+#[derive(Default)]
+pub struct Ends {
+    /// By the node that it is on, and the peer.
+    ends: BTreeMap<(NodeId, NodeId), End>,
+    /// How many times each node has started.
+    starts: BTreeMap<NodeId, u32>,
+}
+
+#[derive(Default)]
+struct End {
+    pieces: Pieces,
+    /// When the last frame that was written will have left.
+    busy_until: Time,
+}
+
+/// One frame on its way.
+pub struct Frame {
+    from: NodeId,
+    to: NodeId,
+    link: u32,
+    body: Vec<u8>,
+}
+
+impl Ends {
+    /// Ends the links of a node that is starting again, with whatever was waiting on them.
+    pub fn reset(&mut self, node: NodeId) {
+        *self.starts.entry(node).or_default() += 1;
+        self.ends.retain(|&(from, to), _| from != node && to != node);
+    }
+
+    fn of(&mut self, from: NodeId, to: NodeId) -> &mut End {
+        self.ends.entry((from, to)).or_default()
+    }
+
+    /// Numbers the links between two nodes. A restart of either makes a new one.
+    fn link(&self, from: NodeId, to: NodeId) -> u32 {
+        [from, to].iter().filter_map(|node| self.starts.get(node)).sum()
+    }
+}
+
+impl World {
+    /// Sends a message over its link, at the link's speed if it has one.
+    pub(super) fn transmit(&mut self, from: NodeId, to: NodeId, message: PeerMessage) {
+        if self.hardware.mbit_per_second.is_none() {
+            return self.send(from, to, message);
+        }
+        let mut bytes = Vec::new();
+        let sent = self.ends.of(from, to).pieces.send(&message, &mut bytes);
+        sent.expect("a simulated load does not overrun a link");
+        self.write_frames(from, to, bytes);
+    }
+
+    pub(super) fn finish_frame(&mut self, Frame { from, to, link, body }: Frame) {
+        if link != self.ends.link(from, to) {
+            return;
+        }
+        let now = self.now();
+        let whole = self.ends.of(to, from).pieces.receive(&body, now).expect("a frame decodes");
+        // What a node had yet to send dies with it.
+        if let Some(message) = whole.filter(|_| self.process(from).is_some()) {
+            self.send(from, to, message);
+        }
+        self.write_frames(to, from, Vec::new());
+    }
+
+    /// Writes `bytes`, and whatever else the link has room for.
+    fn write_frames(&mut self, from: NodeId, to: NodeId, mut bytes: Vec<u8>) {
+        let (now, link) = (self.now(), self.ends.link(from, to));
+        let bits_per_us = self.hardware.mbit_per_second.expect("only such a link has frames");
+        let end = self.ends.of(from, to);
+        end.pieces.poll(usize::MAX, now, &mut bytes);
+        let mut rest = &bytes[..];
+        while let Some(body) = frame::take_raw(&mut rest, limits::FRAME_BYTES).expect("it fits") {
+            let takes = us((8 * body.len() as u64).div_ceil(bits_per_us));
+            end.busy_until = end.busy_until.max(now) + takes;
+            let frame = Frame { from, to, link, body: body.to_vec() };
+            self.agenda.at(end.busy_until, Event::Frame(frame));
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! The largest legal values and transactions, on links of limited speed.
+
+use tessel_core::reclaim::Pace;
+use tessel_sim::Hardware;
+use tessel_wire::{Term, limits};
+
+use super::*;
+
+/// Three nodes, each with a worker, on links of this speed.
+fn tell_at(mbit_per_second: u64, story: impl Fn(&mut World) -> Verdict) {
+    let (mbit_per_second, pace) = (Some(mbit_per_second), Pace(ms(250)));
+    let mut world = World::new(Hardware { mbit_per_second, pace, ..Hardware::plain(3, 3) }, 1);
+    world.run_for(ms(1000));
+    let verdict = story(&mut world).and_then(|()| world.judge(Fences::MustGo));
+    verdict.unwrap_or_else(|violation| panic!("{:.2000}", violation.to_string()));
+}
+
+/// Writes the `nth` eight variables beside `first`, with values of the largest size and one that
+/// brings the transaction to just under its limit.
+fn largest(first: Key, nth: u64) -> Vec<Step> {
+    let size = |place| limits::VALUE_BYTES - if place == 8 { 1000 } else { 0 };
+    (1..=8).map(|place| Fill(first.var.at(8 * nth + place), size(place))).collect()
+}
+
+fn terms(world: &World) -> Vec<Term> {
+    let copies = world.nodes().into_iter().flat_map(|id| world.node(id).unwrap().status().copies);
+    copies.map(|copy| copy.replica.term).collect()
+}
+
+#[track_caller]
+fn assert_done(world: &World, call: usize) {
+    let end = the_call(world, call).end;
+    assert!(matches!(end, Some((_, End::Done))), "{end:?}");
+}
+
+#[test]
+fn the_largest_transaction_crosses_a_slow_link_with_no_election() {
+    // The host's own worker, another node's, and a transaction that has two hosts.
+    for (worker, also) in [(0, A), (1, A), (2, B)] {
+        tell_at(50, |world| {
+            let before = terms(world);
+            let large = world.call(worker, [largest(A, 0), vec![Set(also)]].concat());
+            world.run_for(ms(500));
+            let small = world.complete(0, [Set(C)])?;
+            assert!(the_call(world, small).ended() < the_call(world, large).ended());
+            world.settle()?;
+            assert_done(world, large);
+            assert_eq!(terms(world), before);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn the_largest_transactions_may_all_be_decided_at_once() {
+    tell_at(10_000, |world| {
+        world.hold(|packet| {
+            let request = packet.request();
+            matches!(
+                request,
+                Some(Request::Decide(..) | Request::Glance(_) | Request::QueryAndFence(_))
+            )
+        });
+        // Their writes come to more than a frame holds.
+        for nth in 0..5 {
+            let call = world.complete(2, [largest(A, nth), vec![Set(B.var.at(nth))]].concat())?;
+            assert_done(world, call);
+        }
+        world.release();
+        world.run_for(ms(10));
+        world.complete(2, [Append(A)]).map(|call| assert_done(world, call))
+    });
+}
+
+#[test]
+fn a_commit_with_a_reference_may_take_longer_to_arrive_than_the_time_between_traces() {
+    tell_at(50, |world| {
+        let call = world.complete(1, [largest(A, 0), vec![Link(A, A.host())]].concat())?;
+        assert_done(world, call);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_snapshot_of_the_largest_values_crosses_a_slow_link_with_no_election() {
+    tell_at(50, |world| {
+        for nth in 0..3 {
+            world.complete(0, largest(A, nth))?;
+        }
+        world.inflict(Fault::Kill(NodeId(2)));
+        world.run_for(ms(1000));
+        let term = |world: &World| {
+            let copies = world.node(ONE).unwrap().status().copies;
+            copies.into_iter().find(|copy| copy.host == A.host()).unwrap().replica.term
+        };
+        let (before, began) = (term(world), world.now());
+        world.inflict(Fault::Restart(NodeId(2), Comeback::Empty));
+        world.settle()?;
+        // The link needs 4 s for the snapshot, so little of it can have been sent twice.
+        assert!((ms(4000)..ms(6000)).contains(&(world.now() - began)), "{:?}", world.now() - began);
+        assert_eq!(term(world), before);
+        Ok(())
+    });
+}
