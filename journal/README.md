@@ -22,6 +22,7 @@ the wrong guesses. Figures are of the commit and the machine that the entry name
 | --- | --- |
 | [log](log.md) | a quick flush, and telling a torn write from damage |
 | [wire](wire.md) | the encoding, the links between nodes, the event loop, and founding |
+| [pieces](pieces.md) | large messages on slow links, logs that stop, and a log that one replica pinned |
 | [worker](worker.md) | one retry loop for the library, Python and the simulator |
 | [library](library.md) | what a round trip costs |
 | [python](python.md) | the package, and the kinds of variable that came with it |

@@ -75,6 +75,11 @@ The first three were found by `tessel torture`.
 | A call lost its place in line whenever a fault moved its worker. Another lost an attempt to each of many older ones. | P6, in `tessel torture` with four times the usual workers | [It keeps its age, and reruns are spaced out](progress.md#long-lines). |
 | Names shared 4,096 buckets, so a call that waited for one was woken by others (P4), and they conflicted. | the second check had to excuse it | Each has [a key of its own](library.md#names-have-their-own-keys). |
 | Admission counts requests, not bytes. Answers of 1 MB filled the links, so heartbeats were late or dropped and healthy leaders fell. Each was asked for again after 200 ms, and their worker was dropped at 128 MiB and began afresh. | P4, by the second check: 7 wakes of up to 3.6 s (`--seed 4125987498`). With no fault at all, 1,000 such reads took 70 s. | Large answers wait aside, once each, and a worker that is behind is told to ask later. That took 20 s, most of it in fetching what was then turned away, so it now asks six at a time: 4 s, and no lead moves. |
+| Decisions that came together made a log entry larger than a frame, which was dropped each time it was sent. | legal 7 MB commits stopped a host for good, and `status` said healthy | Large messages travel in [pieces](pieces.md), and a full entry takes no further transaction. `status` and `/ready` report a stalled log. |
+| Heartbeats waited behind a large entry. | at 50 Mbit/s a 7 MB commit never ended, with 149 elections in a minute | Small messages pass the pieces, and few pieces are in flight. |
+| A large commit with references was refused at every attempt, if it took longer to arrive than the time between traces. | P6, in `tessel torture` on slow links | A trace waits for such commits before it freezes the hosts. |
+| A replica that could not apply its entries kept all of its node's log. | the disk grew without bound while one replica waited | It logs those entries again, so the old segments can go. |
+| A leader kept at most 256 MiB of log for a follower, however large the snapshot that it was sending. | suspected from reading; a scaled-down test sent snapshots without end | It also keeps twice the size of the snapshot. |
 
 ### A fault test that still fails
 
@@ -189,4 +194,5 @@ No test of a leader noticed if a resting crowd set no timer, since they polled i
 | 1,000 nodes that are offered more than their machines can carry commit almost nothing, and do not catch up. | **Open.** See [a thousand nodes](scale.md#a-thousand-nodes). |
 | Past capacity on 80 machines, with `--skew global`, a busy node's loop still takes up to 0.6 s over a turn, and may lose its lead. | **Open.** Those turns were not profiled. |
 | Six tests of real processes, neighbours in their order, failed together once, at a load average of about 50. | **Open.** Their messages were not kept. They passed in the next two runs. |
+| `dispatch_passes_while_the_cluster_grows_replaces_a_node_and_restarts` and `killing_every_process_in_mid_load_loses_nothing_and_leaves_nothing_partial` failed once, just after [pieces](pieces.md) were added, at a load average of about 190. | **Open.** Their messages were not kept. Six more runs of each, at about 120, did not show it again. |
 | One benchmark with TLS ended after 3 s with no result. | **Open.** Its error was not kept. |
