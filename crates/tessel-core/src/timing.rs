@@ -54,6 +54,8 @@ pub const TARGET_DELAY: Duration = part(MIN_TIMEOUT, 1, 2);
 pub const TARGET_NODE_DELAY: Duration = times(TARGET_DELAY, 3);
 /// How often a congestion window is adjusted. It covers the two round trips of a commit.
 pub const CONTROL_INTERVAL: Duration = times(TARGET_DELAY, 4);
+/// How much of a link's time the pieces of large messages may take up ahead of a small message.
+pub const PIECE_QUEUE_DELAY: Duration = HEARTBEAT;
 /// Whatever the round trips say, a gateway has no more in flight than it finishes in this long.
 pub const MAX_BACKLOG: Duration = times(WAKE_DEADLINE, 2);
 /// A read that has waited this long is taken to be waiting for a host that is down.
@@ -135,6 +137,8 @@ pub const BLOCKED_RETRY_INTERVAL_EACH: Duration = part(MAX_BLOCKED_RETRY_INTERVA
 
 /// A small log entry does not follow an unsettled one more closely than this.
 pub const SMALL_ENTRY_SPACING: Duration = part(HEARTBEAT, 1, 25);
+/// A log that has had entries to apply for this long, and has applied none, is reported as stalled.
+pub const STALL_TIMEOUT: Duration = UNREACHABLE_AFTER;
 /// How often each host is sent the commits that it may forget.
 pub const FORGET_INTERVAL: Duration = HEARTBEAT;
 /// How long a worker's release of a commit waits for a message to travel with.

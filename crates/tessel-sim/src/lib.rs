@@ -50,6 +50,8 @@ pub struct Options {
     pub random_scheduler: bool,
     /// Whether a backup is taken amid the faults, and the run goes on in a cluster restored from it.
     pub restores: bool,
+    /// Whether some values and transactions are of the largest size, and links of limited speed.
+    pub large: bool,
 }
 
 /// Runs one seed. The same seed always gives the same report.
@@ -59,11 +61,13 @@ pub fn run(seed: u64, options: Options) -> Report {
     }
     let mut dice = Dice::new(seed);
     let plan = if options.hours { Plan::draw_hours(&mut dice) } else { Plan::draw(&mut dice) };
-    let mut plan = Plan { reshapes: options.reshapes, random_scheduler: options.random_scheduler, ..plan };
+    let mut plan =
+        Plan { reshapes: options.reshapes, random_scheduler: options.random_scheduler, ..plan };
     if options.random_scheduler && dice.chance(0.5) {
         // The scheduler has most say over items, and ordinary seeds seldom contend for them.
         plan.themes = vec![Theme::Bags, Theme::Queues, Theme::Joins, dice.pick(Theme::ALL)];
     }
+    let plan = if options.large { plan.enlarged(&mut dice) } else { plan };
     let mut world = World::new(plan.hardware.clone(), dice.seed());
     world.trace.lines = options.trace.then(|| format!("{plan:?}\n{:?}\n", world.map().hosts));
     let verdict = catching(|| {

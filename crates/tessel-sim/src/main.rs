@@ -38,6 +38,9 @@ struct Arguments {
     /// Take a backup amid the faults, restore it, and go on in the new cluster
     #[arg(long)]
     restore: bool,
+    /// Add the largest legal values and transactions, and limit the speed of the links
+    #[arg(long)]
+    large: bool,
     /// Switch off a safety rule, such as VoteWaitsForDisk, to see seeds fail
     #[arg(long = "break", value_name = "RULE", value_parser = rule)]
     broken: Option<Rule>,
@@ -59,6 +62,7 @@ fn main() -> ExitCode {
         reshapes: arguments.reshape,
         random_scheduler: arguments.random_scheduler,
         restores: arguments.restore,
+        large: arguments.large,
     };
     let limit = if options.hours { 10 * RUNAWAY } else { RUNAWAY };
     std::thread::spawn(move || stop_runaways(limit));

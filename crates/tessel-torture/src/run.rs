@@ -92,6 +92,7 @@ impl Run<'_> {
                 cluster: &mut cluster,
                 nodes,
                 ring: &|place| conductor.ring(place),
+                commit_largest: &|place, count| conductor.commit_largest(place, count),
             };
             let (of_nodes, of_workers) = (nodes.run(seed), workers.join());
             drop(stop_backups);

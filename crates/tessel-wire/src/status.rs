@@ -68,6 +68,8 @@ pub struct ReplicaStatus {
     pub divergent: Vec<NodeId>,
     /// How many checks have found this replica with the majority, since it started.
     pub checks_passed: u64,
+    /// Whether it has had entries to apply for several seconds, and has applied none.
+    pub stalled: bool,
 }
 
 /// Why a host's only copy has not started on an order to move.

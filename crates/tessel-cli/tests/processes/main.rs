@@ -7,6 +7,7 @@ mod commands;
 mod divergence;
 mod hostile;
 mod inside;
+mod large;
 mod ledger;
 mod membership;
 mod nonsense;

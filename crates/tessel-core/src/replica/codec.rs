@@ -118,6 +118,7 @@ pub fn to_raft(from: NodeId, to: NodeId, term: Term, body: Body) -> Option<eraft
         Body::Resign
         | Body::Retiring
         | Body::Consistency(_)
+        | Body::Behind { .. }
         | Body::Check { .. }
         | Body::Checked { .. }
         | Body::Chunk(_)

@@ -23,9 +23,10 @@ use tessel_wire::consistency::{Digest, Message};
 use tessel_wire::replica::Body;
 use tessel_wire::{NodeId, Term};
 
-use super::{Replica, TICK};
+use super::Replica;
 use crate::disk::DiskJob;
 use crate::node::Effect;
+use crate::timing;
 
 /// A periodic check waits this many times as long as the last hashing took, so that a large state
 /// costs 1% of a core. One that follows a restart waits less.
@@ -136,7 +137,7 @@ fn judge(
 impl Replica {
     /// Has this replica, whenever it leads, compare its state with the others' this often.
     pub fn check_consistency_every(&mut self, period: Duration) {
-        self.checker.period_ticks = Some(period.div_duration_f64(TICK) as u64);
+        self.checker.period_ticks = Some(period.div_duration_f64(timing::HEARTBEAT) as u64);
     }
 
     pub(super) fn is_divergent(&self) -> bool {

@@ -5,10 +5,11 @@
 
 mod agenda;
 mod backup;
+mod bandwidth;
 mod client;
 mod connection;
-mod costs;
 mod consistency;
+mod costs;
 mod disk;
 mod dormant;
 mod fault;
@@ -33,11 +34,12 @@ use tessel_wire::{ClusterId, ClusterMap, HostId, NodeId, TxId};
 use self::agenda::Agenda;
 pub use self::backup::Backup;
 use self::backup::Operator;
+use self::bandwidth::{Ends, Frame};
 use self::client::{Arrival, Client};
 use self::connection::Connection;
+use self::consistency::Digests;
 pub use self::costs::Costs;
 use self::costs::Occupancy;
-use self::consistency::Digests;
 use self::disk::Disk;
 use self::dormant::DormantReads;
 pub use self::fault::{Comeback, Fault};
@@ -56,6 +58,7 @@ enum Event {
     RunNode(NodeId),
     RunWorker(usize),
     Packet(Packet),
+    Frame(Frame),
     Up(ConnId, Input),
     Down(ConnId, Arrival),
     /// For this life of the node only.
@@ -97,6 +100,7 @@ pub struct World {
     machines: Vec<Machine>,
     network: Network,
     occupancy: Occupancy,
+    ends: Ends,
     clients: Vec<Client>,
     connections: Vec<Connection>,
     health: Health,
@@ -141,6 +145,7 @@ impl World {
             agenda: Agenda::new(),
             network: Network::default(),
             occupancy: Occupancy::default(),
+            ends: Ends::default(),
             clients: Vec::new(),
             connections: Vec::new(),
             health: Health::default(),
@@ -252,6 +257,7 @@ impl World {
             Event::RunNode(node) => self.run_node(node),
             Event::RunWorker(worker) => self.run_worker(worker),
             Event::Packet(packet) => self.deliver(packet),
+            Event::Frame(frame) => self.finish_frame(frame),
             Event::Up(conn, input) => self.arrive_up(conn, input),
             Event::Down(conn, arrival) => self.arrive_down(conn, arrival),
             Event::Flushed(node, life) if self.machine(node).life == life => {

@@ -248,7 +248,7 @@ impl<'a> RandomCommit<'a> {
     /// Even a prepare may be made to wait. The queue attempts a commit again at its deadline, so no
     /// wait may begin after that.
     pub fn may_wait(&self, arrived: Time, now: Time) -> bool {
-        let has_time = now < arrived + super::commit::COMMIT_WAIT_TIMEOUT;
+        let has_time = now < arrived + crate::timing::COMMIT_WAIT_TIMEOUT;
         let wrongly = draw(WAIT, |_| has_time);
         !happens(REFUSE) && wrongly.unwrap_or_else(|| self.0.may_wait(arrived, now))
     }
