@@ -75,6 +75,10 @@ The first three were found by `tessel torture`.
 | A call lost its place in line whenever a fault moved its worker. Another lost an attempt to each of many older ones. | P6, in `tessel torture` with four times the usual workers | [It keeps its age, and reruns are spaced out](progress.md#long-lines). |
 | Names shared 4,096 buckets, so a call that waited for one was woken by others (P4), and they conflicted. | the second check had to excuse it | Each has [a key of its own](library.md#names-have-their-own-keys). |
 | Admission counts requests, not bytes. Answers of 1 MB filled the links, so heartbeats were late or dropped and healthy leaders fell. Each was asked for again after 200 ms, and their worker was dropped at 128 MiB and began afresh. | P4, by the second check: 7 wakes of up to 3.6 s (`--seed 4125987498`). With no fault at all, 1,000 such reads took 70 s. | Large answers wait aside, once each, and a worker that is behind is told to ask later. That took 20 s, most of it in fetching what was then turned away, so it now asks six at a time: 4 s, and no lead moves. |
+| **(safety)** A forked child's variable was deleted before the child had enrolled (P5). | 3 of 60 programs that forked and exited | Its parent's session [covers it until then](reclaiming.md#forked-children). |
+| **(safety)** A node declared the paused worker of a cloned machine dead (P5). | a second boot id under one machine name | Only [a boot that its folder ran under](reclaiming.md#cloned-machines) proves a reboot. |
+| **(safety)** An importer whose clock was behind got a variable that a trace was about to delete (P5). | suspected from reading, and shown by a story | The host confirms each import. |
+| The outcomes of workers that were gone stayed for good. | a record for each `multiprocessing` child | Traces [drop them](reclaiming.md#a-killed-workers-last-outcomes), and `resolve` says so. |
 
 ### A fault test that still fails
 

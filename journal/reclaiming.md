@@ -128,15 +128,57 @@ up to 10 ms, and needs no new kind of waiting. A mirror stops applying its log a
 later ones. A watch needs a version, so setting one now wakes its variable, until the next trace. Old watches, which a leader reviews
 each minute, had been reading theirs each time; those are now left alone.
 
-## A killed worker's last outcomes stay
+## Forked children
 
-They cannot be freed in general. A worker hands out an `InDoubt` without telling anyone, since it does so just when it cannot be
-heard, and its program may store the id anywhere. To the cluster, a worker that then dies looks like one that died a moment before
-the answer came. With the record gone, `resolve` would say that an applied commit was not.
+**The problem.** A Python child has its parent's handles from the instant of the fork, but connected only after a second, and
+enrolled only in a call. Of 60 programs that forked and exited, with no fault, 3 lost their variable. A child may also be stopped
+before it runs at all, and its parent killed straight after the fork. So nothing that either does after the fork can be relied on.
 
-Only a Rust call with no deadline can never be in doubt; any Python call can be interrupted. To free those, every commit would have
-to say so, each record would have to keep its participants, and workers that hold no reference would need proof of death too.
-That is a cost to every commit, to save a few dozen bytes for each that a worker had not yet released. It was not built.
+| option | why not |
+| --- | --- |
+| the child connects and enrols at once | It can be stopped first. It also costs every child that only calls `exec` a connection and a flush. |
+| the parent enrols a session for the child, and then forks | `fork` would wait for the cluster, and the child's process id is not known yet. |
+| a pipe or socket that the child inherits | A daemon closes all its descriptors, and would look dead. |
+| a System V shared memory segment | It has the right lifetime, but a machine has 4,096, and its id would have to be logged before the fork. |
+
+What was built is a file lock, numbered by the session and kept by a memory mapping (`tessel-node/src/liveness.rs`). A session is
+gone when its lock is free, which replaces looking for a process id. Each fork takes one more lock, and the parent keeps the holds that it
+had until that is free. A fork sends no message, and neither the wire nor the log changed.
+
+The costs: a node and a worker must see the same `/dev/zero`. And a parent that exits before its child has enrolled says no goodbye,
+so on a machine with no node it stays until `tessel gone`, like a worker that was killed there.
+
+## Cloned machines
+
+A node took any other boot of a machine with its name for a reboot, and so declared a clone's paused worker dead. Nothing in a worker's
+own description can tell the two apart. To accept no reboot as proof would be safe, but would need an operator after every one. So a
+data folder now lists the boots that it has run under, with a digest of the hardware's ids, and only those count.
+
+## Importing at the last moment
+
+An import was judged by the importer's clock, and an export's end by its host's. We suspected a race between them, and a story showed
+it: an importer read an export after a trace had found it expired and taken the reports, and the sweep deleted what it now held. An import
+now ends by asking the host whether the export is still in force, which costs it one more round.
+
+## A killed worker's last outcomes
+
+These used to stay for good: each `multiprocessing` child left a record on every copy. We had thought that they could not be freed, since
+a worker may hand out an `InDoubt` without telling anyone, and with the record gone `resolve` would say that an applied commit was not.
+What was missing was a third answer, *forgotten*.
+
+| option | why not |
+| --- | --- |
+| drop records by age | A paused worker would rerun a commit that was applied. |
+| tell every host when a session ends | A host that missed the word would keep those records for good. |
+| keep each commit's participants in its record, and release it as its worker would | Every commit pays, and old records lack them. |
+| keep only the newest few thousand | It is kinder to `resolve`, but a cluster never gets back to having none. |
+
+Instead each trace works it out afresh, from who is enrolled and what is prepared (`reclaim/outcomes.rs`). The commit protocol is unchanged:
+to a participant, a dropped record is like a released one. Only `resolve` asks a further question, and only after a refusal.
+
+The costs: a session that holds nothing now enrols too, in one more round before its first commit. And the id of a doubt, whose process
+has exited, is good for ten traces unless `--keep-outcomes` says more. Ten fits the five minutes that garbage is allowed. Both checks from
+outside resolve every doubt at their very end, so they raise it.
 
 ## Known costs
 

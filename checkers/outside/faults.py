@@ -101,6 +101,8 @@ class Nodes(Faults):
         command = [binary, "up", "--json", "--nodes", str(count), "--dir", folder / "cluster"]
         # Frequent traces and snapshots, so that faults land in the middle of them.
         os.environ.update(TESSEL_RECLAIM_EVERY="2", TESSEL_LOG_LIMIT="16MiB")
+        # The audit resolves every doubt, long after some of their workers were killed.
+        os.environ.update(TESSEL_KEEP_OUTCOMES="1000000")
         with (folder / "up.log").open("w") as log:
             self.up = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log)
         self.nodes = json.loads(line_from(self.up))["nodes"]

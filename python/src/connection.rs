@@ -110,6 +110,13 @@ impl Connection {
         Call::new(Limit::new(self.session()?, timeout)?)
     }
 
+    /// Has the cluster log that this connection holds variables, if it holds any.
+    fn enrol(&self) -> PyResult<Task> {
+        self.ask(None, |tessel| async move {
+            tessel::binding::enrol(&tessel).await.map(|()| Reply::Value(Dynamic::Nil))
+        })
+    }
+
     fn hosts(&self) -> PyResult<Task> {
         self.ask(None, |tessel| async move {
             let hosts = tessel.hosts().await?;
@@ -120,7 +127,10 @@ impl Connection {
     fn resolve(&self, id: &str, timeout: Option<f64>) -> PyResult<Task> {
         let id: DoubtId = id.parse().map_err(exception)?;
         self.ask(timeout, |tessel| async move {
-            Ok(Reply::Value((tessel.resolve(&id).await? == Outcome::Committed).into()))
+            Ok(Reply::Value(match tessel.resolve(&id).await? {
+                Outcome::Forgotten => Dynamic::Nil,
+                outcome => (outcome == Outcome::Committed).into(),
+            }))
         })
     }
 

@@ -4,20 +4,34 @@
 //! arrive in a pickle. So each is held by every connection that the process has to its cluster:
 //! a new handle by those that are open, and a new connection takes up the handles that are alive.
 //!
+//! A forked child has no connection at first. Its parent's connections keep its handles until it
+//! releases the locks that it inherited: see [`Fork`].
+//!
 //! The list is used only under the GIL, so no fork finds it locked.
 
 use std::sync::{Arc, Mutex, Weak};
+use std::thread::{self, ThreadId};
 
+use pyo3::prelude::*;
 use tessel::AnyHandle;
-use tessel::binding::Holder;
+use tessel::binding::{Fork, Holder, LivenessLock};
 
 use crate::lock;
 
-static ALL: Mutex<All> = Mutex::new(All { holders: Vec::new(), holds: Vec::new() });
+static ALL: Mutex<All> = Mutex::new(All {
+    holders: Vec::new(),
+    holds: Vec::new(),
+    forks: Vec::new(),
+    inherited: Vec::new(),
+});
 
 struct All {
     holders: Vec<Weak<Holder>>,
     holds: Vec<Weak<Hold>>,
+    /// The forks that are under way, each with the thread that is making it.
+    forks: Vec<(ThreadId, Fork)>,
+    /// This process's shares of its ancestors' locks.
+    inherited: Vec<Arc<LivenessLock>>,
 }
 
 /// Keeps one variable.
@@ -47,13 +61,36 @@ impl Hold {
 pub fn enlist(holder: Holder) -> Arc<Holder> {
     let (holder, mut all) = (Arc::new(holder), lock(&ALL));
     all.holds.iter().filter_map(Weak::upgrade).for_each(|hold| hold.add(&holder));
+    all.forks.iter_mut().for_each(|(_, fork)| fork.cover(&holder));
     list(&mut all.holders, &holder);
     holder
 }
 
-/// Forgets the connections, which are the parent's.
+/// Has every connection keep its variables for the child that this thread is about to fork.
+#[pyfunction]
+pub fn before_fork() {
+    let (mut fork, mut all) = (Fork::begin(), lock(&ALL));
+    all.holders.iter().filter_map(Weak::upgrade).for_each(|holder| fork.cover(&holder));
+    all.forks.push((thread::current().id(), fork));
+}
+
+/// The parent calls this after the fork, whether or not that succeeded.
+#[pyfunction]
+pub fn after_fork() {
+    lock(&ALL).forks.retain(|(thread, _)| *thread != thread::current().id());
+}
+
+/// Forgets the connections, which are the parent's, but keeps this process's shares of their locks.
 pub fn disown() {
-    lock(&ALL).holders.clear();
+    let All { holders, forks, inherited, .. } = &mut *lock(&ALL);
+    inherited.extend(holders.drain(..).filter_map(|holder| holder.upgrade()?.liveness().cloned()));
+    inherited.extend(forks.drain(..).filter_map(|(_, fork)| fork.liveness().cloned()));
+}
+
+/// Lets the ancestors' connections stop keeping variables for this process.
+#[pyfunction]
+pub fn release_ancestors() {
+    lock(&ALL).inherited.drain(..).for_each(|lock| lock.release());
 }
 
 /// The dead are cleared out whenever the list would have to grow.

@@ -26,6 +26,7 @@ mod _native {
         bell::Bell,
         call::Call,
         connection::Connection,
+        holds::{after_fork, before_fork, release_ancestors},
         local::forked,
         reference::Reference,
         task::Task,

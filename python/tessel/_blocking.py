@@ -7,7 +7,7 @@ from collections.abc import Callable, Coroutine, Iterable
 
 from . import _native
 from ._attempt import Attempt, Then
-from ._client import COMMITTED, Addresses, Client, Folder, raise_doubt, routes
+from ._client import COMMITTED, Addresses, Client, Folder, raise_doubt, routes, was_applied
 from ._errors import Misuse
 from ._kinds import TChan, TCounter, TMVar, TVar
 from ._running import running
@@ -160,8 +160,11 @@ class Tessel(Client):
         return result
 
     def resolve(self, id: str, *, timeout: float | None = None) -> bool:
-        """Whether a commit that was left `InDoubt` was applied. Any process may ask, and often."""
-        return id == COMMITTED or _block(self._connection().resolve(id, timeout))
+        """Whether a commit that was left `InDoubt` was applied. Any process may ask, and often.
+
+        Raises `Forgotten` if the process that made the commit has been gone for some minutes.
+        """
+        return id == COMMITTED or was_applied(id, _block(self._connection().resolve(id, timeout)))
 
     def close(self) -> None:
         """Ends the connection, and this program's node if it has one. Waits raise `Closed`."""

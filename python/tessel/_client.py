@@ -1,7 +1,8 @@
 """A connection, apart from how it waits.
 
 A forked child, or a process that is sent one by `multiprocessing`, makes a connection of its own in
-its place. So no two processes ever share a session.
+its place. So no two processes ever share a session. Until a forked child's connections are
+enrolled, its parent's keep its handles' variables, even if the parent exits.
 """
 
 from __future__ import annotations
@@ -16,7 +17,7 @@ from collections.abc import Callable, Iterable
 
 from . import _native
 from ._attempt import Attempt, Then
-from ._errors import Closed, Error, InDoubt, Interrupted, Misuse
+from ._errors import Closed, Error, Forgotten, InDoubt, Interrupted, Misuse
 from ._handle import Handle, reference_of
 from ._kinds import Delay
 from ._running import in_body, running
@@ -32,8 +33,8 @@ Folder = str | os.PathLike[str]
 #: The id of a commit that succeeded just as its caller stopped waiting. No host remembers it.
 COMMITTED = "committed"
 
-#: A child that has not used its connection by then makes it anyway, to hold its handles. Those that
-#: fork only to exec, or to fork again, are gone before.
+#: After this long a child connects and enrols, to hold its handles itself. Those that fork only to
+#: exec, or to fork again, are gone before. A forked child's handles are safe however long it takes.
 _CHILD_CONNECTS_SECONDS = 1.0
 
 _clients: weakref.WeakSet[Client] = weakref.WeakSet()
@@ -154,6 +155,13 @@ def raise_doubt(id: str | None, stop: BaseException) -> None:
         raise (InDoubt if isinstance(stop, Exception) else Interrupted)(id) from stop
 
 
+def was_applied(id: str, outcome: bool | None) -> bool:
+    """The answer of `resolve`. A forgotten outcome is raised, since None would pass for False."""
+    if outcome is None:
+        raise Forgotten(f"the cluster no longer knows whether {id} committed")
+    return outcome
+
+
 def _arrive(kind: type[Client], routes: list[str]) -> Client:
     """A connection that has come in a pickle. However often it comes, there is one."""
     key = (kind, tuple(routes))
@@ -176,14 +184,22 @@ def _connect_soon() -> None:
         timer = threading.Timer(_CHILD_CONNECTS_SECONDS, _connect_all)
         timer.daemon = True
         timer.start()
+    else:
+        _native.release_ancestors()
 
 
 def _connect_all() -> None:
+    is_enrolled = True
     for client in list(_clients):
         try:
-            client._connection()
+            client._connection().enrol().wait(False)
         except Error:
-            pass  # Its first call will try again, and say what is wrong.
+            # One that is closed, or has no node to dial, can make no call and needs no variable.
+            is_enrolled &= client._closed or not client._routes
+    if is_enrolled:
+        _native.release_ancestors()
+    else:
+        _connect_soon()
 
 
 @atexit.register
@@ -192,4 +208,6 @@ def _close_all() -> None:
         client._close()
 
 
-os.register_at_fork(after_in_child=_disown)
+os.register_at_fork(
+    before=_native.before_fork, after_in_parent=_native.after_fork, after_in_child=_disown
+)

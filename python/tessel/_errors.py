@@ -63,5 +63,12 @@ class Interrupted(InDoubt, KeyboardInterrupt):
     """Ctrl-C came while a commit was on the way. A handler for either base catches it."""
 
 
+class Forgotten(Exception):
+    """`resolve` came too long after the process that made the commit had gone.
+
+    The transaction may or may not have been applied, so this is not an `Error`.
+    """
+
+
 class Retry(Exception):
     """Unwinds a body that has retried or met a conflict. To catch it changes nothing."""

@@ -29,7 +29,16 @@ import tessel
 from . import _native
 from ._attempt import Attempt, Then
 from ._bell import complete
-from ._client import COMMITTED, Addresses, Client, Folder, raise_doubt, routes, transactional
+from ._client import (
+    COMMITTED,
+    Addresses,
+    Client,
+    Folder,
+    raise_doubt,
+    routes,
+    transactional,
+    was_applied,
+)
 from ._errors import InDoubt
 from ._forgotten import holds, on_dropped_coroutine, other_tasks
 from ._kinds import TChan, TCounter, TMVar, TVar
@@ -215,7 +224,9 @@ class Tessel(Client):
 
     async def resolve(self, id: str, *, timeout: float | None = None) -> bool:
         """See `tessel.Tessel.resolve`."""
-        return id == COMMITTED or await complete(self._connection().resolve(id, timeout))
+        if id == COMMITTED:
+            return True
+        return was_applied(id, await complete(self._connection().resolve(id, timeout)))
 
     async def close(self) -> None:
         """See `tessel.Tessel.close`."""

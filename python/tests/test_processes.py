@@ -1,5 +1,6 @@
 """Forks, signals, and nodes that stop answering."""
 
+import json
 import multiprocessing
 import os
 import signal
@@ -11,7 +12,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
-from conftest import cluster_of, eventually
+from conftest import cluster_of, eventually, is_stopped
 
 import tessel
 
@@ -80,6 +81,70 @@ def test_a_child_keeps_a_variable_that_it_has_yet_to_use(lone, method):
     assert child.exitcode == 0
 
 
+FORKING = """
+import os, signal, sys, tessel
+t = tessel.connect(sys.argv[1])
+var = t.var("kept")
+if os.fork() == 0:
+    if sys.argv[2] == "daemonises" and os.fork():
+        os._exit(0)
+    if sys.argv[2] == "daemonises":
+        os.closerange(3, 1024)
+    print(os.getpid(), var.id, flush=True)
+    os.kill(os.getpid(), signal.SIGSTOP)
+    input()
+    print(t.atomically(var.read), flush=True)
+    os._exit(0)
+if sys.argv[2] == "dies":
+    os.kill(os.getpid(), signal.SIGKILL)
+if sys.argv[2] == "drops":
+    del var
+    signal.pause()
+"""
+
+
+@pytest.mark.parametrize("parent", ["exits", "dies", "drops", "daemonises"])
+def test_a_child_that_is_stopped_at_once_keeps_its_variable_and_no_longer(lone, parent):
+    words, pipe = [sys.executable, "-c", FORKING, lone.address, parent], subprocess.PIPE
+    with ExitStack() as stack:
+        t = stack.enter_context(tessel.connect(lone.address))
+        program = stack.enter_context(subprocess.Popen(words, stdin=pipe, stdout=pipe, text=True))
+        stack.callback(program.kill)
+        child, var = program.stdout.readline().split()
+        eventually(lambda: is_stopped(Path("/proc", child)))
+        try:
+            for _ in range(4):
+                outlast_garbage(lone, t)
+        finally:
+            os.kill(int(child), signal.SIGCONT)
+        assert lone.ask("why", var)["state"] != "gone"
+        print(file=program.stdin, flush=True)
+        assert program.stdout.readline() == "kept\n"
+        eventually(lambda: lone.ask("why", var)["state"] == "gone")
+
+
+def test_a_child_that_makes_no_call_takes_over_from_its_parent(lone):
+    script = """if True:
+        import os, sys, tessel
+        t = tessel.connect(sys.argv[1])
+        kept, dropped = t.var("kept"), t.var("dropped")
+        if os.fork() == 0:
+            print(kept.id, dropped.id, flush=True)
+            del dropped
+            sys.stdin.read()
+    """
+    words, pipe = [sys.executable, "-c", script, lone.address], subprocess.PIPE
+    with subprocess.Popen(words, stdin=pipe, stdout=pipe, text=True) as program:
+        kept, dropped = program.stdout.readline().split()
+        eventually(lambda: lone.ask("why", dropped)["state"] == "gone")
+        assert lone.ask("why", kept)["state"] == "live"
+
+
+def outlast_garbage(cluster, t):
+    garbage = t.var(0).id
+    eventually(lambda: cluster.ask("why", garbage)["state"] == "gone")
+
+
 def read_later(t, var, go):
     go.wait()
     assert t.atomically(var.read) == "kept"
@@ -115,6 +180,41 @@ def test_giving_up_on_a_commit_leaves_a_doubt_that_resolves(lone, ending):
         assert not isinstance(raised.value, tessel.Error)
         assert isinstance(raised.value, KeyboardInterrupt) == (ending == "ctrl-c")
         assert t.resolve(raised.value.id) == t.atomically(total.get)
+
+
+def test_the_outcome_of_a_process_that_is_gone_is_dropped_and_then_called_forgotten(lone):
+    script = """if True:
+        import os, sys, tessel
+        t = tessel.connect(sys.argv[1])
+        total = t.lookup("total")
+        print(flush=True)
+        input()
+        try:
+            t.atomically(total.add, 1, timeout=0.3)
+        except tessel.InDoubt as doubt:
+            print(doubt.id, flush=True)
+        input()
+        os._exit(0)
+    """
+    words, pipe = [sys.executable, "-c", script, lone.address], subprocess.PIPE
+    with tessel.connect(lone.address) as t:
+        t.register("total", total := t.counter())
+        with subprocess.Popen(words, stdin=pipe, stdout=pipe, text=True) as program:
+            program.stdout.readline()
+            with lone.paused():
+                print(file=program.stdin, flush=True)
+                doubt = program.stdout.readline().strip()
+            eventually(lambda: t.atomically(total.get) == 1)
+            for _ in range(15):
+                outlast_garbage(lone, t)
+            assert t.resolve(doubt)
+            print(file=program.stdin, flush=True)
+        with pytest.raises(tessel.Forgotten) as raised:
+            eventually(lambda: not t.resolve(doubt))
+        assert not isinstance(raised.value, tessel.Error)
+    with pytest.raises(subprocess.CalledProcessError) as failed:
+        lone.ask("resolve", doubt)
+    assert json.loads(failed.value.output.splitlines()[0])["outcome"] == "forgotten"
 
 
 def test_a_deadline_ends_a_read_that_is_not_answered(lone):

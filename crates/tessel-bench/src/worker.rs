@@ -279,6 +279,7 @@ impl Worker {
                 Err(Failure::InDoubt(id)) => {
                     let outcome = timeout(RESOLVING, self.tessel.resolve(&id)).await;
                     let outcome = outcome.with_context(|| format!("{id} stays in doubt"))??;
+                    anyhow::ensure!(outcome != tessel::Outcome::Forgotten, "{id} was forgotten");
                     break outcome == tessel::Outcome::Committed;
                 }
             }

@@ -19,7 +19,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 pub struct Gone {
     /// The machine, as `tessel status` names it
     machine: String,
-    /// Go ahead. If one of its workers does come back, variables that it holds may have been deleted
+    /// Go ahead. If one of its workers does come back, variables that it holds may have been deleted,
+    /// and it may repeat the commits that it had under way
     #[arg(long)]
     for_good: bool,
     #[command(flatten)]

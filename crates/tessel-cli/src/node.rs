@@ -15,7 +15,7 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use tessel::NodeOptions;
 use tessel_launch::LIFELINE_VARIABLE;
-use tessel_node::{Config, Listener, NodeError, Pace};
+use tessel_node::{Config, Listener, NodeError, Pace, Retention};
 use tessel_store::Folder;
 use tessel_tls::FOLDER_VARIABLE;
 
@@ -106,8 +106,9 @@ fn start(settings: Settings) -> Result<(tessel_node::Node, Option<Arc<Console>>)
     let pace = settings
         .reclaim_every
         .map_or(Pace::default(), |seconds| Pace(Duration::from_secs_f64(seconds)));
+    let retention = settings.keep_outcomes.map(Retention).unwrap_or_default();
     let Settings { machine, core, .. } = settings;
-    let config = Config { listener: Some(listener), machine, zone, seeds, pace, core };
+    let config = Config { listener: Some(listener), machine, zone, seeds, pace, retention, core };
     Ok((tessel_node::Node::start(folder, config)?, console))
 }
 

@@ -61,6 +61,10 @@ pub struct Settings {
     /// How often to look for variables that no one can reach. The same on every node [default: 20]
     #[arg(long, env = "TESSEL_RECLAIM_EVERY", value_name = "SECONDS", value_parser = period)]
     pub reclaim_every: Option<f64>,
+    /// For how many of those periods the commits of a worker that is gone can still be resolved. The
+    /// same on every node [default: 10]
+    #[arg(long, env = "TESSEL_KEEP_OUTCOMES", value_name = "TRACES")]
+    pub keep_outcomes: Option<u32>,
     /// Run the event loop on this core alone. Keep everything else off it, the node's other threads
     /// too: it need not be among those that `taskset` gives the node
     #[arg(long, env = "TESSEL_CORE", value_name = "NUMBER")]
@@ -110,6 +114,7 @@ impl Settings {
             log_format: self.log_format.or(fallback.log_format),
             log_limit: self.log_limit.or(fallback.log_limit),
             reclaim_every: self.reclaim_every.or(fallback.reclaim_every),
+            keep_outcomes: self.keep_outcomes.or(fallback.keep_outcomes),
             core: self.core.or(fallback.core),
         }
     }

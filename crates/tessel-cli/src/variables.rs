@@ -244,12 +244,28 @@ impl Resolve {
             let outcome = tokio::time::timeout(self.client.timeout, tessel.resolve(&self.id)).await;
             Ok(outcome.ok().context("the outcome is still unknown; see `tessel status`")??)
         })?;
-        let committed = outcome == Outcome::Committed;
-        match (self.client.json, committed) {
-            (true, _) => say(json!({ "id": self.id.to_string(), "committed": committed })),
-            (false, true) => say("It committed."),
-            (false, false) => say("It was not applied, and never will be."),
+        let (name, committed, text) = match outcome {
+            Outcome::Committed => ("committed", Some(true), "It committed."),
+            Outcome::NotApplied => {
+                ("not_applied", Some(false), "It was not applied, and never will be.")
+            }
+            Outcome::Forgotten => (
+                "forgotten",
+                None,
+                "It is forgotten: its worker is gone, and it may or may not have committed.",
+            ),
+        };
+        match self.client.json {
+            true => {
+                say(json!({ "id": self.id.to_string(), "committed": committed, "outcome": name }))
+            }
+            false => say(text),
         }?;
+        // A script that only tests `committed` must not take this for a commit that was not applied.
+        anyhow::ensure!(
+            committed.is_some(),
+            "ask sooner, or start the nodes with a higher --keep-outcomes"
+        );
         Ok(())
     }
 }

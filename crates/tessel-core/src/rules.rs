@@ -146,6 +146,12 @@ rules! {
     RollCall,
     /// Each connection is enrolled in a host's log before it is used to get or store a reference.
     EnrolFirst,
+    /// A session keeps what it held at a fork until the child has enrolled or is gone.
+    ForkKeepsHolds,
+    /// A session that closes before then says no goodbye.
+    GoodbyeWaitsForChildren,
+    /// An import succeeds only if the host still keeps the export after the importer holds it.
+    HostConfirmsImport,
     /// A quiet worker keeps what it holds, even with its connection closed.
     QuietKeepsHolds,
     /// An enrolled holder that no gateway accounts for may hold anything born before the horizon.
@@ -158,6 +164,19 @@ rules! {
     MarkingEndsEverywhere,
     /// A conductor lasts as long as its term, so that no two traces share a number.
     OneConductorPerTerm,
+
+    // Dropping the outcomes of sessions that are gone.
+
+    /// A session is enrolled before its first commit, whether or not it holds anything.
+    CommittersEnrol,
+    /// No unreleased record is dropped while a host has its session enrolled, or a gateway has it attached.
+    OnlyTheGoneAreForgotten,
+    /// No such record is dropped while a host has a transaction of its session prepared.
+    ForgettingWaitsForDecisions,
+    /// No such record is dropped in a trace from which a host is absent.
+    ForgettingNeedsEveryHost,
+    /// `resolve` says "not applied" only once a host has ruled out that the record was dropped.
+    ForgottenIsNotRefused,
 }
 
 impl Rule {

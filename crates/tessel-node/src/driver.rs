@@ -17,10 +17,10 @@ use tessel_wire::{ClusterMap, NodeId};
 use crate::door::Door;
 use crate::mailbox::Mail;
 use crate::network::Network;
-use crate::process::{self, Coroner};
+use crate::process::{Coroner, Machine};
 use crate::reactor::Reactor;
 use crate::stalls::{Stall, Stalls};
-use crate::{NodeError, Pace, system};
+use crate::{NodeError, Pace, Retention, system};
 
 /// The longest that a node spends on handing over before it stops anyway.
 const RETIRING: Duration = Duration::from_secs(5);
@@ -48,27 +48,26 @@ impl Driver {
         id: NodeId,
         map: Arc<ClusterMap>,
         seeds: Seeds,
-        pace: Pace,
+        (pace, retention): (Pace, Retention),
         reactor: Reactor,
         door: Door,
     ) -> Result<Self, NodeError> {
         if map.has_dismissed(id) {
             return Err(NodeError::Dismissed(id));
         }
-        let mailbox = reactor.mailbox.clone();
+        let (machine, mailbox) = (Machine::of(&folder)?, reactor.mailbox.clone());
         let (store, stored) = folder.start(move |event| {
             mailbox.post(match event {
                 Ok(event) => Mail::Input(Input::Disk(event)),
                 Err(error) => Mail::Stop(error.into()),
             });
         })?;
-        let process = process::this_process();
         let core = Core::start(id, map.clone(), stored, seeds, system::random(), Time(0));
         Ok(Self {
-            coroner: Coroner::new(process.clone(), reactor.mailbox.clone()),
+            core: core.reclaiming(pace, retention, machine.name().into()),
+            coroner: Coroner::new(machine, reactor.mailbox.clone()),
             network: Network::new(id, map, reactor, door)?,
             store,
-            core: core.reclaiming(pace, process.machine),
             id,
             deadline: None,
             started: Instant::now(),

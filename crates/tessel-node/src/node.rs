@@ -16,7 +16,7 @@ use crate::driver::Driver;
 use crate::lobby::Lobby;
 use crate::mailbox::{Mail, Mailbox};
 use crate::reactor::Reactor;
-use crate::{Listener, NodeError, Pace, seeds, system};
+use crate::{Listener, NodeError, Pace, Retention, seeds, system};
 
 /// How to run a node. The default suits a lone program.
 #[derive(Debug, Default)]
@@ -32,6 +32,8 @@ pub struct Config {
     pub seeds: Vec<String>,
     /// How often what no one can reach is looked for. It should be the same on every node.
     pub pace: Pace,
+    /// For how many of those traces the outcomes of a worker that is gone are kept. Likewise.
+    pub retention: Retention,
     /// A core that has been set aside for its event loop.
     pub core: Option<usize>,
 }
@@ -128,7 +130,7 @@ fn run(
     mut reactor: Reactor,
     life: &Incarnation,
 ) -> Result<Infallible, NodeError> {
-    let Config { listener, machine, zone, mut seeds, pace, core } = config;
+    let Config { listener, machine, zone, mut seeds, pace, retention, core } = config;
     let address = listener.as_ref().map_or("", Listener::address).to_owned();
     let bound = listener.as_ref().map(|listener| listener.local_addr().to_string());
     seeds.retain(|seed| *seed != address && Some(seed) != bound.as_ref());
@@ -147,7 +149,7 @@ fn run(
     let (cluster, node) = (map.cluster, identity.node);
     let _hearing = seeds::hear_all(&seeds, cluster, mailbox.clone())?;
     let _asking = seeds::check_cluster(&seeds, cluster, mailbox)?;
-    let driver = Driver::start(folder, node, map, witnesses, pace, reactor, door)?;
+    let driver = Driver::start(folder, node, map, witnesses, (pace, retention), reactor, door)?;
     // Only now, so that the disk's threads and the ringer stay off it.
     core.map(system::settle_on).transpose()?;
     tracing::info!(%node, %cluster, "serving");

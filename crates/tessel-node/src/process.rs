@@ -1,23 +1,42 @@
 //! Proof that a worker's process is gone.
 //!
 //! A wrong "gone" deletes what a live program holds, and a wrong "there" only costs disk. So
-//! whatever cannot be seen from here (another container, another user's processes) is still there.
+//! whatever cannot be seen from here (another container, another machine) is still there. A node
+//! accepts two proofs:
+//!
+//! - The worker ran under the node's own boot, and its session's [`LivenessLock`] is free.
+//! - The worker ran under a boot that the node's data folder has run under too, on this hardware.
+//!   Any other boot may be that of a cloned machine, which has the same name and is still running.
 
 use std::fs;
+use std::hash::Hasher;
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
+use rustc_hash::FxHasher;
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
 use tessel_core::node::Input;
+use tessel_store::{Folder, StoreError};
+use tessel_wire::SessionId;
 use tessel_wire::reclaim::{Holder, Process};
 
-use crate::machine_identity;
 use crate::mailbox::{Mail, Mailbox};
+use crate::{LivenessLock, machine_identity};
 
-/// This process, as a node on this machine would know it.
-pub fn this_process() -> Process {
+/// This process as a session describes it, and the lock that the session must keep while it lasts.
+/// If the lock cannot be taken, the description is one that no running machine can prove gone.
+pub fn worker_process(session: SessionId) -> (Process, Option<LivenessLock>) {
+    let (process, lock) = (this_process(), LivenessLock::take(session.0));
+    if let Err(error) = &lock {
+        tracing::warn!(%error, "could not lock /dev/zero, so no node can tell if this process dies");
+    }
+    let namespace = if lock.is_ok() { lock_namespace(&process) } else { 0 };
+    (Process { namespace, ..process }, lock.ok())
+}
+
+fn this_process() -> Process {
     let pid = std::process::id();
     let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
     let boot = u128::from_str_radix(&boot.trim().replace('-', ""), 16).map_or(0, |id| id as u64);
@@ -31,16 +50,71 @@ pub fn this_process() -> Process {
     Process { machine: machine_identity(), boot, namespace, pid, started: started.unwrap_or(0) }
 }
 
+/// A number that is the same only for processes that see each other's liveness locks, or zero.
+fn lock_namespace(me: &Process) -> u64 {
+    let file = LivenessLock::file_identity().filter(|_| me.namespace != 0);
+    file.map_or(0, |file| me.namespace ^ file)
+}
+
+/// A digest of the firmware's id and the network cards' addresses. A reboot keeps it, and a machine
+/// that is given a copy of another's disk has its own.
+fn hardware() -> u64 {
+    let cards = fs::read_dir("/sys/class/net").into_iter().flatten().flatten().map(|it| it.path());
+    let addresses = cards.filter(|card| card.join("device").exists()).map(|it| it.join("address"));
+    let files = addresses.chain(["/sys/class/dmi/id/product_uuid".into()]);
+    let mut ids: Vec<_> = files.filter_map(|file| fs::read(file).ok()).collect();
+    ids.sort();
+    let mut digest = FxHasher::default();
+    digest.write(&ids.concat());
+    digest.finish()
+}
+
+/// What a node knows of the machine that it runs on.
+#[derive(Clone)]
+pub struct Machine {
+    me: Process,
+    /// The boots of this machine that the node's folder has run under.
+    boots: Vec<u64>,
+}
+
+impl Machine {
+    /// Looks at the machine, and records its current boot in the folder.
+    pub fn of(folder: &Folder) -> Result<Self, StoreError> {
+        let me = this_process();
+        Ok(Self { boots: folder.record_boot(hardware(), me.boot)?, me })
+    }
+
+    pub fn name(&self) -> &str {
+        &self.me.machine
+    }
+
+    /// Whether it is certain that no process is left of `holder`'s session.
+    fn has_lost(&self, holder: &Holder) -> bool {
+        let (me, other) = (&self.me, &*holder.process);
+        if other.machine != me.machine || other.boot == 0 || me.boot == 0 {
+            return false;
+        }
+        let is_free = || LivenessLock::is_free(holder.session.0);
+        match other.namespace {
+            _ if other.boot != me.boot => self.boots.contains(&other.boot) && is_free(),
+            0 => false,
+            namespace if namespace == lock_namespace(me) => is_free(),
+            // Workers of earlier versions took no lock, and hosts' logs may still name them.
+            namespace => namespace == me.namespace && has_exited(other),
+        }
+    }
+}
+
 /// Looks for processes on a thread of its own, since a read of `/proc` may wait for one of them.
 pub struct Coroner {
-    me: Process,
+    machine: Machine,
     mailbox: Arc<Mailbox>,
     busy: Option<JoinHandle<()>>,
 }
 
 impl Coroner {
-    pub fn new(me: Process, mailbox: Arc<Mailbox>) -> Self {
-        Self { me, mailbox, busy: None }
+    pub fn new(machine: Machine, mailbox: Arc<Mailbox>) -> Self {
+        Self { machine, mailbox, busy: None }
     }
 
     /// Reports those that are gone, unless it is still busy. The next trace suspects them again.
@@ -48,29 +122,20 @@ impl Coroner {
         if suspects.is_empty() || self.busy.as_ref().is_some_and(|it| !it.is_finished()) {
             return;
         }
-        let (me, mailbox) = (self.me.clone(), self.mailbox.clone());
+        let (machine, mailbox) = (self.machine.clone(), self.mailbox.clone());
         let examine = move || {
-            let gone = suspects.iter().filter(|suspect| is_gone(&suspect.process, &me));
+            let gone = suspects.iter().filter(|suspect| machine.has_lost(suspect));
             gone.for_each(|holder| mailbox.post(Mail::Input(Input::Dead(holder.session))));
         };
         self.busy = thread::Builder::new().name("tessel-coroner".into()).spawn(examine).ok();
     }
 }
 
-/// Whether `other` is certain not to exist, as seen from the process `me`.
-fn is_gone(other: &Process, me: &Process) -> bool {
-    if other.machine != me.machine || other.boot == 0 || me.boot == 0 {
-        return false;
-    }
-    if other.boot != me.boot {
-        return true;
-    }
-    let pid = i32::try_from(other.pid).ok().and_then(Pid::from_raw);
-    let Some(pid) = pid.filter(|_| other.namespace == me.namespace && me.namespace != 0) else {
-        return false;
-    };
+/// Whether a process of this boot and namespace is certain not to exist.
+fn has_exited(process: &Process) -> bool {
+    let Some(pid) = i32::try_from(process.pid).ok().and_then(Pid::from_raw) else { return false };
     test_kill_process(pid) == Err(Errno::SRCH)
-        || Stat::of(other.pid).is_some_and(|stat| stat.has_exited || stat.started != other.started)
+        || Stat::of(process.pid).is_some_and(|it| it.has_exited || it.started != process.started)
 }
 
 struct Stat {
@@ -96,24 +161,64 @@ impl Stat {
 #[cfg(test)]
 mod tests {
     use std::process::Command;
+    use std::time::Duration;
 
     use super::*;
+    use crate::system::random;
+
+    fn holder(session: SessionId, process: Process) -> Holder {
+        Holder { session, connection: 1, node: Default::default(), process: process.into() }
+    }
+
+    fn is_gone(process: Process, machine: &Machine) -> bool {
+        machine.has_lost(&holder(SessionId(random()), process))
+    }
 
     #[test]
-    fn only_an_exit_a_reused_pid_or_a_reboot_is_proof() {
+    fn a_session_is_gone_once_its_lock_is_seen_to_be_free() {
+        let (machine, session) =
+            (Machine { me: this_process(), boots: vec![] }, SessionId(random()));
+        let (process, lock) = worker_process(session);
+        assert!(!machine.has_lost(&holder(session, process.clone())));
+        drop(lock);
+        // A child that another test is starting has a share until it calls `exec`.
+        let is_gone_soon = (0..10_000).any(|_| {
+            thread::sleep(Duration::from_millis(1));
+            machine.has_lost(&holder(session, process.clone()))
+        });
+        assert!(is_gone_soon);
+        for namespace in [0, !process.namespace] {
+            assert!(!is_gone(Process { namespace, ..process.clone() }, &machine));
+        }
+    }
+
+    #[test]
+    fn another_boot_is_proof_only_if_the_folder_ran_under_it_on_this_hardware() {
+        let (path, me) = (tempfile::tempdir().unwrap(), this_process());
+        let [earlier, twin, original] = [1, 2, 3].map(|it| Process { boot: it, ..me.clone() });
+        let folder = Folder::open(path.path()).unwrap();
+        folder.record_boot(!hardware(), original.boot).unwrap();
+        folder.record_boot(hardware(), earlier.boot).unwrap();
+        let machine = Machine::of(&folder).unwrap();
+        assert!(is_gone(earlier, &machine));
+        assert!(!is_gone(twin, &machine) && !is_gone(original, &machine));
+    }
+
+    #[test]
+    fn of_a_worker_with_no_lock_only_an_exit_or_a_reused_pid_is_proof() {
         let me = this_process();
+        let machine = &Machine { me: me.clone(), boots: vec![] };
         let mut child = Command::new("sleep").arg("600").spawn().unwrap();
         let started = Stat::of(child.id()).unwrap().started;
         let other = Process { pid: child.id(), started, ..me.clone() };
-        assert!(!is_gone(&me, &me) && !is_gone(&other, &me));
-        assert!(is_gone(&Process { started: started + 1, ..other.clone() }, &me));
-        assert!(is_gone(&Process { boot: !me.boot, ..other.clone() }, &me));
+        assert!(!is_gone(me.clone(), machine) && !is_gone(other.clone(), machine));
+        assert!(is_gone(Process { started: started + 1, ..other.clone() }, machine));
 
         child.kill().unwrap();
         child.wait().unwrap();
-        assert!(is_gone(&other, &me));
-        assert!(!is_gone(&Process { machine: "elsewhere".into(), ..other.clone() }, &me));
-        assert!(!is_gone(&Process { namespace: !me.namespace, ..other.clone() }, &me));
-        assert!(!is_gone(&Process { boot: 0, ..other }, &me));
+        assert!(is_gone(other.clone(), machine));
+        assert!(!is_gone(Process { machine: "elsewhere".into(), ..other.clone() }, machine));
+        assert!(!is_gone(Process { namespace: !me.namespace, ..other.clone() }, machine));
+        assert!(!is_gone(Process { boot: 0, ..other }, machine));
     }
 }

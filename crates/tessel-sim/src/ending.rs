@@ -101,6 +101,7 @@ impl World {
         self.learn_outcomes(auditor)?;
         reclaimed::never_early(&self.history(), &Serial::replay(&self.history())?)?;
         saved::outcomes_agree(&self.history())?;
+        saved::only_the_gone_are_forgotten(&self.history(), &self.workers())?;
         let audit = saved::audit(&self.history(), &Serial::replay(&self.history())?);
         let audit = self.complete(auditor, audit)?;
         saved::all_is_there(&self.history(), &Serial::replay(&self.history())?, audit)?;

@@ -34,6 +34,8 @@ pub enum Hazard {
     Divergence,
     Rumour,
     WorkerKill,
+    /// A worker forks. The child may be stopped at once, and the parent may exit or be killed.
+    WorkerFork,
     WorkerPause,
     WorkerSkew,
     Disconnect,
@@ -56,13 +58,13 @@ impl Hazard {
         &[
             Kill, PowerOff, Blackout, Brownout, DiskLoss, Amnesia, Pause, Isolation, Zombie,
             Partition, OneWayCut, Weather, Clog, SlowDisk, Skew, Divergence, Rumour,
-            WorkerKill, WorkerPause, WorkerSkew, Disconnect, Stall,
+            WorkerKill, WorkerFork, WorkerPause, WorkerSkew, Disconnect, Stall,
         ]
     };
     /// Those that make someone silent.
     pub const LASTING: &[Self] = {
         use Hazard::*;
-        &[Kill, PowerOff, Pause, Isolation, Partition, WorkerKill, WorkerPause, Stall]
+        &[Kill, PowerOff, Pause, Isolation, Partition, WorkerKill, WorkerFork, WorkerPause, Stall]
     };
     #[rustfmt::skip]
     pub const MEMBERSHIP: &[Self] = {
@@ -133,6 +135,7 @@ impl Strike<'_> {
             }
             Hazard::Rumour => self.world.inflict(Fault::Rumour(other, node)),
             Hazard::WorkerKill => self.world.inflict(Fault::KillWorker(worker)),
+            Hazard::WorkerFork => self.fork(worker),
             Hazard::WorkerPause => {
                 self.spell(Fault::PauseWorker(worker), Fault::ResumeWorker(worker))
             }
@@ -159,6 +162,18 @@ impl Strike<'_> {
     fn spell(&mut self, fault: Fault, ending: Fault) {
         self.world.inflict(fault);
         self.world.inflict_after(self.lasts, ending);
+    }
+
+    fn fork(&mut self, parent: usize) {
+        let child = self.world.fork_worker(parent, self.dice.span(us(100), ms(300)));
+        if self.dice.chance(0.6) {
+            self.spell(Fault::PauseWorker(child), Fault::ResumeWorker(child));
+        }
+        match self.dice.below(4) {
+            0 => self.world.inflict(Fault::ExitWorker(parent)),
+            1 => self.world.inflict(Fault::KillWorker(parent)),
+            _ => {}
+        }
     }
 
     /// The node is out of the way while its copies are rebuilt, and then comes back.

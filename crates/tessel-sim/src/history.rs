@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tessel_core::Time;
-use tessel_core::worker::Error;
+use tessel_core::worker::{Error, Resolution};
 use tessel_wire::log::Outcome;
 use tessel_wire::worker::{FromWorker, Park, Parked, Reason, Request, Response, ToWorker};
 use tessel_wire::*;
@@ -15,6 +15,8 @@ use crate::model::Op;
 /// See the [module](self). Times are true times.
 #[derive(Clone, Debug, Default)]
 pub struct History {
+    /// Every answer that `resolve` has given, in order.
+    pub resolutions: Vec<(TxId, Resolution)>,
     /// In the order they began.
     pub calls: Vec<Call>,
     /// Every commit that left a worker.
@@ -220,7 +222,10 @@ impl History {
                 self.commits.entry(*id).or_insert(commit);
                 self.asked.insert((worker, message.id), *id);
             }
-            Request::Resolve { id, .. } => drop(self.asked.insert((worker, message.id), *id)),
+            // A refusal of another worker's commit may only mean that its record was dropped.
+            Request::Resolve { id, .. } if self.committer(*id) == Some(worker) => {
+                self.asked.insert((worker, message.id), *id);
+            }
             Request::Query { priority, queries, .. } => {
                 self.queried.insert((worker, message.id), *priority);
                 if let Some((_, Query::Confirm { at, .. })) = queries.first() {
@@ -259,6 +264,29 @@ impl History {
             None => assert!(verdict.is_none(), "a commit that was never sent has a stamp"),
         }
         verdict.inspect(|&timestamp| self.timestamp_batch_of(id, timestamp));
+    }
+
+    /// The worker that sent a commit, if one has.
+    pub(crate) fn committer(&self, id: TxId) -> Option<usize> {
+        self.commits.get(&id).map(|commit| self.calls[commit.attempt.0].worker)
+    }
+
+    pub(crate) fn resolved(&mut self, id: TxId, resolution: Resolution) {
+        self.resolutions.push((id, resolution));
+        let verdict = match resolution {
+            Resolution::Committed(timestamp) => Some(timestamp),
+            Resolution::NotApplied => None,
+            // If it had committed, it has had a verdict since its record was dropped.
+            Resolution::Forgotten => self.commits.get(&id).and_then(Commit::timestamp),
+        };
+        self.told(id, verdict);
+    }
+
+    /// A host drops the record of a commit that no one may have heard of. The replay needs it too.
+    pub(crate) fn forgotten(&mut self, id: TxId, now: Time) {
+        self.now = now;
+        // A commit that no worker sent is a change to the cluster's map.
+        self.told(id, self.commits.get(&id).and_then(|commit| commit.shown));
     }
 
     pub(crate) fn led(&mut self, host: HostId, term: Term, now: Time) {

@@ -84,7 +84,12 @@ fn play(world: &mut World, plan: &Plan, dice: &mut Dice) -> Verdict {
 
     let mut nemesis = Nemesis::new(plan, dice.fork());
     while world.now() < end {
+        let newest = world.workers().pop();
         nemesis.strike(world, end);
+        // A forked child goes to work with the handles that it inherited.
+        for child in world.workers().into_iter().filter(|&worker| Some(worker) > newest) {
+            employ(world, child, dice);
+        }
         while world.workers().len() < plan.hardware.workers {
             let worker = world.start_worker(dice.pick(&world.nodes()));
             employ(world, worker, dice);

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tessel_core::reclaim::Pace;
+use tessel_core::reclaim::{Pace, Retention};
 
 use crate::dice::{Dice, ms, us};
 use crate::hazard::Hazard;
@@ -31,6 +31,8 @@ pub struct Hardware {
     pub encodes: bool,
     /// How often the nodes trace. A run of seconds needs it far quicker than it is shipped.
     pub pace: Pace,
+    /// For how many traces a dead worker's outcomes are kept. With few, they go amid the faults.
+    pub retention: Retention,
 }
 
 impl Hardware {
@@ -45,6 +47,7 @@ impl Hardware {
             log_limit: 1000,
             encodes: true,
             pace: Pace::default(),
+            retention: Retention::default(),
         }
     }
 }
@@ -87,6 +90,7 @@ impl Plan {
             encodes: dice.chance(0.2),
             reorders: dice.chance(0.6),
             pace: Pace(dice.pick(&[ms(200), ms(200), ms(400), ms(1000)])),
+            retention: Retention(dice.pick(&[0, 0, 1, 10])),
         };
         let (hazards, lull) = match dice.below(10) {
             0 => (Vec::new(), ms(1000)),

@@ -149,6 +149,8 @@ fn a_job_is_not_stranded_by_the_worker_that_was_woken_for_it() {
 fn a_job_is_handed_over_with_the_wake() {
     tell(3, |world| {
         let (own, overflow) = (bag(world)?, bag(world)?);
+        // A worker's first commit also enrols it, with a query that is not the job's.
+        world.complete(1, [Set(A)])?;
         let call = world.call(1, [OrElse(vec![Pop(own)], vec![Pop(overflow)])]);
         world.run_for(ms(500));
         let queries = count(world, |it| matches!(it.request(), Some(Request::Query(..))));

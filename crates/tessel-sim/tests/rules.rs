@@ -143,6 +143,8 @@ fn confirm_raises_clock() {
 #[test]
 fn decision_raises_clock() {
     story_needs(Rule::DecisionRaisesClock, 3, |world| {
+        // A worker's first commit also enrols it, and that query would carry its clock to host 1.
+        [0, 2].into_iter().try_for_each(|worker| transact(world, worker, [Set(A2)]))?;
         set_host_two_ahead(world)?;
         begin(world, 1, [Read(B), Sleep(ms(200)), Read(A)]);
         transact(world, 2, [Read(A), Set(B)])?;

@@ -3,7 +3,8 @@
 use rayon::prelude::*;
 use tessel_sim::{Options, Probes, run};
 
-const SEEDS: u64 = 600;
+/// For each of two tests. Some planted bugs took 10,000 seeds to show.
+const SEEDS: u64 = 5_000;
 
 /// If a change to the simulator or the protocols makes one of these unreachable, the seeds that
 /// pass no longer show what they used to.
@@ -18,6 +19,7 @@ const RARE_PATHS: &[&str] = &[
     "node came back with an old, empty or damaged disk",
     "node crashed, losing writes",
     "reclaim: a worker proven dead",
+    "reclaim: an outcome dropped",
     "reclaim: deleted",
     "reclaim: went dormant",
     "reclaim: woke",
@@ -28,6 +30,7 @@ const RARE_PATHS: &[&str] = &[
     "sent: deposed, unknown",
     "sent: new leader",
     "snapshot saved",
+    "worker forked",
     "worker hung up on a stalled node",
 ];
 

@@ -18,9 +18,12 @@ use crate::{Store, recovery, snapshot};
 
 const LOCK: &str = "lock";
 const TOKEN: &str = "token";
+const BOOTS: &str = "boots";
 const STORE: &str = "store";
 const IDENTITY: &str = "identity";
 pub(crate) const MAP: &str = "map";
+/// How many of its machine's boots a folder remembers.
+const MAX_BOOTS: usize = 64;
 
 /// Which member of its cluster a folder is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,6 +83,19 @@ impl Folder {
         let token = file::draw_for(&self.path)?;
         shelf.save(TOKEN, &token)?;
         Ok(token)
+    }
+
+    /// Records that the folder is in use under this boot of this hardware. Returns the latest boots
+    /// of the same hardware that it has been used under, this one included.
+    pub fn record_boot(&self, hardware: u64, boot: u64) -> Result<Vec<u64>> {
+        let shelf = Shelf { path: self.path.clone(), owner: Owner::default() };
+        let mut known: Vec<(u64, u64)> = survivable(shelf.load(BOOTS))?.unwrap_or_default();
+        if !known.contains(&(hardware, boot)) {
+            known.insert(0, (hardware, boot));
+            known.truncate(MAX_BOOTS);
+            shelf.save(BOOTS, &known)?;
+        }
+        Ok(known.into_iter().filter(|(on, _)| *on == hardware).map(|(_, boot)| boot).collect())
     }
 
     /// Makes the folder a member, all or nothing. The hosts in `founded` get their founding

@@ -34,6 +34,8 @@ impl Rig {
         plan.advertise.clone_from(&public);
         let pace = (TRACE_EVERY as f64 / SECOND as f64).to_string();
         plan.args = ["--log-limit", LOG_LIMIT, "--reclaim-every", &pace].map(Into::into).into();
+        // The last reading resolves every doubt again, long after some of their workers were killed.
+        plan.args.extend(["--keep-outcomes".into(), u32::MAX.to_string()]);
         plan.env = shim.env();
         let mut cluster = plan.lay_out()?;
 

@@ -42,6 +42,8 @@ pub enum Mutation {
     Free(Vec<VarId>),
     /// Alone in its entry, and in force as soon as that is in a replica's log.
     Configuration(Box<Configuration>),
+    /// The record of a commit born before this may have been dropped because its session is gone.
+    Forgotten(Timestamp),
 }
 
 /// The members of a host's Raft group.

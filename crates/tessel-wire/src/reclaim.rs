@@ -21,7 +21,7 @@ pub struct Process {
     pub machine: String,
     /// Differs after each reboot. Zero if it is unknown.
     pub boot: u64,
-    /// Among which processes `pid` and `started` have their meaning. Zero if it is unknown.
+    /// The same for processes that can see whether each other's sessions last. Zero if it is unknown.
     pub namespace: u64,
     pub pid: u32,
     /// Tells it from a later process with the same `pid`.
@@ -109,6 +109,8 @@ pub struct Sweep {
     pub retire: Vec<SessionId>,
     /// Connections to this gateway whose holds no longer count.
     pub forget: Vec<(SessionId, u32)>,
+    /// Sessions that have been gone for long enough that the hosts here may drop their outcomes.
+    pub departed: Vec<SessionId>,
     /// Unheard holders on this node's machine. Do their processes still exist?
     pub suspects: Vec<Holder>,
 }
@@ -137,6 +139,10 @@ pub struct Report {
     pub attached: Vec<Attached>,
     /// The holders in the logs of the hosts here.
     pub enrolled: Vec<Holder>,
+    /// The sessions whose commits the hosts here had records of when they froze.
+    pub remembered: Vec<SessionId>,
+    /// The sessions with a transaction that is prepared at a host here.
+    pub undecided: Vec<SessionId>,
     /// Sessions whose processes are known not to exist.
     pub dead: Vec<SessionId>,
     /// Machines that an operator has declared gone for good.

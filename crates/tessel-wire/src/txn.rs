@@ -273,13 +273,19 @@ pub enum Query {
     Enrol(Holder),
     /// Keeps a variable for at least this many milliseconds. Gets `Holds` once that is durable.
     Export(VarId, u64),
+    /// Is this variable's export still in force? Gets `Holds` as `Confirm` does, or else `Conflict`.
+    Import(VarId),
+    /// Could the host have dropped this commit's record? Gets `Recollection`, as `Confirm` gets `Holds`.
+    Recollect(TxId),
 }
 
 impl Query {
     pub fn at(&self) -> Timestamp {
         match *self {
             Self::Read { at, .. } | Self::Extend { at, .. } | Self::Confirm { at, .. } => at,
-            Self::Enrol(_) | Self::Export(..) => Timestamp::NEVER,
+            Self::Enrol(_) | Self::Export(..) | Self::Import(_) | Self::Recollect(_) => {
+                Timestamp::NEVER
+            }
         }
     }
 }
@@ -299,6 +305,19 @@ pub enum Answer {
     },
     /// A condition no longer holds, or a read without a lock keeps being overtaken. Rerun, with locks.
     Conflict,
+    Recollection(Recollection),
+}
+
+/// What a host can tell of a commit that some participant has no record of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Recollection {
+    /// This host still has the record.
+    Committed(Timestamp),
+    /// The commit's session is enrolled here, so no host has dropped a record of it unreleased.
+    SessionLasts,
+    /// This host has dropped no unreleased record of a commit born as late as this one.
+    NoneForgotten,
+    PerhapsForgotten,
 }
 
 /// Why a transaction was not applied, and never will be.

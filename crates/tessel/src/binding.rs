@@ -4,10 +4,11 @@
 
 use std::sync::Arc;
 
-use tessel_core::worker::{self, Stop};
+use tessel_core::worker::{self, Forking, Stop};
+pub use tessel_node::LivenessLock;
 
 use crate::handle::EXTENSION;
-use crate::link::Link;
+use crate::link::{Link, random};
 use crate::{Abort, AnyHandle, ClusterId, Dynamic, Error, Tessel, Tx};
 
 /// A part of a body that may be abandoned. Dropping it keeps its writes.
@@ -71,5 +72,48 @@ impl Holder {
         // The node must hear of it even if the program makes no call.
         self.1.leave_unattended();
         Some(held)
+    }
+
+    /// The lock that shows that this connection lasts. A forked child inherits a share of it.
+    pub fn liveness(&self) -> Option<&Arc<LivenessLock>> {
+        self.1.liveness.as_ref()
+    }
+}
+
+/// Waits until the cluster has logged that `tessel` holds variables, if it holds any.
+pub async fn enrol(tessel: &Tessel) -> Result<(), Error> {
+    tessel.link().worker.enrol_holds().await.map_err(Error::from_core)
+}
+
+/// Has a process's connections keep their variables for a child that is about to be forked.
+///
+/// The parent makes one before the fork, and drops it after. The child inherits a share of its
+/// [lock](Self::liveness) and of each [connection's](Holder::liveness). The parent's connections
+/// keep the variables until the child exits, calls `exec`, or releases those shares. It should
+/// release them once it has a connection that [holds](Holder::hold) its handles and is
+/// [enrolled](enrol). None of this sends a message, or waits.
+pub struct Fork {
+    /// Nothing if no lock could be taken. The child is then assumed to need the variables for good.
+    lock: Option<(u64, Arc<LivenessLock>)>,
+    forking: Vec<Forking>,
+}
+
+impl Fork {
+    /// Begins one, which so far covers no connection.
+    pub fn begin() -> Self {
+        let number = random();
+        let lock = LivenessLock::take(number).ok().map(|lock| (number, Arc::new(lock)));
+        Self { lock, forking: Vec::new() }
+    }
+
+    /// Has this connection keep its variables for the child.
+    pub fn cover(&mut self, holder: &Holder) {
+        let number = self.lock.as_ref().map(|(number, _)| *number);
+        self.forking.push(holder.1.worker.fork(move || !number.is_some_and(LivenessLock::is_free)));
+    }
+
+    /// The lock by which the parent can tell that the child still relies on it.
+    pub fn liveness(&self) -> Option<&Arc<LivenessLock>> {
+        self.lock.as_ref().map(|(_, lock)| lock)
     }
 }

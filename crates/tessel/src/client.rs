@@ -11,7 +11,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tessel_core::worker::{self, Worker};
+use tessel_core::worker::{self, Resolution, Worker};
 use tessel_node::Node;
 use tessel_wire::status::NodeStatus;
 use tessel_wire::worker::{Reason, Request, Response, Welcome};
@@ -197,10 +197,15 @@ impl Tessel {
 
     /// Learns what became of a commit that was left in doubt, waiting for its hosts if need be.
     ///
-    /// It may be called any number of times, by any process, and is safe to drop.
+    /// It may be called any number of times, by any process, and is safe to drop. Once the
+    /// connection that made the commit is gone, the outcome is kept for a
+    /// [limited time](NodeOptions::keep_outcomes), and is then [`Outcome::Forgotten`].
     pub async fn resolve(&self, id: &DoubtId) -> Result<Outcome> {
-        let timestamp = self.worker().resolve(&id.0).await.map_err(Error::from_core)?;
-        Ok(if timestamp.is_some() { Outcome::Committed } else { Outcome::NotApplied })
+        Ok(match self.worker().resolve(&id.0).await.map_err(Error::from_core)? {
+            Resolution::Committed(_) => Outcome::Committed,
+            Resolution::NotApplied => Outcome::NotApplied,
+            Resolution::Forgotten => Outcome::Forgotten,
+        })
     }
 
     async fn transact<T>(

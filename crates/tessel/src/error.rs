@@ -202,11 +202,14 @@ impl FromStr for DoubtId {
     }
 }
 
-/// What became of a commit that was in doubt. It is final.
+/// What became of a commit that was in doubt. An answer never changes, except to `Forgotten`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
     /// All of it was applied.
     Committed,
     /// None of it was applied, and none will be.
     NotApplied,
+    /// One of the two happened, but the cluster no longer knows which. This is said only some time
+    /// after the connection that made the commit has closed, or its process is known to be gone.
+    Forgotten,
 }

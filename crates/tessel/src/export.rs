@@ -25,7 +25,7 @@ impl Tessel {
     /// Writes a reference as text, and keeps its variable for `life` even if nothing else holds it.
     ///
     /// Any process can [`import`](Self::import) the text, any number of times, until its own clock
-    /// says that the time is up.
+    /// or the variable's host says that the time is up.
     ///
     /// ```
     /// # #[tokio::main(flavor = "current_thread")]
@@ -55,7 +55,10 @@ impl Tessel {
         let (id, secret) = parse(text).ok_or_else(not_found)?;
         let voucher: TVar<Voucher> = AnyHandle::unheld(self.cluster(), id).cast()?;
         match self.atomically(async |tx| voucher.read(tx).await).await {
-            Ok(it) if it.secret == secret && wall_ms() <= it.expires => it.handle.cast(),
+            Ok(it) if it.secret == secret && wall_ms() <= it.expires => {
+                let is_kept = self.link().worker.confirm_import(id.var).await;
+                if is_kept.map_err(Error::from_core)? { it.handle.cast() } else { Err(not_found()) }
+            }
             Ok(_) | Err(Error::Missing(_) | Error::Mislabelled(_) | Error::WrongType { .. }) => {
                 Err(not_found())
             }

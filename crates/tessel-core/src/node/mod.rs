@@ -31,7 +31,7 @@ use crate::disk::{DiskEvent, Stored, StoredCopy};
 use crate::gateway::{Gateway, Outgoing};
 use crate::host::Output;
 pub use crate::io::{ConnId, Effect, Input};
-use crate::reclaim::{Pace, Reclaimer, Site};
+use crate::reclaim::{Pace, Reclaimer, Retention, Site};
 use crate::replica::Lead;
 pub use crate::replica::Seeds;
 use crate::rules::Rule;
@@ -104,9 +104,10 @@ impl Node {
         node
     }
 
-    /// Sets the pace of reclaiming, and names the machine whose processes the driver can look for.
+    /// Configures reclaiming, and names the machine whose processes the driver can look for.
     #[must_use]
-    pub fn reclaiming(mut self, pace: Pace, machine: String) -> Self {
+    pub fn reclaiming(mut self, pace: Pace, retention: Retention, machine: String) -> Self {
+        self.reclaimer.retention = retention;
         self.gateway.holds_mut().pace = pace;
         self.reclaimer.set_machine(machine);
         self

@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tessel_wire::reclaim::{Attached, Holder, Presence, Report, Sweep, TraceId};
 use tessel_wire::{HostId, NodeId, SessionId};
 
+use super::outcomes::{Departed, Retention};
 use crate::rules::Rule;
 
 /// Who answered the muster.
@@ -37,12 +38,13 @@ struct Silence {
 }
 
 /// What a conductor carries from one trace to the next. Losing it only moves the horizon up.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Census {
     silent: BTreeMap<Party, Silence>,
     last: Option<(TraceId, Attendance)>,
     /// Whether the last trace let go of holds that a worker may have carried to an absent host.
     carried: bool,
+    departed: Departed,
 }
 
 /// What follows from one trace's reports.
@@ -63,6 +65,15 @@ struct Session<'a> {
 }
 
 impl Census {
+    pub fn new(retention: Retention) -> Self {
+        Self {
+            silent: BTreeMap::new(),
+            last: None,
+            carried: false,
+            departed: Departed::new(retention),
+        }
+    }
+
     pub fn take(
         &mut self,
         trace: TraceId,
@@ -81,6 +92,7 @@ impl Census {
         let unheard = sessions.values().filter(|it| !it.has_ended()).filter_map(Session::unheard);
         let unheard: Vec<_> = unheard.cloned().collect();
         let all_hosts = present.absent_hosts.is_empty();
+        let departed = self.departed.count(reports, all_hosts);
         let sweep = |(&node, report): (&NodeId, &Report)| {
             let session = |holder: &Holder| &sessions[&holder.session];
             let ended = report.enrolled.iter().filter(|holder| session(holder).has_ended());
@@ -91,6 +103,12 @@ impl Census {
                 sleep,
                 retire: ended.map(|holder| holder.session).collect(),
                 forget: spent.map(|it| (it.holder.session, it.holder.connection)).collect(),
+                departed: report
+                    .remembered
+                    .iter()
+                    .copied()
+                    .filter(|it| departed.contains(it))
+                    .collect(),
                 suspects: nearby.cloned().collect(),
                 ..Sweep::default()
             };

@@ -11,7 +11,7 @@ use tessel_wire::reclaim::{Answer, Body, Cast, Order, Progress, Report, Shade, T
 use tessel_wire::{ClusterMap, Content, HostId, NodeId, Term, Timestamp, frame};
 
 use super::census::{Attendance, Census, Findings};
-use super::{Outbox, Site};
+use super::{Outbox, Retention, Site};
 use crate::Time;
 use crate::rules::Rule;
 
@@ -59,8 +59,8 @@ enum Ending {
 }
 
 impl Conductor {
-    pub fn new(term: Term, site: &Site) -> Self {
-        let (census, progress) = Default::default();
+    pub fn new(term: Term, retention: Retention, site: &Site) -> Self {
+        let (census, progress) = (Census::new(retention), Progress::default());
         let (last, due) = (TraceId(term.0 << 32), site.now + site.pace().0 / 2);
         Self { term, last, due, trace: None, census, progress }
     }

@@ -10,11 +10,11 @@ use std::sync::Arc;
 
 use imbl::OrdMap;
 use tessel_wire::reclaim::{Cast, Shade, TraceId};
-use tessel_wire::{HostId, NodeId, VarId};
+use tessel_wire::{HostId, NodeId, TxId, VarId};
 
 use super::courier::Courier;
 use super::effort::Effort;
-use super::{Vars, leader_in};
+use super::{Vars, leader_in, outcomes};
 use crate::Time;
 use crate::rules::Rule;
 use crate::state::{Heap, Scan, State};
@@ -30,6 +30,8 @@ pub struct Marked {
     /// Bright, but dormant.
     pub wanted: Vec<VarId>,
     pub exports: OrdMap<VarId, u64>,
+    /// The commits that the host had a record of when it froze.
+    pub commits: Vec<TxId>,
 }
 
 pub struct Marker {
@@ -86,8 +88,12 @@ impl Marker {
         let in_doubt = in_doubt.into_iter().filter(|_| Rule::UndecidedAreRoots.kept());
         let own: Vec<_> = in_doubt.chain(VarId::inborn(host)).collect();
         self.bright.extend([Box::new(unexpired), roots(own)]);
-        self.hosts
-            .insert(host, Marked { unmarked: state.heap().clone(), exports, ..Marked::default() });
+        let (unmarked, commits) = (state.heap().clone(), outcomes::committed(state));
+        self.hosts.insert(host, Marked { unmarked, exports, commits, ..Marked::default() });
+    }
+
+    pub fn commits(&self) -> impl Iterator<Item = &TxId> {
+        self.hosts.values().flat_map(|marked| &marked.commits)
     }
 
     /// Every node has frozen by now, so marking starts.

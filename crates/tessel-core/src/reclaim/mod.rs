@@ -15,6 +15,8 @@
 //! holds are not reported, the `census` knows that someone is silent, and sets a *horizon*:
 //! everything born before it may be held, and is dim.
 //!
+//! A trace also drops the `outcomes` of commits whose workers are gone.
+//!
 //! A trace that meets a restart or a failover is given up, having changed nothing. Time decides
 //! when a variable leaves memory, but never whether it may be deleted.
 
@@ -24,6 +26,7 @@ mod courier;
 mod effort;
 mod holds;
 mod marker;
+mod outcomes;
 mod sweeper;
 mod tracer;
 mod why;
@@ -37,6 +40,7 @@ use tessel_wire::{HostId, NodeId, SessionId, VarId};
 
 use self::conductor::Conductor;
 pub(crate) use self::holds::{Holds, Statement};
+pub use self::outcomes::Retention;
 use self::tracer::Tracer;
 use crate::Time;
 use crate::disk::DiskJob;
@@ -128,6 +132,7 @@ fn leader_in(cast: &Cast, host: HostId) -> Option<NodeId> {
 /// One node's part of reclaiming.
 pub(crate) struct Reclaimer {
     me: NodeId,
+    pub retention: Retention,
     tracer: Tracer,
     /// While this node leads the directory.
     conductor: Option<Conductor>,
@@ -137,7 +142,13 @@ pub(crate) struct Reclaimer {
 impl Reclaimer {
     /// `life` must be drawn afresh at every start.
     pub fn new(me: NodeId, life: u64) -> Self {
-        Self { me, tracer: Tracer::new(me, life), conductor: None, inbox: VecDeque::new() }
+        Self {
+            me,
+            retention: Retention::default(),
+            tracer: Tracer::new(me, life),
+            conductor: None,
+            inbox: VecDeque::new(),
+        }
     }
 
     /// Offers to find out whether the processes of this machine still exist.
@@ -170,7 +181,7 @@ impl Reclaimer {
             _ => None,
         };
         if term != self.conductor.as_ref().map(Conductor::term) {
-            self.conductor = term.map(|term| Conductor::new(term, site));
+            self.conductor = term.map(|term| Conductor::new(term, self.retention, site));
         }
         let mut out = Outbox::default();
         loop {

@@ -8,11 +8,11 @@ use std::collections::{BTreeMap, VecDeque};
 
 use tessel_wire::log::Mutation;
 use tessel_wire::reclaim::{Residence, Sweep};
-use tessel_wire::{HostId, Timestamp, VarId};
+use tessel_wire::{HostId, Timestamp, TxId, VarId};
 
 use super::effort::Effort;
 use super::marker::Marked;
-use super::{Site, Vars};
+use super::{Site, Vars, outcomes};
 use crate::Time;
 use crate::host::{Leader, Step, wake_dormant};
 use crate::state::Position;
@@ -31,18 +31,22 @@ struct Left {
     free: Vars,
     sleep: Vars,
     exports: Vars,
+    /// The commits of sessions that have departed.
+    commits: Vec<TxId>,
     retired: bool,
     unflushed: VecDeque<Position>,
 }
 
 impl Sweeper {
     pub fn new(hosts: BTreeMap<HostId, Marked>, order: Sweep, effort: Effort) -> Self {
-        let left = |(host, marked): (HostId, Marked)| {
+        let left = |(host, mut marked): (HostId, Marked)| {
+            marked.commits.retain(|id| order.departed.binary_search(&id.session).is_ok());
             let left = Left {
                 wake: Box::new(marked.wanted.into_iter()),
                 free: Box::new(marked.unmarked.into_births().map(|(var, _)| var)),
                 sleep: Box::new(if order.sleep { marked.dim } else { Vec::new() }.into_iter()),
                 exports: Box::new(marked.exports.into_iter().map(|(var, _)| var)),
+                commits: marked.commits,
                 retired: false,
                 unflushed: VecDeque::new(),
             };
@@ -114,6 +118,9 @@ impl Left {
                     step.speculative.mutation(Mutation::Export(var, None));
                 }
             }
+        } else if !self.commits.is_empty() && !leader.pause().stops_forgetting(step.now) {
+            let slice = self.commits.drain(self.commits.len().saturating_sub(size)..);
+            slice.for_each(|id| outcomes::forget(id, step.speculative));
         } else {
             return false;
         }

@@ -14,7 +14,7 @@ use tessel_wire::{HostId, NodeId, SessionId, Term, Timestamp};
 use super::effort::Effort;
 use super::marker::Marker;
 use super::sweeper::Sweeper;
-use super::{Outbox, Site, leader_in};
+use super::{Outbox, Site, leader_in, outcomes};
 use crate::Time;
 use crate::disk::Litter;
 use crate::node::HostCopy;
@@ -222,9 +222,11 @@ impl Tracer {
     }
 
     fn report(&mut self, part: &mut Part, site: &mut Site) -> Option<Report> {
-        let mut enrolled = Vec::new();
+        let (mut enrolled, mut undecided) = (Vec::new(), BTreeSet::new());
         for &host in &part.hosts {
-            enrolled.extend(site.reign(host)?.1.speculative.state().holders().values().cloned());
+            let (_, step) = site.reign(host)?;
+            enrolled.extend(step.speculative.state().holders().values().cloned());
+            undecided.extend(outcomes::undecided(step.speculative.state()));
         }
         let statement = site.gateway.report_holds(site.now);
         part.marker.add_holds(statement.bright, statement.dim);
@@ -236,6 +238,8 @@ impl Tracer {
         Some(Report {
             attached: statement.attached,
             enrolled,
+            remembered: outcomes::sessions(part.marker.commits()),
+            undecided: undecided.into_iter().collect(),
             dead: std::mem::take(&mut self.dead).into_iter().collect(),
             condemned: self.condemned.clone(),
             contact: part.cast.absent_nodes.iter().any(was_heard)

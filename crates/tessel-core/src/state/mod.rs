@@ -21,7 +21,8 @@ use rustc_hash::FxBuildHasher;
 use tessel_wire::log::{Configuration, Mutation, Outcome};
 use tessel_wire::reclaim::{Holder, TraceId};
 use tessel_wire::{
-    Cell, Content, HostId, Key, NodeId, SessionId, Shape, Timestamp, TxId, Value, VarId,
+    Cell, Content, HostId, Key, NodeId, Recollection, SessionId, Shape, Timestamp, TxId, Value,
+    VarId,
 };
 
 pub use dormant::{Bundle, Shelved};
@@ -41,6 +42,7 @@ pub struct State {
     subscribers: BTreeSet<NodeId>,
     ceiling: Timestamp,
     watermark: Timestamp,
+    forgotten: Timestamp,
     trace: TraceId,
     led_ms: u64,
     holders: OrdMap<SessionId, Holder>,
@@ -125,6 +127,21 @@ impl State {
         self.watermark
     }
 
+    /// See [`Mutation::Forgotten`].
+    pub fn forgotten(&self) -> Timestamp {
+        self.forgotten
+    }
+
+    /// The answer to [`Query::Recollect`](tessel_wire::Query::Recollect).
+    pub fn recollect(&self, id: TxId) -> Recollection {
+        match self.outcome(id) {
+            Some(&Outcome::Committed(timestamp)) => Recollection::Committed(timestamp),
+            _ if self.holders.contains_key(&id.session) => Recollection::SessionLasts,
+            _ if id.born >= self.forgotten => Recollection::NoneForgotten,
+            _ => Recollection::PerhapsForgotten,
+        }
+    }
+
     /// See [`Mutation::Trace`].
     pub fn trace(&self) -> TraceId {
         self.trace
@@ -187,6 +204,7 @@ impl State {
         [
             Mutation::TimestampBound(self.ceiling),
             Mutation::Watermark(self.watermark),
+            Mutation::Forgotten(self.forgotten),
             Mutation::Configuration(self.configuration),
         ]
         .into_iter()
@@ -228,6 +246,9 @@ impl State {
             }
             Mutation::Watermark(new) => {
                 Some(Mutation::Watermark(replace(&mut self.watermark, new)))
+            }
+            Mutation::Forgotten(new) => {
+                Some(Mutation::Forgotten(replace(&mut self.forgotten, new)))
             }
             Mutation::Trace(trace, led_ms) => Some(Mutation::Trace(
                 replace(&mut self.trace, trace),

@@ -241,6 +241,7 @@ impl Call {
             return if presumed { Ok(Finish::Rerun) } else { self.confirm(attempt).await };
         }
         self.worker.refuse_dangling(&attempt.changes, parts.values())?;
+        self.worker.session().holds.note_commit();
         self.enrol(attempt, parts.keys().next().copied()).await?;
         for (host, conditions) in attempt.view.conditions() {
             let conditions = conditions.into_iter().map(|condition| attempt.view.weaken(condition));

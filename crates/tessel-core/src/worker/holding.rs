@@ -10,10 +10,10 @@
 
 use std::time::Duration;
 
-use tessel_wire::{HostId, Part, Priority, Query, VarId};
+use tessel_wire::{Answer, HostId, Part, Priority, Query, VarId};
 
 use super::changes::Changes;
-use super::{Error, Hold, Worker};
+use super::{Error, Forking, Hold, Worker};
 use crate::rules::Rule;
 
 impl Worker {
@@ -24,11 +24,38 @@ impl Worker {
 
     /// Has the host keep `var`, which the caller holds, for at least `life` whoever holds it.
     pub async fn export(&self, var: VarId, life: Duration) -> Result<(), Error> {
-        let priority = self.drive(|session, now| session.names.priority(now));
         let life_ms = life.as_millis().try_into().unwrap_or(u64::MAX);
-        self.query(priority, 1, vec![(var.host, Query::Export(var, life_ms))], false)
-            .await
-            .map(drop)
+        self.ask(var.host, Query::Export(var, life_ms)).await.map(drop)
+    }
+
+    /// Says whether the export of `var` is still in force. Ask after holding what it leads to: a
+    /// trace that has already found the export expired deletes that, whoever has read it since.
+    pub async fn confirm_import(&self, var: VarId) -> Result<bool, Error> {
+        let answer = self.ask(var.host, Query::Import(var)).await?;
+        Ok(answer != Answer::Conflict || !Rule::HostConfirmsImport.kept())
+    }
+
+    /// Call just before the process forks, and drop the result just after. The session keeps all
+    /// that it holds meanwhile until `is_dependent` returns false, which it must do only once the
+    /// child has [enrolled](Self::enrol_holds) a session of its own, or is gone.
+    pub fn fork(&self, is_dependent: impl Fn() -> bool + Send + 'static) -> Forking {
+        self.session().holds.fork(Box::new(is_dependent))
+    }
+
+    /// Makes safe the holds that came from no attempt, such as a forked child's. Once this returns
+    /// they are kept whatever becomes of the gateway, or of the process that they came from.
+    pub async fn enrol_holds(&self) -> Result<(), Error> {
+        let home = self.ready().await?.home;
+        if !self.session().holds.are_unlogged() {
+            return Ok(());
+        }
+        self.enrol(home, self.drive(|session, now| session.names.priority(now)), 1).await
+    }
+
+    /// Puts one query to one host, outside any transaction.
+    pub(super) async fn ask(&self, host: HostId, query: Query) -> Result<Answer, Error> {
+        let priority = self.drive(|session, now| session.names.priority(now));
+        Ok(self.query(priority, 1, vec![(host, query)], false).await?.remove(0))
     }
 
     /// Fails if these parts of a commit would store a reference to an uncommitted variable, other

@@ -23,6 +23,7 @@ mod operations;
 mod pending;
 mod prefetch;
 mod recall;
+mod resolve;
 mod session;
 mod taken;
 #[cfg(test)]
@@ -33,17 +34,18 @@ mod view;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::Waker;
 
+use tessel_wire::VarId;
 use tessel_wire::reclaim::Process;
 use tessel_wire::worker::{FromWorker, Request, Response, ToWorker, Welcome};
-use tessel_wire::{Timestamp, VarId};
 
 pub use self::branch::Branch;
 pub use self::call::{Call, Finish, Outcome, as_body};
 pub use self::doubt::InDoubt;
 pub use self::error::{Error, Failure, Stop};
 pub use self::operations::OperationId;
-pub use self::session::Hold;
+pub use self::resolve::Resolution;
 use self::session::Session;
+pub use self::session::{Forking, Hold};
 pub use self::tx::Tx;
 use crate::Time;
 
@@ -105,8 +107,8 @@ struct Shared {
 
 /// The program's side.
 impl Worker {
-    /// A worker with no connection yet. Its identity comes from `seed`, which must be drawn at
-    /// random each time a program starts.
+    /// A worker with no connection yet. `seed` is its session's [`Secret`](tessel_wire::Secret),
+    /// and must be drawn at random each time a program starts.
     pub fn new(seed: u64, driver: Arc<dyn Driver>) -> Self {
         let session = Mutex::new(Session::new(seed, driver.process(), driver.now()));
         Self(Arc::new(Shared { session, driver }))
@@ -129,24 +131,6 @@ impl Worker {
     /// Sends a request that is safe to repeat, and waits for its response.
     pub async fn request(&self, request: Request) -> Result<Response, Error> {
         self.submit(request, false)?.await
-    }
-
-    /// Waits for a commit's outcome: its timestamp, or `None` if it was not applied and never will be.
-    pub async fn resolve(&self, doubt: &InDoubt) -> Result<Option<Timestamp>, Error> {
-        let found = loop {
-            match self.ready().await {
-                // Here it would be mistaken for "not applied".
-                Err(Error::Unreachable(_)) => {}
-                ready => break ready?.cluster,
-            }
-        };
-        if found != doubt.cluster {
-            return Err(Error::WrongCluster { expected: doubt.cluster, found });
-        }
-        match self.request(Request::Resolve { id: doubt.id, hosts: doubt.hosts.clone() }).await? {
-            Response::Committed(timestamp) => Ok(Some(timestamp)),
-            _refused => Ok(None),
-        }
     }
 
     /// Ends the session. Calls fail from now on, and one more poll yields the last messages.

@@ -8,7 +8,7 @@ use super::{Promise, Verdict};
 use crate::history::End;
 use crate::world::World;
 
-/// Whether fences, which are swept only now and then, count as left behind.
+/// Whether fences and dead workers' outcomes, which are swept only now and then, count as left behind.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[allow(missing_docs)]
 pub enum Fences {
@@ -36,6 +36,7 @@ pub fn check(world: &World, fences: Fences) -> Verdict {
         };
         let may_stay = |(id, outcome): &(TxId, &Outcome)| match outcome {
             Outcome::Prepared(..) | Outcome::Arrived(_) => false,
+            Outcome::Committed(_) if fences == Fences::MustGo && is_orphan(world, *id) => false,
             Outcome::Committed(_) => may_be_asked_about(world, *id),
             Outcome::Fenced => fences == Fences::MayStay,
         };
@@ -54,6 +55,10 @@ fn is_idle(status: &NodeStatus) -> Verdict {
         0u64 => Ok(()),
         _ => Promise::Tidy.broken(format!("a node is not idle: {status:?}")),
     }
+}
+
+fn is_orphan(world: &World, id: TxId) -> bool {
+    world.history().committer(id).is_some_and(|worker| !world.workers().contains(&worker))
 }
 
 /// Whether, for all that the cluster knows, someone has yet to learn this commit's outcome.

@@ -3,13 +3,25 @@
 use std::collections::BTreeMap;
 
 use tessel_core::Time;
-use tessel_core::worker::{Error, Items};
+use tessel_core::worker::{Error, Items, Resolution};
 use tessel_wire::{Timestamp, VarId};
 
 use super::{Promise, Serial, Verdict, reclaimed};
 use crate::history::{End, History};
 use crate::model::{self, Act, Thing};
 use crate::work::Step;
+
+/// No commit of a worker that is still `alive` was called forgotten.
+pub fn only_the_gone_are_forgotten(history: &History, alive: &[usize]) -> Verdict {
+    let is_alive = |id| history.committer(id).is_some_and(|worker| alive.contains(&worker));
+    match history.resolutions.iter().find(|&&(id, it)| it == Resolution::Forgotten && is_alive(id))
+    {
+        Some((id, _)) => {
+            Promise::Saved.broken(format!("{id:?} is forgotten, and its worker lives"))
+        }
+        None => Ok(()),
+    }
+}
 
 /// Everyone is told the same of a commit, and a call applies only if it ends as that allows.
 pub fn outcomes_agree(history: &History) -> Verdict {

@@ -11,6 +11,7 @@ use std::time::Duration;
 use futures_util::future::{Either, select};
 use tessel_core::Time;
 use tessel_core::worker::{Failure, InDoubt, Stop, Tx, Worker};
+use tessel_wire::VarId;
 
 use super::Step;
 use super::body::{Body, Halt};
@@ -63,6 +64,17 @@ impl Context {
             alarms: Rc::default(),
             cancelled: Rc::default(),
         }
+    }
+
+    /// Takes a copy of each of `parent`'s handles, as a forked child does.
+    pub fn inherit(&self, parent: &Self, now: Time) {
+        let hand = Hand::default();
+        hand.kept.replace(
+            parent.pocket.borrow().vars().map(|var| (var, self.worker.hold(var))).collect(),
+        );
+        let mut history = self.history.borrow_mut();
+        history.now = now;
+        self.pocket.borrow_mut().settle(&hand, self.number, &mut history);
     }
 
     pub fn now(&self) -> Time {
@@ -149,10 +161,26 @@ impl Context {
         doubt
     }
 
+    pub async fn import(&self, voucher: VarId) {
+        let call = self.history.borrow_mut().begin_call(self.number);
+        let read = async |tx: &Tx| {
+            self.history.borrow_mut().begin_attempt(call, tx.priority(), tx.reason());
+            let refs = tx.read(voucher.head()).await?.refs().to_vec();
+            Ok::<_, Stop>(refs.into_iter().map(|var| (var, self.worker.hold(var))).collect())
+        };
+        let result = self.worker.atomically(read, pending()).await.result;
+        self.history.borrow_mut().end_call(call, End::Abandoned);
+        let Ok(kept) = result else { return };
+        if self.worker.confirm_import(voucher).await == Ok(true) {
+            let hand = Hand { kept: RefCell::new(kept), ..Hand::default() };
+            self.pocket.borrow_mut().settle(&hand, self.number, &mut self.history.borrow_mut());
+        }
+    }
+
     pub async fn resolve(&self, doubt: &InDoubt) {
         // An error here is no outcome, and the end of the run asks again.
-        if let Ok(verdict) = self.worker.resolve(doubt).await {
-            self.history.borrow_mut().told(doubt.id, verdict);
+        if let Ok(resolution) = self.worker.resolve(doubt).await {
+            self.history.borrow_mut().resolved(doubt.id, resolution);
         }
     }
 }

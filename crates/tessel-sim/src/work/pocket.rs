@@ -36,6 +36,10 @@ impl Pocket {
         Some(*var)
     }
 
+    pub fn vars(&self) -> impl Iterator<Item = VarId> {
+        self.0.iter().map(|(var, ..)| *var)
+    }
+
     pub fn settle(&mut self, hand: &Hand, worker: usize, history: &mut History) {
         for (var, hold) in hand.kept.take() {
             self.0.push((var, hold, history.handles.len()));

@@ -1,9 +1,11 @@
 //! A worker's process: the shipped [`Worker`], its tasks, and a driver that reconnects anywhere.
 
 use std::future::Future;
-use std::sync::Arc;
+use std::rc::Rc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use futures_executor::LocalPool;
 use futures_util::task::LocalSpawnExt;
@@ -38,6 +40,11 @@ pub struct Client {
     pub welcomed: bool,
     /// Nothing once it has been killed.
     pub tasks: Option<LocalPool>,
+    /// Its share of its session's liveness lock, and the lock itself, which children may keep held.
+    pub share: Option<Arc<()>>,
+    pub liveness: Weak<()>,
+    /// The locks of its ancestors that it has a share of, until it has enrolled.
+    inherited: std::rc::Weak<Vec<Arc<()>>>,
     hooks: Arc<Hooks>,
     inbox: Vec<Arrival>,
     /// While it has no connection: when it next dials, and whom if not just anyone.
@@ -95,12 +102,16 @@ impl Client {
 impl World {
     /// Starts a worker process, on the machine of `node`, which it dials first. Returns its number.
     pub fn start_worker(&mut self, node: NodeId) -> usize {
+        self.start_worker_on(self.map.members[&node].machine.clone(), node)
+    }
+
+    fn start_worker_on(&mut self, machine: String, node: NodeId) -> usize {
         let (now, number) = (self.now(), self.clients.len());
         let clock = LocalClock::start(now, &mut self.dice);
-        let machine = self.map.members[&node].machine.clone();
         let process = Process { machine, pid: number as u32, ..Process::default() };
         let hooks = Arc::new(Hooks { now: clock.read(now).0.into(), process, ..Hooks::default() });
         let worker = Worker::new(self.dice.seed(), hooks.clone());
+        let share = Arc::new(());
         self.clients.push(Client {
             context: Context::new(number, worker, self.history.clone()),
             clock,
@@ -109,6 +120,9 @@ impl World {
             conn: None,
             welcomed: false,
             tasks: Some(LocalPool::new()),
+            liveness: Arc::downgrade(&share),
+            share: Some(share),
+            inherited: Default::default(),
             hooks,
             inbox: Vec::new(),
             redial: (now, Some(node)),
@@ -116,6 +130,45 @@ impl World {
         });
         self.run_worker_at(number, now);
         number
+    }
+
+    /// Forks a live worker, as the Python package does. The child has its parent's handles at once,
+    /// and enrols after `wait` unless a call does that sooner. Returns its number.
+    pub fn fork_worker(&mut self, parent: usize, wait: Duration) -> usize {
+        self.probes.hit("worker forked");
+        let Client { hooks, seat, .. } = &self.clients[parent];
+        let child = self.start_worker_on(hooks.process.machine.clone(), *seat);
+        let (parent, fork) = (&self.clients[parent], Arc::new(()));
+        let lock = Arc::downgrade(&fork);
+        drop(parent.context.worker.fork(move || lock.strong_count() > 0));
+        self.clients[child].context.inherit(&parent.context, self.now());
+
+        let older = parent.inherited.upgrade().map(|locks| locks.to_vec()).unwrap_or_default();
+        let shares = Rc::new(older.into_iter().chain(parent.share.clone()).chain([fork]).collect());
+        self.clients[child].inherited = Rc::downgrade(&shares);
+        self.spawn(child, async move |context| {
+            context.sleep(wait).await;
+            while context.worker.enrol_holds().await.is_err() {}
+            drop(shares);
+        });
+        child
+    }
+
+    /// Ends a worker's process. If it `closes` its session first, its node reads its last words.
+    pub(super) fn end_worker(&mut self, worker: usize, closes: bool) {
+        let (now, client) = (self.now(), &mut self.clients[worker]);
+        let was_alive = client.tasks.take().is_some();
+        client.share = None;
+        self.history.borrow_mut().killed(worker, now);
+        let Some(conn) = client.conn else { return };
+        let mut out = Vec::new();
+        if closes && was_alive {
+            client.context.worker.close();
+            client.context.worker.poll(&mut out);
+        }
+        out.into_iter().for_each(|message| self.send_up(conn, message));
+        let reset = !closes && self.dice.chance(0.5);
+        self.sever(conn, reset, us(0));
     }
 
     pub(crate) fn spawn<F>(&mut self, worker: usize, task: impl FnOnce(Context) -> F)

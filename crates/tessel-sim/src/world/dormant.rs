@@ -61,7 +61,7 @@ impl World {
     }
 
     pub(super) fn look_for(&mut self, node: NodeId, holder: &Holder) {
-        if self.clients[holder.process.pid as usize].tasks.is_none() {
+        if self.clients[holder.process.pid as usize].liveness.strong_count() == 0 {
             self.probes.hit("reclaim: a worker proven dead");
             self.feed(node, Input::Dead(holder.session));
         }
@@ -75,8 +75,14 @@ impl World {
         });
         let mutations = entries
             .flat_map(|entry| frame::decode::<Vec<Mutation>>(&entry.data).unwrap_or_default());
-        for mutation in mutations {
+        let mut mutations = mutations.peekable();
+        while let Some(mutation) = mutations.next() {
             match mutation {
+                Mutation::Forgotten(_) => {
+                    let Some(&Mutation::Outcome(id, None)) = mutations.peek() else { continue };
+                    self.probes.hit("reclaim: an outcome dropped");
+                    self.history.borrow_mut().forgotten(id, self.agenda.now());
+                }
                 Mutation::Free(vars) => {
                     self.probes.hit("reclaim: deleted");
                     let freed = &mut self.history.borrow_mut().freed;

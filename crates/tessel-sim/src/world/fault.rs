@@ -47,6 +47,8 @@ pub enum Fault {
     Rumour(NodeId, NodeId),
     /// The worker dies for good.
     KillWorker(usize),
+    /// The worker closes its session, and exits.
+    ExitWorker(usize),
     /// The worker stops running.
     PauseWorker(usize),
     /// It runs again.
@@ -112,11 +114,8 @@ impl World {
                 self.note_jolt(None);
                 self.tell_lost(node, peer);
             }
-            Fault::KillWorker(worker) => {
-                self.clients[worker].tasks = None;
-                self.history.borrow_mut().killed(worker, now);
-                self.disconnect(worker);
-            }
+            Fault::KillWorker(worker) => self.end_worker(worker, false),
+            Fault::ExitWorker(worker) => self.end_worker(worker, true),
             Fault::PauseWorker(worker) => self.clients[worker].schedule.paused = true,
             Fault::ResumeWorker(worker) => {
                 self.clients[worker].schedule.paused = false;

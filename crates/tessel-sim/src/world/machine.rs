@@ -72,13 +72,14 @@ impl World {
         }
         let clock = LocalClock::start(now, &mut self.dice);
         let (pace, name) = (self.pace(), map.members[&id].machine.clone());
+        let retention = self.hardware.retention;
         let seeds = self.seeds(id);
         self.history.borrow_mut().elected = now;
         let machine = self.machine(id);
         machine.life += 1;
         machine.process = Some(Process {
             node: Node::start(id, map, machine.disk.recover(), seeds, seed, clock.read(now))
-                .reclaiming(pace, name),
+                .reclaiming(pace, retention, name),
             clock,
             schedule: Schedule::new(),
             linked: BTreeSet::new(),

@@ -25,7 +25,7 @@ use tessel_core::node::{ConnId, Input, Node};
 use tessel_core::reclaim::Pace;
 use tessel_core::worker::InDoubt;
 use tessel_core::{Time, placement};
-use tessel_wire::{ClusterId, ClusterMap, HostId, NodeId, TxId};
+use tessel_wire::{ClusterId, ClusterMap, HostId, NodeId, TxId, VarId};
 
 use self::agenda::Agenda;
 use self::client::{Arrival, Client};
@@ -273,6 +273,17 @@ impl World {
         let hosts = self.history().commits[&id].hosts.clone();
         let doubt = InDoubt { cluster: self.map.cluster, id, hosts };
         self.spawn(worker, async move |context| context.resolve(&doubt).await);
+    }
+
+    /// Has `worker` export a variable that it holds.
+    pub fn export(&mut self, worker: usize, var: VarId, life: Duration) {
+        self.spawn(worker, async move |context| drop(context.worker.export(var, life).await));
+    }
+
+    /// Has `worker` import an export as the library does, with a clock by which it has not expired.
+    /// If that succeeds it keeps a handle on what `voucher` refers to.
+    pub fn import(&mut self, worker: usize, voucher: VarId) {
+        self.spawn(worker, async move |context| context.import(voucher).await);
     }
 
     /// Cancels every call that a worker is in, or makes from now on.

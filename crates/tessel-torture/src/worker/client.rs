@@ -79,8 +79,15 @@ impl Client {
     }
 
     pub async fn resolve(&self, doubt: &str) -> tessel::Result<()> {
-        let committed =
-            self.tessel.resolve(&doubt.parse::<DoubtId>()?).await? == Outcome::Committed;
+        let committed = match self.tessel.resolve(&doubt.parse::<DoubtId>()?).await? {
+            Outcome::Forgotten => {
+                let why = format!(
+                    "{doubt} is forgotten; the nodes need a --keep-outcomes that outlasts the run"
+                );
+                return Err(Error::Invalid(why));
+            }
+            outcome => outcome == Outcome::Committed,
+        };
         self.journal.write(&Event::Resolved { doubt: doubt.into(), at: now(), committed });
         Ok(())
     }

@@ -34,9 +34,10 @@ use socket::{Connection, SharedSession};
 use socket2::Socket;
 use tessel_core::Time;
 use tessel_core::worker::{Driver, Worker};
+use tessel_node::LivenessLock;
 use tessel_wire::reclaim::Process;
 use tessel_wire::worker::FromWorker;
-use tessel_wire::{HostId, frame};
+use tessel_wire::{HostId, Secret, frame};
 use tokio::runtime::Runtime;
 use tokio::sync::{Notify, watch};
 
@@ -51,6 +52,8 @@ thread_local! {
 /// A worker, and its connection of the moment.
 pub(crate) struct Link {
     pub(crate) worker: Worker,
+    /// Shows the nodes on this machine that the session lasts.
+    pub(crate) liveness: Option<Arc<LivenessLock>>,
     started: Instant,
     outbox: Mutex<Outbox>,
     /// There is something to send, or the timer has moved.
@@ -84,9 +87,11 @@ struct Outbox {
 
 impl Link {
     pub(crate) fn new() -> Arc<Self> {
-        let started = Instant::now();
+        let (seed, started) = (random(), Instant::now());
+        let (process, liveness) = tessel_node::worker_process(Secret(seed).session());
         Arc::new_cyclic(|link| Self {
-            worker: Worker::new(random(), Arc::new(Hooks { link: link.clone(), started })),
+            worker: Worker::new(seed, Arc::new(Hooks { link: link.clone(), started, process })),
+            liveness: liveness.map(Arc::new),
             started,
             outbox: Mutex::default(),
             stirred: Notify::new(),
@@ -135,6 +140,7 @@ impl Link {
             self.worker.close();
             self.outbox.lock().closing = true;
         });
+        self.liveness.iter().for_each(|lock| lock.release());
     }
 
     /// Runs the worker's timers, and writes all that it has to send. Returns when to do so again.
@@ -257,6 +263,7 @@ impl Outbox {
 struct Hooks {
     link: Weak<Link>,
     started: Instant,
+    process: Process,
 }
 
 impl Driver for Hooks {
@@ -277,7 +284,7 @@ impl Driver for Hooks {
     }
 
     fn process(&self) -> Process {
-        tessel_node::this_process()
+        self.process.clone()
     }
 }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tessel_core::placement;
-use tessel_node::{Config, Listener, Node, Pace};
+use tessel_node::{Config, Listener, Node, Pace, Retention};
 use tessel_store::{Folder, Identity};
 use tessel_wire::{ClusterId, ClusterMap, HostId, Member, NodeId};
 
@@ -50,6 +50,7 @@ pub struct NodeOptions {
     permanent: Option<bool>,
     machine: Option<String>,
     pace: Pace,
+    retention: Retention,
     zone: Option<String>,
 }
 
@@ -68,6 +69,7 @@ impl NodeOptions {
             machine,
             zone,
             pace,
+            retention: Retention::default(),
         }
     }
 
@@ -75,6 +77,12 @@ impl NodeOptions {
     /// be the same on every node of a cluster.
     pub fn reclaim_every(self, period: Duration) -> Self {
         Self { pace: Pace(period.max(Pace::QUICKEST.0)), ..self }
+    }
+
+    /// For how many of those periods a worker's commits can still be [resolved](Tessel::resolve)
+    /// once the worker is gone. It should be the same on every node. The default is 10.
+    pub fn keep_outcomes(self, traces: u32) -> Self {
+        Self { retention: Retention(traces), ..self }
     }
 
     /// Accepts workers and other nodes at this `host:port`. Port 0 takes the last run's if it is
@@ -260,6 +268,7 @@ impl Start {
             zone: member.zone.clone(),
             seeds: options.seeds,
             pace: options.pace,
+            retention: options.retention,
             core: None,
         };
         let node = Arc::new(unblock(move || Ok(Node::start(folder, config)?)).await?);

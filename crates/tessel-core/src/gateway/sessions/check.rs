@@ -110,7 +110,7 @@ impl Demand {
                     self.keys += conditions.len();
                 }
                 Query::Enrol(holder) => check_holder(holder)?,
-                Query::Export(..) => {}
+                Query::Export(..) | Query::Import(_) | Query::Recollect(_) => {}
             }
         }
         self.add_hosts(queries.iter().map(|(host, _)| *host))

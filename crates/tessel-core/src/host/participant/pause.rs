@@ -50,7 +50,7 @@ impl Pause {
         self.owner == Some(conn) && now < std::mem::take(self).commits_paused_until
     }
 
-    pub(super) fn stops_forgetting(&self, now: Time) -> bool {
+    pub(crate) fn stops_forgetting(&self, now: Time) -> bool {
         now < self.forgetting_paused_until && Rule::BackupKeepsRecords.kept()
     }
 

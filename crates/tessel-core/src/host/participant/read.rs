@@ -69,7 +69,9 @@ impl Participant {
         let reply = Reply::Answer(answer);
         match query {
             _ if is_conflict => self.outbox.now(asker, reply),
-            Query::Confirm { .. } => self.confirm(asker, reply, step),
+            Query::Confirm { .. } | Query::Import(_) | Query::Recollect(_) => {
+                self.confirm(asker, reply, step)
+            }
             Query::Read { .. } | Query::Extend { .. } if self.clock.is_under_bound() => {
                 self.outbox.now(asker, reply)
             }
@@ -127,6 +129,8 @@ impl Participant {
             }
             Query::Enrol(ref holder) => Ok(self.enrol(holder, step)),
             Query::Export(var, life_ms) => Ok(self.export(var, life_ms, step)),
+            Query::Import(var) => Ok(self.import(var, step)),
+            Query::Recollect(id) => Ok(Answer::Recollection(step.state().recollect(id))),
         }
     }
 

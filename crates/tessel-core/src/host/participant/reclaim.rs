@@ -54,6 +54,14 @@ impl Participant {
         Answer::Holds { clock: self.clock.show(step), term: self.term }
     }
 
+    /// An export that is in force now was a root of every trace that has frozen this host so far.
+    pub(super) fn import(&mut self, var: VarId, step: &mut Step) -> Answer {
+        match step.state().exports().get(&var).is_some_and(|&until| until >= self.led_ms(step)) {
+            true => Answer::Holds { clock: self.clock.show(step), term: self.term },
+            false => Answer::Conflict,
+        }
+    }
+
     /// For how long the host has had a leader, over all its terms.
     fn led_ms(&self, step: &Step) -> u64 {
         step.state().led_ms() + (step.now - self.led_logged_at).as_millis() as u64
@@ -80,7 +88,7 @@ pub fn wake_dormant_for(work: &Work, step: &mut Step) -> bool {
             Query::Extend { conditions, .. } | Query::Confirm { conditions, .. } => {
                 wake_dormant(conditions.iter().map(|condition| condition.key().var), step)
             }
-            Query::Enrol(_) | Query::Export(..) => true,
+            Query::Enrol(_) | Query::Export(..) | Query::Import(_) | Query::Recollect(_) => true,
         },
     }
 }

@@ -3,8 +3,10 @@
 //! - A new hold is declared ahead of the next request, and so before a program can rely on it.
 //! - Each connection is told everything afresh, and then who the worker is.
 //! - Dropping a [`Hold`] does nothing but let a count fall. The next heartbeat notices.
+//! - A forked child has the program's handles before it has a session. Until it has enrolled one, or
+//!   is gone, this session keeps what it held at the fork, even after it has closed.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -14,6 +16,7 @@ use tessel_wire::worker::{Request, Welcome};
 use tessel_wire::{SessionId, VarId};
 
 use crate::Time;
+use crate::rules::Rule;
 
 /// The most drops that are told at once, since the gateway does nothing else meanwhile.
 const DROPS: usize = 256;
@@ -25,6 +28,18 @@ const BEATS_TO_A_ROLL_CALL: u32 = 6;
 #[derive(Clone, Debug)]
 pub struct Hold(#[expect(dead_code, reason = "it is only counted")] Arc<()>);
 
+/// Says that a fork is under way. While this lasts, the child may inherit any new hold too.
+#[derive(Debug)]
+pub struct Forking(Arc<()>);
+
+/// A forked child that relies on this session's holds.
+struct Child {
+    /// Whether the child, or a child of its own, still does.
+    is_dependent: Box<dyn Fn() -> bool + Send>,
+    forking: Weak<()>,
+    inherited: Vec<(VarId, Arc<()>)>,
+}
+
 pub struct Holds {
     /// Who the worker is on its latest connection.
     pub holder: Holder,
@@ -34,6 +49,7 @@ pub struct Holds {
     /// Those of `held` that this session created, and that no commit can have brought to exist.
     uncommitted: FxHashSet<VarId>,
     untold: Vec<VarId>,
+    children: Vec<Child>,
     /// What the last heartbeat found unused, in order, and has yet to drop. It may be in use again.
     unused: Vec<VarId>,
     /// Whether it has ever held anything, and whether this connection knows that.
@@ -56,6 +72,7 @@ impl Holds {
             held: FxHashMap::default(),
             uncommitted: FxHashSet::default(),
             untold: Vec::new(),
+            children: Vec::new(),
             unused: Vec::new(),
             has_held: false,
             attached: false,
@@ -70,6 +87,9 @@ impl Holds {
             self.untold.push(var);
             Arc::default()
         });
+        for child in self.children.iter_mut().filter(|child| child.forking.strong_count() > 0) {
+            child.inherited.push((var, count.clone()));
+        }
         Hold(count.clone())
     }
 
@@ -82,6 +102,30 @@ impl Holds {
             true => self.uncommitted.insert(var),
             false => self.uncommitted.remove(&var),
         };
+    }
+
+    pub fn fork(&mut self, is_dependent: Box<dyn Fn() -> bool + Send>) -> Forking {
+        self.release_children();
+        let forking = Forking(Arc::default());
+        let used = self.held.iter().filter(|(_, count)| is_used(count));
+        let inherited = used.map(|(&var, count)| (var, count.clone())).collect();
+        if Rule::ForkKeepsHolds.kept() {
+            self.children.push(Child {
+                is_dependent,
+                forking: Arc::downgrade(&forking.0),
+                inherited,
+            });
+        }
+        forking
+    }
+
+    fn release_children(&mut self) {
+        self.children.retain(|child| (child.is_dependent)());
+    }
+
+    /// Hosts keep a session's outcomes only while it is enrolled, so a commit counts as a hold.
+    pub fn note_commit(&mut self) {
+        self.has_held |= self.enrolled == 0 && Rule::CommittersEnrol.kept();
     }
 
     pub fn is_enrolled(&self) -> bool {
@@ -140,6 +184,7 @@ impl Holds {
 
     fn drop_some(&mut self) -> Vec<VarId> {
         if self.unused.is_empty() {
+            self.release_children();
             self.unused = self.held.iter().filter(|(_, it)| !is_used(it)).map(|it| *it.0).collect();
             self.unused.sort_unstable();
         }
@@ -156,11 +201,28 @@ impl Holds {
         dropped
     }
 
-    /// Lets go of everything. Says whether there is a gateway to tell.
-    pub fn end(&mut self) -> bool {
-        (self.has_held, self.next_beat, self.untold) = (false, Time::NEVER, Vec::new());
-        (self.held, self.uncommitted, self.unused) = Default::default();
-        std::mem::take(&mut self.attached)
+    /// Lets go of everything that no child relies on. Returns what the gateway is to be told.
+    pub fn end(&mut self) -> Vec<Request> {
+        self.release_children();
+        self.uncommitted = FxHashSet::default();
+        let children = std::mem::take(&mut self.children);
+        let (mut held, untold) = (std::mem::take(&mut self.held), std::mem::take(&mut self.untold));
+        (self.has_held, self.next_beat, self.unused) = (false, Time::NEVER, Vec::new());
+        if !std::mem::take(&mut self.attached) {
+            return Vec::new();
+        }
+        if children.is_empty() || !Rule::GoodbyeWaitsForChildren.kept() {
+            return vec![Request::Goodbye];
+        }
+        // With no goodbye the gateway keeps the rest, until a node finds that the children have left.
+        children
+            .iter()
+            .flat_map(|child| &child.inherited)
+            .for_each(|(var, _)| _ = held.remove(var));
+        let dropped: Vec<_> = held.into_keys().collect();
+        let take = |vars: &[VarId]| Request::Holds { taken: vars.into(), dropped: Vec::new() };
+        let drop = |vars: &[VarId]| Request::Holds { taken: Vec::new(), dropped: vars.into() };
+        untold.chunks(BATCH).map(take).chain(dropped.chunks(BATCH).map(drop)).collect()
     }
 }
 
@@ -185,4 +247,16 @@ fn drops_are_told_a_few_at_a_time_and_spare_what_is_held_again() {
     assert_eq!([beat(&mut holds), beat(&mut holds)], [0, DROPS]);
     let _again = holds.take(var(0));
     assert_eq!([(); 4].map(|()| beat(&mut holds)), [DROPS, DROPS, 999 - 3 * DROPS, 0]);
+}
+
+#[test]
+fn a_child_inherits_what_is_in_use_at_any_moment_of_its_fork() {
+    let var = |serial| VarId { host: tessel_wire::HostId(1), maker: 1, serial };
+    let mut holds = Holds::new(SessionId(1), Process::default());
+    drop(holds.take(var(0)));
+    let before = holds.take(var(1));
+    let forking = holds.fork(Box::new(|| true));
+    drop((before, holds.take(var(2)), forking));
+    drop(holds.take(var(3)));
+    assert_eq!(holds.drop_some(), [var(0), var(3)]);
 }

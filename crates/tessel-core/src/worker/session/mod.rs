@@ -25,8 +25,8 @@ use tessel_wire::reclaim::Process;
 use tessel_wire::worker::{FromWorker, Receipt, Request, Response, ToWorker, Welcome};
 
 use self::health::Health;
-pub use self::holds::Hold;
 use self::holds::Holds;
+pub use self::holds::{Forking, Hold};
 use self::keeper::Keeper;
 use self::names::Names;
 use self::open::{Open, Stage};
@@ -168,9 +168,7 @@ impl Session {
 
     pub fn close(&mut self) {
         self.closed = true;
-        if self.holds.end() {
-            self.notify(Request::Goodbye);
-        }
+        self.holds.end().into_iter().for_each(|request| self.notify(request));
         self.unsent.clear();
         self.woken.extend(self.open.values_mut().filter_map(|open| open.waker.take()));
     }

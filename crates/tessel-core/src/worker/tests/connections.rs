@@ -167,7 +167,7 @@ fn a_commit_in_doubt_is_never_released_even_once_it_is_resolved() {
     assert_eq!(s.request(), resolve(id));
     s.respond(COMMITTED);
     resolving.run();
-    assert_eq!(resolving.output, Some(Ok(Some(Timestamp(5000)))));
+    assert_eq!(resolving.output, Some(Ok(crate::worker::Resolution::Committed(Timestamp(5000)))));
     s.wait_ms(5000);
     s.assert_silent();
 }

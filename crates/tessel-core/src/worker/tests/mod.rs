@@ -165,6 +165,10 @@ impl<T> Script<T> {
             next: Next { timer: Time::NEVER, hang_up: false },
             watched,
         };
+        // The session enrolled on an earlier connection, so a commit of no reference need not.
+        let mut session = script.worker.session();
+        (session.holds.holder.connection, session.holds.enrolled) = (1, 1);
+        drop(session);
         script.connect(ClusterId(1), watched).unwrap();
         script
     }

@@ -1,0 +1,179 @@
+//! The outcome records of workers that are gone: each rule for dropping them, at the shipped pace.
+//!
+//! There are two nodes, so each host has one copy and is away whenever its node is. Workers 0 and 2
+//! start on node 1, which conducts the traces, and worker 1 on node 2.
+
+use std::time::Duration;
+
+use tessel_core::rules::Rule;
+use tessel_core::worker::Resolution::{self, Committed, Forgotten, NotApplied};
+use tessel_sim::Step::*;
+use tessel_sim::check::residue::Fences;
+use tessel_sim::check::{Promise, Verdict};
+use tessel_sim::{Fault, Patience, Step, World, ms};
+use tessel_wire::host::{Reply, Request};
+use tessel_wire::{HostId, Key, NodeId, TxId, VarId};
+
+const A: Key = VarId::root(HostId(1)).at(0);
+const B: Key = VarId::root(HostId(2)).at(0);
+const TWO: NodeId = NodeId(2);
+/// Fifteen traces.
+const PROMISED: Duration = Duration::from_secs(300);
+
+type Story = fn(&mut World) -> Verdict;
+
+fn tell(seed: u64, story: Story) -> Verdict {
+    let mut world = World::ready(2, 3, seed)?;
+    story(&mut world)?;
+    world.judge(Fences::MustGo)
+}
+
+fn holds(story: Story) {
+    (0..3).for_each(|seed| assert_eq!(tell(seed, story), Ok(()), "seed {seed}"));
+}
+
+/// Without the rule a commit is applied twice or in part, or someone is told that it was not applied.
+fn needs(rule: Rule, story: Story) {
+    holds(story);
+    for seed in 0..3 {
+        let verdict = rule.broken_in(|| tell(seed, story));
+        let is_wrong = verdict.as_ref().is_err_and(|it| it.promise == Promise::Saved);
+        assert!(is_wrong, "with the rule off, seed {seed}: {verdict:?}");
+    }
+}
+
+fn last_commit(world: &World) -> TxId {
+    *world.history().commits.iter().max_by_key(|(_, commit)| commit.sent).expect("one was sent").0
+}
+
+fn resolve(world: &mut World, worker: usize, id: TxId) -> Verdict<Resolution> {
+    let asked = world.history().resolutions.len();
+    world.resolve(worker, id);
+    world.run_until("an answer", |world| world.history().resolutions.len() > asked)?;
+    Ok(world.history().resolutions[asked].1)
+}
+
+fn is_remembered(world: &World, host: u32, id: TxId) -> bool {
+    let state = world.node(NodeId(host)).and_then(|node| node.state(HostId(host)));
+    state.expect("the host is up").state().outcome(id).is_some()
+}
+
+/// Has a worker commit, and kills it before it can release the commit.
+fn commit_and_die(world: &mut World, worker: usize, steps: &[Step]) -> Verdict<TxId> {
+    world.complete(worker, steps)?;
+    world.inflict(Fault::KillWorker(worker));
+    Ok(last_commit(world))
+}
+
+/// Worker 0's commit is applied at host 2, and the worker is paused and cut off before it hears.
+fn commit_unheard(world: &mut World) -> Verdict {
+    world.hold(|packet| matches!(packet.reply(), Some(Reply::Vote(_))));
+    world.call(0, [Append(B)]);
+    world.run_for(ms(20));
+    world.inflict(Fault::PauseWorker(0));
+    world.inflict(Fault::Disconnect(0));
+    world.run_for(ms(20));
+    world.release();
+    Ok(())
+}
+
+#[test]
+fn forgotten_is_not_refused() {
+    needs(Rule::ForgottenIsNotRefused, |world| {
+        let id = commit_and_die(world, 0, &[Append(A), Append(B)])?;
+        world.run_for(PROMISED / 2);
+        assert!(matches!(resolve(world, 1, id)?, Committed(_)));
+        world.run_for(PROMISED / 2);
+        assert!(!is_remembered(world, 1, id) && !is_remembered(world, 2, id));
+        assert!(matches!(resolve(world, 1, id)?, Forgotten | NotApplied));
+        Ok(())
+    });
+}
+
+#[test]
+fn only_the_gone_are_forgotten() {
+    needs(Rule::OnlyTheGoneAreForgotten, |world| {
+        commit_unheard(world)?;
+        world.run_for(4 * PROMISED);
+        Ok(())
+    });
+}
+
+/// The worker has never held a reference, so nothing else would have enrolled it.
+#[test]
+fn committers_enrol() {
+    needs(Rule::CommittersEnrol, |world| {
+        commit_unheard(world)?;
+        world.run_for(PROMISED);
+        Ok(())
+    });
+}
+
+/// Host 1 has applied the commit of a worker that is gone, and host 2 still has it prepared.
+fn leave_prepared(world: &mut World) -> Verdict<TxId> {
+    world.hold(|packet| {
+        matches!(
+            packet.request(),
+            Some(Request::Decide(..) | Request::QueryAndFence(_) | Request::Glance(_))
+        )
+    });
+    let id = commit_and_die(world, 0, &[Append(A), Append(B)])?;
+    world.run_for(ms(20));
+    Ok(id)
+}
+
+/// The gateway that knows the outcome restarts, so host 2 can only learn it from host 1's record.
+fn restart_both(world: &mut World) {
+    world.inflict(Fault::Kill(NodeId(1)));
+    world.inflict(Fault::Kill(TWO));
+    world.held().clear();
+}
+
+#[test]
+fn forgetting_waits_for_decisions() {
+    needs(Rule::ForgettingWaitsForDecisions, |world| {
+        leave_prepared(world)?;
+        world.run_for(2 * PROMISED);
+        restart_both(world);
+        Ok(())
+    });
+}
+
+#[test]
+fn forgetting_needs_every_host() {
+    needs(Rule::ForgettingNeedsEveryHost, |world| {
+        leave_prepared(world)?;
+        world.inflict(Fault::Kill(TWO));
+        world.run_for(2 * PROMISED);
+        restart_both(world);
+        Ok(())
+    });
+}
+
+/// Host 2 has forgotten a later commit, and the live worker is enrolled only at host 1.
+#[test]
+fn a_live_workers_doubt_is_never_called_forgotten() {
+    holds(|world| {
+        world.complete(0, [Append(A)])?;
+        world.hold(|packet| matches!(packet.request(), Some(Request::Commit(_))));
+        world.call_with(0, [Set(B)], Patience::Deadline(ms(10)));
+        world.run_for(ms(20));
+        let doubt = last_commit(world);
+        world.held().clear();
+        world.release();
+        world.inflict(Fault::PauseWorker(0));
+        world.run_for(ms(5000));
+        let later = commit_and_die(world, 2, &[Append(B)])?;
+        world.run_for(PROMISED);
+        assert!(later.born > doubt.born);
+        assert_eq!(resolve(world, 1, later)?, Forgotten);
+        assert_eq!(resolve(world, 1, doubt)?, NotApplied);
+        world.inflict(Fault::ResumeWorker(0));
+        assert_eq!(resolve(world, 0, doubt)?, NotApplied);
+
+        world.inflict(Fault::Kill(TWO));
+        world.settle()?;
+        assert_eq!(resolve(world, 1, later)?, Forgotten);
+        Ok(())
+    });
+}
