@@ -83,6 +83,15 @@ fn what_names_and_handles_reach_stays_across_a_restart_and_the_rest_goes() {
 }
 
 #[test]
+fn a_variable_that_only_an_arrays_fill_refers_to_stays() {
+    let (rig, tessel) = start(1);
+    let array = tessel.array(1_000, tessel.var(7).unwrap()).unwrap();
+    (0..2).for_each(|_| outlast_garbage(&rig, &tessel));
+    let read = tessel.atomically(|tx| array.at(999)?.read(tx).wait()?.read(tx).wait());
+    assert_eq!(read.unwrap(), 7);
+}
+
+#[test]
 fn a_paused_holder_keeps_its_variable_on_disk_and_a_killed_one_does_not() {
     let (mut rig, tessel) = start(3);
     let (paused, kept) = sole_holder(&rig, &tessel, 1, "kept");
