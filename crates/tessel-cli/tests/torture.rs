@@ -39,7 +39,9 @@ fn a_run_under_faults_gives_no_wrong_answer() {
     let history = folder.path().join("history");
     let flags = ["--nodes", "3", "--seconds", "20", "--history", history.to_str().unwrap()];
     let result = is_safe(start(&flags));
-    assert!(result["faults"].as_object().unwrap().values().any(|count| count != 0));
+    let mut faults = result["faults"].as_object().unwrap().clone();
+    assert_ne!(faults.remove("fork_worker").unwrap(), 0);
+    assert!(faults.values().any(|count| count != 0));
 
     let history = fs::read_to_string(history).unwrap();
     let last: Value = serde_json::from_str(history.lines().last().unwrap()).unwrap();

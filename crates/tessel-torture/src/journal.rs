@@ -162,6 +162,11 @@ impl Journal {
         File::create(path(run, process)).map(Self)
     }
 
+    /// Opens a journal that several processes add to.
+    pub fn reopen(run: &Path, process: usize) -> io::Result<Self> {
+        File::options().append(true).open(path(run, process)).map(Self)
+    }
+
     pub fn write(&self, event: &Event) {
         let mut line = serde_json::to_vec(event).expect("events always encode");
         line.push(b'\n');

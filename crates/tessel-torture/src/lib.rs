@@ -9,6 +9,7 @@ mod conductor;
 mod crew;
 mod faults;
 mod flood;
+mod forker;
 mod inquest;
 mod journal;
 mod record;
@@ -54,6 +55,9 @@ enum Part {
     /// One of the flooding clients of --overload
     #[command(hide = true)]
     Flood(flood::Client),
+    /// One of a run's processes that fork
+    #[command(hide = true)]
+    Forker(forker::Forker),
 }
 
 #[derive(clap::Args, Debug)]
@@ -109,6 +113,7 @@ impl Torture {
         match self.part {
             Some(Part::Worker(worker)) => return worker.run().map(|()| ExitCode::SUCCESS),
             Some(Part::Flood(client)) => return client.run().map(|()| ExitCode::SUCCESS),
+            Some(Part::Forker(forker)) => return forker.run().map(|()| ExitCode::SUCCESS),
             None => {}
         }
         let seed = self.options.seed.unwrap_or_else(|| rand::random::<u32>().into());

@@ -15,6 +15,7 @@ use crate::conductor::Conductor;
 use crate::crew::Crew;
 use crate::faults::{Fault, NodeFaults, Stage, WorkerFaults};
 use crate::flood::{Flood, FloodRecord};
+use crate::forker::FORKERS;
 use crate::inquest::{Aim, Inquest};
 use crate::journal::{Journal, Nanos, SECOND, now};
 use crate::record::{Record, Scope};
@@ -39,6 +40,7 @@ pub struct Run<'a> {
 pub fn run(options: &Options, seed: u64, folder: &Path) -> Result<Report> {
     let runtime =
         &tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
+    Journal::create(folder, FORKERS)?;
     let (record, findings, faults) = Default::default();
     let mut run = Run { options, seed, folder, runtime, record, findings, faults };
     if options.address.is_empty() {
@@ -79,7 +81,9 @@ impl Run<'_> {
         let asleep = now();
         crew.seats[sleeper].signal(Signal::STOP);
 
+        let (folder, addresses) = (self.folder, cluster.addresses());
         let (of_nodes, of_workers) = thread::scope(|scope| {
+            let forks = scope.spawn(|| stage.fork_workers(folder, &addresses, seed));
             let workers = WorkerFaults { stage, crew: &mut crew, seats: sleeper, nodes };
             let workers = scope.spawn(move || workers.run(seed));
             let nodes = NodeFaults {
@@ -88,7 +92,9 @@ impl Run<'_> {
                 nodes,
                 ring: &|place| conductor.ring(place),
             };
-            (nodes.run(seed), workers.join().expect("it does not panic"))
+            let of_nodes = nodes.run(seed);
+            let of_both = [workers, forks].map(|deck| deck.join().expect("it does not panic"));
+            (of_nodes, of_both.into_iter().collect::<Result<()>>())
         });
         of_workers?;
         self.faults = stage.log().fired.clone();
@@ -169,7 +175,9 @@ impl Run<'_> {
     fn check_forgetting(&mut self, cluster: &Cluster) -> Result<()> {
         let doubts = fs::read_to_string(self.folder.join("doubts"))?.lines().count() as u64;
         let doubts = doubts + self.record.flood.as_ref().map_or(0, FloodRecord::doubts);
-        let allowed = fates::outcomes_allowed(doubts, self.faults.values().sum());
+        // A forker makes one commit, so it can leave no more behind than a doubt does.
+        let (all, forks) = (self.faults.values().sum::<u64>(), self.faults[&Fault::ForkWorker]);
+        let allowed = fates::outcomes_allowed(doubts + forks, all - forks);
         let deadline = Instant::now() + FORGETTING;
         loop {
             let survey = cluster.survey()?;
@@ -200,7 +208,7 @@ impl Run<'_> {
     fn gather(&mut self, crew: &mut Crew) -> Result<()> {
         crew.seats.clear();
         self.findings.violations.append(&mut crew.violations);
-        for process in 0..crew.processes() {
+        for process in (0..crew.processes()).chain([FORKERS]) {
             self.record.add(process, Journal::read(self.folder, process)?);
         }
         Ok(())

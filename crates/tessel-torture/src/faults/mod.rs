@@ -14,6 +14,7 @@ mod workers;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::path::Path;
 use std::sync::Mutex;
 use std::thread;
 use std::time::Duration;
@@ -28,7 +29,8 @@ pub use self::nodes::NodeFaults;
 use self::proxy::Network;
 use self::shim::Shim;
 pub use self::workers::WorkerFaults;
-use crate::check::Violation;
+use crate::check::{Promise, Violation};
+use crate::forker::fork_worker;
 use crate::journal::{Nanos, SECOND, now};
 use crate::record::{Scope, Trouble};
 
@@ -71,9 +73,11 @@ pub enum Fault {
     JumpWorkerClock,
     KillTurnHolder,
     PauseTurnHolder,
+    /// A worker forks, and leaves its handles to a child that has yet to run.
+    ForkWorker,
 }
 
-/// What both decks act through and write to.
+/// What all decks act through and write to.
 pub struct Stage {
     pub network: Network,
     pub shim: Shim,
@@ -112,6 +116,16 @@ impl Stage {
                 *self.log().fired.entry(fault).or_default() += u64::from(fired);
             }
         }
+    }
+
+    /// Has one worker after another fork, until the time is up.
+    pub fn fork_workers(&self, run: &Path, addresses: &[String], seed: u64) -> Result<()> {
+        self.deal(vec![Fault::ForkWorker], seed.rotate_left(32), |_, rng| {
+            if let Err(error) = fork_worker(run, addresses, rng) {
+                self.log().violations.push(Violation::new(Promise::P6, format!("{error:#}")));
+            }
+            Ok(true)
+        })
     }
 
     fn is_over(&self, deck: &[Fault]) -> bool {
