@@ -81,6 +81,10 @@ The first three were found by `tessel torture`.
 | A large commit with references was refused at every attempt, if it took longer to arrive than the time between traces. | P6, in `tessel torture` on slow links | A trace waits for such commits before it freezes the hosts. |
 | A replica that could not apply its entries kept all of its node's log. | the disk grew without bound while one replica waited | It logs those entries again, so the old segments can go. |
 | A leader kept at most 256 MiB of log for a follower, however large the snapshot that it was sending. | suspected from reading; a scaled-down test sent snapshots without end | It also keeps twice the size of the snapshot. |
+| **(safety)** A forked child's variable was deleted before the child had enrolled (P5). | 3 of 60 programs that forked and exited | Its parent's session [covers it until then](reclaiming.md#forked-children). |
+| **(safety)** A node declared the paused worker of a cloned machine dead (P5). | a second boot id under one machine name | Only [a boot that its folder ran under](reclaiming.md#cloned-machines) proves a reboot. |
+| **(safety)** An importer whose clock was behind got a variable that a trace was about to delete (P5). | suspected from reading, and shown by a story | The host confirms each import. |
+| The outcomes of workers that were gone stayed for good. | a record for each `multiprocessing` child | Traces [drop them](reclaiming.md#a-killed-workers-last-outcomes), and `resolve` says so. |
 
 ### A fault test that still fails
 

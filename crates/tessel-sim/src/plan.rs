@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tessel_core::reclaim::Pace;
+use tessel_core::reclaim::{Pace, Retention};
 
 use crate::dice::{Dice, ms, us};
 use crate::hazard::Hazard;
@@ -36,6 +36,8 @@ pub struct Hardware {
     pub pace: Pace,
     /// How long nodes and the network take over their work.
     pub costs: Costs,
+    /// For how many traces a dead worker's outcomes are kept. With few, they go amid the faults.
+    pub retention: Retention,
 }
 
 impl Hardware {
@@ -52,6 +54,7 @@ impl Hardware {
             encodes: true,
             pace: Pace::default(),
             costs: Costs::default(),
+            retention: Retention::default(),
         }
     }
 }
@@ -100,6 +103,7 @@ impl Plan {
             mbit_per_second: None,
             pace: Pace(dice.pick(&[ms(200), ms(200), ms(400), ms(1000)])),
             costs: Costs::default(),
+            retention: Retention(dice.pick(&[0, 0, 1, 10])),
         };
         let (hazards, lull) = match dice.below(10) {
             0 => (Vec::new(), ms(1000)),

@@ -27,6 +27,7 @@ impl State {
             subscribers,
             ceiling,
             watermark,
+            forgotten,
             trace,
             led_ms,
             holders,
@@ -34,8 +35,17 @@ impl State {
             configuration,
         } = self;
         let (holders, exports) = (Vec::from_iter(holders), Vec::from_iter(exports));
-        let records =
-            (subscribers, ceiling, watermark, trace, led_ms, holders, exports, configuration);
+        let records = (
+            subscribers,
+            ceiling,
+            watermark,
+            forgotten,
+            trace,
+            led_ms,
+            holders,
+            exports,
+            configuration,
+        );
         let hash = |bytes: Vec<u8>| XxHash64::oneshot(0, &bytes);
         let outcomes = outcomes.into_iter().map(|outcome| hash(frame::encode(&outcome)));
         let mut buffer = Vec::new();

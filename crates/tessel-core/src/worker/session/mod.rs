@@ -28,8 +28,8 @@ use tessel_wire::worker::{FromWorker, Receipt, Request, Response, ToWorker, Welc
 use self::credits::Credits;
 pub use self::credits::{Kind, Place};
 use self::health::Health;
-pub use self::holds::Hold;
 use self::holds::Holds;
+pub use self::holds::{Forking, Hold};
 use self::keeper::Keeper;
 use self::names::Names;
 use self::open::{Open, Stage};
@@ -195,9 +195,7 @@ impl Session {
 
     pub fn close(&mut self) {
         self.closed = true;
-        if self.holds.end() {
-            self.notify(Request::Goodbye);
-        }
+        self.holds.end().into_iter().for_each(|request| self.notify(request));
         self.unsent.clear();
         self.woken.extend(self.credits.start_all());
         self.woken.extend(self.open.values_mut().filter_map(|open| open.waker.take()));

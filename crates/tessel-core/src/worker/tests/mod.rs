@@ -169,6 +169,10 @@ impl<T> Script<T> {
             watched,
             credits: limits::OPEN_REQUESTS as u32,
         };
+        // The session enrolled on an earlier connection, so a commit of no reference need not.
+        let mut session = script.worker.session();
+        (session.holds.holder.connection, session.holds.enrolled) = (1, 1);
+        drop(session);
         script.connect(ClusterId(1), watched).unwrap();
         script
     }
