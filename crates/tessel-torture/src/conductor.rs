@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
-use tessel::{Attempt, TCounter, Tessel};
+use tessel::{Attempt, Tessel};
 use tessel_wire::limits;
 use tokio::runtime::Runtime;
 use tokio::time::{sleep, timeout};
