@@ -327,7 +327,7 @@ fn absence_uses_read_index() {
         // It stops hearing the commit's gateway, pings that in vain, and then asks for itself.
         world.hold(|it| it.to == ONE && it.from == NodeId(3) && it.reply().is_none());
         for _ in 0..2 {
-            slow_node_one(world, ms(100));
+            slow_node_one(world, tessel_core::timing::MAX_TIMEOUT);
             world.run_for(ms(20));
         }
         begin(world, 0, [Read(B), Read(A)]);

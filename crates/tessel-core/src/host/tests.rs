@@ -314,7 +314,8 @@ fn a_take_from_a_window_examines_few_items_and_skips_those_of_others() {
     let taken: Vec<_> = std::iter::successors(Some(first), next).take(2 * ITEMS as usize).collect();
     assert_eq!(taken.len() as u64, ITEMS - 1);
     assert!(taken.is_sorted_by(|a, b| a < b) && !taken.contains(&others));
-    assert!(HOLDER_LOOKUPS.get() < 2 * ITEMS as usize, "{} lookups", HOLDER_LOOKUPS.get());
+    // A take looks once to choose its item, and once more to check that no intent is on it.
+    assert!(HOLDER_LOOKUPS.get() < 3 * ITEMS as usize, "{} lookups", HOLDER_LOOKUPS.get());
 }
 
 fn megabyte(fill: u64) -> Value {
