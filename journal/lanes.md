@@ -28,7 +28,7 @@ So most of what the loop spent was the wake itself, which no transport avoids. I
 - **A thread that owns the workers' sockets.** Every request would cross threads twice, which on a machine of four cores is
   two more wakes a round trip. Not built.
 - **A thread that only writes.** It needs partial writes handed back, in order. Not built.
-- **Shared memory** (`tessel-lane`, kept). The loop copies a response into a ring, so all that is left to hand over is a
+- **Shared memory** (`tessel-shm`, kept). The loop copies a response into a ring, so all that is left to hand over is a
   bell, which has no order and cannot fail. A worker's request needs no system call unless the node is asleep.
 
 | | closed loop | offered 60,000: worst p99 | event loops, µs a commit | workers |

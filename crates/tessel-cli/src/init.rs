@@ -24,7 +24,7 @@ pub struct Init {
 impl Init {
     pub fn run(self) -> Result<()> {
         let map = tessel_node::found_cluster(&self.nodes, self.timeout)?;
-        if map.hosts.values().any(|copies| copies.len() == 1) {
+        if map.hosts.values().any(|replicas| replicas.len() == 1) {
             note("With fewer than three nodes each host has one copy, whose disk must survive.");
         }
         let (cluster, size) = (map.cluster.to_string(), map.members.len() as u64);

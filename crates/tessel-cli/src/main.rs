@@ -68,7 +68,7 @@ enum Command {
     Why(why::Why),
     /// Find out whether a transaction that was left in doubt committed
     Resolve(variables::Resolve),
-    /// Move a node's leads and copies elsewhere, so that it can be stopped for maintenance
+    /// Move a node's leads and replicas elsewhere, so that it can be stopped for maintenance
     Drain(membership::Drain),
     /// Undo a drain, or a removal that has not finished
     Undrain(membership::Undrain),
@@ -76,7 +76,7 @@ enum Command {
     Remove(membership::Remove),
     /// Remove a node, and make another the home of its variables
     Replace(membership::Replace),
-    /// Make restarted copies stop waiting for a node that is gone for good
+    /// Make restarted replicas stop waiting for a node that is gone for good
     Override(overrule::Override),
     /// Declare a machine gone for good, so that what only its workers held is deleted
     Gone(gone::Gone),

@@ -24,7 +24,7 @@ struct Subject {
     /// The node's number, as `tessel status` shows it
     #[arg(value_parser = number)]
     node: u32,
-    /// Give the order, and do not wait for the copies to move
+    /// Give the order, and do not wait for the replicas to move
     #[arg(long)]
     no_wait: bool,
     #[command(flatten)]
@@ -47,7 +47,7 @@ pub struct Undrain {
 pub struct Remove {
     #[command(flatten)]
     subject: Subject,
-    /// It is dead for good: from now on no node listens to it, even before its copies are rebuilt
+    /// It is dead for good: from now on no node listens to it, even before its replicas are rebuilt
     #[arg(long)]
     gone: bool,
 }
@@ -111,7 +111,7 @@ impl Remove {
             survey.nodes.remove(&node);
         }
         let stuck: Vec<_> =
-            survey.map.copies_on(node).filter(|&host| survey.leader(host).is_none()).collect();
+            survey.map.replicas_on(node).filter(|&host| survey.leader(host).is_none()).collect();
         ensure!(
             stuck.is_empty(),
             "nothing was changed, since {} would not be served without node {node}; if it is \
@@ -131,8 +131,8 @@ impl Replace {
 fn check_room(map: &ClusterMap, node: NodeId) -> Result<(), String> {
     let stays = |other: NodeId| other != node && !map.is_leaving(other);
     let permanent = map.members.iter().filter(|(other, it)| it.permanent && stays(**other)).count();
-    let needed = map.copies_on(node).map(|host| {
-        let is_guest = |&&copy: &&NodeId| stays(copy) && !map.members[&copy].permanent;
+    let needed = map.replicas_on(node).map(|host| {
+        let is_guest = |&&replica: &&NodeId| stays(replica) && !map.members[&replica].permanent;
         map.wanted(host).len() - map.wanted(host).iter().filter(is_guest).count()
     });
     match needed.max().filter(|&needed| needed > permanent) {
@@ -215,9 +215,9 @@ fn is_still(map: &ClusterMap) -> bool {
 
 /// Whether some host's home is ready for the lead, and does not have it yet.
 fn is_handing_over(survey: &Survey) -> bool {
-    survey.map.hosts.iter().any(|(&host, copies)| {
+    survey.map.hosts.iter().any(|(&host, replicas)| {
         let is_ready =
-            survey.copy(host, copies[0]).is_some_and(|it| it.replica.role == Role::Follower);
+            survey.replica(host, replicas[0]).is_some_and(|it| it.replica.role == Role::Follower);
         is_ready && survey.leader(host).is_some()
     })
 }

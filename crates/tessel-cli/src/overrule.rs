@@ -1,6 +1,6 @@
-//! `tessel override`: the operator's order that restarted copies stop waiting for a node.
+//! `tessel override`: the operator's order that restarted replicas stop waiting for a node.
 //!
-//! A restarted copy cannot tell whether its disk is old, so it takes no part until every other copy
+//! A restarted replica cannot tell whether its disk is old, so it takes no part until every other replica
 //! has answered it. Skipping one is safe only if the disks that remain have lost nothing. No program
 //! can know that, so this command explains the risk and acts only when told that it is accepted.
 
@@ -20,10 +20,10 @@ pub struct Override {
     /// The node that will not come back: its number or, if it is no member, its address in --peers
     #[arg(long, value_name = "NODE")]
     gone: String,
-    /// Only this host's copies [default: all that wait for the node]
+    /// Only this host's replicas [default: all that wait for the node]
     #[arg(long)]
     host: Option<u32>,
-    /// Go ahead. If a waiting copy's disk is old or was emptied, acknowledged transactions may be lost
+    /// Go ahead. If a waiting replica's disk is old or was emptied, acknowledged transactions may be lost
     #[arg(long)]
     accept_data_loss: bool,
     #[command(flatten)]
@@ -41,7 +41,7 @@ impl Override {
                 "node {gone} is running, so it is not gone; check that the other nodes can reach it"
             );
         }
-        let waiting = self.waiting_copies(&survey, member);
+        let waiting = self.waiting_replicas(&survey, member);
         ensure!(!waiting.is_empty(), "no copy is waiting for node {gone}; see `tessel status`");
         if !self.accept_data_loss {
             bail!(
@@ -77,18 +77,18 @@ impl Override {
         Ok(())
     }
 
-    fn waiting_copies(&self, survey: &Survey, member: Option<NodeId>) -> Vec<(NodeId, HostId)> {
-        let waits = |copy: &ReplicaStatus| match (member, &copy.role, &copy.hindrance) {
-            (None, ..) => copy.unheard_seeds.contains(&self.gone),
+    fn waiting_replicas(&self, survey: &Survey, member: Option<NodeId>) -> Vec<(NodeId, HostId)> {
+        let waits = |hosted: &ReplicaStatus| match (member, &hosted.role, &hosted.hindrance) {
+            (None, ..) => hosted.unheard_seeds.contains(&self.gone),
             (Some(gone), Role::Waiting(on), _)
             | (Some(gone), _, Some(Hindrance::Witnesses(on))) => on.contains(&gone),
             _ => false,
         };
         let hosts =
             survey.map.hosts.keys().filter(|host| self.host.is_none_or(|only| only == host.0));
-        (hosts.flat_map(|&host| survey.copies(host)))
-            .filter(|(_, copy)| waits(&copy.replica))
-            .map(|(node, copy)| (node, copy.host))
+        (hosts.flat_map(|&host| survey.replicas(host)))
+            .filter(|(_, hosted)| waits(&hosted.replica))
+            .map(|(node, hosted)| (node, hosted.host))
             .collect()
     }
 }

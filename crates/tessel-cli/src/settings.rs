@@ -34,11 +34,11 @@ pub struct Settings {
     /// They serve as --peers too
     #[arg(long, env = "TESSEL_JOIN", value_name = "HOST:PORT", value_delimiter = ',')]
     pub join: Option<Vec<String>>,
-    /// The same for nodes that fail together, so that a host's copies are kept apart
+    /// The same for nodes that fail together, so that a host's replicas are kept apart
     /// [default: this machine's identity]
     #[arg(long, env = "TESSEL_MACHINE", value_name = "NAME")]
     pub machine: Option<String>,
-    /// The same for machines that may fail together, such as a rack. A host's copies go to
+    /// The same for machines that may fail together, such as a rack. A host's replicas go to
     /// different zones where they can
     #[arg(long, env = "TESSEL_ZONE", value_name = "NAME")]
     pub zone: Option<String>,

@@ -16,7 +16,7 @@ use crate::settings::log_limit;
 
 #[derive(clap::Args)]
 pub struct Up {
-    /// How many nodes. With three or more, each host has three copies
+    /// How many nodes. With three or more, each host has three replicas
     #[arg(long, short, default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..=1000))]
     nodes: u16,
     /// Where the cluster keeps its data and logs. Run again, it carries on from there

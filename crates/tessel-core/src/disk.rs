@@ -30,15 +30,15 @@ pub enum DiskJob {
     Snapshot(HostId, Box<Snapshot>),
     /// Replaces the node's copy of the map, all or nothing.
     Map(Arc<ClusterMap>),
-    /// Moves dormant variables out of memory, with [`Bundle::shelve`]. It need not be durable.
-    Shelve(Arc<Bundle>),
+    /// Moves dormant variables out of memory, with [`Bundle::spill`]. It need not be durable.
+    Spill(Arc<Bundle>),
     /// Calls [`Fetch::read`], without waiting for appends or snapshots.
     Fetch(HostId, Fetch),
     /// Calls [`State::into_digest`], without holding up appends.
     Digest(HostId, CheckId, Box<State>),
     /// Drops this, at any time and on any thread but the node's own.
     Dispose(Litter),
-    /// Deletes the node's copy of the host, once every earlier job is done. A crash may leave its
+    /// Deletes the node's replica of the host, once every earlier job is done. A crash may leave its
     /// last snapshot, but never beside an earlier map.
     Discard(HostId),
 }
@@ -71,7 +71,7 @@ pub enum DiskEvent {
     Fetched(HostId, Fetched),
     /// The state that was given for this consistency check has been hashed.
     Digested(HostId, CheckId, Digest),
-    /// The copy is deleted, and there will be no more news of it.
+    /// The replica is deleted, and there will be no more news of it.
     Discarded(HostId),
     /// The map of this epoch is durable.
     MapSaved(u64),
@@ -87,7 +87,7 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
-    /// What a host starts from. Only founding a cluster or joining one writes this, so a copy that
+    /// What a host starts from. Only founding a cluster or joining one writes this, so a replica that
     /// has lost its disk can never pass for a new host.
     pub fn founding(host: HostId) -> Self {
         Self { point: Point { term: Term(1), index: 1 }, state: State::founding(host) }
@@ -102,13 +102,13 @@ impl Snapshot {
     }
 }
 
-/// All the copies that a node found on its disk.
-pub type Stored = BTreeMap<HostId, StoredCopy>;
+/// All the replicas that a node found on its disk.
+pub type Stored = BTreeMap<HostId, StoredReplica>;
 
-/// One copy, as read back. The default is a blank one, to be refilled by its leader.
+/// One replica, as read back. The default is a blank one, to be rebuilt by its leader.
 #[derive(Clone, Debug, Default)]
-pub struct StoredCopy {
-    /// Nothing if the copy is blank.
+pub struct StoredReplica {
+    /// Nothing if the replica is blank.
     pub snapshot: Option<Snapshot>,
     /// The last one logged.
     pub ballot: Ballot,
@@ -124,13 +124,13 @@ pub struct Disjoint {
     needed: u64,
 }
 
-impl StoredCopy {
+impl StoredReplica {
     /// Whether it has yet to take part in anything.
     pub fn is_newly_founded(&self) -> bool {
         self.snapshot.is_some() && self.ballot == Ballot::default() && self.entries.is_empty()
     }
 
-    /// Rebuilds a copy from its newest snapshot and its records, oldest first. The earliest
+    /// Rebuilds a replica from its newest snapshot and its records, oldest first. The earliest
     /// records may be missing, if the snapshot covers their entries and a later one has the ballot.
     pub fn replay(
         snapshot: Option<Snapshot>,

@@ -7,7 +7,7 @@
 //! ```
 //!
 //! That is a transaction's path, and `docs/architecture.md` follows one along it. Beside it,
-//! [`reclaim`] deletes what no one can reach, [`placement`] says where copies go, and [`backup`]
+//! [`reclaim`] deletes what no one can reach, [`placement`] says where replicas go, and [`backup`]
 //! cuts one state out of a running cluster. [`pieces`] carries messages of any size between nodes, and
 //! [`rules`] names what the promises rest on.
 

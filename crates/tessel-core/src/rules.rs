@@ -33,7 +33,7 @@ rules! {
     /// A clock stays under a durable timestamp bound, and a new leader starts above it.
     ClockUnderBound,
     /// Before a body sees an answer outside its span, the earlier reads are confirmed.
-    SpansOverlap,
+    IntervalsOverlap,
     /// An attempt that meets two terms of one host reruns.
     OneTermPerHost,
     /// A woken call shares only a read that was sent after its own last answer arrived.
@@ -74,10 +74,10 @@ rules! {
 
     /// A batch shows nothing until its hosts' answers share a timestamp.
     SnapshotIsOneState,
-    /// A body that sees a draft sees only what came with it.
-    DraftsComeAlone,
-    /// A commit that read a draft is accepted only in that batch.
-    DraftIsChecked,
+    /// A body that sees a speculative value sees only what came with it.
+    SpeculativeValuesComeAlone,
+    /// A commit that read a speculative value is accepted only in that batch.
+    SpeculativeValueIsChecked,
     /// A batch is refused if one of its members would be.
     MembersAreFenced,
     /// No inquiry after a member is answered while its batch is undecided.
@@ -94,7 +94,7 @@ rules! {
 
     // Coming back.
 
-    /// A restarted copy takes no part until all the others have answered it.
+    /// A restarted replica takes no part until all the others have answered it.
     AskBeforeVoting,
     /// It then takes on the highest term it learnt, and never votes in it.
     NoVoteInLearntTerm,
@@ -102,34 +102,34 @@ rules! {
     BackNoOneBehind,
     /// It keeps asking until it has caught up, since that end may never have been flushed.
     AskUntilCaughtUp,
-    /// A leader forgets what a restarted copy had acknowledged.
+    /// A leader forgets what a restarted replica had acknowledged.
     LeaderForgetsAcks,
-    /// A message from or to a copy's earlier incarnation is dropped.
+    /// A message from or to a replica's earlier incarnation is dropped.
     OldIncarnationsAreIgnored,
-    /// A copy acknowledges an entry, or casts a vote, only once it is flushed.
+    /// A replica acknowledges an entry, or casts a vote, only once it is flushed.
     AckWaitsForDisk,
 
-    // Moving copies.
+    // Moving replicas.
 
-    /// A restarted copy asks the copies that there are now, not those that its disk remembers.
-    AskCurrentCopies,
+    /// A restarted replica asks the replicas that there are now, not those that its disk remembers.
+    AskCurrentReplicas,
     /// A leader changes the configuration only once its last change is applied, and on every voter.
     OneStepAtATime,
     /// A lead check needs a majority of the voters: a learner is none, and of four it takes three.
     CheckNeedsMajority,
-    /// A map older than a copy's configuration neither moves nor deletes that copy.
+    /// A map older than a replica's configuration neither moves nor deletes that replica.
     OldMapsAreIgnored,
-    /// A copy that comes back from when it was the only one is discarded, once that is known.
-    LoneCopyGivesWay,
-    /// Such a copy first asks those who would know, by its map and by its node's seeds.
-    LoneCopyAsksWitnesses,
-    /// A host's only copy gains others only once its witnesses have saved the order.
+    /// A replica that comes back from when it was the only one is discarded, once that is known.
+    LoneReplicaGivesWay,
+    /// Such a replica first asks those who would know, by its map and by its node's seeds.
+    LoneReplicaAsksWitnesses,
+    /// A host's only replica gains others only once its witnesses have saved the order.
     GrowthIsWitnessed,
-    /// Nor, if its node has the directory's only copy, until one of that node's seeds is a member.
+    /// Nor, if its node has the directory's only replica, until one of that node's seeds is a member.
     GrowthNeedsSeeds,
     /// Nothing is heard from a node that was removed or declared gone.
     DismissedAreIgnored,
-    /// A steward that cannot hear most of the cluster finds no one absent.
+    /// A placement controller that cannot hear most of the cluster finds no one absent.
     MinorityMovesNothing,
 
     // Reclaiming.

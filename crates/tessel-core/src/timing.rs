@@ -103,7 +103,7 @@ pub const UNLOCKED_READ_TIMEOUT: Duration = part(STUCK_AFTER, 4, 5);
 /// A host drops a query that is blocked on an intent for this long, in case it has been abandoned.
 pub const BLOCKED_QUERY_TIMEOUT: Duration = STUCK_AFTER;
 /// How long a query with speculative takes waits for a free item.
-pub const GUESS_TIMEOUT: Duration = part(WAVE_TIMEOUT, 9, 10);
+pub const SPECULATIVE_TAKE_TIMEOUT: Duration = part(WAVE_TIMEOUT, 9, 10);
 /// The longest that a push is delayed for the consumers that wait in a queue's line.
 pub const MAX_PUSH_DELAY: Duration = times(HEARTBEAT, 3);
 /// The delay for each of those consumers.
@@ -203,7 +203,7 @@ const _: () = {
     // A wakeup is in time, though its prefetch is slow or its consumer's watch was put off.
     assert!(fits(&[MAX_WAKE_DELAY, WAVE_TIMEOUT], WAKE_DEADLINE));
     assert!(fits(&[CONSUMER_WATCH_DELAY, MAX_NOTIFY_SPREAD], MAX_WAKE_DELAY));
-    assert!(fits(&[GUESS_TIMEOUT], WAVE_TIMEOUT));
+    assert!(fits(&[SPECULATIVE_TAKE_TIMEOUT], WAVE_TIMEOUT));
     // It is in time though its host's leader dies: an election takes about two more heartbeats.
     let election = times(HEARTBEAT, ELECTION_TICKS + 2);
     assert!(fits(&[election, MAX_TIMEOUT.saturating_sub(MIN_TIMEOUT)], MAX_WAKE_DELAY));

@@ -109,9 +109,9 @@ impl Cluster {
             }
             match cluster.hosts().find(|&host| !survey.has_settled(host)) {
                 Some(host) => {
-                    let copies =
-                        survey.copies(host).map(|(node, copy)| (node.0, &copy.replica.role));
-                    Err(format!("host {host}'s copies are {:?}", copies.collect::<Vec<_>>()))
+                    let replicas =
+                        survey.replicas(host).map(|(node, hosted)| (node.0, &hosted.replica.role));
+                    Err(format!("host {host}'s copies are {:?}", replicas.collect::<Vec<_>>()))
                 }
                 None => Ok(survey),
             }

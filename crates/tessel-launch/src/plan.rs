@@ -138,7 +138,7 @@ fn claim_all(ports: impl Iterator<Item = u16>) -> Result<Vec<Claim>, Error> {
     ports.map(Claim::exactly).collect()
 }
 
-/// A node that is left with the only copies would wait for such a one, if it were among its peers.
+/// A node that is left with the only replicas would wait for such a one, if it were among its peers.
 fn was_removed(folder: &Folder, node: NodeId) -> bool {
     let data = Some(folder.data_of(node)).filter(|data| data.exists());
     let membership = data.and_then(|data| tessel_store::Folder::open(&data).ok()?.membership());

@@ -43,7 +43,7 @@ impl Probe<'_> {
         Ok(status)
     }
 
-    /// Orders the node's copy of `host` to stop waiting for `gone`.
+    /// Orders the node's replica of `host` to stop waiting for `gone`.
     pub fn stop_waiting(self, host: HostId, gone: NodeId) -> Result<(), String> {
         self.ask(Request::Override { host, gone }).map(drop).map_err(in_plain_words)
     }

@@ -42,9 +42,9 @@ impl Survey {
         Self { nodes: reports.into_iter().collect(), map }
     }
 
-    /// What `node` said of its copy of `host`.
-    pub fn copy(&self, host: HostId, node: NodeId) -> Option<&CopyStatus> {
-        self.report(node)?.copies.iter().find(|copy| copy.host == host)
+    /// What `node` said of its replica of `host`.
+    pub fn replica(&self, host: HostId, node: NodeId) -> Option<&CopyStatus> {
+        self.report(node)?.copies.iter().find(|hosted| hosted.host == host)
     }
 
     /// What `node` said, if it answered.
@@ -52,26 +52,26 @@ impl Survey {
         self.nodes.get(&node)?.as_ref().ok()
     }
 
-    /// The copies of `host` that answered.
-    pub fn copies(&self, host: HostId) -> impl Iterator<Item = (NodeId, &CopyStatus)> {
-        self.map.holders(host).filter_map(move |node| Some((node, self.copy(host, node)?)))
+    /// The replicas of `host` that answered.
+    pub fn replicas(&self, host: HostId) -> impl Iterator<Item = (NodeId, &CopyStatus)> {
+        self.map.holders(host).filter_map(move |node| Some((node, self.replica(host, node)?)))
     }
 
     /// The node that serves `host`: one that leads it, with a majority behind it.
     pub fn leader(&self, host: HostId) -> Option<NodeId> {
-        let (node, leader) = (self.copies(host).filter(|(_, copy)| copy.leader.is_some()))
-            .max_by_key(|(_, copy)| copy.replica.term)?;
+        let (node, leader) = (self.replicas(host).filter(|(_, hosted)| hosted.leader.is_some()))
+            .max_by_key(|(_, hosted)| hosted.replica.term)?;
         let voters = &leader.replica.voters;
-        let backers = self.copies(host).filter(|(node, copy)| {
-            let is_current = copy.replica.term == leader.replica.term;
-            is_current && voters.contains(node) && takes_part(&copy.replica.role)
+        let backers = self.replicas(host).filter(|(node, hosted)| {
+            let is_current = hosted.replica.term == leader.replica.term;
+            is_current && voters.contains(node) && takes_part(&hosted.replica.role)
         });
         (backers.count() > voters.len() / 2).then_some(node)
     }
 
     /// The nodes whose replicas of `host` have diverged, according to any replica that answered.
     pub fn divergent(&self, host: HostId) -> BTreeSet<NodeId> {
-        self.copies(host).flat_map(|(_, copy)| &copy.replica.divergent).copied().collect()
+        self.replicas(host).flat_map(|(_, hosted)| &hosted.replica.divergent).copied().collect()
     }
 
     /// Whether every host has a leader.
@@ -80,35 +80,37 @@ impl Survey {
     }
 
     /// Whether the nodes that answered are done coming back: every host is served and still, all their
-    /// copies take part, and each home among them leads.
+    /// replicas take part, and each home among them leads.
     pub fn is_settled(&self) -> bool {
         self.map.hosts.keys().all(|&host| self.has_settled(host))
     }
 
     pub(crate) fn has_settled(&self, host: HostId) -> bool {
-        let Some(copies) = self.map.hosts.get(&host) else { return false };
+        let Some(replicas) = self.map.hosts.get(&host) else { return false };
         let is_back = |&node: &NodeId| {
             self.report(node).is_none()
-                || self.copy(host, node).is_some_and(|copy| takes_part(&copy.replica.role))
+                || self.replica(host, node).is_some_and(|hosted| takes_part(&hosted.replica.role))
         };
-        let is_right = |leader| leader == copies[0] || self.report(copies[0]).is_none();
+        let is_right = |leader| leader == replicas[0] || self.report(replicas[0]).is_none();
         !self.map.moves.contains_key(&host)
-            && copies.iter().all(is_back)
+            && replicas.iter().all(is_back)
             && self.leader(host).is_some_and(is_right)
     }
 
-    /// The live variables of `host`, according to its most advanced copy. An array counts as one.
+    /// The live variables of `host`, according to its most advanced replica. An array counts as one.
     pub fn variables(&self, host: HostId) -> u64 {
-        self.newest(host).map_or(0, |copy| copy.variables)
+        self.newest(host).map_or(0, |hosted| hosted.variables)
     }
 
     /// Its dormant ones.
     pub fn dormant(&self, host: HostId) -> u64 {
-        self.newest(host).map_or(0, |copy| copy.dormant)
+        self.newest(host).map_or(0, |hosted| hosted.dormant)
     }
 
     fn newest(&self, host: HostId) -> Option<&CopyStatus> {
-        self.copies(host).map(|(_, copy)| copy).max_by_key(|copy| copy.replica.applied_index)
+        self.replicas(host)
+            .map(|(_, hosted)| hosted)
+            .max_by_key(|hosted| hosted.replica.applied_index)
     }
 
     /// The dormant variables of all hosts.

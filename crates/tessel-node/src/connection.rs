@@ -6,7 +6,7 @@
 //!   wake the loop each time the other side read.
 //! - Bytes are read into the caller's buffer, and only an unfinished frame is kept.
 //! - With TLS, frames wait in the clear until a flush, so that they share a record.
-//! - With a lane, the frames go through that, and the socket only shows when the other side has gone.
+//! - With a shared-memory channel, the frames go through that, and the socket only shows when the other side has gone.
 
 use std::io::{self, ErrorKind, Read};
 use std::mem;
@@ -19,7 +19,7 @@ use rustix::net::SendFlags;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use socket2::{Socket, TcpKeepalive};
-use tessel_lane::{Bell, Moved, NodeEnd};
+use tessel_shm::{Bell, Moved, NodeEnd};
 use tessel_tls::{Session, TlsError};
 use tessel_wire::frame::{self, FrameError};
 use tessel_wire::{Role, handshake};
@@ -72,8 +72,8 @@ pub struct Connection {
     session: Option<Session>,
     /// Frames that the session has yet to seal into the outbox.
     unsealed: Vec<u8>,
-    lane: Option<NodeEnd>,
-    /// Whether the lane's bell is due to be rung.
+    shm: Option<NodeEnd>,
+    /// Whether the shared-memory channel's bell is due to be rung.
     alert: bool,
 }
 
@@ -99,7 +99,7 @@ impl Connection {
             opening_bytes: 0,
             session: None,
             unsealed: Vec::new(),
-            lane: None,
+            shm: None,
             alert: false,
         })
     }
@@ -110,22 +110,22 @@ impl Connection {
     }
 
     /// Moves to shared memory, before any frame is sent.
-    pub fn set_lane(&mut self, lane: NodeEnd) {
-        self.lane = Some(lane);
+    pub fn set_shm(&mut self, shm: NodeEnd) {
+        self.shm = Some(shm);
     }
 
-    /// The other end of the lane has written something, or made room.
+    /// The other end of the shared-memory channel has written something, or made room.
     pub fn note_call(&mut self) {
         (self.readable, self.writable) = (true, true);
-        self.lane.iter().for_each(|lane| lane.requests.prefetch());
+        self.shm.iter().for_each(|shm| shm.requests.prefetch());
     }
 
     /// The bell to ring for what has been read and written, if the other side is waiting for it.
     pub fn take_alert(&mut self) -> Option<Bell> {
-        self.lane.as_ref().filter(|_| mem::take(&mut self.alert)).map(|lane| lane.bell.clone())
+        self.shm.as_ref().filter(|_| mem::take(&mut self.alert)).map(|shm| shm.bell.clone())
     }
 
-    /// What the other side has proved to be. The door lets in without TLS only those who are
+    /// What the other side has proved to be. The acceptor lets in without TLS only those who are
     /// trusted with everything: the node's own user, or anyone if the node has no certificate.
     pub fn role(&self) -> Option<Role> {
         self.session.as_ref().map_or(Some(Role::Node), Session::role)
@@ -268,19 +268,19 @@ impl Connection {
     }
 
     fn read_raw(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let Some(lane) = &mut self.lane else { return (&self.socket).read(buffer) };
-        let Moved { bytes, alert } = lane.requests.read(buffer);
+        let Some(shm) = &mut self.shm else { return (&self.socket).read(buffer) };
+        let Moved { bytes, alert } = shm.requests.read(buffer);
         self.alert |= alert;
         if bytes > 0 || self.hung_up { Ok(bytes) } else { Err(ErrorKind::WouldBlock.into()) }
     }
 
     fn write_raw(&mut self) -> io::Result<usize> {
         let unsent = &self.outbox[self.sent..];
-        let Some(lane) = &mut self.lane else {
+        let Some(shm) = &mut self.shm else {
             let sent = rustix::net::send(&self.socket, unsent, SendFlags::NOSIGNAL);
             return Ok(if sent == Err(Errno::AGAIN) { 0 } else { sent? });
         };
-        let Moved { bytes, alert } = lane.responses.write(unsent);
+        let Moved { bytes, alert } = shm.responses.write(unsent);
         self.alert |= alert;
         // A worker that has gone will never make room.
         if bytes < unsent.len() && self.hung_up {
@@ -292,7 +292,7 @@ impl Connection {
 
     /// Where to append frames, for the next flush.
     pub fn outbox(&mut self) -> &mut Vec<u8> {
-        self.lane.iter().for_each(|lane| lane.responses.prefetch());
+        self.shm.iter().for_each(|shm| shm.responses.prefetch());
         if self.session.is_some() { &mut self.unsealed } else { &mut self.outbox }
     }
 
@@ -319,7 +319,7 @@ impl Connection {
         if self.writable {
             self.outbox.shrink_to(SPARE_BYTES);
         }
-        let interest = if self.writable || self.lane.is_some() {
+        let interest = if self.writable || self.shm.is_some() {
             Interest::READABLE
         } else {
             Interest::READABLE | Interest::WRITABLE

@@ -14,10 +14,10 @@ use tessel_store::{Folder, Store};
 use tessel_wire::worker::Response;
 use tessel_wire::{ClusterMap, NodeId};
 
-use crate::door::Door;
+use crate::acceptor::Acceptor;
 use crate::mailbox::Mail;
 use crate::network::Network;
-use crate::process::{Coroner, Machine};
+use crate::process::{Machine, ProcessChecker};
 use crate::reactor::Reactor;
 use crate::stalls::{Stall, Stalls};
 use crate::{NodeError, Pace, Retention, system};
@@ -32,7 +32,7 @@ pub struct Driver {
     network: Network,
     store: Store,
     core: Core,
-    coroner: Coroner,
+    process_checker: ProcessChecker,
     id: NodeId,
     /// When to stop, once the node has begun to hand over.
     deadline: Option<Instant>,
@@ -50,7 +50,7 @@ impl Driver {
         seeds: Seeds,
         (pace, retention): (Pace, Retention),
         reactor: Reactor,
-        door: Door,
+        acceptor: Acceptor,
     ) -> Result<Self, NodeError> {
         if map.has_dismissed(id) {
             return Err(NodeError::Dismissed(id));
@@ -65,8 +65,8 @@ impl Driver {
         let core = Core::start(id, map.clone(), stored, seeds, system::random(), Time(0));
         Ok(Self {
             core: core.reclaiming(pace, retention, machine.name().into()),
-            coroner: Coroner::new(machine, reactor.mailbox.clone()),
-            network: Network::new(id, map, reactor, door)?,
+            process_checker: ProcessChecker::new(machine, reactor.mailbox.clone()),
+            network: Network::new(id, map, reactor, acceptor)?,
             store,
             id,
             deadline: None,
@@ -131,7 +131,7 @@ impl Driver {
                 }
             }
         }
-        self.coroner.examine(suspects);
+        self.process_checker.examine(suspects);
         if !jobs.is_empty() {
             self.store.submit(jobs);
         }

@@ -59,14 +59,14 @@ pub(crate) enum Membership {
 }
 
 /// Makes the nodes at these addresses a cluster, numbered from 1 in the order given, or finishes
-/// doing so. It waits up to `patience` for nodes that are still starting.
+/// doing so. It waits up to `timeout` for nodes that are still starting.
 pub fn found_cluster(
     addresses: &[String],
-    patience: Duration,
+    timeout: Duration,
 ) -> Result<Arc<ClusterMap>, FoundError> {
     check_distinct(addresses)?;
     system::raise_file_limit();
-    let deadline = Instant::now() + patience;
+    let deadline = Instant::now() + timeout;
     let (mut candidates, mut founded, mut failure) = (Vec::new(), Vec::new(), None);
     for (address, membership) in
         in_parallel(addresses, |address| (address, hold(address, deadline)))

@@ -2,24 +2,23 @@
 //!
 //! One thread owns the core and every socket, and never blocks but in `epoll`. Whatever could block
 //! (the disk, looking up a name, asking seeds for the map) runs elsewhere and posts to its mailbox.
-//! Workers on the same machine are reached through [lanes](tessel_lane).
+//! Workers on the same machine are reached through [shared-memory channels](tessel_shm).
 //!
 //! ```text
-//!  listener ──► door ──┬──► lobby, until the node is a member
+//!  listener ──► acceptor ──┬──► lobby, until the node is a member
 //!            (hellos)  └──► network: workers, links ◄──► driver ◄──► core
 //!                              ▲                           │
 //!        seeds, `Node` ──► mailbox ◄─────── store ◄────────┘
 //! ```
 
+mod acceptor;
 mod call;
 mod connection;
-mod door;
 mod driver;
 mod error;
 mod founding;
 mod listener;
 mod liveness;
-mod lobby;
 mod mailbox;
 mod network;
 mod node;
@@ -29,6 +28,7 @@ mod restoring;
 mod seeds;
 mod stalls;
 mod system;
+mod unjoined;
 
 pub use call::{CallError, fetch_map, with_advice};
 pub use error::NodeError;

@@ -11,11 +11,11 @@ use tessel_core::node::{Input, Seeds};
 use tessel_store::Folder;
 use tessel_wire::{ClusterId, ClusterMap, Member, NodeId};
 
-use crate::door::Door;
+use crate::acceptor::Acceptor;
 use crate::driver::Driver;
-use crate::lobby::Lobby;
 use crate::mailbox::{Mail, Mailbox};
 use crate::reactor::Reactor;
+use crate::unjoined::UnjoinedNode;
 use crate::{Listener, NodeError, Pace, Retention, seeds, system};
 
 /// How to run a node. The default suits a lone program.
@@ -41,11 +41,11 @@ pub struct Config {
 /// A node, running on a thread of its own. Dropping this stops it, and waits.
 pub struct Node {
     mailbox: Arc<Mailbox>,
-    life: Arc<Incarnation>,
+    lifecycle: Arc<Lifecycle>,
 }
 
 #[derive(Default)]
-struct Incarnation {
+struct Lifecycle {
     serving: OnceLock<Result<(ClusterId, NodeId), NodeError>>,
     ended: OnceLock<NodeError>,
 }
@@ -58,21 +58,21 @@ impl Node {
         let is_member = folder.membership().is_some();
         let mut reactor = Reactor::new()?;
         reactor.has_cores_to_spare |= config.core.is_some();
-        let (mailbox, life) = (reactor.mailbox.clone(), Arc::<Incarnation>::default());
+        let (mailbox, lifecycle) = (reactor.mailbox.clone(), Arc::<Lifecycle>::default());
         thread::Builder::new().name("tessel-node".into()).spawn({
-            let (mailbox, life) = (mailbox.clone(), life.clone());
+            let (mailbox, lifecycle) = (mailbox.clone(), lifecycle.clone());
             move || {
-                let run = AssertUnwindSafe(|| run(folder, config, reactor, &life));
+                let run = AssertUnwindSafe(|| run(folder, config, reactor, &lifecycle));
                 let Err(why) = panic::catch_unwind(run).unwrap_or_else(|panic| Err(bug(&*panic)));
                 if !matches!(why, NodeError::Stopped) {
                     tracing::error!("the node has stopped: {why}");
                 }
                 mailbox.close();
-                life.serving.get_or_init(|| Err(why.clone()));
-                life.ended.get_or_init(|| why);
+                lifecycle.serving.get_or_init(|| Err(why.clone()));
+                lifecycle.ended.get_or_init(|| why);
             }
         })?;
-        let node = Self { mailbox, life };
+        let node = Self { mailbox, lifecycle };
         if is_member {
             node.wait_serving()?;
         }
@@ -81,7 +81,7 @@ impl Node {
 
     /// Waits until the node is a member, and takes workers.
     pub fn wait_serving(&self) -> Result<(ClusterId, NodeId), NodeError> {
-        self.life.serving.wait().clone()
+        self.lifecycle.serving.wait().clone()
     }
 
     /// A connection for a worker in this process, which begins with a hello like any other. If the
@@ -110,7 +110,7 @@ impl Node {
     /// Waits until the node has ended, and let go of its port and its folder. It is an error if
     /// anything but [`Node::stop`] or [`Node::retire`] ended it.
     pub fn wait(&self) -> Result<(), NodeError> {
-        match self.life.ended.wait() {
+        match self.lifecycle.ended.wait() {
             NodeError::Stopped => Ok(()),
             error => Err(error.clone()),
         }
@@ -120,7 +120,7 @@ impl Node {
 impl Drop for Node {
     fn drop(&mut self) {
         self.stop();
-        self.life.ended.wait();
+        self.lifecycle.ended.wait();
     }
 }
 
@@ -128,20 +128,20 @@ fn run(
     mut folder: Folder,
     config: Config,
     mut reactor: Reactor,
-    life: &Incarnation,
+    lifecycle: &Lifecycle,
 ) -> Result<Infallible, NodeError> {
     let Config { listener, machine, zone, mut seeds, pace, retention, core } = config;
     let address = listener.as_ref().map_or("", Listener::address).to_owned();
     let bound = listener.as_ref().map(|listener| listener.local_addr().to_string());
     seeds.retain(|seed| *seed != address && Some(seed) != bound.as_ref());
     let mailbox = reactor.mailbox.clone();
-    let mut door = Door::new(listener, reactor.registry()?)?;
+    let mut acceptor = Acceptor::new(listener, reactor.registry()?)?;
     let mut witnesses = Seeds::unheard(seeds.clone());
     if folder.membership().is_none() {
         let _asking = seeds::find_map(&seeds, mailbox.clone())?;
         let machine = machine.unwrap_or_else(system::machine_identity);
         let candidate = Member { address, machine, zone, permanent: true, token: folder.token()? };
-        Lobby::new(&mut folder, &mut door, candidate).run(&mut reactor)?;
+        UnjoinedNode::new(&mut folder, &mut acceptor, candidate).run(&mut reactor)?;
         // A folder that was empty is not old.
         witnesses.unheard.clear();
     }
@@ -149,11 +149,11 @@ fn run(
     let (cluster, node) = (map.cluster, identity.node);
     let _hearing = seeds::hear_all(&seeds, cluster, mailbox.clone())?;
     let _asking = seeds::check_cluster(&seeds, cluster, mailbox)?;
-    let driver = Driver::start(folder, node, map, witnesses, (pace, retention), reactor, door)?;
+    let driver = Driver::start(folder, node, map, witnesses, (pace, retention), reactor, acceptor)?;
     // Only now, so that the disk's threads and the ringer stay off it.
     core.map(system::settle_on).transpose()?;
     tracing::info!(%node, %cluster, "serving");
-    life.serving.get_or_init(|| Ok((cluster, node)));
+    lifecycle.serving.get_or_init(|| Ok((cluster, node)));
     driver.run()
 }
 

@@ -106,13 +106,13 @@ impl Machine {
 }
 
 /// Looks for processes on a thread of its own, since a read of `/proc` may wait for one of them.
-pub struct Coroner {
+pub struct ProcessChecker {
     machine: Machine,
     mailbox: Arc<Mailbox>,
     busy: Option<JoinHandle<()>>,
 }
 
-impl Coroner {
+impl ProcessChecker {
     pub fn new(machine: Machine, mailbox: Arc<Mailbox>) -> Self {
         Self { machine, mailbox, busy: None }
     }

@@ -1,6 +1,6 @@
 //! Founding a cluster whose hosts start with data.
 //!
-//! Each node is sent its copies' mutations before any is sent a charter, and keeps them in memory until
+//! Each node is sent its replicas' mutations before any is sent a charter, and keeps them in memory until
 //! then. So nothing is changed until the very end. The map does not carry the nodes' own tokens, so
 //! a node that misses its charter and finds the map by its seeds starts blank, never founded empty.
 
@@ -16,7 +16,7 @@ use crate::FoundError;
 use crate::call::{Call, in_parallel};
 use crate::founding::{Membership, check_distinct, draw_up, hold};
 
-/// A node writes all its copies to disk before it answers its charter.
+/// A node writes all its replicas to disk before it answers its charter.
 const TIMEOUT: Duration = Duration::from_secs(3600);
 
 /// Nodes that are held for a cluster-to-be. Dropping this lets them go, unchanged.
@@ -27,10 +27,10 @@ pub struct Restoring {
 
 impl Restoring {
     /// Holds the nodes at these addresses, numbered from 1 in the order given.
-    pub fn begin(addresses: &[String], patience: Duration) -> Result<Self, FoundError> {
+    pub fn begin(addresses: &[String], timeout: Duration) -> Result<Self, FoundError> {
         check_distinct(addresses)?;
         crate::system::raise_file_limit();
-        let deadline = Instant::now() + patience;
+        let deadline = Instant::now() + timeout;
         let (mut calls, mut members) = (Vec::new(), Vec::new());
         for (address, membership) in in_parallel(addresses, |it| (it.clone(), hold(it, deadline))) {
             match membership {
@@ -52,7 +52,7 @@ impl Restoring {
         &self.map
     }
 
-    /// Applies mutations to every copy of `host`, which starts as a new host does.
+    /// Applies mutations to every replica of `host`, which starts as a new host does.
     pub fn stock(&mut self, host: HostId, mutations: Vec<Mutation>) -> Result<(), FoundError> {
         let mut bytes = Vec::new();
         frame::put(&Founding::Stock(host, mutations), &mut bytes);
@@ -62,7 +62,7 @@ impl Restoring {
         })
     }
 
-    /// Returns once every node has its copies on its disk.
+    /// Returns once every node has its replicas on its disk.
     pub fn finish(self) -> Result<Arc<ClusterMap>, FoundError> {
         let verdicts = in_parallel(self.calls, |(node, (address, call))| {
             call.grant(&Founding::Restore(Charter { node, map: self.map.clone() }), TIMEOUT)

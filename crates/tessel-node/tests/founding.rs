@@ -48,11 +48,11 @@ impl Site {
         self.node.as_ref().unwrap()
     }
 
-    /// Stops the node, and counts its copies that are not blank.
-    fn founded_copies(&mut self) -> usize {
+    /// Stops the node, and counts its replicas that are not blank.
+    fn founded_replicas(&mut self) -> usize {
         self.node = None;
         let (_store, stored) = Folder::open(self.folder.path()).unwrap().start(|_| ()).unwrap();
-        stored.values().filter(|copy| copy.snapshot.is_some()).count()
+        stored.values().filter(|replica| replica.snapshot.is_some()).count()
     }
 
     /// Holds the node as a founder does.
@@ -121,7 +121,7 @@ fn a_cluster_is_founded_once_and_remembered() {
     assert!(matches!(found_cluster(&addresses, PATIENCE), Err(FoundError::AlreadyFounded { .. })));
     for (site, node) in sites.iter_mut().zip((1..).map(NodeId)) {
         assert_eq!(site.node().wait_serving().unwrap(), (map.cluster, node));
-        assert_eq!(site.founded_copies(), map.copies_on(node).count());
+        assert_eq!(site.founded_replicas(), map.replicas_on(node).count());
         assert_eq!(site.start(&addresses).wait_serving().unwrap(), (map.cluster, node));
         assert_eq!(fetch_map(&site.address, PATIENCE).unwrap(), map);
     }
@@ -167,15 +167,15 @@ fn an_interrupted_founding_is_finished_by_another_founder_or_by_seeds() {
     assert_eq!(sites[1].start(&addresses).wait_serving().unwrap(), (map.cluster, NodeId(2)));
     assert_eq!(found_cluster(&addresses, PATIENCE).unwrap(), map);
     for site in &mut sites {
-        assert_eq!(site.founded_copies(), 4);
+        assert_eq!(site.founded_replicas(), 4);
     }
 }
 
 #[test]
-fn a_member_that_lost_its_copies_comes_back_blank() {
+fn a_member_that_lost_its_replicas_comes_back_blank() {
     let (mut sites, addresses) = sites(3);
     let map = found_cluster(&addresses, PATIENCE).unwrap();
-    // With a copy down, the returning ones cannot be refilled before they are looked at.
+    // With a replica down, the returning ones cannot be rebuilt before they are looked at.
     sites[2].node = None;
     for lost in ["", "store"] {
         let site = &mut sites[1];
@@ -187,7 +187,7 @@ fn a_member_that_lost_its_copies_comes_back_blank() {
         assert!(matches!(again, Err(FoundError::AlreadyFounded { .. })), "{again:?}");
 
         assert_eq!(site.start(&addresses).wait_serving().unwrap(), (map.cluster, NodeId(2)));
-        assert_eq!(site.founded_copies(), 0);
+        assert_eq!(site.founded_replicas(), 0);
         site.start(&[]);
     }
 }
@@ -222,9 +222,9 @@ fn a_node_that_missed_the_end_of_a_restore_is_never_founded_empty() {
     let listed = |member: &Member| Member { token: member.token ^ 1, ..member.clone() };
     let map = interrupt(&sites, listed, Founding::Restore);
     assert!(matches!(found_cluster(&addresses, PATIENCE), Err(FoundError::AlreadyFounded { .. })));
-    // Stopped, so that nothing refills the second node before it is looked at.
+    // Stopped, so that nothing rebuilds the second node before it is looked at.
     sites[2].node = None;
     assert_eq!(sites[1].start(&addresses).wait_serving().unwrap(), (map.cluster, NodeId(2)));
-    assert_eq!(sites[1].founded_copies(), 0);
-    assert_eq!(sites[0].founded_copies(), 4);
+    assert_eq!(sites[1].founded_replicas(), 0);
+    assert_eq!(sites[0].founded_replicas(), 4);
 }

@@ -27,7 +27,7 @@ fn lone_node(path: &Path) -> (Node, ClusterMap) {
         token,
     };
     let map = placement::found(ClusterId(7), vec![member]);
-    let founded: Vec<_> = map.copies_on(node).collect();
+    let founded: Vec<_> = map.replicas_on(node).collect();
     folder.enrol(Identity { node, token }, &map, &founded).unwrap();
     (Node::start(folder, Config::default()).unwrap(), map)
 }

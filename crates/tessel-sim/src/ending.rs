@@ -35,7 +35,8 @@ impl World {
     pub(crate) fn await_homes(&mut self) -> Verdict {
         self.run_until("every home to lead", |world| {
             let mut hosts = world.map().hosts.iter();
-            world.is_healthy() && hosts.all(|(&host, copies)| world.leader(host) == Some(copies[0]))
+            world.is_healthy()
+                && hosts.all(|(&host, replicas)| world.leader(host) == Some(replicas[0]))
         })
     }
 
@@ -198,9 +199,9 @@ impl World {
             Reason::Conflict => "attempt: after a conflict",
             Reason::Woken => "attempt: woken",
         }));
-        let drafts = history.attempts().flat_map(|(_, it)| &it.drafts);
-        let drafts = drafts.map(|id| &history.commits[id]);
-        paths.extend(drafts.map(|writer| match writer.timestamp() {
+        let speculative_values = history.attempts().flat_map(|(_, it)| &it.speculative_values);
+        let speculative_values = speculative_values.map(|id| &history.commits[id]);
+        paths.extend(speculative_values.map(|writer| match writer.timestamp() {
             Some(_) => "draft shown, and committed",
             None => "draft shown, then dropped",
         }));

@@ -17,7 +17,7 @@ pub enum Hazard {
     /// Disks stall, and power fails with their writes still pending.
     Brownout,
     DiskLoss,
-    /// A copy forgets what only it and the leader had, just as the leader goes away.
+    /// A replica forgets what only it and the leader had, just as the leader goes away.
     Amnesia,
     Pause,
     Isolation,
@@ -176,7 +176,7 @@ impl Strike<'_> {
         }
     }
 
-    /// The node is out of the way while its copies are rebuilt, and then comes back.
+    /// The node is out of the way while its replicas are rebuilt, and then comes back.
     fn replace(&mut self, order: Order) {
         let node = self.node;
         self.world.inflict_after(ms(400), Fault::Order(order));

@@ -47,8 +47,8 @@ pub struct History {
     asked: FxHashMap<(usize, RequestId), TxId>,
     /// The priority of each worker's unanswered query.
     queried: FxHashMap<(usize, RequestId), Priority>,
-    /// The drafts that were fetched ahead, for attempts that have not yet begun.
-    drafts: FxHashMap<Priority, Vec<TxId>>,
+    /// The speculative values that were fetched ahead, for attempts that have not yet begun.
+    speculative_values: FxHashMap<Priority, Vec<TxId>>,
 }
 
 /// A call's place in the history, and an attempt's place in the call.
@@ -117,8 +117,8 @@ pub struct Attempt {
     pub confirmed: Option<Timestamp>,
     /// What it asked to park on.
     pub parked: Vec<Parked>,
-    /// The commits whose drafts its worker was sent for it.
-    pub drafts: Vec<TxId>,
+    /// The commits whose speculative values its worker was sent for it.
+    pub speculative_values: Vec<TxId>,
 }
 
 /// One request to commit.
@@ -191,8 +191,16 @@ impl History {
     ) -> AttemptId {
         let attempts = &mut self.calls[call].attempts;
         let (ops, retried, confirmed, parked) = Default::default();
-        let drafts = self.drafts.remove(&priority).unwrap_or_default();
-        attempts.push(Attempt { reason, began: self.now, ops, retried, confirmed, parked, drafts });
+        let speculative_values = self.speculative_values.remove(&priority).unwrap_or_default();
+        attempts.push(Attempt {
+            reason,
+            began: self.now,
+            ops,
+            retried,
+            confirmed,
+            parked,
+            speculative_values,
+        });
         let id = (call, attempts.len() - 1);
         self.priorities.insert(priority, id);
         let heard = self.heard.get(&self.calls[call].worker).copied().unwrap_or_default();
@@ -244,7 +252,7 @@ impl History {
         if let Some(priority) = self.queried.remove(&(worker, message.id))
             && let Response::Answers(answers) = &message.response
         {
-            self.drafts.insert(priority, drafts_in(answers));
+            self.speculative_values.insert(priority, speculative_values_in(answers));
         }
         let verdict = match &message.response {
             Response::Committed(timestamp) => Some(*timestamp),
@@ -324,13 +332,14 @@ impl History {
     }
 }
 
-fn drafts_in(answers: &[Answer]) -> Vec<TxId> {
+fn speculative_values_in(answers: &[Answer]) -> Vec<TxId> {
     let seen = answers.iter().flat_map(|answer| match answer {
         Answer::Read { seen, .. } => &seen[..],
         _ => &[],
     });
-    let writer =
-        |seen: &Seen| if let Found::Draft { by, .. } = seen.found { Some(by) } else { None };
+    let writer = |seen: &Seen| {
+        if let Found::SpeculativeValue { by, .. } = seen.found { Some(by) } else { None }
+    };
     seen.filter_map(writer).collect()
 }
 

@@ -15,7 +15,7 @@ use crate::world::Costs;
 /// The machines of one run.
 #[derive(Clone, Debug)]
 pub struct Hardware {
-    /// Below three, each host has one copy.
+    /// Below three, each host has one replica.
     pub nodes: usize,
     /// Worker `i` first connects to node `i + 1`, counting round.
     pub workers: usize,

@@ -40,7 +40,7 @@ fn attempt(at_ms: u64, reason: Reason, ops: &[Op]) -> Attempt {
         retried,
         confirmed,
         parked,
-        drafts: Vec::new(),
+        speculative_values: Vec::new(),
     }
 }
 
@@ -99,26 +99,34 @@ fn an_error_that_applied_is_noticed() {
     });
 }
 
-/// An attempt is shown the draft of a commit that `did` this, and is then refused.
-fn after_a_draft(story: &mut Story, did: &[Op], saw: &[Op]) {
+/// An attempt is shown the speculative value of a commit that `did` this, and is then refused.
+fn after_a_speculative_value(story: &mut Story, did: &[Op], saw: &[Op]) {
     story.commit(0, 5, &[write(Y, "y"), write(Z, "z")]);
     story.commit(2, 6, did).verdicts[0].1 = None;
     story.0.calls[1].end = Some((Time(3000), End::Abandoned));
-    let draft = TxId::new(Timestamp(6), SessionId(0), []);
-    story.call(4, saw, End::Abandoned).attempts[0].drafts = vec![draft];
+    let speculative_value = TxId::new(Timestamp(6), SessionId(0), []);
+    story.call(4, saw, End::Abandoned).attempts[0].speculative_values = vec![speculative_value];
 }
 
 #[test]
-fn a_draft_that_is_wrong_partial_or_of_another_state_is_noticed() {
+fn a_speculative_value_that_is_wrong_partial_or_of_another_state_is_noticed() {
     let did = [read(X, ""), read(Y, "y"), write(X, "a"), write(Y, "b")];
     tells_apart(Promise::Consistent, |story, flawed| {
-        after_a_draft(story, &did, &[read(X, if flawed { "b" } else { "a" })]);
+        after_a_speculative_value(story, &did, &[read(X, if flawed { "b" } else { "a" })]);
     });
     tells_apart(Promise::Consistent, |story, flawed| {
-        after_a_draft(story, &did, &[read(X, "a"), read(Y, if flawed { "y" } else { "b" })]);
+        after_a_speculative_value(
+            story,
+            &did,
+            &[read(X, "a"), read(Y, if flawed { "y" } else { "b" })],
+        );
     });
     tells_apart(Promise::Consistent, |story, flawed| {
-        after_a_draft(story, &did, &[read(X, "a"), read(Z, if flawed { "" } else { "z" })]);
+        after_a_speculative_value(
+            story,
+            &did,
+            &[read(X, "a"), read(Z, if flawed { "" } else { "z" })],
+        );
     });
 }
 
@@ -333,7 +341,7 @@ fn a_call_that_never_ends_is_noticed() {
 }
 
 #[test]
-fn a_watch_or_a_lagging_copy_is_noticed() {
+fn a_watch_or_a_lagging_replica_is_noticed() {
     let mut world = World::new(Hardware::plain(3, 1), 0);
     let is_tidy = |world: &mut World| {
         world.run_for(ms(5000));

@@ -59,8 +59,8 @@ fn planted(world: &World, node: NodeId) -> Option<&tessel_wire::Cell> {
 }
 
 fn replica(world: &World, node: NodeId) -> ReplicaStatus {
-    let copies = world.node(node).expect("it is up").status().copies;
-    copies.into_iter().find(|copy| copy.host == HOST).expect("it has the host").replica
+    let replicas = world.node(node).expect("it is up").status().copies;
+    replicas.into_iter().find(|replica| replica.host == HOST).expect("it has the host").replica
 }
 
 fn await_verdict(world: &mut World, at: &[NodeId], divergent: &[NodeId]) -> Verdict {
@@ -93,7 +93,7 @@ fn repair(world: &mut World, node: NodeId) -> Verdict {
 }
 
 #[test]
-fn a_divergent_home_is_reported_and_serves_nothing_until_it_is_refilled() {
+fn a_divergent_home_is_reported_and_serves_nothing_until_it_is_rebuilt() {
     tell(|world| {
         corrupt(world, ONE);
         await_verdict(world, &[ONE, TWO, THREE], &[ONE])?;
@@ -151,7 +151,7 @@ fn two_replicas_that_differ_both_stop_until_the_third_shows_which_is_right() {
 }
 
 #[test]
-fn three_replicas_that_all_differ_serve_nothing_and_refill_no_one() {
+fn three_replicas_that_all_differ_serve_nothing_and_rebuild_no_one() {
     let mut world = World::ready(3, 3, 0).unwrap();
     [TWO, THREE].into_iter().for_each(|node| corrupt(&mut world, node));
     await_verdict(&mut world, &[ONE, TWO, THREE], &[ONE, TWO, THREE]).unwrap();
@@ -194,7 +194,7 @@ fn checks_go_on_at_their_period() {
     assert_eq!(after, before.map(|passed| passed + 3));
 }
 
-/// Its log shares only the founding entry with the restored ones, so it is refilled.
+/// Its log shares only the founding entry with the restored ones, so it is rebuilt.
 #[test]
 fn a_replica_that_is_founded_empty_in_a_restored_cluster_loses_nothing() {
     for seed in 0..4 {

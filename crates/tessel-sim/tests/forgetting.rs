@@ -1,6 +1,6 @@
 //! The outcome records of workers that are gone: each rule for dropping them, at the shipped pace.
 //!
-//! There are two nodes, so each host has one copy and is away whenever its node is. Workers 0 and 2
+//! There are two nodes, so each host has one replica and is away whenever its node is. Workers 0 and 2
 //! start on node 1, which conducts the traces, and worker 1 on node 2.
 
 use std::time::Duration;

@@ -44,9 +44,9 @@ fn a_lost_machine_is_done_without_within_a_minute() {
         world.run_for(MINUTE * 2 / 3);
         assert_eq!(world.map().epoch, 1, "a short outage moves nothing");
         world.run_for(MINUTE / 3);
-        assert_eq!(world.map().copies_on(ONE).count(), 0);
+        assert_eq!(world.map().replicas_on(ONE).count(), 0);
 
-        // Host 1 and the directory have now lost two of their first three copies.
+        // Host 1 and the directory have now lost two of their first three replicas.
         world.inflict(Fault::PowerOff(NodeId(2)));
         let call = world.complete(2, [Append(A), Append(B)])?;
         assert!(matches!(world.history().calls[call].end, Some((_, End::Done))));
@@ -57,7 +57,7 @@ fn a_lost_machine_is_done_without_within_a_minute() {
 }
 
 #[test]
-fn a_gateway_that_slept_finds_a_host_whose_copies_all_moved() {
+fn a_gateway_that_slept_finds_a_host_whose_replicas_all_moved() {
     tell(7, |world| {
         let sleeper = world.start_worker(NodeId(7));
         world.complete(sleeper, [Append(A)])?;
@@ -78,8 +78,8 @@ fn a_gateway_that_slept_finds_a_host_whose_copies_all_moved() {
 }
 
 #[test]
-fn a_disk_from_when_it_was_the_only_copy_is_discarded() {
-    story_needs(Rule::LoneCopyGivesWay, 1, |world| {
+fn a_disk_from_when_it_was_the_only_replica_is_discarded() {
+    story_needs(Rule::LoneReplicaGivesWay, 1, |world| {
         world.complete(0, [Append(A)])?;
         world.inflict(Fault::BackUp(ONE));
         for _ in 0..2 {
@@ -126,10 +126,10 @@ fn outgrow(world: &mut World, node: NodeId, key: Key) -> Verdict {
 }
 
 #[test]
-fn a_disk_from_when_it_was_the_only_copy_serves_nothing_while_cut_off() {
+fn a_disk_from_when_it_was_the_only_replica_serves_nothing_while_cut_off() {
     // Node 1 had the directory too, and node 2 did not.
     for (nodes, node, key) in [(1, ONE, A), (2, ONE, A), (2, NodeId(2), B)] {
-        story_needs(Rule::LoneCopyAsksWitnesses, nodes, |world| outgrow(world, node, key));
+        story_needs(Rule::LoneReplicaAsksWitnesses, nodes, |world| outgrow(world, node, key));
     }
 }
 
@@ -139,7 +139,7 @@ fn a_lone_node_grows_only_once_it_has_seeds() {
 }
 
 #[test]
-fn a_lone_copy_grows_only_once_its_witnesses_know() {
+fn a_lone_replica_grows_only_once_its_witnesses_know() {
     story_needs(Rule::GrowthIsWitnessed, 2, |world| {
         let asleep = NodeId(2);
         world.restart_with_seeds(ONE);
@@ -181,7 +181,7 @@ fn a_node_declared_gone_is_not_listened_to() {
 }
 
 #[test]
-fn a_steward_on_the_small_side_moves_nothing() {
+fn a_controller_on_the_small_side_moves_nothing() {
     story_needs(Rule::MinorityMovesNothing, 6, |world| {
         let nodes = world.nodes();
         let (few, most) = nodes.split_at(2);

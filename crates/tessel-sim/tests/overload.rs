@@ -104,7 +104,7 @@ impl Warehouse {
 
     fn terms(&self) -> u64 {
         let nodes = self.world.nodes().into_iter().filter_map(|id| self.world.node(id));
-        nodes.flat_map(|node| node.status().copies).map(|copy| copy.replica.term.0).sum()
+        nodes.flat_map(|node| node.status().copies).map(|hosted| hosted.replica.term.0).sum()
     }
 }
 

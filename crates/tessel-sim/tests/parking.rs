@@ -44,8 +44,13 @@ fn bag(world: &mut World) -> Verdict<Items> {
 }
 
 fn messages(world: &World) -> u64 {
-    let copies = world.node(ONE).expect("it is up").status().copies;
-    copies.into_iter().find(|copy| copy.host == HOST).and_then(|it| it.leader).unwrap().messages
+    let replicas = world.node(ONE).expect("it is up").status().copies;
+    replicas
+        .into_iter()
+        .find(|replica| replica.host == HOST)
+        .and_then(|it| it.leader)
+        .unwrap()
+        .messages
 }
 
 /// Counts the messages between nodes that `picks` does, until the world is next mended.
@@ -117,7 +122,7 @@ fn many_nodes_are_told_of_a_change_one_after_another() {
 
 #[test]
 fn a_job_is_not_stranded_by_the_worker_that_was_woken_for_it() {
-    // The next taker is on the same node or on another.
+    // The next consumer is on the same node or on another.
     for (next_at, way) in [TWO, NodeId(3)].into_iter().flat_map(|at| (0..4).map(move |n| (at, n))) {
         tell(3, |world| {
             let bag = bag(world)?;
@@ -215,7 +220,7 @@ fn a_wide_park_leaves_nothing_behind_however_it_ends() {
             let held = |world: &World| -> u64 {
                 let nodes = world.nodes().into_iter().map(|id| world.node(id).unwrap().status());
                 let held = nodes.map(|node| {
-                    let hosts = node.copies.iter().filter_map(|copy| copy.leader.as_ref());
+                    let hosts = node.copies.iter().filter_map(|replica| replica.leader.as_ref());
                     node.gateway.parked
                         + node.gateway.watches
                         + hosts.map(|it| it.watches).sum::<u64>()
@@ -285,33 +290,36 @@ fn conflicts(world: &World, call: usize) -> usize {
 }
 
 #[test]
-fn a_taker_that_goes_past_an_empty_bag_is_not_spoilt_by_a_put_in_it() {
+fn a_consumer_that_goes_past_an_empty_bag_is_not_spoilt_by_a_put_in_it() {
     tell(3, |world| {
         let (first, second) = (bag(world)?, bag(world)?);
-        let taker = world.call(1, [OrElse(vec![Pop(first)], vec![Pop(second)]), Sleep(ms(40))]);
+        let consumer = world.call(1, [OrElse(vec![Pop(first)], vec![Pop(second)]), Sleep(ms(40))]);
         world.run_for(ms(500));
         world.complete(2, [Put(second)])?;
         world.run_for(ms(10));
         world.complete(2, [Put(first)])?;
         world.run_for(PROMPTLY);
-        assert_eq!((ended(world, &[taker]), conflicts(world, taker)), (1, 0));
+        assert_eq!((ended(world, &[consumer]), conflicts(world, consumer)), (1, 0));
         Ok(())
     });
 }
 
 #[test]
-fn a_taker_that_has_long_been_parked_takes_no_item_out_of_the_hands_of_another() {
+fn a_consumer_that_has_long_been_parked_takes_no_item_out_of_the_hands_of_another() {
     tell(3, |world| {
         let jobs = bag(world)?;
-        let takers = [1, 2].map(|worker| world.call(worker, [Pop(jobs), Sleep(ms(900))]));
+        let consumers = [1, 2].map(|worker| world.call(worker, [Pop(jobs), Sleep(ms(900))]));
         world.run_for(ms(500));
         // One is offered it. The other is woken at its deadline, while the first is still at work.
         world.complete(0, [Put(jobs)])?;
         world.run_for(ms(1200));
-        assert_eq!(ended(world, &takers), 1);
+        assert_eq!(ended(world, &consumers), 1);
         world.complete(0, [Put(jobs)])?;
         world.run_for(ms(1200));
-        assert_eq!((ended(world, &takers), takers.map(|it| conflicts(world, it))), (2, [0, 0]));
+        assert_eq!(
+            (ended(world, &consumers), consumers.map(|it| conflicts(world, it))),
+            (2, [0, 0])
+        );
         Ok(())
     });
 }

@@ -1,7 +1,7 @@
 //! P5 at the shipped pace: each rule of reclaiming, and what is owed while someone stays away.
 //!
 //! Worker `i` starts on node `i + 1`, hosts are led by their homes, and node 1 conducts. With two
-//! nodes each host has one copy, so a host is away whenever its node is.
+//! nodes each host has one replica, so a host is away whenever its node is.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -403,7 +403,7 @@ fn a_worker_paused_for_an_hour_finds_what_it_held_and_meanwhile_that_is_dormant(
     });
 }
 
-/// They are woken by a new leader's watch, by a read, by a commit and by a trace, on every copy.
+/// They are woken by a new leader's watch, by a read, by a commit and by a trace, on every replica.
 #[test]
 fn no_node_waits_for_its_disk_to_wake_a_variable() {
     holds(3, |world| {

@@ -96,7 +96,7 @@ fn depose_unawares(world: &mut World) -> Verdict {
     transact(world, 1, [Set(A)])
 }
 
-/// The only copy of host 1 applies a commit, and its disk never gets to it.
+/// The only replica of host 1 applies a commit, and its disk never gets to it.
 fn commit_ahead_of_disk(world: &mut World) -> Verdict {
     transact(world, 0, [Set(A.var.at(9))])?;
     world.inflict(Fault::StallDisk(ONE, ms(5000)));
@@ -133,8 +133,8 @@ fn item_read_waits_for_intents() {
 }
 
 #[test]
-fn spans_overlap() {
-    seeds_need(Rule::SpansOverlap);
+fn intervals_overlap() {
+    seeds_need(Rule::IntervalsOverlap);
 }
 
 /// Host 1 vouches for `A` up to `B`'s far later version, and then lets a commit in below that.
@@ -320,8 +320,8 @@ fn absence_uses_read_index() {
         });
         transact(world, 2, [Set(A), Set(B)])?;
         world.hold(|packet| {
-            let among_copies = matches!(packet.message, PeerMessage::Replica(HostId(1), _));
-            among_copies && [packet.from, packet.to].contains(&ONE)
+            let among_replicas = matches!(packet.message, PeerMessage::Replica(HostId(1), _));
+            among_replicas && [packet.from, packet.to].contains(&ONE)
         });
         world.run_for(ms(4000));
         // It stops hearing the commit's gateway, pings that in vain, and then asks for itself.
@@ -360,7 +360,7 @@ fn line_up(world: &mut World, bodies: &[Vec<Step>]) -> Verdict {
 }
 
 /// An older call commits on two hosts while the batch has read only one. The last call is then shown
-/// a draft that came of the old value, beside the new one.
+/// a speculative value that came of the old value, beside the new one.
 #[test]
 fn snapshot_is_one_state() {
     const C: Key = VarId::root(HostId(3)).at(0);
@@ -382,10 +382,10 @@ fn snapshot_is_one_state() {
     });
 }
 
-/// The second call reads on after its draft, whose batch never arrives.
+/// The second call reads on after its speculative value, whose batch never arrives.
 #[test]
-fn drafts_come_alone() {
-    story_needs(Rule::DraftsComeAlone, 3, |world| {
+fn speculative_values_come_alone() {
+    story_needs(Rule::SpeculativeValuesComeAlone, 3, |world| {
         world.hold(
             |packet| matches!(packet.request(), Some(Request::Commit(it)) if !it.members.is_empty()),
         );
@@ -400,8 +400,8 @@ fn drafts_come_alone() {
 
 /// The second call is too slow for its batch, and the third goes ahead of it.
 #[test]
-fn draft_is_checked() {
-    story_needs(Rule::DraftIsChecked, 3, |world| {
+fn speculative_value_is_checked() {
+    story_needs(Rule::SpeculativeValueIsChecked, 3, |world| {
         let slow = vec![Read(A), Sleep(ms(45)), Append(A)];
         line_up(world, &[vec![Append(A)], slow, vec![Append(A)]])
     });

@@ -32,19 +32,19 @@ pub fn write<E: From<StoreError>>(
     parts: impl IntoIterator<Item = Result<Part, E>>,
 ) -> Result<u64, E> {
     let path = std::path::absolute(path).doing("find", path)?;
-    let draft = path.with_added_extension(format!("{:x}.partial", file::draw_for(&path)?));
-    let file = file::private().create_new(true).open(&draft).doing("create", &path)?;
-    let draft = scopeguard::guard(draft, |draft| _ = fs::remove_file(draft));
+    let temporary = path.with_added_extension(format!("{:x}.partial", file::draw_for(&path)?));
+    let file = file::private().create_new(true).open(&temporary).doing("create", &path)?;
+    let temporary = scopeguard::guard(temporary, |temporary| _ = fs::remove_file(temporary));
 
     let owner = Owner { cluster: contents.cluster, ..Owner::default() };
-    let mut writer = Writer::start(&file, &draft, owner)?;
+    let mut writer = Writer::start(&file, &temporary, owner)?;
     writer.put(&frame::encode(contents))?;
     for part in parts {
         writer.put(&frame::encode(&Some(part?)))?;
     }
     writer.put(&frame::encode(&None::<Part>))?;
-    file::flush(&file, &draft, fs::File::sync_all)?;
-    file::rename(&draft, &path)?;
+    file::flush(&file, &temporary, fs::File::sync_all)?;
+    file::rename(&temporary, &path)?;
     file::sync_folder(path.parent().expect("a file is in a folder"))?;
     Ok(file.metadata().doing("examine", &path)?.len())
 }

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::thread;
 
-use tessel_core::state::{Bundle, Shelved};
+use tessel_core::state::{Bundle, Spilled};
 
 use crate::error::{Doing, Result};
 use crate::file::{self, STEP_BYTES, UNFINISHED};
@@ -18,43 +18,43 @@ use crate::file::{self, STEP_BYTES, UNFINISHED};
 const FILE_BYTES: u64 = 16 << 20;
 
 /// Writes bundles out.
-pub struct Dormitory {
+pub struct SpillWriter {
     path: PathBuf,
-    file: Weak<Room>,
+    file: Weak<SpillFile>,
     written: u64,
 }
 
 /// One bundle's records, each followed by its checksum.
 struct Records {
-    file: Arc<Room>,
+    file: Arc<SpillFile>,
     /// Where each starts, and where the last ends.
     bounds: Box<[u64]>,
 }
 
 /// One of the files. Closing it frees its blocks, which the event loop must not wait for.
-struct Room(Option<File>);
+struct SpillFile(Option<File>);
 
-impl Room {
+impl SpillFile {
     fn get(&self) -> &File {
         self.0.as_ref().expect("it is taken only to be closed")
     }
 }
 
-impl Drop for Room {
+impl Drop for SpillFile {
     fn drop(&mut self) {
         let file = self.0.take();
         _ = thread::Builder::new().spawn(move || file.map(file::free));
     }
 }
 
-impl Dormitory {
+impl SpillWriter {
     pub fn new(folder: &Path) -> Self {
         let path = folder.join("dormant").with_extension(UNFINISHED);
         Self { path, file: Weak::new(), written: 0 }
     }
 
-    pub fn shelve(&mut self, bundle: &Bundle) -> Result<()> {
-        bundle.shelve(|records| {
+    pub fn spill(&mut self, bundle: &Bundle) -> Result<()> {
+        bundle.spill(|records| {
             let file = self.file_with_room()?;
             let (mut bounds, mut bytes) = (vec![self.written], Vec::new());
             for record in records {
@@ -70,13 +70,13 @@ impl Dormitory {
         })
     }
 
-    fn file_with_room(&mut self) -> Result<Arc<Room>> {
+    fn file_with_room(&mut self) -> Result<Arc<SpillFile>> {
         if let Some(file) = self.file.upgrade().filter(|_| self.written < FILE_BYTES) {
             return Ok(file);
         }
         let file = file::private().read(true).open(&self.path).doing("create", &self.path)?;
         fs::remove_file(&self.path).doing("unlink", &self.path)?;
-        let file = Arc::new(Room(Some(file)));
+        let file = Arc::new(SpillFile(Some(file)));
         (self.file, self.written) = (Arc::downgrade(&file), 0);
         Ok(file)
     }
@@ -95,7 +95,7 @@ impl Dormitory {
     }
 }
 
-impl Shelved for Records {
+impl Spilled for Records {
     fn read(&self, slot: usize) -> Vec<u8> {
         let (start, end) = (self.bounds[slot], self.bounds[slot + 1]);
         let mut record = vec![0; (end - start) as usize];

@@ -35,7 +35,7 @@ pub enum StoreError {
         "{damage}. Host {host} has no other copy to be refilled from, so nothing was changed; \
          restore the folder from a backup"
     )]
-    OnlyCopy { host: HostId, damage: Box<StoreError> },
+    OnlyReplica { host: HostId, damage: Box<StoreError> },
     #[error("could not {action} {path}: {error}")]
     Io { action: &'static str, path: PathBuf, error: io::Error },
 }

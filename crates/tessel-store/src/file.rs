@@ -45,22 +45,22 @@ pub struct Owner {
 
 /// A folder of one owner's files.
 #[derive(Clone, Debug)]
-pub struct Shelf {
+pub struct OwnedDir {
     pub path: PathBuf,
     pub owner: Owner,
 }
 
-impl Shelf {
+impl OwnedDir {
     /// Replaces a file, all or nothing, with the chunks that `fill` puts. Returns its size.
     pub fn replace(&self, name: &str, fill: impl FnOnce(&mut Writer) -> Result<()>) -> Result<u64> {
         let path = self.path.join(name);
-        let draft = path.with_extension(UNFINISHED);
-        let file = private().truncate(true).open(&draft).doing("create", &draft)?;
-        let mut writer = Writer::start(&file, &draft, self.owner)?;
+        let temporary = path.with_extension(UNFINISHED);
+        let file = private().truncate(true).open(&temporary).doing("create", &temporary)?;
+        let mut writer = Writer::start(&file, &temporary, self.owner)?;
         fill(&mut writer)?;
-        flush(&file, &draft, File::sync_all)?;
+        flush(&file, &temporary, File::sync_all)?;
         let old = File::options().write(true).open(&path);
-        rename(&draft, &path)?;
+        rename(&temporary, &path)?;
         sync_folder(&self.path)?;
         old.into_iter().for_each(free);
         Ok(writer.written as u64)
@@ -274,12 +274,12 @@ pub fn draw_for(path: &Path) -> Result<u64> {
 #[test]
 fn replacing_a_file_leaves_another_link_to_it_whole() {
     let folder = tempfile::tempdir().unwrap();
-    let shelf = Shelf { path: folder.path().into(), owner: Owner::default() };
+    let dir = OwnedDir { path: folder.path().into(), owner: Owner::default() };
     let long = vec![7_u8; 3 * STEP_BYTES];
-    shelf.save("file", &long).unwrap();
-    fs::hard_link(shelf.path.join("file"), shelf.path.join("link")).unwrap();
-    shelf.save("file", &0).unwrap();
-    assert!(shelf.load::<Vec<u8>>("link").unwrap() == long);
+    dir.save("file", &long).unwrap();
+    fs::hard_link(dir.path.join("file"), dir.path.join("link")).unwrap();
+    dir.save("file", &0).unwrap();
+    assert!(dir.load::<Vec<u8>>("link").unwrap() == long);
 }
 
 #[test]

@@ -12,7 +12,7 @@ use tessel_core::disk::{DiskEvent, Snapshot, Stored};
 use tessel_wire::{ClusterMap, HostId, NodeId};
 
 use crate::error::{Doing, Result, StoreError, survivable};
-use crate::file::{self, Owner, Reader, Shelf};
+use crate::file::{self, OwnedDir, Owner, Reader};
 use crate::log::{self, Limit};
 use crate::{Store, recovery, snapshot};
 
@@ -76,32 +76,32 @@ impl Folder {
         if let Some((identity, _)) = &self.membership {
             return Ok(identity.token);
         }
-        let shelf = Shelf { path: self.path.clone(), owner: Owner::default() };
-        if let Ok(token) = survivable(shelf.load(TOKEN))? {
+        let dir = OwnedDir { path: self.path.clone(), owner: Owner::default() };
+        if let Ok(token) = survivable(dir.load(TOKEN))? {
             return Ok(token);
         }
         let token = file::draw_for(&self.path)?;
-        shelf.save(TOKEN, &token)?;
+        dir.save(TOKEN, &token)?;
         Ok(token)
     }
 
     /// Records that the folder is in use under this boot of this hardware. Returns the latest boots
     /// of the same hardware that it has been used under, this one included.
     pub fn record_boot(&self, hardware: u64, boot: u64) -> Result<Vec<u64>> {
-        let shelf = Shelf { path: self.path.clone(), owner: Owner::default() };
-        let mut known: Vec<(u64, u64)> = survivable(shelf.load(BOOTS))?.unwrap_or_default();
+        let dir = OwnedDir { path: self.path.clone(), owner: Owner::default() };
+        let mut known: Vec<(u64, u64)> = survivable(dir.load(BOOTS))?.unwrap_or_default();
         if !known.contains(&(hardware, boot)) {
             known.insert(0, (hardware, boot));
             known.truncate(MAX_BOOTS);
-            shelf.save(BOOTS, &known)?;
+            dir.save(BOOTS, &known)?;
         }
         Ok(known.into_iter().filter(|(on, _)| *on == hardware).map(|(_, boot)| boot).collect())
     }
 
     /// Makes the folder a member, all or nothing. The hosts in `founded` get their founding
-    /// snapshot, and its other copies are blank.
+    /// snapshot, and its other replicas are blank.
     ///
-    /// If the folder was this same member before, it keeps its copies and founds nothing.
+    /// If the folder was this same member before, it keeps its replicas and founds nothing.
     pub fn enrol(
         &mut self,
         identity: Identity,
@@ -119,19 +119,22 @@ impl Folder {
         map: &ClusterMap,
         founded: Vec<(HostId, Snapshot)>,
     ) -> Result<()> {
-        let shelf = self.shelf(identity, map);
-        if is_occupied(&shelf, !founded.is_empty())? {
-            write_membership(&shelf, identity, map)?;
+        let dir = self.dir(identity, map);
+        if is_occupied(&dir, !founded.is_empty())? {
+            write_membership(&dir, identity, map)?;
         } else {
-            let draft = Shelf { path: shelf.path.with_extension(file::UNFINISHED), ..shelf };
-            file::remove_folder(&draft.path)?;
-            DirBuilder::new().mode(0o700).create(&draft.path).doing("create", &draft.path)?;
+            let temporary = OwnedDir { path: dir.path.with_extension(file::UNFINISHED), ..dir };
+            file::remove_folder(&temporary.path)?;
+            DirBuilder::new()
+                .mode(0o700)
+                .create(&temporary.path)
+                .doing("create", &temporary.path)?;
             for (host, founding) in founded {
-                snapshot::save(&draft, host, founding)?;
+                snapshot::save(&temporary, host, founding)?;
             }
-            log::create(&draft)?;
-            write_membership(&draft, identity, map)?;
-            file::rename(&draft.path, &shelf.path)?;
+            log::create(&temporary)?;
+            write_membership(&temporary, identity, map)?;
+            file::rename(&temporary.path, &dir.path)?;
             file::sync_folder(&self.path)?;
         }
         self.membership = Some((identity, Arc::new(map.clone())));
@@ -153,19 +156,19 @@ impl Folder {
         let Some((identity, map)) = &self.membership else {
             return Err(StoreError::NotEnrolled { path: self.path });
         };
-        // A token that outlived the copies would let an emptied member pass for a new one.
+        // A token that outlived the replicas would let an emptied member pass for a new one.
         if self.path.join(TOKEN).exists() {
             fs::remove_file(self.path.join(TOKEN)).doing("remove the token from", &self.path)?;
             file::sync_folder(&self.path)?;
         }
-        let shelf = self.shelf(*identity, map);
-        let (log, stored) = recovery::recover(&shelf, map)?;
-        Ok((Store::start(shelf, log, self.limit, self.lock, Box::new(notify))?, stored))
+        let dir = self.dir(*identity, map);
+        let (log, stored) = recovery::recover(&dir, map)?;
+        Ok((Store::start(dir, log, self.limit, self.lock, Box::new(notify))?, stored))
     }
 
-    fn shelf(&self, identity: Identity, map: &ClusterMap) -> Shelf {
+    fn dir(&self, identity: Identity, map: &ClusterMap) -> OwnedDir {
         let owner = Owner { cluster: map.cluster, node: identity.node };
-        Shelf { path: self.path.join(STORE), owner }
+        OwnedDir { path: self.path.join(STORE), owner }
     }
 }
 
@@ -221,25 +224,25 @@ fn refuse_strangers(path: &Path) -> Result<()> {
 fn read_membership(path: &Path) -> Result<(Identity, Arc<ClusterMap>)> {
     let mut reader = Reader::open(&path.join(IDENTITY))?;
     let identity = Identity { node: reader.owner.node, token: reader.value()? };
-    Ok((identity, Shelf { path: path.into(), owner: reader.owner }.load(MAP)?))
+    Ok((identity, OwnedDir { path: path.into(), owner: reader.owner }.load(MAP)?))
 }
 
-fn write_membership(shelf: &Shelf, identity: Identity, map: &ClusterMap) -> Result<()> {
-    shelf.save(MAP, map)?;
-    shelf.save(IDENTITY, &identity.token)
+fn write_membership(dir: &OwnedDir, identity: Identity, map: &ClusterMap) -> Result<()> {
+    dir.save(MAP, map)?;
+    dir.save(IDENTITY, &identity.token)
 }
 
-/// Whether the shelf holds anything. It is an error if that is another's, or if a host is about to
+/// Whether the directory holds anything. It is an error if that is another's, or if a host is about to
 /// be founded over what may be the remains of an earlier one.
-fn is_occupied(shelf: &Shelf, founding: bool) -> Result<bool> {
-    let names = file::names(&shelf.path)?;
-    let files = names.iter().filter(|name| shelf.path.join(name).is_file());
-    let recognised = files.map(|name| Ok(survivable(shelf.open(name))?.is_ok()));
+fn is_occupied(dir: &OwnedDir, founding: bool) -> Result<bool> {
+    let names = file::names(&dir.path)?;
+    let files = names.iter().filter(|name| dir.path.join(name).is_file());
+    let recognised = files.map(|name| Ok(survivable(dir.open(name))?.is_ok()));
     let recognised = recognised.collect::<Result<Vec<_>>>().map(|all| all.contains(&true));
     if founding
         && !names.is_empty()
         && !matches!(recognised, Ok(true))
-        && let Err(StoreError::Damaged { path, problem }) = read_membership(&shelf.path)
+        && let Err(StoreError::Damaged { path, problem }) = read_membership(&dir.path)
     {
         let problem = format!("{problem}; restore the folder, or empty it to start anew");
         return Err(StoreError::Damaged { path, problem });

@@ -7,14 +7,14 @@
 //! store/              appears whole, when the node becomes a member
 //!     identity, map
 //!     manifest        which segments make up the log, in order
-//!     segment-N       the log, shared by all the node's copies
+//!     segment-N       the log, shared by all the node's replicas
 //!     snapshot-HOST
 //! ```
 //!
 //! - Nothing is reported or read back before it is durable.
 //! - After a failed write, nothing more is reported.
-//! - A crash loses only what was never reported. Any other loss is *damage*: the copies that it
-//!   touches come back blank, or the start fails if one of them is its host's only copy.
+//! - A crash loses only what was never reported. Any other loss is *damage*: the replicas that it
+//!   touches come back blank, or the start fails if one of them is its host's only replica.
 
 pub mod archive;
 mod dormant;

@@ -6,7 +6,7 @@ use tessel_wire::log::Point;
 use tessel_wire::{HostId, frame};
 
 use crate::error::Result;
-use crate::file::Shelf;
+use crate::file::OwnedDir;
 
 const PREFIX: &str = "snapshot-";
 /// A chunk ends with the first mutation that takes it past this size.
@@ -28,8 +28,8 @@ pub fn host_of(name: &str) -> Option<HostId> {
     name.strip_prefix(PREFIX)?.parse().ok().map(HostId)
 }
 
-pub fn save(shelf: &Shelf, host: HostId, Snapshot { point, state }: Snapshot) -> Result<Saved> {
-    let bytes = shelf.replace(&name(host), |writer| {
+pub fn save(dir: &OwnedDir, host: HostId, Snapshot { point, state }: Snapshot) -> Result<Saved> {
+    let bytes = dir.replace(&name(host), |writer| {
         writer.put(&frame::encode(&(host, point)))?;
         let mut mutations = state.into_mutations().fuse();
         let mut chunk = Vec::new();
@@ -49,8 +49,8 @@ pub fn save(shelf: &Shelf, host: HostId, Snapshot { point, state }: Snapshot) ->
     Ok(Saved { point, bytes })
 }
 
-pub fn load(shelf: &Shelf, host: HostId) -> Result<(Snapshot, Saved)> {
-    let mut reader = shelf.open(&name(host))?;
+pub fn load(dir: &OwnedDir, host: HostId) -> Result<(Snapshot, Saved)> {
+    let mut reader = dir.open(&name(host))?;
     let (found, point): (HostId, Point) = reader.value()?;
     if found != host {
         return Err(reader.damage(format_args!("it is a snapshot of host {found}")));

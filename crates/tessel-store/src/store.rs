@@ -1,11 +1,11 @@
 //! The four threads that use a data folder. Each sleeps until it has work.
 //!
 //! One appends to the log and does nothing else. One saves snapshots and dormant variables, hashes
-//! states and drops litter. The *keeper* does the log's slow chores ahead of need, and saves the map. The last reads
+//! states and drops litter. The *maintainer* does the log's slow chores ahead of need, and saves the map. The last reads
 //! dormant variables back.
 //!
-//! An order to discard a copy goes round the first three, and so follows whatever each had been given. The
-//! keeper saves the map, the log drops the entries, and the keeper then deletes the snapshot.
+//! An order to discard a replica goes round the first three, and so follows whatever each had been given. The
+//! maintainer saves the map, the log drops the entries, and the maintainer then deletes the snapshot.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
@@ -18,11 +18,11 @@ use tessel_core::state::{Bundle, Fetch, State};
 use tessel_wire::log::{Point, Record};
 use tessel_wire::{ClusterMap, HostId};
 
-use crate::dormant::Dormitory;
+use crate::dormant::SpillWriter;
 use crate::error::{Doing, Result, StoreError};
-use crate::file::Shelf;
+use crate::file::OwnedDir;
 use crate::folder::{Lock, MAP};
-use crate::log::{Appender, Keeper, Limit, SharedLedger};
+use crate::log::{Appender, Limit, Maintainer, SharedLedger};
 use crate::snapshot;
 
 /// How long the log must be quiet before its last seal is worth a flush of its own.
@@ -63,23 +63,23 @@ enum Chore {
     /// The ledger has changed in a way that may make work.
     Look,
     Map(Arc<ClusterMap>),
-    /// The first step of discarding a copy, and the last.
+    /// The first step of discarding a replica, and the last.
     Discard(HostId),
     Delete(HostId),
 }
 
 impl Store {
     pub(crate) fn start(
-        shelf: Shelf,
+        dir: OwnedDir,
         log: Appender,
         limit: Limit,
         lock: Lock,
         notify: Notify,
     ) -> Result<Self> {
         let ledger = log.ledger().clone();
-        let keeper = Keeper::new(shelf.clone(), ledger.clone(), limit);
-        let crew =
-            Arc::new(Crew { shelf, ledger: ledger.clone(), notify: Mutex::new(Some(notify)) });
+        let maintainer = Maintainer::new(dir.clone(), ledger.clone(), limit);
+        let shared =
+            Arc::new(Shared { dir, ledger: ledger.clone(), notify: Mutex::new(Some(notify)) });
         // Declared first so that, if a thread cannot be started, the queues close before the wait.
         let (appending, saving, keeping, fetching);
         let (appends, append_queue) = channel();
@@ -89,11 +89,14 @@ impl Store {
         let (after_append, after_save) = (chores.clone(), chores.clone());
         let appends = Arc::new(appends);
         let (to_log, discards) = (Arc::downgrade(&appends), snapshots.clone());
-        appending = crew
-            .spawn("tessel-log", |crew| crew.append(log, append_queue, discards, after_append))?;
-        saving = crew.spawn("tessel-snapshot", |crew| crew.save(snapshot_queue, after_save))?;
-        keeping = crew.spawn("tessel-keeper", |crew| crew.keep(keeper, chore_queue, to_log))?;
-        fetching = crew.spawn("tessel-fetch", |crew| crew.fetch(fetch_queue))?;
+        appending = shared.spawn("tessel-log", |shared| {
+            shared.append(log, append_queue, discards, after_append)
+        })?;
+        saving =
+            shared.spawn("tessel-snapshot", |shared| shared.save(snapshot_queue, after_save))?;
+        keeping =
+            shared.spawn("tessel-keeper", |shared| shared.keep(maintainer, chore_queue, to_log))?;
+        fetching = shared.spawn("tessel-fetch", |shared| shared.fetch(fetch_queue))?;
         let threads = [appending, saving, keeping, fetching];
         Ok(Self { appends, snapshots, chores, fetches, ledger, _threads: threads, _lock: lock })
     }
@@ -112,7 +115,7 @@ impl Store {
                     self.ledger.lock().begin_saving(host);
                     _ = self.snapshots.send(Bulk::Snapshot(host, snapshot));
                 }
-                DiskJob::Shelve(bundle) => _ = self.snapshots.send(Bulk::Dormant(bundle)),
+                DiskJob::Spill(bundle) => _ = self.snapshots.send(Bulk::Dormant(bundle)),
                 DiskJob::Fetch(host, fetch) => _ = self.fetches.send((host, fetch)),
                 DiskJob::Digest(host, check, state) => {
                     _ = self.snapshots.send(Bulk::Digest(host, check, state))
@@ -129,28 +132,28 @@ impl Store {
 }
 
 /// What the threads share.
-struct Crew {
-    shelf: Shelf,
+struct Shared {
+    dir: OwnedDir,
     ledger: SharedLedger,
     /// Taken by the first failure.
     notify: Mutex<Option<Notify>>,
 }
 
-impl Crew {
+impl Shared {
     fn spawn(
         self: &Arc<Self>,
         name: &str,
         work: impl FnOnce(&Self) -> Result<()> + Send + 'static,
     ) -> Result<Joined> {
-        let crew = self.clone();
+        let shared = self.clone();
         let thread = thread::Builder::new().name(name.into()).spawn(move || {
-            if let Err(error) = work(&crew)
-                && let Some(notify) = crew.notify.lock().expect("notify does not panic").take()
+            if let Err(error) = work(&shared)
+                && let Some(notify) = shared.notify.lock().expect("notify does not panic").take()
             {
                 notify(Err(error));
             }
         });
-        Ok(Joined(Some(thread.doing("start a thread for", &self.shelf.path)?)))
+        Ok(Joined(Some(thread.doing("start a thread for", &self.dir.path)?)))
     }
 
     fn report(&self, events: impl IntoIterator<Item = DiskEvent>) {
@@ -190,18 +193,18 @@ impl Crew {
                     }
                 }
             }
-            let needs_keeper = log.append(&batch)?;
+            let needs_maintenance = log.append(&batch)?;
             self.report(numbers.drain(..).map(|(host, number)| DiskEvent::Flushed(host, number)));
             batch.clear();
             discarded.drain(..).for_each(|host| _ = bulk.send(Bulk::Discard(host)));
-            if needs_keeper {
+            if needs_maintenance {
                 _ = chores.send(Chore::Look);
             }
         }
     }
 
     fn save(&self, queue: Receiver<Bulk>, chores: Sender<Chore>) -> Result<()> {
-        let mut dormitory = Dormitory::new(&self.shelf.path);
+        let mut spill_writer = SpillWriter::new(&self.dir.path);
         for job in queue.iter().take_while(|_| !self.has_failed()) {
             let (host, snapshot) = match job {
                 Bulk::Snapshot(host, snapshot) => (host, *snapshot),
@@ -219,11 +222,11 @@ impl Crew {
                     continue;
                 }
                 Bulk::Dormant(bundle) => {
-                    dormitory.shelve(&bundle)?;
+                    spill_writer.spill(&bundle)?;
                     continue;
                 }
             };
-            let saved = self.reading_dormant(|| snapshot::save(&self.shelf, host, snapshot))??;
+            let saved = self.reading_dormant(|| snapshot::save(&self.dir, host, snapshot))??;
             self.ledger.lock().end_saving(host, saved);
             self.report([DiskEvent::Saved(host, saved.point)]);
             _ = chores.send(Chore::Look);
@@ -241,24 +244,26 @@ impl Crew {
     /// Reading a dormant variable back panics if the disk has lost it.
     fn reading_dormant<T>(&self, work: impl FnOnce() -> T) -> Result<T> {
         catch_unwind(AssertUnwindSafe(work))
-            .map_err(|_| StoreError::damaged(&self.shelf.path, "a dormant variable is unreadable"))
+            .map_err(|_| StoreError::damaged(&self.dir.path, "a dormant variable is unreadable"))
     }
 
     fn keep(
         &self,
-        mut keeper: Keeper,
+        mut maintainer: Maintainer,
         queue: Receiver<Chore>,
         log: Weak<Sender<Vec<Append>>>,
     ) -> Result<()> {
         while !self.has_failed() {
-            keeper.tidy()?;
-            self.report(keeper.wishes(REMIND).into_iter().map(DiskEvent::WantSnapshot));
-            let patience = if keeper.is_over_limit() { REMIND } else { Duration::MAX };
-            let first = match queue.recv_timeout(patience) {
+            maintainer.tidy()?;
+            self.report(
+                maintainer.snapshot_requests(REMIND).into_iter().map(DiskEvent::WantSnapshot),
+            );
+            let timeout = if maintainer.is_over_limit() { REMIND } else { Duration::MAX };
+            let first = match queue.recv_timeout(timeout) {
                 Ok(chore) => chore,
                 Err(RecvTimeoutError::Timeout) => continue,
                 Err(RecvTimeoutError::Disconnected) if self.has_failed() => break,
-                Err(RecvTimeoutError::Disconnected) => return keeper.close(),
+                Err(RecvTimeoutError::Disconnected) => return maintainer.close(),
             };
             let (mut newest, mut discards) = (None, Vec::new());
             for chore in [first].into_iter().chain(queue.try_iter()) {
@@ -267,13 +272,13 @@ impl Crew {
                     Chore::Map(map) => newest = Some(map),
                     Chore::Discard(host) => discards.push(Append::Discard(host)),
                     Chore::Delete(host) => {
-                        keeper.discard(host)?;
+                        maintainer.discard(host)?;
                         self.report([DiskEvent::Discarded(host)]);
                     }
                 }
             }
             if let Some(map) = newest {
-                self.shelf.save(MAP, &map)?;
+                self.dir.save(MAP, &map)?;
                 self.report([DiskEvent::MapSaved(map.epoch)]);
             }
             if let Some(log) = log.upgrade().filter(|_| !discards.is_empty()) {

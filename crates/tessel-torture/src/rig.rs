@@ -12,7 +12,7 @@ use crate::faults::proxy::{Door, Guest, Network};
 use crate::faults::shim::Shim;
 use crate::journal::{MILLISECOND, Nanos, SECOND};
 
-/// Small enough that snapshots are taken, and sent to copies that lag, all through a run.
+/// Small enough that snapshots are taken, and sent to replicas that lag, all through a run.
 const LOG_LIMIT: &str = "1MiB";
 
 /// Short enough that traces finish between faults, and that a paused worker's variables go dormant.

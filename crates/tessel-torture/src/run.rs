@@ -161,8 +161,8 @@ impl Run<'_> {
                 self.findings.broke(Promise::P1, format!("node {} logged: {line}", node.id()));
             }
         }
-        for copy in cluster.survey()?.nodes.values().flatten().flat_map(|node| &node.copies) {
-            self.findings.most("consistency_checks_passed", copy.replica.checks_passed);
+        for hosted in cluster.survey()?.nodes.values().flatten().flat_map(|node| &node.copies) {
+            self.findings.most("consistency_checks_passed", hosted.replica.checks_passed);
         }
         Ok(())
     }
@@ -215,8 +215,8 @@ impl Run<'_> {
         let deadline = Instant::now() + FORGETTING;
         loop {
             let survey = cluster.survey()?;
-            let copies = survey.nodes.values().flatten().flat_map(|node| &node.copies);
-            let kept = copies.map(|copy| copy.outcomes).max().unwrap_or(0);
+            let replicas = survey.nodes.values().flatten().flat_map(|node| &node.copies);
+            let kept = replicas.map(|hosted| hosted.outcomes).max().unwrap_or(0);
             if kept <= allowed || Instant::now() > deadline {
                 fates::check_outcomes(kept, allowed, &mut self.findings);
                 return Ok(());

@@ -7,7 +7,7 @@ use postcard::ser_flavors::Flavor;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// The version of the wire format, and of the layout of a lane's shared memory.
+/// The version of the wire format, and of the layout of a shared-memory channel's shared memory.
 pub const VERSION: u16 = 5;
 
 const MAGIC: &[u8; 6] = b"TESSEL";

@@ -26,7 +26,7 @@ pub enum Hello {
     Founder,
     /// Gets `Map`, and the connection ends.
     Map,
-    /// As `Worker`, but on a Unix socket it may get `Lane`. It sends nothing until it is greeted.
+    /// As `Worker`, but on a Unix socket it may get `SharedMemory`. It sends nothing until it is greeted.
     LocalWorker,
 }
 
@@ -42,7 +42,7 @@ pub enum Greeting {
     Candidate(Member),
     Map(Arc<ClusterMap>),
     /// The frames flow through shared memory, whose descriptors come with this.
-    Lane {
+    SharedMemory {
         seat: usize,
     },
 }

@@ -6,11 +6,11 @@
 //! - [`worker`]: between a worker and the gateway in its node.
 //! - [`peer`]: between nodes. It wraps the next three.
 //! - [`host`]: between a gateway and the leader of a host.
-//! - [`replica`]: between the copies of one host.
+//! - [`replica`]: between the replicas of one host.
 //! - [`reclaim`]: between the nodes that trace what is reachable.
 //! - [`backup`]: between whoever takes a backup and a host's leader.
 //! - [`status`] and [`activity`]: what a node tells an operator.
-//! - [`log`]: what a copy keeps on disk.
+//! - [`log`]: what a replica keeps on disk.
 //! - [`limits`]: how large any of it may be.
 //!
 //! The encoding is `postcard`, which goes by position. Raise [`frame::VERSION`] for any change that an

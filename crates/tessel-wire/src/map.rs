@@ -1,4 +1,4 @@
-//! Who is in the cluster, and where each host's copies are.
+//! Who is in the cluster, and where each host's replicas are.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,7 +14,7 @@ pub struct ClusterMap {
     /// One more with every change.
     pub epoch: u64,
     pub members: BTreeMap<NodeId, Member>,
-    /// Where each host's copies were when they last stopped moving. The first is its home.
+    /// Where each host's replicas were when they last stopped moving. The first is its home.
     pub hosts: BTreeMap<HostId, Vec<NodeId>>,
     /// The hosts whose tables hold the names. Fixed when the cluster is founded.
     pub name_hosts: Vec<HostId>,
@@ -30,7 +30,7 @@ pub struct ClusterMap {
     pub heirs: BTreeMap<HostId, NodeId>,
 }
 
-/// An order for a host's leader to take its copies elsewhere. A later one replaces it.
+/// An order for a host's leader to take its replicas elsewhere. A later one replaces it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Move {
     /// The epoch that it was given in.
@@ -46,7 +46,7 @@ pub struct Move {
 pub enum Standing {
     /// For a while.
     Drained,
-    /// It is dropped from the map once its copies have moved.
+    /// It is dropped from the map once its replicas have moved.
     Leaving,
     /// The same, and no one listens to it meanwhile.
     Gone,
@@ -70,19 +70,25 @@ impl ClusterMap {
     /// Where the directory keeps it, encoded. The value is empty until the first change.
     pub const KEY: Key = VarId::root(HostId::DIRECTORY).head();
 
-    /// The hosts that `node` has a copy of, or is to get one of.
-    pub fn copies_on(&self, node: NodeId) -> impl Iterator<Item = HostId> {
+    /// The hosts that `node` has a replica of, or is to get one of.
+    pub fn replicas_on(&self, node: NodeId) -> impl Iterator<Item = HostId> {
         self.hosts.keys().copied().filter(move |&host| self.holders(host).any(|it| it == node))
     }
 
-    /// Every node that may have a copy of `host`, once each.
+    /// The earlier name of [`Self::replicas_on`].
+    #[doc(hidden)]
+    pub fn copies_on(&self, node: NodeId) -> impl Iterator<Item = HostId> {
+        self.replicas_on(node)
+    }
+
+    /// Every node that may have a replica of `host`, once each.
     pub fn holders(&self, host: HostId) -> impl Iterator<Item = NodeId> {
         let settled = self.hosts.get(&host).map_or(&[][..], Vec::as_slice);
         let visited = self.moves.get(&host).into_iter().flat_map(|under_way| &under_way.visited);
         settled.iter().chain(visited.filter(|node| !settled.contains(node))).copied()
     }
 
-    /// Where the copies of `host`, which must be in the map, should be. The first should lead.
+    /// Where the replicas of `host`, which must be in the map, should be. The first should lead.
     pub fn wanted(&self, host: HostId) -> &[NodeId] {
         self.moves.get(&host).map_or_else(|| &self.hosts[&host], |under_way| &under_way.to)
     }
@@ -106,7 +112,7 @@ impl ClusterMap {
 
     /// Whether `node` is leaving, and holds nothing more.
     pub fn is_spent(&self, node: NodeId) -> bool {
-        self.is_leaving(node) && self.copies_on(node).next().is_none()
+        self.is_leaving(node) && self.replicas_on(node).next().is_none()
     }
 
     /// Whether `node` has been removed or declared gone. That is for ever: its host keeps its number

@@ -1,4 +1,4 @@
-//! Between the copies of one host.
+//! Between the replicas of one host.
 //!
 //! Raft's messages travel as these types, so its protobuf parser never sees the network.
 
@@ -10,20 +10,20 @@ use serde::{Deserialize, Serialize};
 use crate::log::{Configuration, Entry, Point};
 use crate::{NodeId, Term};
 
-/// One run of a copy, from a start to a crash. Drawn at random, since the disk may be an old one.
+/// One run of a replica, from a start to a crash. Drawn at random, since the disk may be an old one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Incarnation(#[serde(with = "crate::codec::fixed")] pub u64);
 
-/// Who a host's copies are, as far as one of them knows.
+/// Who a host's replicas are, as far as one of them knows.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Company {
+pub struct KnownReplicas {
     /// The newest configuration known to be committed.
     pub since: Point,
     /// Those that it names, and those that any later one does.
     pub nodes: BTreeSet<NodeId>,
 }
 
-impl Company {
+impl KnownReplicas {
     /// Adds what another knows.
     pub fn merge(&mut self, other: Self) {
         if other.since > self.since {
@@ -34,7 +34,7 @@ impl Company {
     }
 }
 
-impl From<&Configuration> for Company {
+impl From<&Configuration> for KnownReplicas {
     fn from(committed: &Configuration) -> Self {
         Self { since: committed.at, nodes: committed.nodes().collect() }
     }
@@ -50,7 +50,7 @@ pub enum Message {
         question: u64,
         term: Term,
         end: Point,
-        company: Company,
+        known_replicas: KnownReplicas,
         saved_epoch: u64,
     },
     /// Means something only between the two incarnations that `link` was made from.
@@ -83,12 +83,12 @@ pub enum Body {
     },
     /// Answers a heartbeat.
     Alive,
-    /// Asks for a vote, for a copy whose log ends at `end`.
-    Canvass {
-        race: Race,
+    /// Asks for a vote, for a replica whose log ends at `end`.
+    RequestVote {
+        kind: ElectionKind,
         end: Point,
     },
-    /// `binding` is false in answer to a [`Race::Poll`].
+    /// `binding` is false in answer to a [`ElectionKind::PreVote`].
     Vote {
         binding: bool,
         granted: bool,
@@ -121,15 +121,15 @@ pub enum Body {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Race {
+pub enum ElectionKind {
     /// Raft's pre-vote, which changes no one's term.
-    Poll,
+    PreVote,
     Election,
     /// An election that the leader itself asked for.
-    HandBack,
+    LeaderTransfer,
 }
 
-/// Part of a snapshot, for a copy that the leader's log no longer reaches.
+/// Part of a snapshot, for a replica that the leader's log no longer reaches.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Chunk {
     /// Rises with each snapshot that the leader sends in its term.

@@ -72,7 +72,7 @@ pub struct ReplicaStatus {
     pub stalled: bool,
 }
 
-/// Why a host's only copy has not started on an order to move.
+/// Why a host's only replica has not started on an order to move.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Hindrance {
     /// Its node was not started with the address of any other member.
@@ -83,13 +83,13 @@ pub enum Hindrance {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Role {
-    /// It has restarted, and may take no part until these copies have answered it.
+    /// It has restarted, and may take no part until these replicas have answered it.
     Waiting(Vec<NodeId>),
     CatchingUp,
     #[default]
     Follower,
     Leader,
-    /// It has no data, and nor has any copy that it asked. Only a restored disk ends this.
+    /// It has no data, and nor has any replica that it asked. Only a restored disk ends this.
     Blank,
 }
 

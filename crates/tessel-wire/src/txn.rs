@@ -78,7 +78,7 @@ pub enum Want {
     Item { taken: Taken },
     /// A speculative take: a first item that the attempt may turn out not to want. The answer stops
     /// short of this ask if an earlier ask was given an item, or if it would have to wait long.
-    Guess,
+    SpeculativeTake,
     /// Only a lock, with this access, for a key that the attempt changes without reading it.
     Lock(Access),
     /// Which values are not empty in the table whose head this is, from this index on.
@@ -130,7 +130,7 @@ pub enum Lock {
     /// A lock that excludes everyone else.
     Exclusive,
     /// As `Exclusive`, for an attempt that expects only to read these keys and write some back. Its
-    /// gateway may answer with a [`Found::Draft`].
+    /// gateway may answer with a [`Found::SpeculativeValue`].
     Batch,
 }
 
@@ -176,7 +176,7 @@ pub enum Found {
     WrongKind,
     /// A speculative value, written by an earlier member of a batch that the gateway has not sent
     /// yet. It has no version and no validity interval.
-    Draft {
+    SpeculativeValue {
         value: Value,
         by: TxId,
     },

@@ -84,7 +84,7 @@ fuzz! {
     to_worker: worker::ToWorker,
     to_host: host::ToHost,
     from_host: host::FromHost,
-    between_copies: replica::Message,
+    between_replicas: replica::Message,
     between_nodes: peer::PeerMessage,
     record: log::Record,
     edits: Vec<log::Mutation>,

@@ -308,7 +308,7 @@ impl Tessel {
         Ok(map.hosts.keys().copied().filter(|&host| host != HostId::DIRECTORY).collect())
     }
 
-    /// The members, and where each host's copies are, as far as this connection's node knows.
+    /// The members, and where each host's replicas are, as far as this connection's node knows.
     pub async fn map(&self) -> Result<Arc<ClusterMap>> {
         match self.ask(Request::Map).await? {
             Response::Map(map) => Ok(map),
@@ -321,7 +321,7 @@ impl Tessel {
         self.ask_status(Request::Status).await
     }
 
-    /// An operator's order that this node's restarted copy of `host` stop waiting to hear from
+    /// An operator's order that this node's restarted replica of `host` stop waiting to hear from
     /// `gone`. **Commits are lost** if only `gone` still had them, so it must be gone for good.
     pub async fn stop_waiting_for(&self, host: HostId, gone: NodeId) -> Result<NodeStatus> {
         self.ask_status(Request::Override { host, gone }).await

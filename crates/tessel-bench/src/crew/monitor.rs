@@ -26,11 +26,11 @@ pub async fn monitor(seat: Seat, post: Post) {
     loop {
         let mut records = Vec::new();
         match timeout(SILENCE, ask(&seat, &mut connection)).await {
-            Ok(Ok(NodeStatus { node, process, copies, .. })) => {
+            Ok(Ok(NodeStatus { node, process, copies: replicas, .. })) => {
                 has_answered = true;
                 let (at, cpu_us, rss_bytes) = (now(), process.cpu_us, process.rss_bytes);
                 records.push(Record::Usage(Usage { node, at, cpu_us, rss_bytes }));
-                for copy in copies.iter().filter(|copy| copy.replica.leader.is_some()) {
+                for copy in replicas.iter().filter(|copy| copy.replica.leader.is_some()) {
                     let (host, term) = (copy.host, copy.replica.term.0);
                     if terms_seen.insert((host, term)) {
                         records.push(Record::Lead(Lead { host, term, at }));

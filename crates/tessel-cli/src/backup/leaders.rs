@@ -33,7 +33,7 @@ impl Cut {
         backup::cut(&cut.hosts(), &mut cut)?;
 
         // The images may refer to variables of a host that joined after the survey.
-        let directory = survey.copies(HostId::DIRECTORY);
+        let directory = survey.replicas(HostId::DIRECTORY);
         let addresses: Vec<_> = directory.map(|(it, _)| map.members[&it].address.clone()).collect();
         let newest = newest_map(&addresses, timeout).context("the directory does not answer")?;
         match newest.hosts.keys().find(|host| !map.hosts.contains_key(host)) {

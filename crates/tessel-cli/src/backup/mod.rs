@@ -123,8 +123,8 @@ pub fn restore(file: &Path, addresses: &[String], patience: Duration) -> Result<
             restoring.stock(host, mutations)?;
         }
     }
-    for (host, ceiling) in transplant.ceilings() {
-        restoring.stock(host, vec![ceiling])?;
+    for (host, timestamp_bound) in transplant.timestamp_bounds() {
+        restoring.stock(host, vec![timestamp_bound])?;
     }
     Ok(restoring.finish()?)
 }

@@ -13,12 +13,12 @@ use tessel_wire::{Cell, ClusterMap, Content, HostId, Key, Shape, Timestamp, Valu
 
 pub struct Transplant {
     map: Arc<ClusterMap>,
-    ceiling: Timestamp,
+    timestamp_bound: Timestamp,
 }
 
 impl Transplant {
     pub fn new(map: Arc<ClusterMap>) -> Self {
-        Self { map, ceiling: Timestamp(1) }
+        Self { map, timestamp_bound: Timestamp(1) }
     }
 
     /// What each of the new hosts is to apply.
@@ -27,7 +27,9 @@ impl Transplant {
         let mut add = |host, mutation| new.entry(host).or_default().push(mutation);
         for mutation in old {
             match mutation {
-                Mutation::TimestampBound(ceiling) => self.ceiling = self.ceiling.max(ceiling),
+                Mutation::TimestampBound(timestamp_bound) => {
+                    self.timestamp_bound = self.timestamp_bound.max(timestamp_bound)
+                }
                 Mutation::Cell(key, cell) if key.var == VarId::names(key.host()) => {
                     self.name(key.index, cell, &mut add)
                 }
@@ -58,8 +60,11 @@ impl Transplant {
     }
 
     /// Starts each host's clock above every version that it was given.
-    pub fn ceilings(&self) -> impl Iterator<Item = (HostId, Mutation)> {
-        self.map.name_hosts.iter().map(|&host| (host, Mutation::TimestampBound(self.ceiling)))
+    pub fn timestamp_bounds(&self) -> impl Iterator<Item = (HostId, Mutation)> {
+        self.map
+            .name_hosts
+            .iter()
+            .map(|&host| (host, Mutation::TimestampBound(self.timestamp_bound)))
     }
 
     /// A name keeps its index, which says where it belongs. Nothing reads the tables' counts.

@@ -28,7 +28,7 @@ const GAUGES: [Metric<NodeStatus>; 6] = [
     ("process_resident_memory_bytes", "Resident memory", |it| it.process.rss_bytes),
 ];
 
-const COPY_GAUGES: [Metric<CopyStatus>; 12] = [
+const REPLICA_GAUGES: [Metric<CopyStatus>; 12] = [
     ("tessel_copy_leads", "Whether this copy leads its host", |it| it.leader.is_some().into()),
     ("tessel_copy_takes_part", "Whether it counts towards a majority", |it| {
         matches!(it.replica.role, Role::Leader | Role::Follower).into()
@@ -78,11 +78,11 @@ impl Collector for Report {
             let mut gauge = out.encode_descriptor(name, help, None, MetricType::Gauge)?;
             gauge.encode_gauge(&(value(status) as i64))?;
         }
-        for (name, help, value) in COPY_GAUGES {
+        for (name, help, value) in REPLICA_GAUGES {
             let mut family = out.encode_descriptor(name, help, None, MetricType::Gauge)?;
-            for copy in &status.copies {
-                let labels = [("host", copy.host.0)];
-                family.encode_family(&labels)?.encode_gauge(&(value(copy) as i64))?;
+            for replica in &status.copies {
+                let labels = [("host", replica.host.0)];
+                family.encode_family(&labels)?.encode_gauge(&(value(replica) as i64))?;
             }
         }
         let oldest = status.activity.oldest.first().map_or(0.0, |it| it.age_us as f64 / 1e6);

@@ -136,11 +136,16 @@ impl Console {
 /// A ready node counts towards the majority of each of its hosts, so another may be restarted.
 fn check_ready(status: &NodeStatus) -> Result<(), String> {
     let divergent = status.copies.iter().filter(|it| it.replica.divergent.contains(&status.node));
-    if let hosts @ [_, ..] = &divergent.map(|copy| copy.host).collect::<Vec<_>>()[..] {
+    if let hosts @ [_, ..] = &divergent.map(|hosted| hosted.host).collect::<Vec<_>>()[..] {
         return Err(format!("the node's replica of {} has diverged", listed("host", hosts)));
     }
     let hosts_where = |test: fn(&ReplicaStatus) -> bool| -> Vec<_> {
-        status.copies.iter().filter(|copy| test(&copy.replica)).map(|copy| copy.host).collect()
+        status
+            .copies
+            .iter()
+            .filter(|hosted| test(&hosted.replica))
+            .map(|hosted| hosted.host)
+            .collect()
     };
     let behind =
         hosts_where(|it| !matches!(it.role, Role::Leader | Role::Follower) || it.leader.is_none());
@@ -155,8 +160,8 @@ fn check_ready(status: &NodeStatus) -> Result<(), String> {
 fn a_node_with_a_stalled_log_is_not_ready() {
     let is_ready = |stalled| {
         let replica = ReplicaStatus { leader: Some(NodeId(1)), stalled, ..Default::default() };
-        let copies = vec![tessel_wire::status::CopyStatus { replica, ..Default::default() }];
-        check_ready(&NodeStatus { copies, ..Default::default() }).is_ok()
+        let replicas = vec![tessel_wire::status::CopyStatus { replica, ..Default::default() }];
+        check_ready(&NodeStatus { copies: replicas, ..Default::default() }).is_ok()
     };
     assert_eq!([false, true].map(is_ready), [true, false]);
 }

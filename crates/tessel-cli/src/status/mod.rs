@@ -109,15 +109,15 @@ fn node_row(survey: &Survey, node: NodeId) -> String {
 fn host_row(survey: &Survey, host: HostId) -> String {
     let suffix = if host == HostId::DIRECTORY { " (directory)" } else { "" };
     let leader = listed("node", survey.leader(host));
-    let copies = survey.map.holders(host).map(|node| match role(survey, host, node) {
+    let replicas = survey.map.holders(host).map(|node| match role(survey, host, node) {
         Some(Role::Waiting(on)) if !on.is_empty() => {
             format!("{node} waiting for {}", listed("node", on))
         }
         role => format!("{node} {}", role_name(role)),
     });
     let (variables, undecided) = (survey.variables(host), undecided(survey, host));
-    let copies = copies.collect::<Vec<_>>().join(", ");
-    format!("{host}{suffix}\t{leader}\t{variables}\t{undecided}\t{copies}")
+    let replicas = replicas.collect::<Vec<_>>().join(", ");
+    format!("{host}{suffix}\t{leader}\t{variables}\t{undecided}\t{replicas}")
 }
 
 pub fn to_json(survey: &Survey) -> Value {
@@ -158,19 +158,19 @@ fn node_json(survey: &Survey, node: NodeId) -> Value {
 
 fn host_json(survey: &Survey, host: HostId) -> Value {
     let nodes = &survey.map.hosts[&host];
-    let copies = survey.map.holders(host).map(|node| {
-        let (copy, role) = (survey.copy(host, node), role(survey, host, node));
+    let replicas = survey.map.holders(host).map(|node| {
+        let (hosted, role) = (survey.replica(host, node), role(survey, host, node));
         json!({
             "node": node,
             "role": role_name(role),
             "waiting_for": if let Some(Role::Waiting(on)) = role { &on[..] } else { &[] },
-            "term": copy.map(|copy| copy.replica.term),
-            "last_index": copy.map(|copy| copy.replica.last_index),
-            "applied_index": copy.map(|copy| copy.replica.applied_index),
-            "stalled": copy.map(|copy| copy.replica.stalled),
-            "outcomes": copy.map(|copy| copy.outcomes),
+            "term": hosted.map(|hosted| hosted.replica.term),
+            "last_index": hosted.map(|hosted| hosted.replica.last_index),
+            "applied_index": hosted.map(|hosted| hosted.replica.applied_index),
+            "stalled": hosted.map(|hosted| hosted.replica.stalled),
+            "outcomes": hosted.map(|hosted| hosted.outcomes),
             "divergent": survey.divergent(host).contains(&node),
-            "checks_passed": copy.map(|copy| copy.replica.checks_passed),
+            "checks_passed": hosted.map(|hosted| hosted.replica.checks_passed),
         })
     });
     json!({
@@ -181,7 +181,7 @@ fn host_json(survey: &Survey, host: HostId) -> Value {
         "variables": survey.variables(host),
         "dormant": survey.dormant(host),
         "undecided": undecided(survey, host),
-        "copies": copies.collect::<Value>(),
+        "copies": replicas.collect::<Value>(),
     })
 }
 
@@ -194,11 +194,11 @@ fn standing(survey: &Survey, node: NodeId) -> Option<&'static str> {
 }
 
 fn undecided(survey: &Survey, host: HostId) -> u64 {
-    survey.copies(host).map(|(_, copy)| copy.undecided).max().unwrap_or(0)
+    survey.replicas(host).map(|(_, hosted)| hosted.undecided).max().unwrap_or(0)
 }
 
 fn role(survey: &Survey, host: HostId, node: NodeId) -> Option<&Role> {
-    survey.copy(host, node).map(|copy| &copy.replica.role)
+    survey.replica(host, node).map(|hosted| &hosted.replica.role)
 }
 
 fn role_name(role: Option<&Role>) -> &'static str {

@@ -15,8 +15,8 @@ pub fn find(survey: &Survey) -> Vec<String> {
     let silent = missed.filter_map(|(&node, report)| {
         report.as_ref().err().map(|why| silent_node(survey, node, why))
     });
-    let returning = survey.nodes.keys().flat_map(|&node| returning_copies(survey, node));
-    let lone = survey.nodes.keys().flat_map(|&node| lone_copies(survey, node));
+    let returning = survey.nodes.keys().flat_map(|&node| returning_replicas(survey, node));
+    let lone = survey.nodes.keys().flat_map(|&node| lone_replicas(survey, node));
     let hosts = survey.map.hosts.keys().filter_map(|&host| host_trouble(survey, host));
     let divergent = survey.map.hosts.keys().filter_map(|&host| divergence(survey, host));
     let stalled = survey.map.hosts.keys().filter_map(|&host| stalled_log(survey, host));
@@ -26,9 +26,9 @@ pub fn find(survey: &Survey) -> Vec<String> {
 /// A host that has a leader, and whose log has stopped there or on a follower.
 fn stalled_log(survey: &Survey, host: HostId) -> Option<String> {
     let leader = survey.leader(host)?;
-    let stalled = survey
-        .copies(host)
-        .filter(|(_, copy)| copy.replica.stalled && !matches!(copy.replica.role, Role::Waiting(_)));
+    let stalled = survey.replicas(host).filter(|(_, hosted)| {
+        hosted.replica.stalled && !matches!(hosted.replica.role, Role::Waiting(_))
+    });
     let stalled: Vec<_> = stalled.map(|(node, _)| node).collect();
     if stalled.contains(&leader) {
         return Some(format!(
@@ -47,7 +47,7 @@ fn stalled_log(survey: &Survey, host: HostId) -> Option<String> {
 
 /// Whether no one expects `node` to be running.
 fn is_excused(survey: &Survey, node: NodeId) -> bool {
-    survey.map.standings.contains_key(&node) && survey.map.copies_on(node).next().is_none()
+    survey.map.standings.contains_key(&node) && survey.map.replicas_on(node).next().is_none()
 }
 
 fn silent_node(survey: &Survey, node: NodeId, why: &str) -> String {
@@ -55,11 +55,11 @@ fn silent_node(survey: &Survey, node: NodeId, why: &str) -> String {
     if map.has_dismissed(node) {
         return format!("Node {node} is gone, and its copies are yet to be rebuilt.");
     }
-    let folder = if map.copies_on(node).next().is_none() {
+    let folder = if map.replicas_on(node).next().is_none() {
         &format!(
             "Its copies were rebuilt elsewhere. If it is gone for good, run `tessel remove {node}`."
         )
-    } else if map.copies_on(node).all(|host| map.hosts[&host] != [node]) {
+    } else if map.replicas_on(node).all(|host| map.hosts[&host] != [node]) {
         "If its folder is lost, start it on an empty one with --peers, and it will be refilled."
     } else {
         "Its folder holds the only copy of its variables."
@@ -70,20 +70,20 @@ fn silent_node(survey: &Survey, node: NodeId, why: &str) -> String {
     )
 }
 
-/// One sentence for all of a node's copies that are in the same position.
-fn returning_copies(survey: &Survey, node: NodeId) -> Vec<String> {
+/// One sentence for all of a node's replicas that are in the same position.
+fn returning_replicas(survey: &Survey, node: NodeId) -> Vec<String> {
     let mut waiting = BTreeMap::<NodeId, Vec<HostId>>::new();
     let mut behind = Vec::new();
-    let copies = survey.report(node).into_iter().flat_map(|report| &report.copies);
+    let replicas = survey.report(node).into_iter().flat_map(|report| &report.copies);
     // A newcomer is expected to lag.
-    for copy in
-        copies.filter(|it| survey.map.hosts.get(&it.host).is_some_and(|all| all.contains(&node)))
+    for hosted in
+        replicas.filter(|it| survey.map.hosts.get(&it.host).is_some_and(|all| all.contains(&node)))
     {
-        match &copy.replica.role {
+        match &hosted.replica.role {
             Role::Waiting(on) => {
-                on.iter().for_each(|&other| waiting.entry(other).or_default().push(copy.host));
+                on.iter().for_each(|&other| waiting.entry(other).or_default().push(hosted.host));
             }
-            Role::CatchingUp => behind.push(copy.host),
+            Role::CatchingUp => behind.push(hosted.host),
             Role::Follower | Role::Leader | Role::Blank => {}
         }
     }
@@ -106,10 +106,11 @@ fn returning_copies(survey: &Survey, node: NodeId) -> Vec<String> {
     waiting.chain(behind).collect()
 }
 
-/// What a node that has hosts' only copies needs of its --peers.
-fn lone_copies(survey: &Survey, node: NodeId) -> Vec<String> {
-    let copies = || survey.report(node).into_iter().flat_map(|report| &report.copies);
-    let unheard: BTreeSet<_> = copies().flat_map(|copy| &copy.replica.unheard_seeds).collect();
+/// What a node that has hosts' only replicas needs of its --peers.
+fn lone_replicas(survey: &Survey, node: NodeId) -> Vec<String> {
+    let replicas = || survey.report(node).into_iter().flat_map(|report| &report.copies);
+    let unheard: BTreeSet<_> =
+        replicas().flat_map(|hosted| &hosted.replica.unheard_seeds).collect();
     let unheard = unheard.into_iter().map(|address| {
         format!(
             "Node {node} has restarted, and waits for {address}, which is among its --peers and \
@@ -117,7 +118,7 @@ fn lone_copies(survey: &Survey, node: NodeId) -> Vec<String> {
              for good, see `tessel override --gone {address}`."
         )
     });
-    let is_adrift = copies().any(|copy| copy.replica.hindrance == Some(Hindrance::NoSeeds));
+    let is_adrift = replicas().any(|hosted| hosted.replica.hindrance == Some(Hindrance::NoSeeds));
     unheard.chain(is_adrift.then(|| under_way::ask_for_peers(&survey.map, node))).collect()
 }
 
@@ -140,8 +141,8 @@ fn divergence(survey: &Survey, host: HostId) -> Option<String> {
 }
 
 fn host_trouble(survey: &Survey, host: HostId) -> Option<String> {
-    let copies = &survey.map.hosts[&host];
-    let home = copies[0];
+    let replicas = &survey.map.hosts[&host];
+    let home = replicas[0];
     match survey.leader(host) {
         Some(leader) if leader == home || survey.map.moves.contains_key(&host) => None,
         _ if survey.divergent(host).contains(&home) => None,
@@ -149,18 +150,18 @@ fn host_trouble(survey: &Survey, host: HostId) -> Option<String> {
             "Node {leader} stands in for node {home} as the leader of host {host}, and will hand \
              back by itself."
         )),
-        None if survey.copies(host).any(|(_, copy)| copy.replica.role == Role::Blank) => {
+        None if survey.replicas(host).any(|(_, hosted)| hosted.replica.role == Role::Blank) => {
             Some(format!(
                 "Host {host} is not served: no copy that answers has its data. Restore the folder \
                  of one of {}.",
-                listed("node", copies)
+                listed("node", replicas)
             ))
         }
         None => {
             let ready = survey
-                .copies(host)
-                .filter(|(_, copy)| matches!(copy.replica.role, Role::Leader | Role::Follower));
-            let (ready, all) = (ready.count(), copies.len());
+                .replicas(host)
+                .filter(|(_, hosted)| matches!(hosted.replica.role, Role::Leader | Role::Follower));
+            let (ready, all) = (ready.count(), replicas.len());
             let why = if ready > all / 2 {
                 "its copies are electing a leader. If this lasts, check the network between them"
                     .to_owned()
@@ -181,8 +182,8 @@ fn a_stalled_log_is_a_problem_though_every_host_has_its_leader() {
             let leader = (node == nodes[0]).then(Default::default);
             let (voters, stalled) = (nodes.to_vec(), stalled.contains(&node.0));
             let replica = ReplicaStatus { voters, stalled, ..Default::default() };
-            let copies = vec![CopyStatus { host, replica, leader, ..Default::default() }];
-            (node, Ok(NodeStatus { copies, ..Default::default() }))
+            let replicas = vec![CopyStatus { host, replica, leader, ..Default::default() }];
+            (node, Ok(NodeStatus { copies: replicas, ..Default::default() }))
         };
         let hosts = [(host, nodes.to_vec())].into();
         let map = tessel_wire::ClusterMap { hosts, ..Default::default() }.into();

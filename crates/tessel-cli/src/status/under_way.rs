@@ -6,7 +6,7 @@ use tessel_wire::{ClusterMap, HostId, Move, NodeId, Standing};
 
 use crate::output::listed;
 
-/// Empty if no copy is moving, and no node is drained or leaving.
+/// Empty if no replica is moving, and no node is drained or leaving.
 pub fn find(survey: &Survey) -> Vec<String> {
     let map = &survey.map;
     let nodes = map.standings.iter().map(|(&node, &standing)| describe_node(map, node, standing));
@@ -15,8 +15,8 @@ pub fn find(survey: &Survey) -> Vec<String> {
 
 pub fn describe_node(map: &ClusterMap, node: NodeId, standing: Standing) -> String {
     let (staying, moving): (Vec<_>, Vec<_>) =
-        map.copies_on(node).partition(|&host| map.wanted(host).contains(&node));
-    let is_busy = map.copies_on(node).any(|host| map.moves.contains_key(&host));
+        map.replicas_on(node).partition(|&host| map.wanted(host).contains(&node));
+    let is_busy = map.replicas_on(node).any(|host| map.moves.contains_key(&host));
     let opening = match standing {
         Standing::Drained if is_busy => format!("Node {node} is being drained."),
         Standing::Drained => format!("Node {node} is drained; `tessel undrain {node}` ends that."),
@@ -47,12 +47,12 @@ pub fn ask_for_peers(map: &ClusterMap, node: NodeId) -> String {
 }
 
 fn describe_move(survey: &Survey, host: HostId, Move { to, .. }: &Move) -> String {
-    let leader = survey.leader(host).and_then(|node| survey.copy(host, node));
-    let voters = leader.map(|copy| &copy.replica.voters);
+    let leader = survey.leader(host).and_then(|node| survey.replica(host, node));
+    let voters = leader.map(|hosted| &hosted.replica.voters);
     let newcomers = to.iter().filter(|node| voters.is_some_and(|voters| !voters.contains(node)));
     let (filling, silent): (Vec<NodeId>, Vec<_>) =
         newcomers.partition(|&&node| survey.report(node).is_some());
-    let hindrance = leader.map(|copy| &copy.replica.hindrance);
+    let hindrance = leader.map(|hosted| &hosted.replica.hindrance);
     let step = match (hindrance, &silent[..], &filling[..]) {
         (None, ..) => "it waits for a leader".to_owned(),
         (Some(Some(Hindrance::NoSeeds)), ..) => {

@@ -76,7 +76,7 @@ async fn every_kind_and_every_reference_comes_back_in_a_smaller_cluster_of_its_o
     let dir = tempfile::tempdir().unwrap();
     let mut cluster = candidates(dir.path(), 3);
     tessel(&["restore", text(&file), &cluster.addresses().join(",")]).ok();
-    // Each copy has the data on its own disk.
+    // Each replica has the data on its own disk.
     cluster.kill_all();
     cluster.start().unwrap();
     cluster.node_mut(0).kill();

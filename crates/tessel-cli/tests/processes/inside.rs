@@ -121,7 +121,7 @@ fn health_readiness_metrics_and_logs_follow_a_node() {
         assert!(metrics.lines().any(|it| it == line), "no {line:?} in:\n{metrics}");
     }
 
-    // A restarted copy waits for all the others, and one of them is down.
+    // A restarted replica waits for all the others, and one of them is down.
     cluster.node_mut(1).kill();
     cluster.node_mut(0).restart().unwrap();
     eventually("it serves", || (get(cluster.node(0), "/health").1 == "ok\n").then_some(()));

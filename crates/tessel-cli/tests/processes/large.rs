@@ -32,7 +32,7 @@ async fn a_host_with_an_oversize_entry_on_one_disk_commits_restarts_and_is_backe
         (0..3).for_each(|index| rig.node_mut(index).restart().unwrap());
         eventually("every replica has the entry", || {
             let survey = rig.survey().ok().filter(|survey| survey.is_settled())?;
-            survey.copies(HOST).all(|(_, it)| it.replica.applied_index > last.index).then_some(())
+            survey.replicas(HOST).all(|(_, it)| it.replica.applied_index > last.index).then_some(())
         });
         assert_eq!(read(&worker, &var).await, value - 1);
         in_time(worker.atomically(async |tx| var.write(tx, value))).await.unwrap();

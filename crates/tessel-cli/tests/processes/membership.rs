@@ -101,13 +101,13 @@ async fn one_node_grows_to_three_and_is_then_done_without() {
     rig.tessel(&["remove", "2", "--gone"]).fails_with("host 2 would not be served");
     rig.add_node(&["--zone", "south"]).unwrap();
     give_peers(&mut rig);
-    assert!(rig.settle().map.hosts.values().all(|copies| copies.len() == 3));
+    assert!(rig.settle().map.hosts.values().all(|replicas| replicas.len() == 3));
     rig.tessel(&["remove", "1"]).fails_with("add one first");
     rig.tessel(&["drain", rig.node(0).address()]).fails_with("a node's number");
     ledger.expect_progress();
     assert_eq!(ledger.failures(), 0);
 
-    // With nowhere else for its copies, a drained node only stops leading.
+    // With nowhere else for its replicas, a drained node only stops leading.
     rig.tessel(&["drain", "1"]).ok();
     assert!(
         rig.survey()
@@ -185,7 +185,7 @@ async fn draining_restarting_and_removing_fail_no_call() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_lost_majority_comes_back_from_the_last_copy() {
+async fn a_lost_majority_comes_back_from_the_last_replica() {
     let mut rig = Rig::new(3);
     let ledger = Ledger::start(&rig.addresses()).await;
     ledger.expect_progress();
@@ -193,7 +193,7 @@ async fn a_lost_majority_comes_back_from_the_last_copy() {
     eventually("node 1 has everything", || {
         let survey = rig.survey().unwrap();
         let is_level = |&host: &HostId| {
-            let ends: Vec<_> = survey.copies(host).map(|(_, it)| it.replica.last_index).collect();
+            let ends: Vec<_> = survey.replicas(host).map(|(_, it)| it.replica.last_index).collect();
             ends == [ends[0]; 3]
         };
         survey.map.hosts.keys().all(is_level).then_some(())

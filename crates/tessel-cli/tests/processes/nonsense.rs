@@ -108,7 +108,7 @@ impl Babbler {
         let wants = [
             Want::Exact,
             Want::Exact,
-            Want::Guess,
+            Want::SpeculativeTake,
             Want::Within(self.bounds()),
             Want::Item {
                 taken: Taken {

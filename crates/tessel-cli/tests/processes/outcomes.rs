@@ -1,6 +1,6 @@
 //! A transaction has one outcome and its caller learns it, whatever is cut off meanwhile (P3).
 //!
-//! The worker's node has no copy of hosts 1 and 2. Pausing nodes 3 and 4 between a body and its
+//! The worker's node has no replica of hosts 1 and 2. Pausing nodes 3 and 4 between a body and its
 //! commit leaves host 1 served, and host 2 with a leader that can log but has no majority. So the
 //! commit is sent, and stays undecided for as long as a test likes.
 

@@ -72,7 +72,7 @@ async fn a_paused_node_is_worked_around_and_does_no_harm_when_it_wakes() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn each_node_in_turn_is_refilled_after_its_command_restarts_it_on_an_emptied_folder() {
+async fn each_node_in_turn_is_rebuilt_after_its_command_restarts_it_on_an_emptied_folder() {
     let dir = tempfile::tempdir().unwrap();
     let up = Up::start(dir.path(), 3);
     let survey = || Survey::take(&up.addresses(), Duration::from_secs(2)).ok();
@@ -98,7 +98,7 @@ async fn each_node_in_turn_is_refilled_after_its_command_restarts_it_on_an_empti
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn an_old_disk_cannot_outvote_the_only_other_copy_of_a_commit() {
+async fn an_old_disk_cannot_outvote_the_only_other_replica_of_a_commit() {
     let mut rig = Rig::new(3);
     let var = rig.worker(0).await.var(0).await.unwrap();
     let (disk, backup) = (rig.node(0).dir().to_owned(), rig.dir.path().join("backup"));
@@ -118,7 +118,8 @@ async fn an_old_disk_cannot_outvote_the_only_other_copy_of_a_commit() {
     rig.node_mut(2).restart().unwrap();
     eventually("both wait for node 2", || {
         let survey = rig.survey().ok()?;
-        let roles: Vec<_> = survey.copies(HostId(1)).map(|(_, copy)| &copy.replica.role).collect();
+        let roles: Vec<_> =
+            survey.replicas(HostId(1)).map(|(_, hosted)| &hosted.replica.role).collect();
         (roles == [&tessel::status::Role::Waiting(vec![NodeId(2)]); 2]).then_some(())
     });
     rig.tessel(&["get", &var.id().to_string(), "--timeout", "2"]).fails_with("");
@@ -159,7 +160,7 @@ fn status_says_who_is_waited_for_and_only_an_explicit_override_ends_the_wait() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn snapshots_bound_the_log_and_refill_a_copy_that_it_has_left_behind() {
+async fn snapshots_bound_the_log_and_rebuild_a_replica_that_it_has_left_behind() {
     let mut rig = Rig::with_flags(3, &["--log-limit", "2MiB"]);
     let worker = rig.worker(0).await;
     let (bulk, count) = (worker.var(String::new()).await.unwrap(), worker.var(0).await.unwrap());

@@ -34,7 +34,7 @@ fn up_stops_its_nodes_on_a_signal_and_finds_its_data_again() {
 
 #[test]
 fn up_starts_again_without_a_node_that_was_removed() {
-    // Of two, the one that is left has the only copies.
+    // Of two, the one that is left has the only replicas.
     [2, 4].into_iter().for_each(remove_the_last_and_start_again);
 }
 

@@ -72,8 +72,8 @@ fn so_does_one_whose_calls_are_all_parked() {
                 tessel.atomically_within(PATIENCE, |tx| tx.check(var.read(tx).wait()? > 0))
             });
             eventually("its watch is set", || {
-                let copies = other.block_on(other.as_async().status()).unwrap().copies;
-                copies
+                let replicas = other.block_on(other.as_async().status()).unwrap().copies;
+                replicas
                     .iter()
                     .any(|it| it.leader.as_ref().is_some_and(|it| it.watches > 0))
                     .then_some(())

@@ -1,4 +1,4 @@
-//! A copy's side of a backup. An image shares its memory with the live state, and lasts until it
+//! A replica's side of a backup. An image shares its memory with the live state, and lasts until it
 //! has been read or its connection ends.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -107,7 +107,7 @@ fn next_part(mutations: &mut dyn Iterator<Item = Mutation>) -> Vec<Mutation> {
     part
 }
 
-/// A backup has the variables, and a ceiling over their versions. The rest of a state is about this
+/// A backup has the variables, and a timestamp bound over their versions. The rest of a state is about this
 /// cluster's nodes, workers and transactions, which a restored one must not wait for.
 fn is_data(mutation: &Mutation) -> bool {
     matches!(

@@ -40,7 +40,7 @@ struct Transaction {
 enum Mishap {
     None,
     NewLeader,
-    /// Another copy leads, and this one has not noticed.
+    /// Another replica leads, and this one has not noticed.
     Deposed,
     Stall,
 }

@@ -46,7 +46,7 @@ use self::reads::{Gathered, Reads};
 use self::scheduler::{Eviction, Occasion, Scheduler, Submitted};
 use self::sessions::{Open, Sessions};
 pub use self::transport::Outgoing;
-use self::transport::{Purpose, Stranded, Transport};
+use self::transport::{CutOffCheck, Purpose, Transport};
 use crate::detector::Detector;
 use crate::io::ConnId;
 use crate::reclaim::{Holds, Statement};
@@ -57,7 +57,7 @@ use crate::{Clock, Time};
 pub struct Gateway {
     sessions: Sessions,
     transport: Transport,
-    stranded: Stranded,
+    cut_off: CutOffCheck,
     coordinator: Coordinator,
     reads: Reads,
     scheduler: Scheduler,
@@ -69,9 +69,9 @@ pub struct Gateway {
 impl Gateway {
     /// `seed` keeps the requests of this start apart from those of earlier ones.
     pub fn new(node: NodeId, map: Arc<ClusterMap>, seed: u64) -> Self {
-        let (sessions, stranded, coordinator, reads, scheduler, parking) = Default::default();
+        let (sessions, cut_off, coordinator, reads, scheduler, parking) = Default::default();
         let (transport, combiner) = (Transport::new(node, map, seed), Combiner::new(seed));
-        Self { sessions, transport, stranded, coordinator, reads, scheduler, combiner, parking }
+        Self { sessions, transport, cut_off, coordinator, reads, scheduler, combiner, parking }
     }
 
     /// The newest map that the gateway has been given.
@@ -177,8 +177,8 @@ impl Gateway {
     }
 
     /// Records whether the node has any reason to think that it is cut off.
-    pub fn set_adrift(&mut self, is_adrift: bool, now: Time) {
-        if self.stranded.set_adrift(is_adrift, self.parking.len() > 0, now) {
+    pub fn set_partitioned(&mut self, is_partitioned: bool, now: Time) {
+        if self.cut_off.set_partitioned(is_partitioned, self.parking.len() > 0, now) {
             self.scheduler.on_failover(now);
         }
     }
@@ -229,13 +229,13 @@ impl Gateway {
         self.parking.poll(now);
         self.drain_parking(now);
         self.parking.update_watches(&mut self.transport, now);
-        self.poll_stranded(now);
+        self.poll_cut_off(now);
         self.poll_admission(now);
     }
 
     /// When to poll again.
     pub fn next_timer(&self) -> Time {
-        (self.transport.next_timer().min(self.stranded.next_timer()))
+        (self.transport.next_timer().min(self.cut_off.next_timer()))
             .min(self.coordinator.next_timer())
             .min(self.scheduler.next_timer())
             .min(self.combiner.next_timer())
@@ -684,10 +684,10 @@ impl Gateway {
         }
     }
 
-    fn poll_stranded(&mut self, now: Time) {
+    fn poll_cut_off(&mut self, now: Time) {
         let parks = self.parking.summaries();
         let parked = parks.flat_map(|park| park.keys.map(move |key| (key.host(), park.conn)));
-        for (conn, host) in self.stranded.poll(parked, &mut self.transport, now) {
+        for (conn, host) in self.cut_off.poll(parked, &mut self.transport, now) {
             self.sessions.notify(conn, Response::Unreachable(host), &self.transport, now);
         }
     }

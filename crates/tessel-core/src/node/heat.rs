@@ -18,7 +18,7 @@ const KEYS: usize = 1024;
 /// Of one share, so that a huge one costs little and crowds nothing out.
 const KEYS_PER_PART: usize = 16;
 /// A key that was sampled less often than this may only have been lucky.
-const LEAST_SAMPLES: u32 = 4;
+const MIN_SAMPLES: u32 = 4;
 
 #[derive(Clone, Copy, Default)]
 struct Tally {
@@ -67,12 +67,10 @@ impl Heat {
             }
         }
         let seconds = (now - start).as_secs_f32().max(1.0);
-        sums.into_iter().filter(|(_, sum)| sum.samples >= LEAST_SAMPLES).map(move |(key, sum)| {
-            Hot {
-                key,
-                writes_per_s: sum.writes as f32 / seconds,
-                conflicts_per_s: sum.conflicts as f32 / seconds,
-            }
+        sums.into_iter().filter(|(_, sum)| sum.samples >= MIN_SAMPLES).map(move |(key, sum)| Hot {
+            key,
+            writes_per_s: sum.writes as f32 / seconds,
+            conflicts_per_s: sum.conflicts as f32 / seconds,
         })
     }
 }

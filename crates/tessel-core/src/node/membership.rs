@@ -1,7 +1,7 @@
-//! Keeping up with the map: learning of new ones, and starting and discarding copies to match.
+//! Keeping up with the map: learning of new ones, and starting and discarding replicas to match.
 //!
-//! A node holds a copy from the order that names it until the map records a configuration without it. By
-//! then no leader can count on it, unless by a later order, which the copy's own log would show.
+//! A node holds a replica from the order that names it until the map records a configuration without it. By
+//! then no leader can count on it, unless by a later order, which the replica's own log would show.
 
 use std::sync::Arc;
 
@@ -11,9 +11,9 @@ use tessel_wire::peer::PeerMessage;
 use tessel_wire::replica::{Incarnation, Message};
 use tessel_wire::{Cell, ClusterMap, Content, HostId, NodeId, RequestId, Term, Timestamp, frame};
 
-use super::{HostCopy, Node, steward};
-use crate::disk::{DiskEvent, Stored, StoredCopy};
-use crate::replica::{Lead, Replica, Wish};
+use super::{HostedReplica, Node, controller};
+use crate::disk::{DiskEvent, Stored, StoredReplica};
+use crate::replica::{Assignment, Lead, Replica};
 use crate::{Time, timing};
 
 impl Node {
@@ -21,7 +21,7 @@ impl Node {
     /// Then the gateway takes no new commits, which workers bring to their next node.
     pub(super) fn retire(&mut self) {
         self.retiring = true;
-        self.copies.values_mut().for_each(|copy| copy.replica.retire());
+        self.replicas.values_mut().for_each(|hosted| hosted.replica.retire());
     }
 
     /// Whether it was told to retire, or has learnt that it is no longer a member.
@@ -37,39 +37,39 @@ impl Node {
 
     /// Whether it has handed over its leads, and is leaving its workers' new commits unanswered.
     pub fn is_closed(&self) -> bool {
-        self.retiring && !self.copies.values().any(|copy| copy.replica.has_lead_to_give())
+        self.retiring && !self.replicas.values().any(|hosted| hosted.replica.has_lead_to_give())
     }
 
     /// Tries to change the map, if this node leads the directory. Only the map shows whether it did.
     pub fn amend_map(&mut self, next: &ClusterMap, now: Time) {
         if let Some(directory) = self.state(HostId::DIRECTORY) {
-            let commit = steward::replace_map(next, self.directory_version, directory.state());
+            let commit = controller::replace_map(next, self.directory_version, directory.state());
             self.ask_directory(commit, now);
         }
     }
 
-    pub(super) fn poll_steward(&mut self, now: Time) {
+    pub(super) fn poll_controller(&mut self, now: Time) {
         if !self.leads_directory() {
-            return self.steward = None;
+            return self.controller = None;
         }
-        if now < self.steward.get_or_insert_default().next_timer() {
+        if now < self.controller.get_or_insert_default().next_timer() {
             return;
         }
         let (arrivals, map) = (self.arrivals(), self.gateway.map());
-        let steward = self.steward.get_or_insert_default();
-        steward.hear(self.id, arrivals, map);
-        let next = steward.review(map, self.saved_epoch == map.epoch);
-        for node in steward.call_roll(map, now).into_iter().filter(|&node| node != self.id) {
-            self.post.send(node, PeerMessage::RollCall);
+        let controller = self.controller.get_or_insert_default();
+        controller.hear(self.id, arrivals, map);
+        let next = controller.review(map, self.saved_epoch == map.epoch);
+        for node in controller.call_roll(map, now).into_iter().filter(|&node| node != self.id) {
+            self.outbox.send(node, PeerMessage::RollCall);
         }
-        let release = self.state(HostId::DIRECTORY).and_then(|it| steward::release(it.state()));
+        let release = self.state(HostId::DIRECTORY).and_then(|it| controller::release(it.state()));
         release.into_iter().for_each(|request| self.ask_directory(request, now));
         next.into_iter().for_each(|next| self.amend_map(&next, now));
     }
 
-    pub(super) fn steward_timer(&self) -> Time {
-        match &self.steward {
-            Some(steward) => steward.next_timer(),
+    pub(super) fn controller_timer(&self) -> Time {
+        match &self.controller {
+            Some(controller) => controller.next_timer(),
             None if self.leads_directory() => Time::default(),
             None => Time::NEVER,
         }
@@ -77,14 +77,14 @@ impl Node {
 
     /// A leaver that holds nothing may have no other cause to speak, and is told only once.
     pub(super) fn ask_if_dropped(&mut self, now: Time) {
-        if now >= self.inquiry_timer() {
-            self.next_inquiry = now + timing::DEPARTURE_CHECK_INTERVAL;
+        if now >= self.departure_check_timer() {
+            self.next_departure_check = now + timing::DEPARTURE_CHECK_INTERVAL;
             self.map().clone().members.keys().for_each(|&peer| self.redirect(peer));
         }
     }
 
-    pub(super) fn inquiry_timer(&self) -> Time {
-        if self.map().is_spent(self.id) { self.next_inquiry } else { Time::NEVER }
+    pub(super) fn departure_check_timer(&self) -> Time {
+        if self.map().is_spent(self.id) { self.next_departure_check } else { Time::NEVER }
     }
 
     /// All that a dismissed node can get is the map that says so.
@@ -97,7 +97,7 @@ impl Node {
     }
 
     pub(super) fn answer_roll_call(&mut self, from: NodeId) {
-        self.post.send(from, PeerMessage::Present(self.map().epoch, self.arrivals()));
+        self.outbox.send(from, PeerMessage::Present(self.map().epoch, self.arrivals()));
     }
 
     pub(super) fn handle_present(
@@ -108,10 +108,10 @@ impl Node {
         now: Time,
     ) {
         self.compare_epochs(from, epoch);
-        if let Some(steward) = &mut self.steward {
-            steward.hear(from, arrivals, self.gateway.map());
+        if let Some(controller) = &mut self.controller {
+            controller.hear(from, arrivals, self.gateway.map());
             if self.gateway.map().absent.contains(&from) {
-                steward.stir(now);
+                controller.notify(now);
             }
         }
     }
@@ -119,7 +119,7 @@ impl Node {
     /// Whoever has the newer map ends up sending it.
     pub(super) fn compare_epochs(&mut self, peer: NodeId, theirs: u64) {
         if theirs < self.map().epoch {
-            self.post.send(peer, PeerMessage::Map(self.map().clone()));
+            self.outbox.send(peer, PeerMessage::Map(self.map().clone()));
         } else if theirs > self.map().epoch {
             self.redirect(peer);
         }
@@ -128,26 +128,28 @@ impl Node {
     /// `peer` expects something of this node that the map here does not. One of the two is behind.
     pub(super) fn redirect(&mut self, peer: NodeId) {
         if peer != self.id {
-            self.post.send(peer, PeerMessage::Epoch(self.map().epoch));
+            self.outbox.send(peer, PeerMessage::Epoch(self.map().epoch));
         }
     }
 
-    /// A restarted copy waits for everyone in its configuration, and the map that would put a copy here may
-    /// be locked in the very host that is waiting. So this node answers as a blank copy would.
-    pub(super) fn answer_for_no_copy(&mut self, from: NodeId, host: HostId, message: &Message) {
+    /// A restarted replica waits for everyone in its configuration, and the map that would put a replica here may
+    /// be locked in the very host that is waiting. So this node answers as a blank replica would.
+    pub(super) fn answer_for_no_replica(&mut self, from: NodeId, host: HostId, message: &Message) {
         self.redirect(from);
         if let Message::Ask { question, .. } = *message
             && self.map().hosts.contains_key(&host)
         {
-            let company = Wish::of(self.map(), host, self.id, &self.seeds).company();
+            let known_replicas =
+                Assignment::of(self.map(), host, self.id, &self.seeds).known_replicas();
             let (incarnation, term, end) = (Incarnation(0), Term(0), Point::default());
             let saved_epoch = self.saved_epoch;
-            let answer = Message::Answer { incarnation, question, term, end, company, saved_epoch };
-            self.post.send(from, PeerMessage::Replica(host, answer));
+            let answer =
+                Message::Answer { incarnation, question, term, end, known_replicas, saved_epoch };
+            self.outbox.send(from, PeerMessage::Replica(host, answer));
         }
     }
 
-    /// Other nodes turn to the directory's copies for the newest map, so those must not depend on
+    /// Other nodes turn to the directory's replicas for the newest map, so those must not depend on
     /// being told of it by whoever changed it.
     pub(super) fn follow_directory(&mut self, now: Time) {
         let Some(speculative) = self.state(HostId::DIRECTORY) else { return };
@@ -168,20 +170,20 @@ impl Node {
         if map.cluster != before.cluster || map.epoch <= before.epoch {
             return;
         }
-        self.post.save(map.clone());
+        self.outbox.save(map.clone());
         // They were let in by the old map.
         self.serve_requests(now);
         self.gateway.set_map(map.clone());
-        self.renew_wishes(now);
-        if let Some(steward) = &mut self.steward {
-            steward.stir(now);
+        self.renew_assignments(now);
+        if let Some(controller) = &mut self.controller {
+            controller.notify(now);
             let leavers = before.members.keys().filter(|node| !map.members.contains_key(node));
             for &peer in map.members.keys().chain(leavers).filter(|&&peer| peer != self.id) {
-                self.post.send(peer, PeerMessage::Map(map.clone()));
+                self.outbox.send(peer, PeerMessage::Map(map.clone()));
             }
         }
         self.retiring |= map.has_dismissed(self.id);
-        self.match_copies(now);
+        self.match_replicas(now);
     }
 
     pub(super) fn hear_seed(&mut self, address: &str, map: Arc<ClusterMap>, now: Time) {
@@ -193,67 +195,69 @@ impl Node {
 
     pub(super) fn stop_waiting_for_seed(&mut self, address: &str, now: Time) {
         self.seeds.unheard.remove(address);
-        self.renew_wishes(now);
+        self.renew_assignments(now);
     }
 
-    fn renew_wishes(&mut self, now: Time) {
+    fn renew_assignments(&mut self, now: Time) {
         let map = self.gateway.map();
-        for (&host, copy) in self.copies.iter_mut().filter(|(it, _)| map.hosts.contains_key(it)) {
-            copy.replica.set_wish(Wish::of(map, host, self.id, &self.seeds), now);
+        for (&host, hosted) in self.replicas.iter_mut().filter(|(it, _)| map.hosts.contains_key(it))
+        {
+            hosted.replica.set_assignment(Assignment::of(map, host, self.id, &self.seeds), now);
         }
     }
 
     /// The map on disk may be older than the log beside it, so it has no say in what is started.
     pub(super) fn start_stored(&mut self, stored: Stored, now: Time) {
         let map = self.map().clone();
-        for (host, copy) in stored.into_iter().filter(|(host, _)| map.hosts.contains_key(host)) {
-            if copy.snapshot.is_some() || map.holders(host).any(|node| node == self.id) {
-                self.start_copy(host, copy, now);
+        for (host, hosted) in stored.into_iter().filter(|(host, _)| map.hosts.contains_key(host)) {
+            if hosted.snapshot.is_some() || map.holders(host).any(|node| node == self.id) {
+                self.start_replica(host, hosted, now);
             }
         }
-        self.match_copies(now);
+        self.match_replicas(now);
     }
 
-    pub(super) fn match_copies(&mut self, now: Time) {
+    pub(super) fn match_replicas(&mut self, now: Time) {
         let map = self.map().clone();
-        let is_surplus = |&host: &HostId, copy: &mut HostCopy| {
+        let is_surplus = |&host: &HostId, hosted: &mut HostedReplica| {
             let is_held = map.holders(host).any(|node| node == self.id);
-            !(is_held || copy.replica.is_ahead_of_map()) || copy.replica.is_usurper()
+            !(is_held || hosted.replica.is_ahead_of_map()) || hosted.replica.is_stale_lone_replica()
         };
-        for (host, copy) in self.copies.extract_if(.., is_surplus) {
-            copy.discard(now, &mut self.from_leaders);
+        for (host, hosted) in self.replicas.extract_if(.., is_surplus) {
+            hosted.discard(now, &mut self.from_leaders);
             tracing::info!(%host, "discarding this node's copy");
             self.discarding.insert(host);
-            self.post.discard(host);
+            self.outbox.discard(host);
         }
-        for host in map.copies_on(self.id) {
-            if !self.copies.contains_key(&host) && !self.discarding.contains(&host) {
-                self.start_copy(host, StoredCopy::default(), now);
+        for host in map.replicas_on(self.id) {
+            if !self.replicas.contains_key(&host) && !self.discarding.contains(&host) {
+                self.start_replica(host, StoredReplica::default(), now);
             }
         }
     }
 
-    fn start_copy(&mut self, host: HostId, stored: StoredCopy, now: Time) {
-        // A copy that is discarded and started again has a new incarnation.
+    fn start_replica(&mut self, host: HostId, stored: StoredReplica, now: Time) {
+        // A replica that is discarded and started again has a new incarnation.
         self.seed = self.seed.wrapping_add(1);
-        let wish = Wish::of(self.map(), host, self.id, &self.seeds);
-        let mut replica = Replica::start(host, self.id, wish, stored, self.seed, now);
+        let assignment = Assignment::of(self.map(), host, self.id, &self.seeds);
+        let mut replica = Replica::start(host, self.id, assignment, stored, self.seed, now);
         replica.handle_disk(DiskEvent::MapSaved(self.saved_epoch), now);
         replica.check_consistency_every(self.gateway.holds().pace.consistency_period());
         if self.retiring {
             replica.retire();
         }
-        self.copies.insert(host, HostCopy::new(host, self.id, replica));
+        self.replicas.insert(host, HostedReplica::new(host, self.id, replica));
     }
 
     fn arrivals(&self) -> Vec<(HostId, Configuration)> {
-        let arrival = |(&host, copy): (_, &HostCopy)| Some((host, copy.replica.arrival()?.clone()));
-        self.copies.iter().filter_map(arrival).collect()
+        let arrival =
+            |(&host, hosted): (_, &HostedReplica)| Some((host, hosted.replica.arrival()?.clone()));
+        self.replicas.iter().filter_map(arrival).collect()
     }
 
     fn leads_directory(&self) -> bool {
-        let directory = self.copies.get(&HostId::DIRECTORY);
-        directory.is_some_and(|copy| matches!(copy.replica.lead(), Lead::Serving(_)))
+        let directory = self.replicas.get(&HostId::DIRECTORY);
+        directory.is_some_and(|hosted| matches!(hosted.replica.lead(), Lead::Serving(_)))
     }
 
     fn ask_directory(&mut self, request: Request, now: Time) {

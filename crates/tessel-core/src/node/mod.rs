@@ -1,16 +1,16 @@
-//! One node: a gateway, a copy of each host that the map places here, and its share of reclaiming.
-//! While it leads the directory it has the steward too.
+//! One node: a gateway, a replica of each host that the map places here, and its share of reclaiming.
+//! While it leads the directory it has the placement controller too.
 //!
 //! The driver feeds [`Node::handle`] every input that is ready, calls [`Node::poll`] once, carries
 //! out the effects, and sleeps until more input comes or [`Node::next_timer`]. Whatever arrives
 //! together thus shares one log entry, one flush and one packet.
 
-mod copy;
+mod controller;
 mod heat;
+mod hosted;
 mod membership;
-mod post;
+mod outbox;
 mod shrink;
-mod steward;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -24,12 +24,13 @@ use tessel_wire::status::NodeStatus;
 use tessel_wire::worker::{FromWorker, Request, Response};
 use tessel_wire::{ClusterMap, HostId, NodeId, Role, Term, Timestamp, backup, replica};
 
-pub(crate) use self::copy::HostCopy;
-use self::post::Post;
-use self::steward::Steward;
+use self::controller::PlacementController;
+pub(crate) use self::hosted::HostedReplica;
+pub(crate) use self::hosted::HostedReplica as HostCopy;
+use self::outbox::Outbox;
 use crate::Time;
 use crate::detector::Detector;
-use crate::disk::{DiskEvent, Stored, StoredCopy};
+use crate::disk::{DiskEvent, Stored, StoredReplica};
 use crate::gateway::{Gateway, Outgoing};
 use crate::host::Output;
 pub use crate::io::{ConnId, Effect, Input};
@@ -46,19 +47,19 @@ pub struct Node {
     seeds: Seeds,
     detector: Detector,
     gateway: Gateway,
-    copies: BTreeMap<HostId, HostCopy>,
+    replicas: BTreeMap<HostId, HostedReplica>,
     reclaimer: Reclaimer,
-    /// Copies whose files are being deleted. None starts again until that is done.
+    /// Replicas whose files are being deleted. None starts again until that is done.
     discarding: BTreeSet<HostId>,
     /// While this node leads the directory.
-    steward: Option<Steward>,
+    controller: Option<PlacementController>,
     retiring: bool,
     /// Of the map on this node's disk.
     saved_epoch: u64,
     /// When to ask again whether it has been dropped, once it holds nothing.
-    next_inquiry: Time,
-    post: Post,
-    /// The version of the map that was last read from a copy of the directory here.
+    next_departure_check: Time,
+    outbox: Outbox,
+    /// The version of the map that was last read from a replica of the directory here.
     directory_version: Timestamp,
     /// For the hosts here. They are served together, once their cells are on their way to the cache.
     requests: Vec<(NodeId, ToHost)>,
@@ -80,10 +81,10 @@ impl Node {
     ) -> Self {
         let saved_epoch = map.epoch;
         let mut gateway = Gateway::new(id, map, seed);
-        if stored.is_empty() || !stored.values().all(StoredCopy::is_newly_founded) {
+        if stored.is_empty() || !stored.values().all(StoredReplica::is_newly_founded) {
             gateway.expect_movers(now);
         }
-        let (copies, post, directory_version, from_leaders, from_gateway) = Default::default();
+        let (replicas, outbox, directory_version, from_leaders, from_gateway) = Default::default();
         let reclaimer = Reclaimer::new(id, seed);
         let mut node = Self {
             id,
@@ -91,14 +92,14 @@ impl Node {
             seeds,
             detector: Detector::new(id),
             gateway,
-            copies,
+            replicas,
             reclaimer,
             discarding: BTreeSet::new(),
-            steward: None,
+            controller: None,
             retiring: false,
             saved_epoch,
-            next_inquiry: now,
-            post,
+            next_departure_check: now,
+            outbox,
             directory_version,
             requests: Vec::new(),
             from_leaders,
@@ -113,8 +114,8 @@ impl Node {
     pub fn reclaiming(mut self, pace: Pace, retention: Retention, machine: String) -> Self {
         self.reclaimer.retention = retention;
         self.gateway.holds_mut().pace = pace;
-        for copy in self.copies.values_mut() {
-            copy.replica.check_consistency_every(pace.consistency_period());
+        for hosted in self.replicas.values_mut() {
+            hosted.replica.check_consistency_every(pace.consistency_period());
         }
         self.reclaimer.set_machine(machine);
         self
@@ -127,9 +128,9 @@ impl Node {
             Input::Worker(conn, message) => self.handle_worker(conn, message, now),
             Input::WorkerLeft(conn) => {
                 self.gateway.handle_left(conn, now);
-                self.copies.values_mut().for_each(|copy| copy.end_backup(conn, now));
+                self.replicas.values_mut().for_each(|hosted| hosted.end_backup(conn, now));
             }
-            Input::PeerLinked(peer) => self.post.send(peer, PeerMessage::Epoch(self.map().epoch)),
+            Input::PeerLinked(peer) => self.outbox.send(peer, PeerMessage::Epoch(self.map().epoch)),
             Input::Peer(from, message)
                 if self.map().has_dismissed(from) && Rule::DismissedAreIgnored.kept() =>
             {
@@ -144,14 +145,16 @@ impl Node {
             Input::LinkBroken(peer) => self.handle_broken_link(peer, false, now),
             Input::PeerLost(peer) => {
                 self.handle_broken_link(peer, true, now);
-                self.copies.values_mut().for_each(|copy| copy.replica.handle_peer_lost(peer, now));
+                self.replicas
+                    .values_mut()
+                    .for_each(|hosted| hosted.replica.handle_peer_lost(peer, now));
             }
             Input::Retire => self.retire(),
             Input::Disk(event) => self.handle_disk(event, now),
             Input::Map(map) => {
                 self.adopt(map.clone(), now);
                 for &peer in map.members.keys().filter(|&&peer| peer != self.id) {
-                    self.post.send(peer, PeerMessage::Map(map.clone()));
+                    self.outbox.send(peer, PeerMessage::Map(map.clone()));
                 }
             }
         }
@@ -161,16 +164,16 @@ impl Node {
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) {
         let first = effects.len();
         let timeout = self.timeout(now);
-        self.copies.values_mut().for_each(|copy| copy.replica.set_timeout(timeout));
+        self.replicas.values_mut().for_each(|hosted| hosted.replica.set_timeout(timeout));
         self.serve_requests(now);
-        self.poll_steward(now);
+        self.poll_controller(now);
         self.ask_if_dropped(now);
-        let mut site = Site { gateway: &mut self.gateway, copies: &mut self.copies, now };
+        let mut site = Site { gateway: &mut self.gateway, copies: &mut self.replicas, now };
         self.reclaimer.poll(&mut site, effects);
         // The gateway and the leaders here finish talking before the mutations are cut into an entry.
         loop {
-            for copy in self.copies.values_mut() {
-                copy.poll_leader(
+            for hosted in self.replicas.values_mut() {
+                hosted.poll_leader(
                     self.gateway.map(),
                     &mut self.detector,
                     now,
@@ -181,16 +184,16 @@ impl Node {
             if self.pass_on(now) {
                 continue;
             }
-            self.copies
+            self.replicas
                 .values_mut()
-                .for_each(|copy| copy.poll_replica(now, effects, &mut self.from_leaders));
+                .for_each(|hosted| hosted.poll_replica(now, effects, &mut self.from_leaders));
             if self.from_leaders.is_empty() {
                 break;
             }
         }
         self.follow_directory(now);
-        self.gateway.set_adrift(self.is_adrift(), now);
-        self.post.flush(&mut self.detector, now, effects, first);
+        self.gateway.set_partitioned(self.is_partitioned(), now);
+        self.outbox.flush(&mut self.detector, now, effects, first);
         effects.extend(self.gateway.take_expected().map(Effect::Expect));
         effects.extend(
             self.gateway.take_responses().map(|(conn, message)| Effect::Worker(conn, message)),
@@ -199,12 +202,12 @@ impl Node {
 
     /// When to poll again, if no input comes first.
     pub fn next_timer(&self) -> Time {
-        let copies = self.copies.values().map(HostCopy::next_timer).chain([
+        let replicas = self.replicas.values().map(HostedReplica::next_timer).chain([
             self.reclaimer.next_timer(),
-            self.steward_timer(),
-            self.inquiry_timer(),
+            self.controller_timer(),
+            self.departure_check_timer(),
         ]);
-        copies.fold(self.gateway.next_timer().min(self.post.next_timer()), Time::min)
+        replicas.fold(self.gateway.next_timer().min(self.outbox.next_timer()), Time::min)
     }
 
     /// How long an answer from a peer may take before that means anything, by recent round trips.
@@ -217,60 +220,63 @@ impl Node {
         self.gateway.map()
     }
 
-    /// The state of this node's copy of `host`, for a checker to look at.
+    /// The state of this node's replica of `host`, for a checker to look at.
     pub fn state(&self, host: HostId) -> Option<&SpeculativeState> {
-        self.copies.get(&host).map(|copy| copy.replica.speculative())
+        self.replicas.get(&host).map(|hosted| hosted.replica.speculative())
     }
 
     /// The outcomes that the leaders here have recorded since the last call, for a checker.
     #[cfg(feature = "sabotage")]
     pub fn take_shown(&mut self) -> Vec<(tessel_wire::TxId, tessel_wire::log::Outcome)> {
-        let take = |copy: &mut HostCopy| copy.replica.speculative_mut().shown.replace(Vec::new());
-        self.copies.values_mut().filter_map(take).flatten().collect()
+        let take =
+            |hosted: &mut HostedReplica| hosted.replica.speculative_mut().shown.replace(Vec::new());
+        self.replicas.values_mut().filter_map(take).flatten().collect()
     }
 
     /// A report for an operator, less its [`Activity`].
     pub fn status(&self) -> NodeStatus {
-        let copies = self.copies.values().map(HostCopy::status).collect();
+        let replicas = self.replicas.values().map(HostedReplica::status).collect();
         let (gateway, reclaiming) = (self.gateway.status(), self.reclaimer.progress());
-        NodeStatus { node: self.id, gateway, copies, reclaiming, ..Default::default() }
+        NodeStatus { node: self.id, gateway, copies: replicas, reclaiming, ..Default::default() }
     }
 
-    /// Whether some copy here knows of no leader, or there is none to tell by.
-    fn is_adrift(&self) -> bool {
-        let is_lost = |copy: &HostCopy| copy.replica.lead() == Lead::Elsewhere(None);
-        self.copies.is_empty() || self.copies.values().any(is_lost)
+    /// Whether some replica here knows of no leader, or there is none to tell by.
+    fn is_partitioned(&self) -> bool {
+        let is_lost = |hosted: &HostedReplica| hosted.replica.lead() == Lead::Elsewhere(None);
+        self.replicas.is_empty() || self.replicas.values().any(is_lost)
     }
 
     fn site(&mut self, now: Time) -> Site<'_> {
-        Site { gateway: &mut self.gateway, copies: &mut self.copies, now }
+        Site { gateway: &mut self.gateway, copies: &mut self.replicas, now }
     }
 
     fn handle_broken_link(&mut self, peer: NodeId, is_dead: bool, now: Time) {
         self.gateway.handle_broken_link(peer, is_dead, now);
-        self.copies.values_mut().for_each(|copy| copy.handle_broken_link(peer, now));
+        self.replicas.values_mut().for_each(|hosted| hosted.handle_broken_link(peer, now));
     }
 
     fn handle_disk(&mut self, event: DiskEvent, now: Time) {
         match event {
             DiskEvent::MapSaved(epoch) => {
                 self.saved_epoch = epoch;
-                self.copies
+                self.replicas
                     .values_mut()
-                    .for_each(|copy| copy.replica.handle_disk(event.clone(), now));
+                    .for_each(|hosted| hosted.replica.handle_disk(event.clone(), now));
             }
             DiskEvent::Fetched(host, fetched) => {
-                self.copies.entry(host).and_modify(|copy| copy.handle_fetched(fetched, now));
+                self.replicas.entry(host).and_modify(|hosted| hosted.handle_fetched(fetched, now));
             }
             DiskEvent::Discarded(host) => {
                 self.discarding.remove(&host);
-                self.match_copies(now);
+                self.match_replicas(now);
             }
             DiskEvent::Flushed(host, _)
             | DiskEvent::Saved(host, _)
             | DiskEvent::Digested(host, ..)
             | DiskEvent::WantSnapshot(host) => {
-                self.copies.entry(host).and_modify(|copy| copy.replica.handle_disk(event, now));
+                self.replicas
+                    .entry(host)
+                    .and_modify(|hosted| hosted.replica.handle_disk(event, now));
             }
         }
     }
@@ -288,15 +294,17 @@ impl Node {
                 self.status_response(now)
             }
             Request::Override { host, gone } => {
-                self.copies.entry(host).and_modify(|copy| copy.replica.override_wait(gone, now));
+                self.replicas
+                    .entry(host)
+                    .and_modify(|hosted| hosted.replica.override_wait(gone, now));
                 self.status_response(now)
             }
             Request::OverrideSeed(address) => {
                 self.stop_waiting_for_seed(&address, now);
                 self.status_response(now)
             }
-            Request::Backup(host, order) => Response::Backup(match self.copies.get_mut(&host) {
-                Some(copy) => copy.back_up(conn, order, now, &mut self.from_leaders),
+            Request::Backup(host, order) => Response::Backup(match self.replicas.get_mut(&host) {
+                Some(hosted) => hosted.back_up(conn, order, now, &mut self.from_leaders),
                 None => backup::Report::Lapsed,
             }),
             Request::Why(var) => Response::Why(Box::new(self.site(now).why(var))),
@@ -316,7 +324,7 @@ impl Node {
     }
 
     fn activity(&self, now: Time) -> Activity {
-        let mut hot: Vec<_> = self.copies.values().flat_map(|copy| copy.hot(now)).collect();
+        let mut hot: Vec<_> = self.replicas.values().flat_map(|hosted| hosted.hot(now)).collect();
         hot.sort_by(|a, b| b.heat().total_cmp(&a.heat()).then(a.key.cmp(&b.key)));
         hot.truncate(activity::LINES);
         Activity { hot, ..self.gateway.activity(now) }
@@ -349,24 +357,24 @@ impl Node {
         {
             self.redirect(from);
         }
-        match self.copies.get_mut(&host) {
-            Some(copy) => copy.replica.handle_message(from, message, now),
-            None => self.answer_for_no_copy(from, host, &message),
+        match self.replicas.get_mut(&host) {
+            Some(hosted) => hosted.replica.handle_message(from, message, now),
+            None => self.answer_for_no_replica(from, host, &message),
         }
     }
 
     fn serve_requests(&mut self, now: Time) {
         let mut requests = std::mem::take(&mut self.requests);
-        for copy in self.copies.values().filter(|copy| copy.has_leader()) {
-            copy.expect(requests.iter().map(|(_, message)| message));
+        for hosted in self.replicas.values().filter(|hosted| hosted.has_leader()) {
+            hosted.expect(requests.iter().map(|(_, message)| message));
         }
         requests.drain(..).for_each(|(from, message)| self.handle_request(from, message, now));
         self.requests = requests;
     }
 
     fn handle_request(&mut self, from: NodeId, message: ToHost, now: Time) {
-        match self.copies.get_mut(&message.host) {
-            Some(copy) => copy.handle(from, message, now, &mut self.from_leaders),
+        match self.replicas.get_mut(&message.host) {
+            Some(hosted) => hosted.handle(from, message, now, &mut self.from_leaders),
             None => {
                 self.from_leaders.push(bounce(from, &message, Term(0)));
                 self.redirect(from);
@@ -394,8 +402,8 @@ impl Node {
             any_local |= to == self.id;
             match (to == self.id, urgent) {
                 (true, _) => self.handle_peer(to, message, now),
-                (false, true) => self.post.send(to, message),
-                (false, false) => self.post.send_later(to, message, now),
+                (false, true) => self.outbox.send(to, message),
+                (false, false) => self.outbox.send_later(to, message, now),
             }
         }
         self.from_gateway = messages;

@@ -1,6 +1,6 @@
-//! When a copy takes a snapshot only to give back the disk space of deleted variables.
+//! When a replica takes a snapshot only to give back the disk space of deleted variables.
 //!
-//! A sweep deletes on every copy at once, and snapshots everywhere at once are felt by every commit.
+//! A sweep deletes on every replica at once, and snapshots everywhere at once are felt by every commit.
 //! So each node waits for a time of its own, and a busy log's ordinary snapshots serve instead.
 
 use std::time::Duration;

@@ -1,7 +1,7 @@
 //! Which member a folder with no data is, and which hosts it may found.
 //!
 //! To **found** a replica is to give it the first state of its host. Every other replica starts
-//! blank, and is refilled by its leader. A folder with no data may be new, emptied, or a copy from
+//! blank, and is rebuilt by its leader. A folder with no data may be new, emptied, or a copy from
 //! before its node first ran, so the decision rests on the folder's random **token** and the map:
 //!
 //! | the map lists the member under | because | the folder founds |
@@ -28,7 +28,7 @@ pub struct Enrolment {
     pub founded: Vec<HostId>,
 }
 
-/// An emptied folder cannot take a member's place, because no other replica could refill it.
+/// An emptied folder cannot take a member's place, because no other replica could rebuild it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
     "it should hold node {node}'s data, and host {host} has no other copy; restore it from a \
@@ -43,7 +43,7 @@ pub struct OnlyReplica {
 pub fn recognise(map: &ClusterMap, node: NodeId, token: u64) -> Enrolment {
     let listed = map.members[&node].token;
     let founds = listed == token && is_founder(map, node);
-    Enrolment { node, token: listed, founded: map.copies_on(node).filter(|_| founds).collect() }
+    Enrolment { node, token: listed, founded: map.replicas_on(node).filter(|_| founds).collect() }
 }
 
 /// Enrols a folder that asks to join. It is added to the map as an applicant, unless the map knows
@@ -63,7 +63,7 @@ pub fn apply(
         .or_else(|| find(&|_, member| fixed_address && member.address == me.address));
     let node = match (applicant, returning) {
         (Some(node), _) => node,
-        (None, Some(node)) => return refill(map, node),
+        (None, Some(node)) => return return_blank(map, node),
         (None, None) => join_avoiding(map, Member { token: !me.token, ..me.clone() }, silent),
     };
     Ok(Enrolment { node, token: me.token, founded: vec![home_host(node)] })
@@ -82,7 +82,7 @@ fn is_founder(map: &ClusterMap, node: NodeId) -> bool {
     map.name_hosts.contains(&home_host(node))
 }
 
-fn refill(map: &ClusterMap, node: NodeId) -> Result<Enrolment, OnlyReplica> {
+fn return_blank(map: &ClusterMap, node: NodeId) -> Result<Enrolment, OnlyReplica> {
     match map.hosts.iter().find(|(_, replicas)| **replicas == [node]) {
         Some((&host, _)) => Err(OnlyReplica { node, host }),
         None => Ok(Enrolment { node, token: map.members[&node].token, founded: Vec::new() }),

@@ -1,4 +1,4 @@
-//! Where copies go: when a cluster is founded, when a node joins, and (`plan`) from then on.
+//! Where replicas go: when a cluster is founded, when a node joins, and (`plan`) from then on.
 
 pub mod enrolment;
 mod plan;
@@ -12,7 +12,7 @@ use tessel_wire::{ClusterId, ClusterMap, HostId, Member, NodeId};
 pub use self::plan::{arrive, plan};
 
 const FOLLOWERS: usize = 2;
-const COPIES: usize = FOLLOWERS + 1;
+const REPLICAS: usize = FOLLOWERS + 1;
 
 /// The map of a new cluster. Its members are numbered from 1, in the order given.
 pub fn found(cluster: ClusterId, members: Vec<Member>) -> ClusterMap {
@@ -45,39 +45,40 @@ pub fn home_host(node: NodeId) -> HostId {
     HostId(node.0)
 }
 
-/// Gives `host` three copies, or one where three cannot be had: two would tolerate no failure.
+/// Gives `host` three replicas, or one where three cannot be had: two would tolerate no failure.
 fn place(map: &mut ClusterMap, host: HostId, home: NodeId, avoided: &[NodeId]) {
     let mut load = BTreeMap::<NodeId, usize>::new();
-    for &follower in map.hosts.values().flat_map(|copies| &copies[1..]) {
+    for &follower in map.hosts.values().flat_map(|replicas| &replicas[1..]) {
         *load.entry(follower).or_default() += 1;
     }
-    let mut copies = vec![home];
+    let mut replicas = vec![home];
     for _ in 0..FOLLOWERS {
         let best = (map.members.iter())
             .filter(|(node, member)| {
-                member.permanent && map.is_active(**node) && !copies.contains(node)
+                member.permanent && map.is_active(**node) && !replicas.contains(node)
             })
             .filter(|(node, _)| !avoided.contains(node))
             .min_by_key(|(node, _)| {
                 // Among equals, the next nodes round the ring.
                 (
-                    crowding(map, **node, &copies),
+                    crowding(map, **node, &replicas),
                     load.get(node).map_or(0, |n| n / FOLLOWERS),
                     node.0.wrapping_sub(home.0),
                 )
             });
-        copies.extend(best.map(|(&node, _)| node));
+        replicas.extend(best.map(|(&node, _)| node));
     }
-    if copies.len() <= FOLLOWERS {
-        copies.truncate(1);
+    if replicas.len() <= FOLLOWERS {
+        replicas.truncate(1);
     }
-    map.hosts.insert(host, copies);
+    map.hosts.insert(host, replicas);
 }
 
 /// How many of the other `copies` share a machine with `node`, and how many a zone.
-fn crowding(map: &ClusterMap, node: NodeId, copies: &[NodeId]) -> (usize, usize) {
+fn crowding(map: &ClusterMap, node: NodeId, replicas: &[NodeId]) -> (usize, usize) {
     let Member { machine, zone, .. } = &map.members[&node];
-    let others = || copies.iter().filter(|&&copy| copy != node).map(|copy| &map.members[copy]);
+    let others =
+        || replicas.iter().filter(|&&replica| replica != node).map(|replica| &map.members[replica]);
     let on_machine = others().filter(|other| other.machine == *machine).count();
     (on_machine, others().filter(|other| !zone.is_empty() && other.zone == *zone).count())
 }

@@ -1,14 +1,14 @@
-//! Where copies should go next, given who is there. It is a function of the map alone.
+//! Where replicas should go next, given who is there. It is a function of the map alone.
 //!
-//! - A host never gets fewer copies. One stays on an unwanted node until there is a better place.
-//! - Only mending is urgent. Load is evened out one copy at a time, when nothing else is moving.
+//! - A host never gets fewer replicas. One stays on an unwanted node until there is a better place.
+//! - Only mending is urgent. Load is evened out one replica at a time, when nothing else is moving.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_wire::log::Configuration;
 use tessel_wire::{ClusterMap, HostId, Move, NodeId, Standing};
 
-use super::{COPIES, crowding};
+use super::{REPLICAS, crowding};
 
 /// Notes that `host` has logged `configuration`, which ends its move if it is the one last ordered.
 pub fn arrive(map: &mut ClusterMap, host: HostId, configuration: &Configuration) {
@@ -50,9 +50,9 @@ fn drop_leavers(map: &mut ClusterMap) {
 
 /// Only a leader can move a host.
 fn can_move(map: &ClusterMap, host: HostId) -> bool {
-    let copies = &map.hosts[&host];
-    let running = copies.iter().filter(|&&node| is_there(map, node)).count();
-    map.moves.contains_key(&host) || 2 * running > copies.len()
+    let replicas = &map.hosts[&host];
+    let running = replicas.iter().filter(|&&node| is_there(map, node)).count();
+    map.moves.contains_key(&host) || 2 * running > replicas.len()
 }
 
 fn is_there(map: &ClusterMap, node: NodeId) -> bool {
@@ -61,9 +61,9 @@ fn is_there(map: &ClusterMap, node: NodeId) -> bool {
 
 struct Planner<'a> {
     map: &'a ClusterMap,
-    /// The nodes that may be given copies, and how many each is to have. The directory weighs nothing.
+    /// The nodes that may be given replicas, and how many each is to have. The directory weighs nothing.
     load: BTreeMap<NodeId, usize>,
-    /// Counting absent ones, so that an outage does not pile copies onto the rest.
+    /// Counting absent ones, so that an outage does not pile replicas onto the rest.
     machines: usize,
 }
 
@@ -82,51 +82,53 @@ impl<'a> Planner<'a> {
     /// A better place for `host`, if it has one.
     fn mend(&mut self, host: HostId) -> Option<(HostId, Vec<NodeId>)> {
         let (map, before) = (self.map, self.map.wanted(host));
-        let mut copies = Vec::from_iter(map.home(host).filter(|&home| map.is_active(home)));
-        let mut others: Vec<_> = before.iter().filter(|it| !copies.contains(it)).collect();
+        let mut replicas = Vec::from_iter(map.home(host).filter(|&home| map.is_active(home)));
+        let mut others: Vec<_> = before.iter().filter(|it| !replicas.contains(it)).collect();
         others.sort_by_key(|it| {
             (!map.is_active(**it), map.absent.contains(it), map.standings.get(it))
         });
         let (sound, unwanted) = others.split_at(others.partition_point(|it| map.is_active(**it)));
-        copies.extend(sound.iter().copied());
-        if copies.len() > COPIES {
-            let surplus = (1..copies.len())
-                .max_by_key(|&at| (crowding(map, copies[at], &copies), self.load.get(&copies[at])));
-            copies.remove(surplus?);
+        replicas.extend(sound.iter().copied());
+        if replicas.len() > REPLICAS {
+            let surplus = (1..replicas.len()).max_by_key(|&at| {
+                (crowding(map, replicas[at], &replicas), self.load.get(&replicas[at]))
+            });
+            replicas.remove(surplus?);
         }
-        while copies.len() < COPIES
-            && let Some(node) = self.best_beside(&copies)
+        while replicas.len() < REPLICAS
+            && let Some(node) = self.best_beside(&replicas)
         {
-            copies.push(node);
+            replicas.push(node);
         }
-        if copies.len() < COPIES {
-            self.make_do(&mut copies, unwanted);
-            copies.truncate(before.len());
+        if replicas.len() < REPLICAS {
+            self.make_do(&mut replicas, unwanted);
+            replicas.truncate(before.len());
         }
-        self.spread(&mut copies);
+        self.spread(&mut replicas);
         // A follower stands in for an absent home without being told.
-        let is_same = copies.len() == before.len() && copies.iter().all(|it| before.contains(it));
-        if is_same && (copies[0] == before[0] || self.awaits(before[0], copies[0])) {
+        let is_same =
+            replicas.len() == before.len() && replicas.iter().all(|it| before.contains(it));
+        if is_same && (replicas[0] == before[0] || self.awaits(before[0], replicas[0])) {
             return None;
         }
-        self.shift(host, before, &copies);
-        Some((host, copies))
+        self.shift(host, before, &replicas);
+        Some((host, replicas))
     }
 
     /// With no good place left, an unwanted node that runs is better than one that does not.
-    fn make_do(&self, copies: &mut Vec<NodeId>, unwanted: &[&NodeId]) {
+    fn make_do(&self, replicas: &mut Vec<NodeId>, unwanted: &[&NodeId]) {
         let map = self.map;
         let (running, lost): (Vec<NodeId>, Vec<_>) =
             unwanted.iter().copied().partition(|&&node| is_there(map, node));
-        copies.extend(running);
+        replicas.extend(running);
         for (&node, &standing) in &map.standings {
             let is_spare = standing == Standing::Drained && map.members[&node].permanent;
-            let is_apart = crowding(map, node, copies).0 == 0 || self.machines < COPIES;
-            if is_spare && is_apart && is_there(map, node) && !copies.contains(&node) {
-                copies.push(node);
+            let is_apart = crowding(map, node, replicas).0 == 0 || self.machines < REPLICAS;
+            if is_spare && is_apart && is_there(map, node) && !replicas.contains(&node) {
+                replicas.push(node);
             }
         }
-        copies.extend(lost);
+        replicas.extend(lost);
     }
 
     /// Whether `home` stays the home, rather than `other`.
@@ -136,15 +138,15 @@ impl<'a> Planner<'a> {
     }
 
     /// Takes each follower off a machine or zone that it shares, if there is room elsewhere.
-    fn spread(&self, copies: &mut [NodeId]) {
-        for at in (1..copies.len()).filter(|_| self.machines > 1) {
-            let here = crowding(self.map, copies[at], copies);
-            let others = [&copies[..at], &copies[at + 1..]].concat();
+    fn spread(&self, replicas: &mut [NodeId]) {
+        for at in (1..replicas.len()).filter(|_| self.machines > 1) {
+            let here = crowding(self.map, replicas[at], replicas);
+            let others = [&replicas[..at], &replicas[at + 1..]].concat();
             if here != (0, 0)
                 && let Some(best) = self.best_beside(&others)
                 && crowding(self.map, best, &others) < here
             {
-                copies[at] = best;
+                replicas[at] = best;
             }
         }
     }
@@ -154,23 +156,24 @@ impl<'a> Planner<'a> {
         let followers = (hosts.filter(|&host| host != HostId::DIRECTORY))
             .flat_map(|host| (1..self.map.hosts[&host].len()).map(move |at| (host, at)));
         let shifts = followers.filter_map(|(host, at)| {
-            let mut copies = self.map.hosts[&host].clone();
-            let from = copies.remove(at);
+            let mut replicas = self.map.hosts[&host].clone();
+            let from = replicas.remove(at);
             let load = *self.load.get(&from).filter(|&&load| load > least + 1)?;
-            let to = self.best_beside(&copies).filter(|to| self.load[to] + 1 < load)?;
-            let is_as_safe = crowding(self.map, to, &copies) <= crowding(self.map, from, &copies);
-            copies.insert(at, to);
-            is_as_safe.then_some((load, host, copies))
+            let to = self.best_beside(&replicas).filter(|to| self.load[to] + 1 < load)?;
+            let is_as_safe =
+                crowding(self.map, to, &replicas) <= crowding(self.map, from, &replicas);
+            replicas.insert(at, to);
+            is_as_safe.then_some((load, host, replicas))
         });
-        shifts.max().map(|(_, host, copies)| (host, copies))
+        shifts.max().map(|(_, host, replicas)| (host, replicas))
     }
 
-    /// The best node for one more copy.
-    fn best_beside(&self, copies: &[NodeId]) -> Option<NodeId> {
-        let others = self.load.iter().filter(|(node, _)| !copies.contains(node));
-        let costs = others.map(|(&node, &load)| (crowding(self.map, node, copies), load, node));
+    /// The best node for one more replica.
+    fn best_beside(&self, replicas: &[NodeId]) -> Option<NodeId> {
+        let others = self.load.iter().filter(|(node, _)| !replicas.contains(node));
+        let costs = others.map(|(&node, &load)| (crowding(self.map, node, replicas), load, node));
         let ((on_machine, _), _, node) = costs.min()?;
-        (on_machine == 0 || self.machines < COPIES).then_some(node)
+        (on_machine == 0 || self.machines < REPLICAS).then_some(node)
     }
 
     fn shift(&mut self, host: HostId, from: &[NodeId], to: &[NodeId]) {

@@ -1,4 +1,4 @@
-//! Where the planner puts copies, as members come and go.
+//! Where the planner puts replicas, as members come and go.
 
 use std::collections::BTreeSet;
 
@@ -39,8 +39,9 @@ fn settle(map: &mut ClusterMap) -> usize {
 }
 
 fn is_spread(map: &ClusterMap, over: fn(&Member) -> &String) -> bool {
-    map.hosts.values().all(|copies| {
-        copies.iter().map(|copy| over(&map.members[copy])).collect::<BTreeSet<_>>().len() == COPIES
+    map.hosts.values().all(|replicas| {
+        replicas.iter().map(|replica| over(&map.members[replica])).collect::<BTreeSet<_>>().len()
+            == REPLICAS
     })
 }
 
@@ -52,14 +53,14 @@ fn a_new_cluster_needs_no_move() {
 }
 
 #[test]
-fn the_third_permanent_node_brings_three_copies() {
+fn the_third_permanent_node_brings_three_replicas() {
     let mut map = cluster("a b");
     join(&mut map, Member { permanent: false, ..members("c").remove(0) });
     assert_eq!(settle(&mut map), 0);
     join(&mut map, members("d").remove(0));
     settle(&mut map);
     assert!(is_spread(&map, |member| &member.machine));
-    assert_eq!(map.copies_on(NodeId(3)).collect::<Vec<_>>(), [HostId(3)]);
+    assert_eq!(map.replicas_on(NodeId(3)).collect::<Vec<_>>(), [HostId(3)]);
 }
 
 #[test]
@@ -69,7 +70,10 @@ fn newcomers_take_their_share_and_spread_the_zones() {
     settle(&mut map);
     assert!(is_spread(&map, |member| &member.zone));
     for &node in map.members.keys() {
-        assert_eq!(map.copies_on(node).filter(|&host| host != HostId::DIRECTORY).count(), COPIES);
+        assert_eq!(
+            map.replicas_on(node).filter(|&host| host != HostId::DIRECTORY).count(),
+            REPLICAS
+        );
     }
 }
 
@@ -78,7 +82,7 @@ fn an_absent_node_is_done_without_and_gets_its_host_back() {
     let mut map = cluster("a b c d e");
     map.absent.insert(NodeId(1));
     settle(&mut map);
-    assert_eq!(map.copies_on(NodeId(1)).count(), 0);
+    assert_eq!(map.replicas_on(NodeId(1)).count(), 0);
     assert!(is_spread(&map, |member| &member.machine));
     map.absent.clear();
     settle(&mut map);
@@ -86,18 +90,18 @@ fn an_absent_node_is_done_without_and_gets_its_host_back() {
 }
 
 #[test]
-fn an_outage_does_not_put_two_copies_on_one_machine() {
+fn an_outage_does_not_put_two_replicas_on_one_machine() {
     let mut map = cluster("a b c a b c");
     map.absent.extend([NodeId(3), NodeId(6)]);
     assert_eq!(settle(&mut map), 0);
 }
 
 #[test]
-fn a_drained_node_with_nowhere_to_send_its_copies_only_stops_leading() {
+fn a_drained_node_with_nowhere_to_send_its_replicas_only_stops_leading() {
     let mut map = cluster("a b c");
     map.standings.insert(NodeId(1), Standing::Drained);
     settle(&mut map);
-    assert!(map.hosts.values().all(|copies| copies[1..].contains(&NodeId(1))));
+    assert!(map.hosts.values().all(|replicas| replicas[1..].contains(&NodeId(1))));
 }
 
 #[test]
@@ -133,7 +137,7 @@ fn the_planner_comes_to_rest_whatever_happens() {
                 _ => _ = map.standings.remove(&node),
             }
             settle(&mut map);
-            assert!(map.hosts.values().flatten().all(|copy| map.members.contains_key(copy)));
+            assert!(map.hosts.values().flatten().all(|replica| map.members.contains_key(replica)));
         }
     }
 }

@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 use raft::eraftpb::{self, MessageType};
 use tessel_wire::frame;
 use tessel_wire::log::{Configuration, Entry, Mutation, Point};
-use tessel_wire::replica::{Body, Race};
+use tessel_wire::replica::{Body, ElectionKind};
 use tessel_wire::{NodeId, Term};
 
 pub fn id(node: NodeId) -> u64 {
@@ -41,7 +41,7 @@ pub fn is_well_formed(term: Term, body: &Body) -> bool {
                 })
         }
         Body::Mismatch { index, hint } => is_sane(*index) && is_sane(hint.index),
-        Body::Canvass { end, .. } => is_real(*end),
+        Body::RequestVote { end, .. } => is_real(*end),
         Body::Chunk(chunk) => is_real(chunk.point),
         _ => true,
     };
@@ -95,12 +95,12 @@ pub fn to_raft(from: NodeId, to: NodeId, term: Term, body: Body) -> Option<eraft
             MessageType::MsgHeartbeat
         }
         Body::Alive => MessageType::MsgHeartbeatResponse,
-        Body::Canvass { race, end } => {
+        Body::RequestVote { kind, end } => {
             (out.log_term, out.index) = (end.term.0, end.index);
-            if race == Race::HandBack {
+            if kind == ElectionKind::LeaderTransfer {
                 out.context = raft::CAMPAIGN_TRANSFER.into();
             }
-            if race == Race::Poll {
+            if kind == ElectionKind::PreVote {
                 MessageType::MsgRequestPreVote
             } else {
                 MessageType::MsgRequestVote
@@ -141,10 +141,16 @@ pub fn from_raft(message: &eraftpb::Message) -> Body {
         MessageType::MsgAppendResponse => Body::Appended { index },
         MessageType::MsgHeartbeat => Body::Heartbeat { commit },
         MessageType::MsgHeartbeatResponse => Body::Alive,
-        MessageType::MsgRequestPreVote => Body::Canvass { race: Race::Poll, end: point },
+        MessageType::MsgRequestPreVote => {
+            Body::RequestVote { kind: ElectionKind::PreVote, end: point }
+        }
         MessageType::MsgRequestVote => {
-            let race = if message.context.is_empty() { Race::Election } else { Race::HandBack };
-            Body::Canvass { race, end: point }
+            let kind = if message.context.is_empty() {
+                ElectionKind::Election
+            } else {
+                ElectionKind::LeaderTransfer
+            };
+            Body::RequestVote { kind, end: point }
         }
         MessageType::MsgRequestPreVoteResponse => Body::Vote { binding: false, granted: !reject },
         MessageType::MsgRequestVoteResponse => Body::Vote { binding: true, granted: !reject },

@@ -1,4 +1,4 @@
-//! Moving a host's copies. The map says where they should be, and the log's [`Configuration`] says where
+//! Moving a host's replicas. The map says where they should be, and the log's [`Configuration`] says where
 //! they are. The leader closes the gap one entry at a time:
 //!
 //! ```text
@@ -6,7 +6,7 @@
 //! A B C  ──►  A B C (D)  ──►  A B (D)  ──►  A B D       C is silent
 //! ```
 //!
-//! A newcomer is first a learner, in brackets. It must hear from every copy before it takes part,
+//! A newcomer is first a learner, in brackets. It must hear from every replica before it takes part,
 //! so a silent one leaves first; the others were the only majority anyway.
 //!
 //! - A configuration is in force as soon as it is in the log, as in Ongaro's thesis.
@@ -16,7 +16,7 @@
 
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
 use tessel_wire::log::{Configuration, Mutation, Point};
-use tessel_wire::replica::Company;
+use tessel_wire::replica::KnownReplicas;
 use tessel_wire::{ClusterMap, HostId, NodeId};
 
 use super::witness::{Seeds, Witnesses};
@@ -26,20 +26,20 @@ use crate::{Time, timing};
 
 /// What a map says of one host.
 #[derive(Clone, Debug)]
-pub struct Wish {
+pub struct Assignment {
     /// The map's.
     pub epoch: u64,
-    /// Where the copies were when they last stopped moving.
+    /// Where the replicas were when they last stopped moving.
     pub settled: Configuration,
     /// Where they should be, the home first.
-    pub copies: Vec<NodeId>,
+    pub replicas: Vec<NodeId>,
     /// The order to take them there, if one is out.
     pub order: Option<u64>,
-    /// Who would know if a copy on this node were no longer the only one.
+    /// Who would know if a replica on this node were no longer the only one.
     pub witnesses: Witnesses,
 }
 
-impl Wish {
+impl Assignment {
     /// As it concerns the node `me`. `host` must be in the map.
     pub fn of(map: &ClusterMap, host: HostId, me: NodeId, seeds: &Seeds) -> Self {
         let at = map.arrivals.get(&host).copied().unwrap_or_default();
@@ -50,31 +50,31 @@ impl Wish {
                 voters: map.hosts[&host].clone(),
                 ..Configuration::default()
             },
-            copies: map.wanted(host).to_vec(),
+            replicas: map.wanted(host).to_vec(),
             order: map.moves.get(&host).map(|under_way| under_way.order),
             witnesses: Witnesses::of(map, me, seeds),
         }
     }
 
-    /// Who the copies may be, for a node that has none to tell from. A lone copy gains company
+    /// Who the replicas may be, for a node that has none to tell from. A lone replica gains company
     /// before the map records it.
-    pub fn company(&self) -> Company {
-        let mut company = Company::from(&self.settled);
+    pub fn known_replicas(&self) -> KnownReplicas {
+        let mut known_replicas = KnownReplicas::from(&self.settled);
         if self.settled.voters.len() == 1 {
-            company.nodes.extend(&self.copies);
+            known_replicas.nodes.extend(&self.replicas);
         }
-        company
+        known_replicas
     }
 }
 
 impl Replica {
     /// Goes by a newer map from now on.
-    pub fn set_wish(&mut self, wish: Wish, now: Time) {
+    pub fn set_assignment(&mut self, assignment: Assignment, now: Time) {
         if self.is_alone() {
-            self.rejoin.suspect(&wish.copies);
+            self.rejoin.suspect(&assignment.replicas);
         }
-        self.rejoin.hear_of((&wish.settled).into());
-        self.wish = wish;
+        self.rejoin.hear_of((&assignment.settled).into());
+        self.assignment = assignment;
         self.next_tick = self.next_tick.min(now + timing::HEARTBEAT);
         self.try_to_join();
     }
@@ -82,39 +82,43 @@ impl Replica {
     /// The configuration that carried out the map's order, once it is committed.
     pub fn arrival(&self) -> Option<&Configuration> {
         let configuration = self.raft.store().settled_configuration();
-        (Some(configuration.order) == self.wish.order
-            && configuration.is_exactly(&self.wish.copies))
+        (Some(configuration.order) == self.assignment.order
+            && configuration.is_exactly(&self.assignment.replicas))
         .then_some(configuration)
     }
 
     /// Whether the log follows an order that the map has not heard of. Such a map may leave this
-    /// copy out just as the leader starts to count on it.
+    /// replica out just as the leader starts to count on it.
     pub fn is_ahead_of_map(&self) -> bool {
-        self.configuration().order > self.wish.epoch && Rule::OldMapsAreIgnored.kept()
+        self.configuration().order > self.assignment.epoch && Rule::OldMapsAreIgnored.kept()
     }
 
-    /// Whether this copy takes itself for the only one, though the host has since gained others.
+    /// Whether this replica takes itself for the only one, though the host has since gained others.
     /// It would have written that configuration itself, so its disk is old; and having had no one to ask,
     /// it may have logged what the others never saw.
-    pub fn is_usurper(&self) -> bool {
+    pub fn is_stale_lone_replica(&self) -> bool {
         self.is_alone()
-            && self.wish.settled.voters != [self.me]
-            && self.configuration().at < self.wish.settled.at
-            && Rule::LoneCopyGivesWay.kept()
+            && self.assignment.settled.voters != [self.me]
+            && self.configuration().at < self.assignment.settled.at
+            && Rule::LoneReplicaGivesWay.kept()
     }
 
     pub(super) fn configuration(&self) -> &Configuration {
         self.raft.store().configuration()
     }
 
-    /// Where the copies should be, the home first.
+    /// Where the replicas should be, the home first.
     pub(super) fn wanted(&self) -> &[NodeId] {
-        if self.is_ahead_of_map() { &self.configuration().voters } else { &self.wish.copies }
+        if self.is_ahead_of_map() {
+            &self.configuration().voters
+        } else {
+            &self.assignment.replicas
+        }
     }
 
     /// Logs the next step of a move, if it is time for one. The entry holds nothing else.
     pub(super) fn propose_configuration(&mut self) {
-        let Some(order) = self.wish.order.filter(|_| !self.is_ahead_of_map()) else { return };
+        let Some(order) = self.assignment.order.filter(|_| !self.is_ahead_of_map()) else { return };
         let is_free = self.configuration().at.index <= self.raft.raft_log.applied;
         let serves = matches!(self.lead(), Lead::Serving(_)) && self.raft.promotable();
         if !serves || (!is_free && Rule::OneStepAtATime.kept()) {
@@ -123,7 +127,8 @@ impl Replica {
         let Some(mut configuration) = self.next_configuration(order) else { return };
         while self.append_batch() {}
         configuration.at = Point { term: self.term(), index: self.end().index + 1 };
-        let place = |node: &NodeId| self.wish.copies.iter().take_while(|&it| it != node).count();
+        let place =
+            |node: &NodeId| self.assignment.replicas.iter().take_while(|&it| it != node).count();
         configuration.voters.sort_by_key(place);
         tracing::info!(host = %self.host, ?configuration.voters, ?configuration.learners, "moving copies");
         self.speculative.mutation(Mutation::Configuration(Box::new(configuration)));
@@ -131,7 +136,7 @@ impl Replica {
     }
 
     fn next_configuration(&self, order: u64) -> Option<Configuration> {
-        let (mut next, wanted) = (self.configuration().clone(), &self.wish.copies);
+        let (mut next, wanted) = (self.configuration().clone(), &self.assignment.replicas);
         if next.order != order {
             next.order = order;
             next.learners = wanted.iter().copied().filter(|it| !next.voters.contains(it)).collect();
@@ -139,32 +144,32 @@ impl Replica {
             let are_there = next.learners.iter().all(|&it| self.peers.is_linked(it));
             return (are_there && self.hindrance().is_none()).then_some(next);
         }
-        let followers = &self.office.as_ref()?.followers;
-        let is_level =
-            |node: &NodeId| followers.get(node).is_none_or(|follower| follower.is_level());
+        let followers = &self.leader_state.as_ref()?.followers;
+        let is_caught_up =
+            |node: &NodeId| followers.get(node).is_none_or(|follower| follower.is_caught_up());
         let leavers = next.voters.iter().filter(|&it| *it != self.me && !wanted.contains(it));
-        let leaver = leavers.copied().min_by_key(is_level);
+        let leaver = leavers.copied().min_by_key(is_caught_up);
         let is_spare = |leaver: &NodeId| {
             next.voters.len() > wanted.len()
                 || (next.voters.len() > 2 && followers[leaver].is_lost())
         };
         if let Some(leaver) = leaver.filter(is_spare) {
             next.voters.retain(|&voter| voter != leaver);
-        } else if next.voters.len() <= wanted.len() && next.learners.iter().all(is_level) {
+        } else if next.voters.len() <= wanted.len() && next.learners.iter().all(is_caught_up) {
             next.voters.push(next.learners.pop()?);
         } else {
             return None;
         }
-        (next.voters.iter().all(is_level) || !Rule::OneStepAtATime.kept()).then_some(next)
+        (next.voters.iter().all(is_caught_up) || !Rule::OneStepAtATime.kept()).then_some(next)
     }
 
-    /// Has Raft, and the office, go by the last configuration in the log.
-    pub(super) fn conform(&mut self) {
-        if self.conformed == Some(self.configuration().at) {
+    /// Has Raft, and the leader state, go by the last configuration in the log.
+    pub(super) fn apply_configuration(&mut self) {
+        if self.applied_configuration == Some(self.configuration().at) {
             return;
         }
         let configuration = self.configuration().clone();
-        self.conformed = Some(configuration.at);
+        self.applied_configuration = Some(configuration.at);
         let tracked = self.raft.prs().iter().filter_map(|(&id, _)| codec::node(id));
         let leavers: Vec<_> = tracked.filter(|&node| !configuration.names(node)).collect();
         for (nodes, change) in [
@@ -174,9 +179,9 @@ impl Replica {
         ] {
             nodes.iter().for_each(|&node| self.tell_raft(node, change));
         }
-        if let Some(office) = &mut self.office {
-            office.conform(&configuration, self.me);
-            // A copy that had logged its own removal could neither stand nor back a shorter log.
+        if let Some(leader_state) = &mut self.leader_state {
+            leader_state.apply_configuration(&configuration, self.me);
+            // A replica that had logged its own removal could neither stand nor back a shorter log.
             self.raft.msgs.retain(|message| configuration.names(NodeId(message.to as u32)));
         }
     }

@@ -34,7 +34,7 @@ const REST_FACTOR: u64 = 100;
 const URGENT_REST_FACTOR: u64 = 10;
 
 /// The number under which a follower passes on an earlier term's verdict. Checks start from 1.
-const HEARSAY: u64 = 0;
+const RELAYED: u64 = 0;
 
 /// One check: its leader's term, and that leader's number for it.
 pub type CheckId = (Term, u64);
@@ -154,7 +154,11 @@ impl Replica {
     }
 
     pub(super) fn tick_consistency(&mut self) {
-        let term = self.office.as_ref().filter(|office| office.serving).map(|office| office.term);
+        let term = self
+            .leader_state
+            .as_ref()
+            .filter(|leader_state| leader_state.serving)
+            .map(|leader_state| leader_state.term);
         self.checker.age_ticks += 1;
         self.checker.hashing_ticks += u64::from(self.checker.is_hashing);
         self.checker.round.take_if(|round| Some(round.id.0) != term);
@@ -168,7 +172,7 @@ impl Replica {
 
     /// Whether this replica has had the verdict of a check that the current leader ran.
     fn has_current_verdict(&self) -> bool {
-        self.checker.last_verdict > (self.term(), HEARSAY)
+        self.checker.last_verdict > (self.term(), RELAYED)
     }
 
     /// A replica that restarts, or that missed a verdict, does not know who is divergent. So the
@@ -176,7 +180,7 @@ impl Replica {
     fn repeat_verdict(&mut self) {
         let (me, divergent) = (self.me, self.divergent_replicas());
         let Some(leader) = self.leader().filter(|_| !divergent.is_empty()) else { return };
-        // One that an operator has emptied says so in its answer, and can then be refilled.
+        // One that an operator has emptied says so in its answer, and can then be rebuilt.
         for &node in divergent.iter().filter(|&&node| node != me) {
             self.send(node, self.peers.question(node));
         }
@@ -184,14 +188,14 @@ impl Replica {
             |check| Body::Consistency(Message::Verdict { check, sound: Vec::new(), divergent });
         match (leader == me, self.has_current_verdict()) {
             (true, true) => self.tell_all(&verdict(self.checker.last_verdict.1)),
-            (false, false) => self.tell(leader, verdict(HEARSAY)),
+            (false, false) => self.tell(leader, verdict(RELAYED)),
             _ => {}
         }
     }
 
     fn start_check_if_due(&mut self) {
-        let (checker, Some(office)) = (&self.checker, &self.office) else { return };
-        let level = office.followers.iter().filter(|(_, follower)| follower.is_level());
+        let (checker, Some(leader_state)) = (&self.checker, &self.leader_state) else { return };
+        let level = leader_state.followers.iter().filter(|(_, follower)| follower.is_caught_up());
         let awaited = || level.clone().map(|(&node, _)| node).chain([self.me]);
         // What a new leader remembers or is told may predate the verdict that cleared a replica.
         let is_stale = !checker.divergent.is_empty() && !self.has_current_verdict();
@@ -199,7 +203,7 @@ impl Replica {
             && (is_stale || awaited().any(|node| checker.unchecked.contains(&node)))
             && checker.has_rested(URGENT_REST_FACTOR);
         if checker.round.is_none() && (is_urgent || checker.is_due()) && awaited().count() > 1 {
-            let (id, index) = ((office.term, checker.last_number + 1), self.end().index);
+            let (id, index) = ((leader_state.term, checker.last_number + 1), self.end().index);
             let round = Round { id, index, awaited: awaited().collect(), digests: BTreeMap::new() };
             (self.checker.last_number, self.checker.round) = (id.1, Some(round));
             self.take_part(id, index);
@@ -208,8 +212,11 @@ impl Replica {
 
     /// Asks again at every tick, until each follower has answered or is lost.
     fn ask_for_digests(&mut self) {
-        let (Some(round), Some(office)) = (&mut self.checker.round, &self.office) else { return };
-        let is_present = |node| office.followers.get(&node).is_some_and(|it| !it.is_lost());
+        let (Some(round), Some(leader_state)) = (&mut self.checker.round, &self.leader_state)
+        else {
+            return;
+        };
+        let is_present = |node| leader_state.followers.get(&node).is_some_and(|it| !it.is_lost());
         round.awaited.retain(|&node| node == self.me || is_present(node));
         let ask = Body::Consistency(Message::Ask { check: round.id.1, index: round.index });
         for node in round.awaited.clone() {
@@ -321,6 +328,6 @@ fn only_a_majority_of_the_voters_shows_a_replica_to_be_sound() {
     assert_eq!(verdict(&[7], &[]), (vec![], vec![]));
     assert_eq!(verdict(&[7, 8], &[]), (vec![], nodes(&[1, 2])));
     assert_eq!(verdict(&[7, 8], &[2]), (vec![], vec![]));
-    // Node 4 is a learner, which may have been refilled from node 1.
+    // Node 4 is a learner, which may have been rebuilt from node 1.
     assert_eq!(verdict(&[7, 8, 9, 7], &[]), (vec![], nodes(&[1, 2, 3, 4])));
 }

@@ -1,9 +1,9 @@
-//! When a copy stands for election. Who may win is Raft's business; nothing here bears on safety
-//! except that a restarted copy backs no one below its floor.
+//! When a replica stands for election. Who may win is Raft's business; nothing here bears on safety
+//! except that a restarted replica backs no one below its floor.
 //!
 //! Raft's own timers draw on a thread's randomness, and settle a split vote by waiting out another
 //! timeout. So they are never run. Both followers lose patience after the same silence and poll the
-//! others (Raft's pre-vote). A copy that would make the better leader answers a poll by standing
+//! others (Raft's pre-vote). A replica that would make the better leader answers a poll by standing
 //! itself, and "better" is a strict order, so the two do not split the vote.
 
 use std::cmp::Reverse;
@@ -12,37 +12,37 @@ use std::time::Duration;
 use raft::eraftpb::{self, MessageType};
 use raft::{Raft, StateRole};
 use tessel_wire::log::Point;
-use tessel_wire::replica::{Body, Race};
+use tessel_wire::replica::{Body, ElectionKind};
 use tessel_wire::{NodeId, Term};
 
+use super::leader_state::APPENDS_IN_FLIGHT;
 use super::log::Log;
-use super::office::APPENDS_IN_FLIGHT;
 use super::{Replica, Sizes, codec};
 use crate::timing;
 
 /// A follower stands after this much silence from its leader: 250 to 300 ms. It waits longer by as
 /// much as the failure detector's timeout has risen, so that load alone moves no lead.
-pub const PATIENCE_TICKS: usize = timing::ELECTION_TICKS as usize;
-/// Until this much, it backs no one else. One less, since copies tick out of step.
-const LOYALTY_TICKS: usize = PATIENCE_TICKS - 1;
+pub const ELECTION_TIMEOUT_TICKS: usize = timing::ELECTION_TICKS as usize;
+/// Until this much, it backs no one else. One less, since replicas tick out of step.
+const LEADER_LEASE_TICKS: usize = ELECTION_TIMEOUT_TICKS - 1;
 /// How long a candidate waits for votes at first. Slow disks and links need the doublings.
-const RACE_TICKS: usize = 3;
-const RACE_DOUBLINGS: u32 = 4;
-/// A copy whose disk has finished nothing for this long answers no poll.
+const CANDIDATE_TICKS: usize = 3;
+const CANDIDATE_DOUBLINGS: u32 = 4;
+/// A replica whose disk has finished nothing for this long answers no poll.
 const STALL_TICKS: usize = 2;
 
-/// This copy's member of the Raft group.
+/// This replica's member of the Raft group.
 pub fn member(me: NodeId, log: Log, sizes: Sizes) -> Raft<Log> {
     let config = raft::Config {
         id: codec::id(me),
         heartbeat_tick: 1,
-        election_tick: LOYALTY_TICKS,
-        max_election_tick: LOYALTY_TICKS + 1,
+        election_tick: LEADER_LEASE_TICKS,
+        max_election_tick: LEADER_LEASE_TICKS + 1,
         pre_vote: true,
         check_quorum: true,
         // Followers learn what is committed from the next append or heartbeat.
         skip_bcast_commit: true,
-        // With this on, copies have been seen to commit different entries.
+        // With this on, replicas have been seen to commit different entries.
         batch_append: false,
         max_size_per_msg: sizes.message_bytes as u64,
         max_inflight_msgs: APPENDS_IN_FLIGHT,
@@ -56,12 +56,12 @@ impl Replica {
     /// Goes by the failure detector's timeout.
     pub fn set_timeout(&mut self, timeout: Duration) {
         let extra = timeout.saturating_sub(timing::MIN_TIMEOUT).div_duration_f32(timing::HEARTBEAT);
-        self.patience_ticks = PATIENCE_TICKS + extra as usize;
+        self.timeout_ticks = ELECTION_TIMEOUT_TICKS + extra as usize;
     }
 
     pub(super) fn tick_election(&mut self) {
         if self.leader().is_some() {
-            self.lost_races = 0;
+            self.failed_elections = 0;
         }
         if let Some(leader) = self.leader().filter(|_| self.retiring) {
             self.tell(leader, Body::Retiring);
@@ -70,35 +70,35 @@ impl Replica {
         if self.raft.state != StateRole::Candidate || self.is_flushed() {
             self.raft.election_elapsed += 1;
         }
-        let race_ticks = (RACE_TICKS + self.rank(self.me)) << self.lost_races;
+        let candidate_ticks = (CANDIDATE_TICKS + self.rank(self.me)) << self.failed_elections;
         match self.raft.state {
-            StateRole::PreCandidate => self.stand(),
-            StateRole::Candidate if self.raft.election_elapsed >= race_ticks => {
-                self.lost_races = (self.lost_races + 1).min(RACE_DOUBLINGS);
-                self.stand();
+            StateRole::PreCandidate => self.campaign(),
+            StateRole::Candidate if self.raft.election_elapsed >= candidate_ticks => {
+                self.failed_elections = (self.failed_elections + 1).min(CANDIDATE_DOUBLINGS);
+                self.campaign();
             }
             _ => {}
         }
     }
 
-    pub(super) fn stand_if_due(&mut self) {
+    pub(super) fn campaign_if_due(&mut self) {
         if self.raft.state == StateRole::Follower
-            && self.raft.election_elapsed >= self.patience_ticks
+            && self.raft.election_elapsed >= self.timeout_ticks
         {
-            self.stand();
+            self.campaign();
         }
     }
 
     /// If `node` leads, stops waiting for it. A false alarm costs one poll, which the others ignore.
     pub(super) fn doubt(&mut self, node: NodeId) {
-        if self.office.is_none() && self.leader() == Some(node) {
-            self.lose_patience();
+        if self.leader_state.is_none() && self.leader() == Some(node) {
+            self.expire_election_timer();
         }
     }
 
     /// If this replica leads, it stops, and the next election is for a term after `term`.
     pub fn step_down(&mut self, term: Term) {
-        if self.office.is_none() {
+        if self.leader_state.is_none() {
             return;
         }
         self.tell_all(&Body::Resign);
@@ -112,30 +112,37 @@ impl Replica {
         self.keep_up();
     }
 
-    pub(super) fn lose_patience(&mut self) {
+    pub(super) fn expire_election_timer(&mut self) {
         self.raft.election_elapsed = self.raft.election_elapsed.max(u32::MAX as usize);
     }
 
-    pub(super) fn handle_canvass(&mut self, from: NodeId, term: Term, race: Race, end: Point) {
+    pub(super) fn handle_vote_request(
+        &mut self,
+        from: NodeId,
+        term: Term,
+        kind: ElectionKind,
+        end: Point,
+    ) {
         // Encouraging both the others, and then casting no vote, would split theirs.
-        let cannot_vote = race == Race::Poll && self.writer.stalled_ticks() >= STALL_TICKS;
+        let cannot_vote =
+            kind == ElectionKind::PreVote && self.writer.stalled_ticks() >= STALL_TICKS;
         if cannot_vote || !self.rejoin.may_back(end) {
             return;
         }
         let better = (self.end(), Reverse(self.rank(self.me))) > (end, Reverse(self.rank(from)));
-        if race == Race::Poll && better && self.is_unattached() && self.may_stand() {
-            return self.stand();
+        if kind == ElectionKind::PreVote && better && self.is_unattached() && self.may_campaign() {
+            return self.campaign();
         }
-        self.step(from, term, Body::Canvass { race, end });
+        self.step(from, term, Body::RequestVote { kind, end });
         // It has just refused, so the group is likely to need another candidate.
         if self.end() > end && self.is_unattached() {
-            self.lose_patience();
+            self.expire_election_timer();
         }
     }
 
     /// Raft requires a new leader's log to be flushed. A learner may stand too, without a vote of its
-    /// own: it may hold the end of the log, and then a restarted copy will back no one else.
-    pub(super) fn may_stand(&self) -> bool {
+    /// own: it may hold the end of the log, and then a restarted replica will back no one else.
+    pub(super) fn may_campaign(&self) -> bool {
         self.rejoin.may_back(self.end())
             && self.configuration().names(self.me)
             && !self.raft.store().is_blank()
@@ -143,29 +150,29 @@ impl Replica {
             && self.is_flushed()
     }
 
-    fn stand(&mut self) {
-        if self.may_stand() {
+    fn campaign(&mut self) {
+        if self.may_campaign() {
             let hup = eraftpb::Message { msg_type: MessageType::MsgHup, ..Default::default() };
             self.raft.step(hup).expect("Raft refuses only proposals");
         }
     }
 
-    /// Whether this copy has no leader, or candidate for one, that it has lately had faith in.
+    /// Whether this replica has no leader, or candidate for one, that it has lately had faith in.
     fn is_unattached(&self) -> bool {
         let backs_another = codec::node(self.raft.vote).is_some_and(|node| node != self.me);
         let attached = self.leader().is_some() || backs_another;
         match self.raft.state {
-            StateRole::Follower => !attached || self.raft.election_elapsed >= LOYALTY_TICKS,
+            StateRole::Follower => !attached || self.raft.election_elapsed >= LEADER_LEASE_TICKS,
             StateRole::PreCandidate => true,
             StateRole::Candidate | StateRole::Leader => false,
         }
     }
 
-    /// Zero for the home. It goes by the configuration, which copies with equal logs agree on,
+    /// Zero for the home. It goes by the configuration, which replicas with equal logs agree on,
     /// except that divergent replicas come last.
     fn rank(&self, node: NodeId) -> usize {
         let nodes = || self.configuration().nodes();
         let penalty = if self.checker.is_divergent(node) { nodes().count() } else { 0 };
-        nodes().take_while(|&copy| copy != node).count() + penalty
+        nodes().take_while(|&replica| replica != node).count() + penalty
     }
 }

@@ -8,13 +8,13 @@ use raft::eraftpb::{self, ConfState, HardState};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 use tessel_wire::NodeId;
 use tessel_wire::log::{Ballot, Configuration, Entry, Point};
-use tessel_wire::replica::Company;
+use tessel_wire::replica::KnownReplicas;
 
 use super::codec;
 
 /// See the [module](self).
 pub struct Log {
-    /// Raft is started and restored with this copy alone, and then told the configuration.
+    /// Raft is started and restored with this replica alone, and then told the configuration.
     alone: ConfState,
     /// The newest configuration that is known to be committed, and the one after it.
     settled: Configuration,
@@ -56,14 +56,14 @@ impl Log {
         if !log.is_blank() && entries.first().is_some_and(|first| first.point.term >= base.term) {
             log.append(&entries);
         }
-        // A sole voter's disk is a majority. The copy that it replaced may be gone by now.
+        // A sole voter's disk is a majority. The replica that it replaced may be gone by now.
         if log.configuration().voters == [me] {
             log.note_applied(log.end().index);
         }
         log
     }
 
-    /// Whether this copy has never been founded or refilled.
+    /// Whether this replica has never been founded or rebuilt.
     pub fn is_blank(&self) -> bool {
         self.base.index == 0
     }
@@ -95,10 +95,10 @@ impl Log {
         &self.settled
     }
 
-    pub fn company(&self) -> Company {
-        let mut company = Company::from(&self.settled);
-        company.nodes.extend(self.configuration().nodes());
-        company
+    pub fn known_replicas(&self) -> KnownReplicas {
+        let mut known_replicas = KnownReplicas::from(&self.settled);
+        known_replicas.nodes.extend(self.configuration().nodes());
+        known_replicas
     }
 
     pub fn note_applied(&mut self, index: u64) {
@@ -209,7 +209,7 @@ impl Storage for Log {
         Ok(self.end().index)
     }
 
-    /// Raft would send a snapshot as one message, so `refill` sends them instead.
+    /// Raft would send a snapshot as one message, so `snapshot_transfer` sends them instead.
     fn snapshot(&self, _request_index: u64, _to: u64) -> raft::Result<eraftpb::Snapshot> {
         Err(StorageError::SnapshotTemporarilyUnavailable.into())
     }

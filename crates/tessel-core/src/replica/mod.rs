@@ -1,18 +1,18 @@
-//! One copy of one host: a member of its Raft group, and the state that the group's log builds.
+//! One replica of one host: a member of its Raft group, and the state that the group's log builds.
 //!
 //! The `raft` crate decides who leads and what is committed. Around it:
 //!
 //! - `peers` pins each message to one incarnation of its sender and one of its receiver;
-//! - `rejoin` keeps a restarted copy, whose disk may be old, from doing harm;
-//! - `witness` does the same for one that was its host's only copy;
-//! - `election` says when to stand, and `hand_back` when to give the lead to the home;
-//! - `configuration` moves the copies to where the map wants them;
-//! - `office` proposes a leader's mutations, and checks that it still leads;
+//! - `rejoin` keeps a restarted replica, whose disk may be old, from doing harm;
+//! - `witness` does the same for one that was its host's only replica;
+//! - `election` says when to stand, and `leader_transfer` when to give the lead to the home;
+//! - `configuration` moves the replicas to where the map wants them;
+//! - `leader_state` proposes a leader's mutations, and checks that it still leads;
 //! - `consistency` compares the replicas' states, and keeps one that differs from serving;
 //! - `unpack` reads the mutations in another leader's entries;
 //! - `stall` notices a log that has stopped committing;
 //! - `writer` logs and saves, and holds back whatever speaks for the disk until it is flushed;
-//! - `refill` streams a snapshot to a copy that the `log` in memory no longer reaches.
+//! - `snapshot_transfer` streams a snapshot to a replica that the `log` in memory no longer reaches.
 //!
 //! Between calls, the speculative state's durable part is the log up to the applied entry, and that entry is
 //! both committed and flushed here. Only a leader that has applied its own first entry has more.
@@ -21,12 +21,12 @@ mod codec;
 mod configuration;
 mod consistency;
 mod election;
-mod hand_back;
+mod leader_state;
+mod leader_transfer;
 mod log;
-mod office;
 mod peers;
-mod refill;
 mod rejoin;
+mod snapshot_transfer;
 mod stall;
 #[cfg(test)]
 mod tests;
@@ -43,40 +43,40 @@ use tessel_wire::replica::{Body, Incarnation, Message};
 use tessel_wire::status::{ReplicaStatus, Role};
 use tessel_wire::{HostId, NodeId, Term, VarId};
 
-pub use self::configuration::Wish;
+pub use self::configuration::Assignment;
 pub use self::consistency::CheckId;
 use self::consistency::Checker;
+use self::leader_state::LeaderState;
 use self::log::Log;
-use self::office::Office;
 use self::peers::Peers;
-use self::refill::Incoming;
 use self::rejoin::Rejoin;
+use self::snapshot_transfer::Incoming;
 use self::stall::Stall;
 use self::unpack::Unpacker;
 pub use self::witness::Seeds;
 use self::writer::Writer;
-use crate::disk::{DiskEvent, StoredCopy};
+use crate::disk::{DiskEvent, StoredReplica};
 use crate::io::Effect;
 use crate::state::{Fetched, SpeculativeState};
 use crate::{Time, timing};
 
-/// Who leads, as far as this copy knows.
+/// Who leads, as far as this replica knows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lead {
-    /// This copy does, and has applied everything that earlier leaders committed.
+    /// This replica does, and has applied everything that earlier leaders committed.
     Serving(Term),
     /// It still does, but is handing back: it takes no new mutations, and may yet serve again.
     Draining(Term),
-    /// Another copy does, or none is ready to.
+    /// Another replica does, or none is ready to.
     Elsewhere(Option<NodeId>),
 }
 
-/// How much a copy keeps and sends at a time.
+/// How much a replica keeps and sends at a time.
 #[derive(Clone, Copy, Debug)]
 struct Sizes {
-    /// Applied entries kept in memory, in case a copy turns out to lag.
+    /// Applied entries kept in memory, in case a replica turns out to lag.
     tail_bytes: usize,
-    /// The most kept for a copy that is known to need them, and is catching up. A snapshot
+    /// The most kept for a replica that is known to need them, and is catching up. A snapshot
     /// transfer [adds](Replica::kept_for_snapshots) to this.
     catch_up_bytes: usize,
     /// One append, chunk of a snapshot or spell of applying, unless one entry or mutation is larger.
@@ -90,9 +90,9 @@ const SIZES: Sizes =
 pub struct Replica {
     host: HostId,
     me: NodeId,
-    wish: Wish,
+    assignment: Assignment,
     /// The configuration that Raft was last told of.
-    conformed: Option<Point>,
+    applied_configuration: Option<Point>,
     retiring: bool,
     sizes: Sizes,
     raft: Raft<Log>,
@@ -100,7 +100,7 @@ pub struct Replica {
     peers: Peers,
     rejoin: Rejoin,
     /// The epoch of the newest map that each node has said is on its disk.
-    testimony: BTreeMap<NodeId, u64>,
+    witness_epochs: BTreeMap<NodeId, u64>,
     /// The same, of this node.
     saved_epoch: u64,
     writer: Writer,
@@ -109,14 +109,14 @@ pub struct Replica {
     stall: Stall,
     /// The next entry to apply wakes variables that are still on the disk.
     awaits_fetch: bool,
-    /// Exactly while Raft says that this copy leads.
-    office: Option<Office>,
+    /// Exactly while Raft says that this replica leads.
+    leader_state: Option<LeaderState>,
     incoming: Option<Incoming>,
-    /// Elections in a row that this copy called and that came to nothing.
-    lost_races: u32,
+    /// Elections in a row that this replica called and that came to nothing.
+    failed_elections: u32,
     /// For how many ticks a leader or its followers may be silent.
-    patience_ticks: usize,
-    /// The highest round given to [`Self::check_lead`].
+    timeout_ticks: usize,
+    /// The highest round given to [`Self::request_read_index`].
     wanted_round: u64,
     awaited: bool,
     next_tick: Time,
@@ -128,26 +128,26 @@ impl Replica {
     pub fn start(
         host: HostId,
         me: NodeId,
-        wish: Wish,
-        stored: StoredCopy,
+        assignment: Assignment,
+        stored: StoredReplica,
         seed: u64,
         now: Time,
     ) -> Self {
-        Self::start_with(SIZES, host, me, wish, stored, seed, now)
+        Self::start_with(SIZES, host, me, assignment, stored, seed, now)
     }
 
     fn start_with(
         sizes: Sizes,
         host: HostId,
         me: NodeId,
-        wish: Wish,
-        stored: StoredCopy,
+        assignment: Assignment,
+        stored: StoredReplica,
         seed: u64,
         now: Time,
     ) -> Self {
         let (base, state) =
             stored.snapshot.map(|saved| (saved.point, saved.state)).unwrap_or_default();
-        let configuration = state.configuration().unwrap_or(&wish.settled).clone();
+        let configuration = state.configuration().unwrap_or(&assignment.settled).clone();
         let log = Log::new(me, configuration, stored.ballot, base, stored.entries);
         let mut replica = Self {
             host,
@@ -155,8 +155,8 @@ impl Replica {
             sizes,
             speculative: SpeculativeState::new(state),
             peers: Peers::new(seed, me),
-            rejoin: Rejoin::new(me, log.company()),
-            testimony: BTreeMap::new(),
+            rejoin: Rejoin::new(me, log.known_replicas()),
+            witness_epochs: BTreeMap::new(),
             saved_epoch: 0,
             writer: Writer::new(stored.ballot, &log),
             raft: election::member(me, log, sizes),
@@ -164,38 +164,38 @@ impl Replica {
             checker: Checker::default(),
             stall: Stall::default(),
             awaits_fetch: false,
-            office: None,
+            leader_state: None,
             incoming: None,
-            lost_races: 0,
-            patience_ticks: election::PATIENCE_TICKS,
+            failed_elections: 0,
+            timeout_ticks: election::ELECTION_TIMEOUT_TICKS,
             wanted_round: 0,
             awaited: true,
             next_tick: now,
             outbox: Vec::new(),
-            wish: wish.clone(),
-            conformed: None,
+            assignment: assignment.clone(),
+            applied_configuration: None,
             retiring: false,
         };
         replica.checker.note_restart(me);
-        replica.conform();
-        replica.set_wish(wish, now);
+        replica.apply_configuration();
+        replica.set_assignment(assignment, now);
         replica
     }
 
-    /// Takes in another copy's message. One that makes no sense is dropped.
+    /// Takes in another replica's message. One that makes no sense is dropped.
     pub fn handle_message(&mut self, from: NodeId, message: Message, now: Time) {
         if from == self.me || from == NodeId(0) {
             return;
         }
         match message {
             Message::Ask { incarnation, question } => self.handle_ask(from, incarnation, question),
-            Message::Answer { incarnation, question, term, end, company, saved_epoch } => {
+            Message::Answer { incarnation, question, term, end, known_replicas, saved_epoch } => {
                 self.meet(from, incarnation);
-                if codec::is_sane(term.max(company.since.term).0)
+                if codec::is_sane(term.max(known_replicas.since.term).0)
                     && self.peers.confirm(from, question)
                 {
-                    self.take_testimony(from, saved_epoch);
-                    self.handle_answer(from, term, end, company);
+                    self.note_witness_epoch(from, saved_epoch);
+                    self.handle_answer(from, term, end, known_replicas);
                 }
             }
             Message::Linked { link, term, body } => {
@@ -252,10 +252,10 @@ impl Replica {
         if ticks {
             self.tick(now);
         }
-        self.stand_if_due();
+        self.campaign_if_due();
         self.keep_up();
         self.propose_configuration();
-        if ticks || !self.may_dawdle() {
+        if ticks || !self.may_defer() {
             self.propose(now);
             self.ask_for_check();
         }
@@ -272,7 +272,7 @@ impl Replica {
         self.awaited = awaited;
     }
 
-    fn may_dawdle(&self) -> bool {
+    fn may_defer(&self) -> bool {
         let is_small = self.speculative.batch_bytes() < self.sizes.message_bytes;
         let will_tick = self.next_tick != Time::NEVER;
         !self.awaited && is_small && will_tick && matches!(self.lead(), Lead::Serving(_))
@@ -281,7 +281,7 @@ impl Replica {
     /// When to poll again, if nothing else happens first. It may be in the past.
     pub fn next_timer(&self) -> Time {
         let timer = self.next_tick.min(self.stall.next_timer());
-        match (self.can_apply(), self.may_dawdle()) {
+        match (self.can_apply(), self.may_defer()) {
             (true, _) => Time::default(),
             (false, true) => timer,
             (false, false) => timer.min(self.proposal_due()),
@@ -290,16 +290,18 @@ impl Replica {
 
     /// Who leads.
     pub fn lead(&self) -> Lead {
-        match &self.office {
+        match &self.leader_state {
             Some(_) if self.is_divergent() => Lead::Elsewhere(None),
-            Some(office) if office.hand_back.is_draining() => Lead::Draining(office.term),
-            Some(office) if office.serving => Lead::Serving(office.term),
+            Some(leader_state) if leader_state.leader_transfer.is_draining() => {
+                Lead::Draining(leader_state.term)
+            }
+            Some(leader_state) if leader_state.serving => Lead::Serving(leader_state.term),
             Some(_) => Lead::Elsewhere(None),
             None => Lead::Elsewhere(self.leader()),
         }
     }
 
-    /// The newest term that this copy has seen.
+    /// The newest term that this replica has seen.
     pub fn term(&self) -> Term {
         Term(self.raft.term)
     }
@@ -314,20 +316,21 @@ impl Replica {
         &mut self.speculative
     }
 
-    /// Asks for proof that this copy still leads. Rounds only rise, across terms too.
-    pub fn check_lead(&mut self, round: u64) {
+    /// Asks for proof that this replica still leads. Rounds only rise, across terms too.
+    pub fn request_read_index(&mut self, round: u64) {
         self.wanted_round = self.wanted_round.max(round);
     }
 
-    /// The highest round for which this copy was proven, in its current term, to lead at some
-    /// moment after [`Self::check_lead`] was called. Zero if there is none.
+    /// The highest round for which this replica was proven, in its current term, to lead at some
+    /// moment after [`Self::request_read_index`] was called. Zero if there is none.
     pub fn checked(&self) -> u64 {
-        self.office.as_ref().map_or(0, |office| office.checked_round)
+        self.leader_state.as_ref().map_or(0, |leader_state| leader_state.checked_round)
     }
 
     /// A report for an operator.
     pub fn status(&self) -> ReplicaStatus {
-        let role = if self.office.is_some() { Role::Leader } else { self.role_out_of_office() };
+        let role =
+            if self.leader_state.is_some() { Role::Leader } else { self.role_as_non_leader() };
         ReplicaStatus {
             role,
             term: self.term(),
@@ -346,7 +349,7 @@ impl Replica {
     /// Every timeout here counts ticks, and ticks that were missed count as one. So a replica never
     /// takes its own pause for another's silence.
     fn tick(&mut self, now: Time) {
-        // On a common grid, so that a node's copies wake once and share their packets.
+        // On a common grid, so that a node's replicas wake once and share their packets.
         let period = timing::HEARTBEAT.as_micros() as u64;
         let alone = self.configuration().is_exactly(&[self.me])
             && self.wanted() == [self.me]
@@ -357,8 +360,8 @@ impl Replica {
         self.ask_around();
         self.drop_abandoned_snapshot();
         self.tick_consistency();
-        if self.office.is_some() {
-            self.tick_in_office();
+        if self.leader_state.is_some() {
+            self.tick_as_leader();
         } else {
             self.tick_election();
         }
@@ -367,14 +370,17 @@ impl Replica {
     fn handle_ask(&mut self, from: NodeId, incarnation: Incarnation, question: u64) {
         self.meet(from, incarnation);
         let (incarnation, term, end) = (self.peers.incarnation(), self.term(), self.end());
-        let (company, saved_epoch) = (self.company(), self.saved_epoch);
-        self.send(from, Message::Answer { incarnation, question, term, end, company, saved_epoch });
+        let (known_replicas, saved_epoch) = (self.known_replicas(), self.saved_epoch);
+        self.send(
+            from,
+            Message::Answer { incarnation, question, term, end, known_replicas, saved_epoch },
+        );
     }
 
     fn handle_linked(&mut self, from: NodeId, term: Term, body: Body) {
         let current = term == self.term();
         match body {
-            Body::Canvass { race, end } => self.handle_canvass(from, term, race, end),
+            Body::RequestVote { kind, end } => self.handle_vote_request(from, term, kind, end),
             Body::Behind { end } if current => self.stall.hear_of(end),
             Body::Resign if current => self.doubt(from),
             Body::Check { round } if current => self.tell(from, Body::Checked { round }),
@@ -386,7 +392,7 @@ impl Replica {
             }
             Body::Consistency(message) if current => self.handle_consistency(from, message),
             Body::TakeOver if self.is_divergent() => {}
-            Body::TakeOver if self.retiring || !self.may_stand() || self.has_backlog() => {}
+            Body::TakeOver if self.retiring || !self.may_campaign() || self.has_backlog() => {}
             Body::Append { .. } if self.writer.is_swamped() => {}
             // Raft trusts that these name an entry that it has.
             Body::Heartbeat { commit: index } | Body::Appended { index }
@@ -407,13 +413,14 @@ impl Replica {
         }
     }
 
-    /// Brings the office and the speculative state into line with whatever Raft has just decided.
+    /// Brings the leader state and the speculative state into line with whatever Raft has just decided.
     fn keep_up(&mut self) {
         let leads = (self.raft.state == StateRole::Leader).then(|| self.term());
-        if leads != self.office.as_ref().map(|office| office.term) {
+        if leads != self.leader_state.as_ref().map(|leader_state| leader_state.term) {
             tracing::info!(host = %self.host, term = self.raft.term, leads = leads.is_some(), "the lead moved");
             self.speculative.roll_back();
-            self.office = leads.map(|term| Office::new(term, self.configuration(), self.me));
+            self.leader_state =
+                leads.map(|term| LeaderState::new(term, self.configuration(), self.me));
         }
         self.rejoin.observe(self.end());
         if self.can_apply() {
@@ -431,7 +438,7 @@ impl Replica {
         self.has_backlog() && !(self.awaits_fetch && self.speculative.awaits_fetch())
     }
 
-    /// A restarted copy has its whole log to apply, and must not keep its node from other work.
+    /// A restarted replica has its whole log to apply, and must not keep its node from other work.
     fn apply_some(&mut self) {
         let mut bytes = 0;
         while bytes < self.sizes.message_bytes && self.has_backlog() {
@@ -450,14 +457,14 @@ impl Replica {
     /// Says whether it could.
     fn apply(&mut self, index: u64) -> bool {
         let entry = self.raft.store().entry(index);
-        match &mut self.office {
-            Some(office) if entry.point.term == office.term => {
-                office.settle(index, &mut self.speculative)
+        match &mut self.leader_state {
+            Some(leader_state) if entry.point.term == leader_state.term => {
+                leader_state.settle(index, &mut self.speculative)
             }
             _ => match self.unpacker.mutations(&entry.data) {
                 Ok(mutations) if !self.speculative.can_wake(&woken_by(&mutations)) => return false,
                 Ok(mutations) => self.speculative.follow(mutations),
-                // It was checked on arrival, so it came from the disk. To go on would split the copies.
+                // It was checked on arrival, so it came from the disk. To go on would split the replicas.
                 Err(error) => panic!("entry {index} of host {} is unreadable: {error}", self.host),
             },
         }

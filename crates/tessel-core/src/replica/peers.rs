@@ -1,6 +1,6 @@
-//! Which incarnation of each other copy this one is talking to.
+//! Which incarnation of each other replica this one is talking to.
 //!
-//! A message can outlast its sender or its receiver. An acknowledgement from a copy's last incarnation may
+//! A message can outlast its sender or its receiver. An acknowledgement from a replica's last incarnation may
 //! speak of entries that its disk has since lost, and a heartbeat meant for that incarnation may commit
 //! entries that are not the leader's. So everything but a question and its answer names both lives,
 //! and is dropped unless both are current.
@@ -18,7 +18,7 @@ use tessel_wire::{NodeId, Term};
 
 use crate::rules::Rule;
 
-/// See the [module](self). Any node may become a peer, since it may be in a configuration that this copy
+/// See the [module](self). Any node may become a peer, since it may be in a configuration that this replica
 /// has yet to hear of.
 pub struct Peers {
     incarnation: Incarnation,
@@ -41,7 +41,7 @@ impl Peers {
         }
     }
 
-    /// This copy's own.
+    /// This replica's own.
     pub fn incarnation(&self) -> Incarnation {
         self.incarnation
     }

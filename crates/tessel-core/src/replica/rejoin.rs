@@ -1,7 +1,7 @@
-//! Coming back. A copy cannot tell from its own disk whether that disk is old, so after every start
+//! Coming back. A replica cannot tell from its own disk whether that disk is old, so after every start
 //! it assumes that it has forgotten votes and entries.
 //!
-//! Whatever it promised, it promised to another copy. So it asks them all, and takes no part until
+//! Whatever it promised, it promised to another replica. So it asks them all, and takes no part until
 //! all have answered. Then:
 //!
 //! - it takes on the highest term it heard, as if it had already voted in it;
@@ -9,20 +9,20 @@
 //! - once its own log reaches the floor, Raft's usual rule for votes says as much, and it is done.
 //!
 //! The floor may be an entry that was never flushed and is now lost, which no one can ever reach. So
-//! the copy keeps asking. Any answer given since its start covers all that it forgot, and it keeps
+//! the replica keeps asking. Any answer given since its start covers all that it forgot, and it keeps
 //! each peer's lowest: the floor can fall, and never runs away under load.
 //!
-//! An old disk remembers old copies too. So each answer says who they are now, and the copy waits
-//! for the newest [`Company`] that it hears of. That is the true one: a newer configuration that mattered
+//! An old disk remembers old replicas too. So each answer says who they are now, and the replica waits
+//! for the newest [`KnownReplicas`] that it hears of. That is the true one: a newer configuration that mattered
 //! would be in the log of someone named in this one, who would have said so.
 //!
-//! That fails for a copy that remembers being the only one, since it committed configurations by itself. It
-//! gets the newest map from its `witness`es, and also asks wherever that orders its host's copies to be.
+//! That fails for a replica that remembers being the only one, since it committed configurations by itself. It
+//! gets the newest map from its `witness`es, and also asks wherever that orders its host's replicas to be.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_wire::log::Point;
-use tessel_wire::replica::{Company, Incarnation};
+use tessel_wire::replica::{Incarnation, KnownReplicas};
 use tessel_wire::status::{Hindrance, Role};
 use tessel_wire::{NodeId, Term};
 
@@ -37,15 +37,15 @@ const FIRST: Point = Point { term: Term(1), index: 1 };
 pub struct Rejoin {
     phase: Phase,
     me: NodeId,
-    /// It stands still once this copy has joined.
-    company: Company,
-    /// From all the company but this copy.
+    /// It stands still once this replica has joined.
+    known_replicas: KnownReplicas,
+    /// From all the company but this replica.
     answers: BTreeMap<NodeId, Answer>,
     waived: BTreeSet<NodeId>,
-    /// Nodes that may have copies, whatever the company.
+    /// Nodes that may have replicas, whatever the company.
     suspects: BTreeSet<NodeId>,
     term: Term,
-    /// Nodes that have written to this copy without a link.
+    /// Nodes that have written to this replica without a link.
     callers: BTreeSet<NodeId>,
 }
 
@@ -71,13 +71,13 @@ impl Answer {
 }
 
 impl Rejoin {
-    pub fn new(me: NodeId, company: Company) -> Self {
-        let answers = company.nodes.iter().filter(|&&node| node != me);
+    pub fn new(me: NodeId, known_replicas: KnownReplicas) -> Self {
+        let answers = known_replicas.nodes.iter().filter(|&&node| node != me);
         let answers = answers.map(|&node| (node, Answer::Awaited)).collect();
         Self {
             phase: Phase::Asking,
             me,
-            company,
+            known_replicas,
             answers,
             waived: BTreeSet::new(),
             suspects: BTreeSet::new(),
@@ -86,12 +86,12 @@ impl Rejoin {
         }
     }
 
-    pub fn hear_of(&mut self, company: Company) {
-        if self.has_joined() || !Rule::AskCurrentCopies.kept() {
+    pub fn hear_of(&mut self, known_replicas: KnownReplicas) {
+        if self.has_joined() || !Rule::AskCurrentReplicas.kept() {
             return;
         }
-        self.company.merge(company);
-        let nodes = &self.company.nodes | &self.suspects;
+        self.known_replicas.merge(known_replicas);
+        let nodes = &self.known_replicas.nodes | &self.suspects;
         self.answers.retain(|node, _| nodes.contains(node));
         for node in nodes.into_iter().filter(|&node| node != self.me) {
             let answer = if self.waived.contains(&node) { Answer::Waived } else { Answer::Awaited };
@@ -108,7 +108,7 @@ impl Rejoin {
         self.phase != Phase::Asking
     }
 
-    /// Whether this copy may back one whose log ends at `end`, which may be itself.
+    /// Whether this replica may back one whose log ends at `end`, which may be itself.
     pub fn may_back(&self, end: Point) -> bool {
         match self.phase {
             Phase::Asking => false,
@@ -117,7 +117,7 @@ impl Rejoin {
         }
     }
 
-    /// Notes where this copy's own log now ends.
+    /// Notes where this replica's own log now ends.
     pub fn observe(&mut self, end: Point) {
         if self.phase == Phase::Behind && end.index > 0 && end >= self.floor() {
             self.phase = Phase::CaughtUp;
@@ -134,10 +134,14 @@ impl Rejoin {
     }
 
     fn floor(&self) -> Point {
-        // The configuration itself may be among what only a waived copy had, or what a lone one has lost.
+        // The configuration itself may be among what only a waived replica had, or what a lone one has lost.
         let is_waived = |&answer: &Answer| answer == Answer::Waived;
         let may_be_lost = self.answers.is_empty() || self.answers.values().any(is_waived);
-        self.furthest_end().max(if may_be_lost { Point::default() } else { self.company.since })
+        self.furthest_end().max(if may_be_lost {
+            Point::default()
+        } else {
+            self.known_replicas.since
+        })
     }
 
     fn furthest_end(&self) -> Point {
@@ -166,7 +170,7 @@ impl Replica {
         }
     }
 
-    /// `node` may be a leader that this copy has never heard of, and know an earlier incarnation of it.
+    /// `node` may be a leader that this replica has never heard of, and know an earlier incarnation of it.
     pub(super) fn call_back(&mut self, node: NodeId, now: Time) {
         if !self.peers.is_linked(node) {
             self.rejoin.callers.insert(node);
@@ -174,11 +178,11 @@ impl Replica {
         }
     }
 
-    /// Who the copies are, by this one's log and its map.
-    pub(super) fn company(&self) -> Company {
-        let mut company = self.raft.store().company();
-        company.merge((&self.wish.settled).into());
-        company
+    /// Who the replicas are, by this one's log and its map.
+    pub(super) fn known_replicas(&self) -> KnownReplicas {
+        let mut known_replicas = self.raft.store().known_replicas();
+        known_replicas.merge((&self.assignment.settled).into());
+        known_replicas
     }
 
     /// If `incarnation` is news, `node` may have restarted, and what it said before no longer counts.
@@ -194,11 +198,17 @@ impl Replica {
         }
     }
 
-    pub(super) fn handle_answer(&mut self, from: NodeId, term: Term, end: Point, company: Company) {
+    pub(super) fn handle_answer(
+        &mut self,
+        from: NodeId,
+        term: Term,
+        end: Point,
+        known_replicas: KnownReplicas,
+    ) {
         if end == Point::default() {
             self.checker.note_blank(from);
         }
-        self.rejoin.hear_of(company);
+        self.rejoin.hear_of(known_replicas);
         let Some(answer) = self.rejoin.answers.get_mut(&from) else { return self.try_to_join() };
         *answer = Answer::End(match *answer {
             Answer::Awaited | Answer::Waived => end,
@@ -209,10 +219,10 @@ impl Replica {
         self.try_to_join();
     }
 
-    /// Who must yet answer before this copy takes part.
+    /// Who must yet answer before this replica takes part.
     fn awaited(&self) -> BTreeSet<NodeId> {
-        let copies = self.rejoin.those(|answer| answer == Answer::Awaited);
-        copies.into_iter().chain(self.unheard_witnesses()).collect()
+        let replicas = self.rejoin.those(|answer| answer == Answer::Awaited);
+        replicas.into_iter().chain(self.unheard_witnesses()).collect()
     }
 
     pub(super) fn try_to_join(&mut self) {
@@ -222,7 +232,7 @@ impl Replica {
         }
         if Rule::NoVoteInLearntTerm.kept() {
             self.raft.become_follower(
-                self.rejoin.term.max(self.rejoin.company.since.term).max(self.term()).0,
+                self.rejoin.term.max(self.rejoin.known_replicas.since.term).max(self.term()).0,
                 raft::INVALID_ID,
             );
             // A vote for itself, in a race that it is not running, can elect no one.
@@ -231,11 +241,11 @@ impl Replica {
         self.rejoin.phase = Phase::Behind;
         self.rejoin.observe(self.end());
         if self.me == self.configuration().voters[0] {
-            self.lose_patience();
+            self.expire_election_timer();
         }
     }
 
-    pub(super) fn role_out_of_office(&self) -> Role {
+    pub(super) fn role_as_non_leader(&self) -> Role {
         let end = self.end();
         match self.rejoin.phase {
             Phase::Asking => Role::Waiting(self.awaited().into_iter().collect()),

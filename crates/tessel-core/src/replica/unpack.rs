@@ -1,6 +1,6 @@
 //! Reading the mutations in entries.
 //!
-//! A copy must never log an entry that it could not then apply, so it decodes each on arrival. It
+//! A replica must never log an entry that it could not then apply, so it decodes each on arrival. It
 //! keeps the last few, and so need not decode them again a moment later, when they are committed.
 //! They are found by their bytes, so it does not matter which of them the log has accepted.
 

@@ -1,12 +1,12 @@
-//! A host's only copy has no other to ask whether its disk is old, and its host may have gained
-//! copies since. So other nodes are its **witnesses**:
+//! A host's only replica has no other to ask whether its disk is old, and its host may have gained
+//! replicas since. So other nodes are its **witnesses**:
 //!
 //! - It starts on an order to move only once everyone whom any of its disks could take for a witness
 //!   has saved the map with that order.
 //! - After a restart it takes no part until it has a map as new as each witness's. That map names
-//!   the other copies, if there may be any, and `rejoin` goes on from there.
+//!   the other replicas, if there may be any, and `rejoin` goes on from there.
 //!
-//! The directory's copies are witnesses. If the only one is here, so are the permanent nodes, but a
+//! The directory's replicas are witnesses. If the only one is here, so are the permanent nodes, but a
 //! disk may be older than all of those. What it cannot know must come from outside it: the node's
 //! [`Seeds`] are witnesses too, and nothing moves until one of them is a member.
 
@@ -57,7 +57,7 @@ impl Witnesses {
         let named: BTreeSet<_> = named.map(|(&node, _)| node).collect();
         let permanent = others().filter(|(_, it)| it.permanent).map(|(&node, _)| node);
         let mut told: BTreeSet<_> = permanent.chain(keepers.iter().copied()).collect();
-        if map.hosts.get(&HostId::DIRECTORY).is_none_or(|copies| *copies != [me]) {
+        if map.hosts.get(&HostId::DIRECTORY).is_none_or(|replicas| *replicas != [me]) {
             return Self { asked: keepers, strangers: Vec::new(), told, anchors: None };
         }
         told.extend(&named);
@@ -73,41 +73,45 @@ impl Replica {
     }
 
     /// `node` has the map of `epoch` on its disk.
-    pub(super) fn take_testimony(&mut self, node: NodeId, epoch: u64) {
-        let newest = self.testimony.entry(node).or_default();
+    pub(super) fn note_witness_epoch(&mut self, node: NodeId, epoch: u64) {
+        let newest = self.witness_epochs.entry(node).or_default();
         *newest = epoch.max(*newest);
     }
 
-    /// The witnesses that may know of a newer map than this copy does.
+    /// The witnesses that may know of a newer map than this replica does.
     pub(super) fn unheard_witnesses(&self) -> impl Iterator<Item = NodeId> {
         let is_unheard = |node: &NodeId| {
-            let is_heard = self.testimony.get(node).is_some_and(|&it| it <= self.wish.epoch);
+            let is_heard =
+                self.witness_epochs.get(node).is_some_and(|&it| it <= self.assignment.epoch);
             self.needs_witnesses() && !is_heard && !self.rejoin.is_waived(*node)
         };
-        self.wish.witnesses.asked.iter().copied().filter(is_unheard)
+        self.assignment.witnesses.asked.iter().copied().filter(is_unheard)
     }
 
     /// The same, of those that are only an address.
     pub(super) fn unheard_seeds(&self) -> &[String] {
-        if self.needs_witnesses() { &self.wish.witnesses.strangers } else { &[] }
+        if self.needs_witnesses() { &self.assignment.witnesses.strangers } else { &[] }
     }
 
     fn needs_witnesses(&self) -> bool {
-        !self.rejoin.has_joined() && self.is_alone() && Rule::LoneCopyAsksWitnesses.kept()
+        !self.rejoin.has_joined() && self.is_alone() && Rule::LoneReplicaAsksWitnesses.kept()
     }
 
-    /// What keeps this copy from starting on the map's order, if it is the only one.
+    /// What keeps this replica from starting on the map's order, if it is the only one.
     pub(super) fn hindrance(&self) -> Option<Hindrance> {
-        let would_grow = self.is_alone() && self.wish.copies != [self.me];
-        let order =
-            self.wish.order.filter(|&order| would_grow && order > self.configuration().order)?;
-        let Witnesses { told, anchors, .. } = &self.wish.witnesses;
+        let would_grow = self.is_alone() && self.assignment.replicas != [self.me];
+        let order = self
+            .assignment
+            .order
+            .filter(|&order| would_grow && order > self.configuration().order)?;
+        let Witnesses { told, anchors, .. } = &self.assignment.witnesses;
         let is_waived = |node: &NodeId| self.rejoin.is_waived(*node);
-        let is_adrift = anchors.as_ref().is_some_and(|anchors| anchors.iter().all(is_waived));
-        if is_adrift && Rule::GrowthNeedsSeeds.kept() {
+        let lacks_seeds = anchors.as_ref().is_some_and(|anchors| anchors.iter().all(is_waived));
+        if lacks_seeds && Rule::GrowthNeedsSeeds.kept() {
             return Some(Hindrance::NoSeeds);
         }
-        let is_behind = |node: &NodeId| self.testimony.get(node) < Some(&order) && !is_waived(node);
+        let is_behind =
+            |node: &NodeId| self.witness_epochs.get(node) < Some(&order) && !is_waived(node);
         let behind: Vec<_> = told.iter().copied().filter(is_behind).collect();
         (!behind.is_empty() && Rule::GrowthIsWitnessed.kept())
             .then_some(Hindrance::Witnesses(behind))

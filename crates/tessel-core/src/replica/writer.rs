@@ -1,4 +1,4 @@
-//! A copy's side of its disk.
+//! A replica's side of its disk.
 //!
 //! A vote, a request for one, and the answer to an append all speak for the disk, so each waits
 //! until everything written before it is flushed. Nothing else waits: a leader's entries go to its
@@ -9,7 +9,7 @@
 use std::collections::VecDeque;
 
 use tessel_wire::log::{Ballot, Point, Record};
-use tessel_wire::replica::{Body, Message, Race};
+use tessel_wire::replica::{Body, ElectionKind, Message};
 use tessel_wire::{NodeId, Term};
 
 use super::log::Log;
@@ -78,7 +78,7 @@ impl Writer {
 fn speaks_for_disk(body: &Body) -> bool {
     match body {
         Body::Appended { .. } | Body::Mismatch { .. } => true,
-        Body::Canvass { race, .. } => *race != Race::Poll,
+        Body::RequestVote { kind, .. } => *kind != ElectionKind::PreVote,
         Body::Vote { binding, .. } => *binding,
         _ => false,
     }
@@ -104,7 +104,7 @@ impl Replica {
             self.writer.unflushed.push_back((number, log.store.end()));
             self.outbox.push(Effect::Disk(DiskJob::Append { host: self.host, number, records }));
         }
-        self.conform();
+        self.apply_configuration();
     }
 
     /// Sends or holds Raft's messages. What they speak of must have been written first.

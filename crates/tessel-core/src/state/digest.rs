@@ -25,7 +25,7 @@ impl State {
             variables,
             outcomes,
             subscribers,
-            ceiling,
+            timestamp_bound,
             watermark,
             forgotten,
             trace,
@@ -37,7 +37,7 @@ impl State {
         let (holders, exports) = (Vec::from_iter(holders), Vec::from_iter(exports));
         let records = (
             subscribers,
-            ceiling,
+            timestamp_bound,
             watermark,
             forgotten,
             trace,

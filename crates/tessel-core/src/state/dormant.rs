@@ -27,11 +27,11 @@ pub struct Bundle {
 #[derive(Clone)]
 enum Body {
     Memory(Arc<[Variable]>),
-    Disk(Arc<dyn Shelved>),
+    Disk(Arc<dyn Spilled>),
 }
 
 /// Records that the driver keeps out of memory, until this is dropped.
-pub trait Shelved: Send + Sync {
+pub trait Spilled: Send + Sync {
     /// Reads one back. If it cannot, it must stop the node.
     fn read(&self, slot: usize) -> Vec<u8>;
 }
@@ -52,17 +52,17 @@ impl Bundle {
     }
 
     /// Hands `write` a record for each variable, and from then on reads them from what it returns.
-    pub fn shelve<E>(
+    pub fn spill<E>(
         &self,
-        write: impl FnOnce(&mut dyn Iterator<Item = Vec<u8>>) -> Result<Arc<dyn Shelved>, E>,
+        write: impl FnOnce(&mut dyn Iterator<Item = Vec<u8>>) -> Result<Arc<dyn Spilled>, E>,
     ) -> Result<(), E> {
         let Body::Memory(variables) = self.body().clone() else { return Ok(()) };
-        let shelved = write(&mut variables.iter().map(encode))?;
-        *self.body() = Body::Disk(shelved);
+        let spilled = write(&mut variables.iter().map(encode))?;
+        *self.body() = Body::Disk(spilled);
         Ok(())
     }
 
-    pub(super) fn is_shelved(&self) -> bool {
+    pub(super) fn is_spilled(&self) -> bool {
         matches!(*self.body(), Body::Disk(_))
     }
 
@@ -70,7 +70,7 @@ impl Bundle {
         let body = self.body().clone();
         match body {
             Body::Memory(variables) => variables[slot].clone(),
-            Body::Disk(shelved) => decode(&shelved.read(slot)),
+            Body::Disk(spilled) => decode(&spilled.read(slot)),
         }
     }
 

@@ -1,6 +1,6 @@
 //! Reading dormant variables back, on any thread but the node's own.
 //!
-//! A fetch changes only which [`Bundle`] a copy keeps its dormant variables in, which is no part of
+//! A fetch changes only which [`Bundle`] a replica keeps its dormant variables in, which is no part of
 //! the replicated state. Waking them is a mutation like any other, and then finds them in memory.
 
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use tessel_wire::VarId;
 use super::Bundle;
 use super::heap::Sleeper;
 
-/// Dormant variables that a copy is about to wake.
+/// Dormant variables that a replica is about to wake.
 #[derive(Debug)]
 pub struct Fetch(pub(super) Vec<(VarId, Sleeper)>);
 

@@ -41,11 +41,11 @@ pub(super) enum Place {
     Dormant(Sleeper),
 }
 
-/// What mutations have left for this copy's disk to do. It is no part of the replicated state.
+/// What mutations have left for this replica's disk to do. It is no part of the replicated state.
 #[derive(Clone, Debug, Default)]
 pub struct Chores {
     /// Bundles that are still in memory.
-    pub unshelved: Vec<Arc<Bundle>>,
+    pub unspilled: Vec<Arc<Bundle>>,
     /// Large variables that have left the heap, and that nothing will bring back.
     pub bulky: Vec<Variable>,
     /// About how much smaller a new snapshot would be for what has been deleted since the last.
@@ -123,8 +123,8 @@ impl Heap {
     }
 
     /// Whether waking `var` would read the disk.
-    pub(super) fn is_shelved(&self, var: VarId) -> bool {
-        self.dormant.get(&var).is_some_and(|sleeper| sleeper.bundle.is_shelved())
+    pub(super) fn is_spilled(&self, var: VarId) -> bool {
+        self.dormant.get(&var).is_some_and(|sleeper| sleeper.bundle.is_spilled())
     }
 
     /// Nothing if none of them is dormant.
@@ -149,11 +149,11 @@ impl Heap {
     }
 
     /// Sends a variable that was fetched back to the disk, with the rest of its bundle.
-    pub(super) fn shelve_again(&mut self, var: VarId) {
+    pub(super) fn spill_again(&mut self, var: VarId) {
         let bundle = self.dormant.get(&var).map(|sleeper| &sleeper.bundle);
-        let is_listed = |it| self.chores.unshelved.last().is_some_and(|last| Arc::ptr_eq(last, it));
-        let bundle = bundle.filter(|it| !it.is_shelved() && !is_listed(it)).cloned();
-        self.chores.unshelved.extend(bundle);
+        let is_listed = |it| self.chores.unspilled.last().is_some_and(|last| Arc::ptr_eq(last, it));
+        let bundle = bundle.filter(|it| !it.is_spilled() && !is_listed(it)).cloned();
+        self.chores.unspilled.extend(bundle);
     }
 
     pub(super) fn live_mut(&mut self, var: VarId) -> Option<&mut Variable> {
@@ -186,7 +186,7 @@ impl Heap {
             Place::Live(live) => drop(self.live.insert(var, live)),
             Place::Dormant(sleeper) => drop(self.dormant.insert(var, sleeper)),
         }
-        self.shelve_again(var);
+        self.spill_again(var);
     }
 
     /// This and the next two return where the variables were.
@@ -197,7 +197,7 @@ impl Heap {
         for (slot, &(var, Live { born, .. })) in taken.iter().enumerate() {
             self.dormant.insert(var, Sleeper { bundle: bundle.clone(), slot, born });
         }
-        self.chores.unshelved.push(bundle);
+        self.chores.unspilled.push(bundle);
         taken.into_iter().map(|(var, live)| (var, Place::Live(live))).collect()
     }
 
@@ -256,7 +256,7 @@ impl Sleeper {
     }
 }
 
-/// Copies may bundle the same variables differently.
+/// Replicas may bundle the same variables differently.
 impl PartialEq for Sleeper {
     fn eq(&self, other: &Self) -> bool {
         self.born == other.born && self.read() == other.read()

@@ -1,5 +1,5 @@
 //! The replicated state of one host: its variables, and what it remembers of transactions,
-//! subscribers, holders, exports and its own copies.
+//! subscribers, holders, exports and its own replicas.
 //!
 //! It changes only by [`Mutation`]s and makes no decisions. A clone shares its memory with the
 //! original, so a snapshot is written from a clone while commits go on.
@@ -26,7 +26,7 @@ use tessel_wire::{
     VarId,
 };
 
-pub use dormant::{Bundle, Shelved};
+pub use dormant::{Bundle, Spilled};
 pub use fetch::{Fetch, Fetched};
 use heap::Place;
 pub use heap::{Chores, Heap, Scan};
@@ -41,7 +41,7 @@ pub struct State {
     /// Packed, so that they take little of the cache however many there once were.
     outcomes: IndexMap<TxId, Outcome, FxBuildHasher>,
     subscribers: BTreeSet<NodeId>,
-    ceiling: Timestamp,
+    timestamp_bound: Timestamp,
     watermark: Timestamp,
     forgotten: Timestamp,
     trace: TraceId,
@@ -119,8 +119,8 @@ impl State {
     }
 
     /// See [`Mutation::TimestampBound`].
-    pub fn ceiling(&self) -> Timestamp {
-        self.ceiling
+    pub fn timestamp_bound(&self) -> Timestamp {
+        self.timestamp_bound
     }
 
     /// See [`Mutation::Watermark`].
@@ -163,7 +163,7 @@ impl State {
         &self.exports
     }
 
-    /// Nothing if the host's copies have never moved.
+    /// Nothing if the host's replicas have never moved.
     pub fn configuration(&self) -> Option<&Configuration> {
         Some(&*self.configuration).filter(|configuration| !configuration.voters.is_empty())
     }
@@ -203,7 +203,7 @@ impl State {
         let outcomes =
             self.outcomes.into_iter().map(|(id, kept)| Mutation::Outcome(id, Some(kept)));
         [
-            Mutation::TimestampBound(self.ceiling),
+            Mutation::TimestampBound(self.timestamp_bound),
             Mutation::Watermark(self.watermark),
             Mutation::Forgotten(self.forgotten),
             Mutation::Configuration(self.configuration),
@@ -243,7 +243,7 @@ impl State {
                 Some(Mutation::Subscriber(node, self.subscribers.remove(&node)))
             }
             Mutation::TimestampBound(new) => {
-                Some(Mutation::TimestampBound(replace(&mut self.ceiling, new)))
+                Some(Mutation::TimestampBound(replace(&mut self.timestamp_bound, new)))
             }
             Mutation::Watermark(new) => {
                 Some(Mutation::Watermark(replace(&mut self.watermark, new)))

@@ -132,12 +132,12 @@ impl SpeculativeState {
 
     /// Whether these can be woken without reading the disk. If not, they are to be fetched.
     pub fn can_wake(&mut self, vars: &[VarId]) -> bool {
-        let is_shelved = vars.iter().any(|&var| self.state.variables.is_shelved(var));
-        if is_shelved {
+        let is_spilled = vars.iter().any(|&var| self.state.variables.is_spilled(var));
+        if is_spilled {
             // All of them, or the rest could be shelved by the time that these are back.
             self.wanted.extend(vars);
         }
-        !is_shelved
+        !is_spilled
     }
 
     /// Whether any variables are yet to be fetched.
@@ -162,8 +162,8 @@ impl SpeculativeState {
     }
 
     /// For those of them that are not to be woken after all.
-    pub fn shelve_again(&mut self, vars: &[VarId]) {
-        vars.iter().for_each(|&var| self.state.variables.shelve_again(var));
+    pub fn spill_again(&mut self, vars: &[VarId]) {
+        vars.iter().for_each(|&var| self.state.variables.spill_again(var));
     }
 
     /// The state as of [`Self::durable`], for a snapshot.

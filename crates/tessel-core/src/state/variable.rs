@@ -48,7 +48,7 @@ pub struct Items {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Refers(bool);
 
-/// It is only a hint, on which copies may differ.
+/// It is only a hint, on which replicas may differ.
 impl PartialEq for Refers {
     fn eq(&self, _: &Self) -> bool {
         true

@@ -1,7 +1,7 @@
 //! The retry loop: one attempt after another, until one commits or is confirmed.
 //!
 //! - No result reaches the caller unless the state it came from is confirmed or committed.
-//! - An attempt that saw a draft, or presumed a count, is never confirmed or parked. It commits
+//! - An attempt that saw a speculative value, or presumed a count, is never confirmed or parked. It commits
 //!   or runs again.
 //! - However a call ends, it leaves no request, lock or loan behind.
 
@@ -158,7 +158,7 @@ impl Call {
         let State { attempt, locks, noted, asked, .. } = self.tx.take().expect("as above").end();
         self.locks = Some(locks);
         (self.prefetch, self.retried) = (asked, matches!(noted, Some(Stop::Retry)));
-        self.learn_habit(&attempt.view);
+        self.record_takes(&attempt.view);
         let presumed = !attempt.presumed.is_empty();
         let finish = match &noted {
             Some(Stop::Error(error)) => return Err(error.clone()),
@@ -217,7 +217,7 @@ impl Call {
             // Of one that was cut short, little is known. It gets one try.
             let is_likely =
                 if saw_the_end { !changes.is_empty() } else { self.locks().attempt == 1 };
-            self.prefetch.may_ride = is_likely && only_sets && !attempt.is_holding();
+            self.prefetch.may_batch = is_likely && only_sets && !attempt.is_holding();
             self.locks().advance(&changes, saw_the_end);
             self.prefetch.changes = changes;
         }
@@ -227,7 +227,7 @@ impl Call {
         Locks::new(self.worker.drive(|session, now| session.names.priority(now)))
     }
 
-    fn learn_habit(&self, view: &View) {
+    fn record_takes(&self, view: &View) {
         if view.is_empty() {
             return;
         }
@@ -236,7 +236,7 @@ impl Call {
         if let [first, rest @ ..] = self.prefetch.takes()
             && view.known(*first).is_some_and(|known| known.had_no_item)
         {
-            session.habits.learn(*first, rest);
+            session.take_history.learn(*first, rest);
         }
     }
 
@@ -330,7 +330,7 @@ impl Call {
         must_stand: bool,
     ) -> Result<Finish, Error> {
         let (view, is_holding) = (&attempt.view, attempt.is_holding());
-        if view.has_draft() {
+        if view.has_speculative_value() {
             return Ok(Finish::Rerun);
         }
         let confirm = |(host, conditions)| {
@@ -348,7 +348,7 @@ impl Call {
         if attempt.view.has_recalled() {
             return Ok(self.confirm_conditions(attempt, true).await? == Finish::Done);
         }
-        Ok(!attempt.view.has_draft())
+        Ok(!attempt.view.has_speculative_value())
     }
 
     async fn park(&mut self, attempt: &Attempt) -> Result<Finish, Error> {

@@ -62,7 +62,7 @@ impl Tx {
             }
             if asks.is_empty() { Ok(()) } else { state.attempt.view.is_open() }
         })?;
-        self.add_guesses(&mut asks)?;
+        self.add_speculative_takes(&mut asks)?;
         let mut fetched = self.fetch(asks).await?;
         if fetched.conflict {
             return self.with(|_| Err(Stop::Conflict));
@@ -115,12 +115,16 @@ impl Tx {
     }
 
     /// An attempt's first take also asks where the session has been turning when that found nothing.
-    fn add_guesses(&self, asks: &mut Vec<Ask>) -> Result<(), Stop> {
+    fn add_speculative_takes(&self, asks: &mut Vec<Ask>) -> Result<(), Stop> {
         let [Ask { key, want: Want::Item { ref taken }, .. }] = asks[..] else { return Ok(()) };
-        let others = self.worker().session().habits.after(key).to_vec();
+        let others = self.worker().session().take_history.after(key).to_vec();
         if taken.is_empty() && !others.is_empty() {
             asks.extend(self.with(|State { locks, asked, .. }| {
-                Ok(if asked.takes() == [key] { locks.guesses(&others) } else { Vec::new() })
+                Ok(if asked.takes() == [key] {
+                    locks.speculative_takes(&others)
+                } else {
+                    Vec::new()
+                })
             })?);
         }
         Ok(())
@@ -237,14 +241,15 @@ impl State {
         for (ask, seen) in asks.into_iter().zip(seen) {
             self.locks.granted(&ask, &seen.found);
             let Ask { key, want, .. } = ask;
-            let is_guess = want == Want::Guess;
-            let want = if is_guess { Want::Item { taken: Taken::default() } } else { want };
+            let is_speculative_take = want == Want::SpeculativeTake;
+            let want =
+                if is_speculative_take { Want::Item { taken: Taken::default() } } else { want };
             let sighting =
                 Sighting { key, want, seen, until, term: Some(term), round: self.rounds_done };
             match sighting.want {
                 Want::Lock(_) => {}
                 _ if !sighting.is_apt() => return Err(inapt()),
-                _ if is_guess => drop(self.prefetched.insert(key, sighting)),
+                _ if is_speculative_take => drop(self.prefetched.insert(key, sighting)),
                 _ => out.sightings.push(sighting),
             }
         }

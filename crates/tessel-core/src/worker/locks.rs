@@ -50,14 +50,15 @@ impl Locks {
     /// Makes an ask that is about to be sent.
     pub fn ask(&mut self, key: Key, want: Want) -> Ask {
         let lock = self.lock(key, &want);
-        self.may_hold |= lock != Lock::None || matches!(want, Want::Item { .. } | Want::Guess);
+        self.may_hold |=
+            lock != Lock::None || matches!(want, Want::Item { .. } | Want::SpeculativeTake);
         Ask { key, want, lock }
     }
 
     /// Asks for an item of the first of these that has one. An attempt with locks makes no guesses.
-    pub fn guesses(&mut self, heads: &[Key]) -> Vec<Ask> {
+    pub fn speculative_takes(&mut self, heads: &[Key]) -> Vec<Ask> {
         let heads = if self.attempt == 1 { heads } else { &[] };
-        heads.iter().map(|&head| self.ask(head, Want::Guess)).collect()
+        heads.iter().map(|&head| self.ask(head, Want::SpeculativeTake)).collect()
     }
 
     /// Lets a batch answer these asks, if they are all of values, and it has not lost too often.
@@ -72,7 +73,7 @@ impl Locks {
     fn lock(&self, key: Key, want: &Want) -> Lock {
         match (self.attempt, want) {
             (1, _) => Lock::None,
-            // Takers often lose an item to one another. A lock on "empty" would hold up every put.
+            // Consumers often lose an item to one another. A lock on "empty" would hold up every put.
             (2, Want::Item { .. }) => Lock::None,
             (..SOLE_BOUNDS_FROM, Want::Within(_)) => Lock::Shared,
             (..SOLE_CHANGES_FROM, Want::Lock(Access::CHANGE)) => Lock::Shared,
@@ -119,7 +120,7 @@ fn access_of(ask: &Ask) -> Access {
     match (&ask.want, ask.lock) {
         (&Want::Lock(access), _) => access,
         (_, Lock::Exclusive | Lock::Batch) => Access::WRITE,
-        (Want::Item { .. } | Want::Guess, _) | (_, Lock::None) => Access::empty(),
+        (Want::Item { .. } | Want::SpeculativeTake, _) | (_, Lock::None) => Access::empty(),
         (Want::Exact | Want::IfFree | Want::Listing(_), Lock::Shared) => Access::READ,
         (Want::Within(_), Lock::Shared) => Access::CHANGE,
     }

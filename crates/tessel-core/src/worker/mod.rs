@@ -76,7 +76,7 @@ pub struct Next {
 /// A variable that holds items.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Items {
-    /// Concurrent takers each get a different item.
+    /// Concurrent consumers each get a different item.
     Bag(VarId),
     /// Strictly first in, first out.
     Queue(VarId),

@@ -10,7 +10,7 @@ use tessel_wire::{Access, Ask, Key, Want};
 use super::locks::Locks;
 
 /// How many sequences of takes a session remembers, and how long each may be.
-const HABITS: usize = 64;
+const MAX_SEQUENCES: usize = 64;
 const TAKES: usize = 8;
 
 /// What the last attempt suggests that the next will need.
@@ -22,7 +22,7 @@ pub struct Prefetch {
     takes: Vec<Key>,
     pub changes: Vec<(Key, Access)>,
     /// Whether it is likely to do no more than replace values that it reads.
-    pub may_ride: bool,
+    pub may_batch: bool,
 }
 
 impl Prefetch {
@@ -47,8 +47,8 @@ impl Prefetch {
         let asks = self.asks.iter().map(|(&key, want)| locks.ask(key, want.clone()));
         let mut asks: Vec<_> = asks.collect();
         locks.cover(&self.changes, &mut asks);
-        asks.extend(locks.guesses(&self.takes));
-        if self.may_ride && self.takes.is_empty() {
+        asks.extend(locks.speculative_takes(&self.takes));
+        if self.may_batch && self.takes.is_empty() {
             locks.offer_to_ride(&mut asks);
         }
         asks
@@ -57,16 +57,16 @@ impl Prefetch {
 
 /// For a bag or queue, those that this session went on to when it last found it empty.
 #[derive(Default)]
-pub struct Habits(FxHashMap<Key, Vec<Key>>);
+pub struct TakeHistory(FxHashMap<Key, Vec<Key>>);
 
-impl Habits {
+impl TakeHistory {
     pub fn after(&self, first: Key) -> &[Key] {
         self.0.get(&first).map_or(&[], Vec::as_slice)
     }
 
     pub fn learn(&mut self, first: Key, rest: &[Key]) {
         if self.after(first) != rest {
-            if self.0.len() == HABITS {
+            if self.0.len() == MAX_SEQUENCES {
                 self.0.clear();
             }
             self.0.insert(first, rest.to_vec());

@@ -55,7 +55,7 @@ pub(super) struct State {
     pub rounds_open: u32,
     pub running: Option<Running>,
     /// Each ask for an item lists those before it, so a bag has one such ask out at a time.
-    takers: BTreeMap<Items, Arc<AsyncMutex<()>>>,
+    consumers: BTreeMap<Items, Arc<AsyncMutex<()>>>,
 }
 
 impl State {
@@ -169,12 +169,12 @@ impl Tx {
 
     /// Takes the next item. Retries while there is none.
     pub async fn pop(&self, items: Items) -> Result<Value, Stop> {
-        self.run_as_taker(items, |attempt| attempt.pop(items)).await
+        self.run_as_consumer(items, |attempt| attempt.pop(items)).await
     }
 
     /// The item that [`Self::pop`] would take. Retries while there is none.
     pub async fn peek(&self, items: Items) -> Result<Value, Stop> {
-        self.run_as_taker(items, |attempt| attempt.peek(items)).await
+        self.run_as_consumer(items, |attempt| attempt.peek(items)).await
     }
 
     /// The exact number of items.
@@ -203,7 +203,7 @@ impl Tx {
             rounds_done: 0,
             rounds_open: 0,
             running: None,
-            takers: BTreeMap::new(),
+            consumers: BTreeMap::new(),
         };
         Self(Arc::new(Shared { worker, reason, priority, home, state: Mutex::new(Some(state)) }))
     }
@@ -271,13 +271,13 @@ impl Tx {
         }
     }
 
-    async fn run_as_taker(
+    async fn run_as_consumer(
         &self,
         items: Items,
         operation: impl Fn(&mut Attempt) -> Result<Value, Halt>,
     ) -> Result<Value, Stop> {
-        let takers = self.with(|state| Ok(state.takers.entry(items).or_default().clone()))?;
-        let _alone = takers.lock().await;
+        let consumers = self.with(|state| Ok(state.consumers.entry(items).or_default().clone()))?;
+        let _alone = consumers.lock().await;
         self.run(operation).await
     }
 }

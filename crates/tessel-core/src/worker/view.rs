@@ -3,7 +3,7 @@
 //! - An answer enters the view only when its span and those of all the conditions already there share a
 //!   timestamp. So whatever the body has been shown was all true at once.
 //! - Everything from one host is from one term.
-//! - A draft has no span, so a view that has one has only what came with it, from its batch.
+//! - A speculative value has no span, so a view that has one has only what came with it, from its batch.
 //! - Nothing leaves the view: what an abandoned branch saw still decided what the body did.
 
 use std::collections::BTreeMap;
@@ -41,7 +41,7 @@ impl Sighting {
         matches!(
             (&self.want, &self.seen.found),
             (_, Found::Count(_) | Found::Missing)
-                | (Want::Exact, Found::Value(_) | Found::Draft { .. })
+                | (Want::Exact, Found::Value(_) | Found::SpeculativeValue { .. })
                 | (Want::Listing(_), Found::Listing(_))
                 | (Want::Within(_), Found::Within)
                 | (Want::Item { .. }, Found::Item { .. })
@@ -54,7 +54,7 @@ impl Sighting {
             (Found::Value(_) | Found::Count(_) | Found::Listing(_), _) => {
                 Some(ReadCondition::Version(self.key, self.seen.version))
             }
-            (&Found::Draft { by, .. }, _) => Some(ReadCondition::LeftBy(self.key, by)),
+            (&Found::SpeculativeValue { by, .. }, _) => Some(ReadCondition::LeftBy(self.key, by)),
             (Found::Missing, _) => Some(ReadCondition::Version(self.key, Timestamp::NEVER)),
             (Found::Within, &Want::Within(bounds)) => Some(ReadCondition::Within(self.key, bounds)),
             (&Found::Item { index, .. }, _) => {
@@ -106,7 +106,7 @@ pub struct View {
     start: Timestamp,
     first_round: Option<u32>,
     many_rounds: bool,
-    has_draft: bool,
+    has_speculative_value: bool,
     has_recalled: bool,
 }
 
@@ -120,8 +120,8 @@ impl View {
     }
 
     /// Whether what it has seen may never come true, so that only a commit can settle it.
-    pub fn has_draft(&self) -> bool {
-        self.has_draft
+    pub fn has_speculative_value(&self) -> bool {
+        self.has_speculative_value
     }
 
     /// Whether some of it came from no host, and so may have been out of date from the start.
@@ -135,7 +135,11 @@ impl View {
 
     /// Fails if it can take in no other round.
     pub fn is_open(&self) -> Result<(), Stop> {
-        if self.has_draft && Rule::DraftsComeAlone.kept() { Err(Stop::Conflict) } else { Ok(()) }
+        if self.has_speculative_value && Rule::SpeculativeValuesComeAlone.kept() {
+            Err(Stop::Conflict)
+        } else {
+            Ok(())
+        }
     }
 
     /// What must be extended before `new` may be admitted, if anything.
@@ -151,7 +155,7 @@ impl View {
         for (condition, _) in old.chain(new).filter(|&(_, until)| until < at) {
             short.entry(condition.key().host()).or_default().push(condition);
         }
-        if short.is_empty() || !Rule::SpansOverlap.kept() {
+        if short.is_empty() || !Rule::IntervalsOverlap.kept() {
             return None;
         }
         let count = |host| self.hosts.get(host).map_or(0, |host| host.conditions.len());
@@ -200,7 +204,7 @@ impl View {
 
     /// Takes in an answer that needs no extension.
     pub fn admit(&mut self, new: Sighting) -> Result<(), Stop> {
-        self.has_draft |= matches!(new.seen.found, Found::Draft { .. });
+        self.has_speculative_value |= matches!(new.seen.found, Found::SpeculativeValue { .. });
         self.many_rounds |= *self.first_round.get_or_insert(new.round) != new.round;
         self.has_recalled |= new.term.is_none();
         if self.many_rounds || self.has_recalled {
@@ -279,7 +283,9 @@ impl Known {
     fn learn(&mut self, want: Want, seen: Seen) -> Result<bool, Stop> {
         self.had_no_item |= matches!((&seen.found, &want), (Found::Count(0), Want::Item { .. }));
         let content = match (seen.found, want) {
-            (Found::Value(value) | Found::Draft { value, .. }, _) => Some(Content::Value(value)),
+            (Found::Value(value) | Found::SpeculativeValue { value, .. }, _) => {
+                Some(Content::Value(value))
+            }
             // The host says that there is no other item, which must agree with those we have.
             (Found::Count(len), Want::Item { .. }) if len != self.items.len() as i64 => {
                 return Err(Stop::Conflict);

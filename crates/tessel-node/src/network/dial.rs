@@ -30,7 +30,7 @@ const CONNECT_EVERY: Duration = Duration::from_millis(100);
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 /// How long a connect may take, or a greeting. A busy peer is slow to greet, but the network's own
 /// faults show sooner, by [`STALL`].
-const PATIENCE: Duration = Duration::from_secs(1);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a message is held, and how long dialling goes on after the last.
 const HOLD: Duration = Duration::from_secs(1);
 /// How long a retransmission may go unacknowledged before a link is given up. It is the peer's
@@ -99,7 +99,7 @@ pub struct Dial {
     /// At most two, each with its deadline: the oldest and the newest.
     connecting: Vec<(Connection, Instant)>,
     /// One that has connected and said hello. There are then no others.
-    hailing: Option<Connection>,
+    awaiting_greeting: Option<Connection>,
     tries: usize,
     /// How many hellos it has sent.
     hellos: u32,
@@ -115,7 +115,7 @@ impl Dial {
         Self {
             peer,
             connecting: Vec::new(),
-            hailing: None,
+            awaiting_greeting: None,
             tries: 0,
             hellos: 0,
             due: now,
@@ -136,11 +136,11 @@ impl Dial {
 
     /// Whether the peer may already have taken this dial for the link.
     pub fn has_said_hello(&self) -> bool {
-        self.hailing.is_some()
+        self.awaiting_greeting.is_some()
     }
 
     pub fn note(&mut self, event: &Event) {
-        if let Some(connection) = &mut self.hailing {
+        if let Some(connection) = &mut self.awaiting_greeting {
             connection.note(event);
         }
     }
@@ -162,7 +162,8 @@ impl Dial {
             self.held = Vec::new();
             Progress::Refused
         });
-        let is_stale = self.held_until <= now && self.hailing.is_none() && !self.held.is_empty();
+        let is_stale =
+            self.held_until <= now && self.awaiting_greeting.is_none() && !self.held.is_empty();
         if is_stale && matches!(progress, Progress::Pending | Progress::Unwanted) {
             self.held = Vec::new();
             return Progress::Dropped;
@@ -172,15 +173,15 @@ impl Dial {
 
     fn step(&mut self, dialler: &mut Dialler, now: Instant) -> Result<Progress, Broken> {
         if let Some(connection) = self.take_connected()? {
-            self.hail(connection, dialler)?;
-            self.due = now + PATIENCE * (1 << self.hellos.min(MAX_DOUBLINGS));
+            self.send_hello(connection, dialler)?;
+            self.due = now + CONNECT_TIMEOUT * (1 << self.hellos.min(MAX_DOUBLINGS));
             self.hellos += 1;
         }
-        if let Some(connection) = &mut self.hailing {
+        if let Some(connection) = &mut self.awaiting_greeting {
             match connection.receive_opening()? {
                 None => {}
                 Some(Greeting::Peer(link)) => {
-                    let connection = self.hailing.take().expect("it greeted");
+                    let connection = self.awaiting_greeting.take().expect("it greeted");
                     return Ok(Progress::Linked(connection.into(), link));
                 }
                 // The peer's own dial is on its way.
@@ -201,13 +202,13 @@ impl Dial {
     }
 
     fn connect(&mut self, dialler: &mut Dialler, now: Instant) -> io::Result<()> {
-        self.hailing = None;
+        self.awaiting_greeting = None;
         self.due = now + dialler.pause(CONNECT_EVERY);
         self.connecting.retain(|(_, deadline)| now < *deadline);
         self.connecting.truncate(1);
         if let Some(address) = dialler.addresses.pick(self.peer, self.tries, now) {
             self.tries += 1;
-            let deadline = now + dialler.pause(PATIENCE);
+            let deadline = now + dialler.pause(CONNECT_TIMEOUT);
             self.connecting.push((dialler.connect(self.peer, address)?, deadline));
         }
         Ok(())
@@ -229,19 +230,23 @@ impl Dial {
         Ok(None)
     }
 
-    fn hail(&mut self, mut connection: Connection, dialler: &mut Dialler) -> Result<(), Broken> {
+    fn send_hello(
+        &mut self,
+        mut connection: Connection,
+        dialler: &mut Dialler,
+    ) -> Result<(), Broken> {
         dialler.watch(&connection)?;
         connection.set_session(dialler.identity.map(Identity::dial));
         let (cluster, link) = (dialler.addresses.map.cluster, dialler.next_link());
         connection.queue_opening(&Hello::Peer { cluster, from: dialler.me, to: self.peer, link });
         connection.flush()?;
-        self.hailing = Some(connection);
+        self.awaiting_greeting = Some(connection);
         Ok(())
     }
 
     fn rest(&mut self, dialler: &Dialler, now: Instant) {
         self.connecting.clear();
-        self.hailing = None;
+        self.awaiting_greeting = None;
         self.due = now + dialler.pause(RETRY_AFTER);
     }
 }

@@ -8,8 +8,8 @@ mod addresses;
 mod bulk;
 mod dial;
 mod framing;
-mod lanes;
 mod links;
+mod shm_channels;
 #[cfg(test)]
 mod tests;
 mod workers;
@@ -27,7 +27,7 @@ use tessel_wire::{ClusterMap, NodeId, limits};
 use self::links::Links;
 use self::workers::Workers;
 use crate::NodeError;
-use crate::door::{Caller, Door};
+use crate::acceptor::{Acceptor, Caller};
 use crate::mailbox::Mail;
 use crate::reactor::{Owner, Reactor};
 
@@ -36,18 +36,23 @@ const WORKERS_SLICE: Duration = Duration::from_millis(1);
 
 pub struct Network {
     reactor: Reactor,
-    door: Door,
+    acceptor: Acceptor,
     links: Links,
     workers: Workers,
     inputs: Vec<Input>,
 }
 
 impl Network {
-    pub fn new(me: NodeId, map: Arc<ClusterMap>, reactor: Reactor, door: Door) -> io::Result<Self> {
+    pub fn new(
+        me: NodeId,
+        map: Arc<ClusterMap>,
+        reactor: Reactor,
+        acceptor: Acceptor,
+    ) -> io::Result<Self> {
         let links =
-            Links::new(me, map, reactor.registry()?, reactor.mailbox.clone(), door.identity());
+            Links::new(me, map, reactor.registry()?, reactor.mailbox.clone(), acceptor.identity());
         let workers = Workers::new(&reactor.registry()?, reactor.has_cores_to_spare)?;
-        Ok(Self { reactor, door, links, workers, inputs: Vec::new() })
+        Ok(Self { reactor, acceptor, links, workers, inputs: Vec::new() })
     }
 
     pub fn set_map(&mut self, map: Arc<ClusterMap>) {
@@ -62,12 +67,12 @@ impl Network {
     pub fn wait(&mut self, deadline: Option<Instant>) -> io::Result<()> {
         let deadline = deadline.into_iter().chain(self.next_timer()).min();
         let mut callers = Vec::new();
-        for (owner, event) in self.reactor.wait(deadline, Some(self.workers.lanes()))? {
+        for (owner, event) in self.reactor.wait(deadline, Some(self.workers.shm_channels()))? {
             match owner {
                 Owner::Worker(id) => self.workers.note(id, event),
                 Owner::Peer(peer) => self.links.note(peer, event),
                 Owner::Listener | Owner::Stranger(_) => {
-                    callers.extend(self.door.note(owner, event))
+                    callers.extend(self.acceptor.note(owner, event))
                 }
                 Owner::Mailbox | Owner::Founder => {}
             }
@@ -82,8 +87,11 @@ impl Network {
         if !self.inputs.is_empty() || self.workers.readers() + self.workers.writers() > 0 {
             return Some(now);
         }
-        let timers =
-            [self.links.next_timer(now), self.door.next_timer(), self.workers.lanes().next_timer()];
+        let timers = [
+            self.links.next_timer(now),
+            self.acceptor.next_timer(),
+            self.workers.shm_channels().next_timer(),
+        ];
         timers.into_iter().flatten().min()
     }
 
@@ -93,23 +101,23 @@ impl Network {
             Hello::Peer { cluster, from, to, link } => {
                 match self.links.check(cluster, from, to, link) {
                     Ok(()) => self.links.admit(from, link, caller.connection, &mut self.inputs),
-                    Err(rejection) => self.door.refuse(caller, rejection),
+                    Err(rejection) => self.acceptor.refuse(caller, rejection),
                 }
             }
             Hello::Founder | Hello::Map => {
-                self.door.dismiss(caller, &Greeting::Map(self.links.map().clone()));
+                self.acceptor.dismiss(caller, &Greeting::Map(self.links.map().clone()));
             }
         }
     }
 
-    /// A lane takes a second descriptor, so none is given out once half of them are in use.
+    /// A shared-memory channel takes a second descriptor, so none is given out once half of them are in use.
     fn admit_worker(&mut self, hello: Hello, caller: Caller) {
-        let (used, room) = (self.workers.descriptors(), self.door.room_for_workers());
+        let (used, room) = (self.workers.descriptors(), self.acceptor.room_for_workers());
         if used >= room || self.workers.len() >= limits::CONNECTIONS {
-            return self.door.refuse(caller, Rejection::Full);
+            return self.acceptor.refuse(caller, Rejection::Full);
         }
-        let wants_lane = hello == Hello::LocalWorker && !caller.over_tcp && used < room / 2;
-        self.workers.admit(caller, wants_lane, self.door.unix_name(), &mut self.inputs);
+        let wants_shm = hello == Hello::LocalWorker && !caller.over_tcp && used < room / 2;
+        self.workers.admit(caller, wants_shm, self.acceptor.unix_name(), &mut self.inputs);
     }
 
     /// Hands over what has arrived, with the time. It is an error if the node must stop.
@@ -123,13 +131,13 @@ impl Network {
         for mail in self.reactor.mailbox.collect() {
             match mail {
                 Mail::Input(input) => self.inputs.push(input),
-                Mail::Attach(stream) => self.door.attach(stream),
+                Mail::Attach(stream) => self.acceptor.attach(stream),
                 Mail::Resolved(peer, found) => self.links.resolved(peer, found, now),
                 Mail::Seeded(_) => {}
                 Mail::Stop(why) => return Err(why),
             }
         }
-        self.door.poll(now);
+        self.acceptor.poll(now);
         self.links.poll(now, &mut self.inputs);
         hand_over(&mut self.inputs);
         let until = Instant::now() + WORKERS_SLICE;

@@ -17,9 +17,9 @@ use tessel_wire::worker::{Response, ToWorker};
 use tessel_wire::{RequestId, Timestamp, frame, limits};
 
 use super::bulk;
-use super::lanes::Lanes;
+use super::shm_channels::ShmChannels;
+use crate::acceptor::Caller;
 use crate::connection::{Broken, Connection};
-use crate::door::Caller;
 use crate::reactor::{Owner, Registry};
 
 const READ_BYTES: usize = 32 << 10;
@@ -34,7 +34,7 @@ const DROP_BYTES: usize = 16 * limits::TRANSACTION_BYTES;
 
 struct Worker {
     connection: Connection,
-    /// If it has a lane.
+    /// If it has a shared-memory channel.
     seat: Option<usize>,
     in_readers: bool,
     in_writers: bool,
@@ -42,12 +42,12 @@ struct Worker {
 
 /// Whose turn it is.
 #[derive(Default)]
-struct Rota {
+struct RoundRobin {
     readers: VecDeque<ConnId>,
     writers: VecDeque<ConnId>,
 }
 
-impl Rota {
+impl RoundRobin {
     /// Lines a worker up for whatever it can do now.
     fn enter(&mut self, id: ConnId, worker: &mut Worker) {
         let connection = &worker.connection;
@@ -64,28 +64,34 @@ impl Rota {
 
 pub struct Workers {
     workers: FxHashMap<ConnId, Worker>,
-    rota: Rota,
-    lanes: Lanes,
+    round_robin: RoundRobin,
+    shm_channels: ShmChannels,
     joined: u64,
     buffer: Box<[u8]>,
 }
 
 impl Workers {
     pub fn new(registry: &Registry, has_ringer: bool) -> io::Result<Self> {
-        let (lanes, buffer) = (Lanes::new(has_ringer)?, vec![0; READ_BYTES].into());
-        registry.add_bell(lanes.hub().bell())?;
-        Ok(Self { workers: FxHashMap::default(), rota: Rota::default(), lanes, joined: 0, buffer })
+        let (shm_channels, buffer) = (ShmChannels::new(has_ringer)?, vec![0; READ_BYTES].into());
+        registry.add_bell(shm_channels.hub().bell())?;
+        Ok(Self {
+            workers: FxHashMap::default(),
+            round_robin: RoundRobin::default(),
+            shm_channels,
+            joined: 0,
+            buffer,
+        })
     }
 
-    pub fn lanes(&self) -> &Lanes {
-        &self.lanes
+    pub fn shm_channels(&self) -> &ShmChannels {
+        &self.shm_channels
     }
 
-    /// A worker that cannot be given a lane is served on its socket.
+    /// A worker that cannot be given a shared-memory channel is served on its socket.
     pub fn admit(
         &mut self,
         caller: Caller,
-        wants_lane: bool,
+        wants_shm: bool,
         socket: Option<String>,
         inputs: &mut Vec<Input>,
     ) {
@@ -96,14 +102,14 @@ impl Workers {
         if let Err(error) = watched.and_then(|()| connection.hand_to(Owner::Worker(id))) {
             return tracing::warn!(%error, "cannot admit a worker");
         }
-        let lane = wants_lane.then(|| self.lanes.open(id, connection.socket()).ok()).flatten();
-        let (seat, lane) = lane.unzip();
-        match lane {
-            Some(lane) => connection.set_lane(lane),
+        let shm = wants_shm.then(|| self.shm_channels.open(id, connection.socket()).ok()).flatten();
+        let (seat, shm) = shm.unzip();
+        match shm {
+            Some(shm) => connection.set_shm(shm),
             None => connection.queue_opening(&Greeting::Worker { socket }),
         }
         let mut worker = Worker { connection, seat, in_readers: false, in_writers: false };
-        self.rota.enter(id, &mut worker);
+        self.round_robin.enter(id, &mut worker);
         self.workers.insert(id, worker);
         inputs.push(Input::WorkerJoined(id, role));
     }
@@ -111,20 +117,20 @@ impl Workers {
     pub fn note(&mut self, id: ConnId, event: &Event) {
         if let Some(worker) = self.workers.get_mut(&id) {
             worker.connection.note(event);
-            self.rota.enter(id, worker);
+            self.round_robin.enter(id, worker);
         }
     }
 
     pub fn note_calls(&mut self) {
-        for id in self.lanes.take_calls() {
+        for id in self.shm_channels.take_calls() {
             let worker = self.workers.get_mut(&id).expect("a seat is given up with its connection");
             worker.connection.note_call();
-            self.rota.enter(id, worker);
+            self.round_robin.enter(id, worker);
         }
     }
 
     pub fn descriptors(&self) -> usize {
-        self.workers.len() + self.lanes.len()
+        self.workers.len() + self.shm_channels.len()
     }
 
     pub fn len(&self) -> usize {
@@ -133,23 +139,23 @@ impl Workers {
 
     /// How many are waiting to be read from.
     pub fn readers(&self) -> usize {
-        self.rota.readers.len()
+        self.round_robin.readers.len()
     }
 
     /// How many are waiting to be written to.
     pub fn writers(&self) -> usize {
-        self.rota.writers.len()
+        self.round_robin.writers.len()
     }
 
     /// Reads from the worker whose turn it is.
     pub fn read_next(&mut self, inputs: &mut Vec<Input>) {
-        let Some(id) = self.rota.readers.pop_front() else { return };
+        let Some(id) = self.round_robin.readers.pop_front() else { return };
         let Some(worker) = self.workers.get_mut(&id) else { return };
         worker.in_readers = false;
         let received = receive(id, worker, &mut self.buffer, inputs);
-        self.lanes.ring_soon(worker.connection.take_alert());
+        self.shm_channels.ring_soon(worker.connection.take_alert());
         match received {
-            Ok(()) => self.rota.enter(id, worker),
+            Ok(()) => self.round_robin.enter(id, worker),
             Err(why) => self.remove(id, &why, inputs),
         }
     }
@@ -163,30 +169,30 @@ impl Workers {
         let is_behind = worker.connection.unsent() >= SPARE_BYTES;
         let lighter = is_behind.then(|| bulk::spare(message)).flatten();
         frame::put(lighter.as_ref().unwrap_or(message), worker.connection.outbox());
-        self.rota.enter(id, worker);
+        self.round_robin.enter(id, worker);
     }
 
     /// Writes once to each worker that has something to be sent, for as long as `slice` allows.
     pub fn flush(&mut self, slice: Duration, inputs: &mut Vec<Input>) {
         let began = Instant::now();
-        self.lanes.hold_off_watchdog(began);
+        self.shm_channels.hold_off_watchdog(began);
         for _ in 0..self.writers() {
             self.write_next(inputs);
             if began.elapsed() >= slice {
                 break;
             }
         }
-        self.lanes.ring();
+        self.shm_channels.ring();
     }
 
     fn write_next(&mut self, inputs: &mut Vec<Input>) {
-        let Some(id) = self.rota.writers.pop_front() else { return };
+        let Some(id) = self.round_robin.writers.pop_front() else { return };
         let Some(worker) = self.workers.get_mut(&id) else { return };
         worker.in_writers = false;
         let flushed = worker.connection.flush();
-        self.lanes.ring_soon(worker.connection.take_alert());
+        self.shm_channels.ring_soon(worker.connection.take_alert());
         match flushed {
-            Ok(()) => self.rota.enter(id, worker),
+            Ok(()) => self.round_robin.enter(id, worker),
             Err(why) => {
                 // A worker's last words release its commits, and it need not wait for an answer.
                 _ = receive(id, worker, &mut self.buffer, inputs);
@@ -205,7 +211,7 @@ impl Workers {
             frame::put(&complaint, worker.connection.outbox());
             _ = worker.connection.flush();
         }
-        worker.seat.into_iter().for_each(|seat| self.lanes.close(seat));
+        worker.seat.into_iter().for_each(|seat| self.shm_channels.close(seat));
         inputs.push(Input::WorkerLeft(id));
     }
 }

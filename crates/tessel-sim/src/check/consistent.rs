@@ -2,7 +2,7 @@
 //!
 //! That state is a prefix of the serial order. A leader that is about to be deposed may add some
 //! commits of its own, which are then dropped, but even those are seen whole or not at all. So are
-//! the commits whose drafts the attempt was shown, which must have followed on from that same state.
+//! the commits whose speculative values the attempt was shown, which must have followed on from that same state.
 
 use std::collections::BTreeSet;
 
@@ -18,7 +18,9 @@ pub fn check(history: &History, serial: &Serial) -> Verdict {
         let saw_one_state = |ops: &[Op]| {
             serial.place_of(id, ops).is_some() || saw_dropped_commits(history, serial, id, ops)
         };
-        if !saw_one_state(&attempt.ops) && !saw_one_state(&after_drafts(history, attempt)) {
+        if !saw_one_state(&attempt.ops)
+            && !saw_one_state(&after_speculative_values(history, attempt))
+        {
             return Promise::Consistent
                 .broken(format!("no one state explains attempt {id:?}: {attempt:?}"));
         }
@@ -26,13 +28,13 @@ pub fn check(history: &History, serial: &Serial) -> Verdict {
     Ok(())
 }
 
-/// All that was done by the commits behind an attempt's drafts, and behind theirs, and then by it.
-fn after_drafts(history: &History, attempt: &Attempt) -> Vec<Op> {
-    let (mut writers, mut next) = (BTreeSet::new(), attempt.drafts.clone());
+/// All that was done by the commits behind an attempt's speculative values, and behind theirs, and then by it.
+fn after_speculative_values(history: &History, attempt: &Attempt) -> Vec<Op> {
+    let (mut writers, mut next) = (BTreeSet::new(), attempt.speculative_values.clone());
     while let Some(id) = next.pop() {
         let commit = &history.commits[&id];
         if writers.insert((commit.sent, commit.attempt)) {
-            next.extend(&history.attempt(commit.attempt).drafts);
+            next.extend(&history.attempt(commit.attempt).speculative_values);
         }
     }
     let attempts = writers.into_iter().map(|(_, id)| history.attempt(id)).chain([attempt]);

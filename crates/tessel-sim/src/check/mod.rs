@@ -32,7 +32,7 @@ pub enum Promise {
     Reclaimed,
     /// P6: every call commits or parks, in a bounded number of attempts.
     Progress,
-    /// A host's copies agree, and nothing is left behind.
+    /// A host's replicas agree, and nothing is left behind.
     Tidy,
     /// The code's own assertions hold.
     NoPanic,

@@ -56,10 +56,10 @@ pub fn never_early(history: &History, serial: &Serial) -> Verdict {
     }
 }
 
-/// Every copy has just what is `reachable`, all of it live. Every node must be up.
+/// Every replica has just what is `reachable`, all of it live. Every node must be up.
 pub fn nothing_else(world: &World, reachable: &BTreeSet<VarId>) -> Verdict {
-    for (&host, copies) in &world.map().hosts {
-        for state in copies.iter().filter_map(|&id| Some(world.node(id)?.state(host)?.state())) {
+    for (&host, replicas) in &world.map().hosts {
+        for state in replicas.iter().filter_map(|&id| Some(world.node(id)?.state(host)?.state())) {
             let mut kept = state.heap().clone().into_births().map(|(var, _)| var);
             if let Some(var) = kept.find(|var| !reachable.contains(var) && !var.is_inborn()) {
                 return Promise::Reclaimed

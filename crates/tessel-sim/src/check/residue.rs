@@ -1,4 +1,4 @@
-//! Once all is quiet, a host's copies are equal and nothing is left behind.
+//! Once all is quiet, a host's replicas are equal and nothing is left behind.
 
 use tessel_wire::TxId;
 use tessel_wire::log::Outcome;
@@ -26,13 +26,16 @@ pub fn check(world: &World, fences: Fences) -> Verdict {
         is_idle(&node(id).status())?;
     }
     for id in world.nodes() {
-        let mut copies = node(id).status().copies.into_iter();
-        if let Some(stray) = copies.find(|copy| !world.map().hosts[&copy.host].contains(&id)) {
+        let mut replicas = node(id).status().copies.into_iter();
+        if let Some(stray) =
+            replicas.find(|replica| !world.map().hosts[&replica.host].contains(&id))
+        {
             return Promise::Tidy.broken(format!("node {id} still has host {}", stray.host));
         }
     }
-    for (&host, copies) in &world.map().hosts {
-        let states: Vec<_> = copies.iter().map(|&id| Some(node(id).state(host)?.state())).collect();
+    for (&host, replicas) in &world.map().hosts {
+        let states: Vec<_> =
+            replicas.iter().map(|&id| Some(node(id).state(host)?.state())).collect();
         let Some(state) = states[0].filter(|_| states.iter().all(|state| *state == states[0]))
         else {
             return Promise::Tidy.broken(format!("the copies of host {host} differ"));
@@ -52,7 +55,7 @@ pub fn check(world: &World, fences: Fences) -> Verdict {
 
 fn is_idle(status: &NodeStatus) -> Verdict {
     let gateway = [status.gateway.parked, status.gateway.watches, status.gateway.rounds];
-    let leaders = status.copies.iter().filter_map(|copy| copy.leader.as_ref());
+    let leaders = status.copies.iter().filter_map(|replica| replica.leader.as_ref());
     let held = leaders.flat_map(|leader| [leader.watches, leader.waiting]).chain(gateway);
     match held.sum() {
         0u64 => Ok(()),

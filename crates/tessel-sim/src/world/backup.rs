@@ -178,10 +178,11 @@ impl World {
             _ => Member { token: member.token ^ 1 << 40, ..member },
         };
         let members = (1..=hardware.nodes).map(membership::member).map(listed).collect();
-        let ceiling = backup.hosts.values().map(State::ceiling).max().unwrap_or_default();
+        let timestamp_bound =
+            backup.hosts.values().map(State::timestamp_bound).max().unwrap_or_default();
         let first = |host| {
             let mut state = backup.hosts.get(&host).cloned().unwrap_or(State::founding(host));
-            state.apply(Mutation::TimestampBound(ceiling));
+            state.apply(Mutation::TimestampBound(timestamp_bound));
             Snapshot::restored(state)
         };
         let world = Self::start(hardware, seed, placement::found(ClusterId(seed), members), first);
@@ -212,7 +213,7 @@ impl World {
             retried: None,
             confirmed: None,
             parked: Vec::new(),
-            drafts: Vec::new(),
+            speculative_values: Vec::new(),
         };
         let mut history = self.history.borrow_mut();
         let (hosts, verdicts) = (Vec::new(), vec![(at, Some(timestamp))]);

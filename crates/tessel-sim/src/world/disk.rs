@@ -1,4 +1,4 @@
-//! One node's disk: a log that its copies share, and a snapshot for each.
+//! One node's disk: a log that its replicas share, and a snapshot for each.
 //!
 //! A crash keeps what was flushed and any prefix of the rest. A saved snapshot drops the records
 //! that it covers, and a rewrite drops those before it, so recovery cannot lean on them.
@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use tessel_core::disk::{DiskEvent, Snapshot, Stored, StoredCopy};
+use tessel_core::disk::{DiskEvent, Snapshot, Stored, StoredReplica};
 use tessel_core::state::State;
 use tessel_wire::log::{Point, Record};
 use tessel_wire::{ClusterMap, HostId, frame};
@@ -17,7 +17,7 @@ use crate::dice::Dice;
 #[derive(Clone, Default)]
 pub struct Platter {
     pub map: Arc<ClusterMap>,
-    pub copies: BTreeMap<HostId, Files>,
+    pub replicas: BTreeMap<HostId, Files>,
 }
 
 #[derive(Clone, Default)]
@@ -55,19 +55,19 @@ impl Disk {
         first: impl Fn(HostId) -> Snapshot,
     ) -> Self {
         let files = |host| Files { snapshot: Some(first(host)), records: Vec::new() };
-        let copies = hosts.map(|host| (host, files(host))).collect();
-        Self { platter: Platter { map: map.clone(), copies }, ..Self::default() }
+        let replicas = hosts.map(|host| (host, files(host))).collect();
+        Self { platter: Platter { map: map.clone(), replicas }, ..Self::default() }
     }
 
     pub fn has_snapshot(&self, host: HostId) -> bool {
-        self.platter.copies.get(&host).is_some_and(|files| files.snapshot.is_some())
+        self.platter.replicas.get(&host).is_some_and(|files| files.snapshot.is_some())
     }
 
     pub fn is_idle(&self) -> bool {
         self.unflushed.is_empty() && self.unsaved.is_empty()
     }
 
-    /// Saves the map, and deletes the copies that have no other work left.
+    /// Saves the map, and deletes the replicas that have no other work left.
     pub fn finish_chores(&mut self) -> Vec<DiskEvent> {
         let saved = self.next_map.as_ref().map(|map| DiskEvent::MapSaved(map.epoch));
         self.platter.map = self.next_map.take().unwrap_or(self.platter.map.clone());
@@ -76,7 +76,7 @@ impl Disk {
                 && self.unsaved.iter().all(|(other, _)| other != host)
         };
         let done: Vec<_> = self.discards.extract_if(.., is_done).collect();
-        self.platter.copies.retain(|host, _| !done.contains(host));
+        self.platter.replicas.retain(|host, _| !done.contains(host));
         saved.into_iter().chain(done.into_iter().map(DiskEvent::Discarded)).collect()
     }
 
@@ -96,7 +96,7 @@ impl Disk {
     pub fn finish_flush(&mut self, log_limit: usize) -> Vec<DiskEvent> {
         let mut reached = BTreeMap::new();
         for append in self.unflushed.drain(..std::mem::take(&mut self.flushing)) {
-            let files = self.platter.copies.entry(append.host).or_default();
+            let files = self.platter.replicas.entry(append.host).or_default();
             files.records.extend(append.records);
             let rewrite = files.records.iter().rposition(|it| matches!(it, Record::Rewrite(..)));
             files.drop_oldest(rewrite.unwrap_or(0));
@@ -105,7 +105,7 @@ impl Disk {
         let mut events = Vec::new();
         for (host, number) in reached {
             events.push(DiskEvent::Flushed(host, number));
-            if self.platter.copies[&host].records.len() > log_limit {
+            if self.platter.replicas[&host].records.len() > log_limit {
                 events.push(DiskEvent::WantSnapshot(host));
             }
         }
@@ -125,7 +125,7 @@ impl Disk {
 
     pub fn finish_save(&mut self) -> Option<DiskEvent> {
         let (host, snapshot) = self.unsaved.pop_front()?;
-        let (files, point) = (self.platter.copies.entry(host).or_default(), snapshot.point);
+        let (files, point) = (self.platter.replicas.entry(host).or_default(), snapshot.point);
         files.snapshot = Some(snapshot);
         files.drop_covered(point);
         Some(DiskEvent::Saved(host, point))
@@ -139,7 +139,7 @@ impl Disk {
         let kept = if written_none || dice.chance(0.3) { 0 } else { dice.below(written.len() + 1) };
         let lost = written.len() - kept;
         for (host, record) in written.into_iter().take(kept) {
-            self.platter.copies.entry(host).or_default().records.push(record);
+            self.platter.replicas.entry(host).or_default().records.push(record);
         }
         for _ in 0..dice.below(self.unsaved.len() + 1) {
             self.finish_save();
@@ -150,7 +150,7 @@ impl Disk {
         for host in std::mem::take(&mut self.discards).into_iter().filter(|_| dice.chance(0.5)) {
             self.platter.map = next_map.clone().unwrap_or(self.platter.map.clone());
             self.platter
-                .copies
+                .replicas
                 .entry(host)
                 .or_default()
                 .records
@@ -161,19 +161,19 @@ impl Disk {
     }
 
     pub fn recover(&mut self) -> Stored {
-        self.platter.copies.iter_mut().map(|(&host, files)| (host, files.recover())).collect()
+        self.platter.replicas.iter_mut().map(|(&host, files)| (host, files.recover())).collect()
     }
 }
 
 impl Files {
-    fn recover(&mut self) -> StoredCopy {
-        let copy = StoredCopy::replay(self.snapshot.clone(), self.records.iter().cloned())
+    fn recover(&mut self) -> StoredReplica {
+        let replica = StoredReplica::replay(self.snapshot.clone(), self.records.iter().cloned())
             .expect("an undamaged log joins up with its snapshot");
         // As the real store does, so that entries which the replay dropped stay dropped.
-        if let (Some(snapshot), []) = (&copy.snapshot, &copy.entries[..]) {
+        if let (Some(snapshot), []) = (&replica.snapshot, &replica.entries[..]) {
             self.records.push(Record::Restart(snapshot.point));
         }
-        copy
+        replica
     }
 
     /// Drops the oldest records, as far as a snapshot at `point` stands for them.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use tessel_core::node::Input;
-use tessel_core::state::{Bundle, Shelved};
+use tessel_core::state::{Bundle, Spilled};
 use tessel_wire::log::{Mutation, Record};
 use tessel_wire::reclaim::{Holder, Residence};
 use tessel_wire::worker::Request;
@@ -29,7 +29,7 @@ impl DormantReads {
 
 struct Records(Vec<Vec<u8>>, Arc<AtomicU64>);
 
-impl Shelved for Records {
+impl Spilled for Records {
     fn read(&self, slot: usize) -> Vec<u8> {
         self.1.fetch_add(1, Ordering::Relaxed);
         self.0[slot].clone()
@@ -54,10 +54,10 @@ impl World {
         self.spawn(0, async move |context| drop(context.worker.request(request).await));
     }
 
-    pub(super) fn shelve(&mut self, bundle: &Bundle) {
+    pub(super) fn spill(&mut self, bundle: &Bundle) {
         let reads = self.dormant_reads.all.clone();
         let Ok(()) =
-            bundle.shelve::<Infallible>(|records| Ok(Arc::new(Records(records.collect(), reads))));
+            bundle.spill::<Infallible>(|records| Ok(Arc::new(Records(records.collect(), reads))));
     }
 
     pub(super) fn look_for(&mut self, node: NodeId, holder: &Holder) {

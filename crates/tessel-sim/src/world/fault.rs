@@ -1,7 +1,7 @@
 //! Everything that can be done to the world.
 //!
 //! A fault that does not apply, such as pausing a node that is down, does nothing. Nor does one
-//! that the promises do not cover: a host never has two copies short of their disks, or its only one.
+//! that the promises do not cover: a host never has two replicas short of their disks, or its only one.
 
 use std::time::Duration;
 
@@ -72,7 +72,7 @@ pub enum Comeback {
     Ancient,
     /// Nothing.
     Empty,
-    /// One of its copies is unreadable, and so blank.
+    /// One of its replicas is unreadable, and so blank.
     Damaged,
     /// What it held before it was a member, which is only its token.
     Unenrolled,
@@ -213,11 +213,11 @@ impl World {
             return;
         }
         if comeback != Comeback::Intact && self.may_lose_disk(node) {
-            let damaged = self.dice.pick(&self.map.copies_on(node).collect::<Vec<_>>());
+            let damaged = self.dice.pick(&self.map.replicas_on(node).collect::<Vec<_>>());
             let map = self.map.clone();
             let founded = match comeback {
                 Comeback::Unenrolled => self.enrol_old_folder(node),
-                Comeback::Refounded => map.copies_on(node).collect(),
+                Comeback::Refounded => map.replicas_on(node).collect(),
                 _ => Vec::new(),
             };
             let machine = self.machine(node);
@@ -225,7 +225,7 @@ impl World {
             machine.seeds.retain(|_| comeback != Comeback::Ancient);
             match comeback {
                 Comeback::Old | Comeback::Ancient => machine.disk.platter = machine.backup.clone(),
-                Comeback::Damaged => drop(machine.disk.platter.copies.remove(&damaged)),
+                Comeback::Damaged => drop(machine.disk.platter.replicas.remove(&damaged)),
                 _ => machine.disk.platter = Disk::founding(&map, founded.into_iter()).platter,
             }
             self.probes.hit("node came back with an old, empty or damaged disk");
@@ -236,16 +236,18 @@ impl World {
 
     fn may_lose_disk(&self, node: NodeId) -> bool {
         let machine = |node: NodeId| &self.machines[node.0 as usize - 1];
-        let sound = |copy: NodeId| copy == node || !(machine(copy).suspect || self.is_dying(copy));
-        let is_alone = |map: &ClusterMap| map.copies_on(node).any(|it| map.hosts[&it].len() == 1);
-        // Once copies move, any two nodes may share a host, or once have.
+        let sound = |replica: NodeId| {
+            replica == node || !(machine(replica).suspect || self.is_dying(replica))
+        };
+        let is_alone = |map: &ClusterMap| map.replicas_on(node).any(|it| map.hosts[&it].len() == 1);
+        // Once replicas move, any two nodes may share a host, or once have.
         let mut company = match self.ordered {
             true => self.all_nodes(),
-            false => self.map.copies_on(node).flat_map(|host| self.map.holders(host)).collect(),
+            false => self.map.replicas_on(node).flat_map(|host| self.map.holders(host)).collect(),
         }
         .into_iter();
         company.all(sound)
-            && self.map.copies_on(node).next().is_some()
+            && self.map.replicas_on(node).next().is_some()
             && !is_alone(&self.map)
             && !self.is_newborn(node)
     }

@@ -59,11 +59,13 @@ impl World {
                 self.note_jolt(None);
             }
         }
-        let is_lost = |copy: &&NodeId| ailing.contains(copy) || self.map.has_dismissed(**copy);
-        let short = |copies: &[NodeId]| 2 * copies.iter().filter(is_lost).count() >= copies.len();
+        let is_lost =
+            |hosted: &&NodeId| ailing.contains(hosted) || self.map.has_dismissed(**hosted);
+        let short =
+            |replicas: &[NodeId]| 2 * replicas.iter().filter(is_lost).count() >= replicas.len();
         let troubled = self.health.delays_excused
             || self.is_stormy()
-            || self.map.hosts.values().any(|copies| short(copies))
+            || self.map.hosts.values().any(|replicas| short(replicas))
             || self.moving_voters().any(|voters| short(&voters));
         self.health.ailing = ailing;
 
@@ -88,10 +90,10 @@ impl World {
 
     fn ails(&mut self, id: NodeId) -> bool {
         let caught_up = self.node(id).is_some_and(|node| {
-            let copies = node.status().copies;
-            // A newcomer, or a copy that has been left out, takes nothing from its host by lagging.
-            let mut voting = copies.iter().filter(|copy| self.has_vote(copy.host, id));
-            voting.all(|copy| matches!(copy.replica.role, Role::Follower | Role::Leader))
+            let replicas = node.status().copies;
+            // A newcomer, or a replica that has been left out, takes nothing from its host by lagging.
+            let mut voting = replicas.iter().filter(|hosted| self.has_vote(hosted.host, id));
+            voting.all(|hosted| matches!(hosted.replica.role, Role::Follower | Role::Leader))
         });
         let epoch = self.map.epoch;
         let machine = self.machine(id);

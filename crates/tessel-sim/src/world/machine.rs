@@ -150,7 +150,7 @@ impl World {
                 self.machine(id).disk.start_save(host, *snapshot, encodes);
                 self.after_disk(id, takes, Event::Saved);
             }
-            Effect::Disk(DiskJob::Shelve(bundle)) => self.shelve(&bundle),
+            Effect::Disk(DiskJob::Spill(bundle)) => self.spill(&bundle),
             Effect::Disk(DiskJob::Fetch(host, fetch)) => {
                 let takes = self.dice.span(us(200), ms(30));
                 let event = DiskEvent::Fetched(host, fetch.read());

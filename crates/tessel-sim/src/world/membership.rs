@@ -29,7 +29,7 @@ pub enum Order {
     Stand(NodeId, Standing),
     /// It is no longer drained.
     Undrain(NodeId),
-    /// It is noted as absent, as the steward would after 45 seconds.
+    /// It is noted as absent, as the placement controller would after 45 seconds.
     Miss(NodeId),
 }
 
@@ -101,13 +101,13 @@ impl World {
             !is_short && !self.is_newborn(other)
         };
         let may = self.map.moves.is_empty()
-            && self.map.hosts.values().all(|copies| copies.len() > 1)
+            && self.map.hosts.values().all(|replicas| replicas.len() > 1)
             && self.all_nodes().into_iter().all(is_whole);
         self.machine(node).condemned |= may;
         may
     }
 
-    /// Whether it may have been declared gone, and its copies are yet to be rebuilt.
+    /// Whether it may have been declared gone, and its replicas are yet to be rebuilt.
     pub(super) fn is_dying(&self, node: NodeId) -> bool {
         self.machines[node.0 as usize - 1].condemned && self.map.members.contains_key(&node)
     }
@@ -154,11 +154,12 @@ impl World {
         }
     }
 
-    /// A copy that restarts before a gone node is replaced waits for it, until an operator says not to.
+    /// A replica that restarts before a gone node is replaced waits for it, until an operator says not to.
     pub(super) fn stop_waiting_for_the_gone(&mut self) {
         let map = self.map.clone();
         for &gone in map.members.keys().filter(|&&node| map.has_dismissed(node)) {
-            map.copies_on(gone).for_each(|host| self.tell_nodes(&Request::Override { host, gone }));
+            map.replicas_on(gone)
+                .for_each(|host| self.tell_nodes(&Request::Override { host, gone }));
         }
     }
 
@@ -173,11 +174,11 @@ impl World {
     pub(super) fn attend_to_seeds(&mut self) {
         for id in self.nodes() {
             let Some(report) = self.node(id).map(|node| node.status()) else { continue };
-            let copies = || report.copies.iter().map(|copy| &copy.replica);
-            if copies().any(|copy| copy.hindrance == Some(Hindrance::NoSeeds)) {
+            let replicas = || report.copies.iter().map(|hosted| &hosted.replica);
+            if replicas().any(|hosted| hosted.hindrance == Some(Hindrance::NoSeeds)) {
                 self.restart_with_seeds(id);
             }
-            if copies().any(|copy| !copy.unheard_seeds.is_empty()) {
+            if replicas().any(|hosted| !hosted.unheard_seeds.is_empty()) {
                 self.machine(id).seeds.clone().into_iter().for_each(|it| self.fetch_map(id, it));
             }
         }
@@ -225,7 +226,7 @@ impl World {
         }
     }
 
-    /// The voters of each host that is moving, by the log of each of its copies.
+    /// The voters of each host that is moving, by the log of each of its replicas.
     pub(super) fn moving_voters(&self) -> impl Iterator<Item = Vec<NodeId>> {
         self.map.moves.keys().flat_map(|&host| self.voters(host))
     }
@@ -238,7 +239,8 @@ impl World {
 
     fn voters(&self, host: HostId) -> impl Iterator<Item = Vec<NodeId>> {
         let reports = self.map.holders(host).filter_map(|node| Some(self.node(node)?.status()));
-        let copies = reports.flat_map(|report| report.copies).filter(move |copy| copy.host == host);
-        copies.map(|copy| copy.replica.voters)
+        let replicas =
+            reports.flat_map(|report| report.copies).filter(move |hosted| hosted.host == host);
+        replicas.map(|hosted| hosted.replica.voters)
     }
 }

@@ -134,7 +134,7 @@ impl World {
         first: impl Fn(HostId) -> Snapshot,
     ) -> Self {
         let map = Arc::new(map);
-        let machine = |&node| Machine::new(Disk::starting(&map, map.copies_on(node), &first));
+        let machine = |&node| Machine::new(Disk::starting(&map, map.replicas_on(node), &first));
         let mut world = Self {
             machines: map.members.keys().map(machine).collect(),
             map,
@@ -177,7 +177,7 @@ impl World {
         self.hardware.pace
     }
 
-    /// Where the copies are.
+    /// Where the replicas are.
     pub fn map(&self) -> &ClusterMap {
         &self.map
     }
@@ -192,11 +192,11 @@ impl World {
         self.machines[id.0 as usize - 1].process.as_ref().map(|process| &process.node)
     }
 
-    /// The copy that leads `host` in the latest term that any copy does.
+    /// The replica that leads `host` in the latest term that any replica does.
     pub fn leader(&self, host: HostId) -> Option<NodeId> {
         let reigns = self.map.holders(host).filter_map(|id| {
-            let copy = self.node(id)?.status().copies.into_iter().find(|c| c.host == host)?;
-            copy.leader.map(|_| (copy.replica.term, id))
+            let hosted = self.node(id)?.status().copies.into_iter().find(|c| c.host == host)?;
+            hosted.leader.map(|_| (hosted.replica.term, id))
         });
         reigns.max().map(|(_, id)| id)
     }

@@ -13,8 +13,13 @@ fn batches_commit_many_times_a_round_and_starve_no_one() {
                 commits_under(world, &[Append(A)], ms(200), &[Read(B), Append(A), Append(C)])?;
             assert!(call.attempts.len() <= 3, "{call:?}");
             let attempts: Vec<_> = world.history().attempts().map(|(_, it)| it.clone()).collect();
-            let drafts = attempts.iter().filter(|it| !it.drafts.is_empty()).count();
-            assert!(drafts * 3 > attempts.len(), "{drafts} drafts in {} attempts", attempts.len());
+            let speculative_values =
+                attempts.iter().filter(|it| !it.speculative_values.is_empty()).count();
+            assert!(
+                speculative_values * 3 > attempts.len(),
+                "{speculative_values} drafts in {} attempts",
+                attempts.len()
+            );
             Ok(())
         });
     }
@@ -43,7 +48,7 @@ fn line_up(world: &mut World, bodies: &[Vec<Step>]) -> Verdict<Vec<usize>> {
 }
 
 #[test]
-fn a_call_that_does_otherwise_with_a_draft_runs_again() {
+fn a_call_that_does_otherwise_with_a_speculative_value_runs_again() {
     for otherwise in [vec![], vec![Read(B)], vec![Set(B)], vec![Retry], vec![Fail]] {
         tell(|world| {
             let first = vec![Append(A)];
@@ -51,7 +56,7 @@ fn a_call_that_does_otherwise_with_a_draft_runs_again() {
             let calls = line_up(world, &[vec![Append(A)], vec![Append(A)], vec![fickle]])?;
             world.run_for(ms(200));
             let call = the_call(world, calls[2]);
-            assert!(!call.attempts[1].drafts.is_empty(), "{call:?}");
+            assert!(!call.attempts[1].speculative_values.is_empty(), "{call:?}");
             assert_eq!(call.attempts.len(), 3);
             Ok(())
         });
@@ -123,7 +128,10 @@ fn a_batch_of_one_busy_key_among_several_does_not_wait_for_the_others() {
         let calls = line_up(world, &bodies)?;
         world.run_for(ms(55));
         assert!(calls[..5].iter().all(|&call| the_call(world, call).end.is_some()));
-        assert_eq!(world.history().attempts().filter(|(_, it)| !it.drafts.is_empty()).count(), 4);
+        assert_eq!(
+            world.history().attempts().filter(|(_, it)| !it.speculative_values.is_empty()).count(),
+            4
+        );
         Ok(())
     });
 }

@@ -133,9 +133,9 @@ fn outcomes_and_fences_do_not_pile_up_behind_a_paused_worker() {
             world.inflict(Fault::Disconnect(2));
         }
         world.run_for(ms(20_000));
-        let copies =
+        let replicas =
             world.nodes().into_iter().flat_map(|id| world.node(id).unwrap().status().copies);
-        assert!(copies.map(|copy| copy.outcomes).max() <= Some(1));
+        assert!(replicas.map(|replica| replica.outcomes).max() <= Some(1));
         Ok(())
     });
 }
@@ -216,8 +216,8 @@ fn a_stand_in_drops_an_aborted_prepare_while_the_home_stays_silent() {
         world.inflict(Fault::KillWorker(2));
         world.inflict(Fault::Pause(ONE));
         world.run_for(ms(1000));
-        let stand_in = world.node(world.leader(HostId(1)).unwrap()).unwrap();
-        assert!(stand_in.status().copies.iter().all(|copy| copy.undecided == 0));
+        let interim_leader = world.node(world.leader(HostId(1)).unwrap()).unwrap();
+        assert!(interim_leader.status().copies.iter().all(|replica| replica.undecided == 0));
         Ok(())
     });
 }
@@ -241,7 +241,7 @@ fn a_body_sees_the_lost_commits_of_only_one_of_two_cut_off_leaders() {
             world.run_for(ms(100));
         }
         world.call(1, [ReadMany(vec![A, A2])]);
-        // The first leader's timestamps run past its ceiling, and in among the second's.
+        // The first leader's timestamps run past its timestamp bound, and in among the second's.
         for _ in 0..40 {
             world.call(0, [Set(A)]);
             world.run_for(ms(30));
@@ -255,8 +255,8 @@ fn a_body_sees_the_lost_commits_of_only_one_of_two_cut_off_leaders() {
 #[test]
 fn a_fence_is_swept_by_a_later_leader_that_no_one_speaks_to() {
     let outcomes = |world: &World| {
-        let copy = world.node(NodeId(3)).and_then(|node| node.state(HostId(2)));
-        copy.expect("node 3 mirrors host 2").state().outcomes().count()
+        let replica = world.node(NodeId(3)).and_then(|node| node.state(HostId(2)));
+        replica.expect("node 3 mirrors host 2").state().outcomes().count()
     };
     tell(|world| {
         world.inflict(Fault::SkewWorker(0, Duration::from_secs(86_400)));
@@ -274,8 +274,8 @@ fn a_fence_is_swept_by_a_later_leader_that_no_one_speaks_to() {
 #[test]
 fn a_silent_leader_is_seldom_probed_and_its_successor_answers_unasked() -> Verdict {
     let mut world = World::ready(5, 5, 0)?;
-    let has_no_copy = |node: &NodeId| world.map().holders(HostId(1)).all(|it| it != *node);
-    let stranger = world.nodes().into_iter().find(has_no_copy).expect("two nodes have none");
+    let has_no_replica = |node: &NodeId| world.map().holders(HostId(1)).all(|it| it != *node);
+    let stranger = world.nodes().into_iter().find(has_no_replica).expect("two nodes have none");
     let is_probe = move |packet: &Packet| {
         let is_for_host =
             matches!(&packet.message, PeerMessage::ToHost(it) if it.host == HostId(1));

@@ -23,8 +23,8 @@ fn largest(first: Key, nth: u64) -> Vec<Step> {
 }
 
 fn terms(world: &World) -> Vec<Term> {
-    let copies = world.nodes().into_iter().flat_map(|id| world.node(id).unwrap().status().copies);
-    copies.map(|copy| copy.replica.term).collect()
+    let replicas = world.nodes().into_iter().flat_map(|id| world.node(id).unwrap().status().copies);
+    replicas.map(|hosted| hosted.replica.term).collect()
 }
 
 #[track_caller]
@@ -87,8 +87,8 @@ fn a_snapshot_of_the_largest_values_crosses_a_slow_link_with_no_election() {
         world.inflict(Fault::Kill(NodeId(2)));
         world.run_for(ms(1000));
         let term = |world: &World| {
-            let copies = world.node(ONE).unwrap().status().copies;
-            copies.into_iter().find(|copy| copy.host == A.host()).unwrap().replica.term
+            let replicas = world.node(ONE).unwrap().status().copies;
+            replicas.into_iter().find(|hosted| hosted.host == A.host()).unwrap().replica.term
         };
         let (before, began) = (term(world), world.now());
         world.inflict(Fault::Restart(NodeId(2), Comeback::Empty));

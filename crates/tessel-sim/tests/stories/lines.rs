@@ -118,7 +118,7 @@ fn a_prepare_that_is_aborted_before_its_flush_casts_no_doubt_on_its_leader() {
 }
 
 #[test]
-fn pushes_slow_down_for_a_long_line_of_takers() {
+fn pushes_slow_down_for_a_long_line_of_consumers() {
     tell(|world| {
         let shape = Shape::Queue { capacity: None };
         let queue = Items::Queue(world.create(0, [Create(HostId(1), shape)])?[0]);

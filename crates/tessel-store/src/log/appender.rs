@@ -1,4 +1,4 @@
-//! The log's hot path. It never waits for the keeper: with no segment ready, the one in use grows.
+//! The log's hot path. It never waits for the maintainer: with no segment ready, the one in use grows.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -9,14 +9,14 @@ use super::ledger::SharedLedger;
 use super::manifest::{FIRST_OFFSET, Segment};
 use super::replay::Replay;
 use crate::error::{Doing, Result};
-use crate::file::{self, Shelf};
+use crate::file::{self, OwnedDir};
 
 /// The most memory that is kept from one batch to the next.
 const BUFFER_BYTES: usize = 1 << 20;
 
 /// After an error it must not be used again: a second flush can succeed though the data is gone.
 pub struct Appender {
-    shelf: Shelf,
+    dir: OwnedDir,
     ledger: SharedLedger,
     tail: Tail,
     next_batch: u64,
@@ -25,9 +25,9 @@ pub struct Appender {
 
 impl Appender {
     /// Makes what was read back durable, and seals it.
-    pub fn resume(shelf: &Shelf, Replay { ledger, unsealed, .. }: Replay) -> Result<Self> {
+    pub fn resume(dir: &OwnedDir, Replay { ledger, unsealed, .. }: Replay) -> Result<Self> {
         let ((segment, end), next_batch) = (ledger.tail(), ledger.next_batch());
-        let tail = Tail::open(shelf, segment, end)?;
+        let tail = Tail::open(dir, segment, end)?;
         if !unsealed.is_empty() {
             // Written again, since a failed flush leaves pages that can be read but count as clean.
             tail.write(&unsealed, end - unsealed.len() as u64)?;
@@ -37,14 +37,14 @@ impl Appender {
         // The seal has overwritten any torn batch's header, which must not come back.
         tail.flush()?;
         let ledger = SharedLedger::new(ledger);
-        Ok(Self { shelf: shelf.clone(), ledger, tail, next_batch, buffer: Vec::new() })
+        Ok(Self { dir: dir.clone(), ledger, tail, next_batch, buffer: Vec::new() })
     }
 
     pub fn ledger(&self) -> &SharedLedger {
         &self.ledger
     }
 
-    /// Makes a batch durable. Returns whether the keeper may now have something to do.
+    /// Makes a batch durable. Returns whether the maintainer may now have something to do.
     pub fn append(&mut self, batch: &Batch) -> Result<bool> {
         let header = batch::encode(self.next_batch, batch, &mut self.buffer);
         let rolled = self.make_room()?;
@@ -72,7 +72,7 @@ impl Appender {
             return Ok(false);
         }
         let Some(next) = self.ledger.lock().roll() else { return Ok(false) };
-        self.tail = Tail::open(&self.shelf, next, FIRST_OFFSET)?;
+        self.tail = Tail::open(&self.dir, next, FIRST_OFFSET)?;
         Ok(true)
     }
 }
@@ -86,8 +86,8 @@ struct Tail {
 }
 
 impl Tail {
-    fn open(shelf: &Shelf, segment: Segment, end: u64) -> Result<Self> {
-        let path = shelf.path.join(segment.name());
+    fn open(dir: &OwnedDir, segment: Segment, end: u64) -> Result<Self> {
+        let path = dir.path.join(segment.name());
         let file = File::options().write(true).open(&path).doing("open", &path)?;
         Ok(Self { segment, path, file, end })
     }

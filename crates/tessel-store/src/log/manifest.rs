@@ -13,7 +13,7 @@ use tessel_wire::log::Ballot;
 use tessel_wire::{HostId, frame};
 
 use crate::error::{Doing, Result};
-use crate::file::{self, STEP_BYTES, Shelf, Writer};
+use crate::file::{self, OwnedDir, STEP_BYTES, Writer};
 
 const MANIFEST: &str = "manifest";
 const SEGMENT_PREFIX: &str = "segment-";
@@ -37,8 +37,8 @@ pub struct Manifest {
 }
 
 impl Manifest {
-    pub fn load(shelf: &Shelf) -> Result<Self> {
-        let mut reader = shelf.open(MANIFEST)?;
+    pub fn load(dir: &OwnedDir) -> Result<Self> {
+        let mut reader = dir.open(MANIFEST)?;
         let manifest: Self = reader.value()?;
         if manifest.segments.is_empty() || manifest.first_batch > i64::MAX as u64 {
             return Err(reader.damage("it describes no log"));
@@ -46,8 +46,8 @@ impl Manifest {
         Ok(manifest)
     }
 
-    pub fn save(&self, shelf: &Shelf) -> Result<()> {
-        shelf.save(MANIFEST, self)
+    pub fn save(&self, dir: &OwnedDir) -> Result<()> {
+        dir.save(MANIFEST, self)
     }
 }
 
@@ -63,20 +63,20 @@ pub struct Segment {
 
 impl Segment {
     /// Gives a file that is not listed a new life, keeping whatever blocks it has.
-    pub fn prepare(shelf: &Shelf, slot: u64, size: u64) -> Result<Self> {
-        let segment = Self { slot, size, salt: file::draw_for(&shelf.path)? };
-        let path = shelf.path.join(segment.name());
+    pub fn prepare(dir: &OwnedDir, slot: u64, size: u64) -> Result<Self> {
+        let segment = Self { slot, size, salt: file::draw_for(&dir.path)? };
+        let path = dir.path.join(segment.name());
         let file = file::private().open(&path).doing("create", &path)?;
         resize(&file, &path, size)?;
-        Writer::start(&file, &path, shelf.owner)?.put(&frame::encode(&segment))?;
+        Writer::start(&file, &path, dir.owner)?.put(&frame::encode(&segment))?;
         file::flush(&file, &path, File::sync_all)?;
-        file::sync_folder(&shelf.path)?;
+        file::sync_folder(&dir.path)?;
         Ok(segment)
     }
 
     /// All of its bytes.
-    pub fn read(self, shelf: &Shelf) -> Result<Vec<u8>> {
-        let mut reader = shelf.open(&self.name())?;
+    pub fn read(self, dir: &OwnedDir) -> Result<Vec<u8>> {
+        let mut reader = dir.open(&self.name())?;
         if reader.value::<Self>()? != self {
             return Err(reader.damage("it is not the segment that the manifest lists"));
         }
@@ -107,9 +107,9 @@ fn resize(file: &File, path: &Path, size: u64) -> Result<()> {
 }
 
 /// Makes an empty log.
-pub fn create(shelf: &Shelf) -> Result<()> {
-    let segments = vec![Segment::prepare(shelf, 0, SMALLEST_SEGMENT)?];
-    Manifest { segments, ..Manifest::default() }.save(shelf)
+pub fn create(dir: &OwnedDir) -> Result<()> {
+    let segments = vec![Segment::prepare(dir, 0, SMALLEST_SEGMENT)?];
+    Manifest { segments, ..Manifest::default() }.save(dir)
 }
 
 /// Whether a file of this name is part of the log.

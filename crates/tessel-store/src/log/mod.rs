@@ -1,4 +1,4 @@
-//! The one log that a node's copies share.
+//! The one log that a node's replicas share.
 //!
 //! It is a run of numbered *batches*, each one write and one flush, laid in *segments*. A segment
 //! is filled before it is needed and reused afterwards, so a flush has no metadata to write. The
@@ -11,14 +11,14 @@
 
 mod appender;
 mod batch;
-mod keeper;
 mod ledger;
+mod maintainer;
 mod manifest;
 mod replay;
 
 pub use appender::Appender;
-pub use keeper::{Keeper, Limit};
 pub use ledger::SharedLedger;
+pub use maintainer::{Limit, Maintainer};
 pub use manifest::{create, owns};
 pub use replay::{History, Replay, read};
 

@@ -9,7 +9,7 @@ use super::batch::{self, Batch};
 use super::ledger::Ledger;
 use super::manifest::{FIRST_OFFSET, Manifest, Segment};
 use crate::error::{Result, StoreError};
-use crate::file::Shelf;
+use crate::file::OwnedDir;
 
 /// Everything in the log, up to any torn write at its end.
 pub struct Replay {
@@ -28,19 +28,19 @@ pub struct History {
     pub floor: u64,
 }
 
-pub fn read(shelf: &Shelf) -> Result<Replay> {
-    let manifest = Manifest::load(shelf)?;
+pub fn read(dir: &OwnedDir) -> Result<Replay> {
+    let manifest = Manifest::load(dir)?;
     let mut replay = Replay::new(&manifest);
     // Every batch before this one is known to have been durable.
     let mut witnessed = manifest.next_batch;
     for &segment in &manifest.segments {
-        let bytes = segment.read(shelf)?;
-        let rest = replay.take_batches(shelf, segment, &bytes)?;
+        let bytes = segment.read(dir)?;
+        let rest = replay.take_batches(dir, segment, &bytes)?;
         witnessed = witnessed.max(batch::highest_number(rest, segment.salt).unwrap_or(0));
     }
     let next = replay.ledger.next_batch();
     if witnessed > next {
-        let path = shelf.path.join(replay.ledger.tail().0.name());
+        let path = dir.path.join(replay.ledger.tail().0.name());
         let problem = format!("the log breaks off at batch {next}, which had been flushed");
         return Err(StoreError::damaged(&path, problem));
     }
@@ -65,14 +65,14 @@ impl Replay {
     /// Takes the batches that carry the log on, and returns the bytes after them.
     fn take_batches<'a>(
         &mut self,
-        shelf: &Shelf,
+        dir: &OwnedDir,
         segment: Segment,
         bytes: &'a [u8],
     ) -> Result<&'a [u8]> {
         let mut rest = &bytes[FIRST_OFFSET as usize..];
         while let Some((body, room)) = batch::take(rest, segment.salt, self.ledger.next_batch()) {
             let batch: Batch = frame::decode(body)
-                .map_err(|error| StoreError::damaged(&shelf.path.join(segment.name()), error))?;
+                .map_err(|error| StoreError::damaged(&dir.path.join(segment.name()), error))?;
             self.unsealed.clear();
             self.unsealed.extend_from_slice(&rest[..room]);
             rest = &rest[room..];

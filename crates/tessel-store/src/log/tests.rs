@@ -6,14 +6,14 @@ use std::os::unix::fs::FileExt;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use tempfile::TempDir;
-use tessel_core::disk::{Snapshot, StoredCopy};
+use tessel_core::disk::{Snapshot, StoredReplica};
 use tessel_wire::log::{Entry, Point, Record};
 use tessel_wire::{ClusterMap, HostId, Term, frame};
 
 use super::batch::{self, Header};
 use super::ledger::Ledger;
 use super::manifest::{FIRST_OFFSET, Manifest, Segment};
-use crate::file::{self, Owner, Shelf};
+use crate::file::{self, OwnedDir, Owner};
 use crate::snapshot::{self, Saved};
 
 const HOST: HostId = HostId(1);
@@ -68,22 +68,22 @@ fn the_entry_that_disagrees_with_a_leaders_snapshot_is_kept() {
     assert_eq!(retired(&[entries(1, 2..=5), entries(1, 6..=9)], point(2, 5)), 0);
 }
 
-fn new_log() -> (TempDir, Shelf) {
+fn new_log() -> (TempDir, OwnedDir) {
     let root = TempDir::new().unwrap();
-    let shelf = Shelf { path: root.path().into(), owner: Owner::default() };
-    super::create(&shelf).unwrap();
-    (root, shelf)
+    let dir = OwnedDir { path: root.path().into(), owner: Owner::default() };
+    super::create(&dir).unwrap();
+    (root, dir)
 }
 
 #[test]
 fn a_header_from_an_earlier_life_of_a_segment_means_nothing() {
-    let (_root, shelf) = new_log();
-    let segment = Manifest::load(&shelf).unwrap().segments[0];
-    let file = file::private().open(shelf.path.join(segment.name())).unwrap();
+    let (_root, dir) = new_log();
+    let segment = Manifest::load(&dir).unwrap().segments[0];
+    let file = file::private().open(dir.path.join(segment.name())).unwrap();
     file.write_all_at(&Header::seal(9).to_bytes(segment.salt), 2 * FIRST_OFFSET).unwrap();
-    assert!(super::read(&shelf).is_err());
-    super::create(&shelf).unwrap();
-    assert!(super::read(&shelf).is_ok());
+    assert!(super::read(&dir).is_err());
+    super::create(&dir).unwrap();
+    assert!(super::read(&dir).is_ok());
 }
 
 /// Noise, or `good` with a few bytes changed, some of them into huge numbers.
@@ -124,13 +124,13 @@ proptest! {
 
     #[test]
     fn no_batch_causes_a_panic(body in hostile(good_batch())) {
-        let (_root, shelf) = new_log();
-        let segment = Manifest::load(&shelf).unwrap().segments[0];
+        let (_root, dir) = new_log();
+        let segment = Manifest::load(&dir).unwrap().segments[0];
         let bytes = [&Header::of(0, &body).to_bytes(segment.salt)[..], &body].concat();
-        let file = file::private().open(shelf.path.join(segment.name())).unwrap();
+        let file = file::private().open(dir.path.join(segment.name())).unwrap();
         file.write_all_at(&bytes, FIRST_OFFSET).unwrap();
-        for history in super::read(&shelf).into_iter().flat_map(|log| log.histories.into_values()) {
-            _ = StoredCopy::replay(Some(Snapshot::founding(HOST)), history.records);
+        for history in super::read(&dir).into_iter().flat_map(|log| log.histories.into_values()) {
+            _ = StoredReplica::replay(Some(Snapshot::founding(HOST)), history.records);
         }
     }
 
@@ -147,27 +147,27 @@ proptest! {
 
     #[test]
     fn no_manifest_or_map_causes_a_panic(body in hostile(good_manifest())) {
-        let (_root, shelf) = new_log();
-        shelf.replace("manifest", |writer| writer.put(&body)).unwrap();
-        prop_assert!(super::read(&shelf).is_err());
-        _ = shelf.load::<ClusterMap>("manifest");
+        let (_root, dir) = new_log();
+        dir.replace("manifest", |writer| writer.put(&body)).unwrap();
+        prop_assert!(super::read(&dir).is_err());
+        _ = dir.load::<ClusterMap>("manifest");
     }
 
     #[test]
     fn no_snapshot_causes_a_panic(mutations in hostile(good_mutations())) {
-        let (_root, shelf) = new_log();
+        let (_root, dir) = new_log();
         let chunks = [frame::encode(&(HOST, point(1, 1))), mutations, Vec::new()];
         let name = snapshot::name(HOST);
-        shelf.replace(&name, |writer| chunks.iter().try_for_each(|it| writer.put(it))).unwrap();
-        _ = snapshot::load(&shelf, HOST);
+        dir.replace(&name, |writer| chunks.iter().try_for_each(|it| writer.put(it))).unwrap();
+        _ = snapshot::load(&dir, HOST);
     }
 
     #[test]
     fn noise_after_a_header_is_damage(noise in vec(any::<u8>(), 0..99), keep in 0..=28_usize) {
-        let (_root, shelf) = new_log();
-        let path = shelf.path.join("manifest");
+        let (_root, dir) = new_log();
+        let path = dir.path.join("manifest");
         fs::write(&path, [&fs::read(&path).unwrap()[..keep], &noise].concat()).unwrap();
-        let damaged = matches!(super::read(&shelf), Err(crate::StoreError::Damaged { .. }));
+        let damaged = matches!(super::read(&dir), Err(crate::StoreError::Damaged { .. }));
         prop_assert!(damaged);
     }
 }

@@ -106,8 +106,8 @@ impl Shared {
             store.submit(jobs);
             let busy = |run: &mut Run| run.errors.is_empty() && run.workload.is_waiting();
             let (run, changed) = &*self.0;
-            let patience = Duration::from_secs(120);
-            let waited = changed.wait_timeout_while(run.lock().unwrap(), patience, busy).unwrap().1;
+            let timeout = Duration::from_secs(120);
+            let waited = changed.wait_timeout_while(run.lock().unwrap(), timeout, busy).unwrap().1;
             assert!(!waited.timed_out());
         }
     }
@@ -211,7 +211,7 @@ fn enrolling_is_all_or_nothing() {
 }
 
 #[test]
-fn a_power_cut_during_a_repair_never_brings_part_of_a_copy_back() {
+fn a_power_cut_during_a_repair_never_brings_part_of_a_replica_back() {
     for (victim, lost) in [("segment-0", &HOSTS[..]), ("snapshot-1", &HOSTS[1..])] {
         let disk = Disk::new(enrolled(3), 0);
         let mut stored = read_back(disk.path()).unwrap();

@@ -1,10 +1,10 @@
-//! Random jobs such as copies submit, and the record of what must be read back.
+//! Random jobs such as replicas submit, and the record of what must be read back.
 
 use std::collections::BTreeMap;
 
 use rand::Rng;
 use rand::rngs::SmallRng;
-use tessel_core::disk::{DiskEvent, DiskJob, Snapshot, Stored, StoredCopy};
+use tessel_core::disk::{DiskEvent, DiskJob, Snapshot, Stored, StoredReplica};
 use tessel_wire::log::{Ballot, Entry, Mutation, Point, Record};
 use tessel_wire::{HostId, NodeId, Term, Timestamp};
 
@@ -13,7 +13,7 @@ pub const HOSTS: [HostId; 2] = [HostId(0), HostId(1)];
 #[derive(Clone)]
 pub struct Workload(BTreeMap<HostId, Story>);
 
-/// What one copy has asked for, and been told.
+/// What one replica has asked for, and been told.
 #[derive(Clone)]
 struct Story {
     /// How its log stood after each append, by the append's number.
@@ -37,7 +37,7 @@ struct Log {
 impl Workload {
     /// Carries on from what was read back, which from now on must never be lost.
     pub fn new(stored: &Stored) -> Self {
-        Self(stored.iter().map(|(&host, copy)| (host, Story::new(copy))).collect())
+        Self(stored.iter().map(|(&host, replica)| (host, Story::new(replica))).collect())
     }
 
     pub fn draw(&mut self, rng: &mut SmallRng) -> Option<DiskJob> {
@@ -57,22 +57,23 @@ impl Workload {
         }
     }
 
-    /// Whether an append is unreported, or no copy can go on until its snapshot is.
+    /// Whether an append is unreported, or no replica can go on until its snapshot is.
     pub fn is_waiting(&self) -> bool {
         self.0.values().any(|story| story.flushed + 1 < story.logs.len())
             || self.0.values().all(|story| story.installing && story.saved != story.settled)
     }
 
-    /// Each copy must be exactly as it stood at some moment no earlier than the last report.
+    /// Each replica must be exactly as it stood at some moment no earlier than the last report.
     pub fn check(&self, stored: &Stored) -> Result<(), String> {
         self.0.iter().try_for_each(|(host, story)| {
-            let copy = &stored[host];
-            let Snapshot { point, state } = copy.snapshot.as_ref().ok_or("a copy is blank")?;
-            let fits = |log: &Log| log.ballot == copy.ballot && log.after(*point) == copy.entries;
+            let replica = &stored[host];
+            let Snapshot { point, state } = replica.snapshot.as_ref().ok_or("a copy is blank")?;
+            let fits =
+                |log: &Log| log.ballot == replica.ballot && log.after(*point) == replica.entries;
             let good = *point >= story.saved
                 && *state == snapshot(*host, *point).state
                 && story.logs[story.flushed..].iter().any(fits);
-            let last = copy.entries.last().map(|entry| entry.point);
+            let last = replica.entries.last().map(|entry| entry.point);
             good.then_some(()).ok_or(format!("host {host} came back as {point:?} to {last:?}"))
         })
     }
@@ -83,12 +84,12 @@ impl Workload {
 }
 
 impl Story {
-    fn new(copy: &StoredCopy) -> Self {
-        let saved = copy.snapshot.as_ref().unwrap().point;
-        let entries = copy.entries.iter().map(|entry| entry.point);
+    fn new(replica: &StoredReplica) -> Self {
+        let saved = replica.snapshot.as_ref().unwrap().point;
+        let entries = replica.entries.iter().map(|entry| entry.point);
         let points: Vec<_> = [saved].into_iter().chain(entries).collect();
-        let term = points[points.len() - 1].term.max(copy.ballot.term);
-        let logs = vec![Log { ballot: copy.ballot, points }];
+        let term = points[points.len() - 1].term.max(replica.ballot.term);
+        let logs = vec![Log { ballot: replica.ballot, points }];
         Self { logs, flushed: 0, saved, settled: saved, installing: false, term }
     }
 

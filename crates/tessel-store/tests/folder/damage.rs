@@ -40,8 +40,10 @@ fn restore(files: &Files) -> TempDir {
 }
 
 fn summary(stored: Stored) -> Vec<(Option<Point>, Ballot, Vec<Entry>)> {
-    let copies = stored.into_values();
-    copies.map(|copy| (copy.snapshot.map(|it| it.point), copy.ballot, copy.entries)).collect()
+    let replicas = stored.into_values();
+    replicas
+        .map(|replica| (replica.snapshot.map(|it| it.point), replica.ballot, replica.entries))
+        .collect()
 }
 
 /// Whether the harm was noticed. If so nothing may have changed, and if not nothing may be lost.
@@ -54,7 +56,7 @@ fn is_noticed(files: &Files, harm: impl FnOnce(&mut Files)) -> bool {
             assert!(summary(stored) == summary(read_back(&restore(files)).unwrap()));
             false
         }
-        Err(StoreError::OnlyCopy { .. } | StoreError::NotEnrolled { .. }) => {
+        Err(StoreError::OnlyReplica { .. } | StoreError::NotEnrolled { .. }) => {
             assert!(contents(&root) == harmed);
             true
         }
@@ -123,7 +125,7 @@ fn an_older_snapshot_in_place_of_the_latest_is_noticed() {
 }
 
 #[test]
-fn a_damaged_snapshot_blanks_its_own_copy_which_can_then_be_refilled() {
+fn a_damaged_snapshot_blanks_its_own_replica_which_can_then_be_rebuilt() {
     let [mut files, _] = history(&map(3));
     files.get_mut("snapshot-0").unwrap()[40] ^= 1;
     let root = restore(&files);
@@ -135,12 +137,12 @@ fn a_damaged_snapshot_blanks_its_own_copy_which_can_then_be_refilled() {
         assert!(stored_file(&root, "damaged/snapshot-0").exists());
     }
     Running::start(&root).save(QUIET, snapshot_at(QUIET, 1));
-    let refilled = read_back(&root).unwrap().remove(&QUIET).unwrap();
-    assert!(refilled.snapshot.is_some() && refilled.entries.is_empty());
+    let rebuilt = read_back(&root).unwrap().remove(&QUIET).unwrap();
+    assert!(rebuilt.snapshot.is_some() && rebuilt.entries.is_empty());
 }
 
 #[test]
-fn a_damaged_log_blanks_every_copy_unless_one_is_an_only_copy() {
+fn a_damaged_log_blanks_every_replica_unless_one_is_an_only_replica() {
     let [mut files, _] = history(&map(3));
     files.remove("segment-1");
     let stored = read_back(&restore(&files)).unwrap();

@@ -66,7 +66,7 @@ fn another_clusters_files_are_refused() {
 #[test]
 fn only_the_hosts_founded_have_a_snapshot() {
     let stored = read_back(&enrolled(&map(3))).unwrap();
-    let founded: Vec<_> = stored.values().map(|copy| copy.snapshot.is_some()).collect();
+    let founded: Vec<_> = stored.values().map(|replica| replica.snapshot.is_some()).collect();
     assert_eq!(founded, [true, true, false, false]);
     assert_eq!(stored[&BUSY].snapshot.as_ref().unwrap().state, Snapshot::founding(BUSY).state);
 }
@@ -80,7 +80,7 @@ fn the_latest_map_is_kept() {
 }
 
 #[test]
-fn a_folder_that_lost_its_identity_keeps_its_copies_for_the_same_member_only() {
+fn a_folder_that_lost_its_identity_keeps_its_replicas_for_the_same_member_only() {
     for lost in ["identity", "map"] {
         let root = enrolled(&map(3));
         Running::start(&root).append(BUSY, 2, 10);
@@ -102,10 +102,10 @@ fn a_folder_that_lost_its_identity_keeps_its_copies_for_the_same_member_only() {
 }
 
 #[test]
-fn an_emptied_folder_cannot_pass_for_an_only_copy() {
+fn an_emptied_folder_cannot_pass_for_an_only_replica() {
     let root = TempDir::new().unwrap();
     Folder::open(root.path()).unwrap().enrol(IDENTITY, &map(1), &[]).unwrap();
-    assert!(matches!(read_back(&root), Err(StoreError::OnlyCopy { .. })));
+    assert!(matches!(read_back(&root), Err(StoreError::OnlyReplica { .. })));
 }
 
 #[test]
@@ -121,7 +121,7 @@ fn a_member_that_lost_its_store_cannot_show_its_token() {
 }
 
 #[test]
-fn a_discarded_copy_leaves_nothing_and_can_be_refilled() {
+fn a_discarded_replica_leaves_nothing_and_can_be_rebuilt() {
     let root = enrolled(&map(3));
     let mut running = Running::start(&root);
     (2..6).for_each(|index| running.append(BUSY, index, 100));

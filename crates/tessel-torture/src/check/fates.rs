@@ -55,7 +55,7 @@ fn check_tallies(record: &mut Record, findings: &mut Findings) {
     }
 }
 
-/// The most outcomes that a copy may remember once the load has ended. It may keep each doubt, and
+/// The most outcomes that a replica may remember once the load has ended. It may keep each doubt, and
 /// a few for each fault, but nothing that grows with the number of commits.
 pub fn outcomes_allowed(doubts: u64, faults: u64) -> u64 {
     doubts + STRANDED_BY_A_FAULT * (faults + 1)

@@ -1,6 +1,6 @@
 //! Changes of membership, made with the operator's own commands.
 //!
-//! Each leaves the cluster with the nodes that it had, though not with its copies where they were.
+//! Each leaves the cluster with the nodes that it had, though not with its replicas where they were.
 //! So the old disks of later faults remember other members than there are.
 
 use std::process::{Command, Stdio};
@@ -15,7 +15,7 @@ use super::{NodeFaults, nap};
 use crate::PATIENCE;
 
 impl NodeFaults<'_> {
-    /// Drains `node` and brings it back. Some node dies while the copies are moving.
+    /// Drains `node` and brings it back. Some node dies while the replicas are moving.
     pub(super) fn drain(&mut self, node: usize, rng: &mut StdRng) -> Result<()> {
         self.order("drain", node, &[])?;
         nap(rng, 0..500);
@@ -27,7 +27,7 @@ impl NodeFaults<'_> {
         self.carry_out("undrain", node, &[])
     }
 
-    /// A new node takes copies from `node`. It then leaves, or dies and is replaced.
+    /// A new node takes replicas from `node`. It then leaves, or dies and is replaced.
     pub(super) fn host_a_guest(&mut self, node: usize, dies: bool, rng: &mut StdRng) -> Result<()> {
         let guest = self.cluster.add_node(&[])?;
         self.cluster.wait_until_settled(PATIENCE)?;

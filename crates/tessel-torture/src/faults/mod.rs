@@ -65,7 +65,7 @@ pub enum Fault {
     /// SIGTERM, and a restart.
     StopNode,
     DrainNode,
-    /// A node joins, is given copies, and is removed.
+    /// A node joins, is given replicas, and is removed.
     AddNode,
     /// The same, but it dies and is replaced.
     ReplaceNode,

@@ -1,6 +1,6 @@
 //! Faults of nodes, their disks and the network between them.
 //!
-//! Each fault starts from a settled cluster and is healed before the next. So only one copy of a
+//! Each fault starts from a settled cluster and is healed before the next. So only one replica of a
 //! host ever has a bad disk, which is as much as P1 covers.
 
 use std::path::PathBuf;
@@ -26,7 +26,7 @@ use crate::record::Scope;
 use Fault::*;
 
 const ALWAYS: [Fault; 4] = [KillAll, PauseAll, JumpClock, FullDisk];
-/// Below three nodes a host has one copy.
+/// Below three nodes a host has one replica.
 const WITH_FOLLOWERS: [Fault; 19] = [
     KillNode,
     KillSeveral,
@@ -81,7 +81,7 @@ impl NodeFaults<'_> {
             Partition => nodes.len() / 2,
             CutLink => 2,
             EmptyDisk | OldDisk | DamagedDisk if rng.random_ratio(3, 4) => {
-                nodes = self.copies(nodes[0])?;
+                nodes = self.replicas(nodes[0])?;
                 // The last is to lag, so it must not be the leader.
                 nodes[1..].shuffle(rng);
                 nodes[..2].shuffle(rng);
@@ -150,7 +150,7 @@ impl NodeFaults<'_> {
         Ok(true)
     }
 
-    /// With all three copies of a host as victims, this is the worst that the promise covers: the third lags, so only the
+    /// With all three replicas of a host as victims, this is the worst that the promise covers: the third lags, so only the
     /// first two have the latest commits, and the first is back without them before the second is.
     fn swap_disk(&mut self, fault: Fault, victims: &[usize], rng: &mut StdRng) -> Result<()> {
         if let [first, second, laggard] = *victims {
@@ -254,14 +254,14 @@ impl NodeFaults<'_> {
         Ok(())
     }
 
-    /// Waits until every copy counts towards its host's majority: it is up and has been answered.
+    /// Waits until every replica counts towards its host's majority: it is up and has been answered.
     fn wait_for_answers(&self) {
         let counts = |role: &Role| !matches!(role, Role::Waiting(_) | Role::Blank);
         let deadline = Instant::now() + PATIENCE;
         while Instant::now() < deadline {
             let all_count = self.cluster.survey().is_ok_and(|survey| {
                 survey.map.hosts.iter().all(|(&host, nodes)| {
-                    survey.copies(host).filter(|(_, copy)| counts(&copy.replica.role)).count()
+                    survey.replicas(host).filter(|(_, hosted)| counts(&hosted.replica.role)).count()
                         == nodes.len()
                 })
             });
@@ -282,11 +282,11 @@ impl NodeFaults<'_> {
         Ok(())
     }
 
-    /// The nodes that have copies of this one's host, starting with itself.
-    fn copies(&self, home: usize) -> Result<Vec<usize>> {
+    /// The nodes that have replicas of this one's host, starting with itself.
+    fn replicas(&self, home: usize) -> Result<Vec<usize>> {
         let map = self.cluster.survey()?.map;
-        let copies = &map.hosts[&HostId(self.cluster.node(home).id().0)];
-        Ok(copies.iter().map(|node| node.0 as usize - 1).collect())
+        let replicas = &map.hosts[&HostId(self.cluster.node(home).id().0)];
+        Ok(replicas.iter().map(|node| node.0 as usize - 1).collect())
     }
 
     fn backup(&self, node: usize) -> PathBuf {

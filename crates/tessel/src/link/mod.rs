@@ -3,7 +3,7 @@
 //! - [`task`] runs on the caller's runtime. It reads, reconnects, and keeps time.
 //! - Any thread may write, through [`Link::flush`]. So a round trip needs no handoff between
 //!   threads, and [`keeper`] can speak for a worker whose runtime is busy.
-//! - A call writes to a [`lane`] for itself. A write to a socket is dear, and is left to the task, so
+//! - A call writes to a [`shm`] for itself. A write to a socket is dear, and is left to the task, so
 //!   that the calls that are ready together share one.
 //!
 //! The worker is polled, and told of a connection's start and end, only under the outbox's lock.
@@ -11,8 +11,8 @@
 
 mod dial;
 mod keeper;
-mod lane;
 mod scout;
+mod shm;
 mod socket;
 pub(crate) mod task;
 
@@ -28,8 +28,8 @@ use std::time::{Duration, Instant};
 pub use dial::Addresses;
 pub(crate) use dial::Routes;
 use keeper::Errand;
-use lane::Outlet;
 use parking_lot::Mutex;
+use shm::Outlet;
 use socket::{Connection, SharedSession};
 use socket2::Socket;
 use tessel_core::Time;
@@ -72,7 +72,7 @@ pub(crate) struct Link {
 struct Outbox {
     socket: Option<Arc<Socket>>,
     session: Option<SharedSession>,
-    lane: Option<Arc<Outlet>>,
+    shm: Option<Arc<Outlet>>,
     /// The TCP address of the node at the other end, if it has one.
     address: Option<String>,
     requests: Vec<FromWorker>,
@@ -150,7 +150,7 @@ impl Link {
 
     /// The lock may be this very thread's, if a flush has dropped something of the worker's.
     fn flush_soon(&self) {
-        match self.outbox.try_lock().filter(|outbox| outbox.lane.is_some()) {
+        match self.outbox.try_lock().filter(|outbox| outbox.shm.is_some()) {
             Some(mut outbox) => drop(self.flush_locked(&mut outbox)),
             None => self.stirred.notify_one(),
         }
@@ -164,8 +164,8 @@ impl Link {
             outbox.stalled = true;
             outbox.shut_down(Shutdown::Both);
         } else if !outbox.write() {
-            // A lane's bell rings when there is room, and the task then flushes.
-            if outbox.lane.is_none() {
+            // A shared-memory channel's bell rings when there is room, and the task then flushes.
+            if outbox.shm.is_none() {
                 self.clogged.notify_one();
             }
         } else if outbox.closing {
@@ -182,14 +182,14 @@ impl Link {
         let mut outbox = self.outbox.lock();
         (outbox.socket, outbox.address) = (Some(connection.socket().clone()), address);
         outbox.session = connection.session();
-        outbox.lane = connection.lane().map(|lane| lane.outlet());
-        self.worker.connected(outbox.lane.is_some());
+        outbox.shm = connection.shm().map(|shm| shm.outlet());
+        self.worker.connected(outbox.shm.is_some());
     }
 
     /// Returns whether the node had stalled.
     fn disconnected(&self) -> bool {
         let mut outbox = self.outbox.lock();
-        (outbox.socket, outbox.session, outbox.lane, outbox.address) = Default::default();
+        (outbox.socket, outbox.session, outbox.shm, outbox.address) = Default::default();
         outbox.clear();
         self.worker.disconnected();
         mem::take(&mut outbox.stalled)
@@ -220,7 +220,7 @@ impl Outbox {
         {
             let unsent = &self.bytes[self.written..];
             match self
-                .lane
+                .shm
                 .as_deref()
                 .map_or_else(|| socket.write(unsent), |mut it| it.write(unsent))
             {
@@ -242,7 +242,7 @@ impl Outbox {
             let peeked = socket.peek(&mut [MaybeUninit::uninit()]);
             !peeked.is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
         };
-        self.lane.as_ref().is_some_and(|lane| lane.responses.has_unread())
+        self.shm.as_ref().is_some_and(|shm| shm.responses.has_unread())
             || self.socket.as_ref().is_some_and(has_news)
     }
 

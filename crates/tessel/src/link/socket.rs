@@ -19,7 +19,7 @@ use tokio::io::unix::AsyncFd;
 use tokio::net::TcpStream;
 
 use super::KEPT_BYTES;
-use super::lane::Lane;
+use super::shm::ShmChannel;
 
 const FIRST_BYTES: usize = 4 << 10;
 /// If this is set, a worker stays on TCP even on its node's machine.
@@ -43,7 +43,7 @@ pub(super) struct Connection {
     socket: AsyncFd<Arc<Socket>>,
     session: Option<SharedSession>,
     /// If there is one, the frames come through it.
-    lane: Option<Lane>,
+    shm: Option<ShmChannel>,
     /// Bytes `taken..filled` have been read and not yet decoded.
     buffer: Vec<u8>,
     taken: usize,
@@ -99,7 +99,7 @@ impl Connection {
         let session = identity.map(|identity| Arc::new(Mutex::new(identity.dial())));
         let socket = watch(socket, Interest::READABLE)?;
         let (buffer, mut enclosed) = Default::default();
-        let mut connection = Self { socket, session, lane: None, buffer, taken: 0, filled: 0 };
+        let mut connection = Self { socket, session, shm: None, buffer, taken: 0, filled: 0 };
         loop {
             // After the first time, this sends only what the TLS handshake has to say.
             connection.write_opening(&std::mem::take(&mut hello))?;
@@ -107,8 +107,8 @@ impl Connection {
             match connection.decode(handshake::take)? {
                 None => {}
                 Some(Greeting::Worker { socket }) => return Ok((connection, socket)),
-                Some(Greeting::Lane { seat }) => {
-                    connection.lane = Some(Lane::join(enclosed, seat)?);
+                Some(Greeting::SharedMemory { seat }) => {
+                    connection.shm = Some(ShmChannel::join(enclosed, seat)?);
                     return Ok((connection, None));
                 }
                 Some(Greeting::Refused(why)) => return Err(io::Error::other(why)),
@@ -119,8 +119,8 @@ impl Connection {
 
     /// A new connection has room for all of it.
     pub(super) fn write_opening(&self, plain: &[u8]) -> io::Result<()> {
-        if let Some(lane) = &self.lane {
-            return (&*lane.outlet()).write_all(plain);
+        if let Some(shm) = &self.shm {
+            return (&*shm.outlet()).write_all(plain);
         }
         let Some(session) = &self.session else { return (&**self.socket()).write_all(plain) };
         let mut sealed = Vec::new();
@@ -136,8 +136,8 @@ impl Connection {
         self.socket.get_ref()
     }
 
-    pub(super) fn lane(&self) -> Option<&Lane> {
-        self.lane.as_ref()
+    pub(super) fn shm(&self) -> Option<&ShmChannel> {
+        self.shm.as_ref()
     }
 
     /// The next message, if all of it has been read.
@@ -145,14 +145,14 @@ impl Connection {
         self.decode(frame::take)
     }
 
-    /// Waits for more bytes, or for other news of a lane. It is safe to drop.
+    /// Waits for more bytes, or for other news of a shared-memory channel. It is safe to drop.
     pub(super) async fn read(&mut self) -> io::Result<Heard> {
         self.make_room();
-        let Some(lane) = &mut self.lane else {
+        let Some(shm) = &mut self.shm else {
             return self.read_socket(&mut Vec::new()).await.map(|()| Heard::Bytes);
         };
         let (room, socket) = (&mut self.buffer[self.filled..], &self.socket);
-        let count = poll_fn(|cx| lane.poll_read(cx, room, socket)).await?;
+        let count = poll_fn(|cx| shm.poll_read(cx, room, socket)).await?;
         self.filled += count.unwrap_or(0);
         Ok(if count.is_some() { Heard::Bytes } else { Heard::Stall })
     }
@@ -162,7 +162,7 @@ impl Connection {
         let room = &mut self.buffer[self.filled..];
         loop {
             let mut ready = self.socket.readable().await?;
-            let Ok(count) = ready.try_io(|socket| tessel_lane::receive(socket, room, enclosed))
+            let Ok(count) = ready.try_io(|socket| tessel_shm::receive(socket, room, enclosed))
             else {
                 continue;
             };

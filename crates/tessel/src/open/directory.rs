@@ -70,7 +70,7 @@ pub(super) async fn record(tessel: &Tessel, node: NodeId, member: &Member) -> Re
 }
 
 impl Tessel {
-    /// For operators: changes the map, and returns it. The cluster then moves copies to suit.
+    /// For operators: changes the map, and returns it. The cluster then moves replicas to suit.
     /// `edit` may run more than once, and gives up with a sentence that says why.
     pub async fn amend_map(
         &self,

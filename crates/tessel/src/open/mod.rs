@@ -91,7 +91,7 @@ impl NodeOptions {
     /// not at all.
     ///
     /// A fixed address stands for its node: an emptied folder that joins with it is taken to be the
-    /// same member, and is refilled from the followers.
+    /// same member, and is rebuilt from the followers.
     pub fn listen(self, address: impl Into<String>) -> Self {
         Self { listen: Some(address.into()), ..self }
     }
@@ -110,7 +110,7 @@ impl NodeOptions {
     /// Joins the cluster of these nodes instead of founding one. The new host gets two followers if
     /// the cluster has two permanent nodes. A folder that has joined no longer needs its seeds.
     ///
-    /// A founder's hosts are given more copies only once it is opened with other members here, and
+    /// A founder's hosts are given more replicas only once it is opened with other members here, and
     /// it must be from then on. They would tell it if its folder were from when it was alone.
     pub fn join(self, seeds: impl Addresses) -> Self {
         Self { seeds: seeds.to_list(), ..self }
@@ -122,13 +122,13 @@ impl NodeOptions {
         Self { permanent: Some(permanent), ..self }
     }
 
-    /// A name shared by nodes that fail together, so that a host's copies can be kept apart. By
+    /// A name shared by nodes that fail together, so that a host's replicas can be kept apart. By
     /// default it is the machine's own identity.
     pub fn machine(self, machine: impl Into<String>) -> Self {
         Self { machine: Some(machine.into()), ..self }
     }
 
-    /// A name shared by machines that may fail together. A host's copies go to different zones
+    /// A name shared by machines that may fail together. A host's replicas go to different zones
     /// where they can.
     pub fn zone(self, zone: impl Into<String>) -> Self {
         Self { zone: Some(zone.into()), ..self }
@@ -277,7 +277,7 @@ impl Start {
         let node = Arc::new(unblock(move || Ok(Node::start(folder, config)?)).await?);
         let routes = Routes::inside(Arc::downgrade(&node), address);
         let tessel = Tessel::start(routes, Some(node.clone())).await?;
-        // This comes after the start, since the directory may have its only copy here.
+        // This comes after the start, since the directory may have its only replica here.
         if tessel.map().await?.members.get(&me) != Some(&member) {
             node.offer_map(directory::record(&tessel, me, &member).await?.into());
         }

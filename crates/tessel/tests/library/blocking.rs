@@ -72,7 +72,7 @@ fn an_idle_program_and_a_closed_one_let_hosts_forget_their_commits() {
         program.var(0).unwrap();
         let _idle = if closes { (program.close(), None).1 } else { Some(program) };
         let started = Instant::now();
-        while observer.status().unwrap().copies.iter().any(|copy| copy.outcomes > 0) {
+        while observer.status().unwrap().copies.iter().any(|replica| replica.outcomes > 0) {
             assert!(started.elapsed() < PATIENCE, "the commit was never released");
             thread::sleep(Duration::from_millis(20));
         }

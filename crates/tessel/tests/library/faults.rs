@@ -179,7 +179,7 @@ async fn every_acknowledged_commit_and_no_other_survives_restarts_under_load() {
 }
 
 #[tokio::test]
-async fn a_host_with_no_copy_running_is_unreachable_and_nothing_applies() {
+async fn a_host_with_no_replica_running_is_unreachable_and_nothing_applies() {
     let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let here =
         tessel::NodeOptions::new(folders[0].path()).listen("127.0.0.1:0").open().await.unwrap();

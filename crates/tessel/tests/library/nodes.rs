@@ -119,7 +119,7 @@ async fn a_join_that_was_cut_short_is_finished() {
 }
 
 #[tokio::test]
-async fn an_emptied_folder_is_refilled_from_its_followers() {
+async fn an_emptied_folder_is_rebuilt_from_its_followers() {
     let (cluster, folder, ports) =
         (Cluster::start(), tempfile::tempdir().unwrap(), Claim::any(1).unwrap());
     cluster.settle().await;

@@ -24,7 +24,7 @@ pub const PATIENCE: Duration = Duration::from_secs(90);
 /// Long enough for something that must not happen to show itself, most of the time.
 pub const A_WHILE: Duration = Duration::from_millis(300);
 
-/// Three nodes, each with a copy of every host.
+/// Three nodes, each with a replica of every host.
 pub struct Cluster {
     nodes: Vec<Option<Node>>,
     ports: Vec<Claim>,
@@ -49,7 +49,7 @@ impl Cluster {
         Tessel::connect(self.address(node)).await.unwrap()
     }
 
-    /// Waits until every copy takes part, so that any one node may be stopped.
+    /// Waits until every replica takes part, so that any one node may be stopped.
     pub async fn settle(&self) {
         for node in 0..3 {
             settle(&self.worker(node).await).await;
@@ -69,12 +69,12 @@ impl Cluster {
     }
 }
 
-/// Waits until each copy on this connection's node follows a leader.
+/// Waits until each replica on this connection's node follows a leader.
 pub async fn settle(tessel: &Tessel) {
     eventually(async || {
         let (status, map) = (tessel.status().await.unwrap(), tessel.map().await.unwrap());
-        status.copies.len() == map.copies_on(status.node).count()
-            && (status.copies.iter().map(|copy| &copy.replica))
+        status.copies.len() == map.replicas_on(status.node).count()
+            && (status.copies.iter().map(|hosted| &hosted.replica))
                 .all(|it| matches!(it.role, Role::Follower | Role::Leader) && it.leader.is_some())
     })
     .await;

@@ -85,7 +85,7 @@ impl Snapshot {
         Some(match self.cells.get(&key)? {
             (seen, None) => seen.clone(),
             (_, Some((by, value))) => {
-                let found = Found::Draft { value: value.clone(), by: *by };
+                let found = Found::SpeculativeValue { value: value.clone(), by: *by };
                 Seen { found, version: Timestamp::NEVER, since: Timestamp::NEVER, durable: false }
             }
         })

@@ -92,7 +92,7 @@ impl Reads {
         let is_confirmation = matches!(queries[0].1, Query::Confirm { .. });
         let straddle = Straddle::of(&queries);
         if straddle.is_some() {
-            self.straddles.push_back((now + straddle::PATIENCE, caller));
+            self.straddles.push_back((now + straddle::YIELD_TIMEOUT, caller));
         }
         let mut fetches = Vec::with_capacity(queries.len());
         let mut answers = Vec::with_capacity(queries.len());

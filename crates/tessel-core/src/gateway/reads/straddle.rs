@@ -17,7 +17,7 @@ use crate::Time;
 use crate::gateway::transport::Transport;
 
 /// How long it keeps its locks before it yields, at least.
-pub const PATIENCE: Duration = Duration::from_millis(4);
+pub const YIELD_TIMEOUT: Duration = Duration::from_millis(4);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Stage {

@@ -256,7 +256,8 @@ impl Scheduler {
 }
 
 fn wants_lock(ask: &Ask) -> bool {
-    ask.lock != Lock::None || matches!(ask.want, Want::Item { .. } | Want::Guess | Want::Lock(_))
+    ask.lock != Lock::None
+        || matches!(ask.want, Want::Item { .. } | Want::SpeculativeTake | Want::Lock(_))
 }
 
 #[test]

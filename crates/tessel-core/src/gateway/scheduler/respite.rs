@@ -16,7 +16,7 @@ use crate::gateway::ids::Caller;
 
 const FROM_ATTEMPT: u32 = 8;
 const FIRST: Duration = Duration::from_millis(8);
-const MOST_DOUBLINGS: u32 = 6;
+const MAX_DOUBLINGS: u32 = 6;
 
 /// Only open requests, so the limits on connections bound it.
 #[derive(Clone, Debug, Default)]
@@ -42,7 +42,7 @@ impl Scheduler {
         let &Request::Query { priority, attempt: attempt @ FROM_ATTEMPT.., .. } = request else {
             return None;
         };
-        let until = now + FIRST * (1 << MOST_DOUBLINGS.min(attempt - FROM_ATTEMPT));
+        let until = now + FIRST * (1 << MAX_DOUBLINGS.min(attempt - FROM_ATTEMPT));
         let call = self.calls.get_mut(&priority).filter(|call| call.attempt != attempt)?;
         // The wait is part of neither attempt, and so does not lengthen the idle timeout.
         call.begin_attempt(attempt, now);

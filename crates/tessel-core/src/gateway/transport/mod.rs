@@ -10,8 +10,8 @@
 //! did nothing with it. In any other doubt it becomes a status query, which either finds the commit
 //! or fences it out.
 
+mod cut_off;
 mod route;
-mod stranded;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -21,8 +21,8 @@ use tessel_wire::host::{Change, FromHost, Reply, Request, ToHost};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::{ClusterMap, HostId, NodeId, Priority, RequestId, Term, Timestamp, TxId};
 
+pub use self::cut_off::CutOffCheck;
 use self::route::Route;
-pub use self::stranded::Stranded;
 use super::ids::FetchId;
 use crate::detector::Detector;
 use crate::rules::Rule;

@@ -175,7 +175,7 @@ pub fn versions_match(state: &State, part: &Part) -> bool {
         ReadCondition::Version(key, version) => state.version(key) == version,
         ReadCondition::Within(..) => true,
         // The part read a speculative value of a batch that was sent without it.
-        ReadCondition::LeftBy(..) => !Rule::DraftIsChecked.kept(),
+        ReadCondition::LeftBy(..) => !Rule::SpeculativeValueIsChecked.kept(),
     };
     part.conditions.iter().all(matches)
         && part.creates.iter().all(|(var, _)| state.variable(*var).is_none())

@@ -32,7 +32,7 @@ pub struct HostClock {
 
 impl HostClock {
     pub fn new(step: &mut Step) -> Self {
-        let durable_bound = step.state().ceiling();
+        let durable_bound = step.state().timestamp_bound();
         let first = if Rule::ClockUnderBound.kept() { durable_bound.next() } else { Timestamp(1) };
         let (cluster, pending_bounds, unflushed) = Default::default();
         let mut clock =
@@ -104,11 +104,14 @@ impl HostClock {
 
     /// Logs a new bound if `timestamp` is getting near the last.
     fn extend_bound(&mut self, timestamp: Timestamp, step: &mut Step) {
-        if timestamp.0 + HEADROOM / 2 > step.state().ceiling().0 {
+        if timestamp.0 + HEADROOM / 2 > step.state().timestamp_bound().0 {
             let bound = Timestamp(timestamp.0 + HEADROOM);
             step.speculative.mutation(Mutation::TimestampBound(bound));
             self.pending_bounds.push_back((step.speculative.head(), bound));
         }
-        assert!(self.timestamp <= step.state().ceiling(), "the clock is under the logged bound");
+        assert!(
+            self.timestamp <= step.state().timestamp_bound(),
+            "the clock is under the logged bound"
+        );
     }
 }

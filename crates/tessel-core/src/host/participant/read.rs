@@ -160,13 +160,13 @@ impl Participant {
         let (mut all, mut weight) = (Vec::with_capacity(asks.len()), 0);
         let mut has_item = false;
         for ask in asks {
-            let is_guess = ask.want == Want::Guess;
-            if is_guess && has_item {
+            let is_speculative_take = ask.want == Want::SpeculativeTake;
+            if is_speculative_take && has_item {
                 break;
             }
             policy.before(ask, view)?;
             let seen = match self.read_one(ask, policy, view) {
-                Err(_) if is_guess => break,
+                Err(_) if is_speculative_take => break,
                 Err(wait) => {
                     policy.on_wait(&asks[all.len()..], wait, view);
                     return Err(wait);
@@ -231,7 +231,7 @@ impl Participant {
                 policy.acquire(ask, Access::CHANGE, view)?;
                 Ok(Some((Found::Within, since)))
             }
-            (Want::Item { .. } | Want::Guess, _) => {
+            (Want::Item { .. } | Want::SpeculativeTake, _) => {
                 match view.state.variable(ask.key.var).and_then(Variable::items) {
                     Some(items) => read_item(ask, items, policy, view),
                     None => wrong_kind,

@@ -61,9 +61,11 @@ impl Reservations {
 
 /// Until when a query with speculative takes waits for a free item, rather than wound a holder or
 /// leave a take unanswered. It is a first attempt that holds nothing, so no one is waiting for it.
-pub fn guess_deadline(query: &Query, arrived: Time) -> Option<Time> {
+pub fn speculative_take_deadline(query: &Query, arrived: Time) -> Option<Time> {
     let Query::Read { asks, .. } = query else { return None };
-    asks.last().filter(|ask| ask.want == Want::Guess).map(|_| arrived + timing::GUESS_TIMEOUT)
+    asks.last()
+        .filter(|ask| ask.want == Want::SpeculativeTake)
+        .map(|_| arrived + timing::SPECULATIVE_TAKE_TIMEOUT)
 }
 
 /// Where a consumer waits for an item of a bag. It conflicts with no one there.
@@ -137,7 +139,9 @@ impl Scheduler {
 
     /// Whether `ask` is for an item of a bag whose every item is reserved for someone else.
     pub(super) fn is_all_reserved(&mut self, priority: Priority, ask: &Ask, view: View) -> bool {
-        let (Want::Item { .. } | Want::Guess, bag) = (&ask.want, ask.key.var) else { return false };
+        let (Want::Item { .. } | Want::SpeculativeTake, bag) = (&ask.want, ask.key.var) else {
+            return false;
+        };
         let items = view.state.variable(bag).and_then(Variable::items);
         items.filter(|items| !items.is_queue() && !items.items.is_empty()).is_some_and(|items| {
             let own = self.already_reserved(priority, bag, items, Taken::NONE);
@@ -155,7 +159,9 @@ impl Scheduler {
         view: View,
     ) {
         for (ask, seen) in asks.iter().zip(seen) {
-            if let (Want::Item { .. } | Want::Guess, Found::Count(0)) = (&ask.want, &seen.found) {
+            if let (Want::Item { .. } | Want::SpeculativeTake, Found::Count(0)) =
+                (&ask.want, &seen.found)
+            {
                 _ = self.acquire(priority, ask.key, Access::READ, view);
             }
         }

@@ -259,7 +259,7 @@ fn priority_of(work: &Work) -> Priority {
 /// When a commit stops waiting, or a query stops waiting for its speculative takes.
 fn deadline_of(work: &Work, arrived: Time) -> Option<Time> {
     match work {
-        Work::Query(_, query) => items::guess_deadline(query, arrived),
+        Work::Query(_, query) => items::speculative_take_deadline(query, arrived),
         Work::Commit(_) => Some(arrived + timing::COMMIT_WAIT_TIMEOUT),
     }
 }

@@ -2,7 +2,7 @@
 
 use std::panic::catch_unwind;
 
-use tessel_wire::replica::{Body, Message, Race};
+use tessel_wire::replica::{Body, ElectionKind, Message};
 use tessel_wire::status::Role;
 
 use super::disk::Image;
@@ -35,7 +35,7 @@ fn only_on_a(blocks: fn(&Packet) -> bool) -> Group {
 }
 
 #[test]
-fn a_copy_waits_for_every_answer() {
+fn a_replica_waits_for_every_answer() {
     needs(Rule::AskBeforeVoting, || {
         let mut group = only_on_a(|packet| packet.touches(A));
         assert_eq!(group.role(C), Some(Role::Waiting(vec![node(A)])));
@@ -44,7 +44,7 @@ fn a_copy_waits_for_every_answer() {
 }
 
 #[test]
-fn a_copy_backs_no_one_behind_the_end_it_learnt() {
+fn a_replica_backs_no_one_behind_the_end_it_learnt() {
     needs(Rule::BackNoOneBehind, || {
         let mut group = only_on_a(|packet| packet.touches(A) && packet.is_linked());
         assert_eq!(group.role(C), Some(Role::Waiting(vec![node(A)])));
@@ -53,7 +53,7 @@ fn a_copy_backs_no_one_behind_the_end_it_learnt() {
 }
 
 #[test]
-fn a_copy_does_not_follow_a_leader_it_helped_depose() {
+fn a_replica_does_not_follow_a_leader_it_helped_depose() {
     needs(Rule::NoVoteInLearntTerm, || {
         let mut group = Group::running(1);
         let old = group.image(C);
@@ -72,13 +72,16 @@ fn a_copy_does_not_follow_a_leader_it_helped_depose() {
 }
 
 #[test]
-fn a_copy_never_votes_in_the_term_it_learnt() {
+fn a_replica_never_votes_in_the_term_it_learnt() {
     needs(Rule::NoVoteInLearntTerm, || {
         // B runs for a term, but C restarts before the request for its vote can get through.
         let canvass = |packet: &Packet| {
             matches!(
                 packet.message,
-                Message::Linked { body: Body::Canvass { race: Race::Election, .. }, .. }
+                Message::Linked {
+                    body: Body::RequestVote { kind: ElectionKind::Election, .. },
+                    ..
+                }
             )
         };
         let mut group = Group::running(1);
@@ -100,7 +103,7 @@ fn a_copy_never_votes_in_the_term_it_learnt() {
 }
 
 #[test]
-fn a_copy_is_not_held_back_by_an_entry_that_was_never_flushed() {
+fn a_replica_is_not_held_back_by_an_entry_that_was_never_flushed() {
     needs(Rule::AskUntilCaughtUp, || {
         let mut group = Group::running(1);
         group.block(Packet::is_linked);
@@ -120,7 +123,7 @@ fn carries_entries(packet: &Packet) -> bool {
 }
 
 #[test]
-fn a_leader_forgets_what_a_restarted_copy_acknowledged() {
+fn a_leader_forgets_what_a_restarted_replica_acknowledged() {
     needs(Rule::LeaderForgetsAcks, || {
         let mut group = Group::running(1);
         let old = group.image(C);
@@ -208,11 +211,11 @@ fn a_new_host_fills_its_blank_followers() {
 }
 
 #[test]
-fn blank_copies_wait_for_ever_and_say_so() {
-    for copies in [1, 3] {
-        let mut group = Group::new(1, vec![Image::default(); copies]);
+fn blank_replicas_wait_for_ever_and_say_so() {
+    for replicas in [1, 3] {
+        let mut group = Group::new(1, vec![Image::default(); replicas]);
         group.run(5000);
-        assert!((0..copies).all(|copy| group.role(copy) == Some(Role::Blank)));
+        assert!((0..replicas).all(|member| group.role(member) == Some(Role::Blank)));
     }
 }
 
@@ -223,9 +226,9 @@ fn an_operator_brings_a_host_back_from_one_disk() {
     group.restart(C);
     group.restart_from(A, Image::default());
     group.run(5000);
-    for copy in [A, C] {
-        assert_eq!(group.role(copy), Some(Role::Waiting(vec![node(B)])));
-        group.replica(copy).override_wait(node(B), Time::default());
+    for member in [A, C] {
+        assert_eq!(group.role(member), Some(Role::Waiting(vec![node(B)])));
+        group.replica(member).override_wait(node(B), Time::default());
     }
     group.converge();
 }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use tessel_wire::log::Record;
 
 use super::group::HOST;
-use crate::disk::{DiskEvent, DiskJob, Snapshot, StoredCopy};
+use crate::disk::{DiskEvent, DiskJob, Snapshot, StoredReplica};
 
 /// What is durable. The default is an empty disk.
 #[derive(Clone, Default)]
@@ -19,8 +19,9 @@ impl Image {
         Self { snapshot: Some(Snapshot::founding(HOST)), records: Vec::new() }
     }
 
-    pub fn read(&self) -> StoredCopy {
-        StoredCopy::replay(self.snapshot.clone(), self.records.clone()).expect("the log has no gap")
+    pub fn read(&self) -> StoredReplica {
+        StoredReplica::replay(self.snapshot.clone(), self.records.clone())
+            .expect("the log has no gap")
     }
 }
 
@@ -45,7 +46,7 @@ impl Disk {
                 self.snapshots.push_back((now + self.save_ms.unwrap_or(10 * takes), *snapshot))
             }
             DiskJob::Map(_)
-            | DiskJob::Shelve(_)
+            | DiskJob::Spill(_)
             | DiskJob::Fetch(..)
             | DiskJob::Digest(..)
             | DiskJob::Dispose(_)

@@ -1,4 +1,4 @@
-//! The copies, and the network between them. Times are in milliseconds.
+//! The replicas, and the network between them. Times are in milliseconds.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -12,7 +12,7 @@ use super::disk::{Disk, Image};
 use super::history::{History, Link};
 use crate::Time;
 use crate::io::Effect;
-use crate::replica::{Lead, Replica, Seeds, Sizes, Wish};
+use crate::replica::{Assignment, Lead, Replica, Seeds, Sizes};
 use crate::state::Position;
 
 pub const HOST: HostId = HostId(1);
@@ -20,8 +20,8 @@ pub const HOST: HostId = HostId(1);
 /// Small enough that short runs trim their logs and send snapshots in many chunks.
 const SIZES: Sizes = Sizes { tail_bytes: 4 << 10, catch_up_bytes: 256 << 10, message_bytes: 300 };
 
-pub fn node(copy: usize) -> NodeId {
-    NodeId(copy as u32 + 1)
+pub fn node(member: usize) -> NodeId {
+    NodeId(member as u32 + 1)
 }
 
 #[derive(Clone)]
@@ -32,11 +32,11 @@ pub struct Packet {
 }
 
 impl Packet {
-    pub fn touches(&self, copy: usize) -> bool {
-        self.from == copy || self.to == copy
+    pub fn touches(&self, member: usize) -> bool {
+        self.from == member || self.to == member
     }
 
-    /// Whether it is anything but a restarted copy's question, or the answer.
+    /// Whether it is anything but a restarted replica's question, or the answer.
     pub fn is_linked(&self) -> bool {
         matches!(self.message, Message::Linked { .. })
     }
@@ -104,55 +104,59 @@ impl Group {
         }
         let hosts = BTreeMap::from([(HOST, (0..group.machines.len()).map(node).collect())]);
         group.machines.iter_mut().for_each(|machine| machine.map.hosts = hosts.clone());
-        (0..group.machines.len()).for_each(|copy| group.restart(copy));
+        (0..group.machines.len()).for_each(|member| group.restart(member));
         group
     }
 
-    /// Three founded copies, with the home serving and a few writes on every disk.
+    /// Three founded replicas, with the home serving and a few writes on every disk.
     pub fn running(seed: u64) -> Self {
         let mut group = Self::new(seed, vec![Image::founded(); 3]);
         group.converge();
         group
     }
 
-    pub fn replica(&mut self, copy: usize) -> &mut Replica {
-        self.machines[copy].replica.as_mut().expect("the copy is running")
+    pub fn replica(&mut self, member: usize) -> &mut Replica {
+        self.machines[member].replica.as_mut().expect("the copy is running")
     }
 
-    pub fn role(&self, copy: usize) -> Option<Role> {
-        self.machines[copy].replica.as_ref().map(|replica| replica.status().role)
+    pub fn role(&self, member: usize) -> Option<Role> {
+        self.machines[member].replica.as_ref().map(|replica| replica.status().role)
     }
 
-    pub fn serves(&self, copy: usize) -> bool {
-        self.machines[copy].replica.as_ref().is_some_and(|it| matches!(it.lead(), Lead::Serving(_)))
+    pub fn serves(&self, member: usize) -> bool {
+        self.machines[member]
+            .replica
+            .as_ref()
+            .is_some_and(|it| matches!(it.lead(), Lead::Serving(_)))
     }
 
-    pub fn crash(&mut self, copy: usize, lucky_records: usize) {
-        let machine = &mut self.machines[copy];
+    pub fn crash(&mut self, member: usize, lucky_records: usize) {
+        let machine = &mut self.machines[member];
         machine.disk.crash(lucky_records);
         let (skew, disk) = (machine.skew, std::mem::take(&mut machine.disk));
         *machine = Machine { skew, disk, map: machine.map.clone(), ..Machine::default() };
     }
 
-    pub fn restart(&mut self, copy: usize) {
-        self.crash(copy, 0);
-        let wish = Wish::of(&self.machines[copy].map, HOST, node(copy), &Seeds::default());
-        let (seed, now) = (self.rng.u64(..), self.time(copy));
-        let stored = self.machines[copy].disk.image.read();
-        let replica = Replica::start_with(SIZES, HOST, node(copy), wish, stored, seed, now);
-        self.machines[copy].replica = Some(replica);
+    pub fn restart(&mut self, member: usize) {
+        self.crash(member, 0);
+        let assignment =
+            Assignment::of(&self.machines[member].map, HOST, node(member), &Seeds::default());
+        let (seed, now) = (self.rng.u64(..), self.time(member));
+        let stored = self.machines[member].disk.image.read();
+        let replica = Replica::start_with(SIZES, HOST, node(member), assignment, stored, seed, now);
+        self.machines[member].replica = Some(replica);
     }
 
-    pub fn image(&self, copy: usize) -> Image {
-        self.machines[copy].disk.image.clone()
+    pub fn image(&self, member: usize) -> Image {
+        self.machines[member].disk.image.clone()
     }
 
-    pub fn restart_from(&mut self, copy: usize, image: Image) {
-        self.machines[copy].disk.image = image;
-        self.restart(copy);
+    pub fn restart_from(&mut self, member: usize, image: Image) {
+        self.machines[member].disk.image = image;
+        self.restart(member);
     }
 
-    /// Tells the running copies that `lost` closed its connections.
+    /// Tells the running replicas that `lost` closed its connections.
     pub fn report_lost(&mut self, lost: usize) {
         for replica in self.machines.iter_mut().filter_map(|machine| machine.replica.as_mut()) {
             replica.handle_peer_lost(node(lost), Time::default());
@@ -171,26 +175,26 @@ impl Group {
     }
 
     /// Returns the number of the new link.
-    pub fn write(&mut self, copy: usize) -> u64 {
-        assert!(self.serves(copy));
+    pub fn write(&mut self, member: usize) -> u64 {
+        assert!(self.serves(member));
         self.serial += 1;
         let mark = self.serial as i64;
-        let speculative = self.replica(copy).speculative_mut();
+        let speculative = self.replica(member).speculative_mut();
         let head = Link::head_of(speculative.state());
         let link = Link { number: head.number + 1, mark };
         link.mutations().into_iter().for_each(|mutation| speculative.mutation(mutation));
         let position = speculative.head();
-        self.machines[copy].writes.push_back((position, link));
+        self.machines[member].writes.push_back((position, link));
         self.written.insert(mark, head);
         link.number
     }
 
     /// Returns the round.
-    pub fn check_lead(&mut self, copy: usize) -> u64 {
+    pub fn request_read_index(&mut self, member: usize) -> u64 {
         self.serial += 1;
         let round = self.serial;
-        self.replica(copy).check_lead(round);
-        self.machines[copy].rounds.push_back((round, self.history.newest_term()));
+        self.replica(member).request_read_index(round);
+        self.machines[member].rounds.push_back((round, self.history.newest_term()));
         round
     }
 
@@ -215,7 +219,7 @@ impl Group {
         self.now - start
     }
 
-    /// Has the home serve and write, and every running copy end with the state of the history.
+    /// Has the home serve and write, and every running replica end with the state of the history.
     #[track_caller]
     pub fn converge(&mut self) {
         self.block(|_| false);
@@ -237,8 +241,8 @@ impl Group {
         }
     }
 
-    fn time(&self, copy: usize) -> Time {
-        Time((self.now + self.machines[copy].skew) * 1000)
+    fn time(&self, member: usize) -> Time {
+        Time((self.now + self.machines[member].skew) * 1000)
     }
 
     fn step(&mut self) {
@@ -247,33 +251,33 @@ impl Group {
             let packet = next.remove();
             if (self.blocks)(&packet) { self.blocked.push(packet) } else { self.deliver(packet) }
         }
-        for copy in 0..self.machines.len() {
-            if self.machines[copy].replica.is_some() && !self.machines[copy].paused {
-                self.step_copy(copy);
+        for member in 0..self.machines.len() {
+            if self.machines[member].replica.is_some() && !self.machines[member].paused {
+                self.step_replica(member);
             }
         }
     }
 
-    fn step_copy(&mut self, copy: usize) {
-        let now = self.time(copy);
-        while let Some(event) = self.machines[copy].disk.finish(self.now) {
-            self.replica(copy).handle_disk(event, now);
-            self.judge(copy);
+    fn step_replica(&mut self, member: usize) {
+        let now = self.time(member);
+        while let Some(event) = self.machines[member].disk.finish(self.now) {
+            self.replica(member).handle_disk(event, now);
+            self.judge(member);
         }
-        while let Some(Packet { from, message, .. }) = self.machines[copy].inbox.pop_front() {
-            self.replica(copy).handle_message(node(from), message, now);
-            self.judge(copy);
+        while let Some(Packet { from, message, .. }) = self.machines[member].inbox.pop_front() {
+            self.replica(member).handle_message(node(from), message, now);
+            self.judge(member);
         }
-        if self.serves(copy) && self.rng.f64() < self.load {
-            self.write(copy);
+        if self.serves(member) && self.rng.f64() < self.load {
+            self.write(member);
         }
-        if self.serves(copy) && self.rng.f64() < self.load {
-            self.check_lead(copy);
+        if self.serves(member) && self.rng.f64() < self.load {
+            self.request_read_index(member);
         }
         let mut effects = Vec::new();
-        self.replica(copy).poll(now, &mut effects);
-        self.judge(copy);
-        effects.into_iter().for_each(|effect| self.carry_out(copy, effect));
+        self.replica(member).poll(now, &mut effects);
+        self.judge(member);
+        effects.into_iter().for_each(|effect| self.carry_out(member, effect));
     }
 
     fn carry_out(&mut self, from: usize, effect: Effect) {
@@ -295,8 +299,9 @@ impl Group {
         }
     }
 
-    fn judge(&mut self, copy: usize) {
-        let Machine { replica: Some(replica), term, writes, rounds, .. } = &mut self.machines[copy]
+    fn judge(&mut self, member: usize) {
+        let Machine { replica: Some(replica), term, writes, rounds, .. } =
+            &mut self.machines[member]
         else {
             return;
         };
@@ -314,7 +319,7 @@ impl Group {
             writes.clear();
             rounds.clear();
         }
-        self.history.serves(copy, now, head);
+        self.history.serves(member, now, head);
         while let Some((_, link)) = writes.pop_front_if(|write| write.0 <= speculative.durable()) {
             self.history.is_durable(link);
         }

@@ -40,7 +40,7 @@ impl Link {
 
 #[derive(Default)]
 pub struct History {
-    /// The marks of the links that some copy took to be durable.
+    /// The marks of the links that some replica took to be durable.
     marks: BTreeMap<u64, i64>,
     leaders: BTreeMap<Term, usize>,
 }
@@ -62,8 +62,12 @@ impl History {
         );
     }
 
-    pub fn serves(&mut self, copy: usize, term: Term, head: Link) {
-        assert_eq!(*self.leaders.entry(term).or_insert(copy), copy, "two leaders in term {term}");
+    pub fn serves(&mut self, member: usize, term: Term, head: Link) {
+        assert_eq!(
+            *self.leaders.entry(term).or_insert(member),
+            member,
+            "two leaders in term {term}"
+        );
         assert!(term < self.newest_term() || head.number >= self.len(), "a settled write is lost");
     }
 

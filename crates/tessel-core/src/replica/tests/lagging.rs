@@ -19,7 +19,7 @@ fn has_entries(packet: &Packet) -> bool {
 }
 
 fn stalled(group: &mut Group) -> [bool; 3] {
-    [A, B, C].map(|copy| group.replica(copy).status().stalled)
+    [A, B, C].map(|member| group.replica(member).status().stalled)
 }
 
 #[test]
@@ -112,6 +112,6 @@ fn a_waiting_replica_lets_go_of_the_old_log_and_loses_nothing() {
     assert!(matches!(after.records[..], [Record::Rewrite(..)]));
     assert!(!before.read().entries.is_empty());
     assert_eq!(after.read().entries, before.read().entries);
-    [B, C].into_iter().for_each(|copy| group.restart(copy));
+    [B, C].into_iter().for_each(|member| group.restart(member));
     group.converge();
 }

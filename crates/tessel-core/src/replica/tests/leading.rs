@@ -57,9 +57,9 @@ fn a_leader_with_a_stuck_disk_is_replaced() {
 
 #[test]
 fn the_home_leads_promptly() {
-    for (seed, copies) in (0..200).zip([1, 3].into_iter().cycle()) {
-        let mut group = Group::new(seed, vec![Image::founded(); copies]);
-        assert!(group.run_until(|group| group.serves(A)) <= 5 * copies as u64);
+    for (seed, replicas) in (0..200).zip([1, 3].into_iter().cycle()) {
+        let mut group = Group::new(seed, vec![Image::founded(); replicas]);
+        assert!(group.run_until(|group| group.serves(A)) <= 5 * replicas as u64);
         group.converge();
     }
 }
@@ -80,9 +80,9 @@ fn pauses_and_false_alarms_do_not_depose_a_leader() {
     let term = group.replica(A).term();
     group.load = 0.3;
     for paused in [&[B][..], &[C], &[A, B, C]] {
-        paused.iter().for_each(|&copy| group.machines[copy].paused = true);
+        paused.iter().for_each(|&member| group.machines[member].paused = true);
         group.run(2000);
-        paused.iter().for_each(|&copy| group.machines[copy].paused = false);
+        paused.iter().for_each(|&member| group.machines[member].paused = false);
         group.run(500);
     }
     group.block(|packet| packet.touches(A) && packet.touches(B));
@@ -93,7 +93,7 @@ fn pauses_and_false_alarms_do_not_depose_a_leader() {
     assert_eq!(group.replica(A).term(), term);
 }
 
-fn stand_in(seed: u64) -> Group {
+fn interim_leader(seed: u64) -> Group {
     let mut group = Group::running(seed);
     group.load = 1.0;
     group.crash(A, 0);
@@ -103,13 +103,13 @@ fn stand_in(seed: u64) -> Group {
 }
 
 fn is_served(group: &Group) -> bool {
-    (0..3).any(|copy| group.serves(copy))
+    (0..3).any(|member| group.serves(member))
 }
 
 #[test]
 fn a_stand_in_hands_back_in_a_few_round_trips() {
     for seed in 0..100 {
-        let mut group = stand_in(seed);
+        let mut group = interim_leader(seed);
         assert!(group.run_until(|group| !is_served(group)) < 1000);
         assert!(group.run_until(|group| group.serves(A)) <= 15);
         group.converge();
@@ -122,7 +122,7 @@ pub fn body(packet: &Packet) -> Option<&Body> {
 
 #[test]
 fn a_stand_in_serves_on_if_the_home_does_not_take_over() {
-    let mut group = stand_in(1);
+    let mut group = interim_leader(1);
     group.block(|packet| body(packet) == Some(&Body::TakeOver));
     let mut idle = 0;
     for _ in 0..20_000 {
@@ -134,7 +134,7 @@ fn a_stand_in_serves_on_if_the_home_does_not_take_over() {
 }
 
 #[test]
-fn a_blank_copy_catches_up_under_load_with_one_snapshot() {
+fn a_blank_replica_catches_up_under_load_with_one_snapshot() {
     for seed in 0..50 {
         let mut group = Group::running(seed);
         group.load = 1.0;
@@ -165,8 +165,8 @@ fn cost(act: fn(&mut Group)) -> usize {
 fn a_write_or_a_check_or_both_cost_one_round_trip_to_each_follower() {
     assert_eq!(cost(|_| {}), 0);
     assert_eq!(cost(|group| _ = group.write(A)), 4);
-    assert_eq!(cost(|group| _ = (group.check_lead(A), group.check_lead(A))), 4);
-    assert_eq!(cost(|group| _ = (group.check_lead(A), group.write(A))), 4);
+    assert_eq!(cost(|group| _ = (group.request_read_index(A), group.request_read_index(A))), 4);
+    assert_eq!(cost(|group| _ = (group.request_read_index(A), group.write(A))), 4);
 }
 
 #[test]
@@ -174,7 +174,7 @@ fn every_round_is_checked_whatever_is_lost() {
     let mut group = Group::running(1);
     (group.load, group.loss) = (0.05, 0.1);
     for _ in 0..200 {
-        let round = group.check_lead(A);
+        let round = group.request_read_index(A);
         group.run_until(|group| group.machines[A].replica.iter().all(|it| it.checked() >= round));
     }
 }

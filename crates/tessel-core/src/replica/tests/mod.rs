@@ -1,4 +1,4 @@
-//! Three copies on a made-up clock, network and disk, checked after every millisecond.
+//! Three replicas on a made-up clock, network and disk, checked after every millisecond.
 
 mod coming_back;
 mod disk;

@@ -1,4 +1,4 @@
-//! Moving copies, and one story for each rule of it.
+//! Moving replicas, and one story for each rule of it.
 
 use std::collections::BTreeSet;
 
@@ -9,7 +9,7 @@ use super::coming_back::{needs, settle};
 use super::disk::Image;
 use super::group::{Group, HOST, Machine, Packet, node};
 use super::{A, B, C};
-use crate::replica::{Seeds, Wish};
+use crate::replica::{Assignment, Seeds};
 use crate::rules::Rule;
 use crate::{Time, placement};
 
@@ -17,41 +17,42 @@ use crate::{Time, placement};
 const D: usize = 3;
 const E: usize = 4;
 
-fn nodes(copies: &[usize]) -> Vec<NodeId> {
-    copies.iter().map(|&copy| node(copy)).collect()
+fn nodes(replicas: &[usize]) -> Vec<NodeId> {
+    replicas.iter().map(|&member| node(member)).collect()
 }
 
-fn voters(group: &Group, copy: usize) -> Vec<NodeId> {
-    group.machines[copy].replica.as_ref().map_or(Vec::new(), |it| it.status().voters)
+fn voters(group: &Group, member: usize) -> Vec<NodeId> {
+    group.machines[member].replica.as_ref().map_or(Vec::new(), |it| it.status().voters)
 }
 
-fn tell(group: &mut Group, copy: usize, map: &ClusterMap) {
-    let is_new = copy == group.machines.len();
+fn tell(group: &mut Group, member: usize, map: &ClusterMap) {
+    let is_new = member == group.machines.len();
     group.machines.extend(is_new.then(Machine::default));
-    group.machines[copy].map = map.clone();
-    match &mut group.machines[copy].replica {
-        Some(replica) => {
-            replica.set_wish(Wish::of(map, HOST, node(copy), &Seeds::default()), Time::default())
-        }
-        None if is_new => group.restart(copy),
+    group.machines[member].map = map.clone();
+    match &mut group.machines[member].replica {
+        Some(replica) => replica.set_assignment(
+            Assignment::of(map, HOST, node(member), &Seeds::default()),
+            Time::default(),
+        ),
+        None if is_new => group.restart(member),
         None => {}
     }
 }
 
-/// Tells the copies that are to have the host, and those that have it, of a new order.
+/// Tells the replicas that are to have the host, and those that have it, of a new order.
 fn order(group: &mut Group, to: &[usize]) -> ClusterMap {
     let mut map = group.machines[A].map.clone();
     map.epoch += 1;
     let visited = BTreeSet::from_iter(nodes(to));
     map.moves.insert(HOST, Move { order: map.epoch, to: nodes(to), visited });
-    for copy in 0..group.machines.len().max(to.iter().max().unwrap() + 1) {
-        tell(group, copy, &map);
+    for member in 0..group.machines.len().max(to.iter().max().unwrap() + 1) {
+        tell(group, member, &map);
     }
     map
 }
 
-fn finish(group: &mut Group, mut map: ClusterMap, copy: usize) -> ClusterMap {
-    let arrival = |group: &Group| group.machines[copy].replica.as_ref()?.arrival().cloned();
+fn finish(group: &mut Group, mut map: ClusterMap, member: usize) -> ClusterMap {
+    let arrival = |group: &Group| group.machines[member].replica.as_ref()?.arrival().cloned();
     group.run_until(|group| arrival(group).is_some());
     placement::arrive(&mut map, HOST, &arrival(group).unwrap());
     map.epoch += 1;
@@ -61,7 +62,7 @@ fn finish(group: &mut Group, mut map: ClusterMap, copy: usize) -> ClusterMap {
 fn move_to(group: &mut Group, to: &[usize]) {
     let map = order(group, to);
     let map = finish(group, map, to[0]);
-    (0..group.machines.len()).for_each(|copy| tell(group, copy, &map));
+    (0..group.machines.len()).for_each(|member| tell(group, member, &map));
 }
 
 fn crosses(packet: &Packet, side: &[usize]) -> bool {
@@ -69,7 +70,7 @@ fn crosses(packet: &Packet, side: &[usize]) -> bool {
 }
 
 #[test]
-fn every_copy_moves_under_load() {
+fn every_replica_moves_under_load() {
     for seed in 0..20 {
         let mut group = Group::new(seed, [Image::founded()]);
         group.load = 0.3;
@@ -85,7 +86,7 @@ fn every_copy_moves_under_load() {
 }
 
 #[test]
-fn a_dead_copy_is_replaced_and_no_one_waits_for_it_again() {
+fn a_dead_replica_is_replaced_and_no_one_waits_for_it_again() {
     let mut group = Group::running(1);
     group.crash(C, 0);
     move_to(&mut group, &[A, B, D]);
@@ -98,7 +99,7 @@ fn a_dead_copy_is_replaced_and_no_one_waits_for_it_again() {
 }
 
 #[test]
-fn a_copy_keeps_its_vote_while_its_replacement_cannot_be_reached() {
+fn a_replica_keeps_its_vote_while_its_replacement_cannot_be_reached() {
     let mut group = Group::running(1);
     group.block(|packet| packet.touches(C) || packet.touches(D));
     order(&mut group, &[A, B, D]);
@@ -119,8 +120,8 @@ fn a_retiring_leader_hands_over_and_is_not_handed_back_to() {
 }
 
 #[test]
-fn an_old_disk_asks_the_copies_that_there_are_now() {
-    needs(Rule::AskCurrentCopies, || {
+fn an_old_disk_asks_the_replicas_that_there_are_now() {
+    needs(Rule::AskCurrentReplicas, || {
         let mut group = Group::running(1);
         let (old, old_map) = (group.image(B), group.machines[B].map.clone());
         move_to(&mut group, &[A, B, D]);
@@ -145,7 +146,7 @@ fn a_leader_takes_one_step_at_a_time() {
         group.block(|packet| packet.is_linked() && crosses(packet, &[B, C]));
         let old_map = group.machines[B].map.clone();
         order(&mut group, &[A, D, E]);
-        [B, C].into_iter().for_each(|copy| tell(&mut group, copy, &old_map));
+        [B, C].into_iter().for_each(|member| tell(&mut group, member, &old_map));
         group.run(3000);
         assert!(group.serves(B) || group.serves(C));
     });
@@ -163,7 +164,7 @@ fn a_learner_does_not_vouch_for_its_leader() {
         group.machines[A].paused = true;
         group.run_until(|group| group.serves(B) || group.serves(C));
         group.machines[A].paused = false;
-        group.check_lead(A);
+        group.request_read_index(A);
         group.run(100);
     });
 }
@@ -184,7 +185,7 @@ fn a_leader_with_an_old_map_does_not_undo_a_move() {
 }
 
 #[test]
-fn a_sole_copy_does_not_wait_for_the_one_it_replaced() {
+fn a_sole_replica_does_not_wait_for_the_one_it_replaced() {
     let mut group = Group::new(1, [Image::founded()]);
     let map = order(&mut group, &[B]);
     finish(&mut group, map, B);

@@ -4,7 +4,7 @@ use std::panic::catch_unwind;
 
 use fastrand::Rng;
 use tessel_wire::log::{Entry, Point};
-use tessel_wire::replica::{Body, Chunk, Message, Race};
+use tessel_wire::replica::{Body, Chunk, ElectionKind, Message};
 use tessel_wire::status::Role;
 use tessel_wire::{NodeId, Term};
 
@@ -21,7 +21,7 @@ const FAULTS: usize = 30;
 struct Storm {
     group: Group,
     backups: Vec<(usize, Image)>,
-    /// The copy whose disk was last lost, until it has made that good. One may be at a time.
+    /// The replica whose disk was last lost, until it has made that good. One may be at a time.
     damaged: Option<usize>,
 }
 
@@ -36,9 +36,9 @@ impl Storm {
             let longest = storm.pick([3, 30, 300, 700]);
             let millis = storm.group.rng.u64(..longest);
             storm.group.run(millis);
-            storm.damaged = storm.damaged.filter(|&copy| !storm.has_recovered(copy));
+            storm.damaged = storm.damaged.filter(|&member| !storm.has_recovered(member));
         }
-        (0..3).for_each(|copy| storm.revive(copy));
+        (0..3).for_each(|member| storm.revive(member));
         storm.group.converge();
         storm.group
     }
@@ -47,47 +47,47 @@ impl Storm {
         choices[self.group.rng.usize(..N)]
     }
 
-    fn has_recovered(&self, copy: usize) -> bool {
-        matches!(self.group.role(copy), Some(Role::Follower | Role::Leader))
-            && self.group.machines[copy].disk.is_idle()
+    fn has_recovered(&self, member: usize) -> bool {
+        matches!(self.group.role(member), Some(Role::Follower | Role::Leader))
+            && self.group.machines[member].disk.is_idle()
     }
 
-    fn revive(&mut self, copy: usize) {
-        let machine = &mut self.group.machines[copy];
+    fn revive(&mut self, member: usize) {
+        let machine = &mut self.group.machines[member];
         (machine.paused, machine.disk.stalled) = (false, false);
         if machine.replica.is_none() {
-            self.group.restart(copy);
+            self.group.restart(member);
         }
     }
 
     fn strike(&mut self) {
-        let (copy, other, lucky) =
+        let (member, other, lucky) =
             (self.pick([A, A, B, C]), self.pick([A, B, C]), self.pick([0, 1, 3]));
         self.group.load = self.pick([0.0, 0.02, 0.3, 1.0]);
         match self.group.rng.u8(..22) {
-            0 => self.group.crash(copy, lucky),
-            1 => self.group.report_lost(copy),
+            0 => self.group.crash(member, lucky),
+            1 => self.group.report_lost(member),
             2 | 3 => {
-                self.group.crash(copy, lucky);
-                self.group.report_lost(copy);
-                self.group.restart(copy);
+                self.group.crash(member, lucky);
+                self.group.report_lost(member);
+                self.group.restart(member);
             }
-            4 => (0..3).for_each(|copy| self.group.restart(copy)),
-            5 => self.group.machines[copy].paused = true,
-            6 => self.group.machines[copy].disk.stalled = true,
-            7 => self.group.block(move |packet| packet.touches(copy)),
-            8 => self.group.block(move |packet| packet.touches(copy) && packet.is_linked()),
-            9 => self.group.block(move |packet| packet.touches(copy) && packet.touches(other)),
-            10 => self.group.block(move |packet| packet.to == copy),
-            11 => self.group.block(move |packet| packet.from == copy),
+            4 => (0..3).for_each(|member| self.group.restart(member)),
+            5 => self.group.machines[member].paused = true,
+            6 => self.group.machines[member].disk.stalled = true,
+            7 => self.group.block(move |packet| packet.touches(member)),
+            8 => self.group.block(move |packet| packet.touches(member) && packet.is_linked()),
+            9 => self.group.block(move |packet| packet.touches(member) && packet.touches(other)),
+            10 => self.group.block(move |packet| packet.to == member),
+            11 => self.group.block(move |packet| packet.from == member),
             12 => self.change_weather(),
-            13 => self.backups.push((copy, self.group.image(copy))),
-            14 | 15 => self.damage(copy),
+            13 => self.backups.push((member, self.group.image(member))),
+            14 | 15 => self.damage(member),
             16 => self.want_snapshots(),
             17 => self.deliver_late(),
             _ => {
                 self.group.block(|_| false);
-                (0..3).for_each(|copy| self.revive(copy));
+                (0..3).for_each(|member| self.revive(member));
             }
         }
     }
@@ -98,11 +98,11 @@ impl Storm {
         self.group.flush = self.pick([1, 5, 60]);
     }
 
-    fn damage(&mut self, copy: usize) {
-        if *self.damaged.get_or_insert(copy) == copy {
-            let backups = self.backups.iter().filter(|backup| backup.0 == copy);
+    fn damage(&mut self, member: usize) {
+        if *self.damaged.get_or_insert(member) == member {
+            let backups = self.backups.iter().filter(|backup| backup.0 == member);
             let image = self.group.rng.choice(backups.collect::<Vec<_>>()).map(|it| it.1.clone());
-            self.group.restart_from(copy, image.unwrap_or_default());
+            self.group.restart_from(member, image.unwrap_or_default());
         }
     }
 
@@ -120,7 +120,7 @@ impl Storm {
 }
 
 #[test]
-fn no_settled_write_is_lost_and_the_copies_converge() {
+fn no_settled_write_is_lost_and_the_replicas_converge() {
     let seeds = std::env::var("TESSEL_REPLICA_SEEDS").map_or(3000, |n| n.parse().expect("a count"));
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
     std::thread::scope(|scope| {
@@ -164,7 +164,10 @@ fn nonsense(rng: &mut Rng, near: u64) -> Body {
         2 => Body::Appended { index },
         3 => Body::Mismatch { index, hint: point },
         4 => Body::Heartbeat { commit: index },
-        5 => Body::Canvass { race: if flag { Race::Poll } else { Race::HandBack }, end: point },
+        5 => Body::RequestVote {
+            kind: if flag { ElectionKind::PreVote } else { ElectionKind::LeaderTransfer },
+            end: point,
+        },
         6 => Body::Vote { binding: flag, granted: other_flag },
         7 => Body::TakeOver,
         8 => Body::Resign,

@@ -21,13 +21,13 @@ use std::time::Duration;
 use crate::{Time, timing};
 
 /// The most ticks of silence before a ping, when the last request sent was a query.
-const MOST_TICKS_IN_LINE: u32 = 16;
+const MAX_TICKS_QUEUED: u32 = 16;
 /// The ticks of silence before a watched node is pinged. Its answer says if a host is unreachable.
 const TICKS_WHEN_WATCHED: u32 = 10;
 /// The ticks that a ping is given. They double with each hang-up, in case every node is just busy.
 /// A parked call cannot afford that, so while there is one, a ping gets only twice what the last took.
-const LEAST_PATIENCE: u32 = timing::PING_TICKS;
-const MOST_PATIENCE: u32 = 80;
+const MIN_PING_TICKS: u32 = timing::PING_TICKS;
+const MAX_PING_TICKS: u32 = 80;
 
 /// What the worker is waiting for from its node.
 #[derive(Clone, Copy)]
@@ -59,8 +59,8 @@ pub struct Health {
     ticks_taken: u32,
     /// The ticks of silence that earn the next ping, if the last request sent was a query.
     ticks_in_line: Option<u32>,
-    most_silence: Option<Duration>,
-    patience: u32,
+    max_silence: Option<Duration>,
+    ping_ticks: u32,
     hung_up: Time,
     watched: bool,
     stalled: bool,
@@ -104,17 +104,17 @@ impl Health {
 
     /// The node owes a prompt word: a pong, or the welcome on a new connection.
     fn probe(&mut self, has_parks: bool, now: Time) {
-        if self.patience == 0 || now - self.hung_up > timing::HANG_UP_MEMORY {
-            self.patience = LEAST_PATIENCE;
+        if self.ping_ticks == 0 || now - self.hung_up > timing::HANG_UP_MEMORY {
+            self.ping_ticks = MIN_PING_TICKS;
         }
-        let measured = (2 * mem::take(&mut self.ticks_taken)).max(LEAST_PATIENCE);
-        let ticks = if has_parks { measured.min(self.patience) } else { self.patience };
+        let measured = (2 * mem::take(&mut self.ticks_taken)).max(MIN_PING_TICKS);
+        let ticks = if has_parks { measured.min(self.ping_ticks) } else { self.ping_ticks };
         (self.since, self.ticks_left) = (now, Some(ticks));
     }
 
     /// From now on the node is pinged after this much silence, even if nothing is asked of it.
     pub fn expect_roll_calls(&mut self, within: Option<Duration>) {
-        self.most_silence = within;
+        self.max_silence = within;
     }
 
     pub fn next_check(&self, expecting: Expecting) -> Time {
@@ -126,7 +126,7 @@ impl Health {
                 self.since + timing::PING_TICK * self.ticks_in_line.unwrap_or(1).max(least)
             }
             (None, Expecting::Wakeup) if !is_trusted => self.since + timing::PARKED_SILENCE,
-            (None, _) => self.most_silence.map_or(Time::NEVER, |most| self.since + most),
+            (None, _) => self.max_silence.map_or(Time::NEVER, |most| self.since + most),
         }
     }
 
@@ -137,11 +137,11 @@ impl Health {
         match self.ticks_left {
             None => {
                 self.probe(has_parks, now);
-                self.ticks_in_line = self.ticks_in_line.map(|n| MOST_TICKS_IN_LINE.min(n * 4));
+                self.ticks_in_line = self.ticks_in_line.map(|n| MAX_TICKS_QUEUED.min(n * 4));
                 Verdict::Ping
             }
             Some(..=1) => {
-                self.patience = MOST_PATIENCE.min(self.patience * 2);
+                self.ping_ticks = MAX_PING_TICKS.min(self.ping_ticks * 2);
                 (self.since, self.hung_up) = (now, now);
                 Verdict::HangUp
             }

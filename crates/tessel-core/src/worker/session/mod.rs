@@ -6,6 +6,7 @@
 //! - A commit is released only if it succeeded and no doubt about it was handed out.
 
 mod credits;
+mod deferred;
 mod health;
 mod holds;
 mod keeper;
@@ -13,7 +14,6 @@ mod names;
 mod open;
 mod releases;
 mod sending;
-mod shelf;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
@@ -27,6 +27,7 @@ use tessel_wire::worker::{FromWorker, Receipt, Request, Response, ToWorker, Welc
 
 use self::credits::Credits;
 pub use self::credits::{Kind, Place};
+use self::deferred::DeferredReads;
 use self::health::Health;
 use self::holds::Holds;
 pub use self::holds::{Forking, Hold};
@@ -34,8 +35,7 @@ use self::keeper::Keeper;
 use self::names::Names;
 use self::open::{Open, Stage};
 use self::releases::Releases;
-use self::shelf::Shelf;
-use super::prefetch::Habits;
+use super::prefetch::TakeHistory;
 use super::recall::Recall;
 use super::{Error, InDoubt};
 use crate::Time;
@@ -53,7 +53,7 @@ enum Link {
 
 pub struct Session {
     pub names: Names,
-    pub habits: Habits,
+    pub take_history: TakeHistory,
     pub recall: Recall,
     pub holds: Holds,
     pub welcome: Option<Arc<Welcome>>,
@@ -69,7 +69,7 @@ pub struct Session {
     last_id: RequestId,
     unsent: VecDeque<RequestId>,
     /// Unsent too, but not yet in that line.
-    shelf: Shelf,
+    deferred: DeferredReads,
     /// How many requests are [`Stage::Sent`]: parks, and the others.
     parks: usize,
     awaited: usize,
@@ -95,7 +95,7 @@ impl Session {
             holds: Holds::new(names.session, process),
             health: Health::new(names.session.0),
             names,
-            habits: Habits::default(),
+            take_history: TakeHistory::default(),
             recall: Recall::default(),
             welcome: None,
             closed: false,
@@ -105,7 +105,7 @@ impl Session {
             open: BTreeMap::new(),
             last_id: NO_ID,
             unsent: VecDeque::new(),
-            shelf: Shelf::default(),
+            deferred: DeferredReads::default(),
             parks: 0,
             awaited: 0,
             notices: Vec::new(),
@@ -203,7 +203,7 @@ impl Session {
 
     fn cancel(&mut self, id: RequestId) -> Option<Open> {
         let open = self.open.remove(&id)?;
-        self.shelf.cancel(id);
+        self.deferred.cancel(id);
         match open.stage {
             Stage::Unsent => self.unsent.retain(|&unsent| unsent != id),
             Stage::Sent => {
@@ -227,7 +227,7 @@ impl Session {
 
     /// The requests that count against its credits.
     fn outstanding(&self) -> usize {
-        self.unsent.len() + self.shelf.len() + self.awaited
+        self.unsent.len() + self.deferred.len() + self.awaited
     }
 
     fn tally(&mut self, park: bool) -> &mut usize {
@@ -257,7 +257,7 @@ impl Session {
         (self.lost, self.parks, self.awaited) = (now, 0, 0);
         self.notices.clear();
         self.unsent.clear();
-        self.shelf = Shelf::default();
+        self.deferred = DeferredReads::default();
         self.releases.disconnected();
         for (&id, open) in &mut self.open {
             if !matches!(open.stage, Stage::Ended(_)) {
@@ -285,7 +285,7 @@ impl Session {
         self.names.clock.observe(clock, now);
         self.credits.grant(credits as usize);
         self.health.heard(now);
-        self.shelf.let_go(&mut self.unsent, now);
+        self.deferred.let_go(&mut self.unsent, now);
         Ok(())
     }
 
@@ -315,11 +315,11 @@ impl Session {
         if let Response::Committed(timestamp) = response {
             self.names.clock.observe(timestamp, now);
         }
-        self.shelf.note_back(id);
+        self.deferred.note_back(id);
         let stage = match response {
             Response::Later => {
                 self.open.get_mut(&id).expect("it is open").stage = Stage::Unsent;
-                self.shelf.put(id);
+                self.deferred.put(id);
                 return Ok(());
             }
             Response::Again => Stage::Unsent,

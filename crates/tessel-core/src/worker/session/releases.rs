@@ -13,7 +13,7 @@ use tessel_wire::worker::{Receipt, Request};
 use crate::{Time, timing};
 
 /// Beyond this many, sent ones go sooner, so that a worker's memory does not grow with its speed.
-const MOST_KEPT: usize = 4_000;
+const MAX_KEPT: usize = 4_000;
 
 #[derive(Default)]
 pub struct Releases {
@@ -47,7 +47,7 @@ impl Releases {
     /// The node has brought a host's answer. Its own word is not enough: it may have been removed.
     pub fn note_service(&mut self, now: Time) {
         while self.sent > 0
-            && (self.recent[0].0 + timing::RELEASE_KEPT < now || self.recent.len() > MOST_KEPT)
+            && (self.recent[0].0 + timing::RELEASE_KEPT < now || self.recent.len() > MAX_KEPT)
         {
             self.recent.pop_front();
             self.sent -= 1;

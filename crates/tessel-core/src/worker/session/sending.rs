@@ -18,7 +18,7 @@ impl Session {
     pub fn poll(&mut self, out: &mut Vec<FromWorker>, now: Time) -> Next {
         self.poll_asked = false;
         // A cancellation may have made room.
-        self.shelf.let_go(&mut self.unsent, now);
+        self.deferred.let_go(&mut self.unsent, now);
         let mut hang_up = false;
         if self.timer <= now {
             self.timer = Time::NEVER;

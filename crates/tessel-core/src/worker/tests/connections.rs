@@ -202,8 +202,8 @@ fn a_node_that_answers_pings_is_kept_and_a_silent_one_is_dropped_with_growing_pa
         assert_eq!(s.request(), Request::Ping);
         s.respond(Response::Pong);
     }
-    for patience_ms in [500, 1000] {
-        s.wait_ms(patience_ms);
+    for timeout_ms in [500, 1000] {
+        s.wait_ms(timeout_ms);
         assert!(!s.next.hang_up);
         s.wait_ms(100);
         assert!(s.next.hang_up);

@@ -351,7 +351,7 @@ impl<T> Script<T> {
 fn breaking_a_rule_is_noticed() {
     use crate::rules::Rule;
     let tests: [(_, fn()); _] = [
-        (Rule::SpansOverlap, reading::a_body_is_not_shown_half_of_a_commit),
+        (Rule::IntervalsOverlap, reading::a_body_is_not_shown_half_of_a_commit),
         (Rule::OneTermPerHost, reading::two_terms_of_one_host_mean_a_rerun),
         (Rule::ErrorIsConfirmed, reading::an_error_from_a_stale_read_is_not_returned),
         (Rule::PrepareOnce, connections::a_commit_that_left_is_resolved_and_never_sent_again),

@@ -131,7 +131,7 @@ fn a_take_from_either_of_two_bags_soon_costs_one_round_and_its_rerun_none() {
     assert_eq!(s.outcome().result, Ok(value("job")));
 
     start!(s, take_from_either);
-    assert_eq!(s.asks(), [ask(X, first, Lock::None), ask(Z, Want::Guess, Lock::None)]);
+    assert_eq!(s.asks(), [ask(X, first, Lock::None), ask(Z, Want::SpeculativeTake, Lock::None)]);
     s.sent.retain(|sent| !matches!(sent.request, Request::Release(_)));
     s.answer([found([empty.clone(), empty], 30)]);
     let Park { next, .. } = park(&mut s);

@@ -1,7 +1,7 @@
 //! The network on real sockets, turned by hand so that each test picks its own interleaving.
 
-mod lanes;
 mod links;
+mod shm_channels;
 mod workers;
 
 use std::io::{ErrorKind, Read, Write};
@@ -20,7 +20,7 @@ use tessel_wire::{
 };
 
 use super::Network;
-use crate::door::Door;
+use crate::acceptor::Acceptor;
 use crate::reactor::Reactor;
 use crate::{Listener, system};
 
@@ -64,8 +64,8 @@ impl Rig {
     fn new(me: NodeId, listener: Listener, map: &Arc<ClusterMap>) -> Self {
         let address = listener.address().to_owned();
         let reactor = Reactor::new().unwrap();
-        let door = Door::new(Some(listener), reactor.registry().unwrap()).unwrap();
-        let network = Network::new(me, map.clone(), reactor, door).unwrap();
+        let acceptor = Acceptor::new(Some(listener), reactor.registry().unwrap()).unwrap();
+        let network = Network::new(me, map.clone(), reactor, acceptor).unwrap();
         Self { network, address, inputs: Vec::new() }
     }
 

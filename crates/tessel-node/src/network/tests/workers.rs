@@ -67,7 +67,7 @@ fn a_silent_caller_is_turned_away() {
     let mut rig = Rig::first(&[]);
     let mut remote = rig.connect();
     until(|| rig.turn().network.next_timer().is_some());
-    rig.network.door.poll(Instant::now() + PATIENCE);
+    rig.network.acceptor.poll(Instant::now() + PATIENCE);
     assert_eq!(remote.opening::<Greeting>(&mut rig), Greeting::Refused(Rejection::Silent));
     remote.expect_close(&mut rig);
 }

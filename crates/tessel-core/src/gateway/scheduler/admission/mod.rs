@@ -38,7 +38,7 @@ use crate::{Time, timing};
 const BUDGET: Policy = Policy { target: timing::TARGET_DELAY, least: 4.0, initial: 32.0 };
 /// The gateways of a small cluster share at least this much. So few requests cause no long queue, and
 /// sending fewer would not help a machine that is slow for some other reason.
-const LEAST_FOR_A_CLUSTER: f64 = 128.0;
+const MIN_FOR_A_CLUSTER: f64 = 128.0;
 const NODE_WINDOW: Policy = Policy { target: timing::TARGET_NODE_DELAY, least: 8.0, initial: 32.0 };
 /// A commit of this size is large.
 const LARGE_BYTES: usize = 32 << 10;
@@ -231,7 +231,7 @@ impl Admission {
             return;
         }
         self.swept_at = now;
-        let share = LEAST_FOR_A_CLUSTER / transport.map.members.len().max(1) as f64;
+        let share = MIN_FOR_A_CLUSTER / transport.map.members.len().max(1) as f64;
         self.budget.set_least(share.max(BUDGET.least));
         let is_outage = transport.is_searching();
         let mut stuck = Vec::new();

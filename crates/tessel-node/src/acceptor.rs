@@ -24,7 +24,7 @@ use crate::reactor::{Owner, Registry};
 use crate::{Listener, system};
 
 /// How long a stranger has to say hello, or to take its answer.
-const PATIENCE: Duration = Duration::from_secs(10);
+const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long to leave callers in the backlog when the system is out of descriptors or memory.
 const PAUSE: Duration = Duration::from_millis(50);
 const ACCEPTS_PER_TURN: usize = 32;
@@ -49,7 +49,7 @@ struct Stranger {
     leaving: bool,
 }
 
-pub struct Door {
+pub struct Acceptor {
     listener: Option<Listener>,
     registry: Registry,
     file_limit: u64,
@@ -61,7 +61,7 @@ pub struct Door {
     warned: Option<Instant>,
 }
 
-impl Door {
+impl Acceptor {
     pub fn new(listener: Option<Listener>, registry: Registry) -> io::Result<Self> {
         for socket in listener.iter().flat_map(|listener| [&listener.tcp, &listener.unix]) {
             registry.add(socket, Owner::Listener, Interest::READABLE)?;
@@ -223,7 +223,7 @@ impl Door {
 
     /// Files the latest arrival.
     fn keep(&mut self, caller: Caller, leaving: bool) {
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + HELLO_TIMEOUT;
         self.strangers.insert(self.arrivals, Stranger { caller, deadline, leaving });
     }
 

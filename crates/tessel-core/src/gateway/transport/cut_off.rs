@@ -1,6 +1,6 @@
 //! Telling workers that this node may be cut off, so that they look for a better one.
 //!
-//! A park sends nothing, so its gateway would never notice. But a node's copies hear their leaders
+//! A park sends nothing, so its gateway would never notice. But a node's replicas hear their leaders
 //! all the time. Only while one of them does not are the hosts that are parked on asked for a word,
 //! so a healthy node spends nothing on this, and a dead host does not set every worker searching.
 
@@ -13,19 +13,20 @@ use crate::io::ConnId;
 use crate::{Time, timing};
 
 #[derive(Clone, Debug, Default)]
-pub struct Stranded {
+pub struct CutOffCheck {
     /// When to see whether the hosts that are parked on can be reached.
     next_look: Option<Time>,
     /// Whether its node was adrift when last asked. Nothing until it first was not.
-    was_adrift: Option<bool>,
+    was_partitioned: Option<bool>,
 }
 
-impl Stranded {
+impl CutOffCheck {
     /// Records whether the node has any reason to think that it is cut off. Says if that changed.
-    pub fn set_adrift(&mut self, is_adrift: bool, has_parks: bool, now: Time) -> bool {
-        let has_changed = self.was_adrift == Some(!is_adrift);
-        self.was_adrift = (self.was_adrift.is_some() || !is_adrift).then_some(is_adrift);
-        let should_look = is_adrift && has_parks;
+    pub fn set_partitioned(&mut self, is_partitioned: bool, has_parks: bool, now: Time) -> bool {
+        let has_changed = self.was_partitioned == Some(!is_partitioned);
+        self.was_partitioned =
+            (self.was_partitioned.is_some() || !is_partitioned).then_some(is_partitioned);
+        let should_look = is_partitioned && has_parks;
         self.next_look =
             should_look.then(|| self.next_look.unwrap_or(now + timing::CUT_OFF_CHECK_INTERVAL));
         has_changed
@@ -42,14 +43,14 @@ impl Stranded {
         transport: &mut Transport,
         now: Time,
     ) -> BTreeMap<ConnId, HostId> {
-        let mut stranded = BTreeMap::new();
+        let mut cut_off = BTreeMap::new();
         if let Some(next_look) = self.next_look.as_mut().filter(|at| **at <= now) {
             *next_look = now + timing::CUT_OFF_CHECK_INTERVAL;
             for (host, conn) in parked.collect::<BTreeSet<_>>() {
                 transport.sound_out(host, now);
-                stranded.extend(transport.is_unreachable(host, now).then_some((conn, host)));
+                cut_off.extend(transport.is_unreachable(host, now).then_some((conn, host)));
             }
         }
-        stranded
+        cut_off
     }
 }

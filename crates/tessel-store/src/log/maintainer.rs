@@ -1,5 +1,5 @@
 //! The log's slow chores: readying the next segment, retiring old ones, and asking for the
-//! snapshots that let them go. While the log runs, only the keeper writes the manifest.
+//! snapshots that let them go. While the log runs, only the maintainer writes the manifest.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -10,7 +10,7 @@ use tessel_wire::HostId;
 use super::ledger::{Ledger, SharedLedger};
 use super::manifest::{SMALLEST_SEGMENT, Segment};
 use crate::error::{Doing, Result};
-use crate::file::{self, Shelf};
+use crate::file::{self, OwnedDir};
 use crate::snapshot::{self, Saved};
 
 const LARGEST_SEGMENT: u64 = 8 << 20;
@@ -40,16 +40,16 @@ impl Limit {
     }
 }
 
-pub struct Keeper {
-    shelf: Shelf,
+pub struct Maintainer {
+    dir: OwnedDir,
     ledger: SharedLedger,
     limit: Limit,
     asked: BTreeMap<HostId, Instant>,
 }
 
-impl Keeper {
-    pub fn new(shelf: Shelf, ledger: SharedLedger, limit: Limit) -> Self {
-        Self { shelf, ledger, limit, asked: BTreeMap::new() }
+impl Maintainer {
+    pub fn new(dir: OwnedDir, ledger: SharedLedger, limit: Limit) -> Self {
+        Self { dir, ledger, limit, asked: BTreeMap::new() }
     }
 
     pub fn tidy(&mut self) -> Result<()> {
@@ -66,11 +66,11 @@ impl Keeper {
     pub fn discard(&self, host: HostId) -> Result<()> {
         self.ledger.lock().note_saved(host, Saved::default());
         self.save_manifest()?;
-        let path = self.shelf.path.join(snapshot::name(host));
+        let path = self.dir.path.join(snapshot::name(host));
         if path.exists() {
             fs::remove_file(&path).doing("remove", &path)?;
         }
-        file::sync_folder(&self.shelf.path)
+        file::sync_folder(&self.dir.path)
     }
 
     pub fn is_over_limit(&self) -> bool {
@@ -80,7 +80,7 @@ impl Keeper {
     }
 
     /// The hosts to ask for a snapshot now. None is asked twice within `gap` about one segment.
-    pub fn wishes(&mut self, gap: Duration) -> Vec<HostId> {
+    pub fn snapshot_requests(&mut self, gap: Duration) -> Vec<HostId> {
         if !self.is_over_limit() {
             return Vec::new();
         }
@@ -103,7 +103,7 @@ impl Keeper {
         self.asked.clear();
         self.save_manifest()?;
         for surplus in retired.iter().filter(|segment| segment.slot >= slots) {
-            let path = self.shelf.path.join(surplus.name());
+            let path = self.dir.path.join(surplus.name());
             let file = file::private().open(&path).doing("open", &path)?;
             fs::remove_file(&path).doing("remove", &path)?;
             file::free(file);
@@ -124,15 +124,15 @@ impl Keeper {
         };
         let is_free = |slot: &u64| manifest.segments.iter().all(|segment| segment.slot != *slot);
         let slot = (0..).find(is_free).expect("the list is finite");
-        let segment = Segment::prepare(&self.shelf, slot, size)?;
+        let segment = Segment::prepare(&self.dir, slot, size)?;
         manifest.segments.push(segment);
-        manifest.save(&self.shelf)?;
+        manifest.save(&self.dir)?;
         self.ledger.lock().add_ready(segment);
         Ok(())
     }
 
     fn save_manifest(&self) -> Result<()> {
         let manifest = self.ledger.lock().manifest();
-        manifest.save(&self.shelf)
+        manifest.save(&self.dir)
     }
 }

@@ -1,4 +1,4 @@
-//! The lanes of the workers on this machine: who has which seat, and waking them.
+//! The shared-memory channels of the workers on this machine: who has which seat, and waking them.
 //!
 //! To wake a worker on an idle core takes longer than to commit its transaction. So when many are
 //! to be woken at once, a thread of their own rings the bells, and the event loop goes on.
@@ -9,7 +9,7 @@ use std::{io, mem, thread};
 
 use socket2::Socket;
 use tessel_core::node::ConnId;
-use tessel_lane::{Bell, Hub, NodeEnd, SEATS};
+use tessel_shm::{Bell, Hub, NodeEnd, SEATS};
 use tessel_wire::handshake::{self, Greeting};
 
 use crate::reactor::Callers;
@@ -26,7 +26,7 @@ const STALL: Duration = Duration::from_millis(120);
 const HOLD_OFF_AFTER: Duration = Duration::from_millis(20);
 const HOLD_OFF_BY: Duration = Duration::from_millis(60);
 
-pub struct Lanes {
+pub struct ShmChannels {
     hub: Hub,
     seats: Vec<Option<ConnId>>,
     vacant: Vec<usize>,
@@ -36,7 +36,7 @@ pub struct Lanes {
     ringer: Option<SyncSender<Vec<Bell>>>,
 }
 
-impl Lanes {
+impl ShmChannels {
     pub fn new(has_ringer: bool) -> io::Result<Self> {
         let ringer = has_ringer.then(start_ringer).transpose()?;
         let (seats, vacant, to_ring) = Default::default();
@@ -51,14 +51,14 @@ impl Lanes {
         self.seats.len() - self.vacant.len()
     }
 
-    /// Greets a worker with a lane, and returns its seat. After an error it has been sent nothing.
+    /// Greets a worker with a shared-memory channel, and returns its seat. After an error it has been sent nothing.
     pub fn open(&mut self, id: ConnId, socket: &Socket) -> io::Result<(usize, NodeEnd)> {
         let seat = self.vacant.last().copied().unwrap_or(self.seats.len());
         if seat == SEATS {
             return Err(io::Error::other("every seat is taken"));
         }
         let mut greeting = Vec::new();
-        handshake::put(&Greeting::Lane { seat }, &mut greeting);
+        handshake::put(&Greeting::SharedMemory { seat }, &mut greeting);
         self.hub.hold_off_watchdog(STALL);
         let end = self.hub.open(socket, &greeting)?;
         match self.vacant.pop() {
@@ -113,7 +113,7 @@ fn start_ringer() -> io::Result<SyncSender<Vec<Bell>>> {
     Ok(ringer)
 }
 
-impl Callers for Lanes {
+impl Callers for ShmChannels {
     fn have_called(&self) -> bool {
         self.hub.has_calls(self.seats.len())
     }

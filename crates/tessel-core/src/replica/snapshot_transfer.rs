@@ -1,4 +1,4 @@
-//! Streams a snapshot to a copy that is blank, or further behind than the leader's log reaches.
+//! Streams a snapshot to a replica that is blank, or further behind than the leader's log reaches.
 //!
 //! The leader reads from a clone of its state and encodes a chunk only when the window has room, so
 //! commits go on meanwhile. The receiver builds a state beside its own, saves it, and only then
@@ -116,7 +116,7 @@ impl Incoming {
 }
 
 impl Replica {
-    pub(super) fn refill_if_needed(&mut self, node: NodeId) {
+    pub(super) fn send_snapshot_if_needed(&mut self, node: NodeId) {
         let progress = self.progress(node);
         if progress.state == ProgressState::Snapshot || !self.may_send_snapshot(node) {
             return;
@@ -127,16 +127,16 @@ impl Replica {
             tracing::info!(host = %self.host, %node, index = point.index, "sending a snapshot");
             self.progress_mut(node).become_snapshot(point.index);
         }
-        let Some(office) = &mut self.office else { return };
-        let Some(follower) = office.followers.get_mut(&node) else { return };
-        follower.refill = snapshot.map(|snapshot| {
-            (office.streams, follower.snapshot_bytes) = (office.streams + 1, 0);
-            Outgoing::new(office.streams, snapshot)
+        let Some(leader_state) = &mut self.leader_state else { return };
+        let Some(follower) = leader_state.followers.get_mut(&node) else { return };
+        follower.snapshot_transfer = snapshot.map(|snapshot| {
+            (leader_state.streams, follower.snapshot_bytes) = (leader_state.streams + 1, 0);
+            Outgoing::new(leader_state.streams, snapshot)
         });
         self.fill_window(node);
     }
 
-    pub(super) fn tick_refill(&mut self, node: NodeId) {
+    pub(super) fn tick_snapshot_transfer(&mut self, node: NodeId) {
         for chunk in self.outgoing(node).map(Outgoing::tick).unwrap_or_default() {
             self.tell(node, Body::Chunk(chunk));
         }
@@ -144,17 +144,20 @@ impl Replica {
 
     pub(super) fn handle_received(&mut self, from: NodeId, stream: u64, chunks: u64) {
         self.heard_from_follower(from);
-        let Some(refill) = self.outgoing(from).filter(|refill| refill.stream == stream) else {
+        let Some(snapshot_transfer) =
+            self.outgoing(from).filter(|snapshot_transfer| snapshot_transfer.stream == stream)
+        else {
             return;
         };
         let mut installed = false;
-        while let Some(chunk) = refill.window.pop_front_if(|chunk| chunk.number < chunks) {
-            (refill.stalled_ticks, installed) = (0, chunk.last);
+        while let Some(chunk) = snapshot_transfer.window.pop_front_if(|chunk| chunk.number < chunks)
+        {
+            (snapshot_transfer.stalled_ticks, installed) = (0, chunk.last);
         }
         if installed {
             self.progress_mut(from).become_probe();
             self.raft.send_append(codec::id(from));
-            self.refill_if_needed(from);
+            self.send_snapshot_if_needed(from);
         } else {
             self.fill_window(from);
         }
@@ -162,7 +165,9 @@ impl Replica {
 
     fn fill_window(&mut self, node: NodeId) {
         let bytes = self.sizes.message_bytes;
-        while let Some(chunk) = self.outgoing(node).and_then(|refill| refill.cut(bytes)) {
+        while let Some(chunk) =
+            self.outgoing(node).and_then(|snapshot_transfer| snapshot_transfer.cut(bytes))
+        {
             self.follower(node).into_iter().for_each(|it| it.snapshot_bytes += chunk.data.len());
             self.tell(node, Body::Chunk(chunk));
         }
@@ -174,7 +179,8 @@ impl Replica {
     /// Then less than the snapshot's size is logged while it travels, and again while it is saved. Any
     /// fixed allowance would run out for some size of snapshot, and the transfer would repeat for ever.
     pub(super) fn kept_for_snapshots(&self) -> usize {
-        let followers = self.office.iter().flat_map(|office| office.followers.values());
+        let followers =
+            self.leader_state.iter().flat_map(|leader_state| leader_state.followers.values());
         2 * followers.map(|follower| follower.snapshot_bytes).max().unwrap_or(0)
     }
 
@@ -184,7 +190,7 @@ impl Replica {
     }
 
     fn outgoing(&mut self, node: NodeId) -> Option<&mut Outgoing> {
-        self.follower(node)?.refill.as_mut()
+        self.follower(node)?.snapshot_transfer.as_mut()
     }
 
     pub(super) fn handle_chunk(&mut self, from: NodeId, chunk: Chunk) {
@@ -225,7 +231,7 @@ impl Replica {
         self.incoming.take_if(|incoming| incoming.id.0 < term && incoming.phase != Phase::Saving);
     }
 
-    /// While this is so the copy does not stand, because Raft lets only a follower take a snapshot.
+    /// While this is so the replica does not stand, because Raft lets only a follower take a snapshot.
     pub(super) fn is_installing(&self) -> bool {
         self.incoming.as_ref().is_some_and(|incoming| incoming.phase == Phase::Saving)
     }
@@ -242,8 +248,8 @@ impl Replica {
             self.raft
                 .mut_store()
                 .restart(point, state.configuration().filter(|it| codec::is_sound(it)));
-            self.conformed = None;
-            self.conform();
+            self.applied_configuration = None;
+            self.apply_configuration();
             self.raft.raft_log.stable_snap(point.index);
             self.raft.on_persist_snap(point.index);
             self.raft.commit_apply(point.index);

@@ -1,4 +1,4 @@
-//! A worker's end of the [shared memory](tessel_lane) that leads to a node on its machine.
+//! A worker's end of the [shared memory](tessel_shm) that leads to a node on its machine.
 
 use std::io::{self, ErrorKind, Write};
 use std::mem::{self, MaybeUninit};
@@ -8,14 +8,14 @@ use std::task::{Context, Poll};
 
 use parking_lot::Mutex;
 use socket2::Socket;
-use tessel_lane::{Caller, Gauge, Reader, WorkerEnd, Writer};
+use tessel_shm::{Caller, Gauge, Reader, WorkerEnd, Writer};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
 use super::socket::{hung_up, watch};
 
 /// The side that the task reads.
-pub(super) struct Lane {
+pub(super) struct ShmChannel {
     responses: Reader,
     outlet: Arc<Outlet>,
     bell: AsyncFd<Arc<OwnedFd>>,
@@ -31,7 +31,7 @@ pub(super) struct Outlet {
     pub(super) responses: Gauge,
 }
 
-impl Lane {
+impl ShmChannel {
     pub(super) fn join(descriptors: Vec<OwnedFd>, seat: usize) -> io::Result<Self> {
         let WorkerEnd { requests, responses, caller, bell, watchdog } =
             WorkerEnd::join(descriptors, seat)?;
@@ -87,7 +87,7 @@ fn take_edge(bell: &AsyncFd<Arc<OwnedFd>>, cx: &mut Context) -> io::Result<bool>
     Ok(bell.poll_read_ready(cx)?.map(|mut edge| edge.clear_ready()).is_ready())
 }
 
-/// Nothing follows the greeting on a lane's socket, so whatever can be read is its end.
+/// Nothing follows the greeting on a shared-memory channel's socket, so whatever can be read is its end.
 fn has_ended(socket: &AsyncFd<Arc<Socket>>, cx: &mut Context) -> io::Result<bool> {
     while let Poll::Ready(mut ready) = socket.poll_read_ready(cx)? {
         if ready.try_io(|socket| socket.get_ref().peek(&mut [MaybeUninit::uninit()])).is_ok() {
@@ -97,7 +97,7 @@ fn has_ended(socket: &AsyncFd<Arc<Socket>>, cx: &mut Context) -> io::Result<bool
     Ok(false)
 }
 
-/// When it would block, the lane's bell rings once there is room.
+/// When it would block, the shared-memory channel's bell rings once there is room.
 impl Write for &Outlet {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let moved = self.requests.lock().write(bytes);

@@ -1,4 +1,4 @@
-//! Which lanes want the node: one bit for each **seat**, so that it need not look at them all.
+//! Which shared-memory channels want the node: one bit for each **seat**, so that it need not look at them all.
 //!
 //! A worker marks and then looks whether the node is asleep. The node says that it is asleep and then
 //! looks for marks. So one of them always sees the other. Only the node says that it has woken, so a
@@ -7,7 +7,7 @@
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
-/// How many lanes a node can have.
+/// How many shared-memory channels a node can have.
 pub const SEATS: usize = 1 << 14;
 const WORD_SEATS: usize = u64::BITS as usize;
 

@@ -1,4 +1,4 @@
-//! The steward keeps the map true. It runs wherever the directory is led, and logs nothing itself.
+//! The placement controller keeps the map true. It runs wherever the directory is led, and logs nothing itself.
 //!
 //! It calls the roll, notes who is absent and which moves are done, and has the planner say what
 //! should move next. It changes the map by an ordinary commit and never waits for the answer: if the
@@ -16,14 +16,14 @@ use crate::state::State;
 use crate::{Time, placement, timing};
 
 /// A node is absent once it has missed this many calls: after 45 seconds. Calls are counted rather
-/// than time, so the steward never takes its own pause for another's silence.
+/// than time, so the placement controller never takes its own pause for another's silence.
 const MISSED_CALLS: u32 = 15;
 /// No worker draws this.
 const SESSION: SessionId = SessionId(0);
 
 /// See the [module](self).
 #[derive(Default)]
-pub struct Steward {
+pub struct PlacementController {
     /// Calls since each node last answered.
     missed: BTreeMap<NodeId, u32>,
     /// Absent nodes that have answered.
@@ -35,7 +35,7 @@ pub struct Steward {
     next_look: Time,
 }
 
-impl Steward {
+impl PlacementController {
     /// Takes in an answer to a roll call.
     pub fn hear(&mut self, from: NodeId, arrivals: Vec<(HostId, Configuration)>, map: &ClusterMap) {
         self.missed.remove(&from);
@@ -44,7 +44,7 @@ impl Steward {
     }
 
     /// There is news, so it should not sleep until the next roll call.
-    pub fn stir(&mut self, now: Time) {
+    pub fn notify(&mut self, now: Time) {
         self.next_look = self.next_look.min(now + timing::PLACEMENT_INTERVAL);
     }
 
@@ -79,7 +79,7 @@ impl Steward {
         for (host, configuration) in std::mem::take(&mut self.arrivals) {
             placement::arrive(&mut next, host, &configuration);
         }
-        // A dropped node stops for good, and a copy that restarts with an older map would wait for it.
+        // A dropped node stops for good, and a replica that restarts with an older map would wait for it.
         let must_stay = |&node: &NodeId| next.is_spent(node) && !(is_saved && map.is_spent(node));
         let is_early = next.standings.keys().any(must_stay);
         if !is_early {
@@ -125,7 +125,7 @@ pub fn replace_map(next: &ClusterMap, version: Timestamp, state: &State) -> Requ
     }))
 }
 
-/// No one ever asks after a steward's commits.
+/// No one ever asks after a placement controller's commits.
 pub fn release(state: &State) -> Option<Request> {
     let ids: Vec<_> =
         state.outcomes().map(|(id, _)| id).filter(|id| id.session == SESSION).collect();

@@ -1,4 +1,4 @@
-//! A node's copy of one host: a replica always, and a leader for as long as Raft says so.
+//! A node's replica of one host: a replica always, and a leader for as long as Raft says so.
 
 use std::collections::BTreeMap;
 
@@ -20,7 +20,7 @@ use crate::host::{Leader, Output, Step};
 use crate::replica::{Lead, Replica};
 use crate::state::Fetched;
 
-pub struct HostCopy {
+pub struct HostedReplica {
     host: HostId,
     pub replica: Replica,
     leader: Option<Leader>,
@@ -32,10 +32,10 @@ pub struct HostCopy {
     epoch: u64,
     shrink: Shrink,
     /// Each node's last probe that was handed back. They are answered once a leader here serves.
-    seekers: BTreeMap<NodeId, ToHost>,
+    waiting_probes: BTreeMap<NodeId, ToHost>,
 }
 
-impl HostCopy {
+impl HostedReplica {
     pub fn new(host: HostId, node: NodeId, replica: Replica) -> Self {
         Self {
             host,
@@ -46,7 +46,7 @@ impl HostCopy {
             round: 0,
             epoch: 0,
             shrink: Shrink::new(node),
-            seekers: BTreeMap::new(),
+            waiting_probes: BTreeMap::new(),
         }
     }
 
@@ -86,7 +86,7 @@ impl HostCopy {
             _ => {
                 out.push(bounce(from, &message, self.replica.term()));
                 if message.request == Request::Probe {
-                    self.seekers.insert(from, message);
+                    self.waiting_probes.insert(from, message);
                 }
             }
         }
@@ -97,7 +97,7 @@ impl HostCopy {
         let vars = self.replica.handle_fetched(fetched);
         match self.reign(now).filter(|_| !vars.is_empty()) {
             Some((_, step)) => step.speculative.mutation(Mutation::Wake(vars)),
-            None => self.replica.speculative_mut().shelve_again(&vars),
+            None => self.replica.speculative_mut().spill_again(&vars),
         }
     }
 
@@ -121,7 +121,7 @@ impl HostCopy {
         self.leader.iter_mut().for_each(|leader| leader.handle_broken_link(node, now));
     }
 
-    /// Hands back every request that a leader here holds, since the copy is being discarded.
+    /// Hands back every request that a leader here holds, since the replica is being discarded.
     pub fn discard(mut self, now: Time, out: &mut Vec<Output>) {
         if let Some(leader) = self.leader {
             leader.depose(&Step { speculative: self.replica.speculative_mut(), now }, out);
@@ -143,7 +143,7 @@ impl HostCopy {
             if std::mem::replace(&mut self.epoch, map.epoch) != map.epoch {
                 leader.drop_dismissed(map, &mut step);
             }
-            for (node, probe) in std::mem::take(&mut self.seekers) {
+            for (node, probe) in std::mem::take(&mut self.waiting_probes) {
                 leader.handle(node, probe, &mut step);
             }
             leader.poll(checked, detector, &mut step, out);
@@ -155,7 +155,7 @@ impl HostCopy {
     pub fn poll_replica(&mut self, now: Time, effects: &mut Vec<Effect>, out: &mut Vec<Output>) {
         if let Some(round) = self.leader.as_mut().and_then(Leader::start_check) {
             self.round = round;
-            self.replica.check_lead(round);
+            self.replica.request_read_index(round);
         }
         self.replica.set_awaited(self.leader.as_ref().is_none_or(Leader::is_awaited));
         if self.shrink.poll(self.replica.speculative_mut().chores().freed_bytes, now) {
@@ -179,7 +179,7 @@ impl HostCopy {
     pub fn next_timer(&self) -> Time {
         let timer = self.replica.next_timer().min(self.shrink.due);
         match (&self.leader, self.replica.lead()) {
-            (Some(_), Lead::Serving(_)) if !self.seekers.is_empty() => Time(0),
+            (Some(_), Lead::Serving(_)) if !self.waiting_probes.is_empty() => Time(0),
             (Some(leader), Lead::Serving(_)) => leader.next_timer().min(timer),
             _ => timer,
         }
@@ -210,7 +210,7 @@ impl HostCopy {
         let fetch = self.replica.speculative_mut().start_fetch();
         effects.extend(fetch.map(|fetch| Effect::Disk(DiskJob::Fetch(self.host, fetch))));
         let chores = self.replica.speculative_mut().chores();
-        effects.extend(chores.unshelved.drain(..).map(DiskJob::Shelve).map(Effect::Disk));
+        effects.extend(chores.unspilled.drain(..).map(DiskJob::Spill).map(Effect::Disk));
         effects
             .extend(chores.bulky.drain(..).map(Litter::of).map(DiskJob::Dispose).map(Effect::Disk));
     }
@@ -219,8 +219,8 @@ impl HostCopy {
     fn follow_lead(&mut self, now: Time, out: &mut Vec<Output>) -> bool {
         let lead = self.replica.lead();
         let mut step = Step { speculative: self.replica.speculative_mut(), now };
-        let reigns = |term| lead == Lead::Serving(term) || lead == Lead::Draining(term);
-        if let Some(deposed) = self.leader.take_if(|leader| !reigns(leader.term())) {
+        let leads_in = |term| lead == Lead::Serving(term) || lead == Lead::Draining(term);
+        if let Some(deposed) = self.leader.take_if(|leader| !leads_in(leader.term())) {
             deposed.depose(&step, out);
         }
         let (None, Lead::Serving(term)) = (&self.leader, lead) else { return false };

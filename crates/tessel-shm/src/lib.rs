@@ -1,6 +1,6 @@
 //! Shared memory between a node and the workers on its machine.
 //!
-//! A **lane** is a ring of bytes each way. It carries the same frames as a socket, with no system
+//! A **shared-memory channel** is a ring of bytes each way. It carries the same frames as a socket, with no system
 //! call but the one that wakes a sleeper. The worker's Unix socket hands it over, and then only
 //! shows by closing that one side has gone.
 //!
@@ -16,7 +16,7 @@
 //! - Nothing that a worker does to its memory or its descriptors can crash or block the node.
 //! - A worker that is slow, floods, or is killed at any moment hurts no other.
 //! - All share the board, the node's bell and the watchdog, so one that tampers with those can delay
-//!   the others. Only the node's own user is given a lane, and could as well kill the node.
+//!   the others. Only the node's own user is given a shared-memory channel, and could as well kill the node.
 
 mod board;
 mod memory;
@@ -46,7 +46,7 @@ use self::memory::Shared;
 use self::ring::Rings;
 pub use self::ring::{Gauge, Moved, Reader, Writer};
 
-/// How many descriptors go with a lane.
+/// How many descriptors go with a shared-memory channel.
 const DESCRIPTORS: usize = 5;
 
 /// Wakes whoever waits on it. It is never read, so it is always ready, and each ring is a new edge.
@@ -65,7 +65,7 @@ impl Bell {
     }
 }
 
-/// What all of a node's lanes share.
+/// What all of a node's shared-memory channels share.
 pub struct Hub {
     board: Shared<Board>,
     board_file: OwnedFd,
@@ -73,7 +73,7 @@ pub struct Hub {
     watchdog: OwnedFd,
 }
 
-/// A node's end of a lane. Whenever a [`Moved`] says so, the bell must be rung.
+/// A node's end of a shared-memory channel. Whenever a [`Moved`] says so, the bell must be rung.
 #[allow(missing_docs)]
 pub struct NodeEnd {
     pub requests: Reader,
@@ -81,7 +81,7 @@ pub struct NodeEnd {
     pub bell: Bell,
 }
 
-/// A worker's end of a lane. Whenever a [`Moved`] says so, the node must be called.
+/// A worker's end of a shared-memory channel. Whenever a [`Moved`] says so, the node must be called.
 #[allow(missing_docs)]
 pub struct WorkerEnd {
     pub requests: Writer,
@@ -101,7 +101,7 @@ pub struct Caller {
 }
 
 impl Hub {
-    /// One with no lanes, whose watchdog has not been started.
+    /// One with no shared-memory channels, whose watchdog has not been started.
     pub fn new() -> io::Result<Self> {
         let (board, board_file) = Shared::create()?;
         let flags = TimerfdFlags::CLOEXEC | TimerfdFlags::NONBLOCK;
@@ -109,7 +109,7 @@ impl Hub {
         Ok(Self { board, board_file, bell: Bell::new()?, watchdog })
     }
 
-    /// Makes a lane, and hands it over with `greeting`. After an error nothing has been sent.
+    /// Makes a shared-memory channel, and hands it over with `greeting`. After an error nothing has been sent.
     pub fn open(&self, socket: impl AsFd, greeting: &[u8]) -> io::Result<NodeEnd> {
         let ((rings, rings_file), bell) = (Shared::<Rings>::create()?, Bell::new()?);
         let all = [&rings_file, &self.board_file, &*self.bell.0, &*bell.0, &self.watchdog];
@@ -172,7 +172,7 @@ pub fn receive(socket: impl AsFd, buffer: &mut [u8], kept: &mut Vec<OwnedFd>) ->
 }
 
 impl WorkerEnd {
-    /// Takes up the lane whose descriptors came with the greeting that named `seat`.
+    /// Takes up the shared-memory channel whose descriptors came with the greeting that named `seat`.
     pub fn join(descriptors: Vec<OwnedFd>, seat: usize) -> io::Result<Self> {
         let Ok([rings, board, node_bell, bell, watchdog]) =
             <[_; DESCRIPTORS]>::try_from(descriptors)
@@ -187,7 +187,7 @@ impl WorkerEnd {
 }
 
 impl Caller {
-    /// Has the node look at this lane.
+    /// Has the node look at this shared-memory channel.
     pub fn call(&self) {
         if self.board.mark(self.seat) {
             self.bell.ring();

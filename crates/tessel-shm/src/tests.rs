@@ -1,4 +1,4 @@
-//! Both ends of a lane, in two threads that sleep on the real bells.
+//! Both ends of a shared-memory channel, in two threads that sleep on the real bells.
 
 use std::os::unix::net::UnixStream;
 use std::thread;
@@ -11,7 +11,7 @@ use super::*;
 const SEAT: usize = 70;
 const MINUTE: Duration = Duration::from_secs(60);
 
-fn lane() -> (Hub, NodeEnd, WorkerEnd) {
+fn channel() -> (Hub, NodeEnd, WorkerEnd) {
     let (hub, (ours, theirs)) = (Hub::new().unwrap(), UnixStream::pair().unwrap());
     let node = hub.open(&ours, b"hello").unwrap();
     let mut descriptors = Vec::new();
@@ -45,7 +45,7 @@ fn byte(at: usize) -> u8 {
 #[test]
 fn an_echo_of_pieces_of_every_size_comes_back_whole() {
     const TOTAL: usize = 200 * RING_BYTES;
-    let (hub, mut node, mut worker) = lane();
+    let (hub, mut node, mut worker) = channel();
     let (node_bell, worker_bell) = (Ear::on(hub.bell()), Ear::on(&worker.bell));
     let echo = thread::spawn(move || {
         let (mut held, mut echoed, mut buffer) = (Vec::new(), 0, [0; 5_003]);
@@ -85,7 +85,7 @@ fn an_echo_of_pieces_of_every_size_comes_back_whole() {
 
 #[test]
 fn only_a_sleeping_node_is_rung_for_and_only_a_reader_that_has_looked() {
-    let (hub, mut node, mut worker) = lane();
+    let (hub, mut node, mut worker) = channel();
     let bell = Ear::on(hub.bell());
     assert!(worker.requests.write(b"a").alert);
     assert!(!worker.requests.write(b"b").alert);
@@ -100,7 +100,7 @@ fn only_a_sleeping_node_is_rung_for_and_only_a_reader_that_has_looked() {
 
 #[test]
 fn the_watchdog_goes_off_unless_it_is_held_off() {
-    let (hub, _node, worker) = lane();
+    let (hub, _node, worker) = channel();
     let watchdog = Ear::on(&worker.watchdog);
     hub.hold_off_watchdog(Duration::from_nanos(1));
     hub.hold_off_watchdog(60 * MINUTE);
@@ -110,7 +110,7 @@ fn the_watchdog_goes_off_unless_it_is_held_off() {
 }
 
 #[test]
-fn a_lane_that_keeps_up_uses_one_page() {
+fn a_channel_that_keeps_up_uses_one_page() {
     let (hub, (ours, theirs)) = (Hub::new().unwrap(), UnixStream::pair().unwrap());
     let (mut node, mut descriptors) = (hub.open(&ours, b"x").unwrap(), Vec::new());
     receive(&theirs, &mut [0], &mut descriptors).unwrap();
@@ -127,7 +127,7 @@ fn a_lane_that_keeps_up_uses_one_page() {
 }
 
 #[test]
-fn a_worker_that_scribbles_on_its_lane_only_garbles_it() {
+fn a_worker_that_scribbles_on_its_channel_only_garbles_it() {
     let (hub, (ours, theirs)) = (Hub::new().unwrap(), UnixStream::pair().unwrap());
     let (mut node, mut descriptors) = (hub.open(&ours, b"x").unwrap(), Vec::new());
     receive(&theirs, &mut [0], &mut descriptors).unwrap();
@@ -142,7 +142,7 @@ fn a_worker_that_scribbles_on_its_lane_only_garbles_it() {
 /// Whether a descriptor blocks is shared with all who are given it.
 #[test]
 fn no_worker_can_make_a_bell_block() {
-    let (_hub, node, worker) = lane();
+    let (_hub, node, worker) = channel();
     for bell in [&worker.bell, &worker.caller.bell.0] {
         _ = rustix::io::read(bell, &mut [0; 8]);
         rustix::io::write(bell, &(u64::MAX - 1).to_ne_bytes()).unwrap();

@@ -1,21 +1,21 @@
-//! Workers that misbehave on their lanes, beside one that does not.
+//! Workers that misbehave on their shared-memory channels, beside one that does not.
 
 use socket2::SockAddr;
 use tessel_core::node::ConnId;
-use tessel_lane::WorkerEnd;
+use tessel_shm::WorkerEnd;
 
 use super::workers::{ping, response};
 use super::*;
 
 struct Local {
     id: ConnId,
-    lane: WorkerEnd,
+    shm: WorkerEnd,
     _socket: Socket,
 }
 
 impl Local {
     fn join(rig: &mut Rig) -> Self {
-        let name = rig.network.door.unix_name().unwrap();
+        let name = rig.network.acceptor.unix_name().unwrap();
         let socket = Socket::new(Domain::UNIX, Type::STREAM, None).unwrap();
         socket.connect(&SockAddr::unix(format!("\0{name}")).unwrap()).unwrap();
         let mut remote = Remote::new(socket);
@@ -23,19 +23,19 @@ impl Local {
         let (mut bytes, mut descriptors) = ([0; 64], Vec::new());
         until(|| {
             rig.turn();
-            tessel_lane::receive(&remote.socket, &mut bytes, &mut descriptors).is_ok()
+            tessel_shm::receive(&remote.socket, &mut bytes, &mut descriptors).is_ok()
         });
         let greeting = handshake::take(&mut &bytes[..], bytes.len()).unwrap();
-        let Some(Greeting::Lane { seat }) = greeting else { panic!("{greeting:?}") };
+        let Some(Greeting::SharedMemory { seat }) = greeting else { panic!("{greeting:?}") };
         let Some(Input::WorkerJoined(id, _)) = rig.inputs.pop() else { panic!("no one joined") };
-        Self { id, lane: WorkerEnd::join(descriptors, seat).unwrap(), _socket: remote.socket }
+        Self { id, shm: WorkerEnd::join(descriptors, seat).unwrap(), _socket: remote.socket }
     }
 
     /// Returns how much there was room for.
     fn send(&mut self, bytes: &[u8]) -> usize {
-        let moved = self.lane.requests.write(bytes);
+        let moved = self.shm.requests.write(bytes);
         if moved.alert {
-            self.lane.caller.call();
+            self.shm.caller.call();
         }
         moved.bytes
     }
@@ -48,7 +48,7 @@ impl Local {
         assert_eq!(rig.turn().turn().count(is_own), before + 1);
         rig.network.send_to_worker(self.id, &response(1));
         rig.turn().turn();
-        assert_eq!(self.lane.responses.read(&mut [0; 64]).bytes, framed(&response(1)).len());
+        assert_eq!(self.shm.responses.read(&mut [0; 64]).bytes, framed(&response(1)).len());
     }
 }
 
@@ -92,7 +92,7 @@ fn one_that_is_dropped_for_garbage_cannot_speak_for_the_next_in_its_seat() {
     until(|| rig.turn().left() == 1);
     let mut next = Local::join(&mut rig);
     rogue.send(&framed(&ping(1)));
-    rogue.lane.caller.call();
+    rogue.shm.caller.call();
     next.expect_service(&mut rig);
     bystander.expect_service(&mut rig);
     assert_eq!(rig.requests(), [&ping(7); 2]);
@@ -102,7 +102,7 @@ fn one_that_is_dropped_for_garbage_cannot_speak_for_the_next_in_its_seat() {
 fn one_that_dies_before_it_calls_is_heard_out() {
     let (mut rig, mut rogue, mut bystander) = two_workers();
     let half_said = [framed(&ping(1)), framed(&ping(2))[..3].to_vec()].concat();
-    assert!(rogue.lane.requests.write(&half_said).alert);
+    assert!(rogue.shm.requests.write(&half_said).alert);
     drop(rogue);
     until(|| rig.turn().left() == 1);
     assert_eq!(rig.requests(), [&ping(1)]);

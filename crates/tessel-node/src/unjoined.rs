@@ -3,7 +3,7 @@
 //! - A founder sends it a charter, after its hosts' data if the cluster is being restored.
 //! - A seed's map has a member at its address. The node is that member, back with an empty disk.
 //!
-//! [`enrolment`] says which of its replicas start founded. The others start blank, and are refilled.
+//! [`enrolment`] says which of its replicas start founded. The others start blank, and are rebuilt.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,8 +18,8 @@ use tessel_wire::handshake::{Charter, Founding, Greeting, Hello, Rejection};
 use tessel_wire::{ClusterMap, HostId, Member, NodeId, frame, limits};
 
 use crate::NodeError;
+use crate::acceptor::{Acceptor, Caller};
 use crate::connection::{Broken, Connection};
-use crate::door::{Caller, Door};
 use crate::mailbox::Mail;
 use crate::reactor::{Owner, Reactor};
 
@@ -27,9 +27,9 @@ const READ_BYTES: usize = 64 << 10;
 
 type Stock = BTreeMap<HostId, State>;
 
-pub struct Lobby<'a> {
+pub struct UnjoinedNode<'a> {
     folder: &'a mut Folder,
-    door: &'a mut Door,
+    acceptor: &'a mut Acceptor,
     candidate: Member,
     /// While one is connected, no other is heard, and nor are the seeds.
     founder: Option<Connection>,
@@ -37,9 +37,9 @@ pub struct Lobby<'a> {
     stock: Stock,
 }
 
-impl<'a> Lobby<'a> {
-    pub fn new(folder: &'a mut Folder, door: &'a mut Door, candidate: Member) -> Self {
-        Self { folder, door, candidate, founder: None, stock: Stock::new() }
+impl<'a> UnjoinedNode<'a> {
+    pub fn new(folder: &'a mut Folder, acceptor: &'a mut Acceptor, candidate: Member) -> Self {
+        Self { folder, acceptor, candidate, founder: None, stock: Stock::new() }
     }
 
     /// Returns once the folder is a member's.
@@ -47,11 +47,11 @@ impl<'a> Lobby<'a> {
         tracing::info!(address = self.candidate.address, "waiting to be made part of a cluster");
         while self.folder.membership().is_none() {
             let mut callers = Vec::new();
-            for (owner, event) in reactor.wait(self.door.next_timer(), None)? {
+            for (owner, event) in reactor.wait(self.acceptor.next_timer(), None)? {
                 match (owner, &mut self.founder) {
                     (Owner::Founder, Some(founder)) => founder.note(event),
                     (Owner::Listener | Owner::Stranger(_), _) => {
-                        callers.extend(self.door.note(owner, event));
+                        callers.extend(self.acceptor.note(owner, event));
                     }
                     _ => {}
                 }
@@ -61,23 +61,23 @@ impl<'a> Lobby<'a> {
             for mail in reactor.mailbox.collect() {
                 match mail {
                     Mail::Seeded(map) => self.recognise(&map)?,
-                    Mail::Attach(stream) => self.door.attach(stream),
+                    Mail::Attach(stream) => self.acceptor.attach(stream),
                     Mail::Stop(why) => return Err(why),
                     Mail::Input(Input::Retire) => return Err(NodeError::Stopped),
                     Mail::Input(_) | Mail::Resolved(..) => {}
                 }
             }
-            self.door.poll(Instant::now());
+            self.acceptor.poll(Instant::now());
         }
         Ok(())
     }
 
     fn greet(&mut self, hello: Hello, mut caller: Caller) {
         if hello != Hello::Founder {
-            return self.door.refuse(caller, Rejection::NoCluster);
+            return self.acceptor.refuse(caller, Rejection::NoCluster);
         }
         if self.is_spoken_for() {
-            return self.door.refuse(caller, Rejection::OtherFounder);
+            return self.acceptor.refuse(caller, Rejection::OtherFounder);
         }
         let founder = &mut caller.connection;
         founder.queue_opening(&Greeting::Candidate(self.candidate.clone()));
@@ -126,7 +126,7 @@ impl<'a> Lobby<'a> {
             (host, Snapshot::restored(state))
         };
         let identity = Identity { node, token: map.members[&node].token };
-        self.folder.enrol_with(identity, map, map.copies_on(node).map(found).collect())?;
+        self.folder.enrol_with(identity, map, map.replicas_on(node).map(found).collect())?;
         tracing::info!(%node, cluster = %map.cluster, "enrolled with a backup's data");
         Ok(())
     }

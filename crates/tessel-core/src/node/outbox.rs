@@ -16,7 +16,7 @@ use crate::disk::DiskJob;
 use crate::{Time, timing};
 
 #[derive(Default)]
-pub struct Post {
+pub struct Outbox {
     ready: Vec<Effect>,
     lingering: BTreeMap<NodeId, (Time, Vec<PeerMessage>)>,
     /// No later than the first of the lingering messages is due.
@@ -24,7 +24,7 @@ pub struct Post {
     map: Option<Arc<ClusterMap>>,
 }
 
-impl Post {
+impl Outbox {
     pub fn send(&mut self, to: NodeId, message: PeerMessage) {
         self.ready.push(Effect::Peer(to, message));
     }
@@ -51,7 +51,7 @@ impl Post {
         first: usize,
     ) {
         if let Some(map) = self.map.take() {
-            // It comes first, as it has the addresses of new peers and the hosts of new copies.
+            // It comes first, as it has the addresses of new peers and the hosts of new replicas.
             effects.insert(first, Effect::Disk(DiskJob::Map(map)));
         }
         effects.append(&mut self.ready);

@@ -12,9 +12,9 @@ use tessel_wire::log::{Configuration, Point};
 use tessel_wire::replica::Body;
 use tessel_wire::{NodeId, Term};
 
-use super::election::PATIENCE_TICKS;
-use super::hand_back::HandBack;
-use super::refill::Outgoing;
+use super::election::ELECTION_TIMEOUT_TICKS;
+use super::leader_transfer::LeaderTransfer;
+use super::snapshot_transfer::Outgoing;
 use super::{Replica, codec};
 use crate::rules::Rule;
 use crate::state::{FULL_BATCH_BYTES, Position, SpeculativeState};
@@ -36,7 +36,7 @@ const STUCK_DISK_TICKS: usize = 20;
 const ABSENCE_TICKS: usize = 60;
 
 /// See the [module](self).
-pub struct Office {
+pub struct LeaderState {
     pub term: Term,
     /// Whether the entry that opened the term is applied.
     pub serving: bool,
@@ -55,7 +55,7 @@ pub struct Office {
     last_end: u64,
     /// Snapshots sent so far.
     pub streams: u64,
-    pub hand_back: HandBack,
+    pub leader_transfer: LeaderTransfer,
 }
 
 struct Proposed {
@@ -67,7 +67,7 @@ struct Proposed {
 #[derive(Default)]
 pub struct Follower {
     pub silent_ticks: usize,
-    pub refill: Option<Outgoing>,
+    pub snapshot_transfer: Option<Outgoing>,
     /// It is not just a learner.
     pub votes: bool,
     pub retiring: bool,
@@ -85,18 +85,18 @@ pub struct Follower {
 
 impl Follower {
     /// Whether it has all that matters, the configuration included, and is still answering.
-    pub fn is_level(&self) -> bool {
+    pub fn is_caught_up(&self) -> bool {
         self.kept_up && self.silent_ticks <= 2
     }
 
     pub fn is_lost(&self) -> bool {
-        self.silent_ticks >= 2 * PATIENCE_TICKS
+        self.silent_ticks >= 2 * ELECTION_TIMEOUT_TICKS
     }
 }
 
-impl Office {
+impl LeaderState {
     pub fn new(term: Term, configuration: &Configuration, me: NodeId) -> Self {
-        let mut office = Self {
+        let mut leader_state = Self {
             term,
             serving: false,
             checked_round: 0,
@@ -109,13 +109,13 @@ impl Office {
             needed: 0,
             last_end: 0,
             streams: 0,
-            hand_back: HandBack::default(),
+            leader_transfer: LeaderTransfer::default(),
         };
-        office.conform(configuration, me);
-        office
+        leader_state.apply_configuration(configuration, me);
+        leader_state
     }
 
-    pub fn conform(&mut self, configuration: &Configuration, me: NodeId) {
+    pub fn apply_configuration(&mut self, configuration: &Configuration, me: NodeId) {
         self.followers.retain(|&node, _| configuration.names(node));
         for node in configuration.nodes().filter(|&node| node != me) {
             let follower = self.followers.entry(node).or_default();
@@ -125,7 +125,7 @@ impl Office {
         self.needed = self.quorum - usize::from(configuration.voters.contains(&me));
     }
 
-    /// Whether the others could elect a leader without this copy.
+    /// Whether the others could elect a leader without this replica.
     pub fn has_successor(&self) -> bool {
         let staying = self.voters().filter(|follower| !follower.is_lost() && !follower.retiring);
         staying.count() >= self.quorum
@@ -135,10 +135,10 @@ impl Office {
         self.followers.values().filter(|follower| follower.votes)
     }
 
-    fn is_cut_off(&self, patience_ticks: usize) -> bool {
+    fn is_cut_off(&self, timeout_ticks: usize) -> bool {
         // The first answers take a whole round trip, however long that is.
-        let patience = if self.serving { patience_ticks } else { 2 * patience_ticks };
-        self.voters().filter(|follower| follower.silent_ticks < patience).count() < self.needed
+        let timeout = if self.serving { timeout_ticks } else { 2 * timeout_ticks };
+        self.voters().filter(|follower| follower.silent_ticks < timeout).count() < self.needed
     }
 
     /// This term's entry at `index` is committed, and flushed here.
@@ -154,78 +154,84 @@ impl Office {
 impl Replica {
     pub(super) fn propose(&mut self, now: Time) {
         if self.proposal_due() <= now
-            && let Some(office) = &mut self.office
+            && let Some(leader_state) = &mut self.leader_state
         {
-            office.last_proposed = now;
+            leader_state.last_proposed = now;
             self.append_batch();
         }
     }
 
     /// When the open batch may be proposed, unless an entry settles first.
     pub(super) fn proposal_due(&self) -> Time {
-        let Some(office) = &self.office else { return Time::NEVER };
-        match (self.speculative.batch_bytes(), office.unsettled.len()) {
+        let Some(leader_state) = &self.leader_state else { return Time::NEVER };
+        match (self.speculative.batch_bytes(), leader_state.unsettled.len()) {
             (0, _) | (..FULL_BATCH_BYTES, ENTRIES_IN_FLIGHT..) | (_, FULL_ENTRIES_IN_FLIGHT..) => {
                 Time::NEVER
             }
-            (..SMALL_BATCH_BYTES, 1..) => office.last_proposed + timing::SMALL_ENTRY_SPACING,
+            (..SMALL_BATCH_BYTES, 1..) => leader_state.last_proposed + timing::SMALL_ENTRY_SPACING,
             _ => Time(0),
         }
     }
 
     /// Proposes the oldest batch, and says whether there was one.
     pub(super) fn append_batch(&mut self) -> bool {
-        let Some(office) = &mut self.office else { return false };
+        let Some(leader_state) = &mut self.leader_state else { return false };
         let Some((data, position)) = self.speculative.take_batch() else { return false };
-        assert!(office.serving, "only a serving leader edits");
+        assert!(leader_state.serving, "only a serving leader edits");
         let entry = eraftpb::Entry { data: data.into(), ..Default::default() };
         assert!(self.raft.append_entry(&mut [entry]), "Raft has no limit on uncommitted entries");
         let (index, round) = (self.raft.raft_log.last_index(), self.wanted_round);
-        office.unsettled.push_back(Proposed { index, position, round });
-        office.sent_round = round;
+        leader_state.unsettled.push_back(Proposed { index, position, round });
+        leader_state.sent_round = round;
         self.raft.bcast_append();
         true
     }
 
     pub(super) fn ask_for_check(&mut self) {
-        let Some(office) = self.office.as_mut().filter(|office| office.serving) else { return };
+        let Some(leader_state) =
+            self.leader_state.as_mut().filter(|leader_state| leader_state.serving)
+        else {
+            return;
+        };
         let round = self.wanted_round;
-        if office.needed == 0 {
-            office.checked_round = round;
-        } else if round > office.sent_round
-            && office.asked_round <= office.checked_round
+        if leader_state.needed == 0 {
+            leader_state.checked_round = round;
+        } else if round > leader_state.sent_round
+            && leader_state.asked_round <= leader_state.checked_round
             && self.speculative.batch_bytes() == 0
         {
-            (office.sent_round, office.asked_round) = (round, round);
+            (leader_state.sent_round, leader_state.asked_round) = (round, round);
             self.tell_all(&Body::Check { round });
         }
     }
 
     pub(super) fn handle_checked(&mut self, from: NodeId, round: u64) {
-        let Some(office) = self.office.as_mut().filter(|it| round <= it.asked_round) else {
+        let Some(leader_state) = self.leader_state.as_mut().filter(|it| round <= it.asked_round)
+        else {
             return;
         };
-        let Some(follower) = office.followers.get_mut(&from) else { return };
+        let Some(follower) = leader_state.followers.get_mut(&from) else { return };
         follower.checked_round = follower.checked_round.max(round);
-        let backers = office.voters().filter(|follower| follower.checked_round >= round).count();
-        if backers >= office.needed || !Rule::CheckNeedsMajority.kept() {
-            office.checked_round = office.checked_round.max(round);
+        let backers =
+            leader_state.voters().filter(|follower| follower.checked_round >= round).count();
+        if backers >= leader_state.needed || !Rule::CheckNeedsMajority.kept() {
+            leader_state.checked_round = leader_state.checked_round.max(round);
         }
     }
 
-    pub(super) fn tick_in_office(&mut self) {
-        let Some(office) = &mut self.office else { return };
-        office.followers.values_mut().for_each(|follower| follower.silent_ticks += 1);
+    pub(super) fn tick_as_leader(&mut self) {
+        let Some(leader_state) = &mut self.leader_state else { return };
+        leader_state.followers.values_mut().for_each(|follower| follower.silent_ticks += 1);
         let outrun = self.raft.raft_log.committed > self.raft.raft_log.persisted;
-        if office.is_cut_off(self.patience_ticks)
+        if leader_state.is_cut_off(self.timeout_ticks)
             || (outrun && self.writer.stalled_ticks() >= STUCK_DISK_TICKS)
         {
             // If the followers can still hear it, they would otherwise wait out a timeout of their own.
             self.tell_all(&Body::Resign);
             return self.raft.become_follower(self.raft.term, raft::INVALID_ID);
         }
-        if office.asked_round > office.checked_round {
-            let round = office.asked_round;
+        if leader_state.asked_round > leader_state.checked_round {
+            let round = leader_state.asked_round;
             self.tell_all(&Body::Check { round });
         }
         self.raft.ping();
@@ -233,20 +239,20 @@ impl Replica {
             if self.follower(node).is_some_and(|follower| follower.silent_ticks == ABSENCE_TICKS) {
                 self.forget_follower(node);
             }
-            self.tick_refill(node);
+            self.tick_snapshot_transfer(node);
         }
         self.note_who_keeps_up();
         self.tell_laggards();
-        self.tick_hand_back();
+        self.tick_leader_transfer();
     }
 
     fn note_who_keeps_up(&mut self) {
         let (end, configuration) = (self.end().index, self.configuration().at.index);
-        let Some(office) = &mut self.office else { return };
+        let Some(leader_state) = &mut self.leader_state else { return };
         // Level with the log as of the last tick, or with what is committed if round trips are long.
-        let last_end = std::mem::replace(&mut office.last_end, end);
+        let last_end = std::mem::replace(&mut leader_state.last_end, end);
         let level = last_end.min(self.raft.raft_log.committed).max(configuration).max(1);
-        for (&node, follower) in &mut office.followers {
+        for (&node, follower) in &mut leader_state.followers {
             let progress = self.raft.prs().get(codec::id(node));
             follower.kept_up = progress.is_some_and(|progress| progress.matched >= level);
             if follower.kept_up {
@@ -256,7 +262,10 @@ impl Replica {
     }
 
     pub(super) fn follower_nodes(&self) -> Vec<NodeId> {
-        self.office.iter().flat_map(|office| office.followers.keys().copied()).collect()
+        self.leader_state
+            .iter()
+            .flat_map(|leader_state| leader_state.followers.keys().copied())
+            .collect()
     }
 
     /// A follower has answered a heartbeat.
@@ -306,13 +315,13 @@ impl Replica {
         let large = self.raft.store().has_large_entry_after(self.progress(node).matched);
         let window = if large { LARGE_APPENDS_IN_FLIGHT } else { APPENDS_IN_FLIGHT };
         self.raft.adjust_max_inflight_msgs(codec::id(node), window);
-        self.refill_if_needed(node);
+        self.send_snapshot_if_needed(node);
     }
 
     /// Goes back to knowing nothing of `node`'s log, as at the start of the term.
     pub(super) fn forget_follower(&mut self, node: NodeId) {
         let Some(follower) = self.follower(node) else { return };
-        (follower.refill, follower.retiring, follower.kept_up) = (None, false, false);
+        (follower.snapshot_transfer, follower.retiring, follower.kept_up) = (None, false, false);
         follower.snapshot_bytes = 0;
         let next = self.end().index + 1;
         *self.progress_mut(node) = raft::Progress::new(next, APPENDS_IN_FLIGHT);
@@ -320,7 +329,7 @@ impl Replica {
 
     /// The entries after this one are yet to reach some follower that is listening.
     pub(super) fn oldest_needed(&self) -> u64 {
-        let followers = self.office.iter().flat_map(|office| &office.followers);
+        let followers = self.leader_state.iter().flat_map(|leader_state| &leader_state.followers);
         let present = followers.filter(|(_, follower)| follower.silent_ticks < ABSENCE_TICKS);
         let needs = present.map(|(&node, _)| {
             let progress = self.progress(node);
@@ -334,7 +343,7 @@ impl Replica {
     }
 
     pub(super) fn follower(&mut self, node: NodeId) -> Option<&mut Follower> {
-        self.office.as_mut()?.followers.get_mut(&node)
+        self.leader_state.as_mut()?.followers.get_mut(&node)
     }
 
     pub(super) fn progress(&self, node: NodeId) -> &raft::Progress {

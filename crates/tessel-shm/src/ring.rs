@@ -5,7 +5,7 @@
 //! - A side that finds nothing to read, or no room to write, is alerted when that changes. It says so
 //!   first and then looks once more, so no alert is lost.
 //! - A writer that finds the ring empty goes back to its beginning, and both rings begin in the page of
-//!   the counts. So a lane that is keeping up uses one page, and the same few cache lines.
+//!   the counts. So a shared-memory channel that is keeping up uses one page, and the same few cache lines.
 //!
 //! Bytes are moved in atomic words, since the other side could be changing them. A word that is half
 //! written is written again later, with the same first half.

@@ -12,13 +12,13 @@ use crate::{Time, timing};
 const AT_ONCE: usize = 6;
 
 #[derive(Default)]
-pub struct Shelf {
+pub struct DeferredReads {
     waiting: VecDeque<RequestId>,
     /// Oldest first, with when each was let go.
     out: VecDeque<(RequestId, Time)>,
 }
 
-impl Shelf {
+impl DeferredReads {
     pub fn len(&self) -> usize {
         self.waiting.len()
     }

@@ -1,0 +1,106 @@
+//! Giving the lead away: back to the home, where the host's own workers are, or to any other replica
+//! when this one is about to stop or to be removed.
+//!
+//! The leader waits until its successor has kept up for a moment, stops taking mutations, lets the last ones
+//! settle, and tells the successor to call an election. No mutation is rolled back, so no transaction is left
+//! in doubt. If that takes too long it serves again, and waits twice as long before the next try.
+
+use tessel_wire::NodeId;
+use tessel_wire::replica::Body;
+
+use super::Replica;
+
+/// How long the successor must have kept up, at the first try.
+const STEADY_TICKS: u32 = 6;
+/// How long the first try may take. Each later one gets a tick more.
+const DRAIN_TICKS: u32 = 3;
+const DOUBLINGS: u32 = 6;
+
+/// See the [module](self).
+#[derive(Default)]
+pub struct LeaderTransfer {
+    phase: Phase,
+    /// Spent draining, or else with a successor keeping up.
+    ticks: u32,
+    failures: u32,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Phase {
+    #[default]
+    Watching,
+    Draining(NodeId),
+    Offered,
+}
+
+impl LeaderTransfer {
+    pub fn is_draining(&self) -> bool {
+        self.phase != Phase::Watching
+    }
+
+    fn tick(&mut self, successor: Option<NodeId>, hurried: bool) {
+        self.ticks += 1;
+        let steady_ticks = if hurried { 1 } else { STEADY_TICKS << self.failures };
+        match successor {
+            _ if self.is_draining() && self.ticks >= DRAIN_TICKS + self.failures => {
+                (self.phase, self.ticks) = (Phase::Watching, 0);
+                self.failures = (self.failures + 1).min(DOUBLINGS);
+            }
+            _ if self.is_draining() => {}
+            None => self.ticks = 0,
+            Some(successor) if self.ticks >= steady_ticks => {
+                (self.phase, self.ticks) = (Phase::Draining(successor), 0);
+            }
+            Some(_) => {}
+        }
+    }
+}
+
+impl Replica {
+    /// The node is about to stop. From now on this replica gives the lead away, and declines it.
+    pub fn retire(&mut self) {
+        self.retiring = true;
+    }
+
+    /// Whether this replica leads, and some other could.
+    pub fn has_lead_to_give(&self) -> bool {
+        self.leader_state.as_ref().is_some_and(|leader_state| leader_state.has_successor())
+    }
+
+    pub(super) fn tick_leader_transfer(&mut self) {
+        let (successor, hurried) = (self.successor(), self.retiring || self.is_divergent());
+        if let Some(leader_state) =
+            self.leader_state.as_mut().filter(|leader_state| leader_state.serving)
+        {
+            leader_state.leader_transfer.tick(successor, hurried);
+        }
+    }
+
+    fn successor(&self) -> Option<NodeId> {
+        let (followers, wanted) = (&self.leader_state.as_ref()?.followers, self.wanted());
+        let is_fit = |node: &NodeId| {
+            followers.get(node).is_some_and(|it| it.votes && it.is_caught_up() && !it.retiring)
+                && !self.checker.is_divergent(*node)
+        };
+        if self.retiring || self.is_divergent() || !self.raft.promotable() {
+            wanted.iter().chain(&self.configuration().voters).copied().find(is_fit)
+        } else if wanted.contains(&self.me) {
+            Some(wanted[0]).filter(is_fit)
+        } else {
+            wanted.iter().copied().find(is_fit)
+        }
+    }
+
+    pub(super) fn hand_over_if_drained(&mut self) {
+        let phase =
+            self.leader_state.as_ref().map(|leader_state| leader_state.leader_transfer.phase);
+        let Some(Phase::Draining(successor)) = phase else { return };
+        let drained = self.speculative.head() == self.speculative.durable()
+            && self.checked() == self.wanted_round
+            && self.progress(successor).matched == self.end().index;
+        if let Some(leader_state) = self.leader_state.as_mut().filter(|_| drained) {
+            leader_state.leader_transfer.phase = Phase::Offered;
+            self.tell(successor, Body::TakeOver);
+        }
+    }
+}
