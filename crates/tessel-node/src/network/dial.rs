@@ -162,9 +162,12 @@ impl Dial {
             self.held = Vec::new();
             Progress::Refused
         });
-        let is_stale =
-            self.held_until <= now && self.awaiting_greeting.is_none() && !self.held.is_empty();
-        if is_stale && matches!(progress, Progress::Pending | Progress::Unwanted) {
+        let is_stale = match progress {
+            Progress::Pending => self.held_until <= now && self.awaiting_greeting.is_none(),
+            Progress::Unwanted => true,
+            _ => false,
+        };
+        if is_stale && !self.held.is_empty() {
             self.held = Vec::new();
             return Progress::Dropped;
         }

@@ -322,6 +322,19 @@ fn dialling_ends_when_the_traffic_does() {
 }
 
 #[test]
+fn a_dial_that_ends_while_it_waits_for_a_greeting_reports_its_messages_as_lost() {
+    // The kernel accepts for a peer that is paused, and no greeting comes.
+    let paused = listener();
+    let mut one = Rig::first(&[paused.address()]);
+    one.say(TWO, 1);
+    until(|| {
+        one.turn();
+        one.network.next_timer().is_none()
+    });
+    assert!(matches!(one.inputs[..], [Input::LinkBroken(TWO)]), "{:?}", one.inputs);
+}
+
+#[test]
 fn a_peer_that_is_expected_is_dialled_with_nothing_to_send() {
     let listener = listener();
     let mut rig = Rig::first(&[listener.address()]);
