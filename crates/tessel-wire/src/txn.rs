@@ -280,6 +280,14 @@ pub enum Query {
 }
 
 impl Query {
+    /// What the query asks about single keys, if it is a read.
+    pub fn asks(&self) -> &[Ask] {
+        match self {
+            Self::Read { asks, .. } => asks,
+            _ => &[],
+        }
+    }
+
     pub fn at(&self) -> Timestamp {
         match *self {
             Self::Read { at, .. } | Self::Extend { at, .. } | Self::Confirm { at, .. } => at,

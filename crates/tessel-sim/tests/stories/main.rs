@@ -1,5 +1,6 @@
 //! Promises about load, crowds and long waits, which random seeds are too short or too small to try.
 
+mod backlogs;
 mod batches;
 mod faults;
 mod large;

@@ -24,7 +24,7 @@ pub enum Use {
     /// It waits in the queue for a lock or for a swamped node. It uses a credit once the allowance
     /// for such requests is spent, so that those queues are bounded.
     Blocked,
-    /// It waits for a host that is down. It uses no credit.
+    /// It waits for a host that is down, or in a queue that has stopped moving. It uses no credit.
     Stuck,
 }
 

@@ -25,7 +25,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tessel_wire::worker::Request;
-use tessel_wire::{HostId, Lock, NodeId, Part, Query, ReadCondition, Timestamp, Want, frame};
+use tessel_wire::*;
 
 use self::credits::{Accounts, Use};
 use self::window::{Policy, Window};
@@ -90,13 +90,15 @@ enum State {
     Started(Started),
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 struct Started {
     at: Time,
     is_query: bool,
     /// Its hosts, each with the node whose window it was counted in.
     hosts: SmallVec<[(HostId, Option<NodeId>); 4]>,
     large: Option<Large>,
+    /// The first few keys that it asks to lock.
+    locks: SmallVec<[Key; 2]>,
 }
 
 /// See the [module](self).
@@ -114,13 +116,15 @@ pub struct Admission {
     arrivals: u64,
     entries: FxHashMap<Caller, Entry>,
     accounts: Accounts,
+    /// The keys for which a request for locks has lately ended, and when. Their queues are moving.
+    moved_at: FxHashMap<Key, Time>,
     swept_at: Time,
 }
 
 impl Default for Admission {
     fn default() -> Self {
         let (background, nodes, large_bytes, queues) = Default::default();
-        let (virtual_time, arrivals, entries, accounts, swept_at) = Default::default();
+        let (virtual_time, arrivals, entries, accounts, moved_at, swept_at) = Default::default();
         Self {
             budget: Window::new(BUDGET),
             background,
@@ -131,6 +135,7 @@ impl Default for Admission {
             arrivals,
             entries,
             accounts,
+            moved_at,
             swept_at,
         }
     }
@@ -184,7 +189,7 @@ impl Admission {
 
     /// Notes that a worker has asked for a commit's outcome, which may take as long as an outage.
     pub fn on_resolve(&mut self, caller: Caller, now: Time) {
-        let started = Started { at: now, is_query: false, hosts: SmallVec::new(), large: None };
+        let started = Started { at: now, ..Started::default() };
         self.record(caller, State::Started(started), Use::Stuck);
     }
 
@@ -195,7 +200,9 @@ impl Admission {
         match state {
             State::Waiting(gate, place) => drop(self.dequeue(gate, place)),
             State::Started(started) if usage == Use::Active => self.uncount(&started, now),
-            State::Started(_) => {}
+            State::Started(started) => {
+                self.moved_at.extend(started.locks.iter().map(|&key| (key, now)))
+            }
         }
     }
 
@@ -234,16 +241,21 @@ impl Admission {
         let share = MIN_FOR_A_CLUSTER / transport.map.members.len().max(1) as f64;
         self.budget.set_least(share.max(BUDGET.least));
         let is_outage = transport.is_searching();
+        self.moved_at.retain(|_, &mut at| now - at <= timing::STUCK_AFTER);
         let mut stuck = Vec::new();
         for (&caller, Entry { state, usage }) in &self.entries {
-            let State::Started(Started { at, is_query, hosts, .. }) = state else { continue };
+            let State::Started(Started { at, is_query, hosts, locks, .. }) = state else {
+                continue;
+            };
             let is_old_query = *is_query && now - *at > timing::STUCK_AFTER;
             let is_stuck = match usage {
                 Use::Stuck => false,
                 _ if is_outage && hosts.iter().any(|it| !transport.is_sound(it.0, now)) => true,
                 Use::Active => is_old_query,
-                // A lock's queue that moves is backpressure, but during an outage it may not move.
-                Use::Blocked => is_old_query && is_outage,
+                // A lock's queue that moves is backpressure, however long it is.
+                Use::Blocked => {
+                    is_old_query && !locks.iter().any(|it| self.moved_at.contains_key(it))
+                }
             };
             stuck.extend(is_stuck.then_some(caller));
         }
@@ -329,9 +341,10 @@ impl Admission {
     fn start(&mut self, waiting: Waiting, transport: &mut Transport, now: Time) -> Request {
         let Waiting { caller, request, large } = waiting;
         let hosts: SmallVec<_> = hosts_of(&request).map(|it| (it, transport.leader(it))).collect();
+        let locks: SmallVec<_> = keys_to_lock(&request).take(limits::BATCH_MEMBER_KEYS).collect();
         let usage = match hosts.iter().any(|&(host, _)| transport.is_unreachable(host, now)) {
             true => Use::Stuck,
-            false if asks_for_locks(&request) => Use::Blocked,
+            false if !locks.is_empty() => Use::Blocked,
             false => Use::Active,
         };
         if usage == Use::Active {
@@ -340,7 +353,8 @@ impl Admission {
             large.inspect(|it| *self.large_bytes.entry(it.host).or_default() += it.bytes);
         }
         let is_query = matches!(request, Request::Query { .. });
-        self.record(caller, State::Started(Started { at: now, is_query, hosts, large }), usage);
+        let started = Started { at: now, is_query, hosts, large, locks };
+        self.record(caller, State::Started(started), usage);
         request
     }
 
@@ -372,13 +386,11 @@ fn hosts_of(request: &Request) -> impl Iterator<Item = HostId> {
     queries.iter().map(|(host, _)| *host).chain(parts.iter().map(|(host, _)| *host))
 }
 
-/// Whether a request may wait in a host's queues for as long as older calls keep it there.
-fn asks_for_locks(request: &Request) -> bool {
-    let Request::Query { queries, .. } = request else { return false };
-    queries.iter().any(|(_, query)| match query {
-        Query::Read { asks, .. } => asks.iter().any(wants_lock),
-        _ => false,
-    })
+/// The keys at which a request may wait for as long as older calls keep it there.
+fn keys_to_lock(request: &Request) -> impl Iterator<Item = Key> {
+    let queries = if let Request::Query { queries, .. } = request { &queries[..] } else { &[] };
+    let asks = queries.iter().flat_map(|(_, query)| query.asks());
+    asks.filter(|ask| wants_lock(ask)).map(|ask| ask.key)
 }
 
 /// Whether a request is its call's first, and so relies on nothing that could grow stale. A request

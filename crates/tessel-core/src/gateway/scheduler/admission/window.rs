@@ -85,7 +85,7 @@ impl Window {
         let headroom = 1.0 - self.load.max(self.mean_load()).min(1.0);
         if self.interval.was_full {
             self.limit =
-                (self.limit + amount as f64 * headroom * headroom).min(self.timestamp_bound());
+                (self.limit + amount as f64 * headroom * headroom).min(self.backlog_bound());
         }
     }
 
@@ -116,7 +116,7 @@ impl Window {
             self.limit += 1.0;
         }
         self.finished /= 1.0 + (now - began).div_duration_f64(timing::MAX_BACKLOG);
-        self.limit = self.limit.min(self.timestamp_bound());
+        self.limit = self.limit.min(self.backlog_bound());
         self.rebase(was_full);
         self.interval =
             Interval { began: now, peak_in_flight: self.in_flight, ..Interval::default() };
@@ -137,7 +137,7 @@ impl Window {
     }
 
     /// Little's law bounds the wait where round trips show no queue, as at a disk that is saturated.
-    fn timestamp_bound(&self) -> f64 {
+    fn backlog_bound(&self) -> f64 {
         self.policy.initial + self.finished
     }
 
