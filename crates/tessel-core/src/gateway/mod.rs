@@ -222,7 +222,6 @@ impl Gateway {
         }
         self.combiner.poll(now);
         self.drain_combiner(now);
-        self.reads.poll_straddles(now);
         self.drain_reads(now);
         self.coordinator.poll(&mut self.transport, now);
         self.drain_coordinator(now);
@@ -565,16 +564,9 @@ impl Gateway {
 
     fn drain_reads(&mut self, now: Time) {
         while let Some(event) = self.reads.next_event() {
-            let Self { transport, reads, scheduler, .. } = self;
             match event {
                 reads::Event::Gathered(gathered) => self.on_gathered(gathered, now),
                 reads::Event::Unreachable(caller, host) => self.deliver(caller, Err(host), now),
-                reads::Event::Unlock(priority, key) => scheduler.unlock(priority, key, transport),
-                reads::Event::Refetch(priority, refetch) => {
-                    let clock = &mut transport.clock;
-                    let at_hosts = scheduler.priority(priority, Occasion::Read, clock, now);
-                    reads.refetch(refetch, at_hosts, transport, now);
-                }
             }
         }
     }
