@@ -43,7 +43,7 @@ use self::coordinator::{Commit, Coordinator, Outcome};
 use self::ids::Caller;
 use self::parking::{Ending, Parking, Rerun};
 use self::reads::{Gathered, Reads};
-use self::scheduler::{Eviction, Occasion, Scheduler, Submitted};
+use self::scheduler::{Eviction, Occasion, Scheduler};
 use self::sessions::{Open, Sessions};
 pub use self::transport::Outgoing;
 use self::transport::{CutOffCheck, Purpose, Transport};
@@ -217,9 +217,6 @@ impl Gateway {
         self.transport.poll(detector, now);
         self.drain_transport(now);
         self.poll_leases(now);
-        while let Some((caller, request)) = self.scheduler.next_rested(now) {
-            self.start(caller, request, now);
-        }
         self.combiner.poll(now);
         self.drain_combiner(now);
         self.drain_reads(now);
@@ -335,12 +332,8 @@ impl Gateway {
 impl Gateway {
     fn submit(&mut self, caller: Caller, request: Request, bytes: usize, now: Time) {
         match self.scheduler.submit(caller, request, bytes, &mut self.transport, now) {
-            Submitted::Start(request) => self.start(caller, request, now),
-            Submitted::Queued => self.sessions.open(caller, Open::Queued),
-            Submitted::Resting(priority) => {
-                self.revoke_locks(priority);
-                self.sessions.open(caller, Open::Queued);
-            }
+            Some(request) => self.start(caller, request, now),
+            None => self.sessions.open(caller, Open::Queued),
         }
     }
 
@@ -449,8 +442,7 @@ impl Gateway {
                 self.drain_coordinator(now);
             }
             Some(Open::Park(id)) => self.parking.cancel(id),
-            Some(Open::Queued) => self.scheduler.withdraw(caller),
-            None => {}
+            Some(Open::Queued) | None => {}
         }
     }
 
