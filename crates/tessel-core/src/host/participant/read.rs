@@ -48,9 +48,6 @@ pub trait ReadPolicy {
         view: View,
     ) -> Result<Option<u64>, Wait>;
 
-    /// Called when the query has to wait at the first of `unread`.
-    fn on_wait(&mut self, unread: &[Ask], wait: Wait, view: View);
-
     /// Called with the whole answer, if it includes an item.
     fn on_item(&mut self, asks: &[Ask], seen: &[Seen], view: View);
 }
@@ -167,11 +164,7 @@ impl Participant {
             policy.before(ask, view)?;
             let seen = match self.read_one(ask, policy, view) {
                 Err(_) if is_speculative_take => break,
-                Err(wait) => {
-                    policy.on_wait(&asks[all.len()..], wait, view);
-                    return Err(wait);
-                }
-                Ok(seen) => seen,
+                seen => seen?,
             };
             has_item |= matches!(seen.found, Found::Item { .. });
             weight += seen.weight();
