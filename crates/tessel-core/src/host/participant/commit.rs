@@ -14,7 +14,7 @@ use tessel_wire::{Cell, Content, Key, Timestamp, Write};
 
 use super::recovery::Recovery;
 use super::validate::Valid;
-use super::{Participant, Prepared, View};
+use super::{Participant, Prepared};
 use crate::host::Step;
 use crate::host::request::Asker;
 use crate::rules::Rule;
@@ -47,10 +47,6 @@ impl Participant {
         debug_assert!(step.state().outcome(id).is_none(), "a part is accepted at most once");
         let timestamp = self.clock.next(id.born, step.now);
         self.clock.raise(timestamp, step);
-        for access in &valid.accesses {
-            let view = View { intents: &self.intents, state: step.state(), now: step.now };
-            self.history.record(access, timestamp, view);
-        }
         timestamp
     }
 

@@ -19,7 +19,6 @@ mod batch;
 mod clock;
 mod commit;
 mod escrow;
-mod history;
 mod intents;
 mod outbox;
 mod outcome;
@@ -40,7 +39,6 @@ pub use self::access::KeyAccess;
 use self::access::Preview;
 use self::batch::BatchMembers;
 use self::clock::HostClock;
-use self::history::History;
 pub use self::intents::{Intents, Prepared};
 pub use self::outbox::Outbox;
 pub use self::outcome::Resolved;
@@ -70,7 +68,6 @@ pub struct Participant {
     clock: HostClock,
     intents: Intents,
     members: BatchMembers,
-    history: History,
     /// The votes whose prepares are not yet durable, in log order.
     unflushed_votes: VecDeque<(Position, TxId, Asker)>,
     outbox: Outbox,
@@ -92,7 +89,6 @@ impl Participant {
             clock: HostClock::new(step),
             intents: Intents::default(),
             members: BatchMembers::default(),
-            history: History::default(),
             unflushed_votes: VecDeque::new(),
             outbox: Outbox::new(round),
             pause: Pause::default(),

@@ -145,7 +145,7 @@ impl Participant {
     /// Since when the count is known to be within `bounds`, whichever way undecided transactions go.
     fn within_since(&self, key: Key, bounds: Bounds, view: View) -> Option<Timestamp> {
         let (version, range) = escrow::range(key, view)?;
-        bounds.covers(range).then(|| self.history.within_since(key, bounds).unwrap_or(version))
+        bounds.covers(range).then_some(version)
     }
 
     fn read_all(
