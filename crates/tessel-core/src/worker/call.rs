@@ -19,7 +19,6 @@ use super::fetch::Asks;
 use super::locks::Locks;
 use super::pending::Pending;
 use super::prefetch::Prefetch;
-use super::recall::NOTES;
 use super::tx::State;
 use super::view::View;
 use super::{Error, Failure, InDoubt, Kind, Stop, Tx, Worker};
@@ -164,7 +163,7 @@ impl Call {
             Some(Stop::Error(error)) => return Err(error.clone()),
             // Only a commit checks what was presumed. Any other ending must be reached without it.
             _ if presumed && (noted.is_some() || !succeeded) => Finish::Rerun,
-            Some(Stop::Retry) if self.may_park(&attempt).await? => {
+            Some(Stop::Retry) if !attempt.view.has_speculative_value() => {
                 return self.park(&attempt).await;
             }
             Some(Stop::Retry | Stop::Conflict) => Finish::Rerun,
@@ -228,15 +227,10 @@ impl Call {
     }
 
     fn record_takes(&self, view: &View) {
-        if view.is_empty() {
-            return;
-        }
-        let session = &mut *self.worker.session();
-        session.recall.compare(view);
         if let [first, rest @ ..] = self.prefetch.takes()
             && view.known(*first).is_some_and(|known| known.had_no_item)
         {
-            session.take_history.learn(*first, rest);
+            self.worker.session().take_history.learn(*first, rest);
         }
     }
 
@@ -266,8 +260,6 @@ impl Call {
         }
         let (after, hosts) = (attempt.view.start(), parts.keys().copied());
         let id = self.worker.drive(|session, now| session.names.commit(after, hosts, now));
-        // A rerun may be committed along with others, on their hosts too.
-        let is_on_one_host = parts.len() == 1 && self.locks().attempt == 1;
         let (priority, parts) = (self.locks().priority, parts.into_iter().collect());
         let pending =
             self.worker.submit(Request::Commit { id, priority, parts }, attempt.is_holding())?;
@@ -282,10 +274,6 @@ impl Call {
         match response? {
             Response::Committed(timestamp) => {
                 (self.timestamp, self.locks) = (Some(timestamp), None);
-                for (key, value) in attempt.changes.sets().take(NOTES).filter(|_| is_on_one_host) {
-                    self.worker
-                        .drive(|session, now| session.recall.wrote(key, value, timestamp, now));
-                }
                 Ok(Finish::Done)
             }
             Response::Refused(refusal) => self.refused(attempt, refusal).await,
@@ -341,14 +329,6 @@ impl Call {
         let &mut Locks { priority, attempt, .. } = self.locks();
         let answers = self.worker.query(priority, attempt, queries, is_holding).await?;
         Ok(if view.is_confirmed_by(&answers) { Finish::Done } else { Finish::Rerun })
-    }
-
-    /// A call must not be woken by a change that was made before it began.
-    async fn may_park(&mut self, attempt: &Attempt) -> Result<bool, Error> {
-        if attempt.view.has_recalled() {
-            return Ok(self.confirm_conditions(attempt, true).await? == Finish::Done);
-        }
-        Ok(!attempt.view.has_speculative_value())
     }
 
     async fn park(&mut self, attempt: &Attempt) -> Result<Finish, Error> {

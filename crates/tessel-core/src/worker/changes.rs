@@ -75,11 +75,6 @@ impl Changes {
         cells.filter_map(|(key, change)| Some((key.index, change.value()?)))
     }
 
-    /// The values that it writes.
-    pub fn sets(&self) -> impl Iterator<Item = (Key, &Value)> {
-        self.cells.iter().filter_map(|(&key, change)| Some((key, change.value()?)))
-    }
-
     pub fn traffic(&self, items: Items) -> &Traffic {
         static NONE: Traffic = Traffic { puts: Vec::new(), stored_taken: 0, own_taken: 0 };
         self.traffic.get(&items).unwrap_or(&NONE)

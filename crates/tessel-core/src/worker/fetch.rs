@@ -13,7 +13,7 @@ use super::pending::Running;
 use super::prefetch::Prefetch;
 use super::tx::State;
 use super::view::Sighting;
-use super::{Error, Stop, Tx, Worker};
+use super::{Error, Stop, Tx};
 
 /// Keeps a round of asks well within the size of a request.
 const ASKS_PER_ROUND: usize = 100_000;
@@ -45,11 +45,6 @@ struct Fetched {
 impl Tx {
     /// Brings the answers to at least some of these questions into the view.
     pub(super) async fn learn(&self, mut wants: Vec<(Key, Want)>) -> Result<(), Stop> {
-        if let [(key, Want::Exact)] = wants[..]
-            && self.with(|state| state.recall(key, self.worker()))?
-        {
-            return Ok(());
-        }
         self.finish_prefetch().await;
         wants.truncate(ASKS_PER_ROUND);
         let (mut new, mut asks) = (Vec::new(), Vec::new());
@@ -212,16 +207,6 @@ impl Drop for Waiting<'_> {
 }
 
 impl State {
-    /// Says whether a call's very first read could be [recalled](super::recall).
-    fn recall(&mut self, key: Key, worker: &Worker) -> Result<bool, Stop> {
-        let view = &mut self.attempt.view;
-        let is_first = self.attempt.may_presume && view.is_empty() && self.rounds_open == 0;
-        let recall = || worker.drive(|session, now| session.recall.read(key, now));
-        let Some(sighting) = is_first.then(recall).flatten() else { return Ok(false) };
-        self.asked.note(key, &Want::Exact);
-        view.begin_with(sighting).map(|()| true)
-    }
-
     /// Notes that the body wants this, and hands over the answer if it was fetched ahead.
     fn take_prefetched(&mut self, key: Key, want: &Want) -> Option<Sighting> {
         self.asked.note(key, want);
@@ -244,8 +229,7 @@ impl State {
             let is_speculative_take = want == Want::SpeculativeTake;
             let want =
                 if is_speculative_take { Want::Item { taken: Taken::default() } } else { want };
-            let sighting =
-                Sighting { key, want, seen, until, term: Some(term), round: self.rounds_done };
+            let sighting = Sighting { key, want, seen, until, term, round: self.rounds_done };
             match sighting.want {
                 Want::Lock(_) => {}
                 _ if !sighting.is_apt() => return Err(inapt()),

@@ -22,7 +22,6 @@ mod locks;
 mod operations;
 mod pending;
 mod prefetch;
-mod recall;
 mod resolve;
 mod session;
 mod taken;

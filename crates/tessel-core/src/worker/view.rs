@@ -26,8 +26,7 @@ pub struct Sighting {
     pub seen: Seen,
     /// The end of its span.
     pub until: Timestamp,
-    /// Nothing if it was [recalled](super::recall), and so is true whoever leads.
-    pub term: Option<Term>,
+    pub term: Term,
     /// Which of the attempt's rounds brought it.
     pub round: u32,
 }
@@ -84,7 +83,7 @@ pub struct Known {
 }
 
 struct HostView {
-    term: Option<Term>,
+    term: Term,
     /// Each with the end of its span. Only ever appended to.
     conditions: Vec<(ReadCondition, Timestamp)>,
     /// The lowest of those ends.
@@ -107,7 +106,6 @@ pub struct View {
     first_round: Option<u32>,
     many_rounds: bool,
     has_speculative_value: bool,
-    has_recalled: bool,
 }
 
 impl View {
@@ -122,15 +120,6 @@ impl View {
     /// Whether what it has seen may never come true, so that only a commit can settle it.
     pub fn has_speculative_value(&self) -> bool {
         self.has_speculative_value
-    }
-
-    /// Whether some of it came from no host, and so may have been out of date from the start.
-    pub fn has_recalled(&self) -> bool {
-        self.has_recalled
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.keys.is_empty()
     }
 
     /// Fails if it can take in no other round.
@@ -180,11 +169,11 @@ impl View {
                 }
             };
             for new in new.iter_mut().filter(|new| new.key.host() == id) {
-                same_term(new.term, Some(term))?;
+                same_term(new.term, term)?;
                 stretch(&mut new.until);
             }
             if let Some(host) = self.hosts.get_mut(&id) {
-                host.term = same_term(host.term, Some(term))?;
+                same_term(host.term, term)?;
                 host.conditions[..count].iter_mut().for_each(|(_, until)| stretch(until));
                 host.until = host
                     .conditions
@@ -196,23 +185,16 @@ impl View {
         Ok(())
     }
 
-    /// Takes in the first answer, which has nothing to agree with.
-    pub fn begin_with(&mut self, first: Sighting) -> Result<(), Stop> {
-        self.start = first.seen.since;
-        self.admit(first)
-    }
-
     /// Takes in an answer that needs no extension.
     pub fn admit(&mut self, new: Sighting) -> Result<(), Stop> {
         self.has_speculative_value |= matches!(new.seen.found, Found::SpeculativeValue { .. });
         self.many_rounds |= *self.first_round.get_or_insert(new.round) != new.round;
-        self.has_recalled |= new.term.is_none();
-        if self.many_rounds || self.has_recalled {
+        if self.many_rounds {
             self.is_open()?;
         }
         let empty = || HostView { term: new.term, conditions: Vec::new(), until: Timestamp::LIMIT };
         let host = self.hosts.entry(new.key.host()).or_insert_with(empty);
-        host.term = same_term(host.term, new.term)?;
+        same_term(host.term, new.term)?;
         let (condition, version) = (new.condition(), new.seen.version);
         let durable = new.seen.durable;
         let blank = || Known {
@@ -257,13 +239,13 @@ impl View {
 
     /// Whether a host gave it all in one answer, and so from one state.
     pub fn is_one_answer(&self) -> bool {
-        self.hosts.len() == 1 && !self.many_rounds && !self.has_recalled
+        self.hosts.len() == 1 && !self.many_rounds
     }
 
     /// Whether these answers, one from each host read, all confirm it.
     pub fn is_confirmed_by(&self, answers: &[Answer]) -> bool {
         self.hosts.values().zip(answers).all(|(host, answer)| {
-            matches!(*answer, Answer::Holds { term, .. } if same_term(host.term, Some(term)).is_ok())
+            matches!(*answer, Answer::Holds { term, .. } if same_term(host.term, term).is_ok())
         })
     }
 
@@ -271,7 +253,7 @@ impl View {
         let parked = |(&key, known): (&Key, &Known)| Parked {
             key,
             version: known.version,
-            unsure_in: self.hosts[&key.host()].term.filter(|_| !known.durable),
+            unsure_in: (!known.durable).then(|| self.hosts[&key.host()].term),
             wants_item: known.had_no_item,
         };
         self.keys.iter().map(parked).collect()
@@ -320,7 +302,6 @@ impl Known {
 }
 
 /// A leader shows mutations before they are durable, and the next may not have them.
-fn same_term(earlier: Option<Term>, later: Option<Term>) -> Result<Option<Term>, Stop> {
-    let differ = earlier.zip(later).is_some_and(|(earlier, later)| earlier != later);
-    if differ && Rule::OneTermPerHost.kept() { Err(Stop::Conflict) } else { Ok(earlier.or(later)) }
+fn same_term(earlier: Term, later: Term) -> Result<(), Stop> {
+    if earlier != later && Rule::OneTermPerHost.kept() { Err(Stop::Conflict) } else { Ok(()) }
 }

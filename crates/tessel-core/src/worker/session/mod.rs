@@ -36,7 +36,6 @@ use self::names::Names;
 use self::open::{Open, Stage};
 use self::releases::Releases;
 use super::prefetch::TakeHistory;
-use super::recall::Recall;
 use super::{Error, InDoubt};
 use crate::Time;
 
@@ -54,7 +53,6 @@ enum Link {
 pub struct Session {
     pub names: Names,
     pub take_history: TakeHistory,
-    pub recall: Recall,
     pub holds: Holds,
     pub welcome: Option<Arc<Welcome>>,
     closed: bool,
@@ -96,7 +94,6 @@ impl Session {
             health: Health::new(names.session.0),
             names,
             take_history: TakeHistory::default(),
-            recall: Recall::default(),
             welcome: None,
             closed: false,
             link: Link::Down,

@@ -4,7 +4,6 @@ mod connections;
 mod credits;
 mod kinds;
 mod reading;
-mod recalling;
 mod reruns;
 
 use std::collections::VecDeque;
