@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tessel_core::Time;
 use tessel_core::worker::{Error, Resolution};
 use tessel_wire::log::Outcome;
@@ -47,6 +47,8 @@ pub struct History {
     asked: FxHashMap<(usize, RequestId), TxId>,
     /// The priority of each worker's unanswered query.
     queried: FxHashMap<(usize, RequestId), Priority>,
+    /// Those of the queries whose answers come confirmed.
+    confirmed_reads: FxHashSet<(usize, RequestId)>,
     /// The speculative values that were fetched ahead, for attempts that have not yet begun.
     speculative_values: FxHashMap<Priority, Vec<TxId>>,
 }
@@ -236,8 +238,14 @@ impl History {
             }
             Request::Query { priority, queries, .. } => {
                 self.queried.insert((worker, message.id), *priority);
-                if let Some((_, Query::Confirm { at, .. })) = queries.first() {
-                    self.attempt_mut(self.priorities[priority]).confirmed = Some(*at);
+                match queries.first() {
+                    Some((_, Query::Confirm { at, .. })) => {
+                        self.attempt_mut(self.priorities[priority]).confirmed = Some(*at)
+                    }
+                    Some((_, Query::ConfirmedRead(_))) => {
+                        self.confirmed_reads.insert((worker, message.id));
+                    }
+                    _ => {}
                 }
             }
             Request::Park(Park { priority, reads, .. }) => {
@@ -253,6 +261,12 @@ impl History {
             && let Response::Answers(answers) = &message.response
         {
             self.speculative_values.insert(priority, speculative_values_in(answers));
+            if self.confirmed_reads.remove(&(worker, message.id))
+                && let [Answer::Read { seen, .. }] = &answers[..]
+            {
+                let start = seen.iter().map(|seen| seen.since).max();
+                self.attempt_mut(self.priorities[&priority]).confirmed = start;
+            }
         }
         let verdict = match &message.response {
             Response::Committed(timestamp) => Some(*timestamp),

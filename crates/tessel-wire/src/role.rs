@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::handshake::Hello;
 use crate::worker::{Park, Request};
-use crate::{HostId, Query};
+use crate::{HostId};
 
 /// What a caller has proved itself to be. Each may do all that the one before may.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -59,9 +59,9 @@ impl Request {
             }
             // A read can take a lock, and so keep the map from changing.
             Self::Query { queries, .. } | Self::Park(Park { prefetch: queries, .. })
-                if queries
-                    .iter()
-                    .any(|it| matches!(it, (HostId::DIRECTORY, Query::Read { .. }))) =>
+                if queries.iter().any(|(host, query)| {
+                    *host == HostId::DIRECTORY && !query.asks().is_empty()
+                }) =>
             {
                 Role::Operator
             }

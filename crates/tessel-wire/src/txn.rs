@@ -277,13 +277,16 @@ pub enum Query {
     Import(VarId),
     /// Could the host have dropped this commit's record? Gets `Recollection`, as `Confirm` gets `Holds`.
     Recollect(TxId),
+    /// As a first `Read`, but answered only when a `Confirm` would be. A transaction that reads no
+    /// more, and writes nothing, then needs no second round.
+    ConfirmedRead(Vec<Ask>),
 }
 
 impl Query {
     /// What the query asks about single keys, if it is a read.
     pub fn asks(&self) -> &[Ask] {
         match self {
-            Self::Read { asks, .. } => asks,
+            Self::Read { asks, .. } | Self::ConfirmedRead(asks) => asks,
             _ => &[],
         }
     }
@@ -291,9 +294,7 @@ impl Query {
     pub fn at(&self) -> Timestamp {
         match *self {
             Self::Read { at, .. } | Self::Extend { at, .. } | Self::Confirm { at, .. } => at,
-            Self::Enrol(_) | Self::Export(..) | Self::Import(_) | Self::Recollect(_) => {
-                Timestamp::NEVER
-            }
+            _ => Timestamp::NEVER,
         }
     }
 }

@@ -7,7 +7,7 @@ use tessel_wire::backup::{Order, Report};
 use tessel_wire::host::{Request, ToHost};
 use tessel_wire::log::{Mutation, Outcome};
 use tessel_wire::status::CopyStatus;
-use tessel_wire::{Ask, ClusterMap, HostId, Key, NodeId, Query, VarId, Write};
+use tessel_wire::{Ask, ClusterMap, HostId, Key, NodeId, VarId, Write};
 
 use super::heat::Heat;
 use super::shrink::Shrink;
@@ -233,7 +233,7 @@ impl HostedReplica {
 /// The cells that a request reads or writes.
 fn cells(request: &Request) -> impl Iterator<Item = Key> {
     let (asks, writes): (&[Ask], &[Write]) = match request {
-        Request::Query(_, query) if let Query::Read { asks, .. } = &**query => (asks, &[]),
+        Request::Query(_, query) => (query.asks(), &[]),
         Request::Commit(proposal) => (&[], &proposal.part.writes),
         _ => (&[], &[]),
     };

@@ -20,7 +20,6 @@ use super::locks::Locks;
 use super::pending::Pending;
 use super::prefetch::Prefetch;
 use super::tx::State;
-use super::view::View;
 use super::{Error, Failure, InDoubt, Kind, Stop, Tx, Worker};
 use crate::rules::Rule;
 
@@ -126,7 +125,10 @@ impl Call {
             self.worker.await_credit(self.kind).await;
         }
         let locks = self.locks.take().unwrap_or_else(|| self.draw_priority());
-        let tx = self.tx.insert(Tx::new(self.worker.clone(), self.reason, home, locks));
+        let expects_one_read =
+            self.attempts == 0 && self.worker.session().read_only.contains(self.kind);
+        let tx = Tx::new(self.worker.clone(), self.reason, home, locks, expects_one_read);
+        let tx = self.tx.insert(tx);
         if self.attempts > 0 {
             // The body may no longer need what failed. If it does, it will ask for itself.
             let _ = match (self.handed.take(), mem::take(&mut self.prefetch)) {
@@ -157,7 +159,7 @@ impl Call {
         let State { attempt, locks, noted, asked, .. } = self.tx.take().expect("as above").end();
         self.locks = Some(locks);
         (self.prefetch, self.retried) = (asked, matches!(noted, Some(Stop::Retry)));
-        self.record_takes(&attempt.view);
+        self.learn_from(&attempt, succeeded && noted.is_none());
         let presumed = !attempt.presumed.is_empty();
         let finish = match &noted {
             Some(Stop::Error(error)) => return Err(error.clone()),
@@ -226,11 +228,15 @@ impl Call {
         Locks::new(self.worker.drive(|session, now| session.names.priority(now)))
     }
 
-    fn record_takes(&self, view: &View) {
+    /// Tells the session what to expect of the calls that follow this one.
+    fn learn_from(&self, attempt: &Attempt, succeeded: bool) {
+        let (view, session) = (&attempt.view, &mut *self.worker.session());
+        let only_read = succeeded && attempt.changes.is_empty() && !attempt.is_holding();
+        session.read_only.learn(self.kind, only_read && view.is_one_answer());
         if let [first, rest @ ..] = self.prefetch.takes()
             && view.known(*first).is_some_and(|known| known.had_no_item)
         {
-            self.worker.session().take_history.learn(*first, rest);
+            session.take_history.learn(*first, rest);
         }
     }
 
@@ -302,7 +308,11 @@ impl Call {
         // One answer came from one state, so only that state's durability is open to question,
         // unless a reference in it may have been reclaimed on its way here.
         let has_refs = attempt.is_holding() && Rule::RefsAreConfirmed.kept();
-        self.confirm_conditions(attempt, has_refs || !attempt.view.is_one_answer()).await
+        let must_stand = has_refs || !attempt.view.is_one_answer();
+        if !must_stand && !attempt.is_holding() && attempt.view.came_confirmed() {
+            return Ok(Finish::Done);
+        }
+        self.confirm_conditions(attempt, must_stand).await
     }
 
     async fn enrol(&mut self, attempt: &Attempt, host: Option<HostId>) -> Result<(), Error> {

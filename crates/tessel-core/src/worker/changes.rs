@@ -75,6 +75,10 @@ impl Changes {
         cells.filter_map(|(key, change)| Some((key.index, change.value()?)))
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.cells.is_empty() && self.created.is_empty() && self.traffic.is_empty()
+    }
+
     pub fn traffic(&self, items: Items) -> &Traffic {
         static NONE: Traffic = Traffic { puts: Vec::new(), stored_taken: 0, own_taken: 0 };
         self.traffic.get(&items).unwrap_or(&NONE)

@@ -4,6 +4,7 @@
 //! hold of the lock, it finds that every span overlaps and admits them.
 
 use std::collections::BTreeMap;
+use std::mem;
 use std::sync::Arc;
 
 use futures_util::lock::Mutex as AsyncMutex;
@@ -19,7 +20,11 @@ use super::{Error, Stop, Tx};
 const ASKS_PER_ROUND: usize = 100_000;
 
 /// The asks of one round.
-pub struct Asks(BTreeMap<HostId, Vec<Ask>>);
+pub struct Asks {
+    by_host: BTreeMap<HostId, Vec<Ask>>,
+    /// Whether the one host that is asked is to confirm its answer as well.
+    is_confirmed: bool,
+}
 
 impl Asks {
     pub fn new(asks: Vec<Ask>) -> Self {
@@ -27,11 +32,21 @@ impl Asks {
         for ask in asks {
             by_host.entry(ask.key.host()).or_default().push(ask);
         }
-        Self(by_host)
+        Self { by_host, is_confirmed: false }
     }
 
     pub fn queries(&self, at: Timestamp) -> Vec<(HostId, Query)> {
-        self.0.iter().map(|(&host, asks)| (host, Query::Read { asks: asks.clone(), at })).collect()
+        let query = |asks| match self.is_confirmed {
+            true => Query::ConfirmedRead(asks),
+            false => Query::Read { asks, at },
+        };
+        self.by_host.iter().map(|(&host, asks)| (host, query(asks.clone()))).collect()
+    }
+
+    /// Whether a transaction that asks only this could be over once it is answered.
+    fn could_be_all(&self) -> bool {
+        let mut asks = self.by_host.values().flatten();
+        self.by_host.len() == 1 && asks.all(|ask| ask.want == Want::Exact)
     }
 }
 
@@ -142,7 +157,11 @@ impl Tx {
         if asks.is_empty() {
             return Ok(Fetched::default());
         }
-        let (asks, at) = (Asks::new(asks), self.with(|state| Ok(state.attempt.view.start()))?);
+        let mut asks = Asks::new(asks);
+        let at = self.with(|state| {
+            asks.is_confirmed = mem::take(&mut state.expects_one_read) && asks.could_be_all();
+            Ok(state.attempt.view.start())
+        })?;
         let answers = self.round(asks.queries(at)).await?;
         self.receive(asks, answers)
     }
@@ -151,8 +170,9 @@ impl Tx {
         self.with(|state| {
             let mut fetched = Fetched::default();
             state.rounds_done += 1;
-            for (asks, answer) in asks.0.into_values().zip(answers) {
-                state.receive(asks, answer, &mut fetched)?;
+            let Asks { by_host, is_confirmed } = asks;
+            for (asks, answer) in by_host.into_values().zip(answers) {
+                state.receive(asks, answer, is_confirmed, &mut fetched)?;
             }
             Ok(fetched)
         })
@@ -213,7 +233,13 @@ impl State {
         self.prefetched.remove(&key).filter(|sighting| sighting.want == *want)
     }
 
-    fn receive(&mut self, asks: Vec<Ask>, answer: Answer, out: &mut Fetched) -> Result<(), Error> {
+    fn receive(
+        &mut self,
+        asks: Vec<Ask>,
+        answer: Answer,
+        is_confirmed: bool,
+        out: &mut Fetched,
+    ) -> Result<(), Error> {
         let inapt = || Error::Invalid("a host's answer does not fit the question".into());
         let (seen, until, term) = match answer {
             Answer::Read { seen, clock, term } => (seen, clock, term),
@@ -229,7 +255,8 @@ impl State {
             let is_speculative_take = want == Want::SpeculativeTake;
             let want =
                 if is_speculative_take { Want::Item { taken: Taken::default() } } else { want };
-            let sighting = Sighting { key, want, seen, until, term, round: self.rounds_done };
+            let sighting =
+                Sighting { key, want, seen, until, term, round: self.rounds_done, is_confirmed };
             match sighting.want {
                 Want::Lock(_) => {}
                 _ if !sighting.is_apt() => return Err(inapt()),

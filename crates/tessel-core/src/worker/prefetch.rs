@@ -4,14 +4,17 @@
 
 use std::collections::BTreeMap;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tessel_wire::{Access, Ask, Key, Want};
 
+use super::Kind;
 use super::locks::Locks;
 
 /// How many sequences of takes a session remembers, and how long each may be.
 const MAX_SEQUENCES: usize = 64;
 const TAKES: usize = 8;
+/// How many read-only kinds of transaction a session remembers.
+const MAX_KINDS: usize = 1024;
 
 /// What the last attempt suggests that the next will need.
 #[derive(Default)]
@@ -70,6 +73,25 @@ impl TakeHistory {
                 self.0.clear();
             }
             self.0.insert(first, rest.to_vec());
+        }
+    }
+}
+
+/// The kinds of transaction whose last call only read, and needed just one answer from one host.
+/// The next such call asks for that answer to be confirmed with it.
+#[derive(Default)]
+pub struct ReadOnlyKinds(FxHashSet<Kind>);
+
+impl ReadOnlyKinds {
+    pub fn contains(&self, kind: Kind) -> bool {
+        self.0.contains(&kind)
+    }
+
+    pub fn learn(&mut self, kind: Kind, is_read_only: bool) {
+        if !is_read_only {
+            self.0.remove(&kind);
+        } else if self.0.insert(kind) && self.0.len() > MAX_KINDS {
+            self.0.clear();
         }
     }
 }

@@ -51,6 +51,8 @@ pub(super) struct State {
     pub prefetched: FxHashMap<Key, Sighting>,
     /// What to fetch ahead once the body first reads.
     pub deferred: Option<Arc<AsyncMutex<Option<Prefetch>>>>,
+    /// Whether the attempt's first read is expected to be all that it does.
+    pub expects_one_read: bool,
     pub rounds_done: u32,
     pub rounds_open: u32,
     pub running: Option<Running>,
@@ -189,7 +191,13 @@ impl Tx {
 }
 
 impl Tx {
-    pub(super) fn new(worker: Worker, reason: Reason, home: HostId, locks: Locks) -> Self {
+    pub(super) fn new(
+        worker: Worker,
+        reason: Reason,
+        home: HostId,
+        locks: Locks,
+        expects_one_read: bool,
+    ) -> Self {
         let priority = locks.priority;
         let state = State {
             attempt: Attempt { may_presume: reason == Reason::First, ..Attempt::default() },
@@ -200,6 +208,7 @@ impl Tx {
             asked: Prefetch::default(),
             prefetched: FxHashMap::default(),
             deferred: None,
+            expects_one_read,
             rounds_done: 0,
             rounds_open: 0,
             running: None,

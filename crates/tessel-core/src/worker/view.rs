@@ -29,6 +29,8 @@ pub struct Sighting {
     pub term: Term,
     /// Which of the attempt's rounds brought it.
     pub round: u32,
+    /// Whether the host confirmed the answer before it sent it.
+    pub is_confirmed: bool,
 }
 
 impl Sighting {
@@ -106,6 +108,8 @@ pub struct View {
     first_round: Option<u32>,
     many_rounds: bool,
     has_speculative_value: bool,
+    /// Whether some answer was not confirmed when it was sent.
+    has_unconfirmed: bool,
 }
 
 impl View {
@@ -188,6 +192,7 @@ impl View {
     /// Takes in an answer that needs no extension.
     pub fn admit(&mut self, new: Sighting) -> Result<(), Stop> {
         self.has_speculative_value |= matches!(new.seen.found, Found::SpeculativeValue { .. });
+        self.has_unconfirmed |= !new.is_confirmed;
         self.many_rounds |= *self.first_round.get_or_insert(new.round) != new.round;
         if self.many_rounds {
             self.is_open()?;
@@ -240,6 +245,11 @@ impl View {
     /// Whether a host gave it all in one answer, and so from one state.
     pub fn is_one_answer(&self) -> bool {
         self.hosts.len() == 1 && !self.many_rounds
+    }
+
+    /// Whether each answer was confirmed when it was sent.
+    pub fn came_confirmed(&self) -> bool {
+        !self.has_unconfirmed
     }
 
     /// Whether these answers, one from each host read, all confirm it.

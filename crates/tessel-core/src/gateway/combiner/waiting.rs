@@ -60,10 +60,7 @@ pub struct WaitingCalls {
 }
 
 pub fn asks(queries: &[(HostId, Query)]) -> impl Iterator<Item = &Ask> {
-    queries.iter().flat_map(|(_, query)| match query {
-        Query::Read { asks, .. } => &asks[..],
-        _ => &[],
-    })
+    queries.iter().flat_map(|(_, query)| query.asks())
 }
 
 /// Whether a batch may answer these queries: first reads of a few plain values, of which at least

@@ -83,8 +83,7 @@ impl Scheduler {
         now: Time,
     ) {
         for (host, query) in queries {
-            let Query::Read { asks, .. } = query else { continue };
-            if let count @ 1.. = asks.iter().filter(|ask| wants_lock(ask)).count() {
+            if let count @ 1.. = query.asks().iter().filter(|ask| wants_lock(ask)).count() {
                 let call = self.activate(conn, (claimed, attempt), &mut transport.clock, now);
                 call.ask_for_locks(*host, count);
             }

@@ -105,7 +105,9 @@ impl Demand {
             queries.iter().map(|(_, it)| it.at()).fold(priority.drawn, Timestamp::max);
         for (_, query) in queries {
             match query {
-                Query::Read { asks, .. } => asks.iter().try_for_each(|ask| self.add_ask(ask))?,
+                Query::Read { asks, .. } | Query::ConfirmedRead(asks) => {
+                    asks.iter().try_for_each(|ask| self.add_ask(ask))?
+                }
                 Query::Extend { conditions, .. } | Query::Confirm { conditions, .. } => {
                     self.keys += conditions.len();
                 }

@@ -66,9 +66,10 @@ impl Participant {
         let reply = Reply::Answer(answer);
         match query {
             _ if is_conflict => self.outbox.now(asker, reply),
-            Query::Confirm { .. } | Query::Import(_) | Query::Recollect(_) => {
-                self.confirm(asker, reply, step)
-            }
+            Query::Confirm { .. }
+            | Query::ConfirmedRead(_)
+            | Query::Import(_)
+            | Query::Recollect(_) => self.confirm(asker, reply, step),
             Query::Read { .. } | Query::Extend { .. } if self.clock.is_under_bound() => {
                 self.outbox.now(asker, reply)
             }
@@ -96,9 +97,9 @@ impl Participant {
     ) -> Result<Answer, Wait> {
         let term = self.term;
         match *query {
-            Query::Read { ref asks, at } => {
+            Query::Read { ref asks, .. } | Query::ConfirmedRead(ref asks) => {
                 let seen = self.read_all(asks, policy, self.view(step))?;
-                self.clock.raise(at, step);
+                self.clock.raise(query.at(), step);
                 let clock = self.clock.show(step);
                 debug_assert!(
                     seen.iter().all(|seen| seen.since <= clock)

@@ -84,7 +84,9 @@ pub fn wake_dormant_for(work: &Work, step: &mut Step) -> bool {
             wake_dormant(proposal.part.touched().chain(created), step)
         }
         Work::Query(_, query) => match &**query {
-            Query::Read { asks, .. } => wake_dormant(asks.iter().map(|ask| ask.key.var), step),
+            Query::Read { asks, .. } | Query::ConfirmedRead(asks) => {
+                wake_dormant(asks.iter().map(|ask| ask.key.var), step)
+            }
             Query::Extend { conditions, .. } | Query::Confirm { conditions, .. } => {
                 wake_dormant(conditions.iter().map(|condition| condition.key().var), step)
             }

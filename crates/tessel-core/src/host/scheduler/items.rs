@@ -62,8 +62,9 @@ impl Reservations {
 /// Until when a query with speculative takes waits for a free item, rather than wound a holder or
 /// leave a take unanswered. It is a first attempt that holds nothing, so no one is waiting for it.
 pub fn speculative_take_deadline(query: &Query, arrived: Time) -> Option<Time> {
-    let Query::Read { asks, .. } = query else { return None };
-    asks.last()
+    query
+        .asks()
+        .last()
         .filter(|ask| ask.want == Want::SpeculativeTake)
         .map(|_| arrived + timing::SPECULATIVE_TAKE_TIMEOUT)
 }

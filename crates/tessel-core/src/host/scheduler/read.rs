@@ -153,9 +153,8 @@ fn requested_lock(ask: &Ask, access: Access) -> Option<Access> {
 
 /// The counts that a query reads past the intents that have not voted.
 fn exact_counts(query: &Query, view: View) -> Vec<Key> {
-    let Query::Read { asks, .. } = query else { return Vec::new() };
     let passes = |ask: &&Ask| {
         view.state.cell(ask.key).is_some_and(|cell| passes_unvoted(&ask.want, &cell.content))
     };
-    asks.iter().filter(passes).map(|ask| ask.key).collect()
+    query.asks().iter().filter(passes).map(|ask| ask.key).collect()
 }

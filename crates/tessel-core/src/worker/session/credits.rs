@@ -18,7 +18,7 @@ use tessel_wire::limits;
 use crate::{Time, timing};
 
 /// Tells apart the calls that run different code.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Kind(pub u64);
 
 impl Kind {

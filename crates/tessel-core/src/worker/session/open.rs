@@ -52,7 +52,7 @@ impl Open {
     pub fn leads_to_another(&self, response: &Response) -> bool {
         match (&self.request, response) {
             (Request::Query { queries, .. }, Response::Answers(_)) => {
-                !matches!(queries[0].1, Query::Confirm { .. })
+                !matches!(queries[0].1, Query::Confirm { .. } | Query::ConfirmedRead(_))
             }
             (_, response) => matches!(response, Response::Refused(_)),
         }

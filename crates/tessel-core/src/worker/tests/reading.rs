@@ -94,6 +94,39 @@ fn one_answer_is_confirmed_without_conditions_but_only_by_the_same_leader() {
 }
 
 #[test]
+fn a_kind_that_has_only_read_gets_its_next_answer_confirmed_in_the_same_round() {
+    let body = |keys: &'static [Key]| {
+        async move |tx: &Tx| {
+            for &key in keys {
+                tx.read(key).await?;
+            }
+            Ok(())
+        }
+    };
+    let confirmed_read = [(A, Query::ConfirmedRead(vec![ask(X, Want::Exact, Lock::None)]))];
+    let (first, second, longer, last) = (body(&[X]), body(&[X]), body(&[X, Z]), body(&[X]));
+    let mut s = start!(first);
+    s.serve(X, Want::Exact, text("x", 5, 10));
+    assert_eq!(s.queries(), [(A, confirm(&[], 5))]);
+    s.answer([holds(10)]);
+
+    start!(s, second);
+    assert_eq!(s.queries(), confirmed_read);
+    s.answer([text("x", 5, 10)]);
+    assert_eq!(s.outcome().result, Ok(()));
+
+    start!(s, longer);
+    assert_eq!(s.queries(), confirmed_read);
+    s.answer([text("x", 5, 10)]);
+    s.serve(Z, Want::Exact, text("z", 6, 10));
+    assert_eq!(s.queries(), [(A, confirm(&[version(X, 5), version(Z, 6)], 6))]);
+    s.answer([holds(10)]);
+
+    start!(s, last);
+    assert!(matches!(s.queries()[..], [(A, Query::Read { .. })]));
+}
+
+#[test]
 fn the_rest_of_a_short_answer_is_asked_for_and_then_conditions_are_confirmed() {
     let mut s = start!(async |tx| tx.read_many(&[X, Z]).await);
     s.asks();

@@ -397,7 +397,10 @@ fn keys_to_lock(request: &Request) -> impl Iterator<Item = Key> {
 /// for an item is let through, since consumers work off a backlog.
 fn is_new(request: &Request) -> bool {
     let is_first_read = |query: &Query| {
-        let Query::Read { asks, at: Timestamp::NEVER } = query else { return false };
+        let (Query::Read { asks, at: Timestamp::NEVER } | Query::ConfirmedRead(asks)) = query
+        else {
+            return false;
+        };
         asks.iter()
             .all(|ask| ask.lock == Lock::None && matches!(ask.want, Want::Exact | Want::Within(_)))
     };
