@@ -128,7 +128,7 @@ impl Detector {
     pub fn handle(&mut self, from: NodeId, timing: Timing, now: Time) -> Option<Duration> {
         let timeout = self.timeout_for(from, now);
         let peer = self.peers.entry(from).or_default();
-        peer.to_echo = Some((timing.sent_us, now));
+        peer.to_echo = timing.sent_us.map(|sent_us| (sent_us, now)).or(peer.to_echo);
         if timing.is_ping {
             peer.owes_pong = true;
             self.due.push(from);
@@ -187,15 +187,15 @@ impl Detector {
         if !is_urgent {
             peer.unconfirmed_since.get_or_insert(now);
         }
-        if !is_urgent && peer.stamped.is_some_and(|at| now - at < timing::SAMPLE_INTERVAL) {
-            return None;
-        }
-        let is_ping = std::mem::take(&mut peer.owes_ping);
-        (peer.stamped, peer.owes_pong) = (Some(now), false);
         // Over a long hold, a difference in the two clocks' rates would show in the sample.
         let fresh = peer.to_echo.take().filter(|&(_, arrived)| now - arrived < timing::MAX_TIMEOUT);
         let echo = fresh.map(|(sent_us, arrived)| Echo { sent_us, held_us: now.0 - arrived.0 });
-        Some(Timing { sent_us: now.0, echo, is_ping })
+        if !is_urgent && peer.stamped.is_some_and(|at| now - at < timing::SAMPLE_INTERVAL) {
+            return echo.map(|_| Timing { sent_us: None, echo, is_ping: false });
+        }
+        let is_ping = std::mem::take(&mut peer.owes_ping);
+        (peer.stamped, peer.owes_pong) = (Some(now), false);
+        Some(Timing { sent_us: Some(now.0), echo, is_ping })
     }
 }
 
@@ -226,8 +226,8 @@ mod tests {
     fn exchange(detector: &mut Detector, peer: NodeId, round_trip: Duration, now: Time) -> Time {
         let now = now + timing::SAMPLE_INTERVAL;
         let sent = detector.stamp(peer, now).expect("a sample is due");
-        let echo = Some(Echo { sent_us: sent.sent_us, held_us: 0 });
-        detector.handle(peer, Timing { sent_us: 0, echo, is_ping: false }, now + round_trip);
+        let echo = Some(Echo { sent_us: sent.sent_us.unwrap(), held_us: 0 });
+        detector.handle(peer, Timing { sent_us: None, echo, is_ping: false }, now + round_trip);
         now + round_trip
     }
 
@@ -285,7 +285,7 @@ mod tests {
         let mut detector = Detector::default();
         detector.stamp(PEER, Time(0));
         let suspected = (0..200).map(|ms| Time(0) + MS * ms).any(|now| {
-            detector.handle(PEER, Timing { sent_us: now.0, echo: None, is_ping: false }, now);
+            detector.handle(PEER, Timing { sent_us: Some(now.0), echo: None, is_ping: false }, now);
             detector.suspects(PEER, Time(0), now)
         });
         assert!(suspected);

@@ -86,12 +86,13 @@ fn slow_node_one(world: &mut World, leap: Duration) {
     world.inflict(Fault::Skew(ONE, leap, 10));
 }
 
-/// Host 1's first leader lives on, cut off, while the next one changes `A`.
-fn depose_unawares(world: &mut World) -> Verdict {
+/// Host 1's first leader lives on, cut off, while the next one changes `A`. Worker 0's last call
+/// is `reads`. If that takes one round, the first read of its next call comes confirmed.
+fn depose_unawares(world: &mut World, reads: &[Step]) -> Verdict {
     transact(world, 0, [Set(A)])?;
     world.run_for(ms(1200));
     slow_node_one(world, ms(0));
-    transact(world, 0, [Read(A)])?;
+    transact(world, 0, reads)?;
     world.inflict(Fault::Isolate(ONE));
     transact(world, 1, [Set(A)])
 }
@@ -246,17 +247,19 @@ fn wake_waits_for_disk() {
 
 #[test]
 fn confirm_uses_read_index() {
-    story_needs(Rule::ConfirmUsesReadIndex, 3, |world| {
-        depose_unawares(world)?;
-        begin(world, 0, [Read(A)]);
-        Ok(())
-    });
+    for reads in [&[Read(A), Read(A2)][..], &[Read(A)]] {
+        story_needs(Rule::ConfirmUsesReadIndex, 3, |world| {
+            depose_unawares(world, reads)?;
+            begin(world, 0, [Read(A)]);
+            Ok(())
+        });
+    }
 }
 
 #[test]
 fn error_is_confirmed() {
     story_needs(Rule::ErrorIsConfirmed, 3, |world| {
-        depose_unawares(world)?;
+        depose_unawares(world, &[Read(A), Read(A2)])?;
         begin(world, 0, [Read(A), Fail]);
         Ok(())
     });

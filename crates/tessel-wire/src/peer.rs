@@ -31,8 +31,8 @@ pub enum PeerMessage {
 /// Travels with other messages to measure a link's round trip, or alone as a ping or its answer.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Timing {
-    /// The time on the sender's own clock.
-    pub sent_us: u64,
+    /// The time on the sender's own clock, unless this only carries an echo.
+    pub sent_us: Option<u64>,
     pub echo: Option<Echo>,
     /// The receiver is to echo this at once, and not wait until it has something else to send.
     pub is_ping: bool,

@@ -4,9 +4,9 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::HostId;
 use crate::handshake::Hello;
 use crate::worker::{Park, Request};
-use crate::{HostId};
 
 /// What a caller has proved itself to be. Each may do all that the one before may.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
