@@ -71,7 +71,7 @@ pub enum Command {
 
 /// Runs `command`, printing its progress and result. Call it outside any async runtime.
 ///
-/// Workers are started as `bench worker` of the running program, and nodes as its `node`.
+/// Workers are started as `bench worker` of the running program, which must be `tessel-lab`.
 pub fn run(command: Command) -> Result<ExitCode> {
     let show = &mut |event| eprintln!("{event}");
     match &command {

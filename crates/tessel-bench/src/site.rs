@@ -185,7 +185,7 @@ impl Local {
     fn start(common: &Common, network: Option<Network>, layout: Option<Layout>) -> Result<Self> {
         let folder =
             tempfile::Builder::new().prefix("tessel-bench-").tempdir_in(common.parent_dir())?;
-        let mut plan = Plan::new(std::env::current_exe()?, folder.path(), common.nodes);
+        let mut plan = Plan::new(tessel_launch::server_program()?, folder.path(), common.nodes);
         plan.cpus = common.node_cores.clone().unwrap_or_default().0;
         plan.pages = common.page;
         let runtime = Handle::current();

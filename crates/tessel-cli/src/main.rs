@@ -7,15 +7,14 @@ mod backup;
 mod certs;
 mod client;
 mod console;
-mod demo;
 mod gone;
+mod handover;
 mod init;
 mod json;
 mod logging;
 mod membership;
 mod memory;
 mod node;
-mod output;
 mod overrule;
 mod settings;
 mod status;
@@ -23,17 +22,18 @@ mod up;
 mod variables;
 mod why;
 
-use std::io;
+use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
+use tessel_cli::output;
 
-use crate::output::note;
+use crate::handover::Handover;
 
 /// Distributed, durable software transactional memory.
 #[derive(Parser)]
-#[command(name = "tessel", version)]
+#[command(name = "tessel", version = tessel_cli::VERSION)]
 struct Cli {
     #[command(subcommand)]
     command: Command,
@@ -45,7 +45,7 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     /// Run a warehouse on a throwaway cluster, kill a node, and check that nothing was lost
-    Demo,
+    Demo(Handover),
     /// Run a cluster on this machine until Ctrl-C
     Up(up::Up),
     /// Run one node
@@ -85,30 +85,23 @@ enum Command {
     /// Found a new cluster from running nodes, with a backup's data
     Restore(backup::Restore),
     /// Measure a workload, and check its answers
-    #[command(subcommand)]
-    Bench(Box<tessel_bench::Command>),
+    Bench(Handover),
     /// Check every promise while nodes, workers, disks and the network fail
-    Torture(tessel_torture::Torture),
+    Torture(Handover),
+    /// Print a script that makes a shell complete these commands
+    Completions { shell: clap_complete::Shell },
 }
 
 fn main() -> ExitCode {
-    match run(Cli::parse()) {
-        Ok(code) => code,
-        // Whoever was reading, `head` say, has had enough.
-        Err(error) if is_broken_pipe(&error) => ExitCode::SUCCESS,
-        Err(error) => {
-            note(format_args!("error: {}", output::sentence(&error)));
-            ExitCode::FAILURE
-        }
-    }
+    tessel_cli::exit_code(run(Cli::parse()).map(|()| ExitCode::SUCCESS))
 }
 
-fn run(Cli { command, tls }: Cli) -> anyhow::Result<ExitCode> {
+fn run(Cli { command, tls }: Cli) -> anyhow::Result<()> {
     if let Some(folder) = &tls {
         tessel_tls::use_identity(folder)?;
     }
     match command {
-        Command::Demo => return demo::run(),
+        Command::Demo(lab) | Command::Bench(lab) | Command::Torture(lab) => lab.run(),
         Command::Up(up) => up.run(),
         Command::Node(node) => node.run(tls),
         Command::Certs(certs) => certs.run(),
@@ -128,17 +121,18 @@ fn run(Cli { command, tls }: Cli) -> anyhow::Result<ExitCode> {
         Command::Override(order) => order.run(),
         Command::Backup(backup) => backup.run(),
         Command::Restore(restore) => restore.run(),
-        Command::Bench(scenario) => return tessel_bench::run(*scenario),
-        Command::Torture(torture) => return torture.run(),
-    }?;
-    Ok(ExitCode::SUCCESS)
+        Command::Completions { shell } => print_completions(shell),
+    }
 }
 
-fn is_broken_pipe(error: &anyhow::Error) -> bool {
-    error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe)
+fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<()> {
+    // The generator panics if a write fails, so it is not given standard output.
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Cli::command(), "tessel", &mut script);
+    Ok(io::stdout().write_all(&script)?)
 }
 
 #[test]
 fn the_flags_are_consistent() {
-    <Cli as clap::CommandFactory>::command().debug_assert();
+    Cli::command().debug_assert();
 }

@@ -16,6 +16,7 @@ mod node;
 mod plan;
 mod ports;
 mod probe;
+mod programs;
 mod survey;
 mod usage;
 
@@ -28,6 +29,7 @@ pub use node::{LIFELINE_VARIABLE, Node};
 pub use plan::Plan;
 pub use ports::Claim;
 pub use probe::{Line, Probe, in_plain_words};
+pub use programs::{lab_program, server_program};
 pub use survey::{Survey, newest_map};
 pub use usage::Usage;
 

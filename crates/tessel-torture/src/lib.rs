@@ -108,8 +108,8 @@ impl Options {
 }
 
 impl Torture {
-    /// Runs it, and fails if a promise was broken. This program must be `tessel`, since the nodes
-    /// and workers are copies of it.
+    /// Runs it, and fails if a promise was broken. This program must be `tessel-lab`, since the
+    /// workers are copies of it and the nodes are the `tessel` beside it.
     pub fn run(self) -> Result<ExitCode> {
         match self.part {
             Some(Part::Worker(worker)) => return worker.run().map(|()| ExitCode::SUCCESS),

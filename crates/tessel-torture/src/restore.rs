@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
-use std::{env, fs, thread};
+use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
@@ -79,7 +79,8 @@ impl Backup {
         nodes: usize,
         (name, processes): (&str, usize),
     ) -> Result<Restored> {
-        let mut cluster = Plan::new(env::current_exe()?, run.join("restored"), nodes).lay_out()?;
+        let mut cluster =
+            Plan::new(tessel_launch::server_program()?, run.join("restored"), nodes).lay_out()?;
         (0..nodes).try_for_each(|index| cluster.node_mut(index).restart())?;
         let (victim, old_folder) = (nodes / 2, run.join("before-the-restore"));
         await_token(cluster.node(victim).dir())?;
@@ -111,8 +112,11 @@ impl Backup {
 }
 
 fn tessel(command: &str, file: &Path, args: &[&str]) -> Result<()> {
-    let Output { status, stderr, .. } =
-        Command::new(env::current_exe()?).arg(command).arg(file).args(args).output()?;
+    let Output { status, stderr, .. } = Command::new(tessel_launch::server_program()?)
+        .arg(command)
+        .arg(file)
+        .args(args)
+        .output()?;
     ensure!(status.success(), "{command} failed: {}", String::from_utf8_lossy(&stderr).trim());
     Ok(())
 }

@@ -30,7 +30,7 @@ impl Rig {
     pub fn start(runtime: &Runtime, run: &Path, nodes: usize, seats: usize) -> Result<Self> {
         let (network, shim) = (Network::default(), Shim::install(run)?);
         let (listeners, public) = listen(runtime, nodes)?;
-        let mut plan = Plan::new(std::env::current_exe()?, run.join("cluster"), nodes);
+        let mut plan = Plan::new(tessel_launch::server_program()?, run.join("cluster"), nodes);
         plan.advertise.clone_from(&public);
         let pace = (TRACE_EVERY as f64 / SECOND as f64).to_string();
         plan.args = ["--log-limit", LOG_LIMIT, "--reclaim-every", &pace].map(Into::into).into();

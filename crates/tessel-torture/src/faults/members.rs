@@ -4,8 +4,8 @@
 //! So the old disks of later faults remember other members than there are.
 
 use std::process::{Command, Stdio};
+use std::thread;
 use std::time::{Duration, Instant};
-use std::{env, thread};
 
 use anyhow::{Result, ensure};
 use rand::Rng;
@@ -55,7 +55,7 @@ impl NodeFaults<'_> {
     /// Says whether nothing is left to do.
     fn order(&self, verb: &str, node: usize, flags: &[&str]) -> Result<bool> {
         let addresses = self.cluster.addresses()[..self.nodes].join(",");
-        let mut command = Command::new(env::current_exe()?);
+        let mut command = Command::new(tessel_launch::server_program()?);
         command.args([
             verb,
             &(node + 1).to_string(),

@@ -4,8 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use tessel_bench::{Event, Report, Second, dispatch};
-
-use crate::output::say;
+use tessel_cli::output::say;
 
 const NODES: usize = 3;
 const WORKERS: u32 = 48;

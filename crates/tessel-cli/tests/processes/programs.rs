@@ -1,0 +1,53 @@
+//! The two programs, `tessel` and `tessel-lab`: what each contains, and how one finds the other.
+
+use std::fs;
+use std::process::Command;
+
+use crate::rig::{BINARY, command};
+
+const LAB: &str = env!("CARGO_BIN_EXE_tessel-lab");
+
+fn printed(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+}
+
+#[test]
+fn the_server_holds_no_benchmark_fault_shim_or_allocator_switch() {
+    let holds = |program, text| {
+        let search = Command::new("grep").args(["--quiet", "-F", text, program]).status();
+        search.unwrap().success()
+    };
+    for text in ["tessel-bench-", "TESSEL_SKEW_FOLDER", "TESSEL_BENCH_WORKER"] {
+        assert_eq!([holds(BINARY, text), holds(LAB, text)], [false, true], "{text}");
+    }
+}
+
+#[test]
+fn the_lab_answers_for_its_commands() {
+    let help = printed(&mut command(&["bench", "dispatch", "--help"]));
+    assert!(help.contains("Usage: tessel bench dispatch") && help.contains("--bins"), "{help}");
+    assert!(printed(&mut command(&["torture", "--help"])).contains("--overload"));
+    let error = printed(&mut command(&["--tls", "/no/such", "demo"]));
+    assert!(error.contains("cannot use /no/such for certificates"), "{error}");
+}
+
+#[test]
+fn a_program_that_was_copied_alone_names_the_one_that_it_needs() {
+    // A hard link, since a file that this process had just written could still be open in a fork.
+    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let [server, lab] = ["new", "old-lab"].map(|name| folder.path().join(name));
+    fs::hard_link(BINARY, &server).unwrap();
+    fs::hard_link(LAB, &lab).unwrap();
+    let error = printed(Command::new(&server).arg("demo"));
+    assert!(error.contains(&format!("needs {}-lab", server.display())), "{error}");
+    let error = printed(Command::new(&lab).arg("demo"));
+    assert!(error.contains("needs `tessel` beside it"), "{error}");
+}
+
+#[test]
+fn both_programs_name_their_commit() {
+    let version = format!("{} ({})\n", env!("CARGO_PKG_VERSION"), tessel_cli::COMMIT);
+    assert_eq!(printed(&mut command(&["--version"])), format!("tessel {version}"));
+    assert_eq!(printed(Command::new(LAB).arg("--version")), format!("tessel-lab {version}"));
+}
