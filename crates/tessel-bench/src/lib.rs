@@ -21,6 +21,7 @@ mod harness;
 mod kernel;
 mod layout;
 mod options;
+mod order;
 mod record;
 mod report;
 mod site;

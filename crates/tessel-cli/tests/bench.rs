@@ -80,6 +80,18 @@ fn dispatch() {
 }
 
 #[test]
+fn dispatch_in_order() {
+    passes_alone("dispatch --bins 5000 --seconds 2 --ordered", "max_attempts_but_wakes");
+}
+
+#[test]
+fn dispatch_with_a_rush_queue() {
+    for flags in ["--rush", "--rush --plain"] {
+        passes_alone(&format!("dispatch --bins 5000 --seconds 2 {flags}"), "rush_p99_ms");
+    }
+}
+
+#[test]
 fn dispatch_with_workers_that_are_not_forked_from_one() {
     let flags = "dispatch --bins 5000 --rate 300 --seconds 1 --unrelated";
     assert_eq!(passes_alone(flags, DISPATCH)["forked"], false);
@@ -140,6 +152,13 @@ fn hot() {
 }
 
 #[test]
+fn hot_with_a_hand_on_the_takers_own_host() {
+    for kind in ["queue", "bag --rate 200"] {
+        passes_alone(&format!("hot --seconds 2 --remote-hand --kind {kind}"), "takes_per_s");
+    }
+}
+
+#[test]
 fn long() {
     let figures = "long_max_attempts long_max_ms short_tps_ratio";
     let result = passes_alone("long --bins 5000 --seconds 2 --rate 200", figures);
@@ -151,6 +170,11 @@ fn storm() {
     let figures = "last_rerun_ms failover_last_rerun_ms missed_wakeups spurious_wakeups \
                    host_messages_per_change bystander_p99_ratio";
     passes_alone("storm --seconds 1", figures);
+}
+
+#[test]
+fn storm_with_commits() {
+    passes_alone("storm --seconds 1 --commit", "last_commit_ms bystander_p99_ratio");
 }
 
 #[test]

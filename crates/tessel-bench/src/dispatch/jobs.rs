@@ -1,12 +1,15 @@
 //! The life of every job, pieced together from the records of those who submitted, claimed and
 //! picked it, in whatever order they come.
 
+use std::ops::Range;
+
 use rustc_hash::FxHashMap;
 
 use super::late::LateWake;
-use super::queue::OVERFLOW;
+use super::queue::{OVERFLOW, RUSH};
 use crate::clock::{Micros, SECOND};
-use crate::harness::{Ledger, Wait};
+use crate::harness::{Latency, Ledger, Wait};
+use crate::order::{self, Commit, Stay};
 use crate::record::{Call, Deed, Outcome, Park, QueueId, Serial};
 use crate::{Check, Second};
 
@@ -28,26 +31,21 @@ struct Life {
     queue: Option<QueueId>,
     claims: u8,
     picks: u8,
+    /// When its submit was due.
+    due: Micros,
     submit: Commit,
     claim: Commit,
 }
 
-/// The bounds on when a commit took effect.
-#[derive(Clone, Copy, Default)]
-struct Commit {
-    sent: Micros,
-    ended: Micros,
-}
-
 impl Ledger for Jobs {
     fn enter(&mut self, call: &Call) -> Option<Wait> {
-        let commit = Commit { sent: call.timing.sent, ended: call.timing.ended };
+        let commit = Commit::from(call.timing);
         let serial = match call.deed {
             _ if call.outcome == Outcome::Never => return None,
             Deed::Submit(serial, queue) => {
                 self.submitted += 1;
                 let life = self.life(serial);
-                (life.queue, life.submit) = (Some(queue), commit);
+                (life.queue, life.due, life.submit) = (Some(queue), call.timing.due, commit);
                 serial
             }
             Deed::Claim(serial, _) => {
@@ -108,6 +106,37 @@ impl Jobs {
         Check::none_of("every job was claimed once and picked once", faults)
     }
 
+    /// Checks that each queue was first in and first out, and held `capacity` jobs at most.
+    pub fn check_queues(&self, capacity: u64, clock_error: Micros) -> [Check; 2] {
+        let mut queues = FxHashMap::<QueueId, Vec<_>>::default();
+        for (item, life) in self.lives() {
+            let stay =
+                Stay { item, put: life.submit, take: (life.claims > 0).then_some(life.claim) };
+            life.queue.inspect(|&queue| queues.entry(queue).or_default().push(stay));
+        }
+        let overtakers = queues.values().flat_map(|stays| order::overtakers(stays, clock_error));
+        let peaks = queues.values().map(|stays| order::peak_length(stays, clock_error));
+        let overfull = peaks.filter(|peak| peak.cast_unsigned() > capacity);
+        [
+            Check::none_of(
+                "jobs left each queue in the order that they came",
+                overtakers.map(|job| format!("job {job} passed an older job")),
+            ),
+            Check::none_of(
+                "no queue held more jobs than it has room for",
+                overfull.map(|peak| format!("a queue held {peak}")),
+            ),
+        ]
+    }
+
+    /// For the rush jobs that were due in `window`, the time from then until their claims. A job
+    /// that was never claimed counts as claimed `now`.
+    pub fn rush_latency(&self, window: &Range<Micros>, now: Micros) -> Latency {
+        let lives = self.lives().map(|(_, life)| life);
+        let rushed = lives.filter(|life| life.queue == Some(RUSH) && window.contains(&life.due));
+        rushed.map(|life| if life.claims > 0 { life.claim.ended } else { now } - life.due).collect()
+    }
+
     /// Counts only the time in which a job was certainly there.
     pub fn late_wakes(&self, clock_error: Micros) -> Vec<LateWake> {
         let mut lingerers = FxHashMap::<QueueId, Vec<_>>::default();
@@ -119,7 +148,7 @@ impl Jobs {
             }
         }
         let late = |&park: &Park| {
-            let queues = [park.queue, QueueId { index: OVERFLOW, ..park.queue }];
+            let queues = [park.queue, QueueId { index: OVERFLOW, ..park.queue }, RUSH];
             let jobs = queues.iter().filter_map(|queue| lingerers.get(queue)).flatten();
             let wakes = jobs.map(|(job, there)| {
                 let from = park.since.max(there.start);
@@ -200,6 +229,20 @@ mod tests {
     }
 
     #[test]
+    fn a_job_out_of_order_or_a_queue_over_its_bound_is_a_fault() {
+        let other = Serial { count: 3, ..JOB };
+        let passes = |queue, claims: [Serial; 2], capacity| {
+            let [first, second] = claims.map(|job| Deed::Claim(job, 0));
+            let jobs = after(&[SUBMIT, Deed::Submit(other, queue), first, second]);
+            jobs.check_queues(capacity, 0).map(|check| check.ok())
+        };
+        assert_eq!(passes(QUEUE, [JOB, other], 2), [true, true]);
+        assert_eq!(passes(QUEUE, [other, JOB], 2), [false, true]);
+        assert_eq!(passes(QUEUE, [JOB, other], 1), [true, false]);
+        assert_eq!(passes(RUSH, [other, JOB], 1), [true, true], "they are in different queues");
+    }
+
+    #[test]
     fn a_claim_is_timed_from_its_job_whichever_record_comes_first() {
         let (submit, claim) = (Call::at(10, 1, SUBMIT), Call::at(25, 0, CLAIM));
         for [first, second] in [[&submit, &claim], [&claim, &submit]] {
@@ -229,6 +272,7 @@ mod tests {
         assert!(!passes(&[SUBMIT, CLAIM], 3, 0));
         assert!(!passes(&[SUBMIT], 3, 7 * SECOND), "the job is never claimed");
         assert!(!passes(&[Deed::Submit(JOB, QueueId { index: OVERFLOW, ..QUEUE })], 4, 0));
+        assert!(!passes(&[Deed::Submit(JOB, RUSH)], 4, 0));
         assert!(passes(&[SUBMIT, CLAIM], 4, 0), "the job is in another's queue");
         assert!(passes(&[SUBMIT, CLAIM], 3, SECOND + 1), "another took the job in time");
     }

@@ -38,6 +38,12 @@ pub struct Options {
     /// Take from counters with `take`, which asks first whether there is enough, not with `deduct`
     #[arg(long, conflicts_with = "plain")]
     pub ask_first: bool,
+    /// Use queues that keep their jobs in order and hold 256 at most. A submit waits for room
+    #[arg(long)]
+    pub ordered: bool,
+    /// Send one job in 200 to a single rush queue, which every worker tries first
+    #[arg(long)]
+    pub rush: bool,
     /// Kill the busiest node this far into the measured time
     #[arg(long, value_name = "SECONDS", conflicts_with = "address")]
     pub kill_at: Option<f64>,
@@ -120,7 +126,7 @@ impl<'a> Dispatch<'a> {
         observer(Event::Stage(format!("loading {} bins", options.bins)));
         let began = now();
         let bins = Bins::create(&site, shape, options.plain, START).await?;
-        let queues = Queue::create_all(&site, options.plain).await?;
+        let queues = Queue::create_all(&site, options).await?;
         let loading = now() - began;
         if options.common.page && site.is_local() {
             name_all(&site, &bins, &queues).await?;
@@ -153,9 +159,17 @@ impl<'a> Dispatch<'a> {
         report.set("bystanders", options.bystanders);
         report.set("skew", options.skew);
         report.set("variables", if options.plain { "plain" } else { "counters and bags" });
+        report.set("ordered", options.ordered);
+        if options.rush {
+            let latency = harness.ledger.jobs.rush_latency(&tally.window, now());
+            report.set("rush_jobs", latency.count());
+            report.set("rush_p50_ms", latency.quantile_ms(0.5));
+            report.set("rush_p99_ms", latency.quantile_ms(0.99));
+        }
 
         harness.stage("reading every bin back");
-        let late = harness.ledger.jobs.late_wakes(harness.clock_error());
+        let clock_error = harness.clock_error();
+        let late = harness.ledger.jobs.late_wakes(clock_error);
         late::explain(&late, harness.load_began, |worker| harness.place_of(worker), &mut report);
         let Books { stock, jobs } = harness.ledger;
         report.set("jobs", jobs.submitted());
@@ -168,6 +182,9 @@ impl<'a> Dispatch<'a> {
         };
         report.checks.push(audit.unwrap_or_else(|error| Stock::unchecked(&error)));
         report.checks.push(jobs.check_once());
+        if options.ordered {
+            report.checks.extend(jobs.check_queues(queue::CAPACITY, clock_error));
+        }
         report.checks.push(late::check(&late));
         let in_flight = if rate.is_none() { work::CREDITS * options.common.workers } else { 0 };
         report.checks.push(jobs::check_backlog(&report.timeline, in_flight.into()));

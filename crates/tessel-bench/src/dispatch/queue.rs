@@ -5,9 +5,10 @@ use std::collections::VecDeque;
 use anyhow::Result;
 use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use tessel::{Attempt, Kind, TBag, TVar, Tessel, Tx};
+use tessel::{Attempt, Kind, TBag, TQueue, TVar, Tessel, Tx};
 
-use crate::record::{Bin, Change, HostIndex, Serial};
+use super::Options;
+use crate::record::{Bin, Change, HostIndex, QueueId, Serial};
 use crate::site::{Host, Site};
 use crate::warehouse::share_out;
 
@@ -15,18 +16,26 @@ use crate::warehouse::share_out;
 pub const QUEUES: u8 = 16;
 /// The index of the queue that all of a host's workers take from when their own is empty.
 pub const OVERFLOW: u8 = QUEUES;
+/// With `--rush`, the one queue that every worker of every host tries first.
+pub const RUSH: QueueId = QueueId { host: 0, index: OVERFLOW + 1 };
+/// With `--ordered`, the most jobs that a queue holds.
+pub const CAPACITY: u64 = 256;
 
-/// An order to move `units` between two bins of the host that it is queued on.
+/// An order to move `units` between two bins of one host.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Job {
     pub serial: Serial,
     pub from: u32,
     pub to: u32,
     pub units: i8,
+    /// The bins' host, for a rush job. Any other job is queued on that host.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub host: Option<HostIndex>,
 }
 
 impl Job {
-    pub fn changes(&self, host: HostIndex) -> Vec<Change> {
+    pub fn changes(&self, own: HostIndex) -> Vec<Change> {
+        let host = self.host.unwrap_or(own);
         share_out(&[self.from, self.to].map(|index| Bin { host, index }), || self.units)
     }
 }
@@ -34,19 +43,22 @@ impl Job {
 pub enum Queue {
     Plain(TVar<VecDeque<Job>>),
     Bag(TBag<Job>),
+    Ordered(TQueue<Job>),
 }
 
 impl Queue {
-    /// Makes every host's queues, its overflow queue last.
-    pub async fn create_all(site: &Site, plain: bool) -> Result<Vec<Vec<Self>>> {
+    /// Makes every host's queues, in the order of their indexes.
+    pub async fn create_all(site: &Site, options: &Options) -> Result<Vec<Vec<Self>>> {
         let create = async |host: &Host| {
             let body = async |tx: &Tx| {
                 let tx = tx.on(host.id);
-                let create = |_| match plain {
-                    true => tx.var(VecDeque::new()).map(Self::Plain),
-                    false => tx.bag().map(Self::Bag),
+                let create = |_| match options {
+                    Options { ordered: true, .. } => tx.bounded_queue(CAPACITY).map(Self::Ordered),
+                    Options { plain: true, .. } => tx.var(VecDeque::new()).map(Self::Plain),
+                    _ => tx.bag().map(Self::Bag),
                 };
-                (0..=OVERFLOW).map(create).collect()
+                let has_rush = options.rush && host.id == site.hosts[usize::from(RUSH.host)].id;
+                (0..=if has_rush { RUSH.index } else { OVERFLOW }).map(create).collect()
             };
             site.tessel.atomically(body).await
         };
@@ -57,6 +69,7 @@ impl Queue {
         match self {
             Self::Plain(jobs) => jobs.id().to_string(),
             Self::Bag(jobs) => jobs.id().to_string(),
+            Self::Ordered(jobs) => jobs.id().to_string(),
         }
     }
 
@@ -64,13 +77,16 @@ impl Queue {
         let handle = tessel.handle(id.parse()?)?;
         Ok(match handle.kind() {
             Kind::Bag => Self::Bag(handle.cast()?),
+            Kind::Queue => Self::Ordered(handle.cast()?),
             _ => Self::Plain(handle.cast()?),
         })
     }
 
+    /// Retries while an ordered queue is full.
     pub async fn put(&self, tx: &Tx, job: Job) -> Attempt<()> {
         match self {
             Self::Bag(jobs) => jobs.put(tx, job),
+            Self::Ordered(jobs) => jobs.push(tx, job).await,
             Self::Plain(jobs) => {
                 let mut waiting = jobs.read(tx).await?;
                 waiting.push_back(job);
@@ -83,6 +99,7 @@ impl Queue {
     pub async fn take(&self, tx: &Tx) -> Attempt<Job> {
         match self {
             Self::Bag(jobs) => jobs.take(tx).await,
+            Self::Ordered(jobs) => jobs.pop(tx).await,
             Self::Plain(jobs) => {
                 let mut waiting = jobs.read(tx).await?;
                 let Some(job) = waiting.pop_front() else { return tx.retry() };

@@ -16,7 +16,7 @@ use tokio::task::spawn_local;
 use tokio::time::timeout;
 
 use super::Options;
-use super::queue::{Job, OVERFLOW, QUEUES, Queue};
+use super::queue::{Job, OVERFLOW, QUEUES, Queue, RUSH};
 use crate::arrivals::keep_open;
 use crate::clock::{Micros, SECOND, now, until};
 use crate::crew::{Configuration, Round};
@@ -29,12 +29,15 @@ use crate::worker::Worker;
 pub const CREDITS: u32 = 2;
 /// Errands are 60 calls in 100. The rest are claims and picks.
 const ERRANDS: u32 = 60;
+/// With `--rush`, one job in this many is a rush job.
+const JOBS_PER_RUSH: u32 = 200;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Work {
     picker: Picker,
     bins: Vec<String>,
     ask_first: bool,
+    rush: bool,
     queues: Vec<Vec<String>>,
     flood: usize,
     pub bystanders: u32,
@@ -55,6 +58,7 @@ struct Post {
     /// For each host, how many of its queues have a worker.
     staffed: Vec<u8>,
     own: QueueId,
+    rush: bool,
     hand: TVar<Option<Job>>,
     credits: Semaphore,
     /// How many calls it keeps open beside its share of the load.
@@ -70,9 +74,9 @@ impl Work {
         queues: &[Vec<Queue>],
         options: &Options,
     ) -> Self {
-        let Options { ask_first, flood, bystanders, .. } = *options;
+        let Options { ask_first, rush, flood, bystanders, .. } = *options;
         let queues = queues.iter().map(|queues| queues.iter().map(Queue::id).collect()).collect();
-        Self { picker, bins: bins.ids(), ask_first, queues, flood, bystanders }
+        Self { picker, bins: bins.ids(), ask_first, rush, queues, flood, bystanders }
     }
 
     pub async fn run(&self, worker: &Rc<Worker>) -> Result<()> {
@@ -85,6 +89,7 @@ impl Work {
             queues: self.queues.iter().map(open).collect::<Result<_>>()?,
             staffed: staffed(worker.configuration(), self.queues.len()),
             own: queue_of(worker.configuration(), worker.number),
+            rush: self.rush,
             hand: tessel.var(None).await?,
             credits: Semaphore::new(0),
             flood: if worker.number == 0 { self.flood } else { 0 },
@@ -131,8 +136,19 @@ impl Errand {
             false => rng.random_range(0..staffed[usize::from(host)]),
         };
         let bins = picker.bins_on(host, 2, rng);
-        let job = Job { serial, from: bins[0].index, to: bins[1].index, units: units(rng) };
+        let (from, to) = (bins[0].index, bins[1].index);
+        let job = Job { serial, from, to, units: units(rng), host: None };
         Errand::Submit(QueueId { host, index }, job)
+    }
+
+    /// Sends a few of the jobs to the rush queue.
+    fn sometimes_rushed(self, rng: &mut impl Rng) -> Self {
+        match self {
+            Self::Submit(QueueId { host, .. }, job) if rng.random_ratio(1, JOBS_PER_RUSH) => {
+                Self::Submit(RUSH, Job { host: Some(host), ..job })
+            }
+            errand => errand,
+        }
     }
 }
 
@@ -166,8 +182,10 @@ impl Post {
         self.credits.forget_permits(usize::MAX);
         self.credits.add_permits(CREDITS as usize);
         let errands = worker.offer(round, f64::from(ERRANDS) / 100.0, |due| {
-            let errand =
-                worker.draw(|rng| Errand::choose(picker, &self.staffed, || worker.serial(), rng));
+            let errand = worker.draw(|rng| {
+                let errand = Errand::choose(picker, &self.staffed, || worker.serial(), rng);
+                if self.rush { errand.sometimes_rushed(rng) } else { errand }
+            });
             self.run_errand(round, due, errand)
         });
         let long = long::play(worker, round, &self.bins, picker);
@@ -267,8 +285,11 @@ impl Post {
             // A plain variable is read before it is written. Together, the two take one round.
             tokio::try_join!(self.hand.read(tx), jobs.read(tx))?;
         }
-        let job =
-            tx.or_else(async |tx| own.take(tx).await, async |tx| overflow.take(tx).await).await?;
+        let routine = async |tx: &Tx| {
+            tx.or_else(async |tx| own.take(tx).await, async |tx| overflow.take(tx).await).await
+        };
+        let rush = async |tx: &Tx| self.queue(RUSH.host, RUSH.index).take(tx).await;
+        let job = if self.rush { tx.or_else(rush, routine).await? } else { routine(tx).await? };
         self.hand.write(tx, Some(job))?;
         Ok(job)
     }

@@ -48,6 +48,8 @@ struct Counts {
 pub struct Begun {
     pub commits: u64,
     pub max_attempts: u32,
+    /// The same, not counting the attempts that followed a park.
+    pub max_attempts_but_wakes: u32,
 }
 
 /// What happened in one second.
@@ -90,6 +92,8 @@ impl Tally {
             let begun = &mut self.kinds.entry(kind).or_default().begun;
             begun.commits += 1;
             begun.max_attempts = begun.max_attempts.max(call.timing.attempts);
+            let but_wakes = call.timing.attempts - call.timing.wakes;
+            begun.max_attempts_but_wakes = begun.max_attempts_but_wakes.max(but_wakes);
         }
         if !self.window.contains(&ended) {
             return;
@@ -210,6 +214,8 @@ impl Tally {
         self.total.latency.report(report);
         report.set_ratio("attempts_per_commit", attempts as f64, (done + short) as f64);
         report.set_ratio("wakes_per_commit", wakes as f64, (done + short) as f64);
+        let but_wakes = self.kinds.values().map(|counts| counts.begun.max_attempts_but_wakes);
+        report.set("max_attempts_but_wakes", but_wakes.max().unwrap_or(0));
         report.set("unreachable_errors", self.errors);
         report.set("drained_after_s", self.drained_after.map(|it| rounded(in_ms(it) / 1_000.0)));
         if let Some(Offered { most_open, held_back, longest_lag }) = self.offered {

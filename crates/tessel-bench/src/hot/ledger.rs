@@ -5,6 +5,7 @@ use rustc_hash::FxHashMap;
 use crate::Check;
 use crate::clock::Micros;
 use crate::harness::{Ledger, Wait};
+use crate::order::{self, Commit, Stay};
 use crate::record::{Call, Deed, Outcome, Serial, Timing};
 
 #[derive(Default)]
@@ -18,13 +19,6 @@ struct Item {
     put: Option<Commit>,
     take: Option<Commit>,
     takes: u32,
-}
-
-/// The bounds on when a commit took effect.
-#[derive(Clone, Copy)]
-struct Commit {
-    sent: Micros,
-    ended: Micros,
 }
 
 impl Ledger for Contents {
@@ -64,24 +58,11 @@ impl Contents {
         Check::none_of("no item was taken twice, or without being put", faults)
     }
 
-    /// An item is out of order if one that was certainly put before it was certainly taken after.
     pub fn check_order(&self, clock_error: Micros) -> Check {
-        let mut earlier: Vec<_> = (self.items.values())
-            .filter_map(|item| Some((item.put?.ended, item.take.map_or(Micros::MAX, |t| t.sent))))
-            .collect();
-        earlier.sort_unstable();
-        // Each entry now gets the latest take of all the items that were put by then.
-        let mut latest = Micros::MIN;
-        for (_, taken) in &mut earlier {
-            latest = latest.max(*taken);
-            *taken = latest;
-        }
-        let faults = self.items.iter().filter_map(|(serial, item)| {
-            let (put, take) = (item.put?, item.take?);
-            let before = earlier.partition_point(|&(ended, _)| ended + clock_error < put.sent);
-            let (_, latest) = earlier[..before].last()?;
-            (*latest > take.ended + clock_error).then(|| format!("{serial} passed an older item"))
-        });
+        let stay = |(&item, it): (&Serial, &Item)| Some(Stay { item, put: it.put?, take: it.take });
+        let stays: Vec<_> = self.items.iter().filter_map(stay).collect();
+        let overtakers = order::overtakers(&stays, clock_error).into_iter();
+        let faults = overtakers.map(|serial| format!("{serial} passed an older item"));
         Check::none_of("items left in the order that they came", faults)
     }
 }

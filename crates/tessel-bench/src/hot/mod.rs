@@ -3,6 +3,7 @@
 //! On a plain variable each reads it and writes one more. On the other kinds half the workers put
 //! and half take. Puts seldom conflict and can far outrun takes, so takes are also reported alone.
 
+mod hand;
 mod ledger;
 
 use std::cell::Cell;
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tessel::{AnyHandle, Attempt, TBag, TCounter, TQueue, TVar, Tessel, Tx};
 use tokio::time::sleep;
 
+use self::hand::Hand;
 use self::ledger::Contents;
 use crate::clock::{Micros, SECOND, now, until};
 use crate::crew::Round;
@@ -28,6 +30,9 @@ pub struct Options {
     /// What the variable is
     #[arg(long, value_enum, default_value_t = Kind::Var)]
     pub kind: Kind,
+    /// Have each taker also write what it took to a variable on its own host
+    #[arg(long)]
+    pub remote_hand: bool,
     /// The flags that every scenario takes.
     #[command(flatten)]
     pub common: Common,
@@ -49,11 +54,13 @@ pub enum Kind {
 
 /// Runs the scenario. Dropping the future ends its processes.
 pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
-    let Options { kind, ref common } = *options;
+    let Options { kind, remote_hand, ref common } = *options;
+    let has_items = matches!(kind, Kind::Queue | Kind::Bag);
+    ensure!(has_items || !remote_hand, "--remote-hand needs --kind queue or --kind bag");
     ensure!(kind == Kind::Var || common.workers >= 2, "it takes two workers to put and take");
     let site = Site::open(common, observer).await?;
     let handle = create(&site.tessel.on(site.hosts[0].id), kind).await?;
-    let work = worker::Work::Hot(Work { kind, id: handle.id().to_string() });
+    let work = worker::Work::Hot(Work { kind, remote_hand, id: handle.id().to_string() });
 
     let mut harness = Harness::start(common, site, work, Contents::default(), observer).await?;
     let tally = harness.round(Load::of(common)).await?;
@@ -61,6 +68,7 @@ pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
 
     let mut report = harness.report("hot", &tally)?;
     report.set("kind", kind);
+    report.set("remote_hand", remote_hand);
     report.set("starved_workers", tally.starved_workers());
     report.set("max_attempts", tally.max_attempts());
     if let Some(takes) = report.kinds.get(&record::Kind::Take) {
@@ -69,7 +77,7 @@ pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
     let variable = Variable::open(&handle, kind)?;
     let size = harness.site.tessel.atomically(async |tx| variable.size(tx).await).await?;
     report.checks.push(harness.ledger.check_size(size));
-    if matches!(kind, Kind::Queue | Kind::Bag) {
+    if has_items {
         report.checks.push(harness.ledger.check_once());
     }
     if kind == Kind::Queue {
@@ -137,6 +145,7 @@ impl Variable {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Work {
     kind: Kind,
+    remote_hand: bool,
     id: String,
 }
 
@@ -144,11 +153,19 @@ impl Work {
     pub async fn run(&self, worker: &Worker) -> Result<()> {
         let variable = &Variable::open(&worker.tessel.handle(self.id.parse()?)?, self.kind)?;
         let takes = self.kind != Kind::Var && is_taker(worker);
+        let hand = match takes && self.remote_hand {
+            true => Some(Hand::create(&worker.tessel).await?),
+            false => None,
+        };
         let play = async |round: &Round| match takes {
-            true => take_all(worker, variable, round).await,
+            true => take_all(worker, variable, hand.as_ref(), round).await,
             false => worker.offer(round, 1.0, |due| put(worker, variable, due)).await,
         };
-        worker.rounds(play).await
+        worker.rounds(play).await?;
+        if let Some(hand) = hand {
+            hand.check(&worker.tessel).await?;
+        }
+        Ok(())
     }
 }
 
@@ -172,11 +189,26 @@ async fn put(worker: &Worker, variable: &Variable, due: Micros) -> Result<()> {
 }
 
 /// When the putters stop, takes may be left parked. Their worker then puts for them itself.
-async fn take_all(worker: &Worker, variable: &Variable, round: &Round) -> Result<()> {
+async fn take_all(
+    worker: &Worker,
+    variable: &Variable,
+    hand: Option<&Hand>,
+    round: &Round,
+) -> Result<()> {
     let open = &Cell::new(0);
+    let body = async |tx: &Tx| {
+        let deed = variable.take(tx).await?;
+        if let (Some(hand), &Deed::Take(Some(item))) = (hand, &deed) {
+            hand.write(tx, item)?;
+        }
+        Ok(deed)
+    };
     let take = async |due| {
         open.update(|count| count + 1);
-        let (deed, timing) = worker.call(due, async |tx| variable.take(tx).await).await?;
+        let (deed, timing) = worker.call(due, body).await?;
+        if let (Some(hand), &Some(Deed::Take(Some(item)))) = (hand, &deed) {
+            hand.acknowledge(item, timing.into());
+        }
         open.update(|count| count - 1);
         let outcome = deed.is_some().then_some(Outcome::Done);
         worker.record_call(deed.unwrap_or(Deed::Take(None)), outcome, timing);

@@ -19,6 +19,7 @@ use tessel::NodeId;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
+use super::Options;
 use super::house::{House, Request};
 use super::room::{Guests, News, Room, Wish};
 use crate::clock::{Micros, Offset, Trip, in_ms, now};
@@ -54,11 +55,12 @@ struct Place {
 struct Comparisons(Vec<(Micros, Trip)>);
 
 impl Crowd {
-    pub async fn park(board: String, site: &Site, common: &Common) -> Result<Self> {
+    pub async fn park(board: String, site: &Site, options: &Options) -> Result<Self> {
+        let Options { commit, ref common, .. } = *options;
         if common.machines == 1 {
             let seats = site.hosts.iter().map(|host| host.home.clone());
             let workers = (0..common.workers).zip(seats.cycle()).collect();
-            let room = Room::fill(Guests { board, workers }).await?;
+            let room = Room::fill(Guests { board, commit, workers }).await?;
             return Ok(Self { own: Own::Tasks(room), others: Vec::new() });
         }
         let own_seats = meeting::seats_at(&common.address).await?;
@@ -70,7 +72,8 @@ impl Crowd {
         };
         meeting::gather(common, &site.tessel, admit).await?;
 
-        let guests = |place| Guests { board: board.clone(), workers: deal(common, &seats, place) };
+        let guests =
+            |place| Guests { board: board.clone(), commit, workers: deal(common, &seats, place) };
         let fill = async |place: &mut Place| {
             let can_kill: bool = place.ask(Request::Fill(guests(place.number))).await?;
             place.controls.take_if(|_| !can_kill);

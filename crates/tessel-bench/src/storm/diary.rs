@@ -51,6 +51,10 @@ pub struct Diary {
     phases: BTreeMap<Phase, u32>,
     offered: usize,
     taken: Vec<usize>,
+    /// With `--commit`: the gate, counted from 0, that each acknowledged write passed, and when.
+    commits: Vec<(u32, Micros)>,
+    /// The number of gates that each worker's own variable showed at the end.
+    badges: Vec<u32>,
 }
 
 impl Diary {
@@ -84,17 +88,28 @@ impl Diary {
         self.changed(version, at);
     }
 
+    pub fn committed(&mut self, gate: u32, at: Micros) {
+        self.commits.push((gate, at));
+    }
+
+    pub fn read_back(&mut self, gates: u32) {
+        self.badges.push(gates);
+    }
+
     /// Takes in a worker's diary.
     pub fn merge(&mut self, other: Self) {
         self.naps.extend(other.naps);
         self.changes.extend(other.changes);
         self.taken.extend(other.taken);
+        self.commits.extend(other.commits);
+        self.badges.extend(other.badges);
     }
 
     /// Puts it on another clock.
     pub fn move_times(&mut self, moved: impl Fn(Micros) -> Micros) {
         let naps = self.naps.iter_mut().flat_map(|nap| [&mut nap.since, &mut nap.until]);
-        naps.chain(self.changes.values_mut()).for_each(|time| *time = moved(*time));
+        let commits = self.commits.iter_mut().map(|(_, at)| at);
+        naps.chain(commits).chain(self.changes.values_mut()).for_each(|time| *time = moved(*time));
     }
 
     /// For each nap that was owed a rerun: the change that made it so, and how long it then went on.
@@ -142,6 +157,26 @@ impl Diary {
             Check::none_of("no worker was woken by nothing", self.spurious()),
             Check::none_of("every job was taken once", self.mistaken()),
         ]);
+        if !self.badges.is_empty() {
+            self.report_commits(report);
+        }
+    }
+
+    /// Each phase begins with the opening of one gate.
+    fn report_commits(&self, report: &mut Report) {
+        let mut last = 0;
+        for (gate, (phase, opening)) in (0..).zip(&self.phases) {
+            let commits = self.commits.iter().filter(|(passed, _)| *passed == gate);
+            let took = commits.map(|(_, at)| at - self.changes[opening]).max();
+            report.set(&format!("{phase:?}_last_commit_ms").to_lowercase(), took.map(in_ms));
+            last = last.max(took.unwrap_or(0));
+        }
+        report.set("last_commit_ms", in_ms(last));
+        let gates = self.phases.len() as u32;
+        let wrong = self.badges.iter().filter(|&&badge| badge != gates);
+        let faults =
+            wrong.map(|badge| format!("a worker's variable shows {badge} of {gates} gates"));
+        report.checks.push(Check::none_of("every worker's own write was kept", faults));
     }
 }
 
@@ -175,6 +210,19 @@ mod tests {
     #[test]
     fn a_rerun_that_finds_no_change_is_a_spurious_wakeup() {
         assert_eq!(failed(&after_nap(Some(0), 2 * SECOND)), [1]);
+    }
+
+    #[test]
+    fn a_workers_own_write_that_is_lost_is_a_fault() {
+        for (badge, is_ok) in [(1, true), (0, false)] {
+            let (mut diary, mut report) = (Diary::default(), Report::default());
+            diary.changed(Version::default(), SECOND);
+            diary.enter_phase(Phase::Release, Version::default());
+            diary.committed(0, 3 * SECOND);
+            diary.read_back(badge);
+            diary.report(&mut report);
+            assert_eq!((report.ok(), report.figure("last_commit_ms")), (is_ok, Some(2_000.0)));
+        }
     }
 
     #[test]

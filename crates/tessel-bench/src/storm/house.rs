@@ -46,7 +46,11 @@ impl House {
             let room = self.spawn(common).context(
                 "starting a worker process; --workers-per-process makes do with fewer of them",
             )?;
-            send(room, &Guests { board: guests.board.clone(), workers: workers.to_vec() }).await?;
+            send(
+                room,
+                &Guests { board: guests.board.clone(), workers: workers.to_vec(), ..guests },
+            )
+            .await?;
         }
         for room in &mut self.rooms {
             receive_reply::<()>(room).await?;

@@ -40,6 +40,9 @@ const PATIENCE: Duration = Duration::from_secs(60);
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "storm")]
 pub struct Options {
+    /// Have each worker that is let go also commit a write on its own host
+    #[arg(long)]
+    pub commit: bool,
     /// The process of the last node in --address, which the run may kill if it is the busiest
     #[arg(long, value_name = "PID", requires_all = ["address", "restart_with"])]
     #[arg(value_parser = clap::value_parser!(i32).range(2..), help_heading = "A running cluster")]
@@ -69,7 +72,7 @@ struct Storm<'a> {
 /// Runs the scenario. Dropping the future ends its processes.
 pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
     let common = &options.common;
-    let mut storm = Storm::start(common, observer).await?;
+    let mut storm = Storm::start(options, observer).await?;
     let mut report = storm.site.describe("storm", common)?;
     if common.machines == 1 {
         report.set("workers_per_process", common.workers);
@@ -91,11 +94,12 @@ pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
 }
 
 impl<'a> Storm<'a> {
-    async fn start(common: &'a Common, observer: Observer<'a>) -> Result<Self> {
+    async fn start(options: &'a Options, observer: Observer<'a>) -> Result<Self> {
+        let common = &options.common;
         let site = Site::open(common, observer).await?;
         let board = site.tessel.on(site.hosts[0].id).var(Board::default()).await?;
         observer(Event::Stage(format!("parking {} workers", common.workers)));
-        let crowd = Crowd::park(board.id().to_string(), &site, common).await?;
+        let crowd = Crowd::park(board.id().to_string(), &site, options).await?;
         let (shared, offers, diary) = Default::default();
         let rng = SmallRng::seed_from_u64(site.seed);
         let mut this = Self { crowd, site, common, observer, board, shared, offers, diary, rng };

@@ -22,6 +22,8 @@ use crate::worker::NICENESS;
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Guests {
     pub board: String,
+    /// Whether a worker that passes a gate also writes on its own host.
+    pub commit: bool,
     pub workers: Vec<(u32, Seat)>,
 }
 
@@ -63,7 +65,7 @@ pub struct Room {
 }
 
 impl Room {
-    pub async fn fill(Guests { board, workers }: Guests) -> Result<Self> {
+    pub async fn fill(Guests { board, commit, workers }: Guests) -> Result<Self> {
         let mut connections = BTreeMap::new();
         for (_, seat) in &workers {
             if let Entry::Vacant(vacant) = connections.entry(seat.node) {
@@ -75,7 +77,7 @@ impl Room {
         let (mut sleepers, shared) = (JoinSet::new(), Arc::<Shared>::default());
         for (number, seat) in &workers {
             let (tessel, board) = connections[&seat.node].clone();
-            sleepers.spawn(sleeper::run(*number, tessel, board, shared.clone()));
+            sleepers.spawn(sleeper::run(*number, tessel, board, commit, shared.clone()));
         }
         let numbers = workers.iter().map(|(number, _)| *number).collect();
         Ok(Self { sleepers, numbers, shared, connections })

@@ -95,6 +95,8 @@ enum Errand {
 struct Sleeper {
     number: u32,
     board: TVar<Board>,
+    /// With `--commit`, a variable on its own host that says how many gates it has passed.
+    badge: Option<TVar<u32>>,
     shared: Arc<Shared>,
     diary: Mutex<Diary>,
 }
@@ -104,15 +106,20 @@ pub async fn run(
     number: u32,
     tessel: Tessel,
     board: TVar<Board>,
+    commit: bool,
     shared: Arc<Shared>,
 ) -> Result<Diary> {
-    let sleeper = Sleeper { number, board, shared: shared.clone(), diary: Mutex::default() };
+    let badge = if commit { Some(tessel.var(0).await?) } else { None };
+    let sleeper = Sleeper { number, board, badge, shared: shared.clone(), diary: Mutex::default() };
     let mut resumed = shared.resumed.subscribe();
     let mut gates = 0;
     loop {
         let sleeper = &sleeper;
         match insist(&tessel, &shared, async move |tx| sleeper.attempt(tx, gates).await).await? {
             Some(Errand::PassedGate) => {
+                if commit {
+                    sleeper.diary().committed(gates, now());
+                }
                 gates += 1;
                 shared.passed.fetch_add(1, Relaxed);
                 resumed.wait_for(|&resumed| resumed >= gates).await?;
@@ -126,6 +133,9 @@ pub async fn run(
     }
     let mut diary = std::mem::take(&mut *sleeper.diary());
     diary.wake(None, now());
+    if let Some(badge) = &sleeper.badge {
+        diary.read_back(tessel.atomically(async |tx| badge.read(tx).await).await?);
+    }
     Ok(diary)
 }
 
@@ -141,6 +151,7 @@ impl Sleeper {
             self.shared.parked.fetch_sub(1, Relaxed);
         }
         if board.gate > gates {
+            self.badge.iter().try_for_each(|badge| badge.write(tx, gates + 1))?;
             return Ok(Errand::PassedGate);
         }
         let Some(index) = board.jobs.iter().position(|job| job.worker == self.number) else {
