@@ -47,6 +47,8 @@ pub enum Record {
     },
     /// The round trip by which a relay is correcting its clock.
     RoundTrip(Micros),
+    /// How long each of a machine's bare commits took, or why it could not make them.
+    BareCommits(Result<Vec<Micros>, String>),
 }
 
 /// One call to `atomically`, with as many more as it took to get past unreachable hosts.
@@ -190,7 +192,7 @@ impl Record {
             | Self::Lead(Lead { at, .. })
             | Self::Lost { noticed: at, .. } => shift(&mut [at]),
             Self::Ready | Self::Quiet | Self::Stopped | Self::Failed(_) => {}
-            Self::Offered(_) | Self::RoundTrip(_) => {}
+            Self::Offered(_) | Self::RoundTrip(_) | Self::BareCommits(_) => {}
         }
     }
 }

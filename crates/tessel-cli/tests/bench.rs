@@ -191,6 +191,14 @@ fn a_fleet_merges_its_machines() {
 }
 
 #[test]
+fn a_fleet_times_bare_commits_and_can_start_its_workers_afresh() {
+    let flags = "dispatch --bins 5000 --rate 300 --seconds 1 --unrelated";
+    let result = passes_on_a_fleet(flags, "bare_commit_p50_ms bare_commit_p99_ms");
+    assert!(result["bare_commit_p50_ms"].as_f64() > Some(0.0), "{result}");
+    assert_eq!(result["forked"], false);
+}
+
+#[test]
 fn a_fleet_has_bursts_and_bystanders() {
     had_a_burst(&passes_on_a_fleet(&format!("dispatch {BURST} --seed 1"), UNDER_BURST));
 }

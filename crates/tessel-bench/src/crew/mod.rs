@@ -8,6 +8,7 @@
 //! [`Order`]s go down and [`Record`]s come up. A process exits when its link closes, so none
 //! outlives the conductor, however that ends.
 
+mod bare_commit;
 mod brood;
 pub mod child;
 mod link;
@@ -126,6 +127,8 @@ impl Configuration {
 
 pub struct Crew {
     pub configuration: Configuration,
+    /// How long each bare commit took before the workers started. There are none on one machine.
+    pub bare_commits: Vec<Micros>,
     team: Team,
     places: Places,
     records: mpsc::Receiver<Vec<Record>>,
@@ -139,13 +142,18 @@ impl Crew {
         work: Work,
         observer: Observer<'_>,
     ) -> Result<Self> {
-        let (post, records) = mpsc::channel(WAITING_BATCHES);
-        let mut places = Places::default();
+        let (post, mut records) = mpsc::channel(WAITING_BATCHES);
+        let (mut places, mut bare_commits) = (Places::default(), Vec::new());
         let mut own: Vec<_> = site.hosts.iter().map(|host| host.home.clone()).collect();
         if common.machines > 1 {
             observer(Event::Stage(format!("waiting for {} more machines", common.machines - 1)));
             own = meeting::seats_at(&common.address).await?;
             places = Places::gather(common, &site.tessel, &post).await?;
+            observer(Event::Stage("timing bare commits on the idle machines".into()));
+            match places.time_bare_commits(common, &mut records).await? {
+                Ok(times) => bare_commits = times,
+                Err(why) => observer(Event::Stage(format!("bare commits were not timed: {why}"))),
+            }
         }
         let home = |seat: &Seat| {
             let found = site.hosts.iter().position(|host| host.home.node == seat.node);
@@ -159,7 +167,7 @@ impl Crew {
         observer(Event::Stage(format!("starting {} workers", common.workers)));
         places.assign(&plan, own.len()).await?;
         let team = Team::start(common, &plan, &own, 0, site.layout.as_ref(), &post).await?;
-        Ok(Self { configuration: plan.configuration, team, places, records })
+        Ok(Self { configuration: plan.configuration, bare_commits, team, places, records })
     }
 
     pub async fn order(&mut self, order: &Order) -> Result<()> {

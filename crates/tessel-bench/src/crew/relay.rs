@@ -2,21 +2,25 @@
 //!
 //! Every time on the connection is on place 0's clock. A relay keeps measuring its own against that
 //! by round trips, and converts orders as they come down and records as they go up.
+//!
+//! A relay's first message, after its hello, is the address of its [`Probe`].
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tessel::Tessel;
 use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
-use tokio::sync::{Mutex, mpsc};
+use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use super::bare_commit::Probe;
 use super::link::{receive, send};
 use super::meeting::{self, Hello};
 use super::team::Team;
@@ -30,6 +34,8 @@ use crate::site::Seat;
 const PERIOD: Duration = Duration::from_millis(100);
 /// A machine that says nothing for this long has lost its power or its network.
 const SILENCE: Duration = Duration::from_secs(60);
+/// The longest that bare commits are timed for. A shorter run times them for as long as itself.
+const BARE_SECONDS: u32 = 10;
 
 #[derive(Serialize, Deserialize)]
 enum Up {
@@ -40,6 +46,7 @@ enum Up {
 #[derive(Serialize, Deserialize)]
 enum Down {
     Pong { sent: Micros, theirs: Micros },
+    TimeBareCommits { machines: Vec<SocketAddr>, seconds: u32 },
     Assign { plan: Plan, first_seat: usize },
     Order(Order),
 }
@@ -54,6 +61,7 @@ pub struct Places {
 struct Place {
     seats: Vec<Seat>,
     link: Arc<Mutex<OwnedWriteHalf>>,
+    probe: oneshot::Receiver<SocketAddr>,
 }
 
 impl Places {
@@ -67,10 +75,11 @@ impl Places {
     fn admit(&mut self, Hello { place, seats }: Hello, stream: TcpStream, post: &Post) {
         let (from, to) = stream.into_split();
         let link = Arc::new(Mutex::new(to));
-        self.places.insert(place, Place { seats, link: link.clone() });
+        let (listening, probe) = oneshot::channel();
+        self.places.insert(place, Place { seats, link: link.clone(), probe });
         let post = post.clone();
         self.tasks.spawn(async move {
-            let Err(error) = attend(from, &link, &post).await;
+            let Err(error) = attend(from, &link, listening, &post).await;
             let failure = format!("lost place {place}, and its workers' last records: {error}");
             drop(post.send(vec![Record::Failed(failure)]).await);
         });
@@ -84,6 +93,36 @@ impl Places {
         self.places.iter().flat_map(|(&number, place)| place.seats.iter().map(move |_| number))
     }
 
+    /// Has every machine make bare commits at once. Returns the times of all, or why some are missing.
+    pub async fn time_bare_commits(
+        &mut self,
+        common: &Common,
+        records: &mut mpsc::Receiver<Vec<Record>>,
+    ) -> Result<Result<Vec<Micros>, String>> {
+        let first = self.places.values().next().context("there is no other machine")?;
+        let own_address = first.link.lock().await.local_addr()?.ip();
+        let probe = Probe::listen(own_address, &common.parent_dir())?;
+        let (mut machines, seconds) = (vec![probe.address()?], common.seconds.min(BARE_SECONDS));
+        for (number, place) in &mut self.places {
+            machines
+                .push((&mut place.probe).await.with_context(|| format!("lost place {number}"))?);
+        }
+        self.tell_all(&Down::TimeBareCommits { machines: machines.clone(), seconds }).await?;
+        let own = probe.time(machines, 0, seconds);
+        let mut parts = Vec::new();
+        while parts.len() < self.places.len() {
+            for record in records.recv().await.context("every machine has gone")? {
+                match record {
+                    Record::BareCommits(part) => parts.push(part),
+                    Record::Failed(failure) => bail!(failure),
+                    _ => {}
+                }
+            }
+        }
+        parts.push(own.await.map_err(|error| format!("{error:#}")));
+        Ok(parts.into_iter().collect::<Result<Vec<_>, _>>().map(|parts| parts.concat()))
+    }
+
     /// Has each place start its workers. Their seats stand in the configuration from `first_seat` on.
     pub async fn assign(&self, plan: &Plan, mut first_seat: usize) -> Result<()> {
         for place in self.places.values() {
@@ -95,8 +134,12 @@ impl Places {
     }
 
     pub async fn order(&self, order: &Order) -> Result<()> {
+        self.tell_all(&Down::Order(order.clone())).await
+    }
+
+    async fn tell_all(&self, down: &Down) -> Result<()> {
         for place in self.places.values() {
-            send(&mut *place.link.lock().await, &Down::Order(order.clone())).await?;
+            send(&mut *place.link.lock().await, down).await?;
         }
         Ok(())
     }
@@ -105,8 +148,10 @@ impl Places {
 async fn attend(
     mut from: OwnedReadHalf,
     link: &Mutex<OwnedWriteHalf>,
+    listening: oneshot::Sender<SocketAddr>,
     post: &Post,
 ) -> Result<std::convert::Infallible> {
+    _ = listening.send(timeout(SILENCE, receive(&mut from)).await??);
     loop {
         match timeout(SILENCE, receive(&mut from)).await?? {
             Up::Ping(sent) => {
@@ -121,6 +166,9 @@ async fn attend(
 pub async fn relay(common: &Common) -> Result<()> {
     let (seats, stream) = meeting::join(common).await?;
     let (mut from, mut to) = stream.into_split();
+    let probe = Probe::listen(to.local_addr()?.ip(), &common.parent_dir())?;
+    send(&mut to, &probe.address()?).await?;
+    let mut probe = Some(probe);
 
     let offset = RefCell::new(Offset::default());
     let (post, records) = mpsc::channel(WAITING_BATCHES);
@@ -129,7 +177,17 @@ pub async fn relay(common: &Common) -> Result<()> {
         while let Ok(down) = timeout(SILENCE, receive(&mut from)).await? {
             match down {
                 Down::Pong { sent, theirs } => offset.borrow_mut().add(sent, theirs, now()),
+                Down::TimeBareCommits { machines, seconds } => {
+                    let probe = probe.as_ref().context("the workers have started")?;
+                    let (timing, post) =
+                        (probe.time(machines, common.place, seconds), post.clone());
+                    tokio::spawn(async move {
+                        let times = timing.await.map_err(|error| format!("{error:#}"));
+                        post.send(vec![Record::BareCommits(times)]).await
+                    });
+                }
                 Down::Assign { plan, first_seat } => {
+                    probe = None;
                     team = Team::start(common, &plan, &seats, first_seat, None, &post).await?;
                 }
                 Down::Order(mut order) => {

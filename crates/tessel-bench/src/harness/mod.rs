@@ -284,7 +284,7 @@ impl<'a, L: Ledger> Harness<'a, L> {
             Record::Failed(failure) => bail!(failure),
             Record::Usage(usage) => self.meter.enter(usage),
             Record::RoundTrip(took) if self.rounds > 0 => self.round_trips.push(took),
-            Record::RoundTrip(_) => {}
+            Record::RoundTrip(_) | Record::BareCommits(_) => {}
             Record::Lost { node, noticed } => {
                 if let Some(host) = self.site.hosts.iter().position(|host| host.home.node == node) {
                     self.outage.lost(host as HostIndex, noticed);
@@ -340,6 +340,11 @@ impl<'a, L: Ledger> Harness<'a, L> {
         report.set("forked", !self.common.unrelated);
         if self.common.machines > 1 {
             report.set("round_trip_ms", in_ms(median(self.round_trips.clone())));
+        }
+        if !self.crew.bare_commits.is_empty() {
+            let bare: Latency = self.crew.bare_commits.iter().copied().collect();
+            report.set("bare_commit_p50_ms", bare.quantile_ms(0.5));
+            report.set("bare_commit_p99_ms", bare.quantile_ms(0.99));
         }
         report.set("clock_error_ms", in_ms(self.clock_error()));
         tally.report(&mut report);
