@@ -13,21 +13,30 @@ bitflags::bitflags! {
     pub struct Access: u8 {
         /// Relies on exactly what is there.
         const READ = 1;
-        /// Changes a count by some amount, or relies on it staying within bounds.
+        /// Changes a count by some amount.
         const CHANGE = 2;
         /// Adds to the back of a queue.
         const PUSH = 4;
         /// Removes from the front of a queue.
         const POP = 8;
+        /// Relies on a count staying within bounds. Escrow decides which changes that allows.
+        const BOUND = 16;
         /// Excludes everyone else.
         const WRITE = Self::READ.bits() | Self::CHANGE.bits();
     }
 }
 
 impl Access {
+    /// Whether the access changes its key.
+    pub fn is_change(self) -> bool {
+        self.intersects(Self::CHANGE | Self::PUSH | Self::POP)
+    }
+
     /// Whether the two accesses fail to commute.
     pub fn conflicts_with(self, other: Self) -> bool {
-        let disturbs = |a: Self, b: Self| a.contains(Self::READ) && b.intersects(!Self::READ);
+        let disturbs = |a: Self, b: Self| {
+            (a.contains(Self::READ) && b.is_change()) || (a.contains(Self::WRITE) && !b.is_empty())
+        };
         disturbs(self, other)
             || disturbs(other, self)
             || (self & other).intersects(Self::PUSH | Self::POP)

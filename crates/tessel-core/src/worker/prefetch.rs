@@ -32,11 +32,7 @@ impl Prefetch {
     pub fn note(&mut self, key: Key, want: &Want) {
         if !matches!(want, Want::Item { .. }) {
             self.asks.entry(key).or_insert_with(|| want.clone());
-        } else if self.takes.len() < TAKES
-            && !self.takes.contains(&key)
-            && self.takes.first().is_none_or(|first| first.host() == key.host())
-        {
-            // Only one host can stop at the first that has an item.
+        } else if self.takes.len() < TAKES && !self.takes.contains(&key) {
             self.takes.push(key);
         }
     }

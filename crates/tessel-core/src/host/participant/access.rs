@@ -83,7 +83,7 @@ impl<'a> Preview<'a> {
                 KeyAccess::new(key, Access::READ)
             }
             ReadCondition::Within(key, bounds) => {
-                KeyAccess { bounds, ..KeyAccess::new(key, Access::CHANGE) }
+                KeyAccess { bounds, ..KeyAccess::new(key, Access::BOUND) }
             }
         }));
         for write in &part.writes {

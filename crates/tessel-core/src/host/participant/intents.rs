@@ -63,7 +63,7 @@ impl Intents {
     /// The undecided transactions that would change `key`.
     pub fn writers(&self, key: Key) -> impl Iterator<Item = &Prepared> {
         (self.by_key.get(&key).into_iter().flatten())
-            .filter(|(_, intent)| intent.access.conflicts_with(Access::READ))
+            .filter(|(_, intent)| intent.access.is_change())
             .map(|(id, _)| &self.prepared[id])
     }
 

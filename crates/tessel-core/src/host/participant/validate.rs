@@ -146,7 +146,11 @@ impl Participant {
         }
         match escrow::judge(access, preview.count(key)?, self.intents.on(key)) {
             Verdict::Fits => Ok(()),
-            // In the queue it would keep out every other change, even those that would make it fit.
+            // In the queue it keeps out the younger transactions that only rely on the count.
+            Verdict::Unsure if self.intents.writers(key).next().is_none() => {
+                Err(Obstacle::Wait(Wait::Queued(key, access.access)))
+            }
+            // There it would also hold up the changes that could make it fit.
             Verdict::Unsure => Err(Obstacle::Wait(Wait::Blocked(key))),
             Verdict::Outside => Err(Refusal::Conflict.into()),
             Verdict::Overflow => Err(Refusal::Overflow(key).into()),

@@ -231,7 +231,7 @@ impl Barriers {
     /// The end of a hold that applies to this transaction's vote, if there is one.
     fn held_until(&self, prepared: &Prepared, now: Time) -> Option<Time> {
         let order = SendOrder::of(&prepared.proposal);
-        let changes = prepared.accesses.iter().filter(|it| it.access != Access::READ);
+        let changes = prepared.accesses.iter().filter(|it| it.access.is_change());
         let readers = changes.filter_map(|it| self.readers.get(&it.key)).flatten();
         let mut holds = readers.map(|reader| &self.holds[reader]);
         holds.find(|hold| hold.after < order && now < hold.until).map(|hold| hold.until)

@@ -39,6 +39,8 @@ impl CommitPolicy for CommitAttempt<'_> {
     }
 
     fn check(&self, &KeyAccess { key, access, .. }: &KeyAccess) -> Result<(), Objection> {
+        // A stream of transactions that rely on a bag being empty must not starve its producer.
+        let access = if access == Access::BOUND { Access::READ } else { access };
         if !self.scheduler.locks.has_older(key, access, self.proposal.priority) {
             Ok(())
         } else if access.contains(Access::READ) {

@@ -79,7 +79,7 @@ impl Scheduler {
     /// Whether a closed read barrier keeps this access out. It lets in the holders of locks on the key.
     fn is_shut_out(&self, priority: Priority, key: Key, access: Access) -> bool {
         self.barriers.is_closed(key)
-            && access.conflicts_with(Access::READ)
+            && access.is_change()
             && !self.leases.locked_keys(priority).any(|held| held == key)
     }
 
