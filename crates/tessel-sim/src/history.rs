@@ -260,7 +260,13 @@ impl History {
         if let Some(priority) = self.queried.remove(&(worker, message.id))
             && let Response::Answers(answers) = &message.response
         {
-            self.speculative_values.insert(priority, speculative_values_in(answers));
+            // A pop is answered while its attempt runs. A rerun's reads are fetched before it begins.
+            let (writers, is_pop) = speculative_values_in(answers);
+            if is_pop {
+                self.attempt_mut(self.priorities[&priority]).speculative_values = writers;
+            } else {
+                self.speculative_values.insert(priority, writers);
+            }
             if self.confirmed_reads.remove(&(worker, message.id))
                 && let [Answer::Read { seen, .. }] = &answers[..]
             {
@@ -346,15 +352,14 @@ impl History {
     }
 }
 
-fn speculative_values_in(answers: &[Answer]) -> Vec<TxId> {
+/// The commits that these answers follow from, and whether one of the answers is an item.
+fn speculative_values_in(answers: &[Answer]) -> (Vec<TxId>, bool) {
     let seen = answers.iter().flat_map(|answer| match answer {
         Answer::Read { seen, .. } => &seen[..],
         _ => &[],
     });
-    let writer = |seen: &Seen| {
-        if let Found::SpeculativeValue { by, .. } = seen.found { Some(by) } else { None }
-    };
-    seen.filter_map(writer).collect()
+    let is_pop = seen.clone().any(|seen| matches!(seen.found, Found::SpeculativeItem { .. }));
+    (seen.filter_map(|seen| seen.found.left_by()).collect(), is_pop)
 }
 
 /// For the whole cluster (`None`) and for each worker, the spans of time in which it was in trouble.

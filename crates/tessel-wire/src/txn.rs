@@ -61,6 +61,21 @@ impl Bounds {
         self.min <= other.min && other.max <= self.max
     }
 
+    /// Every count that one of these could become, by a change that may or may not be made.
+    #[must_use]
+    pub fn widen(self, delta: i64) -> Self {
+        Self {
+            min: self.min.saturating_add(delta.min(0)),
+            max: self.max.saturating_add(delta.max(0)),
+        }
+    }
+
+    /// The counts that are within these bounds once `delta` has been added to them.
+    #[must_use]
+    pub fn before(self, delta: i64) -> Self {
+        Self { min: self.min.saturating_sub(delta), max: self.max.saturating_sub(delta) }
+    }
+
     /// The counts that are in both.
     #[must_use]
     pub fn and(self, other: Self) -> Self {
@@ -95,6 +110,9 @@ pub enum Want {
     /// As `Exact`, or else [`Found::Busy`] if it would have to wait, or wound a lock's holder. Only a
     /// gateway may ask this, for a batch.
     IfFree,
+    /// Up to this many items from the front of a queue, or else its length of zero. Only a gateway
+    /// may ask this, for a batch.
+    Front(u32),
 }
 
 /// The items of a bag or queue that an attempt has been given already. It derefs to their indexes.
@@ -138,8 +156,8 @@ pub enum Lock {
     Shared,
     /// A lock that excludes everyone else.
     Exclusive,
-    /// As `Exclusive`, for an attempt that expects only to read these keys and write some back. Its
-    /// gateway may answer with a [`Found::SpeculativeValue`].
+    /// For an attempt that expects to read nothing more, so that its gateway may answer it from a
+    /// batch. On a value it is otherwise `Exclusive`, and on a queue's item it is `None`.
     Batch,
 }
 
@@ -161,6 +179,7 @@ impl Seen {
     pub fn weight(&self) -> usize {
         let on_heap = match &self.found {
             Found::Value(value) | Found::Item { value, .. } => value.weight(),
+            Found::Front(items) => items.iter().map(|(_, value)| value.weight()).sum(),
             Found::Listing(listing) => size_of_val(&listing.indexes[..]),
             _ => 0,
         };
@@ -193,6 +212,25 @@ pub enum Found {
     /// Others are using the key, or a bag has no free item in a [`Taken::window`]. This says
     /// nothing about its content.
     Busy,
+    /// A queue's first items, each with its index.
+    Front(Vec<(u64, Value)>),
+    /// The item that is at the front of a queue once a batch's earlier members, of which `by` is
+    /// the last, have taken theirs. Like a speculative value, it has no validity interval.
+    SpeculativeItem {
+        index: u64,
+        value: Value,
+        by: TxId,
+    },
+}
+
+impl Found {
+    /// The member of a batch whose commit this answer follows from, if it is speculative.
+    pub fn left_by(&self) -> Option<TxId> {
+        match *self {
+            Self::SpeculativeValue { by, .. } | Self::SpeculativeItem { by, .. } => Some(by),
+            _ => None,
+        }
+    }
 }
 
 /// The indexes of a table's values that are not empty, in order, up to but not including `next`.
@@ -209,7 +247,8 @@ pub enum ReadCondition {
     Version(Key, Timestamp),
     /// The bounds are on the count before this transaction's own change.
     Within(Key, Bounds),
-    /// The named transaction was the last in the batch to write the key. Only that batch can check this.
+    /// The named transaction was the last in the batch to write the key, or to take from the queue
+    /// whose head it is. Only that batch can check this.
     LeftBy(Key, TxId),
 }
 
@@ -241,7 +280,7 @@ impl Write {
 }
 
 /// One host's part of a transaction. Its variables are created first, then its writes are applied
-/// in order. A key has at most one `Set`, `Add` or `Take`, but in a batch a `Set` for each member.
+/// in order. A key has at most one `Set`, `Add` or `Take`, but in a batch one for each member.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Part {
     pub conditions: Vec<ReadCondition>,

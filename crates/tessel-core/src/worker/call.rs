@@ -12,13 +12,13 @@ use std::pin::{Pin, pin};
 use std::task::Poll;
 
 use tessel_wire::worker::{Park, Reason, Request, Response};
-use tessel_wire::{Access, Answer, HostId, Query, ReadCondition, Refusal, Timestamp};
+use tessel_wire::{Answer, HostId, Query, ReadCondition, Refusal, Timestamp};
 
 use super::attempt::Attempt;
 use super::fetch::Asks;
 use super::locks::Locks;
 use super::pending::Pending;
-use super::prefetch::Prefetch;
+use super::prefetch::{Pattern, Prefetch};
 use super::tx::State;
 use super::{Error, Failure, InDoubt, Kind, Stop, Tx, Worker};
 use crate::rules::Rule;
@@ -125,9 +125,12 @@ impl Call {
             self.worker.await_credit(self.kind).await;
         }
         let locks = self.locks.take().unwrap_or_else(|| self.draw_priority());
-        let expects_one_read =
-            self.attempts == 0 && self.worker.session().read_only.contains(self.kind);
-        let tx = Tx::new(self.worker.clone(), self.reason, home, locks, expects_one_read);
+        let expected = match self.worker.session().patterns.of(self.kind) {
+            Pattern::ReadOnly if self.attempts > 0 => Pattern::Other,
+            pattern if locks.attempt == 1 => pattern,
+            _ => Pattern::Other,
+        };
+        let tx = Tx::new(self.worker.clone(), self.reason, home, locks, expected);
         let tx = self.tx.insert(tx);
         if self.attempts > 0 {
             // The body may no longer need what failed. If it does, it will ask for itself.
@@ -159,7 +162,7 @@ impl Call {
         let State { attempt, locks, noted, asked, .. } = self.tx.take().expect("as above").end();
         self.locks = Some(locks);
         (self.prefetch, self.retried) = (asked, matches!(noted, Some(Stop::Retry)));
-        self.learn_from(&attempt, succeeded && noted.is_none());
+        self.learn_from(&attempt, succeeded, noted.as_ref());
         let presumed = !attempt.presumed.is_empty();
         let finish = match &noted {
             Some(Stop::Error(error)) => return Err(error.clone()),
@@ -214,11 +217,10 @@ impl Call {
         // One that presumed most likely met no rival, and locks would only hold up a busy count.
         if attempt.presumed.is_empty() {
             let changes: Vec<_> = attempt.changes.accesses().collect();
-            let only_sets = changes.iter().all(|&(_, access)| access == Access::WRITE);
             // Of one that was cut short, little is known. It gets one try.
             let is_likely =
                 if saw_the_end { !changes.is_empty() } else { self.locks().attempt == 1 };
-            self.prefetch.may_batch = is_likely && only_sets && !attempt.is_holding();
+            self.prefetch.may_batch = is_likely && !attempt.changes.has_refs();
             self.locks().advance(&changes, saw_the_end);
             self.prefetch.changes = changes;
         }
@@ -229,10 +231,20 @@ impl Call {
     }
 
     /// Tells the session what to expect of the calls that follow this one.
-    fn learn_from(&self, attempt: &Attempt, succeeded: bool) {
+    fn learn_from(&self, attempt: &Attempt, succeeded: bool, noted: Option<&Stop>) {
         let (view, session) = (&attempt.view, &mut *self.worker.session());
-        let only_read = succeeded && attempt.changes.is_empty() && !attempt.is_holding();
-        session.read_only.learn(self.kind, only_read && view.is_one_answer());
+        let pattern = match (succeeded && noted.is_none(), attempt.changes.is_empty()) {
+            (true, true) if view.is_one_answer() && !attempt.is_holding() => {
+                Some(Pattern::ReadOnly)
+            }
+            (true, false) if view.is_one_round() && !attempt.changes.has_refs() => {
+                Some(Pattern::OneRound)
+            }
+            // A consumer that has found nothing to take has not shown what it does with an item.
+            (false, _) if noted == Some(&Stop::Retry) && !view.has_speculative_value() => None,
+            _ => Some(Pattern::Other),
+        };
+        pattern.inspect(|&pattern| session.patterns.learn(self.kind, pattern));
         if let [first, rest @ ..] = self.prefetch.takes()
             && view.known(*first).is_some_and(|known| known.had_no_item)
         {

@@ -79,6 +79,13 @@ impl Changes {
         self.cells.is_empty() && self.created.is_empty() && self.traffic.is_empty()
     }
 
+    /// Whether it creates a variable, or stores a reference to one.
+    pub fn has_refs(&self) -> bool {
+        let sets = self.cells.values().filter_map(Change::value);
+        let mut values = sets.chain(self.traffic.values().flat_map(Traffic::kept));
+        !self.created.is_empty() || values.any(|value| !value.refs().is_empty())
+    }
+
     pub fn traffic(&self, items: Items) -> &Traffic {
         static NONE: Traffic = Traffic { puts: Vec::new(), stored_taken: 0, own_taken: 0 };
         self.traffic.get(&items).unwrap_or(&NONE)

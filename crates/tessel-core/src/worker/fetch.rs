@@ -8,10 +8,10 @@ use std::mem;
 use std::sync::Arc;
 
 use futures_util::lock::Mutex as AsyncMutex;
-use tessel_wire::{Answer, Ask, Found, HostId, Key, Query, Taken, Timestamp, Want};
+use tessel_wire::{Answer, Ask, Found, HostId, Key, Lock, Query, Taken, Timestamp, Want};
 
 use super::pending::Running;
-use super::prefetch::Prefetch;
+use super::prefetch::{Pattern, Prefetch};
 use super::tx::State;
 use super::view::Sighting;
 use super::{Error, Stop, Tx};
@@ -43,10 +43,19 @@ impl Asks {
         self.by_host.iter().map(|(&host, asks)| (host, query(asks.clone()))).collect()
     }
 
-    /// Whether a transaction that asks only this could be over once it is answered.
-    fn could_be_all(&self) -> bool {
-        let mut asks = self.by_host.values().flatten();
-        self.by_host.len() == 1 && asks.all(|ask| ask.want == Want::Exact)
+    /// Adapts an attempt's first round to what the attempt is expected to do after it.
+    fn adapt(&mut self, expected: Pattern, wants_queue: bool) {
+        let is_one_host = self.by_host.len() == 1;
+        let Some(asks) = self.by_host.values_mut().next().filter(|_| is_one_host) else { return };
+        match (expected, &mut asks[..]) {
+            (Pattern::ReadOnly, asks) => {
+                self.is_confirmed = asks.iter().all(|ask| ask.want == Want::Exact)
+            }
+            (Pattern::OneRound, [Ask { want: Want::Item { .. }, lock, .. }, ..]) if wants_queue => {
+                *lock = Lock::Batch
+            }
+            _ => {}
+        }
     }
 }
 
@@ -79,7 +88,10 @@ impl Tx {
         }
         new.append(&mut fetched.sightings);
         for sighting in &new {
-            if let Found::Value(value) | Found::Item { value, .. } = &sighting.seen.found {
+            if let Found::Value(value)
+            | Found::Item { value, .. }
+            | Found::SpeculativeItem { value, .. } = &sighting.seen.found
+            {
                 self.hold(value.refs());
             }
         }
@@ -159,7 +171,10 @@ impl Tx {
         }
         let mut asks = Asks::new(asks);
         let at = self.with(|state| {
-            asks.is_confirmed = mem::take(&mut state.expects_one_read) && asks.could_be_all();
+            let expected = mem::replace(&mut state.expected, Pattern::Other);
+            if state.attempt.view.is_empty() {
+                asks.adapt(expected, state.wants_queue);
+            }
             Ok(state.attempt.view.start())
         })?;
         let answers = self.round(asks.queries(at)).await?;

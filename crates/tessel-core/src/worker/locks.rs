@@ -61,12 +61,12 @@ impl Locks {
         heads.iter().map(|&head| self.ask(head, Want::SpeculativeTake)).collect()
     }
 
-    /// Lets a batch answer these asks, if they are all of values, and it has not lost too often.
-    pub fn offer_to_ride(&self, asks: &mut [Ask]) {
-        let are_plain = asks.iter().all(|ask| ask.want == Want::Exact);
-        if are_plain && asks.len() <= limits::BATCH_MEMBER_KEYS && self.attempt < ALONE_FROM {
-            let written = asks.iter_mut().filter(|ask| ask.lock == Lock::Exclusive);
-            written.for_each(|ask| ask.lock = Lock::Batch);
+    /// Lets a batch answer these asks, if there are few of them and the call has not lost too often.
+    pub fn offer_to_batch(&self, asks: &mut [Ask]) {
+        if asks.len() <= limits::BATCH_MEMBER_KEYS && self.attempt < ALONE_FROM {
+            let is_rewritten =
+                |ask: &&mut Ask| (&ask.want, ask.lock) == (&Want::Exact, Lock::Exclusive);
+            asks.iter_mut().filter(is_rewritten).for_each(|ask| ask.lock = Lock::Batch);
         }
     }
 
@@ -119,9 +119,11 @@ impl Locks {
 fn access_of(ask: &Ask) -> Access {
     match (&ask.want, ask.lock) {
         (&Want::Lock(access), _) => access,
-        (_, Lock::Exclusive | Lock::Batch) => Access::WRITE,
-        (Want::Item { .. } | Want::SpeculativeTake, _) | (_, Lock::None) => Access::empty(),
-        (Want::Exact | Want::IfFree | Want::Listing(_), Lock::Shared) => Access::READ,
-        (Want::Within(_), Lock::Shared) => Access::CHANGE,
+        (_, Lock::Exclusive) | (Want::Exact, Lock::Batch) => Access::WRITE,
+        (Want::Item { .. } | Want::SpeculativeTake | Want::Front(_), _) | (_, Lock::None) => {
+            Access::empty()
+        }
+        (Want::Exact | Want::IfFree | Want::Listing(_), _) => Access::READ,
+        (Want::Within(_), _) => Access::CHANGE,
     }
 }

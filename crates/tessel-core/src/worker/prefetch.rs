@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use tessel_wire::{Access, Ask, Key, Want};
 
 use super::Kind;
@@ -13,7 +13,7 @@ use super::locks::Locks;
 /// How many sequences of takes a session remembers, and how long each may be.
 const MAX_SEQUENCES: usize = 64;
 const TAKES: usize = 8;
-/// How many read-only kinds of transaction a session remembers.
+/// How many kinds of transaction a session remembers the patterns of.
 const MAX_KINDS: usize = 1024;
 
 /// What the last attempt suggests that the next will need.
@@ -24,7 +24,7 @@ pub struct Prefetch {
     /// The bags and queues that it asked for an item, in that order.
     takes: Vec<Key>,
     pub changes: Vec<(Key, Access)>,
-    /// Whether it is likely to do no more than replace values that it reads.
+    /// Whether it is likely to end in a commit that a batch could take.
     pub may_batch: bool,
 }
 
@@ -48,7 +48,7 @@ impl Prefetch {
         locks.cover(&self.changes, &mut asks);
         asks.extend(locks.speculative_takes(&self.takes));
         if self.may_batch && self.takes.is_empty() {
-            locks.offer_to_ride(&mut asks);
+            locks.offer_to_batch(&mut asks);
         }
         asks
     }
@@ -73,21 +73,32 @@ impl TakeHistory {
     }
 }
 
-/// The kinds of transaction whose last call only read, and needed just one answer from one host.
-/// The next such call asks for that answer to be confirmed with it.
-#[derive(Default)]
-pub struct ReadOnlyKinds(FxHashSet<Kind>);
+/// How a kind of transaction read when it last ran.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Pattern {
+    /// It wrote nothing, and needed one answer from one host. That answer can come confirmed.
+    ReadOnly,
+    /// It committed after at most one round of reads. A batch can answer its pop.
+    #[default]
+    OneRound,
+    Other,
+}
 
-impl ReadOnlyKinds {
-    pub fn contains(&self, kind: Kind) -> bool {
-        self.0.contains(&kind)
+/// The pattern of each kind of transaction that the session has run.
+#[derive(Default)]
+pub struct Patterns(FxHashMap<Kind, Pattern>);
+
+impl Patterns {
+    pub fn of(&self, kind: Kind) -> Pattern {
+        self.0.get(&kind).copied().unwrap_or_default()
     }
 
-    pub fn learn(&mut self, kind: Kind, is_read_only: bool) {
-        if !is_read_only {
-            self.0.remove(&kind);
-        } else if self.0.insert(kind) && self.0.len() > MAX_KINDS {
-            self.0.clear();
+    pub fn learn(&mut self, kind: Kind, pattern: Pattern) {
+        if self.of(kind) != pattern {
+            if self.0.len() == MAX_KINDS {
+                self.0.clear();
+            }
+            self.0.insert(kind, pattern);
         }
     }
 }

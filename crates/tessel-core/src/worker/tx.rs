@@ -17,7 +17,7 @@ use super::attempt::{Attempt, Halt, each};
 use super::locks::Locks;
 use super::operations::Operations;
 use super::pending::Running;
-use super::prefetch::Prefetch;
+use super::prefetch::{Pattern, Prefetch};
 use super::view::Sighting;
 use super::{Error, Items, Stop, Worker, lock};
 
@@ -51,8 +51,10 @@ pub(super) struct State {
     pub prefetched: FxHashMap<Key, Sighting>,
     /// What to fetch ahead once the body first reads.
     pub deferred: Option<Arc<AsyncMutex<Option<Prefetch>>>>,
-    /// Whether the attempt's first read is expected to be all that it does.
-    pub expects_one_read: bool,
+    /// What the attempt is expected to do. Only its first round of reads depends on this.
+    pub expected: Pattern,
+    /// Whether the body has turned to a queue for an item.
+    pub wants_queue: bool,
     pub rounds_done: u32,
     pub rounds_open: u32,
     pub running: Option<Running>,
@@ -196,7 +198,7 @@ impl Tx {
         reason: Reason,
         home: HostId,
         locks: Locks,
-        expects_one_read: bool,
+        expected: Pattern,
     ) -> Self {
         let priority = locks.priority;
         let state = State {
@@ -208,7 +210,8 @@ impl Tx {
             asked: Prefetch::default(),
             prefetched: FxHashMap::default(),
             deferred: None,
-            expects_one_read,
+            expected,
+            wants_queue: false,
             rounds_done: 0,
             rounds_open: 0,
             running: None,
@@ -285,7 +288,10 @@ impl Tx {
         items: Items,
         operation: impl Fn(&mut Attempt) -> Result<Value, Halt>,
     ) -> Result<Value, Stop> {
-        let consumers = self.with(|state| Ok(state.consumers.entry(items).or_default().clone()))?;
+        let consumers = self.with(|state| {
+            state.wants_queue |= matches!(items, Items::Queue(_));
+            Ok(state.consumers.entry(items).or_default().clone())
+        })?;
         let _alone = consumers.lock().await;
         self.run(operation).await
     }

@@ -45,7 +45,7 @@ impl Sighting {
                 | (Want::Exact, Found::Value(_) | Found::SpeculativeValue { .. })
                 | (Want::Listing(_), Found::Listing(_))
                 | (Want::Within(_), Found::Within)
-                | (Want::Item { .. }, Found::Item { .. })
+                | (Want::Item { .. }, Found::Item { .. } | Found::SpeculativeItem { .. })
                 | (_, Found::WrongKind)
         )
     }
@@ -55,7 +55,9 @@ impl Sighting {
             (Found::Value(_) | Found::Count(_) | Found::Listing(_), _) => {
                 Some(ReadCondition::Version(self.key, self.seen.version))
             }
-            (&Found::SpeculativeValue { by, .. }, _) => Some(ReadCondition::LeftBy(self.key, by)),
+            (&Found::SpeculativeValue { by, .. } | &Found::SpeculativeItem { by, .. }, _) => {
+                Some(ReadCondition::LeftBy(self.key, by))
+            }
             (Found::Missing, _) => Some(ReadCondition::Version(self.key, Timestamp::NEVER)),
             (Found::Within, &Want::Within(bounds)) => Some(ReadCondition::Within(self.key, bounds)),
             (&Found::Item { index, .. }, _) => {
@@ -126,6 +128,10 @@ impl View {
         self.has_speculative_value
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.keys.is_empty()
+    }
+
     /// Fails if it can take in no other round.
     pub fn is_open(&self) -> Result<(), Stop> {
         if self.has_speculative_value && Rule::SpeculativeValuesComeAlone.kept() {
@@ -191,7 +197,7 @@ impl View {
 
     /// Takes in an answer that needs no extension.
     pub fn admit(&mut self, new: Sighting) -> Result<(), Stop> {
-        self.has_speculative_value |= matches!(new.seen.found, Found::SpeculativeValue { .. });
+        self.has_speculative_value |= new.seen.found.left_by().is_some();
         self.has_unconfirmed |= !new.is_confirmed;
         self.many_rounds |= *self.first_round.get_or_insert(new.round) != new.round;
         if self.many_rounds {
@@ -247,6 +253,10 @@ impl View {
         self.hosts.len() == 1 && !self.many_rounds
     }
 
+    pub fn is_one_round(&self) -> bool {
+        !self.many_rounds
+    }
+
     /// Whether each answer was confirmed when it was sent.
     pub fn came_confirmed(&self) -> bool {
         !self.has_unconfirmed
@@ -289,7 +299,7 @@ impl Known {
                 self.bounds = before.and(bounds);
                 return Ok(self.bounds != before);
             }
-            (Found::Item { index, value }, _) => {
+            (Found::Item { index, value } | Found::SpeculativeItem { index, value, .. }, _) => {
                 self.items.push((index, value));
                 self.taken.insert(index);
                 return Ok(true);

@@ -1,9 +1,10 @@
-//! Flat combining for hot variables: passing them from one of this node's calls to the next without
-//! a round trip to their hosts.
+//! Flat combining for hot variables and queues: passing them from one of this node's calls to the
+//! next without a round trip to their hosts.
 //!
-//! A rerun that only reads plain variables and writes them back queues for its locks like any other
-//! call, and is also listed here among the [waiting] calls. When such a call is granted its locks
-//! and enough others want the same keys, they run as one **batch**:
+//! A call that expects to need only one round of reads queues for its locks like any other, and is
+//! also listed here among the [waiting] calls. It is a rerun that rewrites a value, or a consumer
+//! that pops a queue. When such a call is granted its locks and enough others want the same keys,
+//! they run as one **batch**:
 //!
 //! 1. The batch locks all their keys, with a priority just ahead of that call's, and reads a
 //!    [snapshot].
@@ -103,9 +104,8 @@ struct Running {
 impl Running {
     /// Whether a call that asks for this would conflict with a running body.
     fn conflicts_with(&self, ask: &Ask) -> bool {
-        let conflicts = |other: &Ask| {
-            other.key == ask.key && (other.lock == Lock::Batch || ask.lock == Lock::Batch)
-        };
+        let conflicts =
+            |other: &Ask| other.key == ask.key && ask.lock.max(other.lock) >= Lock::Exclusive;
         self.bodies.values().flatten().any(conflicts)
     }
 }

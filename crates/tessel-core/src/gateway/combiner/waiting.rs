@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use tessel_wire::{Ask, HostId, Key, Lock, Priority, Query, Timestamp, Want, limits};
+use tessel_wire::*;
 
 use crate::gateway::ids::Caller;
 
@@ -59,20 +59,27 @@ pub struct WaitingCalls {
     last_number: u64,
 }
 
+/// The asks that a batch must answer. It answers no speculative take.
 pub fn asks(queries: &[(HostId, Query)]) -> impl Iterator<Item = &Ask> {
-    queries.iter().flat_map(|(_, query)| query.asks())
+    queries.iter().flat_map(|(_, query)| query.asks()).filter(|it| it.want != Want::SpeculativeTake)
 }
 
-/// Whether a batch may answer these queries: first reads of a few plain values, of which at least
-/// one is to be written.
+/// Whether a batch may answer these queries: first reads of a few keys, of which at least one is a
+/// value to be written or a queue to be taken from.
 pub fn is_batchable(queries: &[(HostId, Query)]) -> bool {
-    let is_plain = |(host, query): &(HostId, Query)| {
+    let is_plain = |ask: &Ask| match &ask.want {
+        Want::Item { taken } => taken.is_empty() && ask.lock == Lock::Batch,
+        Want::Exact | Want::Within(_) | Want::Lock(_) | Want::SpeculativeTake => true,
+        Want::Listing(_) | Want::IfFree | Want::Front(_) => false,
+    };
+    let is_first_read = |(host, query): &(HostId, Query)| {
         let Query::Read { asks, at: Timestamp::NEVER } = query else { return false };
-        asks.iter().all(|ask| ask.key.host() == *host && ask.want == Want::Exact)
+        asks.first().is_some_and(|ask| ask.want != Want::SpeculativeTake)
+            && asks.iter().all(|ask| ask.key.host() == *host && is_plain(ask))
     };
     asks(queries).any(|ask| ask.lock == Lock::Batch)
         && asks(queries).count() <= limits::BATCH_MEMBER_KEYS
-        && queries.iter().all(is_plain)
+        && queries.iter().all(is_first_read)
 }
 
 impl WaitingCall {
@@ -219,20 +226,50 @@ impl WaitingCalls {
     /// Every key that these calls ask for, by host. A host grants locks in order until it must
     /// wait, so the keys that most calls want come first.
     pub fn union(&self, entries: &[Entry], scope: &Scope) -> BTreeMap<HostId, Vec<Ask>> {
-        let mut wanted = BTreeMap::<Key, (usize, Lock)>::new();
+        let mut wanted = BTreeMap::<Key, Vec<&Ask>>::new();
         let calls = entries.iter().filter_map(|&entry| self.get(entry));
         for ask in calls.flat_map(|call| asks(&call.queries)) {
-            let (count, lock) = wanted.entry(ask.key).or_insert((0, ask.lock));
-            (*count, *lock) = (*count + 1, ask.lock.max(*lock));
+            wanted.entry(ask.key).or_default().push(ask);
         }
         let mut wanted = Vec::from_iter(wanted);
-        wanted.sort_by_key(|&(_, (count, _))| Reverse(count));
+        wanted.sort_by_key(|(_, asks)| Reverse(asks.len()));
         let mut union = BTreeMap::<_, Vec<_>>::new();
-        for (key, (_, lock)) in wanted {
+        for (key, asks) in wanted {
+            let lock = asks.iter().map(|ask| ask.lock).fold(Lock::None, Lock::max);
             let is_optional = matches!(scope, Scope::Only(own) if !own.contains(&key));
-            let want = if is_optional { Want::IfFree } else { Want::Exact };
+            let want = match merge(&asks) {
+                Want::Exact | Want::Lock(Access::WRITE) if is_optional => Want::IfFree,
+                want => want,
+            };
             union.entry(key.host()).or_default().push(Ask { key, want, lock });
         }
         union
+    }
+}
+
+/// One question about a key, whose answer serves all these asks when they run one after another.
+fn merge(asks: &[&Ask]) -> Want {
+    let (mut items, mut is_exact, mut bounds, mut locks) = (0, false, None, Access::empty());
+    for ask in asks {
+        match ask.want {
+            Want::Item { .. } => items += 1,
+            Want::Lock(access) => locks |= access,
+            // A call that wants at least `min` usually takes that much, and one that wants room
+            // usually adds an item.
+            Want::Within(Bounds { min, max }) => {
+                let sum = |so_far: Bounds| Bounds {
+                    min: so_far.min.saturating_add(min.max(0)),
+                    max: so_far.max.min(max).saturating_sub(i64::from(max < i64::MAX)),
+                };
+                bounds = Some(bounds.map_or(Bounds { min: min.max(0), max }, sum));
+            }
+            _ => is_exact = true,
+        }
+    }
+    match (items, is_exact, bounds) {
+        (1.., ..) => Want::Front(items),
+        (_, true, _) => Want::Exact,
+        (.., Some(bounds)) => Want::Within(bounds),
+        _ => Want::Lock(locks),
     }
 }

@@ -28,7 +28,7 @@ const FULL_BYTES: usize = limits::TRANSACTION_BYTES / 2;
 pub struct BatchCommit {
     members: Vec<(TxId, Priority)>,
     parts: BTreeMap<HostId, (Part, Vec<BatchMember>)>,
-    /// The keys that already have a read condition in `parts`.
+    /// The keys whose version is already a read condition in `parts`.
     read: BTreeSet<Key>,
     bytes: usize,
 }
@@ -61,9 +61,9 @@ impl BatchCommit {
             part.writes.extend_from_slice(writes);
             members.push(BatchMember { id, place, writes: writes.len() as u32 });
         }
-        for condition in
-            conditions.into_iter().filter(|condition| self.read.insert(condition.key()))
-        {
+        let is_new =
+            |it: &_| !matches!(it, &ReadCondition::Version(key, _) if !self.read.insert(key));
+        for condition in conditions.into_iter().filter(is_new) {
             self.parts.entry(condition.key().host()).or_default().0.conditions.push(condition);
         }
         self.members.push((id, priority));
@@ -73,7 +73,11 @@ impl BatchCommit {
 
 fn weight(parts: &[(HostId, Part)]) -> usize {
     let writes = parts.iter().flat_map(|(_, part)| &part.writes);
-    writes.map(|write| if let Write::Set(_, value) = write { value.weight() } else { 0 }).sum()
+    writes
+        .map(|write| {
+            if let Write::Set(_, value) | Write::Put(_, value) = write { value.weight() } else { 0 }
+        })
+        .sum()
 }
 
 impl Coordinator {

@@ -123,7 +123,7 @@ impl Demand {
         if let Want::Item { taken } = &ask.want {
             self.bytes += size_of_val(&taken[..]);
         }
-        require(ask.want != Want::IfFree, "only a convoy asks whether a key is free")
+        require(!matches!(ask.want, Want::IfFree | Want::Front(_)), "only a batch may ask that")
     }
 
     fn add_park(&mut self, Park { reads, next, prefetch, .. }: &Park) -> Verdict {

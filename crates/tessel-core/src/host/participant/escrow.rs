@@ -30,7 +30,7 @@ pub fn judge<'a>(
     let still_fits = |intent: &KeyAccess| {
         let others =
             Bounds { min: range.min - intent.delta.min(0), max: range.max - intent.delta.max(0) };
-        intent.bounds.covers(widen(others, access.delta))
+        intent.bounds.covers(others.widen(access.delta))
     };
     if access.bounds.covers(range) && intents.clone().all(still_fits) {
         Verdict::Fits
@@ -50,15 +50,7 @@ pub fn range(key: Key, view: View) -> Option<(Timestamp, Bounds)> {
     Some((cell.version, reachable(count, view.intents.on(key))))
 }
 
-/// Extends `range` to allow for a change that may or may not commit.
-pub fn widen(range: Bounds, delta: i64) -> Bounds {
-    Bounds {
-        min: range.min.saturating_add(delta.min(0)),
-        max: range.max.saturating_add(delta.max(0)),
-    }
-}
-
 /// Every value that `count` could have once some of `intents` have committed.
 fn reachable<'a>(count: i64, intents: impl Iterator<Item = &'a KeyAccess>) -> Bounds {
-    intents.fold(Bounds::exactly(count), |range, intent| widen(range, intent.delta))
+    intents.fold(Bounds::exactly(count), |range, intent| range.widen(intent.delta))
 }

@@ -225,10 +225,13 @@ impl Participant {
                 policy.acquire(ask, Access::CHANGE, view)?;
                 Ok(Some((Found::Within, since)))
             }
-            (Want::Item { .. } | Want::SpeculativeTake, _) => {
-                match view.state.variable(ask.key.var).and_then(Variable::items) {
-                    Some(items) => read_item(ask, items, policy, view),
-                    None => wrong_kind,
+            (Want::Item { .. } | Want::SpeculativeTake | Want::Front(_), _) => {
+                match (view.state.variable(ask.key.var).and_then(Variable::items), &ask.want) {
+                    (Some(queue), &Want::Front(count)) if queue.is_queue() => {
+                        read_front(ask, queue, count, policy, view)
+                    }
+                    (None, _) | (_, Want::Front(_)) => wrong_kind,
+                    (Some(items), _) => read_item(ask, items, policy, view),
                 }
             }
         }
@@ -285,10 +288,35 @@ fn read_item(
         (index, Timestamp(index))
     };
     debug_assert!(!taken.has(index), "an attempt is given an item at most once");
-    // An undecided transaction that takes the item may commit inside the answer's validity interval.
-    let item = ask.key.var.at(index);
-    block_if(view.intents.any_on(item) && Rule::ItemReadWaitsForIntents.kept(), item)?;
+    block_if_taken(ask.key.var.at(index), view)?;
     Ok(Some((Found::Item { index, value: items.items[&index].clone() }, since)))
+}
+
+/// As [`read_item`], for the first `count` items of a queue, or as many as a batch could take.
+fn read_front(
+    ask: &Ask,
+    queue: &Items,
+    count: u32,
+    policy: &mut impl ReadPolicy,
+    view: View,
+) -> Result<Option<(Found, Timestamp)>, Wait> {
+    let Some(&(first, _)) = queue.items.get_min() else { return Ok(None) };
+    policy.reserve_front(ask, first, view)?;
+    let (mut front, mut weight) = (Vec::new(), 0);
+    for (&index, value) in queue.items.iter().take(count as usize) {
+        block_if_taken(ask.key.var.at(index), view)?;
+        front.push((index, value.clone()));
+        weight += value.weight();
+        if weight >= limits::VALUE_BYTES {
+            break;
+        }
+    }
+    Ok(Some((Found::Front(front), queue.head.version)))
+}
+
+/// An undecided transaction that takes an item may commit inside the answer's validity interval.
+fn block_if_taken(item: Key, view: View) -> Result<(), Wait> {
+    block_if(view.intents.any_on(item) && Rule::ItemReadWaitsForIntents.kept(), item)
 }
 
 /// Whether an exact read passes the intents of transactions that have not voted. Any read safely

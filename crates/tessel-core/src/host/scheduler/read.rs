@@ -146,6 +146,7 @@ impl ReadPolicy for ReadAttempt<'_> {
 fn requested_lock(ask: &Ask, access: Access) -> Option<Access> {
     match ask.lock {
         Lock::None => None,
+        Lock::Batch if matches!(ask.want, Want::Item { .. } | Want::Front(_)) => None,
         Lock::Shared => Some(access),
         Lock::Exclusive | Lock::Batch => Some(Access::WRITE),
     }

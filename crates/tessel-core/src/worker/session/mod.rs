@@ -35,7 +35,7 @@ use self::keeper::Keeper;
 use self::names::Names;
 use self::open::{Open, Stage};
 use self::releases::Releases;
-use super::prefetch::{ReadOnlyKinds, TakeHistory};
+use super::prefetch::{Patterns, TakeHistory};
 use super::{Error, InDoubt};
 use crate::Time;
 
@@ -53,7 +53,7 @@ enum Link {
 pub struct Session {
     pub names: Names,
     pub take_history: TakeHistory,
-    pub read_only: ReadOnlyKinds,
+    pub patterns: Patterns,
     pub holds: Holds,
     pub welcome: Option<Arc<Welcome>>,
     closed: bool,
@@ -95,7 +95,7 @@ impl Session {
             health: Health::new(names.session.0),
             names,
             take_history: TakeHistory::default(),
-            read_only: ReadOnlyKinds::default(),
+            patterns: Patterns::default(),
             welcome: None,
             closed: false,
             link: Link::Down,
