@@ -226,7 +226,7 @@ impl Gateway {
         self.drain_parking(now);
         self.parking.update_watches(&mut self.transport, now);
         self.poll_cut_off(now);
-        self.poll_admission(now);
+        self.poll_admission(detector.timeout(now), now);
     }
 
     /// When to poll again.
@@ -655,9 +655,9 @@ impl Gateway {
         }
     }
 
-    fn poll_admission(&mut self, now: Time) {
+    fn poll_admission(&mut self, timeout: Duration, now: Time) {
         let background = self.coordinator.recovery_load(&mut self.transport, now);
-        self.scheduler.admission.poll(background, &mut self.transport, now);
+        self.scheduler.admission.poll(background, timeout, &mut self.transport, now);
         while let Some((caller, request)) =
             self.scheduler.admission.next_admitted(&mut self.transport, now)
         {

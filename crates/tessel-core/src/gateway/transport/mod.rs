@@ -258,6 +258,16 @@ impl Transport {
         self.routes.iter().find(|(_, route)| route.is_unreachable(now)).map(|(&host, _)| host)
     }
 
+    /// For each host that owes a vote, when the oldest such vote was asked for.
+    pub fn oldest_votes(&self) -> FxHashMap<HostId, Time> {
+        let mut oldest = FxHashMap::default();
+        for vote in self.pending.values().filter(|it| matches!(it.purpose, Purpose::Vote(_))) {
+            let since = oldest.entry(vote.host).or_insert(vote.made);
+            *since = vote.made.min(*since);
+        }
+        oldest
+    }
+
     /// Whether some host's leader is being searched for.
     pub fn is_searching(&self) -> bool {
         self.routes.values().any(Route::is_searching)

@@ -65,7 +65,8 @@ fn stored_items_come_before_own_puts_which_cancel_out() {
         assert_eq!(tx.peek(QUEUE).await?, value("stored"));
         Ok((try_join(tx.pop(QUEUE), tx.pop(QUEUE)).await?, tx.len(QUEUE).await?))
     });
-    s.serve(X, next_after(&[]), item(4, "stored"));
+    assert_eq!(s.asks(), [ask(X, next_after(&[]), Lock::Batch)]);
+    s.answer([item(4, "stored")]);
     s.serve(X, next_after(&[4]), found([(Found::Count(1), 4)], 10));
     let conditions = vec![version(X.var.at(4), 4), version(X, 4)];
     let writes = vec![Write::Take(X.var.at(4)), Write::Put(X.var, value("kept"))];
@@ -131,7 +132,8 @@ fn a_bounded_queue_parks_when_full_but_a_pop_makes_room() {
         tx.put_bounded(X.var, 2, value("fits")).await?;
         tx.put_bounded(X.var, 2, value("does not")).await
     });
-    s.serve(X, next_after(&[]), item(4, "stored"));
+    assert_eq!(s.asks(), [ask(X, next_after(&[]), Lock::Batch)]);
+    s.answer([item(4, "stored")]);
     s.serve(X, Want::Within(Bounds { max: 1, ..Bounds::ANY }), found([(Found::Count(2), 6)], 10));
     assert_eq!(s.parked(), [(X, 6)]);
 }

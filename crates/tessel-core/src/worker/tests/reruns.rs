@@ -20,7 +20,10 @@ fn a_rerun_gets_its_reads_and_turns_in_one_round_and_shares_fewer_as_it_keeps_lo
         let (lock, access) = if attempt < 12 { shared } else { sole };
         s.parts();
         s.respond(CONFLICT);
-        let (x, y) = (ask(X, Want::Exact, Lock::Exclusive), ask(Y, Want::Exact, read));
+        let offered =
+            |lock| if lock == Lock::Exclusive && attempt < 7 { Lock::Batch } else { lock };
+        let x = ask(X, Want::Exact, offered(Lock::Exclusive));
+        let y = ask(Y, Want::Exact, offered(read));
         assert_eq!(s.asks(), [x, ask(Z, Want::Lock(access), lock), y]);
         s.answer([found([(Found::Value(value("x")), 5), TURN], 10), text("y", 5, 10)]);
     }

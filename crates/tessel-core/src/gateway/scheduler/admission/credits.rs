@@ -21,7 +21,7 @@ const BLOCKED_ALLOWANCE: usize = 256;
 pub enum Use {
     /// It is being worked on, or waits only for the budget. It uses a credit.
     Active,
-    /// It waits in the queue for a lock or for a swamped node. It uses a credit once the allowance
+    /// It waits in the queue for a lock, or for a slow host. It uses a credit once the allowance
     /// for such requests is spent, so that those queues are bounded.
     Blocked,
     /// It waits for a host that is down, or in a queue that has stopped moving. It uses no credit.

@@ -94,7 +94,9 @@ enum State {
 struct Started {
     at: Time,
     is_query: bool,
-    /// Its hosts, each with the node whose window it was counted in.
+    /// How much of the budget it uses.
+    cost: usize,
+    /// Its hosts, each with the node whose window it is counted in.
     hosts: SmallVec<[(HostId, Option<NodeId>); 4]>,
     large: Option<Large>,
     /// The first few keys that it asks to lock.
@@ -152,8 +154,13 @@ impl Admission {
         transport: &mut Transport,
         now: Time,
     ) -> Option<Request> {
-        let large = as_large(&request, bytes).filter(|_| !has_locks);
-        let may_wait = large.is_some() || (!has_locks && is_new(&request));
+        let large = as_large(&request, bytes);
+        let may_wait = match &request {
+            Request::Commit { parts, .. } if large.is_some() => {
+                parts.iter().all(|(_, part)| has_no_refs(part))
+            }
+            _ => !has_locks && is_new(&request),
+        };
         let new = Waiting { caller, request, large };
         let gate = may_wait.then(|| self.obstacle(&new, transport, now).unwrap_or(Gate::Budget));
         let is_clear = self.queues.is_empty() && self.budget.has_room(self.background);
@@ -175,7 +182,7 @@ impl Admission {
         now: Time,
     ) -> Option<(Caller, Request)> {
         loop {
-            let (gate, place) = self.next_open_gate(transport, now)?;
+            let (gate, place) = self.next_open_gate()?;
             let waiting = self.dequeue(gate, place);
             match self.obstacle(&waiting, transport, now) {
                 Some(other) => self.enqueue(other, place, waiting),
@@ -199,9 +206,12 @@ impl Admission {
         self.accounts.remove(caller.conn, usage);
         match state {
             State::Waiting(gate, place) => drop(self.dequeue(gate, place)),
-            State::Started(started) if usage == Use::Active => self.uncount(&started, now),
-            State::Started(started) => {
-                self.moved_at.extend(started.locks.iter().map(|&key| (key, now)))
+            State::Started(mut started) => {
+                self.uncount(&mut started, |_| false, now);
+                self.moved_at.extend(started.locks.iter().map(|&key| (key, now)));
+                started
+                    .large
+                    .inspect(|it| *self.large_bytes.entry(it.host).or_default() -= it.bytes);
             }
         }
     }
@@ -231,40 +241,62 @@ impl Admission {
         self.accounts.take_short(self.budget.limit())
     }
 
-    /// Counts the `background` work in flight, and stops counting the requests that are stuck.
-    pub fn poll(&mut self, background: usize, transport: &mut Transport, now: Time) {
+    /// Counts the `background` work in flight, and stops counting the requests that are only waiting.
+    /// A request is taken to be waiting once it has been out for two of the failure detector's
+    /// `timeout`s, which is longer than any queue in the network would explain.
+    pub fn poll(
+        &mut self,
+        background: usize,
+        timeout: Duration,
+        transport: &mut Transport,
+        now: Time,
+    ) {
         self.background = background;
+        self.rejoin_after_outage(transport, now);
         if now < self.next_timer() {
             return;
         }
         self.swept_at = now;
         let share = MIN_FOR_A_CLUSTER / transport.map.members.len().max(1) as f64;
         self.budget.set_least(share.max(BUDGET.least));
-        let is_outage = transport.is_searching();
         self.moved_at.retain(|_, &mut at| now - at <= timing::STUCK_AFTER);
-        let mut stuck = Vec::new();
+        let is_outage = transport.is_searching();
+        let mut waiting = Vec::new();
         for (&caller, Entry { state, usage }) in &self.entries {
             let State::Started(Started { at, is_query, hosts, locks, .. }) = state else {
                 continue;
             };
-            let is_old_query = *is_query && now - *at > timing::STUCK_AFTER;
-            let is_stuck = match usage {
-                Use::Stuck => false,
-                _ if is_outage && hosts.iter().any(|it| !transport.is_sound(it.0, now)) => true,
-                Use::Active => is_old_query,
-                // A lock's queue that moves is backpressure, however long it is.
-                Use::Blocked => {
-                    is_old_query && !locks.iter().any(|it| self.moved_at.contains_key(it))
-                }
-            };
-            stuck.extend(is_stuck.then_some(caller));
-        }
-        for caller in stuck {
-            let Entry { state, usage } = self.entries[&caller].clone();
-            if let (State::Started(started), Use::Active) = (&state, usage) {
-                self.uncount(started, now);
+            // A lock's queue that moves is backpressure, however long it is.
+            let is_moving = || locks.iter().any(|key| self.moved_at.contains_key(key));
+            let is_stuck = (*is_query && now - *at > timing::STUCK_AFTER && !is_moving())
+                || (is_outage && hosts.iter().any(|it| !transport.is_sound(it.0, now)));
+            match usage {
+                Use::Active | Use::Blocked if is_stuck => waiting.push((caller, Use::Stuck)),
+                Use::Active if now - *at > 2 * timeout => waiting.push((caller, Use::Blocked)),
+                _ => {}
             }
-            self.record(caller, state, Use::Stuck);
+        }
+        let oldest_votes =
+            if waiting.is_empty() { Default::default() } else { transport.oldest_votes() };
+        for (caller, usage) in waiting {
+            let State::Started(mut started) = self.entries[&caller].state.clone() else { continue };
+            // A commit keeps its place at each host that owes it a vote, so a slow host is sent no more.
+            let (at, is_commit) = (started.at, usage == Use::Blocked && !started.is_query);
+            let is_owed =
+                |host| is_commit && oldest_votes.get(&host).is_some_and(|&since| since <= at);
+            self.uncount(&mut started, is_owed, now);
+            self.record(caller, State::Started(started), usage);
+        }
+    }
+
+    /// Moves the requests whose host has a leader again to the back of their sessions' queues. With
+    /// their old places they would all go before any other session's.
+    fn rejoin_after_outage(&mut self, transport: &mut Transport, now: Time) {
+        let is_over = |gate: &Gate, _: &mut _| matches!(*gate, Gate::Leader(host) if transport.is_sound(host, now) || transport.is_unreachable(host, now));
+        let queues: Vec<_> = self.queues.extract_if(Gate::Leader(HostId(0)).., is_over).collect();
+        for ((_, arrival), waiting) in queues.into_iter().flat_map(|(_, queue)| queue) {
+            let tag = self.accounts.next_tag(waiting.caller.conn, self.virtual_time);
+            self.enqueue(Gate::Budget, (tag, arrival), waiting);
         }
     }
 
@@ -288,7 +320,7 @@ impl Admission {
     }
 
     /// The gate with room whose first request has the earliest place.
-    fn next_open_gate(&mut self, transport: &mut Transport, now: Time) -> Option<(Gate, Place)> {
+    fn next_open_gate(&mut self) -> Option<(Gate, Place)> {
         let has_budget = self.budget.has_room(self.background);
         let mut next: Option<(Gate, Place)> = None;
         for (&gate, queue) in &self.queues {
@@ -300,9 +332,7 @@ impl Admission {
                     window.has_room(0)
                 }
                 Gate::Large(host) => self.has_room_for_large(host),
-                Gate::Leader(host) => {
-                    transport.is_sound(host, now) || transport.is_unreachable(host, now)
-                }
+                Gate::Leader(_) => false,
             };
             let place = *queue.keys().next().expect("no queue is empty");
             if is_open && next.is_none_or(|(_, earliest)| place < earliest) {
@@ -340,28 +370,33 @@ impl Admission {
 
     fn start(&mut self, waiting: Waiting, transport: &mut Transport, now: Time) -> Request {
         let Waiting { caller, request, large } = waiting;
-        let hosts: SmallVec<_> = hosts_of(&request).map(|it| (it, transport.leader(it))).collect();
         let locks: SmallVec<_> = keys_to_lock(&request).take(limits::BATCH_MEMBER_KEYS).collect();
-        let usage = match hosts.iter().any(|&(host, _)| transport.is_unreachable(host, now)) {
+        let usage = match hosts_of(&request).any(|host| transport.is_unreachable(host, now)) {
             true => Use::Stuck,
             false if !locks.is_empty() => Use::Blocked,
             false => Use::Active,
         };
-        if usage == Use::Active {
-            self.budget.add(hosts.len());
-            hosts.iter().filter_map(|&(_, node)| node).for_each(|node| self.node(node).add(1));
-            large.inspect(|it| *self.large_bytes.entry(it.host).or_default() += it.bytes);
-        }
+        let is_counted = usage == Use::Active;
+        let with_node = |host| (host, transport.leader(host).filter(|_| is_counted));
+        let hosts: SmallVec<_> = hosts_of(&request).map(with_node).collect();
+        let cost = if is_counted { hosts.len() } else { 0 };
+        self.budget.add(cost);
+        hosts.iter().filter_map(|&(_, node)| node).for_each(|node| self.node(node).add(1));
+        large.inspect(|it| *self.large_bytes.entry(it.host).or_default() += it.bytes);
         let is_query = matches!(request, Request::Query { .. });
-        let started = Started { at: now, is_query, hosts, large, locks };
+        let started = Started { at: now, is_query, cost, hosts, large, locks };
         self.record(caller, State::Started(started), usage);
         request
     }
 
-    fn uncount(&mut self, Started { hosts, large, .. }: &Started, now: Time) {
-        self.budget.remove(hosts.len(), now);
-        hosts.iter().filter_map(|&(_, node)| node).for_each(|node| self.node(node).remove(1, now));
-        large.inspect(|it| *self.large_bytes.entry(it.host).or_default() -= it.bytes);
+    /// Takes a request out of the budget, and out of its nodes' windows but for the hosts to `keep`.
+    fn uncount(&mut self, started: &mut Started, keep: impl Fn(HostId) -> bool, now: Time) {
+        self.budget.remove(std::mem::take(&mut started.cost), now);
+        for (host, node) in &mut started.hosts {
+            if let Some(node) = node.take_if(|_| !keep(*host)) {
+                self.node(node).remove(1, now);
+            }
+        }
     }
 
     fn record(&mut self, caller: Caller, state: State, usage: Use) {
@@ -415,10 +450,10 @@ fn is_new(request: &Request) -> bool {
     }
 }
 
-/// What a commit of `bytes` counts for, if it is large and may wait.
+/// What a commit of `bytes` counts for, if it is large.
 fn as_large(request: &Request, bytes: usize) -> Option<Large> {
     let Request::Commit { parts, .. } = request else { return None };
-    if bytes < LARGE_BYTES || !parts.iter().all(|(_, part)| has_no_refs(part)) {
+    if bytes < LARGE_BYTES {
         return None;
     }
     let (host, _) = parts.iter().max_by_key(|(_, part)| frame::encoded_len(part))?;

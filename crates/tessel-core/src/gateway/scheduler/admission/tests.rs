@@ -85,8 +85,15 @@ impl Rig {
     }
 
     fn answer(&mut self, &ToHost { host, id, .. }: &ToHost) {
-        let (term, clock, reply) =
-            (Term(2), Timestamp(9), Reply::Vote(Vote::Committed(Timestamp(9))));
+        self.reply(host, id, Reply::Vote(Vote::Committed(Timestamp(9))));
+    }
+
+    fn vote(&mut self, &ToHost { host, id, .. }: &ToHost) {
+        self.reply(host, id, Reply::Vote(Vote::Yes(Timestamp(9))));
+    }
+
+    fn reply(&mut self, host: HostId, id: RequestId, reply: Reply) {
+        let (term, clock) = (Term(2), Timestamp(9));
         self.gateway.handle_host(
             NodeId(host.0),
             FromHost { host, id, term, clock, reply },
@@ -167,6 +174,34 @@ fn slow_requests_keep_their_places() {
     let (mut rig, _) = Rig::swamped();
     rig.now = rig.now + 3000 * MS;
     assert!(rig.sent().is_empty());
+}
+
+/// Host `A` answers nothing, as when its disk has stalled, and its node still answers pings.
+#[test]
+fn a_stalled_host_soon_holds_up_no_other_not_even_one_that_shares_its_commits() {
+    let mut rig = Rig::new();
+    (0..100).for_each(|_| _ = rig.commit(FLOOD, &[A, B]));
+    for _ in 0..12 {
+        rig.sent().iter().filter(|it| it.host == B).for_each(|commit| rig.vote(commit));
+        rig.now = rig.now + timing::MIN_TIMEOUT / 2;
+    }
+    (0..20).for_each(|_| _ = rig.commit(FLOOD, &[B]));
+    assert_eq!(Vec::from_iter(rig.sent().iter().map(|it| it.host)), [B; 20]);
+}
+
+#[test]
+fn what_piled_up_in_an_outage_takes_its_turn_with_other_sessions() {
+    let mut rig = Rig::new();
+    rig.gateway.transport.leader(B);
+    rig.gateway.handle_broken_link(NodeId(B.0), true, rig.now);
+    (0..500).for_each(|_| _ = rig.commit(FLOOD, &[B]));
+    (0..100).for_each(|_| _ = rig.commit(FLOOD, &[A]));
+    for _ in 0..4 {
+        rig.sent().iter().for_each(|commit| rig.answer(commit));
+    }
+    rig.reply(B, RequestId::default(), Reply::Serving);
+    rig.commit(LIGHT, &[A]);
+    assert!(rig.sent().iter().any(|commit| born(commit).0 == LIGHT.0));
 }
 
 #[test]
