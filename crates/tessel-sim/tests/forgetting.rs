@@ -5,12 +5,13 @@
 
 use std::time::Duration;
 
+use tessel_core::reclaim::Pace;
 use tessel_core::rules::Rule;
 use tessel_core::worker::Resolution::{self, Committed, Forgotten, NotApplied};
 use tessel_sim::Step::*;
 use tessel_sim::check::residue::Fences;
 use tessel_sim::check::{Promise, Verdict};
-use tessel_sim::{Fault, Patience, Step, World, ms};
+use tessel_sim::{Fault, Hardware, Patience, Step, World, ms};
 use tessel_wire::host::{Reply, Request};
 use tessel_wire::{HostId, Key, NodeId, TxId, VarId};
 
@@ -173,4 +174,32 @@ fn a_live_workers_doubt_is_never_called_forgotten() {
         assert_eq!(resolve(world, 1, later)?, Forgotten);
         Ok(())
     });
+}
+
+/// A backup takes a missing record to mean that its commit is out. Traces are frequent here, so the
+/// record falls due while the backup has forgetting paused.
+#[test]
+fn nothing_is_forgotten_during_a_backup() {
+    let is_kept = |seed| -> Verdict<bool> {
+        let mut world = World::new(Hardware { pace: Pace(ms(100)), ..Hardware::plain(2, 3) }, seed);
+        world.settle()?;
+        let id = commit_and_die(&mut world, 0, &[Append(A), Append(B)])?;
+        let (mut requests, mut is_kept) = (0, false);
+        let backup = world.back_up(|world| {
+            // The first two requests pause forgetting at the two hosts.
+            if requests == 2 {
+                world.run_for(ms(4000));
+                is_kept = is_remembered(world, 1, id) && is_remembered(world, 2, id);
+            }
+            requests += 1;
+        });
+        backup.expect("nothing spoils it");
+        world.run_for(ms(4000));
+        assert!(!is_remembered(&world, 1, id) && !is_remembered(&world, 2, id));
+        world.judge(Fences::MustGo).map(|()| is_kept)
+    };
+    for seed in 0..3 {
+        assert_eq!(is_kept(seed), Ok(true), "seed {seed}");
+        assert_eq!(Rule::BackupKeepsRecords.broken_in(|| is_kept(seed)), Ok(false), "seed {seed}");
+    }
 }

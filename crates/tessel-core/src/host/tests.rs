@@ -59,9 +59,13 @@ impl Bench {
     }
 
     fn send(&mut self, n: u64, request: Request) {
+        self.send_from(GATEWAY, n, request);
+    }
+
+    fn send_from(&mut self, gateway: NodeId, n: u64, request: Request) {
         let message = ToHost { host: HOST, id: RequestId(n), clock: Timestamp::NEVER, request };
         let step = &mut Step { speculative: &mut self.speculative, now: self.now };
-        self.leader.handle(GATEWAY, message, step);
+        self.leader.handle(gateway, message, step);
         self.poll();
         self.wait_ms(1);
     }
@@ -151,21 +155,20 @@ fn reads_that_were_given_up_do_not_pile_up_behind_an_intent() {
 #[test]
 fn a_queued_query_keeps_its_other_locks_only_while_its_gateway_answers_pings() {
     let (mut b, other) = (Bench::new(), VarId::root(HOST).at(1));
-    let asks =
-        [other, COUNT].map(|key| Ask { key, want: Want::Exact, lock: Lock::Exclusive }).into();
-    let both = Request::Query(priority(100), Query::Read { asks, at: Timestamp::NEVER }.into());
+    let read = |n, keys: &[Key]| {
+        let ask = |&key| Ask { key, want: Want::Exact, lock: Lock::Exclusive };
+        let asks = keys.iter().map(ask).collect();
+        Request::Query(priority(n), Query::Read { asks, at: Timestamp::NEVER }.into())
+    };
     b.prepare(10, Write::Add(COUNT, 1));
-    b.send(100, both);
+    b.send(100, read(100, &[other, COUNT]));
     b.wait_ms(2400);
-    b.ask(101, other, Want::Exact, Lock::Exclusive);
+    b.send_from(NodeId(2), 101, read(101, &[other]));
     assert_eq!([100, 101].map(|n| b.reply(n)), [None; 2]);
     b.detector = Detector::new(NodeId(2));
     b.wait_ms(100);
     assert_eq!(b.reply(100), Some(&Reply::Dropped));
-    // The younger query came from the same gateway, which asks again once it is back.
-    b.detector = Detector::new(GATEWAY);
-    b.out.clear();
-    b.ask(101, other, Want::Exact, Lock::Exclusive);
+    // The younger query has another gateway, and is answered without being sent again.
     assert!(matches!(b.reply(101), Some(Reply::Answer(Answer::Read { .. }))));
 }
 

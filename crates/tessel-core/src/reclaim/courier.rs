@@ -188,7 +188,21 @@ mod tests {
             rounds.push(out.0.iter().map(|(to, _)| to.0).collect::<Vec<_>>());
             now = courier.next_timer(false);
         }
-        assert_eq!(rounds[..2], [vec![1, 2, 3, 4, 5, 6, 7, 8], vec![51, 52]]);
+        // The first route opens at once, but its batch waits for room among the first eight.
+        assert_eq!(rounds[..3], [vec![1, 2, 3, 4, 5, 6, 7, 8], vec![51, 52], vec![53]]);
         assert_eq!(rounds.concat().len(), 99);
+    }
+
+    #[test]
+    fn only_one_batch_is_out_while_the_gateways_budget_is_spent() {
+        let (mut courier, mut out) =
+            (Courier::new(NodeId(1), NodeId(1), TraceId(1)), Outbox::default());
+        for node in 2..6 {
+            courier.add(NodeId(node), Shade::Bright, VarId::root(HostId(node)));
+        }
+        for (has_spare_budget, sent) in [(false, 1), (false, 1), (true, 4)] {
+            courier.poll(Time(0), Duration::from_secs(1), false, has_spare_budget, &mut out);
+            assert_eq!(out.0.len(), sent);
+        }
     }
 }

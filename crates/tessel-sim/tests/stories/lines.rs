@@ -24,13 +24,17 @@ fn calls_that_stand_in_line_cost_few_messages() {
         let sent = Rc::new(Cell::new(0));
         let count = sent.clone();
         world.hold(move |it| {
-            let is_ping = matches!(it.message, PeerMessage::Timing(timing) if timing.is_ping);
-            let is_upkeep = is_ping || it.request() == Some(&Request::Probe);
-            count.set(count.get() + u32::from(is_upkeep && it.from == NodeId(3)));
+            let is_upkeep = match it.message {
+                PeerMessage::Timing(timing) => timing.is_ping && it.from == NodeId(3),
+                PeerMessage::ToHost(_) => it.from == NodeId(3),
+                PeerMessage::FromHost(_) => it.to == NodeId(3),
+                _ => false,
+            };
+            count.set(count.get() + u32::from(is_upkeep));
             false
         });
         world.run_for(ms(600));
-        assert!(sent.get() <= 6, "{} pings and probes", sent.get());
+        assert!(sent.get() <= 6, "{} pings, requests and reminders", sent.get());
         assert!(calls.iter().all(|&call| the_call(world, call).end.is_none()));
         world.release();
         Ok(())

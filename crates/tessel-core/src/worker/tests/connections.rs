@@ -172,6 +172,21 @@ fn a_commit_in_doubt_is_never_released_even_once_it_is_resolved() {
     s.assert_silent();
 }
 
+/// A restored cluster has the old one's data and none of its outcomes, so it would say "not applied".
+#[test]
+fn a_doubt_from_another_cluster_is_not_resolved() {
+    let (mut s, _) = committing();
+    s.cancel();
+    let Err(Failure::InDoubt(mut doubt)) = s.outcome().result else { panic!("expected a doubt") };
+    assert_eq!(s.request(), Request::Cancel);
+
+    doubt.cluster = ClusterId(2);
+    let worker = s.worker.clone();
+    let mut resolving = Task::new(async move { worker.resolve(&doubt).await });
+    resolving.run();
+    assert!(matches!(resolving.output, Some(Err(Error::WrongCluster { .. }))));
+}
+
 #[test]
 fn a_dropped_commit_is_followed_and_released_at_close() {
     let (mut s, id) = committing();

@@ -138,7 +138,7 @@ fn an_answer_lets_in_the_next_request_that_is_still_wanted() {
     let cancel = FromWorker { id: RequestId(next), request: Request::Cancel };
     rig.gateway.handle_worker(FLOOD, cancel, rig.now);
     rig.answer(&sent[0]);
-    assert_eq!(born(&rig.sent()[0]), (FLOOD.0, next + 1));
+    assert_eq!(Vec::from_iter(rig.sent().iter().map(born)), [(FLOOD.0, next + 1)]);
 }
 
 #[test]
