@@ -91,6 +91,20 @@ fn forgotten_is_not_refused() {
     });
 }
 
+/// The host restarts from a snapshot, which must say how far it has forgotten.
+#[test]
+fn what_was_forgotten_is_still_called_so_after_a_snapshot() {
+    let mut world = World::new(Hardware { log_limit: 4, ..Hardware::plain(2, 3) }, 0);
+    world.settle().unwrap();
+    let id = commit_and_die(&mut world, 0, &[Append(B)]).unwrap();
+    world.run_for(PROMISED);
+    (0..20).for_each(|_| _ = world.complete(1, [Append(B)]).unwrap());
+    world.run_for(ms(1000));
+    world.inflict(Fault::Kill(TWO));
+    world.settle().unwrap();
+    assert_eq!(resolve(&mut world, 1, id), Ok(Forgotten));
+}
+
 #[test]
 fn only_the_gone_are_forgotten() {
     needs(Rule::OnlyTheGoneAreForgotten, |world| {

@@ -139,6 +139,7 @@ mod tests {
             Mutation::Subscriber(NodeId(2), true),
             Mutation::TimestampBound(Timestamp(9)),
             Mutation::Watermark(Timestamp(3)),
+            Mutation::Forgotten(Timestamp(3)),
             Mutation::Trace(TraceId(6), 0),
             fence(1),
             fence(2),
