@@ -48,6 +48,13 @@ fn a_run_under_faults_gives_no_wrong_answer() {
     assert_eq!((&last["outcome"], &last["ops"][0][0]), (&"ok".into(), &"r".into()));
 }
 
+/// The run itself fails if its flood was no overload.
+#[test]
+fn an_overloaded_run_under_faults_gives_no_wrong_answer() {
+    let result = is_safe(start(&["--nodes", "3", "--seconds", "10", "--overload"]));
+    assert!(result["figures"]["flood_commits"].as_u64() > Some(0));
+}
+
 #[test]
 fn a_running_cluster_is_driven_through_faults_from_outside() {
     let folder = tempfile::tempdir().unwrap();
