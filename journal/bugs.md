@@ -185,6 +185,9 @@ votes afresh; 2 seeds in 20,000 failed for that. A second stamp is now allowed o
 The second check's first try at an old folder passed with `--peers` taken away, since a program that had joined was still running
 and told the node at once. That program is now paused meanwhile, and without `--peers` the run fails.
 
+Each fix for the bugs around the commit protocol was taken out in turn, and some test failed for each. A snapshot that left out how far its host
+had forgotten passed the tests of forgetting and of digests, though `resolve` then called a commit not applied. It now fails both.
+
 No test of a leader noticed if a resting crowd set no timer, since they polled it every millisecond. They now poll only when it asks.
 
 ## Not explained
@@ -197,7 +200,9 @@ No test of a leader noticed if a resting crowd set no timer, since they polled i
 | `dispatch --nodes 8 --bins 16000 --skew global --workers 1024 --workers-per-process 32 --rate 200000 --seconds 15 --kill-at 5 --restart-at 10` left about 300,000 calls unended a minute after the load, twice, at `f9f24f2` (P6). Every bin was right. | **Open.** It looks like a backlog and not a hang, but those two runs were not watched. In two that were, the cluster did 100,000 to 130,000 a second until the kill and about half that afterwards, even with the node back; one node's commits never stopped, and the backlog drained in time. The rate stays low because transfers that have lost eight times take a hot bin alone, which has others refused until they do the same ([exact-reads.md](exact-reads.md#one-bin-that-everyone-uses)). Before bars it sank to 1,000. At 60,000 a second the same run passes. At `31999dd` it failed in one run of two, and fell to 29,000 and 60,000 a second. |
 | On 80 machines, `dispatch --plain` in a closed loop had 2, 4, 8 and 1 wakes of 1,007 to 1,454 ms in four runs (P4). | **Open.** Three were of workers that had been woken and had no core. The last two runs woke parks [100 ms sooner](parking.md), so the deadline is not the cause. One suspect, from reading: a call whose read proves stale as it is about to park reruns with turns, and stands in its queue's line before its body starts, which the benchmark counts as parked. The hundreds that every run once had came from [slow handshakes](cold-start.md) and [a storm of recoveries](scale.md#a-storm-of-recoveries). |
 | On one machine, one run of three at 200,000 a second, which is past its capacity, had 14 late wakes at `31999dd` (P4). | **Open.** It was not traced. |
-| `tessel torture --overload` fails P4 and P6: the usual workers wait behind the flood, and the rate falls. In one run a replica also kept too many outcomes. No answer was wrong. | **Open.** See [the first runs](torture.md#holding-the-cluster-overloaded). |
+| `tessel torture --overload` fails P6: after a fault, the usual workers stand still for up to 4 s. One run also evicted garbage late (P5). No answer was wrong. | **Open.** See [the runs](torture.md#holding-the-cluster-overloaded). |
+| At `7b86353`, `tessel-sim --large` woke a call after 1.1 s in seeds 809 and 1477 (P4), of 2,000. | **Open.** Both have links of 200 Mbit/s. In seed 809 the news of a commit across hosts waited for its decision to be logged, behind several entries of 8 MB. |
+| In seed 1022 of those, a gateway had more than 64 MiB of requests waiting for one link, which would break it. | **Open.** Large commits that hold locks are not admitted by their bytes. |
 | 1,000 nodes that are offered more than their machines can carry commit almost nothing, and do not catch up. | **Open.** See [a thousand nodes](scale.md#a-thousand-nodes). |
 | Past capacity on 80 machines, with `--skew global`, a busy node's loop still takes up to 0.6 s over a turn, and may lose its lead. | **Open.** Those turns were not profiled. |
 | Six tests of real processes, neighbours in their order, failed together once, at a load average of about 50. | **Open.** Their messages were not kept. They passed in the next two runs. |

@@ -85,3 +85,14 @@ The first runs were of the protocol as at `c7ac247`, on 24 cores at a load avera
 | the same, from a shell that stayed | 10,384 | 33% | 2.4 s | 17 s | the cluster settled so slowly that five kinds of fault had not fired after 120 s |
 
 All three failed. None had a wrong answer.
+
+The next runs were at `7b86353`, with admission by credits. Each had 5 nodes and lasted 120 s, in the same conditions.
+
+| seed | capacity | least 10 s | slowest wake | longest standstill of a usual call | violations |
+| ---: | ---: | ---: | ---: | ---: | --- |
+| 1 | 8,011 | 55% | 0.68 s | 4.0 s | 55; those listed are of P6, and one eviction that took 49 s (P5) |
+| 2 | 8,746 | 73% | 0.63 s | 2.7 s | 16; those listed are of P6 |
+| 3 | 17,923 | 84% | 0.67 s | 2.3 s | 2 of P6 |
+
+All three still failed, with no wrong answer and no late wake. The standstills followed faults, most often a partition. In seed 2 the usual
+workers' first requests waited from 0.1 s after the partition healed, and ended together 2.6 s later, while the flood went on committing.
