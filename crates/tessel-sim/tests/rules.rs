@@ -348,8 +348,9 @@ fn escrow() {
 /// Has these calls of node 3 all lose `A` to a slow one. They then go as a batch.
 fn line_up(world: &mut World, bodies: &[Vec<Step>]) -> Verdict {
     let holder = world.call(0, [Read(A), Sleep(ms(60)), Append(A)]);
-    // This sets the worker's clock, so that its priorities are the younger.
-    world.call(2, [Read(A)]);
+    // This sets the worker's clock, so that its priorities are the younger. It takes two rounds, so
+    // that the first call's read does not wait to be confirmed, and the calls queue in their order.
+    world.call(2, [Read(A), Read(A2)]);
     world.run_for(ms(10));
     world.complete(1, [Set(A)])?;
     world.run_until("a rerun", |world| world.history().calls[holder].attempts.len() == 2)?;
