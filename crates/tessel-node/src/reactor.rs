@@ -1,6 +1,8 @@
 //! Waiting for sockets, mail and time.
 //!
 //! Readiness is edge-triggered, so whoever is told of it remembers until it has used it up.
+//!
+//! The loop never spins. That would save a wakeup now and then, but take a core from its workers.
 
 use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd};
@@ -16,14 +18,9 @@ use tessel_core::node::ConnId;
 use tessel_wire::NodeId;
 
 use crate::mailbox::Mailbox;
-use crate::system;
 
 /// Enough that a peer's event never waits a turn behind those of thousands of workers.
 const EVENTS: usize = 8192;
-
-/// How long a busy loop keeps looking before it sleeps. Waking a thread on a virtual machine costs
-/// both sides about a third of this.
-const LINGER: Duration = Duration::from_micros(300);
 
 /// Whom an event is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -90,8 +87,6 @@ impl Registry {
 
 /// Those who leave work in memory, and make a system call only if the loop is asleep.
 pub trait Callers {
-    fn have_called(&self) -> bool;
-
     /// Whether the loop may sleep. If so, the next call wakes it.
     fn may_sleep(&self) -> bool;
 
@@ -102,10 +97,6 @@ pub struct Reactor {
     poll: Poll,
     events: Events,
     pub mailbox: Arc<Mailbox>,
-    /// [`LINGER`] while sleeps turn out shorter than that, and fading to nothing otherwise.
-    linger: Duration,
-    /// Whether the node may spend CPU to save time.
-    pub has_cores_to_spare: bool,
 }
 
 impl Reactor {
@@ -113,8 +104,7 @@ impl Reactor {
         let poll = Poll::new()?;
         let mailbox = Arc::new(Mailbox::new(Waker::new(poll.registry(), Owner::Mailbox.token())?));
         let events = Events::with_capacity(EVENTS);
-        let has_cores_to_spare = system::has_cores_to_spare();
-        Ok(Self { poll, events, mailbox, linger: Duration::ZERO, has_cores_to_spare })
+        Ok(Self { poll, events, mailbox })
     }
 
     pub fn registry(&self) -> io::Result<Registry> {
@@ -127,37 +117,14 @@ impl Reactor {
         deadline: Option<Instant>,
         others: Option<&dyn Callers>,
     ) -> io::Result<impl Iterator<Item = (Owner, &'a Event)> + use<'a>> {
-        let (began, mailbox) = (Instant::now(), self.mailbox.clone());
-        let callers = || others.into_iter().chain([&*mailbox as &dyn Callers]);
-        let until = deadline.into_iter().fold(began + self.linger, Instant::min);
-        if !self.linger(until, || callers().any(Callers::have_called))? {
-            let timeout = deadline.map(|at| at.saturating_duration_since(Instant::now()));
-            let sleeps = timeout != Some(Duration::ZERO) && callers().all(Callers::may_sleep);
-            self.look(if sleeps { timeout } else { Some(Duration::ZERO) })?;
-            callers().for_each(Callers::awake);
-            if sleeps && self.has_cores_to_spare {
-                self.linger = if began.elapsed() < LINGER { LINGER } else { self.linger / 2 };
-            }
+        let callers = || others.into_iter().chain([&*self.mailbox as &dyn Callers]);
+        let timeout = deadline.map(|at| at.saturating_duration_since(Instant::now()));
+        let sleeps = timeout != Some(Duration::ZERO) && callers().all(Callers::may_sleep);
+        let timeout = if sleeps { timeout } else { Some(Duration::ZERO) };
+        match self.poll.poll(&mut self.events, timeout) {
+            Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
+            _ => callers().for_each(Callers::awake),
         }
         Ok(self.events.iter().map(|event| (Owner::of(event), event)))
-    }
-
-    /// Keeps looking without sleeping, and says whether it found something to do.
-    fn linger(&mut self, until: Instant, is_called: impl Fn() -> bool) -> io::Result<bool> {
-        while Instant::now() < until {
-            self.look(Some(Duration::ZERO))?;
-            if !self.events.is_empty() || is_called() {
-                return Ok(true);
-            }
-            std::thread::yield_now();
-        }
-        Ok(false)
-    }
-
-    fn look(&mut self, timeout: Option<Duration>) -> io::Result<()> {
-        match self.poll.poll(&mut self.events, timeout) {
-            Err(error) if error.kind() != io::ErrorKind::Interrupted => Err(error),
-            _ => Ok(()),
-        }
     }
 }
