@@ -10,6 +10,7 @@
 
 use std::io::{self, ErrorKind, Read};
 use std::mem;
+use std::ops::Range;
 use std::time::Duration;
 
 use mio::Interest;
@@ -24,6 +25,7 @@ use tessel_tls::{Session, TlsError};
 use tessel_wire::frame::{self, FrameError};
 use tessel_wire::{Role, handshake};
 
+use crate::delayed_acks::DelayedAcks;
 use crate::reactor::{Owner, Registry};
 
 /// The most that an empty send buffer holds on to.
@@ -75,6 +77,7 @@ pub struct Connection {
     shm: Option<NodeEnd>,
     /// Whether the shared-memory channel's bell is due to be rung.
     alert: bool,
+    acks: Option<DelayedAcks>,
 }
 
 impl Connection {
@@ -101,12 +104,18 @@ impl Connection {
             unsealed: Vec::new(),
             shm: None,
             alert: false,
+            acks: None,
         })
     }
 
     /// Chooses between TLS and plaintext, before anything is sent.
     pub fn set_session(&mut self, session: Option<Session>) {
         self.session = session;
+    }
+
+    /// Has TCP's acknowledgements wait for the next write. Call it once the opening has been read.
+    pub fn delay_acks(&mut self) {
+        self.acks = Some(DelayedAcks::default());
     }
 
     /// Moves to shared memory, before any frame is sent.
@@ -188,8 +197,10 @@ impl Connection {
         limit: usize,
         mut deliver: impl FnMut(&[u8]) -> Result<(), FrameError>,
     ) -> Result<(), Broken> {
+        let mut frames = 0;
         let mut take_all = |mut input: &[u8]| {
             while let Some(body) = frame::take_raw(&mut input, limit)? {
+                frames += 1;
                 deliver(body)?;
             }
             Ok::<_, FrameError>(input.len())
@@ -204,6 +215,9 @@ impl Connection {
             if left < self.partial.len() {
                 self.partial = self.partial.split_off(self.partial.len() - left);
             }
+        }
+        if let Some(acks) = &mut self.acks {
+            acks.finish_read(&self.socket, frames, buffer)?;
         }
         Ok(())
     }
@@ -253,11 +267,11 @@ impl Connection {
 
     fn read<'a>(&mut self, buffer: &'a mut [u8]) -> Result<&'a [u8], Broken> {
         match self.read_raw(buffer) {
-            Ok(0) => Err(Broken::Closed),
-            Ok(count) => {
+            Ok(fresh) if fresh.is_empty() => Err(Broken::Closed),
+            Ok(fresh) => {
                 // An end that came with the data brings no event of its own.
-                self.readable = count == buffer.len() || self.hung_up;
-                Ok(&buffer[..count])
+                self.readable = fresh.end == buffer.len() || self.hung_up;
+                Ok(&buffer[fresh])
             }
             Err(error) if error.kind() == ErrorKind::WouldBlock => {
                 (self.readable, self.hung_up) = (false, false);
@@ -267,18 +281,24 @@ impl Connection {
         }
     }
 
-    fn read_raw(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let Some(shm) = &mut self.shm else { return (&self.socket).read(buffer) };
+    /// Returns where in `buffer` the new bytes are.
+    fn read_raw(&mut self, buffer: &mut [u8]) -> io::Result<Range<usize>> {
+        if let Some(acks) = &mut self.acks {
+            return acks.read(&self.socket, buffer);
+        }
+        let Some(shm) = &mut self.shm else { return Ok(0..(&self.socket).read(buffer)?) };
         let Moved { bytes, alert } = shm.requests.read(buffer);
         self.alert |= alert;
-        if bytes > 0 || self.hung_up { Ok(bytes) } else { Err(ErrorKind::WouldBlock.into()) }
+        if bytes > 0 || self.hung_up { Ok(0..bytes) } else { Err(ErrorKind::WouldBlock.into()) }
     }
 
     fn write_raw(&mut self) -> io::Result<usize> {
         let unsent = &self.outbox[self.sent..];
         let Some(shm) = &mut self.shm else {
             let sent = rustix::net::send(&self.socket, unsent, SendFlags::NOSIGNAL);
-            return Ok(if sent == Err(Errno::AGAIN) { 0 } else { sent? });
+            let sent = if sent == Err(Errno::AGAIN) { 0 } else { sent? };
+            self.acks.iter_mut().try_for_each(|acks| acks.finish_write(&self.socket))?;
+            return Ok(sent);
         };
         let Moved { bytes, alert } = shm.responses.write(unsent);
         self.alert |= alert;
@@ -329,5 +349,11 @@ impl Connection {
             self.hand_to(self.owner)?;
         }
         Ok(())
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.acks.iter_mut().for_each(|acks| _ = acks.empty(&self.socket));
     }
 }

@@ -14,6 +14,7 @@
 mod acceptor;
 mod call;
 mod connection;
+mod delayed_acks;
 mod driver;
 mod error;
 mod founding;

@@ -52,7 +52,8 @@ struct Link {
 }
 
 impl Link {
-    fn new(connection: Connection, theirs: LinkId, confirmed: bool) -> Self {
+    fn new(mut connection: Connection, theirs: LinkId, confirmed: bool) -> Self {
+        connection.delay_acks();
         Self { connection, framing: Framing::new(), theirs, confirmed, slowdown: 0 }
     }
 }
