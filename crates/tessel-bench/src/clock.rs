@@ -70,10 +70,11 @@ impl Alarm {
 /// How far another machine's clock is ahead of this one's, by the quickest recent round trip.
 ///
 /// The other clock was read at some point during the trip, so the error is at most half of it.
-/// Only recent trips count, because clocks drift.
+/// Clocks drift, so a trip counts as longer the older it is.
 #[derive(Default)]
 pub struct Offset {
-    trips: VecDeque<Trip>,
+    /// Each with the time at which it ended.
+    trips: VecDeque<(Micros, Trip)>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -84,17 +85,22 @@ pub struct Trip {
 
 impl Offset {
     const TRIPS: usize = 50;
+    /// Clocks that differ by 50 parts in a million add a microsecond to a trip's error in this time.
+    const DRIFT_TIME: Micros = 10 * MILLISECOND;
 
     /// The other clock read `theirs` between `sent` and `back` on this one.
     pub fn add(&mut self, sent: Micros, theirs: Micros, back: Micros) {
         if self.trips.len() == Self::TRIPS {
             self.trips.pop_front();
         }
-        self.trips.push_back(Trip { took: back - sent, ahead: theirs - sent.midpoint(back) });
+        let trip = Trip { took: back - sent, ahead: theirs - sent.midpoint(back) };
+        self.trips.push_back((back, trip));
     }
 
     pub fn best(&self) -> Trip {
-        self.trips.iter().copied().min_by_key(|trip| trip.took).unwrap_or_default()
+        let best =
+            self.trips.iter().min_by_key(|(ended, trip)| trip.took - ended / Self::DRIFT_TIME);
+        best.map(|&(_, trip)| trip).unwrap_or_default()
     }
 }
 
@@ -110,6 +116,12 @@ mod tests {
         assert_eq!(offset.best(), Trip { took: 100, ahead: 5_000 });
         (0..Offset::TRIPS).for_each(|_| offset.add(3_000, 8_300, 3_400));
         assert_eq!(offset.best(), Trip { took: 400, ahead: 5_100 });
+        offset.add(10 * SECOND, 10 * SECOND + 5_500, 10 * SECOND + 600);
+        assert_eq!(
+            offset.best(),
+            Trip { took: 600, ahead: 5_200 },
+            "the others are ten seconds old"
+        );
     }
 
     #[tokio::test]

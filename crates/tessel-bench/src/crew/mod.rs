@@ -26,7 +26,7 @@ use tokio::sync::mpsc;
 pub use self::brood::fork_each;
 pub use self::link::{receive, receive_reply, reply, send};
 use self::relay::Places;
-pub use self::relay::relay;
+pub use self::relay::{relay, relay_period};
 use self::team::Team;
 pub use self::team::raise_file_limit;
 use crate::burst::Burst;

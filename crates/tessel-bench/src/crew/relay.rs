@@ -30,8 +30,11 @@ use crate::clock::{Micros, Offset, now};
 use crate::record::Record;
 use crate::site::Seat;
 
-/// How often a relay sends its records and compares clocks.
-const PERIOD: Duration = Duration::from_millis(100);
+/// How often a relay compares clocks at first, and in a small fleet.
+const MIN_PERIOD: Duration = Duration::from_millis(100);
+const MAX_PERIOD: Duration = Duration::from_millis(2_500);
+/// How often place 0 hears from some relay in a large fleet. It has nodes and workers of its own to run.
+const REPORT_GAP: Duration = Duration::from_millis(10);
 /// A machine that says nothing for this long has lost its power or its network.
 const SILENCE: Duration = Duration::from_secs(60);
 /// The longest that bare commits are timed for. A shorter run times them for as long as itself.
@@ -49,6 +52,11 @@ enum Down {
     TimeBareCommits { machines: Vec<SocketAddr>, seconds: u32 },
     Assign { plan: Plan, first_seat: usize },
     Order(Order),
+}
+
+/// How often each relay sends its records and compares clocks.
+pub fn relay_period(machines: usize) -> Duration {
+    (REPORT_GAP * machines as u32).clamp(MIN_PERIOD, MAX_PERIOD)
 }
 
 /// Place 0's end. Dropping it lets the relays go.
@@ -206,7 +214,7 @@ pub async fn relay(common: &Common) -> Result<()> {
     };
     tokio::select! {
         obeyed = obey => obeyed?,
-        _ = forward(records, &mut to, &offset) => {}
+        _ = forward(records, &mut to, &offset, relay_period(common.machines)) => {}
     }
     ensure!(has_stopped, "place 0 gave up the run; its output says why");
     Ok(())
@@ -217,11 +225,14 @@ async fn forward(
     mut batches: mpsc::Receiver<Vec<Record>>,
     to: &mut OwnedWriteHalf,
     offset: &RefCell<Offset>,
+    full_period: Duration,
 ) -> Result<()> {
+    let mut period = MIN_PERIOD;
     loop {
+        period = full_period.min(period * 5 / 4);
         // The ping goes on an idle connection, half a period from the records on either side.
         send(to, &Up::Ping(now())).await?;
-        sleep(PERIOD / 2).await;
+        sleep(period / 2).await;
         let best = offset.borrow().best();
         if best.took > 0 {
             let mut records = vec![Record::RoundTrip(best.took)];
@@ -229,6 +240,6 @@ async fn forward(
             records.iter_mut().for_each(|record| record.shift(best.ahead));
             send(to, &Up::Records(records)).await?;
         }
-        sleep(PERIOD / 2).await;
+        sleep(period / 2).await;
     }
 }

@@ -16,7 +16,7 @@ use self::outage::Outage;
 pub use self::tally::Tally;
 use self::usage::Meter;
 use crate::clock::{MILLISECOND, Micros, SECOND, in_ms, now, until};
-use crate::crew::{Crew, Order, Round};
+use crate::crew::{Crew, Order, Round, relay_period};
 use crate::record::{Call, HostIndex, Kind, Outcome, Park, Record};
 use crate::site::{Site, median};
 use crate::worker::Work;
@@ -213,7 +213,8 @@ impl<'a, L: Ledger> Harness<'a, L> {
 
     fn cues(&self, start: Micros, load: Load) -> Vec<(Micros, Cue)> {
         let moment = |seconds: f64| start + (seconds * SECOND as f64) as Micros;
-        let lag = self.crew.configuration.report_period() + DELIVERY;
+        let relaying = relay_period(self.common.machines).as_micros() as Micros;
+        let lag = self.crew.configuration.report_period() + relaying + DELIVERY;
         let show = |second| (moment(f64::from(second + 1)) + lag, Cue::Show(second as usize));
         let mut cues: Vec<_> = (0..load.seconds).map(show).collect();
         cues.extend(load.kill_at.map(|seconds| (moment(seconds), Cue::Kill)));
