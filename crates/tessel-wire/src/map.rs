@@ -99,6 +99,12 @@ impl ClusterMap {
         self.members.contains_key(&home).then_some(home)
     }
 
+    /// Every member but `node` once, counting round from the one at place `first`.
+    pub fn others_from(&self, first: usize, node: NodeId) -> impl Iterator<Item = NodeId> {
+        let all = self.members.keys().copied();
+        all.clone().skip(first).chain(all.take(first)).filter(move |&other| other != node)
+    }
+
     /// Whether `node` is a member that is neither absent, drained nor leaving.
     pub fn is_active(&self, node: NodeId) -> bool {
         self.members.contains_key(&node)

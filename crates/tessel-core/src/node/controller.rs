@@ -18,6 +18,12 @@ use crate::{Time, placement, timing};
 /// A node is absent once it has missed this many calls: after 45 seconds. Calls are counted rather
 /// than time, so the placement controller never takes its own pause for another's silence.
 const MISSED_CALLS: u32 = 15;
+/// A large cluster's members are called in turns, about this many at a time, so that the directory's
+/// node does little more than any other. A node that misses a call is then called every time.
+const CALLS_AT_ONCE: usize = 80;
+/// Every member has its turn within this many calls. So if the controller is cut off with a minority,
+/// it has found that out before anyone has missed enough calls to be absent.
+const MAX_TURNS: usize = MISSED_CALLS as usize - 3;
 /// No worker draws this.
 const SESSION: SessionId = SessionId(0);
 
@@ -31,6 +37,8 @@ pub struct PlacementController {
     arrivals: BTreeMap<HostId, Configuration>,
     /// The epoch of a map that was found to need no change.
     approved: u64,
+    /// How many times it has called the roll.
+    rolls: usize,
     next_roll: Time,
     next_look: Time,
 }
@@ -52,7 +60,7 @@ impl PlacementController {
         self.next_look
     }
 
-    /// Whom to call now: everyone if it is time, and otherwise those who may have finished a move.
+    /// Whom to call now: the roll if it is time, and otherwise those who may have finished a move.
     pub fn call_roll(&mut self, map: &ClusterMap, now: Time) -> BTreeSet<NodeId> {
         let is_busy = !map.moves.is_empty() || self.approved != map.epoch;
         let is_alone = map.members.len() == 1;
@@ -63,9 +71,18 @@ impl PlacementController {
         }
         self.next_roll = now + timing::ROLL_CALL_INTERVAL;
         self.next_look = now + timing::PLACEMENT_INTERVAL;
-        let missed = |node: &NodeId| (*node, self.missed.get(node).map_or(1, |calls| calls + 1));
-        self.missed = map.members.keys().map(missed).collect();
-        map.members.keys().copied().collect()
+        self.rolls += 1;
+        let turns = map.members.len().div_ceil(CALLS_AT_ONCE).min(MAX_TURNS);
+        let movers: BTreeSet<_> = map.moves.keys().flat_map(|&host| map.holders(host)).collect();
+        let is_called = |&(place, node): &(usize, &NodeId)| {
+            (place + self.rolls).is_multiple_of(turns)
+                || self.missed.contains_key(node)
+                || map.absent.contains(node)
+                || movers.contains(node)
+        };
+        let missed = |(_, &node)| (node, self.missed.get(&node).map_or(1, |calls| calls + 1));
+        self.missed = map.members.keys().enumerate().filter(is_called).map(missed).collect();
+        self.missed.keys().copied().collect()
     }
 
     /// What the map should become, if it should change. `is_saved` says that it is on this disk.

@@ -2,6 +2,9 @@
 //!
 //! A node holds a replica from the order that names it until the map records a configuration without it. By
 //! then no leader can count on it, unless by a later order, which the replica's own log would show.
+//!
+//! A new map spreads by gossip: each node that adopts it passes it to a few others, so no node sends
+//! it to all. A node that the gossip misses catches up at its next roll call, or at its next new link.
 
 use std::sync::Arc;
 
@@ -15,6 +18,9 @@ use super::{HostedReplica, Node, controller};
 use crate::disk::{DiskEvent, Stored, StoredReplica};
 use crate::replica::{Assignment, Lead, Replica};
 use crate::{Time, timing};
+
+/// How many nodes each one passes a new map to.
+const FAN_OUT: usize = 4;
 
 impl Node {
     /// Starts to hand over, so that the node can stop without anyone noticing. First the leads go.
@@ -149,8 +155,8 @@ impl Node {
         }
     }
 
-    /// Other nodes turn to the directory's replicas for the newest map, so those must not depend on
-    /// being told of it by whoever changed it.
+    /// The directory's replicas read each new map from their own state, so it spreads even if whoever
+    /// changed it has died.
     pub(super) fn follow_directory(&mut self, now: Time) {
         let Some(speculative) = self.state(HostId::DIRECTORY) else { return };
         if speculative.state().version(ClusterMap::KEY) != self.directory_version
@@ -178,12 +184,23 @@ impl Node {
         if let Some(controller) = &mut self.controller {
             controller.notify(now);
             let leavers = before.members.keys().filter(|node| !map.members.contains_key(node));
-            for &peer in map.members.keys().chain(leavers).filter(|&&peer| peer != self.id) {
+            for &peer in leavers.filter(|&&peer| peer != self.id) {
                 self.outbox.send(peer, PeerMessage::Map(map.clone()));
             }
         }
+        self.spread_map();
         self.retiring |= map.has_dismissed(self.id);
         self.match_replicas(now);
+    }
+
+    /// The member at place `p` tells those from place `4p + 1` on, counting round. That is a de Bruijn
+    /// graph: a map from any node reaches 1,000 in five steps, and each hears it from four others.
+    pub(super) fn spread_map(&mut self) {
+        let map = self.gateway.map();
+        let first = (FAN_OUT * map.members.range(..self.id).count() + 1) % map.members.len().max(1);
+        for peer in map.others_from(first, self.id).take(FAN_OUT) {
+            self.outbox.send(peer, PeerMessage::Map(map.clone()));
+        }
     }
 
     pub(super) fn hear_seed(&mut self, address: &str, map: Arc<ClusterMap>, now: Time) {

@@ -151,12 +151,8 @@ impl Node {
             }
             Input::Retire => self.retire(),
             Input::Disk(event) => self.handle_disk(event, now),
-            Input::Map(map) => {
-                self.adopt(map.clone(), now);
-                for &peer in map.members.keys().filter(|&&peer| peer != self.id) {
-                    self.outbox.send(peer, PeerMessage::Map(map.clone()));
-                }
-            }
+            Input::Map(map) if map == *self.map() => self.spread_map(),
+            Input::Map(map) => self.adopt(map, now),
         }
     }
 

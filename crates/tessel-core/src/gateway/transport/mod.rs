@@ -31,6 +31,8 @@ use crate::{Clock, Time};
 
 /// How many hosts may be searched for at once, before the searches share one pace.
 const PROBE_BURST: u32 = 16;
+/// How many members are asked at a time whether they have a newer map.
+const ASKED_FOR_MAP: usize = 4;
 
 /// What the gateway wants a reply for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -436,15 +438,14 @@ impl Transport {
         for replica in map.holders(host) {
             self.post(replica, host, RequestId::default(), Request::Probe);
         }
-        // The host may have joined, or moved, since this node last had a map.
+        // The host may have joined, or moved, since this node last had a map. Any member has the
+        // newest, so they are asked in turn, and a lost host does not send every gateway to the same one.
         if (is_lost || !map.hosts.contains_key(&host)) && now >= self.ask_for_map_at {
             self.ask_for_map_at = now + timing::MAX_BACKOFF;
-            self.tell_replicas(HostId::DIRECTORY, PeerMessage::Epoch(map.epoch));
-            // The directory may have moved too, so each time another member is asked as well.
-            self.members_asked += 1;
-            let place = self.members_asked % map.members.len().max(1);
-            let ask = |&to| Outgoing { to, message: PeerMessage::Epoch(map.epoch), urgent: true };
-            self.out.extend(map.members.keys().nth(place).map(ask));
+            let first = self.members_asked % map.members.len().max(1);
+            self.members_asked += ASKED_FOR_MAP;
+            let ask = |to| Outgoing { to, message: PeerMessage::Epoch(map.epoch), urgent: true };
+            self.out.extend(map.others_from(first, self.node).take(ASKED_FOR_MAP).map(ask));
         }
     }
 
