@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
+use std::time::SystemTime;
+
 use anyhow::{Context, Result};
 use serde_json::{Value, json};
 use tessel::{
-    Abort, AnyHandle, Attempt, DoubtId, Dynamic, Error, Id, Kind, Outcome, TArray, TBag, TCounter,
-    TMVar, TMap, TQueue, TSem, TVar, Tessel, Tx,
+    Abort, AnyHandle, Attempt, DoubtId, Dynamic, Error, Id, Kind, Lease, Outcome, TArray, TBag,
+    TBoundedBag, TCounter, TMVar, TMap, TQueue, TSem, TSpreadArray, TSpreadMap, TTimer, TVar,
+    TWorkQueue, Tessel, Tx,
 };
 
 use crate::client::Client;
@@ -36,6 +39,12 @@ impl Target {
             (None, _) => whole,
             (Some(at), Kind::CounterArray) => whole.cast::<TArray<TCounter>>()?.at(at)?.erase(),
             (Some(at), Kind::VarArray) => whole.cast::<TArray<TVar<Dynamic>>>()?.at(at)?.erase(),
+            (Some(at), Kind::SpreadCounterArray) => {
+                whole.cast::<TSpreadArray<TCounter>>()?.at(tx, at).await?.erase()
+            }
+            (Some(at), Kind::SpreadVarArray) => {
+                whole.cast::<TSpreadArray<TVar<Dynamic>>>()?.at(tx, at).await?.erase()
+            }
             (Some(_), kind) => return Err(Abort::new(format!("a {kind} has no --index"))),
         })
     }
@@ -91,10 +100,36 @@ async fn content(tx: &Tx, handle: &AnyHandle) -> Attempt<Value> {
                 false => json!({ "full": true, "value": to_json(&mvar.read(tx).await?) }),
             }
         }
+        Kind::BoundedBag => {
+            json!({ "length": handle.cast::<TBoundedBag<Dynamic>>()?.len(tx).await? })
+        }
+        Kind::WorkQueue => {
+            let jobs = handle.cast::<TWorkQueue<Dynamic>>()?;
+            let dead = jobs.dead_letters::<Dynamic>();
+            let (ready, dead_letters) = (jobs.len(tx).await?, dead.len(tx).await?);
+            json!({ "ready": ready, "dead_letters": dead_letters, "dead_letters_id": dead.id().to_string() })
+        }
+        Kind::Timer => json!({ "due_unix_ms": unix_ms(handle.cast::<TTimer>()?.due(tx).await?) }),
+        Kind::Lease => {
+            json!({ "expires_unix_ms": unix_ms(handle.cast::<Lease>()?.expires(tx).await?) })
+        }
+        Kind::SpreadMap => {
+            json!({ "length": handle.cast::<TSpreadMap<Dynamic, Dynamic>>()?.len(tx).await? })
+        }
+        Kind::SpreadVarArray => {
+            json!({ "length": handle.cast::<TSpreadArray<TVar<Dynamic>>>()?.len() })
+        }
+        Kind::SpreadCounterArray => {
+            json!({ "length": handle.cast::<TSpreadArray<TCounter>>()?.len() })
+        }
         Kind::Chan => json!({}),
         Kind::Sem => json!(handle.cast::<TSem>()?.available(tx).await?),
         _ => to_json(&handle.cast::<TVar<Dynamic>>()?.read(tx).await?),
     })
+}
+
+fn unix_ms(time: Option<SystemTime>) -> Option<u64> {
+    Some(time?.duration_since(SystemTime::UNIX_EPOCH).ok()?.as_millis() as u64)
 }
 
 #[derive(clap::Args)]
@@ -151,9 +186,10 @@ async fn assign(tx: &Tx, handle: &AnyHandle, value: Dynamic) -> Attempt<()> {
             if change < 0 { counter.take(tx, -change).await } else { counter.add(tx, change) }
         }
         (Kind::Counter, _) => Err(Abort::new("a counter holds a whole number, zero or more")),
-        (Kind::VarArray | Kind::CounterArray, _) => {
-            Err(Abort::new("an array is set one element at a time; choose one with --index"))
-        }
+        (
+            Kind::VarArray | Kind::CounterArray | Kind::SpreadVarArray | Kind::SpreadCounterArray,
+            _,
+        ) => Err(Abort::new("an array is set one element at a time; choose one with --index")),
         (kind, _) => Err(Abort::new(format!("a {kind} cannot be set, only a variable or counter"))),
     }
 }

@@ -28,4 +28,4 @@ mod time;
 pub mod timing;
 pub mod worker;
 
-pub use time::{Clock, Time};
+pub use time::{Clock, Time, WallClock};

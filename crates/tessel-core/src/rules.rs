@@ -85,6 +85,21 @@ rules! {
     /// If hosts have no record of a batch, each member is asked after for itself.
     MembersOutliveBatch,
 
+    // Timers and leases.
+
+    /// A firing checks again that its timer is due, since the wall clock may have been set back.
+    TimersWaitUntilDue,
+    /// A firing waits for the undecided transactions that use its timer's cell.
+    FiringWaitsForIntents,
+    /// A new leader fires the timers that were armed under earlier leaders.
+    TimersAreInherited,
+    /// An armed timer is a root, since it will act though no one refers to it.
+    ArmedTimersAreRoots,
+    /// A job is finished only by a transaction that finds its lease's timer still armed.
+    FinishNeedsLease,
+    /// The lease of a job's last try leads to the dead-letter queue.
+    LastTryIsDeadLettered,
+
     // Backing up.
 
     /// A host admits no commit from its own image until every host has one.

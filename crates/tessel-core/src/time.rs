@@ -3,7 +3,7 @@
 use std::ops::{Add, Sub};
 use std::time::Duration;
 
-use tessel_wire::Timestamp;
+use tessel_wire::{Timestamp, WallTime};
 
 /// Microseconds on one process's monotonic clock. No safety rule rests on it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -41,6 +41,27 @@ impl Sub for Time {
 
     fn sub(self, earlier: Self) -> Duration {
         Duration::from_micros(self.0.saturating_sub(earlier.0))
+    }
+}
+
+/// A reading of the machine's wall clock, and when it was taken. It decides only when timers fire.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct WallClock {
+    /// What the wall clock showed.
+    pub reading: WallTime,
+    /// What the monotonic clock showed then.
+    pub at: Time,
+}
+
+impl WallClock {
+    /// What the wall clock shows `now`, unless it has jumped since the reading.
+    pub fn read(self, now: Time) -> WallTime {
+        self.reading + (now - self.at)
+    }
+
+    /// When the wall clock will show `time`, unless it jumps first.
+    pub fn reaches(self, time: WallTime) -> Time {
+        Time(self.at.0.saturating_add(time.0.saturating_sub(self.reading.0)))
     }
 }
 

@@ -5,7 +5,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use tessel_core::Time;
 use tessel_core::disk::DiskJob;
@@ -84,6 +84,7 @@ impl Driver {
             if let Some(Stall { length, cpu }) = stalls.check(now, wake_at) {
                 tracing::warn!(?length, ?cpu, "the node stood still");
             }
+            self.core.set_wall_clock(SystemTime::now().into(), time(now));
             self.core.poll(time(now), &mut self.effects);
             self.network.set_timeout(self.core.timeout(time(now)));
             self.carry_out(now);

@@ -148,6 +148,12 @@ pub enum Shape {
     /// Whoever fills or empties a value also adds to the head. So a [`Listing`](crate::Listing) is
     /// true for as long as the head keeps its version.
     Table,
+    BoundedBag {
+        capacity: i64,
+    },
+    /// One cell, which holds a [`Delivery`](crate::Delivery) while the timer is armed. When that is
+    /// due, the host empties the cell and puts the item in the target, in one transaction.
+    Timer(Value),
 }
 
 impl Shape {
@@ -157,7 +163,26 @@ impl Shape {
     pub fn refs(&self) -> &[VarId] {
         match self {
             Self::One(content) | Self::Array { fill: content, .. } => content.refs(),
-            Self::Bag | Self::Queue { .. } | Self::Table => &[],
+            Self::Timer(cell) => cell.refs(),
+            Self::Bag | Self::BoundedBag { .. } | Self::Queue { .. } | Self::Table => &[],
+        }
+    }
+
+    /// About how many bytes its first content takes to store or send.
+    pub fn weight(&self) -> usize {
+        match self {
+            Self::One(content) | Self::Array { fill: content, .. } => content.weight(),
+            Self::Timer(cell) => cell.weight(),
+            Self::Bag | Self::BoundedBag { .. } | Self::Queue { .. } | Self::Table => 0,
+        }
+    }
+
+    /// The most items that it holds, if it is a bounded bag or queue.
+    pub fn capacity(&self) -> Option<i64> {
+        match *self {
+            Self::BoundedBag { capacity } => Some(capacity),
+            Self::Queue { capacity } => capacity,
+            _ => None,
         }
     }
 }

@@ -39,7 +39,8 @@ use tokio::sync::Notify;
 use crate::link::Link;
 use crate::{
     Addresses, AnyHandle, Attempt, DoubtId, Error, Failure, Handle, Id, NodeOptions, Outcome,
-    Result, TArray, TBag, TChan, TCounter, TMVar, TMap, TQueue, TSem, TVar,
+    Result, TArray, TBag, TBoundedBag, TChan, TCounter, TMVar, TMap, TQueue, TSem, TSpreadArray,
+    TSpreadMap, TTimer, TVar, TWorkQueue,
 };
 
 thread_local! {
@@ -148,6 +149,12 @@ impl Tessel {
         fn chan<T>() -> Result<TChan<T>>;
         fn broadcast_chan<T>() -> Result<TChan<T>>;
         fn sem(units: i64) -> Result<TSem>;
+        fn bounded_bag<T>(capacity: u64) -> Result<TBoundedBag<T>>;
+        fn timer() -> Result<TTimer>;
+        fn work_queue<T>(max_tries: u32) -> Result<TWorkQueue<T>>;
+        fn spread_map<K, V>() -> Result<TSpreadMap<K, V>>;
+        fn spread_array<T: Serialize + DeserializeOwned>(len: u64, fill: T) -> Result<TSpreadArray<TVar<T>>>;
+        fn spread_counters(len: u64, fill: i64) -> Result<TSpreadArray<TCounter>>;
         fn register(name: &str, handle: &impl Handle) -> Result<()>;
         fn replace(name: &str, handle: &impl Handle) -> Result<Option<AnyHandle>>;
         fn unregister(name: &str) -> Result<AnyHandle>;
@@ -183,6 +190,20 @@ impl Tx<'_> {
         second: impl FnOnce(&Tx) -> Attempt<T>,
     ) -> Attempt<T> {
         self.0.or_else(async |_| first(self), async |_| second(self)).wait()
+    }
+
+    /// See [`crate::Tx::optional`].
+    pub fn optional<T>(&self, branch: impl FnOnce(&Tx) -> Attempt<T>) -> Attempt<Option<T>> {
+        self.0.optional(async |_| branch(self)).wait()
+    }
+
+    /// See [`crate::Tx::first_of`].
+    pub fn first_of<C, T>(
+        &self,
+        choices: impl IntoIterator<Item = C>,
+        branch: impl Fn(&Tx, C) -> Attempt<T>,
+    ) -> Attempt<T> {
+        self.0.first_of(choices, async |_, choice| branch(self, choice)).wait()
     }
 
     /// See [`crate::Tx::catch`].

@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::delay::Alarm;
 use crate::handle::holding::Listed;
+use crate::kinds::Directories;
 use crate::link::{self, Link, Routes};
 use crate::tx::Notes;
 use crate::{
@@ -46,6 +47,7 @@ pub struct Tessel {
 struct Session {
     link: Arc<Link>,
     welcome: Arc<Welcome>,
+    directories: Arc<Directories>,
     task: JoinHandle<()>,
     node: Option<Arc<Node>>,
     _listed: Listed,
@@ -108,7 +110,14 @@ impl Tessel {
         let _listed = Listed::new(welcome.cluster, &link.worker);
         Ok(Self {
             home: welcome.home,
-            session: Arc::new(Session { link, welcome, task, node, _listed }),
+            session: Arc::new(Session {
+                link,
+                directories: Arc::default(),
+                welcome,
+                task,
+                node,
+                _listed,
+            }),
         })
     }
 
@@ -225,6 +234,7 @@ impl Tessel {
             let tx = Tx {
                 core: core.clone(),
                 welcome,
+                directories: self.session.directories.clone(),
                 home: self.home,
                 attempt,
                 reason,

@@ -69,6 +69,8 @@ pub enum Error {
     Overflow(Key),
     #[error("the amount {0} is negative; `add` raises a counter and `take` lowers it")]
     Negative(i64),
+    #[error("the lease has run out or been ended, so the job may be another worker's by now")]
+    LeaseLost,
 
     #[error("the transaction retried without reading anything, so nothing could ever wake it")]
     EmptyRetry,
@@ -117,6 +119,7 @@ impl Error {
             Core::Overflow(key) => Self::Overflow(key),
             Core::TooLarge { size, limit } => Self::TooLarge { size, limit },
             Core::Negative(amount) => Self::Negative(amount),
+            Core::LeaseLost => Self::LeaseLost,
             Core::EmptyRetry => Self::EmptyRetry,
             Core::Nested => Self::Nested,
             Core::WrongCluster { expected, found } => Self::WrongCluster { expected, found },

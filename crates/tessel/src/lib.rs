@@ -67,9 +67,13 @@
 //! | [`TVar`] | read, write, modify | one writes what another read |
 //! | [`TCounter`] | add, take, get | a bound is at stake, or one reads the exact count |
 //! | [`TBag`] | put, take, len | almost never |
+//! | [`TBoundedBag`] | the same, and a put waits for room | the last places are at stake |
+//! | [`TWorkQueue`] | put, claim under a [`Lease`], finish: jobs that outlive their workers | almost never |
+//! | [`TTimer`] | arm, reschedule, cancel: puts an item in a bag or queue later | they use the same timer |
 //! | [`TQueue`] | push, pop, peek, len | both pop |
 //! | [`TArray`] | millions of variables or counters | as for the element |
 //! | [`TMap`] | get, wait for, insert, remove, iterate | they use the same key |
+//! | [`TSpreadArray`], [`TSpreadMap`] | the same two, spread over the hosts | as above |
 //! | [`TMVar`] | put, take, read: a box that is full or empty | either changes it |
 //! | [`TChan`] | write, read, duplicate: every reader gets every item | both write, or share a reader |
 //! | [`TSem`] | wait, signal | the last units are at stake |
@@ -95,6 +99,7 @@
 
 pub mod binding;
 pub mod blocking;
+mod choice;
 mod client;
 mod delay;
 mod error;
@@ -112,7 +117,10 @@ pub use client::Tessel;
 pub use delay::Delay;
 pub use error::{Abort, Attempt, DoubtId, Error, Failure, Outcome, Result};
 pub use handle::{AnyHandle, Handle, Id, Kind};
-pub use kinds::{Cursor, Element, TArray, TBag, TChan, TCounter, TMVar, TMap, TQueue, TSem, TVar};
+pub use kinds::{
+    Claim, Cursor, Element, Lease, TArray, TBag, TBoundedBag, TChan, TCounter, TMVar, TMap, TQueue,
+    TSem, TSpreadArray, TSpreadMap, TTimer, TVar, TWorkQueue, Target, Undecodable,
+};
 pub use link::Addresses;
 pub use open::NodeOptions;
 /// Any value at all: a `TVar<Dynamic>` can read whatever a variable holds. For the handles inside
@@ -120,6 +128,6 @@ pub use open::NodeOptions;
 pub use rmpv::Value as Dynamic;
 pub use tessel_tls::{FolderError, use_identity};
 pub use tessel_wire::worker::Reason;
-pub use tessel_wire::{ClusterId, ClusterMap, HostId, NodeId, Standing, status};
+pub use tessel_wire::{ClusterId, ClusterMap, Due, HostId, NodeId, Standing, status};
 pub use tx::Tx;
 pub use value::readdress;

@@ -13,9 +13,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tessel_core::worker;
 use tessel_wire::worker::{Reason, Welcome};
-use tessel_wire::{HostId, Shape, Value};
+use tessel_wire::{HostId, Shape, Value, VarId};
 
 use crate::handle::holding;
+use crate::kinds::Directories;
 use crate::operation::InUse;
 use crate::{AnyHandle, Attempt, Element, Error, Handle, Id, Kind, Result, value};
 
@@ -32,6 +33,7 @@ use crate::{AnyHandle, Attempt, Element, Error, Handle, Id, Kind, Result, value}
 pub struct Tx {
     pub(crate) core: worker::Tx,
     pub(crate) welcome: Arc<Welcome>,
+    pub(crate) directories: Arc<Directories>,
     pub(crate) home: HostId,
     pub(crate) attempt: u32,
     pub(crate) reason: Reason,
@@ -79,7 +81,7 @@ impl Tx {
     /// What `first` read still counts: the commit checks it, and if `second` retries too, a change
     /// to what either read wakes the transaction. An error in `first` is passed on.
     ///
-    /// A program that nests more than eight branches may have to raise its `recursion_limit`.
+    /// For more than two branches there are [`or_else!`](crate::or_else) and [`first_of`](Self::first_of).
     pub fn or_else<T>(
         &self,
         first: impl AsyncFnOnce(&Tx) -> Attempt<T>,
@@ -214,7 +216,7 @@ impl Tx {
     /// Another handle on the attempt, which may outlive the body.
     pub(crate) fn share(&self) -> Self {
         let (core, welcome, notes) = (self.core.clone(), self.welcome.clone(), self.notes.clone());
-        Self { core, welcome, notes, _in_use: None, ..*self }
+        Self { core, welcome, notes, directories: self.directories.clone(), _in_use: None, ..*self }
     }
 
     fn branch(&self) -> Branch {
@@ -247,12 +249,20 @@ impl Tx {
     }
 
     pub(crate) fn create<H: Handle>(&self, kind: Kind, extent: u64, shape: Shape) -> Attempt<H> {
-        if self.home == HostId::DIRECTORY {
-            return Err(Error::Invalid("the directory holds no variables".into()).into());
+        Ok(self.handle_on(kind, self.core.create(self.creating_host()?, shape)?, extent))
+    }
+
+    /// [`Self::home`], if variables can be created there.
+    pub(crate) fn creating_host(&self) -> Result<HostId> {
+        match self.home {
+            HostId::DIRECTORY => Err(Error::Invalid("the directory holds no variables".into())),
+            host => Ok(host),
         }
-        let var = self.core.create(self.home, shape)?;
-        Ok(AnyHandle::new(self.welcome.cluster, Id { kind, var, extent }, self.core.worker())
-            .cast()?)
+    }
+
+    /// A handle on a variable that this attempt has created. `kind` must be that of `H`.
+    pub(crate) fn handle_on<H: Handle>(&self, kind: Kind, var: VarId, extent: u64) -> H {
+        H::wrap(AnyHandle::new(self.welcome.cluster, Id { kind, var, extent }, self.core.worker()))
     }
 }
 

@@ -9,7 +9,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tessel_wire::log::Mutation;
-use tessel_wire::{Cell, ClusterMap, Content, HostId, Key, Shape, Timestamp, Value, VarId};
+use tessel_wire::{
+    Cell, ClusterMap, Content, Delivery, HostId, Key, Shape, Timestamp, Value, VarId,
+};
 
 pub struct Transplant {
     map: Arc<ClusterMap>,
@@ -92,6 +94,13 @@ impl Transplant {
         match old {
             Shape::One(content) => Shape::One(self.content(content)),
             Shape::Array { len, fill } => Shape::Array { len, fill: self.content(fill) },
+            // A snapshot has a timer's content here, and never in a mutation of its cell.
+            Shape::Timer(ref cell)
+                if let Some(Delivery { due, target, item }) = Delivery::of(cell) =>
+            {
+                let (target, item) = (self.var(target), self.value(item));
+                Shape::Timer(Delivery { due, target, item }.to_cell())
+            }
             empty => empty,
         }
     }

@@ -5,7 +5,10 @@ use std::process::Stdio;
 use std::time::Duration;
 use std::{fs, thread};
 
-use tessel::{Error, HostId, TArray, TBag, TCounter, TMap, TQueue, TVar, Tessel};
+use tessel::{
+    Error, HostId, Lease, TArray, TBag, TCounter, TMap, TQueue, TSpreadMap, TVar, TWorkQueue,
+    Tessel,
+};
 use tessel_launch::{Cluster, Plan};
 
 use crate::ledger::Ledger;
@@ -45,6 +48,51 @@ async fn a_backup_taken_under_load_restores_with_every_unit_of_stock() {
         let up = Up::with_flags(dir.path(), nodes, &["--restore", text(&file)]);
         let auditor = Tessel::connect(up.addresses()).await.unwrap();
         Ledger::audit_restored(&auditor, &before, &after).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn timers_leases_and_spread_maps_go_on_in_a_smaller_cluster() {
+    const HOUR: Duration = Duration::from_secs(3600);
+    let rig = Rig::new(5);
+    let old = rig.worker(4).await;
+    let (jobs, map) = (
+        old.work_queue::<TVar<i64>>(2).await.unwrap(),
+        old.spread_map::<u32, u32>().await.unwrap(),
+    );
+    let stock = old.on(HostId(4)).var(8_i64).await.unwrap();
+    let fill = old.atomically(async |tx| {
+        jobs.put(tx, &stock)?;
+        tx.register("lease", &jobs.claim(tx, HOUR).await?.lease).await?;
+        // No one refers to this timer, which comes due only after the backup unless that is slow.
+        jobs.put_later(tx, &stock, Duration::from_secs(3))?;
+        for key in 0..50_u32 {
+            map.insert(tx, key, key).await?;
+        }
+        tx.register("map", &map).await?;
+        tx.register("jobs", &jobs).await
+    });
+    fill.await.unwrap();
+    let file = rig.dir.path().join("backup");
+    back_up(&rig, &file);
+
+    let dir = tempfile::tempdir().unwrap();
+    let up = Up::with_flags(dir.path(), 3, &["--restore", text(&file)]);
+    let new = Tessel::connect(up.addresses()).await.unwrap();
+    let jobs: TWorkQueue<TVar<i64>> = in_time(new.lookup("jobs")).await.unwrap();
+    let lease: Lease = new.lookup("lease").await.unwrap();
+    for tries in [1, 2] {
+        let claim = in_time(new.atomically(async |tx| jobs.claim(tx, HOUR).await)).await.unwrap();
+        assert_eq!((read(&new, &claim.job.unwrap()).await, claim.tries), (8, tries));
+        let ending = if tries == 1 { &lease } else { &claim.lease };
+        new.atomically(async |tx| ending.put_back(tx, Duration::ZERO).await).await.unwrap();
+    }
+    let dead = jobs.dead_letters::<TVar<i64>>();
+    let dead = in_time(new.atomically(async |tx| dead.pop(tx).await?.read(tx).await)).await;
+    assert_eq!(dead.unwrap(), 8);
+    let map: TSpreadMap<u32, u32> = new.lookup("map").await.unwrap();
+    for key in 0..50 {
+        assert_eq!(new.atomically(async |tx| map.get(tx, key).await).await.unwrap(), Some(key));
     }
 }
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_wire::backup::{Order, Report};
 use tessel_wire::log::{Mutation, Outcome};
-use tessel_wire::{HostId, TxId, frame};
+use tessel_wire::{HostId, TxId, WallTime, frame};
 
 use crate::Time;
 use crate::host::{Leader, Step};
@@ -16,7 +16,8 @@ use crate::state::State;
 const PART_BYTES: usize = 128 << 10;
 
 enum Image {
-    Held(Box<State>),
+    /// With the time on the wall clock when it was taken.
+    Held(Box<State>, WallTime),
     Settled(Box<dyn Iterator<Item = Mutation> + Send>),
 }
 
@@ -37,13 +38,14 @@ impl Images {
                 leader.pause().remember(conn, now).then_some((None, Report::Done))
             }
             (Order::Hold, Some(leader), _) => leader.pause().hold(conn, now).then(|| {
-                (Some(Image::Held(Box::new(step.speculative.state().clone()))), Report::Done)
+                let state = Box::new(step.speculative.state().clone());
+                (Some(Image::Held(state, leader.wall_time(now))), Report::Done)
             }),
             (Order::Release, Some(leader), image) => {
                 match (leader.pause().release(conn, now), image) {
-                    (true, Some(Image::Held(state))) => {
+                    (true, Some(Image::Held(state, taken))) => {
                         let report = Report::Released(leader.term(), prepared(&state));
-                        Some((Some(Image::Held(state)), report))
+                        Some((Some(Image::Held(state, taken)), report))
                     }
                     _ => None,
                 }
@@ -66,13 +68,13 @@ impl Image {
     /// These orders need no leader, so a backup outlasts a change of lead after its cut.
     fn read(self, host: HostId, order: Order) -> Option<(Option<Self>, Report)> {
         match (order, self) {
-            (Order::Find(mut ids), Self::Held(state)) => {
+            (Order::Find(mut ids), Self::Held(state, taken)) => {
                 ids.retain(|&id| matches!(state.outcome(id), None | Some(Outcome::Fenced)));
-                Some((Some(Self::Held(state)), Report::Lacks(ids)))
+                Some((Some(Self::Held(state, taken)), Report::Lacks(ids)))
             }
-            (Order::Settle(out), Self::Held(state)) => {
+            (Order::Settle(out), Self::Held(state, taken)) => {
                 let out = BTreeSet::from_iter(out);
-                let state = Leader::settle(host, *state, |id| !out.contains(&id));
+                let state = Leader::settle(host, (*state, taken), |id| !out.contains(&id));
                 Some((Some(Self::Settled(Box::new(state.into_mutations().fuse()))), Report::Done))
             }
             (Order::Next, Self::Settled(mut mutations)) => {

@@ -1,6 +1,6 @@
 //! The leader of a host, which makes every decision about the host's variables.
 //!
-//! A [`Leader`] lives for one term, and only dispatches between three parts:
+//! A [`Leader`] lives for one term, and only dispatches between four parts:
 //!
 //! - The `participant` is the commit kernel. It decides what is true: what a read returns, whether a
 //!   transaction is valid, and what is logged. It never looks at a priority, a lock or a lease.
@@ -8,6 +8,7 @@
 //!   choose which item of a bag a consumer gets. It cannot change the state, so safety does not
 //!   depend on it.
 //! - `watch` tells gateways when keys change.
+//! - `timers` says which due timer to fire next.
 //!
 //! Whatever must outlive the term goes through the [`SpeculativeState`] into the log. Locks, wait
 //! queues and watches are soft state, which gateways set up again at the next leader.
@@ -21,6 +22,7 @@ mod request;
 mod scheduler;
 #[cfg(test)]
 mod tests;
+mod timers;
 mod watch;
 
 use std::sync::Arc;
@@ -31,19 +33,21 @@ use tessel_wire::log::Arrival;
 use tessel_wire::reclaim::TraceId;
 use tessel_wire::status::LeaderStatus;
 use tessel_wire::{
-    Answer, ClusterMap, HostId, NodeId, Priority, Query, Term, Timestamp, TxId, VarId,
+    Answer, ClusterMap, HostId, Key, NodeId, Priority, Query, Term, Timestamp, TxId, VarId,
+    WallTime,
 };
 
 pub(crate) use self::participant::wake_dormant;
 use self::participant::{DurableVote, Obstacle, Participant, Pause, Resolved};
-use self::request::{Asker, Wait, Work, is_prepare};
+use self::request::{Asker, Firing, Wait, Work, is_prepare};
 #[cfg(feature = "sabotage")]
 pub use self::scheduler::random::RandomScheduler;
 use self::scheduler::{Pass, Pending, Scheduler};
+use self::timers::Timers;
 use self::watch::Watches;
-use crate::Time;
 use crate::detector::Detector;
 use crate::state::{SpeculativeState, State};
+use crate::{Time, WallClock};
 
 /// New work is answered `Busy` while more than this many bytes of mutations wait to be logged.
 const MAX_UNLOGGED_BYTES: usize = 4 << 20;
@@ -81,6 +85,7 @@ pub struct Leader {
     participant: Participant,
     scheduler: Scheduler,
     watches: Watches,
+    timers: Timers,
     /// How many messages the leader has received and sent.
     messages: u64,
 }
@@ -90,7 +95,18 @@ impl Leader {
     pub fn new(host: HostId, term: Term, round: u64, step: &mut Step) -> Self {
         let participant = Participant::new(host, term, round, step);
         let scheduler = Scheduler::new(participant.view(step));
-        Self { participant, scheduler, watches: Watches::new(step), messages: 0 }
+        let timers = Timers::new(step.state());
+        Self { participant, scheduler, watches: Watches::new(step), timers, messages: 0 }
+    }
+
+    /// Takes a new reading of the wall clock, by which timers fire.
+    pub fn set_wall_clock(&mut self, wall_clock: WallClock) {
+        self.participant.set_wall_clock(wall_clock);
+    }
+
+    /// What the wall clock shows.
+    pub fn wall_time(&self, now: Time) -> WallTime {
+        self.participant.wall_clock().read(now)
     }
 
     /// The term that it leads in.
@@ -129,6 +145,7 @@ impl Leader {
             self.attempt(pending, step);
         }
         self.retry_ready(step);
+        self.fire_timers(step);
         self.participant.recover(detector, step.now);
         self.participant.sweep(step, out);
         self.watches.poll(|item| self.scheduler.is_reserved(item), detector, step);
@@ -147,6 +164,7 @@ impl Leader {
             self.participant.outbox().now(asker, reply);
         }
         self.participant.settle(confirmed, step);
+        self.timers.settle(step.speculative.durable());
         self.watches.send_news(step.speculative.durable(), step.now, self.participant.outbox());
         for (node, message) in self.participant.drain_replies(step.now) {
             self.messages += 1;
@@ -177,6 +195,7 @@ impl Leader {
         (self.participant.next_timer())
             .min(self.scheduler.next_timer())
             .min(self.watches.next_timer())
+            .min(self.timers.next_timer(self.participant.wall_clock()))
     }
 
     /// Answers every request that the leader still holds, now that it has lost the leadership.
@@ -206,7 +225,9 @@ impl Leader {
     }
 
     /// Deletes variables that were unreachable when every clock was at most `since`.
-    pub fn free(&mut self, vars: Vec<VarId>, since: Timestamp, step: &mut Step) {
+    pub fn free(&mut self, mut vars: Vec<VarId>, since: Timestamp, step: &mut Step) {
+        // A program that made up a handle from its id may have armed a timer since then.
+        vars.retain(|&var| step.state().timers().get(var).is_none());
         self.scheduler.on_deleted(&vars);
         self.participant.free(vars, since, step);
     }
@@ -215,8 +236,13 @@ impl Leader {
         self.participant.pause()
     }
 
-    /// Returns `image` with the prepared transactions that `is_in` selects committed.
-    pub(crate) fn settle(host: HostId, image: State, is_in: impl Fn(TxId) -> bool) -> State {
+    /// Returns `image` with the prepared transactions that `is_in` selects committed, at the time
+    /// that comes with it.
+    pub(crate) fn settle(
+        host: HostId,
+        image: (State, WallTime),
+        is_in: impl Fn(TxId) -> bool,
+    ) -> State {
         Participant::commit_prepared(host, image, is_in)
     }
 
@@ -300,6 +326,7 @@ impl Leader {
             }
             Work::Query(priority, query) => self.query(asker, *priority, query, arrived, step),
             Work::Commit(proposal) => self.commit(asker, proposal, arrived, step),
+            Work::Fire(firing) => self.fire(*firing, step),
         };
         self.scheduler.on_attempted(pending, result.err(), step.now);
     }
@@ -342,6 +369,7 @@ impl Leader {
                 for key in self.participant.commit(asker, valid, step) {
                     self.watches.fire(key, Some(step.now), step);
                     self.scheduler.on_changed(key, self.participant.view(step));
+                    self.follow_timer(key, step);
                 }
                 self.scheduler.release(proposal.priority);
             }
@@ -349,6 +377,48 @@ impl Leader {
             Err(obstacle) => self.participant.refuse(asker, obstacle, step),
         }
         Ok(())
+    }
+
+    /// Fires one slice of the timers that are due.
+    fn fire_timers(&mut self, step: &mut Step) {
+        let (clock, now) = (self.participant.wall_clock(), step.now);
+        if now < self.timers.next_timer(clock) {
+            return;
+        }
+        let priority = self.participant.draw_priority(now);
+        let mut slice = self.timers.start_slice(priority, clock, step.speculative, now);
+        while let Some((asker, firing)) = self.timers.next_firing(&mut slice, step.speculative) {
+            self.submit(asker, Work::Fire(firing), step);
+        }
+        self.retry_ready(step);
+    }
+
+    fn fire(&mut self, firing: Firing, step: &mut Step) -> Result<(), Wait> {
+        let result =
+            self.participant.fire(firing, &self.scheduler.start_firing(firing.priority), step);
+        let changed = match result {
+            Ok(changed) => changed,
+            Err(why) => {
+                return self.timers.on_unfired(firing.timer, why, step.now).map_or(Ok(()), Err);
+            }
+        };
+        for key in changed {
+            self.watches.fire(key, Some(step.now), step);
+            self.scheduler.on_changed(key, self.participant.view(step));
+            self.follow_timer(key, step);
+        }
+        Ok(())
+    }
+
+    /// Notes a change to `key`, in case it is a timer's cell.
+    fn follow_timer(&mut self, key: Key, step: &Step) {
+        if key.index != 0 {
+            return;
+        }
+        let (priority, now) = (self.participant.draw_priority(step.now), self.wall_time(step.now));
+        if let Some(void) = self.timers.on_changed(key, priority, now, step.state()) {
+            self.scheduler.cancel(void);
+        }
     }
 
     fn vote(&mut self, vote: DurableVote, now: Time) {
@@ -362,6 +432,7 @@ impl Leader {
         for key in changed {
             self.watches.fire(key, prepared.since, step);
             self.scheduler.notify(key);
+            self.follow_timer(key, step);
         }
         self.scheduler.release(prepared.proposal.priority);
     }
@@ -372,6 +443,7 @@ impl Leader {
 
     fn is_overloaded(&self, step: &Step) -> bool {
         step.speculative.batch_bytes() > MAX_UNLOGGED_BYTES
-            || self.scheduler.backlog() + self.participant.backlog() > MAX_BACKLOG
+            || self.scheduler.backlog() + self.participant.backlog()
+                > MAX_BACKLOG + self.timers.waiting()
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tessel_wire::host::Proposal;
-use tessel_wire::{Access, Key, NodeId, Priority, Query, RequestId};
+use tessel_wire::{Access, Key, NodeId, Priority, Query, RequestId, VarId};
 
 /// Identifies a request, and so where its reply goes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -13,6 +13,9 @@ pub struct Asker {
 }
 
 impl Asker {
+    /// The node of the work that a leader asks of itself. Replies to it are dropped.
+    pub const LEADER: NodeId = NodeId(u32::MAX);
+
     /// The address of a message to `node` that answers no request.
     pub fn unprompted(node: NodeId) -> Self {
         Self { node, id: RequestId::default() }
@@ -24,6 +27,15 @@ impl Asker {
 pub enum Work {
     Query(Priority, Arc<Query>),
     Commit(Arc<Proposal>),
+    Fire(Firing),
+}
+
+/// The leader's own request to fire a timer.
+#[derive(Clone, Copy, Debug)]
+pub struct Firing {
+    pub timer: VarId,
+    pub target: VarId,
+    pub priority: Priority,
 }
 
 /// Where a request waits.

@@ -12,13 +12,13 @@ use tessel_wire::{Ask, ClusterMap, HostId, Key, NodeId, Query, VarId, Write};
 use super::heat::Heat;
 use super::shrink::Shrink;
 use super::{ConnId, Effect, bounce};
-use crate::Time;
 use crate::backup::Images;
 use crate::detector::Detector;
 use crate::disk::{DiskEvent, DiskJob, Litter};
 use crate::host::{Leader, Output, Step};
 use crate::replica::{Lead, Replica};
 use crate::state::Fetched;
+use crate::{Time, WallClock};
 
 pub struct HostedReplica {
     host: HostId,
@@ -26,6 +26,7 @@ pub struct HostedReplica {
     leader: Option<Leader>,
     images: Images,
     heat: Heat,
+    wall_clock: WallClock,
     /// The last round of the lead check. The numbers go on from one leader to the next.
     round: u64,
     /// The epoch of the last map that this leader was shown.
@@ -43,6 +44,7 @@ impl HostedReplica {
             leader: None,
             images: Images::default(),
             heat: Heat::default(),
+            wall_clock: WallClock::default(),
             round: 0,
             epoch: 0,
             shrink: Shrink::new(node),
@@ -55,6 +57,11 @@ impl HostedReplica {
         let lead = self.replica.lead();
         let leader = self.leader.as_mut().filter(|leader| lead == Lead::Serving(leader.term()))?;
         Some((leader, Step { speculative: self.replica.speculative_mut(), now }))
+    }
+
+    pub fn set_wall_clock(&mut self, wall_clock: WallClock) {
+        self.wall_clock = wall_clock;
+        self.leader.iter_mut().for_each(|leader| leader.set_wall_clock(wall_clock));
     }
 
     pub fn has_leader(&self) -> bool {
@@ -225,7 +232,8 @@ impl HostedReplica {
         }
         let (None, Lead::Serving(term)) = (&self.leader, lead) else { return false };
         self.epoch = 0;
-        self.leader = Some(Leader::new(self.host, term, self.round, &mut step));
+        let leader = Leader::new(self.host, term, self.round, &mut step);
+        self.leader.insert(leader).set_wall_clock(self.wall_clock);
         true
     }
 }

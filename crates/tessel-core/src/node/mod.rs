@@ -22,13 +22,12 @@ use tessel_wire::host::{FromHost, Reply, ToHost};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::status::NodeStatus;
 use tessel_wire::worker::{FromWorker, Request, Response};
-use tessel_wire::{ClusterMap, HostId, NodeId, Role, Term, Timestamp, backup, replica};
+use tessel_wire::{ClusterMap, HostId, NodeId, Role, Term, Timestamp, WallTime, backup, replica};
 
 use self::controller::PlacementController;
 pub(crate) use self::hosted::HostedReplica;
 pub(crate) use self::hosted::HostedReplica as HostCopy;
 use self::outbox::Outbox;
-use crate::Time;
 use crate::detector::Detector;
 use crate::disk::{DiskEvent, Stored, StoredReplica};
 use crate::gateway::{Gateway, Outgoing};
@@ -39,6 +38,7 @@ use crate::replica::Lead;
 pub use crate::replica::Seeds;
 use crate::rules::Rule;
 use crate::state::SpeculativeState;
+use crate::{Time, WallClock};
 
 /// See the [module](self).
 pub struct Node {
@@ -46,6 +46,7 @@ pub struct Node {
     seed: u64,
     seeds: Seeds,
     detector: Detector,
+    wall_clock: WallClock,
     gateway: Gateway,
     replicas: BTreeMap<HostId, HostedReplica>,
     reclaimer: Reclaimer,
@@ -91,6 +92,7 @@ impl Node {
             seed,
             seeds,
             detector: Detector::new(id),
+            wall_clock: WallClock::default(),
             gateway,
             replicas,
             reclaimer,
@@ -119,6 +121,11 @@ impl Node {
         }
         self.reclaimer.set_machine(machine);
         self
+    }
+
+    /// Takes a reading of the wall clock, by which timers fire. The driver gives one before each poll.
+    pub fn set_wall_clock(&mut self, reading: WallTime, now: Time) {
+        self.wall_clock = WallClock { reading, at: now };
     }
 
     /// Takes in one input.
@@ -165,6 +172,7 @@ impl Node {
         let first = effects.len();
         let timeout = self.timeout(now);
         self.replicas.values_mut().for_each(|hosted| hosted.replica.set_timeout(timeout));
+        self.replicas.values_mut().for_each(|hosted| hosted.set_wall_clock(self.wall_clock));
         self.serve_requests(now);
         self.poll_controller(now);
         self.ask_if_dropped(now);

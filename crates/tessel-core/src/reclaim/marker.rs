@@ -75,7 +75,7 @@ impl Marker {
         }
     }
 
-    /// A host's roots are its names, its unexpired exports, and whatever is in doubt there.
+    /// A host's roots are its names, its unexpired exports, its armed timers, and whatever is in doubt there.
     pub fn freeze(
         &mut self,
         host: HostId,
@@ -88,6 +88,9 @@ impl Marker {
         let in_doubt = in_doubt.into_iter().filter(|_| Rule::UndecidedAreRoots.kept());
         let own: Vec<_> = in_doubt.chain(VarId::inborn(host)).collect();
         self.bright.extend([Box::new(unexpired), roots(own)]);
+        if Rule::ArmedTimersAreRoots.kept() {
+            self.bright.push(roots(state.timers().clone().into_vars()));
+        }
         let (unmarked, commits) = (state.heap().clone(), outcomes::committed(state));
         self.hosts.insert(host, Marked { unmarked, exports, commits, ..Marked::default() });
     }

@@ -33,6 +33,8 @@ impl State {
             holders,
             exports,
             configuration,
+            // This is derived from the variables.
+            timers: _,
         } = self;
         let (holders, exports) = (Vec::from_iter(holders), Vec::from_iter(exports));
         let records = (

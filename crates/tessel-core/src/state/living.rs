@@ -39,7 +39,9 @@ impl Living {
 
     pub fn insert(&mut self, var: VarId, live: Live) -> Option<Live> {
         match live.variable {
-            Variable::One(_) => self.lone.insert(var, live).or(self.collections.remove(&var)),
+            Variable::One(_) | Variable::Timer(_) => {
+                self.lone.insert(var, live).or(self.collections.remove(&var))
+            }
             _ => self.collections.insert(var, live).or(self.lone.remove(&var)),
         }
     }

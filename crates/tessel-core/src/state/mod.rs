@@ -12,6 +12,7 @@ mod living;
 mod pages;
 mod speculative;
 mod table;
+mod timers;
 mod variable;
 
 use std::collections::BTreeSet;
@@ -22,8 +23,8 @@ use rustc_hash::FxBuildHasher;
 use tessel_wire::log::{Configuration, Mutation, Outcome};
 use tessel_wire::reclaim::{Holder, TraceId};
 use tessel_wire::{
-    Cell, Content, HostId, Key, NodeId, Recollection, SessionId, Shape, Timestamp, TxId, Value,
-    VarId,
+    Cell, Content, Due, HostId, Key, NodeId, Recollection, SessionId, Shape, Timestamp, TxId,
+    Value, VarId,
 };
 
 pub use dormant::{Bundle, Spilled};
@@ -32,12 +33,14 @@ use heap::Place;
 pub use heap::{Chores, Heap, Scan};
 pub use speculative::{FULL_BATCH_BYTES, Position, SpeculativeState};
 pub use table::Table;
+pub use timers::{ArmedTimers, Deadline};
 pub use variable::{Items, Variable};
 
 /// See the [module](self). The default is what a snapshot's mutations are applied to.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct State {
     variables: Heap,
+    timers: ArmedTimers,
     /// Packed, so that they take little of the cache however many there once were.
     outcomes: IndexMap<TxId, Outcome, FxBuildHasher>,
     subscribers: BTreeSet<NodeId>,
@@ -79,6 +82,11 @@ impl State {
     /// All the variables, live and dormant.
     pub fn heap(&self) -> &Heap {
         &self.variables
+    }
+
+    /// The timers that are armed.
+    pub fn timers(&self) -> &ArmedTimers {
+        &self.timers
     }
 
     /// What `key` holds, unless it is an item or does not exist.
@@ -218,6 +226,7 @@ impl State {
     }
 
     fn exchange(&mut self, mutation: Mutation) -> Undo {
+        self.index_timer(&mutation);
         use std::mem::replace;
         let inverse = match mutation {
             Mutation::Create(var, shape, timestamp) => {
@@ -276,6 +285,21 @@ impl State {
         inverse.map_or(Undo::Nothing, Undo::Mutation)
     }
 
+    /// Keeps the index of timers in step with a mutation that is about to be applied.
+    fn index_timer(&mut self, mutation: &Mutation) {
+        match mutation {
+            Mutation::Create(var, Shape::Timer(cell), _) => self.timers.update(*var, cell),
+            // Most writes are ruled out without looking up their variable.
+            Mutation::Cell(Key { var, index: 0 }, Cell { content: Content::Value(cell), .. })
+                if (cell.weight() == 0 || Due::of(cell).is_some())
+                    && self.variable(*var).and_then(Variable::timer).is_some() =>
+            {
+                self.timers.update(*var, cell)
+            }
+            _ => {}
+        }
+    }
+
     /// The mutation that `undo` would take back is there to stay.
     fn settle(&mut self, undo: Undo) {
         if let Undo::Places(old) = undo {
@@ -287,7 +311,10 @@ impl State {
         match undo {
             Undo::Mutation(inverse) => self.apply(inverse),
             Undo::Create(var, Some(old)) => self.variables.put(var, old),
-            Undo::Create(var, None) => drop(self.variables.take(var)),
+            Undo::Create(var, None) => {
+                self.timers.update(var, &Value::default());
+                self.variables.take(var);
+            }
             Undo::Places(old) => {
                 old.into_iter().for_each(|(var, place)| self.variables.put(var, place))
             }

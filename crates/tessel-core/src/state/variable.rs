@@ -1,4 +1,4 @@
-//! The layout in memory of one variable, array, bag, queue or table.
+//! The layout in memory of one variable, array, bag, queue, table or timer.
 
 use std::iter::once;
 
@@ -21,6 +21,8 @@ pub enum Variable {
     Items(Arc<Items>),
     /// What a map is kept in.
     Table(Arc<Table>, Refers),
+    /// A timer. Its cell is boxed, since a second variant of that size would make every variable larger.
+    Timer(Arc<Cell>),
 }
 
 #[derive(Clone, Debug)]
@@ -35,7 +37,7 @@ pub struct Array {
 /// A bag or a queue: a counter of its length, and items that are each a key of their own.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Items {
-    /// [`Shape::Bag`] or [`Shape::Queue`].
+    /// [`Shape::Bag`], [`Shape::BoundedBag`] or [`Shape::Queue`].
     pub shape: Shape,
     /// The count of the items.
     pub head: Cell,
@@ -78,7 +80,10 @@ impl Variable {
                 }))
             }
             Shape::Table => Self::Table(Arc::new(Table::new(version)), Refers(false)),
-            Shape::Bag | Shape::Queue { .. } => {
+            Shape::Timer(cell) => {
+                Self::Timer(Arc::new(Cell { version, content: Content::Value(cell) }))
+            }
+            Shape::Bag | Shape::BoundedBag { .. } | Shape::Queue { .. } => {
                 let head = Cell { version, content: Content::Count(0) };
                 Self::Items(Arc::new(Items {
                     shape,
@@ -94,6 +99,7 @@ impl Variable {
     pub fn cell(&self, index: u64) -> Option<&Cell> {
         match self {
             Self::One(cell) => (index == 0).then_some(cell),
+            Self::Timer(cell) => (index == 0).then_some(cell),
             Self::Items(items) => (index == 0).then_some(&items.head),
             Self::Array(array) => (index < array.len).then(|| array.get(index as usize)),
             Self::Table(table, _) => Some(table.get(index)),
@@ -103,6 +109,14 @@ impl Variable {
     /// Its items, if it is a bag or a queue.
     pub fn items(&self) -> Option<&Items> {
         if let Self::Items(items) = self { Some(items) } else { None }
+    }
+
+    /// What its cell holds, if it is a timer.
+    pub fn timer(&self) -> Option<&Value> {
+        match self {
+            Self::Timer(cell) if let Content::Value(value) = &cell.content => Some(value),
+            _ => None,
+        }
     }
 
     /// The version of a cell or an item; [`Timestamp::NEVER`] if there is none.
@@ -117,6 +131,7 @@ impl Variable {
     pub fn scan(&self, first: u64, mut found: impl FnMut(&[VarId])) -> Option<u64> {
         match self {
             Self::One(cell) => found(cell.content.refs()),
+            Self::Timer(cell) => found(cell.content.refs()),
             Self::Array(array) => {
                 let number = first as usize / PAGE_CELLS;
                 if number == 0 {
@@ -147,6 +162,7 @@ impl Variable {
     pub fn weight(&self) -> usize {
         match self {
             Self::One(cell) => size_of::<Cell>() + cell.content.weight(),
+            Self::Timer(cell) => size_of::<Cell>() + cell.content.weight(),
             Self::Array(array) => array.pages.len() * PAGE_CELLS * size_of::<Cell>(),
             Self::Table(table, _) => table.written.get_max().map_or(0, |(_, last)| {
                 table.written.len() * (size_of::<Cell>() + last.content.weight())
@@ -165,6 +181,7 @@ impl Variable {
     pub(super) fn swap_cell(&mut self, index: u64, new: &mut Cell) -> Option<()> {
         let old = match self {
             Self::One(cell) if index == 0 => cell,
+            Self::Timer(cell) if index == 0 => Arc::make_mut(cell),
             Self::Items(items) if index == 0 => &mut Arc::make_mut(items).head,
             Self::Array(array) if index < array.len => {
                 let array = Arc::make_mut(array);
@@ -200,6 +217,10 @@ impl Variable {
         match self {
             Self::One(cell) => {
                 Box::new(once(Mutation::Create(var, Shape::One(cell.content), cell.version)))
+            }
+            Self::Timer(ref cell) => {
+                let shape = Shape::Timer(self.timer().cloned().unwrap_or_default());
+                Box::new(once(Mutation::Create(var, shape, cell.version)))
             }
             Self::Array(array) => {
                 let Array { len, fill, pages, .. } = Arc::unwrap_or_clone(array);

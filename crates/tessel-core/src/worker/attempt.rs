@@ -64,10 +64,19 @@ impl Attempt {
                 Content::Value(value) => check_value(value)?,
                 Content::Count(count) => check_amount(*count)?,
             },
-            Shape::Queue { capacity: Some(capacity) } => check_amount(*capacity)?,
-            Shape::Queue { capacity: None } | Shape::Bag | Shape::Table => {}
+            Shape::Timer(cell) => check_value(cell)?,
+            Shape::BoundedBag { .. } | Shape::Queue { .. } => {
+                check_amount(shape.capacity().unwrap_or(0))?
+            }
+            Shape::Bag | Shape::Table => {}
         }
-        self.changes.create(var, shape);
+        match shape {
+            Shape::Timer(cell) => {
+                self.changes.create(var, Shape::Timer(Value::default()));
+                self.changes.change(var.head(), Change::Set(cell));
+            }
+            other => self.changes.create(var, other),
+        }
         Ok(())
     }
 
@@ -100,13 +109,15 @@ impl Attempt {
         let content = match self.changes.created(key.var) {
             Some(Shape::One(content)) => (key.index == 0).then_some(content),
             Some(Shape::Array { len, fill }) => (key.index < *len).then_some(fill),
-            Some(Shape::Bag | Shape::Queue { .. }) => {
+            Some(Shape::Bag | Shape::BoundedBag { .. } | Shape::Queue { .. }) => {
                 (key.index == 0).then_some(const { &Content::Count(0) })
             }
             Some(Shape::Table) if key.index < Shape::TABLE_COUNTERS => {
                 Some(const { &Content::Count(0) })
             }
             Some(Shape::Table) => Some(&*EMPTY),
+            // Its first content is among the changes.
+            Some(Shape::Timer(_)) => (key.index == 0).then_some(&*EMPTY),
             None => match self.view.known(key).and_then(|known| known.exact.as_ref()) {
                 Some(content) => content.as_ref(),
                 None => return Ok(None),
@@ -205,11 +216,10 @@ impl Attempt {
         Ok(())
     }
 
-    pub fn put_bounded(&mut self, queue: VarId, capacity: i64, value: Value) -> Result<(), Halt> {
+    pub fn put_bounded(&mut self, items: Items, capacity: i64, value: Value) -> Result<(), Halt> {
         check_amount(capacity)?;
-        let items = Items::Queue(queue);
         let max = capacity.saturating_sub(self.changes.traffic(items).growth() + 1);
-        self.require(queue.head(), Bounds { max, ..Bounds::ANY }, capacity)?;
+        self.require(items.var().head(), Bounds { max, ..Bounds::ANY }, capacity)?;
         Ok(self.put(items, value)?)
     }
 

@@ -172,6 +172,7 @@ impl Changes {
         for (&var, shape) in &self.created {
             let shape = match (shape, self.cell(var.head())) {
                 (Shape::One(first), Some(change)) => Shape::One(change.applied_to(first)),
+                (Shape::Timer(_), Some(Change::Set(cell))) => Shape::Timer(cell.clone()),
                 _ => shape.clone(),
             };
             parts.entry(var.host).or_default().creates.push((var, shape));
@@ -179,7 +180,7 @@ impl Changes {
         let mut write = |host, write| parts.entry(host).or_default().writes.push(write);
         for (&key, change) in &self.cells {
             match change {
-                _ if matches!(self.created(key.var), Some(Shape::One(_))) => {}
+                _ if matches!(self.created(key.var), Some(Shape::One(_) | Shape::Timer(_))) => {}
                 Change::Set(value) => write(key.host(), Write::Set(key, value.clone())),
                 Change::Add(amount) => write(key.host(), Write::Add(key, *amount)),
             }

@@ -22,6 +22,8 @@ pub enum Error {
     TooLarge { size: usize, limit: usize },
     #[error("an amount cannot be negative, and {0} is")]
     Negative(i64),
+    #[error("the lease has run out or been ended, so the job may be another worker's by now")]
+    LeaseLost,
     #[error("the transaction retried without reading anything, so nothing could ever wake it")]
     EmptyRetry,
     #[error("`atomically` was called inside a transaction's body; pass the outer `tx` instead")]

@@ -28,8 +28,10 @@ mod session;
 mod taken;
 #[cfg(test)]
 mod tests;
+mod timers;
 mod tx;
 mod view;
+mod work_queue;
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::Waker;
@@ -47,6 +49,7 @@ pub use self::resolve::Resolution;
 use self::session::Session;
 pub use self::session::{Forking, Hold, Kind};
 pub use self::tx::Tx;
+pub use self::work_queue::{Claim, Lease, WorkQueue};
 use crate::Time;
 
 /// What a [`Worker`] needs from the world. Only `wake` may call back into the worker.

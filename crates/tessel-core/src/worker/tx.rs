@@ -107,11 +107,15 @@ impl Tx {
     /// Makes a variable, which exists once the transaction commits.
     pub fn create(&self, host: HostId, shape: Shape) -> Result<VarId, Stop> {
         let var = self.worker().session().names.variable(host);
+        self.create_as(var, shape).map(|()| var)
+    }
+
+    /// The same, with an id that the session has just made up.
+    pub(super) fn create_as(&self, var: VarId, shape: Shape) -> Result<(), Stop> {
         self.hold(&[var]);
         self.worker().session().holds.set_uncommitted(var, true);
         self.hold(shape.refs());
-        self.with(|state| Ok(state.attempt.create(var, shape)?))?;
-        Ok(var)
+        self.with(|state| Ok(state.attempt.create(var, shape)?))
     }
 
     /// A plain variable's value.
@@ -155,16 +159,16 @@ impl Tx {
         self.run(|attempt| each(keys, |key| attempt.count(key))).await
     }
 
-    /// Adds an item to a bag or an unbounded queue, without reading it.
+    /// Adds an item to an unbounded bag or queue, without reading it.
     pub fn put(&self, items: Items, value: Value) -> Result<(), Stop> {
         self.hold(value.refs());
         self.with(|state| Ok(state.attempt.put(items, value)?))
     }
 
-    /// Adds an item to a queue made with this capacity. Retries while it is full.
-    pub async fn put_bounded(&self, queue: VarId, capacity: i64, value: Value) -> Result<(), Stop> {
+    /// Adds an item to a bag or queue that was made with this capacity. Retries while it is full.
+    pub async fn put_bounded(&self, items: Items, capacity: i64, value: Value) -> Result<(), Stop> {
         self.hold(value.refs());
-        self.run(|attempt| attempt.put_bounded(queue, capacity, value.clone())).await
+        self.run(|attempt| attempt.put_bounded(items, capacity, value.clone())).await
     }
 
     /// Takes the next item. Retries while there is none.

@@ -134,7 +134,7 @@ impl Body<'_> {
             }
             Step::PutBounded(queue, capacity) => {
                 let item = self.fresh();
-                let result = self.tx.put_bounded(queue, capacity, item.clone()).await;
+                let result = self.tx.put_bounded(Items::Queue(queue), capacity, item.clone()).await;
                 self.record_or(queue.head(), result, |()| Act::Room(true), Act::Room(false))?;
                 self.record(queue.head(), Ok(item), Act::Put)
             }

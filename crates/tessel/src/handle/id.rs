@@ -31,10 +31,24 @@ pub enum Kind {
     Chan = 8,
     /// A [`TSem`](crate::TSem).
     Sem = 9,
+    /// A [`TBoundedBag`](crate::TBoundedBag).
+    BoundedBag = 10,
+    /// A [`TTimer`](crate::TTimer).
+    Timer = 11,
+    /// A [`TWorkQueue`](crate::TWorkQueue).
+    WorkQueue = 12,
+    /// A [`Lease`](crate::Lease).
+    Lease = 13,
+    /// A [`TSpreadMap`](crate::TSpreadMap).
+    SpreadMap = 14,
+    /// A [`TSpreadArray`](crate::TSpreadArray) of variables.
+    SpreadVarArray = 15,
+    /// A [`TSpreadArray`](crate::TSpreadArray) of counters.
+    SpreadCounterArray = 16,
 }
 
 impl Kind {
-    pub(super) const ALL: [Self; 10] = [
+    pub(super) const ALL: [Self; 17] = [
         Self::Var,
         Self::Counter,
         Self::Bag,
@@ -45,6 +59,13 @@ impl Kind {
         Self::MVar,
         Self::Chan,
         Self::Sem,
+        Self::BoundedBag,
+        Self::Timer,
+        Self::WorkQueue,
+        Self::Lease,
+        Self::SpreadMap,
+        Self::SpreadVarArray,
+        Self::SpreadCounterArray,
     ];
 
     fn word(self) -> &'static str {
@@ -59,6 +80,13 @@ impl Kind {
             Self::MVar => "mvar",
             Self::Chan => "chan",
             Self::Sem => "sem",
+            Self::BoundedBag => "bounded-bag",
+            Self::Timer => "timer",
+            Self::WorkQueue => "work-queue",
+            Self::Lease => "lease",
+            Self::SpreadMap => "spread-map",
+            Self::SpreadVarArray => "spread-var-array",
+            Self::SpreadCounterArray => "spread-counter-array",
         }
     }
 }
@@ -73,7 +101,7 @@ impl fmt::Display for Kind {
 /// into a handle.
 ///
 /// It is written `kind:host.maker.serial`, followed, unless that is zero, by a colon and an
-/// element's index, an array's length or a queue's capacity.
+/// element's index, an array's length, a capacity, or a work queue's number of tries.
 ///
 /// ```
 /// let id: tessel::Id = "counter:2.9f3a61c07b5e44d1.7:1500".parse()?;
@@ -85,7 +113,7 @@ impl fmt::Display for Kind {
 pub struct Id {
     pub(crate) kind: Kind,
     pub(crate) var: VarId,
-    /// An element's index, an array's length or a bounded queue's capacity. Otherwise zero.
+    /// An element's index, an array's length, a capacity, or a work queue's number of tries. Otherwise zero.
     pub(crate) extent: u64,
 }
 

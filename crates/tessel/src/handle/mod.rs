@@ -109,9 +109,10 @@ impl AnyHandle {
         Ok(self.id)
     }
 
-    /// A handle on one element of this array.
-    pub(crate) fn element(&self, kind: Kind, index: u64) -> Self {
-        Self { id: Id { kind, var: self.id.var, extent: index }, ..self.clone() }
+    /// A handle on an element of this array, or on a variable that this one will always refer to. It
+    /// shares this handle's hold.
+    pub(crate) fn part(&self, id: Id) -> Self {
+        Self { id, ..self.clone() }
     }
 
     pub(crate) fn pack(&self) -> [u8; PACKED_BYTES] {

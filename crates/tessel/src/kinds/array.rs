@@ -64,7 +64,7 @@ impl<E: Element> TArray<E> {
     }
 
     fn element(&self, index: u64) -> E {
-        E::wrap(self.any.element(E::ALONE, index))
+        E::wrap(self.any.part(Id { kind: E::ALONE, var: self.id().var, extent: index }))
     }
 }
 
@@ -78,6 +78,8 @@ pub trait Element: Handle {
     #[doc(hidden)]
     const ARRAY: Kind;
     #[doc(hidden)]
+    const SPREAD: Kind;
+    #[doc(hidden)]
     fn read_all(tx: &Tx, ids: Vec<Id>) -> impl Future<Output = Attempt<Vec<Self::Content>>> + Send;
 }
 
@@ -86,6 +88,7 @@ impl<T: DeserializeOwned> Element for TVar<T> {
 
     const ALONE: Kind = Kind::Var;
     const ARRAY: Kind = Kind::VarArray;
+    const SPREAD: Kind = Kind::SpreadVarArray;
 
     async fn read_all(tx: &Tx, ids: Vec<Id>) -> Attempt<Vec<T>> {
         let values = tx.core.read_many(&keys(&ids)).await?;
@@ -98,6 +101,7 @@ impl Element for TCounter {
 
     const ALONE: Kind = Kind::Counter;
     const ARRAY: Kind = Kind::CounterArray;
+    const SPREAD: Kind = Kind::SpreadCounterArray;
 
     async fn read_all(tx: &Tx, ids: Vec<Id>) -> Attempt<Vec<i64>> {
         Ok(tx.core.count_many(&keys(&ids)).await?)
@@ -123,7 +127,7 @@ impl Tx {
         self.filled(len, starting_at(fill)?)
     }
 
-    fn filled<E: Element>(&self, len: u64, fill: Content) -> Attempt<TArray<E>> {
+    pub(super) fn filled<E: Element>(&self, len: u64, fill: Content) -> Attempt<TArray<E>> {
         if len > ARRAY_LEN {
             return Err(Error::TooLarge { size: len as usize, limit: ARRAY_LEN as usize }.into());
         }

@@ -11,10 +11,11 @@ use tessel_wire::Shape;
 use crate::handle::typed_handle;
 use crate::{AnyHandle, Attempt, Kind, Result, Tessel, Tx};
 
-/// Items that many transactions can put and take at once: the job queue to reach for.
+/// Items that many transactions can put and take at once.
 ///
 /// Each taker is lent a different item, the oldest that is free, so takers almost never conflict.
-/// For a strict order there is [`TQueue`](crate::TQueue).
+/// For a strict order there is [`TQueue`](crate::TQueue), and for jobs that must outlive their
+/// workers there is [`TWorkQueue`](crate::TWorkQueue).
 ///
 /// ```
 /// # #[tokio::main(flavor = "current_thread")]

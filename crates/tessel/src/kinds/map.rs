@@ -14,7 +14,7 @@ use tessel_wire::{ClusterId, HostId, Key, Shape, Value};
 use twox_hash::XxHash64;
 
 use crate::handle::typed_handle;
-use crate::{AnyHandle, Attempt, Dynamic, Kind, Result, Tessel, Tx, readdress};
+use crate::{AnyHandle, Attempt, Dynamic, Id, Kind, Result, Tessel, Tx, readdress};
 
 /// The index of the count of the keys that have been added or removed, which is the head.
 const TURNOVER: u64 = 0;
@@ -50,10 +50,10 @@ typed_handle!([K, V] TMap<K, V>, Kind::Map);
 
 /// Where a [page](TMap::page) of a map starts. The default is the first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Cursor(u64);
+pub struct Cursor(pub(super) u64);
 
 /// Some of a map's entries, and where the next page starts.
-type Page<K, V> = (Vec<(K, V)>, Option<Cursor>);
+pub(super) type Page<K, V> = (Vec<(K, V)>, Option<Cursor>);
 
 /// The cell that a key hashes to, as read, with the key's own entry taken out.
 struct Slot<V> {
@@ -114,9 +114,7 @@ impl<K: Serialize, V: DeserializeOwned> TMap<K, V> {
 
     async fn slot(&self, tx: &Tx, key: &K) -> Attempt<Slot<V>> {
         let (id, given) = (tx.admit(self)?, tx.encode(key)?);
-        let mut key: Dynamic = tx.decode(&given, id)?;
-        make_canonical(tx, &mut key)?;
-        let canonical = tx.encode(&key)?;
+        let canonical = canonical_key(tx, &given, id)?;
         let cell_of = |key: &Value| id.var.at(index_of(key.clone()));
         let cell = cell_of(&canonical);
         if canonical == given {
@@ -137,6 +135,13 @@ impl<K: Serialize, V: DeserializeOwned> TMap<K, V> {
         let value = at.map(|at| others.remove(at).1);
         Ok(Slot { cell, key: tx.decode(key, self.id())?, value, others })
     }
+}
+
+/// The one encoding of every key that equals `given`, which is a key of the map `id`.
+pub(super) fn canonical_key(tx: &Tx, given: &Value, id: Id) -> Result<Value> {
+    let mut key: Dynamic = tx.decode(given, id)?;
+    make_canonical(tx, &mut key)?;
+    tx.encode(&key)
 }
 
 /// Gives equal keys one encoding: it sorts the entries of each map, and drops the sign of a zero.

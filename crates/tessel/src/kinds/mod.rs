@@ -2,16 +2,21 @@
 
 mod array;
 mod bag;
+mod bounded_bag;
 mod chan;
 mod counter;
 mod map;
 mod mvar;
 mod queue;
 mod sem;
+mod spread;
+mod timer;
 mod var;
+mod work_queue;
 
 pub use array::{Element, TArray};
 pub use bag::TBag;
+pub use bounded_bag::TBoundedBag;
 pub use chan::TChan;
 pub use counter::TCounter;
 pub(crate) use map::index_of;
@@ -19,4 +24,8 @@ pub use map::{Cursor, TMap};
 pub use mvar::TMVar;
 pub use queue::TQueue;
 pub use sem::TSem;
+pub(crate) use spread::Directories;
+pub use spread::{TSpreadArray, TSpreadMap};
+pub use timer::{TTimer, Target};
 pub use var::TVar;
+pub use work_queue::{Claim, Lease, TWorkQueue, Undecodable};

@@ -48,7 +48,7 @@ impl<T> TQueue<T> {
         tx.operation("`TQueue::push`", async move {
             let (items, item) = (self.items(tx)?, tx.encode(item.borrow())?);
             match self.capacity() {
-                Some(most) => Ok(tx.core.put_bounded(self.id().var, as_count(most), item).await?),
+                Some(most) => Ok(tx.core.put_bounded(items, as_count(most), item).await?),
                 None => Ok(tx.core.put(items, item)?),
             }
         })
@@ -91,7 +91,7 @@ impl<T> TQueue<T> {
     }
 }
 
-fn as_count(capacity: u64) -> i64 {
+pub(super) fn as_count(capacity: u64) -> i64 {
     capacity.try_into().unwrap_or(i64::MAX)
 }
 

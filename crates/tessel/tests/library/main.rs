@@ -1,6 +1,7 @@
 //! The library against real nodes, with real sockets and logs, inside the test's process.
 
 mod blocking;
+mod collections;
 mod contention;
 mod errors;
 mod faults;
@@ -11,4 +12,5 @@ mod names;
 mod nodes;
 mod semantics;
 mod support;
+mod timers;
 mod toolbox;

@@ -88,11 +88,7 @@ impl Demand {
 
     fn add_part(&mut self, part: &Part) {
         self.keys += part.conditions.len() + part.creates.len() + part.writes.len();
-        for (_, shape) in &part.creates {
-            if let Shape::One(content) | Shape::Array { fill: content, .. } = shape {
-                self.bytes += content.weight();
-            }
-        }
+        self.bytes += part.creates.iter().map(|(_, shape)| shape.weight()).sum::<usize>();
         for write in &part.writes {
             if let Write::Set(_, value) | Write::Put(_, value) = write {
                 self.bytes += value.weight();

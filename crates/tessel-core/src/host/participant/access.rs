@@ -68,7 +68,7 @@ impl<'a> Preview<'a> {
     /// The most that a count may reach.
     fn capacity(&self, key: Key) -> i64 {
         match (key.index == 0).then(|| self.collection(key.var)) {
-            Some(Ok(Shape::Queue { capacity: Some(capacity) })) => *capacity,
+            Some(Ok(shape)) => shape.capacity().unwrap_or(i64::MAX),
             _ => i64::MAX,
         }
     }
@@ -113,11 +113,17 @@ impl<'a> Preview<'a> {
     fn add_write(&self, write: &Write, accesses: &mut Vec<KeyAccess>) -> Result<(), Refusal> {
         let change = |key, access, delta| KeyAccess { delta, ..KeyAccess::new(key, access) };
         let at_end = |var, end| match self.collection(var)? {
-            Shape::Bag => Ok(Access::CHANGE),
-            _ => Ok(end),
+            Shape::Queue { .. } => Ok(end),
+            _ => Ok(Access::CHANGE),
         };
         match *write {
-            Write::Set(key, _) => match self.content(key)? {
+            Write::Set(key, ref value) => match self.content(key)? {
+                _ if key.index == 0
+                    && !Delivery::is_valid(key.var, value)
+                    && self.variable(key.var).and_then(Variable::timer).is_some() =>
+                {
+                    return Err(Refusal::WrongKind(key));
+                }
                 Content::Value(_) => accesses.push(KeyAccess::new(key, Access::WRITE)),
                 Content::Count(_) => return Err(Refusal::WrongKind(key)),
             },
@@ -153,8 +159,11 @@ pub fn is_well_formed(host: HostId, part: &Part) -> bool {
             && match shape {
                 Shape::One(content) => storable(content),
                 Shape::Array { len, fill } => *len <= limits::ARRAY_LEN && storable(fill),
+                Shape::Timer(cell) => fits(cell) && Delivery::is_valid(*var, cell),
                 Shape::Bag | Shape::Table => true,
-                Shape::Queue { capacity } => capacity.is_none_or(|capacity| capacity >= 0),
+                Shape::BoundedBag { .. } | Shape::Queue { .. } => {
+                    shape.capacity().unwrap_or(0) >= 0
+                }
             }
     };
     let writable = |write: &Write| match write {

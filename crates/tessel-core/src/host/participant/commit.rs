@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use tessel_wire::host::{Proposal, Reply, Vote};
 use tessel_wire::log::{Arrival, Mutation, Outcome};
-use tessel_wire::{Cell, Content, Key, Timestamp, Write};
+use tessel_wire::{Cell, Content, Key, Shape, Timestamp, Write};
 
 use super::recovery::Recovery;
 use super::validate::Valid;
@@ -18,6 +18,7 @@ use super::{Participant, Prepared, View};
 use crate::host::Step;
 use crate::host::request::Asker;
 use crate::rules::Rule;
+use crate::state::Variable;
 
 impl Participant {
     /// Commits a transaction that has no other participant. Returns the keys that it changed.
@@ -42,7 +43,7 @@ impl Participant {
     }
 
     /// Advances the clock for a new transaction, and returns its new reading.
-    fn accept(&mut self, valid: &Valid, step: &mut Step) -> Timestamp {
+    pub(super) fn accept(&mut self, valid: &Valid, step: &mut Step) -> Timestamp {
         let id = valid.proposal.id;
         debug_assert!(step.state().outcome(id).is_none(), "a part is accepted at most once");
         let timestamp = self.clock.next(id.born, step.now);
@@ -60,8 +61,20 @@ impl Participant {
         self.intents.insert(prepared);
     }
 
-    /// Carries out an accepted part. Returns the keys that it changed or created.
+    /// Carries out an accepted part, and logs its outcome. Returns the keys that it changed or created.
     pub(super) fn apply(
+        &mut self,
+        proposal: &Proposal,
+        timestamp: Timestamp,
+        step: &mut Step,
+    ) -> Vec<Key> {
+        let changed = self.apply_part(proposal, timestamp, step);
+        self.record(proposal, timestamp, step);
+        changed
+    }
+
+    /// As [`Self::apply`], but it logs no outcome for the proposal itself.
+    pub(super) fn apply_part(
         &mut self,
         proposal: &Proposal,
         timestamp: Timestamp,
@@ -71,7 +84,11 @@ impl Participant {
         // An earlier leader may have shown this timestamp as the version of something else.
         let version = timestamp.max(self.clock.first());
         for (var, shape) in &proposal.part.creates {
-            step.speculative.mutation(Mutation::Create(*var, shape.clone(), version));
+            let shape = match shape {
+                Shape::Timer(cell) => Shape::Timer(self.resolve_delay(cell, step.now)),
+                other => other.clone(),
+            };
+            step.speculative.mutation(Mutation::Create(*var, shape, version));
             if proposal.trace < step.state().trace() {
                 step.speculative.mutation(Mutation::Born(*var, proposal.trace));
             }
@@ -88,7 +105,6 @@ impl Participant {
                 .mutation(Mutation::Outcome(member.id, Some(Outcome::Committed(timestamp))));
         }
         changed.extend(writes.filter_map(|write| self.write(write, version, step)));
-        self.record(proposal, timestamp, step);
         self.clock.note_unflushed(version, step);
         changed.extend(proposal.part.creates.iter().map(|(var, _)| var.head()));
         changed
@@ -113,8 +129,13 @@ impl Participant {
             Write::Put(..) => 1,
             Write::Take(_) => -1,
         };
-        let old = step.state().cell(key).expect("a valid part writes to cells that exist");
+        let variable = step.state().variable(key.var);
+        let old = variable.and_then(|variable| variable.cell(key.index));
+        let old = old.expect("a valid part writes to cells that exist");
         let content = match (write, &old.content) {
+            (Write::Set(_, cell), _) if let Some(Variable::Timer(_)) = variable => {
+                Content::Value(self.resolve_delay(cell, step.now))
+            }
             (Write::Set(_, value), _) => Content::Value(value.clone()),
             (_, Content::Count(count)) => Content::Count(count.saturating_add(delta)),
             (_, Content::Value(_)) => unreachable!("a valid part adds only to counts"),

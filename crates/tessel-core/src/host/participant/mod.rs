@@ -2,7 +2,7 @@
 //!
 //! A query goes through [`read`]. A commit goes through [`access`], [`validate`] and [`commit`]. If it
 //! has other participants it leaves [`intents`], and goes on to [`vote`] and [`outcome`]. Every
-//! reply leaves by the [`outbox`]. A [`batch`] is one transaction to all of these.
+//! reply leaves by the [`outbox`]. A [`batch`] is one transaction to all of these, and so is a timer's [`firing`].
 //!
 //! The scheduler is consulted through [`ReadPolicy`], [`CommitPolicy`] and the argument of
 //! [`Participant::vote`]. These invariants hold whatever it answers:
@@ -19,6 +19,7 @@ mod batch;
 mod clock;
 mod commit;
 mod escrow;
+mod firing;
 mod history;
 mod intents;
 mod outbox;
@@ -34,12 +35,13 @@ use std::collections::{BTreeMap, VecDeque};
 
 use tessel_wire::host::{FromHost, Reply, Request};
 use tessel_wire::log::Outcome;
-use tessel_wire::{HostId, NodeId, Term, Timestamp, TxId};
+use tessel_wire::{HostId, NodeId, Term, Timestamp, TxId, WallTime};
 
 pub use self::access::KeyAccess;
 use self::access::Preview;
 use self::batch::BatchMembers;
 use self::clock::HostClock;
+pub use self::firing::Unfired;
 use self::history::History;
 pub use self::intents::{Intents, Prepared};
 pub use self::outbox::Outbox;
@@ -51,8 +53,8 @@ pub use self::validate::{CommitPolicy, Objection, Obstacle};
 pub use self::vote::DurableVote;
 use super::Step;
 use super::request::Asker;
-use crate::Time;
 use crate::state::{Position, SpeculativeState, State};
+use crate::{Time, WallClock};
 
 /// Everything that the scheduler may see of the kernel. It can change none of it.
 #[derive(Clone, Copy)]
@@ -68,6 +70,7 @@ pub struct Participant {
     host: HostId,
     term: Term,
     clock: HostClock,
+    wall_clock: WallClock,
     intents: Intents,
     members: BatchMembers,
     history: History,
@@ -90,6 +93,7 @@ impl Participant {
             host,
             term,
             clock: HostClock::new(step),
+            wall_clock: WallClock::default(),
             intents: Intents::default(),
             members: BatchMembers::default(),
             history: History::default(),
@@ -123,13 +127,18 @@ impl Participant {
         }
     }
 
-    /// Returns `image` with the prepared transactions that `is_in` selects committed.
-    pub fn commit_prepared(host: HostId, image: State, is_in: impl Fn(TxId) -> bool) -> State {
+    /// Returns `image` with the prepared transactions that `is_in` selects committed at the time `now`.
+    pub fn commit_prepared(
+        host: HostId,
+        (image, now): (State, WallTime),
+        is_in: impl Fn(TxId) -> bool,
+    ) -> State {
         let prepared = image.outcomes().filter(|(_, it)| matches!(it, Outcome::Prepared(_)));
         let ids: Vec<_> = prepared.map(|(id, _)| id).filter(|&id| is_in(id)).collect();
         let mut speculative = SpeculativeState::new(image);
         let mut step = Step { speculative: &mut speculative, now: Time(0) };
         let mut participant = Self::new(host, Term(0), 0, &mut step);
+        participant.wall_clock = WallClock { reading: now, at: step.now };
         for id in ids {
             let timestamp = participant.cast_vote(id, step.now);
             participant.finish(id, timestamp, &mut step);
@@ -178,9 +187,9 @@ impl Participant {
     /// Takes the replies that are ready to send.
     pub fn drain_replies(&mut self, now: Time) -> impl Iterator<Item = (NodeId, FromHost)> {
         let (host, term, clock) = (self.host, self.term, self.clock.cluster_time(now));
-        (self.outbox.drain()).map(move |(Asker { node, id }, reply)| {
-            (node, FromHost { host, id, term, clock, reply })
-        })
+        self.outbox.drain().filter(|(asker, _)| asker.node != Asker::LEADER).map(
+            move |(Asker { node, id }, reply)| (node, FromHost { host, id, term, clock, reply }),
+        )
     }
 
     /// Answers every outstanding request, including the votes and requests that the scheduler held.

@@ -83,6 +83,8 @@ pub fn wake_dormant_for(work: &Work, step: &mut Step) -> bool {
             let created = proposal.part.creates.iter().map(|(var, _)| *var);
             wake_dormant(proposal.part.touched().chain(created), step)
         }
+        // A firing loads its own variables.
+        Work::Fire(_) => true,
         Work::Query(_, query) => match &**query {
             Query::Read { asks, .. } => wake_dormant(asks.iter().map(|ask| ask.key.var), step),
             Query::Extend { conditions, .. } | Query::Confirm { conditions, .. } => {

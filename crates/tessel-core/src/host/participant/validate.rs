@@ -13,7 +13,7 @@ use tessel_wire::{Access, Bounds, Refusal, TxId};
 
 use super::access::{self, KeyAccess, Preview};
 use super::escrow::{self, Verdict};
-use super::{Participant, reclaim};
+use super::{Participant, firing, reclaim};
 use crate::host::Step;
 use crate::host::request::{Asker, Wait};
 use crate::rules::Rule;
@@ -97,7 +97,9 @@ impl Participant {
         }
         for access in &accesses {
             policy.check(access)?;
-            self.check_intents(access, &preview)?;
+            if proposal.id.session != firing::LEADER || Rule::FiringWaitsForIntents.kept() {
+                self.check_intents(access, &preview)?;
+            }
         }
         Ok(Valid { proposal, accesses })
     }

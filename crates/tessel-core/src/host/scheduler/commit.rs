@@ -4,8 +4,8 @@
 //! may wait for them. A prepare is refused instead, because the older transaction may be waiting for
 //! its intents on another host.
 
-use tessel_wire::Access;
 use tessel_wire::host::Proposal;
+use tessel_wire::{Access, Priority};
 
 use super::Scheduler;
 use crate::host::participant::{CommitPolicy, KeyAccess, Objection};
@@ -46,6 +46,32 @@ impl CommitPolicy for CommitAttempt<'_> {
             Err(Objection::Conflict)
         } else {
             Err(Objection::Wait(Wait::Queued(key, access)))
+        }
+    }
+}
+
+/// The policy for one attempt to fire a timer. A firing waits for older transactions' locks, and is
+/// never refused: it is made afresh at each attempt, so it has read nothing that could go stale.
+pub struct FiringAttempt<'a> {
+    scheduler: &'a Scheduler,
+    priority: Priority,
+}
+
+impl Scheduler {
+    pub fn start_firing(&self, priority: Priority) -> FiringAttempt<'_> {
+        FiringAttempt { scheduler: self, priority }
+    }
+}
+
+impl CommitPolicy for FiringAttempt<'_> {
+    fn refuses(&self, _: &[KeyAccess]) -> bool {
+        false
+    }
+
+    fn check(&self, &KeyAccess { key, access, .. }: &KeyAccess) -> Result<(), Objection> {
+        match self.scheduler.locks.has_older(key, access, self.priority) {
+            true => Err(Objection::Wait(Wait::Queued(key, access))),
+            false => Ok(()),
         }
     }
 }

@@ -231,7 +231,7 @@ impl Scheduler {
     }
 
     /// Drops a request if it is still waiting, and tells its gateway so.
-    pub(super) fn cancel(&mut self, asker: Asker) {
+    pub fn cancel(&mut self, asker: Asker) {
         self.lift_barrier(asker);
         if let Some(pending) = self.take_waiter(asker) {
             self.notified.extend(pending.waited.map(Wait::key));
@@ -253,6 +253,7 @@ fn priority_of(work: &Work) -> Priority {
     match work {
         Work::Query(priority, _) => *priority,
         Work::Commit(proposal) => proposal.priority,
+        Work::Fire(firing) => firing.priority,
     }
 }
 
@@ -261,5 +262,6 @@ fn deadline_of(work: &Work, arrived: Time) -> Option<Time> {
     match work {
         Work::Query(_, query) => items::speculative_take_deadline(query, arrived),
         Work::Commit(_) => Some(arrived + timing::COMMIT_WAIT_TIMEOUT),
+        Work::Fire(_) => None,
     }
 }

@@ -35,6 +35,16 @@ impl Names {
         TxId::new(self.clock.draw(now), self.session, hosts)
     }
 
+    /// Ids that differ only in their serials, which are consecutive.
+    pub fn variables<const N: usize>(&mut self, host: HostId) -> [VarId; N] {
+        loop {
+            let vars: [_; N] = std::array::from_fn(|_| self.variable(host));
+            if vars.is_sorted_by_key(|var| var.serial) {
+                return vars;
+            }
+        }
+    }
+
     pub fn variable(&mut self, host: HostId) -> VarId {
         self.variables_made += 1;
         // Maker 0 is kept for the variables that hosts are born with.

@@ -128,8 +128,8 @@ fn an_abandoned_take_is_reused_and_only_a_first_attempt_returns_its_loan() {
 fn a_bounded_queue_parks_when_full_but_a_pop_makes_room() {
     let mut s = start!(async |tx| {
         tx.pop(QUEUE).await?;
-        tx.put_bounded(X.var, 2, value("fits")).await?;
-        tx.put_bounded(X.var, 2, value("does not")).await
+        tx.put_bounded(Items::Queue(X.var), 2, value("fits")).await?;
+        tx.put_bounded(Items::Queue(X.var), 2, value("does not")).await
     });
     s.serve(X, next_after(&[]), item(4, "stored"));
     s.serve(X, Want::Within(Bounds { max: 1, ..Bounds::ANY }), found([(Found::Count(2), 6)], 10));

@@ -1,0 +1,106 @@
+//! Firing a timer.
+//!
+//! A firing is a one-host transaction that the leader proposes for itself: it empties the timer's
+//! cell, and puts the item in the timer's target. It is validated and logged like any other.
+//!
+//! - A timer fires at most once each time that it is armed. Both writes are in one entry of the log,
+//!   and wait for any undecided transaction that has read or written the cell.
+//! - A timer does not fire before this leader's wall clock shows its due time.
+//!
+//! No one will ask about a firing, so it leaves no outcome. If it is lost with its leader, the timer
+//! is still armed at the next leader, which fires it again.
+
+use std::sync::Arc;
+
+use tessel_wire::host::Proposal;
+use tessel_wire::*;
+
+use super::{CommitPolicy, Obstacle, Participant, wake_dormant};
+use crate::host::Step;
+use crate::host::request::{Firing, Wait};
+use crate::rules::Rule;
+use crate::state::Variable;
+use crate::{Time, WallClock};
+
+/// The session in whose name a leader proposes its firings.
+pub const LEADER: SessionId = SessionId(0);
+
+/// Why a timer has not fired.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unfired {
+    /// The timer is not due. The wall clock may have been set back.
+    NotDue,
+    /// A lock or an intent is in the way, or the target is full.
+    Wait(Wait),
+    /// A backup has paused commits, or the timer or its target has yet to be read from the disk.
+    Busy,
+}
+
+impl Participant {
+    pub fn wall_clock(&self) -> WallClock {
+        self.wall_clock
+    }
+
+    pub fn set_wall_clock(&mut self, wall_clock: WallClock) {
+        self.wall_clock = wall_clock;
+    }
+
+    /// A priority that is younger than those of the transactions that this host has seen.
+    pub fn draw_priority(&self, now: Time) -> Priority {
+        Priority { drawn: self.clock.next(Timestamp::NEVER, now), session: LEADER }
+    }
+
+    /// Fires a timer if it is due. Returns the keys that changed.
+    pub fn fire(
+        &mut self,
+        firing: Firing,
+        policy: &impl CommitPolicy,
+        step: &mut Step,
+    ) -> Result<Vec<Key>, Unfired> {
+        let Firing { timer, target, .. } = firing;
+        let (due, _) = step.state().timers().get(timer).ok_or(Unfired::NotDue)?;
+        if self.wall_clock.read(step.now) < due.time && Rule::TimersWaitUntilDue.kept() {
+            return Err(Unfired::NotDue);
+        }
+        if !wake_dormant([timer, target].into_iter(), step) {
+            return Err(Unfired::Busy);
+        }
+        let proposal = self.propose(firing, step);
+        let valid = self.validate(&proposal, policy, step).map_err(|obstacle| match obstacle {
+            Obstacle::Wait(wait) => Unfired::Wait(wait),
+            // The proposal was made from the state as it is, so only a full target can refuse it.
+            Obstacle::Refuse(_) => Unfired::Wait(Wait::Blocked(target.head())),
+            _ => Unfired::Busy,
+        })?;
+        let timestamp = self.accept(&valid, step);
+        Ok(self.apply_part(&proposal, timestamp, step))
+    }
+
+    fn propose(&self, Firing { timer, priority, .. }: Firing, step: &Step) -> Arc<Proposal> {
+        let (cell, state) = (timer.head(), step.state());
+        // Only a faulty client can name a target that is no bag or queue. Its item is dropped.
+        let put = (state.variable(timer).and_then(Variable::timer).and_then(Delivery::of))
+            .filter(|it| state.variable(it.target).and_then(Variable::items).is_some())
+            .map(|Delivery { target, item, .. }| Write::Put(target, item));
+        let part = Part {
+            conditions: vec![ReadCondition::Version(cell, state.version(cell))],
+            writes: [Write::Set(cell, Value::default())].into_iter().chain(put).collect(),
+            ..Part::default()
+        };
+        Arc::new(Proposal {
+            id: TxId { born: self.clock.last().max(state.watermark()), session: LEADER, seal: 0 },
+            priority,
+            hosts: vec![self.host],
+            part,
+            trace: state.trace(),
+            members: Vec::new(),
+        })
+    }
+
+    /// What to store when `cell` is written to a timer. A delay becomes a due time.
+    pub(super) fn resolve_delay(&self, cell: &Value, now: Time) -> Value {
+        let Some(delivery) = Delivery::of(cell) else { return cell.clone() };
+        let due = Due::At(delivery.due.resolve(self.wall_clock.read(now)));
+        Delivery { due, ..delivery }.to_cell()
+    }
+}

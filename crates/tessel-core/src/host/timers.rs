@@ -1,0 +1,238 @@
+//! Deciding when to fire the timers that are due. Like the scheduler, this cannot change the state.
+//!
+//! Due timers are taken from the state's index into one backlog for each target, and the targets take
+//! turns. A firing that meets a lock or an intent waits at that key, like any commit. While a firing
+//! waits at its target, the rest of that target's backlog is not tried, so a full queue costs one
+//! attempt for each change however many timers are due. A firing that waits at its own timer holds up
+//! no other.
+//!
+//! Firings go in slices, and only a few slices may be waiting for the disk. So they take a bounded
+//! share of each turn of the event loop, and of each flush.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use rustc_hash::FxHashMap;
+use tessel_wire::{Key, Priority, RequestId, VarId, WallTime};
+
+use super::participant::Unfired;
+use super::request::{Asker, Firing, Wait};
+use crate::rules::Rule;
+use crate::state::{Deadline, Position, SpeculativeState, State};
+use crate::{Time, WallClock, timing};
+
+/// A slice ends after this many attempts, or once it has logged this many bytes.
+pub const SLICE_FIRINGS: usize = 256;
+const SLICE_BYTES: usize = 256 << 10;
+const MAX_UNFLUSHED_SLICES: usize = 2;
+/// How many due timers one slice takes from the index.
+const MAX_TAKEN: usize = 4 * SLICE_FIRINGS;
+
+/// See the [module](self).
+#[derive(Clone, Debug, Default)]
+pub struct Timers {
+    /// Every armed timer that comes before this deadline is in `due`. With `None`, they all are.
+    cursor: Option<Deadline>,
+    /// The timers that have been taken from the index, and have not fired.
+    due: FxHashMap<VarId, DueTimer>,
+    backlogs: FxHashMap<VarId, Backlog>,
+    /// The targets that have a timer to try.
+    runnable: VecDeque<VarId>,
+    /// The targets whose last firing found the host busy, and when to go on with each.
+    postponed: VecDeque<(Time, VarId)>,
+    /// Where each slice that is not yet durable ends.
+    unflushed: VecDeque<Position>,
+    /// How many firings are waiting in the scheduler.
+    waiting: usize,
+    last_id: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct DueTimer {
+    deadline: Deadline,
+    firing: Firing,
+    asker: Asker,
+    wait: Option<Wait>,
+}
+
+/// One target's due timers.
+#[derive(Clone, Debug, Default)]
+struct Backlog {
+    untried: BTreeSet<Deadline>,
+    /// How many firings are waiting at the target, or are postponed.
+    stalled: usize,
+    is_runnable: bool,
+}
+
+/// What is left of one slice of firings.
+pub struct Slice {
+    attempts: usize,
+    start: Position,
+    max_batch_bytes: usize,
+}
+
+impl Timers {
+    pub fn new(state: &State) -> Self {
+        Self {
+            cursor: state.timers().first().filter(|_| Rule::TimersAreInherited.kept()),
+            ..Self::default()
+        }
+    }
+
+    /// How many of the scheduler's waiters are firings.
+    pub fn waiting(&self) -> usize {
+        self.waiting
+    }
+
+    /// When there is next a slice to start.
+    pub fn next_timer(&self, clock: WallClock) -> Time {
+        if !self.runnable.is_empty() && self.unflushed.len() < MAX_UNFLUSHED_SLICES {
+            return Time(0);
+        }
+        let due = self.cursor.map(|deadline| clock.reaches(deadline.time));
+        due.into_iter().chain(self.postponed.front().map(|it| it.0)).fold(Time::NEVER, Time::min)
+    }
+
+    /// Takes the timers that have come due, to be fired with this priority.
+    pub fn start_slice(
+        &mut self,
+        priority: Priority,
+        clock: WallClock,
+        speculative: &SpeculativeState,
+        now: Time,
+    ) -> Slice {
+        while let Some((_, target)) = self.postponed.pop_front_if(|(until, _)| *until <= now) {
+            self.update(target, |backlog| backlog.stalled -= 1);
+        }
+        let state = speculative.state();
+        for _ in 0..MAX_TAKEN {
+            let Some(next) = self.cursor.filter(|it| it.time <= clock.read(now)) else { break };
+            self.cursor = state.timers().after(next);
+            self.take(next.timer, priority, clock.read(now), state);
+        }
+        Slice {
+            attempts: if self.unflushed.len() < MAX_UNFLUSHED_SLICES { SLICE_FIRINGS } else { 0 },
+            start: speculative.head(),
+            max_batch_bytes: speculative.batch_bytes() + SLICE_BYTES,
+        }
+    }
+
+    /// The next firing to attempt. The caller calls again until there is none.
+    pub fn next_firing(
+        &mut self,
+        slice: &mut Slice,
+        speculative: &SpeculativeState,
+    ) -> Option<(Asker, Firing)> {
+        while slice.attempts > 0
+            && speculative.batch_bytes() < slice.max_batch_bytes
+            && let Some(target) = self.runnable.pop_front()
+        {
+            let mut next = None;
+            self.update(target, |backlog| {
+                backlog.is_runnable = false;
+                next = (backlog.stalled == 0).then(|| backlog.untried.pop_first()).flatten();
+            });
+            if let Some(due) = next.map(|deadline| self.due[&deadline.timer]) {
+                slice.attempts -= 1;
+                return Some((due.asker, due.firing));
+            }
+        }
+        self.unflushed.extend(Some(speculative.head()).filter(|&end| end != slice.start));
+        None
+    }
+
+    /// Notes that a timer did not fire. Returns where its firing is to wait, if anywhere.
+    pub fn on_unfired(&mut self, timer: VarId, unfired: Unfired, now: Time) -> Option<Wait> {
+        let DueTimer { deadline, firing: Firing { target, .. }, .. } = *self.due.get(&timer)?;
+        let wait = if let Unfired::Wait(wait) = unfired { Some(wait) } else { None };
+        self.set_wait(timer, wait);
+        match unfired {
+            Unfired::Wait(_) => {}
+            Unfired::NotDue => {
+                self.forget(timer);
+                self.rewind(deadline);
+            }
+            Unfired::Busy => {
+                self.postponed.push_back((now + timing::SWEEP_INTERVAL, target));
+                self.update(target, |backlog| {
+                    backlog.untried.insert(deadline);
+                    backlog.stalled += 1;
+                });
+            }
+        }
+        wait
+    }
+
+    /// Notes that a key has changed. If it is the cell of a due timer, the firing of its old content is
+    /// void, and is returned.
+    pub fn on_changed(
+        &mut self,
+        key: Key,
+        priority: Priority,
+        now: WallTime,
+        state: &State,
+    ) -> Option<Asker> {
+        let void = self.forget(key.var);
+        match state.timers().get(key.var) {
+            // Moving the cursor back for this one would have the whole backlog read again.
+            Some((deadline, _)) if deadline.time <= now => self.take(key.var, priority, now, state),
+            Some((deadline, _)) => self.rewind(deadline),
+            None => {}
+        }
+        void
+    }
+
+    /// Notes how much of the log is durable.
+    pub fn settle(&mut self, durable: Position) {
+        while self.unflushed.pop_front_if(|end| *end <= durable).is_some() {}
+    }
+
+    /// Changes a target's backlog, and keeps `runnable` in step with it.
+    fn update(&mut self, target: VarId, change: impl FnOnce(&mut Backlog)) {
+        let backlog = self.backlogs.entry(target).or_default();
+        change(backlog);
+        if backlog.stalled > 0 || backlog.is_runnable {
+            return;
+        }
+        if backlog.untried.is_empty() {
+            self.backlogs.remove(&target);
+        } else {
+            backlog.is_runnable = true;
+            self.runnable.push_back(target);
+        }
+    }
+
+    /// Has the index read again from `deadline` on.
+    fn rewind(&mut self, deadline: Deadline) {
+        self.cursor = Some(self.cursor.map_or(deadline, |cursor| cursor.min(deadline)));
+    }
+
+    /// Adds a timer to its target's backlog, if it is due and is not there already.
+    fn take(&mut self, timer: VarId, priority: Priority, now: WallTime, state: &State) {
+        let Some((deadline, target)) = state.timers().get(timer) else { return };
+        if now < deadline.time || self.due.contains_key(&timer) {
+            return;
+        }
+        self.last_id += 1;
+        let (firing, asker) = (Firing { timer, target, priority }, RequestId(self.last_id));
+        let asker = Asker { node: Asker::LEADER, id: asker };
+        self.due.insert(timer, DueTimer { deadline, firing, asker, wait: None });
+        self.update(target, |backlog| _ = backlog.untried.insert(deadline));
+    }
+
+    /// Notes where a firing is waiting now.
+    fn set_wait(&mut self, timer: VarId, wait: Option<Wait>) {
+        let Some(due) = self.due.get_mut(&timer) else { return };
+        let (target, old) = (due.firing.target, std::mem::replace(&mut due.wait, wait));
+        self.waiting = self.waiting + usize::from(wait.is_some()) - usize::from(old.is_some());
+        let at_target =
+            |wait: Option<Wait>| usize::from(wait.map(Wait::key) == Some(target.head()));
+        self.update(target, |it| it.stalled = it.stalled + at_target(wait) - at_target(old));
+    }
+
+    fn forget(&mut self, timer: VarId) -> Option<Asker> {
+        self.set_wait(timer, None);
+        let due = self.due.remove(&timer)?;
+        self.update(due.firing.target, |backlog| _ = backlog.untried.remove(&due.deadline));
+        Some(due.asker)
+    }
+}

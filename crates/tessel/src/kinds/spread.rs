@@ -1,0 +1,308 @@
+//! A map and an array that are spread over several hosts.
+//!
+//! Each is a *directory*: a variable that lists its *parts*, which are ordinary maps or arrays. A
+//! directory never changes, so a connection reads it once and remembers it. From then on an
+//! operation involves only the host of the part that it uses.
+
+use std::borrow::Borrow;
+use std::collections::HashMap;
+use std::marker::PhantomData;
+use std::sync::Arc;
+
+use futures_util::future::try_join_all;
+use parking_lot::Mutex;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tessel_wire::{Content, HostId, Shape, VarId};
+
+use super::counter::starting_at;
+use super::map::{Cursor, Page, canonical_key, index_of};
+use crate::handle::typed_handle;
+use crate::{
+    AnyHandle, Attempt, Element, Error, Handle, Id, Kind, Result, TArray, TCounter, TMap, TVar,
+    Tessel, Tx, value,
+};
+
+/// A connection that has read more directories than this forgets them all, and reads them again.
+const MAX_DIRECTORIES: usize = 4096;
+
+/// The parts of each directory that a connection has read.
+#[derive(Default)]
+pub(crate) struct Directories(Mutex<HashMap<VarId, Arc<[Id]>>>);
+
+/// A [`TMap`] whose entries are spread evenly over several hosts, by the hash of their keys.
+///
+/// It can hold as much, and commit as fast, as those hosts together. A transaction that uses one key
+/// involves one host. The hosts are fixed when the map is created.
+///
+/// ```
+/// # #[tokio::main(flavor = "current_thread")]
+/// # async fn main() -> Result<(), Box<dyn std::error::Error>> {
+/// # let folder = tempfile::tempdir()?;
+/// # let tessel = tessel::Tessel::open(folder.path()).await?;
+/// let prices = tessel.spread_map::<String, u32>().await?;
+/// tessel.atomically(async |tx| prices.insert(tx, "tea".to_owned(), 3).await).await?;
+/// assert_eq!(tessel.atomically(async |tx| prices.get(tx, "tea".to_owned()).await).await?, Some(3));
+/// # Ok(()) }
+/// ```
+pub struct TSpreadMap<K, V> {
+    any: AnyHandle,
+    holds: PhantomData<fn(&mut (K, V))>,
+}
+
+typed_handle!([K, V] TSpreadMap<K, V>, Kind::SpreadMap);
+
+impl<K: Serialize, V: DeserializeOwned> TSpreadMap<K, V> {
+    /// See [`TMap::get`].
+    pub fn get(&self, tx: &Tx, key: impl Borrow<K>) -> impl Future<Output = Attempt<Option<V>>> {
+        tx.operation("`TSpreadMap::get`", async move {
+            self.part_for(tx, key.borrow()).await?.get(tx, key).await
+        })
+    }
+
+    /// See [`TMap::wait_for`].
+    pub fn wait_for(&self, tx: &Tx, key: impl Borrow<K>) -> impl Future<Output = Attempt<V>> {
+        tx.operation("`TSpreadMap::wait_for`", async move {
+            self.part_for(tx, key.borrow()).await?.wait_for(tx, key).await
+        })
+    }
+
+    /// See [`TMap::insert`].
+    pub fn insert(
+        &self,
+        tx: &Tx,
+        key: impl Borrow<K>,
+        value: impl Borrow<V>,
+    ) -> impl Future<Output = Attempt<Option<V>>>
+    where
+        V: Serialize,
+    {
+        tx.operation("`TSpreadMap::insert`", async move {
+            self.part_for(tx, key.borrow()).await?.insert(tx, key, value).await
+        })
+    }
+
+    /// See [`TMap::remove`].
+    pub fn remove(&self, tx: &Tx, key: impl Borrow<K>) -> impl Future<Output = Attempt<Option<V>>>
+    where
+        V: Serialize,
+    {
+        tx.operation("`TSpreadMap::remove`", async move {
+            self.part_for(tx, key.borrow()).await?.remove(tx, key).await
+        })
+    }
+
+    async fn part_for(&self, tx: &Tx, key: &K) -> Attempt<TMap<K, V>> {
+        let index = index_of(canonical_key(tx, &tx.encode(key)?, self.id())?);
+        let parts = tx.parts_of(&self.any).await?;
+        Ok(self.any.part(parts[place_of(index, parts.len())]).cast()?)
+    }
+}
+
+impl<K, V: DeserializeOwned> TSpreadMap<K, V> {
+    /// See [`TMap::len`]. It involves every host of the map.
+    pub fn len(&self, tx: &Tx) -> impl Future<Output = Attempt<u64>> {
+        tx.operation("`TSpreadMap::len`", async move {
+            let parts = self.parts(tx).await?;
+            Ok(try_join_all(parts.iter().map(|part| part.len(tx))).await?.iter().sum())
+        })
+    }
+
+    /// See [`TMap::entries`]. It involves every host of the map.
+    pub fn entries(&self, tx: &Tx) -> impl Future<Output = Attempt<Vec<(K, V)>>>
+    where
+        K: DeserializeOwned,
+    {
+        tx.operation("`TSpreadMap::entries`", async move {
+            let parts = self.parts(tx).await?;
+            let entries = try_join_all(parts.iter().map(|part| part.entries(tx))).await?;
+            Ok(entries.into_iter().flatten().collect())
+        })
+    }
+
+    /// See [`TMap::page`]. A page is from one host, and may be empty though it is not the last.
+    pub fn page(&self, tx: &Tx, from: Cursor) -> impl Future<Output = Attempt<Page<K, V>>>
+    where
+        K: DeserializeOwned,
+    {
+        tx.operation("`TSpreadMap::page`", async move {
+            let parts = self.parts(tx).await?;
+            let place = place_of(from.0, parts.len());
+            let (entries, next) = parts[place].page(tx, from).await?;
+            Ok((entries, next.or_else(|| first_index(place + 1, parts.len()).map(Cursor))))
+        })
+    }
+
+    async fn parts(&self, tx: &Tx) -> Attempt<Vec<TMap<K, V>>> {
+        tx.parts_of(&self.any).await?.iter().map(|&id| Ok(self.any.part(id).cast()?)).collect()
+    }
+}
+
+/// Each part has an equal range of the indexes, so a cursor also says which part it is in.
+fn place_of(index: u64, parts: usize) -> usize {
+    ((u128::from(index) * parts as u128) >> u64::BITS) as usize
+}
+
+/// The first index of the part at `place`, unless that is past the last part.
+fn first_index(place: usize, parts: usize) -> Option<u64> {
+    ((place as u128) << u64::BITS).div_ceil(parts as u128).try_into().ok()
+}
+
+/// A [`TArray`] whose elements are dealt in turn to several hosts, so that neighbours are apart.
+///
+/// The hosts are fixed when the array is created.
+///
+/// ```
+/// # #[tokio::main(flavor = "current_thread")]
+/// # async fn main() -> Result<(), Box<dyn std::error::Error>> {
+/// # let folder = tempfile::tempdir()?;
+/// # let tessel = tessel::Tessel::open(folder.path()).await?;
+/// let bins = tessel.spread_counters(30_000_000, 1_000).await?;
+/// let moved = tessel.atomically(async |tx| {
+///     let (from, to) = (bins.at(tx, 7).await?, bins.at(tx, 8).await?);
+///     from.take(tx, 5).await?;
+///     to.add(tx, 5)?;
+///     to.get(tx).await
+/// });
+/// assert_eq!(moved.await?, 1_005);
+/// # Ok(()) }
+/// ```
+pub struct TSpreadArray<E> {
+    any: AnyHandle,
+    holds: PhantomData<fn(E) -> E>,
+}
+
+typed_handle!([E: Element] TSpreadArray<E>, E::SPREAD);
+
+impl<E: Element> TSpreadArray<E> {
+    /// A handle on one element, or [`Error::OutOfRange`]. Only a connection's first use of the
+    /// array sends a message.
+    pub fn at(&self, tx: &Tx, index: u64) -> impl Future<Output = Attempt<E>> {
+        tx.operation("`TSpreadArray::at`", async move {
+            if index >= self.len() {
+                return Err(Error::OutOfRange { index, len: self.len() }.into());
+            }
+            let parts = tx.parts_of(&self.any).await?;
+            let count = parts.len() as u64;
+            let part: TArray<E> = self.any.part(parts[(index % count) as usize]).cast()?;
+            Ok(part.at(index / count)?)
+        })
+    }
+
+    /// How many elements it has, which never changes.
+    pub fn len(&self) -> u64 {
+        self.id().extent
+    }
+
+    /// Whether it has no elements.
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+}
+
+impl Tx {
+    /// Creates an empty map with a part on each of `hosts`. It comes to exist if the transaction
+    /// commits.
+    pub fn spread_map<K, V>(&self, hosts: &[HostId]) -> Attempt<TSpreadMap<K, V>> {
+        self.spread(Kind::SpreadMap, 0, hosts, |tx, _| tx.tmap::<K, V>())
+    }
+
+    /// Creates `len` variables that each hold `fill`, with a part on each of `hosts`. They come to
+    /// exist if the transaction commits.
+    pub fn spread_array<T: Serialize + DeserializeOwned>(
+        &self,
+        hosts: &[HostId],
+        len: u64,
+        fill: T,
+    ) -> Attempt<TSpreadArray<TVar<T>>> {
+        self.spread_filled(hosts, len, &Content::Value(self.encode(&fill)?))
+    }
+
+    /// As [`spread_array`](Self::spread_array), but of counters.
+    pub fn spread_counters(
+        &self,
+        hosts: &[HostId],
+        len: u64,
+        fill: i64,
+    ) -> Attempt<TSpreadArray<TCounter>> {
+        self.spread_filled(hosts, len, &starting_at(fill)?)
+    }
+
+    fn spread_filled<E: Element>(
+        &self,
+        hosts: &[HostId],
+        len: u64,
+        fill: &Content,
+    ) -> Attempt<TSpreadArray<E>> {
+        let share = |place: u64| len.saturating_sub(place).div_ceil(hosts.len() as u64);
+        self.spread(E::SPREAD, len, hosts, |tx, place| tx.filled::<E>(share(place), fill.clone()))
+    }
+
+    fn spread<H: Handle, P: Handle>(
+        &self,
+        kind: Kind,
+        extent: u64,
+        hosts: &[HostId],
+        part: impl Fn(&Self, u64) -> Attempt<P>,
+    ) -> Attempt<H> {
+        if hosts.is_empty() {
+            return Err(Error::Invalid(format!("a {kind} needs at least one host")).into());
+        }
+        let parts = (0..).zip(hosts).map(|(place, &host)| part(&self.on(host), place));
+        let parts = self.encode(&parts.collect::<Attempt<Vec<_>>>()?)?;
+        self.create(kind, extent, Shape::One(Content::Value(parts)))
+    }
+
+    /// The parts that a directory lists, of which there is at least one.
+    async fn parts_of(&self, directory: &AnyHandle) -> Attempt<Arc<[Id]>> {
+        let id = self.admit(directory)?;
+        if let Some(parts) = self.directories.0.lock().get(&id.var) {
+            return Ok(parts.clone());
+        }
+        let parts: Vec<AnyHandle> = self.decode(&self.core.read(id.var.head()).await?, id)?;
+        if parts.is_empty() {
+            return Err(Error::Mislabelled(id.var.head()).into());
+        }
+        let mut known = self.directories.0.lock();
+        if known.len() >= MAX_DIRECTORIES {
+            known.clear();
+        }
+        Ok(known.entry(id.var).or_insert(parts.iter().map(AnyHandle::id).collect()).clone())
+    }
+}
+
+impl Tessel {
+    /// Creates an empty map with a part on every host, in a transaction of its own.
+    pub async fn spread_map<K, V>(&self) -> Result<TSpreadMap<K, V>> {
+        let hosts = self.hosts().await?;
+        self.atomically(async |tx| tx.spread_map(&hosts)).await
+    }
+
+    /// Creates `len` variables that each hold `fill`, with a part on every host, in a transaction of
+    /// their own.
+    pub async fn spread_array<T>(&self, len: u64, fill: T) -> Result<TSpreadArray<TVar<T>>>
+    where
+        T: Serialize + DeserializeOwned,
+    {
+        let fill = Content::Value(value::encode(&fill, self.cluster())?);
+        let hosts = self.hosts().await?;
+        self.atomically(async |tx| tx.spread_filled(&hosts, len, &fill)).await
+    }
+
+    /// As [`spread_array`](Self::spread_array), but of counters.
+    pub async fn spread_counters(&self, len: u64, fill: i64) -> Result<TSpreadArray<TCounter>> {
+        let hosts = self.hosts().await?;
+        self.atomically(async |tx| tx.spread_counters(&hosts, len, fill)).await
+    }
+}
+
+#[test]
+fn each_part_starts_just_after_the_one_before() {
+    for parts in [1, 2, 3, 7, 1000] {
+        for place in 1..parts {
+            let first = first_index(place, parts).unwrap();
+            assert_eq!([first - 1, first].map(|index| place_of(index, parts)), [place - 1, place]);
+        }
+        assert_eq!((place_of(u64::MAX, parts), first_index(parts, parts)), (parts - 1, None));
+    }
+}
