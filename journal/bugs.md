@@ -132,6 +132,7 @@ requests, either.
 | --- | --- |
 | **(safety)** After a restore, a folder from before it that was started with `--join` founded its host again, empty, and the replicas differed unnoticed. A joiner's first folder could do the same with `--peers`. | A restore draws new tokens, its logs begin one entry later, and [replicas compare digests](divergence.md). |
 | **(safety)** An override could lower the directory's term, and so the numbers of traces. | A conductor that musters a higher number steps down into that number's term. |
+| The library wrote to its socket in a way that raises SIGPIPE once the connection has ended. Rust, Python, Java and Node.js ignore that signal, but it kills a Go or C program. | It sends with `MSG_NOSIGNAL`. |
 | **(safety)** After a crash between saving a leader's snapshot and logging the restart, replay dropped the entries that disagreed. They stayed in the log, so the next replay would have dropped good ones with them. | A start logs the missing restart. |
 | **(safety)** A folder's token outlived its copies, so a member that had lost only those would have been founded again, and not refilled. | A start removes the token. |
 | **(safety)** A copy skipped a committed entry that it could not decode, and would have diverged. | It is refused on arrival, and stops the node if it is on its own disk. |

@@ -3,20 +3,20 @@
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
 
 use pyo3::prelude::*;
 use tessel::binding::Holder;
 use tessel::blocking::Tessel;
-use tessel::{AnyHandle, DoubtId, Dynamic, Error, NodeOptions, Outcome};
+use tessel::{AnyHandle, DoubtId, Dynamic, Error, NodeOptions};
+use tessel_ffi::{Fault, holds, operations, span};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::call::Call;
-use crate::errors::{exception, raise};
+use crate::errors::exception;
 use crate::local::Local;
+use crate::lock;
 use crate::reference::Reference;
-use crate::task::{Limit, Reply, Task, span};
-use crate::{holds, lock};
+use crate::task::{Caller, Reply, Task};
 
 /// What a connection's tasks share.
 pub struct Session {
@@ -106,41 +106,34 @@ impl Connection {
         Ok(self.session()?.tessel()?.address())
     }
 
-    fn call(&self, timeout: Option<f64>) -> PyResult<Call> {
-        Call::new(Limit::new(self.session()?, timeout)?)
+    /// `code` identifies the body's code.
+    fn call(&self, timeout: Option<f64>, code: u64) -> PyResult<Call> {
+        Call::new(Caller::new(self.session()?, timeout)?, code)
     }
 
     /// Has the cluster log that this connection holds variables, if it holds any.
     fn enrol(&self) -> PyResult<Task> {
         self.ask(None, |tessel| async move {
-            tessel::binding::enrol(&tessel).await.map(|()| Reply::Value(Dynamic::Nil))
+            tessel::binding::enrol(&tessel).await?;
+            Ok(Reply::Value(Dynamic::Nil))
         })
     }
 
     fn hosts(&self) -> PyResult<Task> {
-        self.ask(None, |tessel| async move {
-            let hosts = tessel.hosts().await?;
-            Ok(Reply::Value(hosts.iter().map(|host| Dynamic::from(host.0)).collect()))
-        })
+        self.ask(None, |tessel| async move { Ok(Reply::Value(operations::hosts(&tessel).await?)) })
     }
 
     fn resolve(&self, id: &str, timeout: Option<f64>) -> PyResult<Task> {
         let id: DoubtId = id.parse().map_err(exception)?;
         self.ask(timeout, |tessel| async move {
-            Ok(Reply::Value(match tessel.resolve(&id).await? {
-                Outcome::Forgotten => Dynamic::Nil,
-                outcome => (outcome == Outcome::Committed).into(),
-            }))
+            Ok(Reply::Value(operations::resolve(&tessel, &id).await?.into()))
         })
     }
 
     fn export(&self, reference: &Reference, seconds: f64) -> PyResult<Task> {
-        let (handle, life) = (reference.handle.clone(), span(seconds)?);
-        if life == Duration::ZERO {
-            return Err(raise("Misuse", "an export must last for some time"));
-        }
+        let (handle, life) = (reference.handle.clone(), span(seconds).map_err(exception)?);
         self.ask(None, |tessel| async move {
-            Ok(Reply::Value(tessel.export(&handle, life).await?.into()))
+            Ok(Reply::Value(operations::export(&tessel, &handle, life).await?.into()))
         })
     }
 
@@ -166,10 +159,10 @@ impl Connection {
 
     fn ask<F>(&self, timeout: Option<f64>, ask: impl FnOnce(tessel::Tessel) -> F) -> PyResult<Task>
     where
-        F: Future<Output = tessel::Result<Reply>> + Send + 'static,
+        F: Future<Output = Result<Reply, Fault>> + Send + 'static,
     {
         let session = self.session()?;
         let asking = ask(session.tessel()?.as_async().clone());
-        Ok(Task::within(Limit::new(session, timeout)?, async { Ok(asking.await?) }))
+        Ok(Task::within(Caller::new(session, timeout)?, asking))
     }
 }

@@ -1,6 +1,7 @@
 //! The native half of the Python package, `tessel._native`.
 //!
-//! The protocol and every kind of variable are the Rust library's. This crate turns its futures
+//! The protocol and every kind of variable are the Rust library's, and [`tessel_ffi`] has what all
+//! the clients in other languages share. This crate turns its futures
 //! into [`Task`](task::Task)s, which Python either blocks on or polls from an event loop.
 //!
 //! - Python code is only ever run by the thread that called in, so no thread of ours takes the GIL.
@@ -11,9 +12,7 @@ mod bell;
 mod call;
 mod connection;
 mod errors;
-mod holds;
 mod local;
-mod operations;
 mod reference;
 mod task;
 mod tx;
@@ -26,8 +25,7 @@ mod _native {
         bell::Bell,
         call::Call,
         connection::Connection,
-        holds::{after_fork, before_fork, release_ancestors},
-        local::forked,
+        local::{after_fork, before_fork, forked, release_ancestors},
         reference::Reference,
         task::Task,
         tx::{Branch, Delay, Tx},

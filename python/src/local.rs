@@ -6,6 +6,7 @@
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use pyo3::prelude::*;
+use tessel_ffi::holds;
 
 use crate::errors::raise;
 
@@ -16,7 +17,25 @@ static GENERATION: AtomicU32 = AtomicU32::new(0);
 #[pyfunction]
 pub fn forked() {
     GENERATION.fetch_add(1, Ordering::Relaxed);
-    crate::holds::disown();
+    holds::disown();
+}
+
+/// See [`holds::before_fork`].
+#[pyfunction]
+pub fn before_fork() {
+    holds::before_fork();
+}
+
+/// See [`holds::after_fork`].
+#[pyfunction]
+pub fn after_fork() {
+    holds::after_fork();
+}
+
+/// See [`holds::release_ancestors`].
+#[pyfunction]
+pub fn release_ancestors() {
+    holds::release_ancestors();
 }
 
 /// Something that only the process that made it may use or drop.

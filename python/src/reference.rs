@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
-use tessel::{AnyHandle, Dynamic, Kind, TArray, TCounter, TQueue, TVar, binding};
+use tessel::{AnyHandle, Dynamic, binding};
+use tessel_ffi::holds::Hold;
+use tessel_ffi::operations;
 
 use crate::errors::{exception, raise};
-use crate::holds::Hold;
 
 /// The MessagePack extension type of a handle.
 const EXTENSION: i8 = 84;
@@ -44,21 +45,13 @@ impl Reference {
     /// An array's length or a queue's capacity.
     #[getter]
     fn size(&self) -> PyResult<Option<u64>> {
-        let size = match self.handle.kind() {
-            Kind::Queue => self.handle.cast::<TQueue<Dynamic>>().map(|it| it.capacity()),
-            Kind::CounterArray => self.handle.cast::<TArray<TCounter>>().map(|it| Some(it.len())),
-            _ => self.handle.cast::<TArray<TVar<Dynamic>>>().map(|it| Some(it.len())),
-        };
-        size.map_err(exception)
+        operations::size(&self.handle).map_err(exception)
     }
 
     /// The Python handle on an element of this array.
     fn element<'py>(&self, py: Python<'py>, index: u64) -> PyResult<Bound<'py, PyAny>> {
-        let element = || match self.handle.kind() {
-            Kind::CounterArray => Ok(self.handle.cast::<TArray<TCounter>>()?.at(index)?.erase()),
-            _ => Ok(self.handle.cast::<TArray<TVar<Dynamic>>>()?.at(index)?.erase()),
-        };
-        Self { handle: element().map_err(exception)?, hold: self.hold.clone() }.into_handle(py)
+        let handle = operations::element(&self.handle, index).map_err(exception)?;
+        Self { handle, hold: self.hold.clone() }.into_handle(py)
     }
 }
 

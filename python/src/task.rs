@@ -1,23 +1,20 @@
 //! A future of the library's, for Python to block on or to poll.
 
-use std::future::poll_fn;
-use std::pin::pin;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures_util::FutureExt;
-use futures_util::future::{BoxFuture, OptionFuture};
+use futures_util::future::BoxFuture;
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
-use tessel::{AnyHandle, Dynamic, Error};
-use tokio::select;
-use tokio::time::{sleep_until, timeout};
-use tokio_util::sync::CancellationToken;
+use tessel::{AnyHandle, Dynamic};
+use tessel_ffi::{Fault, Limit, span};
+use tokio::time::timeout;
 
 use crate::bell::Bell;
 use crate::connection::Session;
-use crate::errors::{Fault, raise};
+use crate::errors::{exception, raise};
 use crate::local::Local;
 use crate::reference::Reference;
 use crate::tx::Tx;
@@ -35,70 +32,37 @@ pub enum Reply {
     Attempt(tessel::Tx),
 }
 
-/// When the waits of one call must end.
+/// The connection that a call uses, and when its waits must end.
 #[derive(Clone)]
-pub struct Limit {
+pub struct Caller {
     pub session: Arc<Session>,
-    deadline: Option<Instant>,
-    /// Cancelled when the call is given up, or its connection is closed.
-    pub cancel: CancellationToken,
+    pub limit: Limit,
 }
 
-impl Limit {
+impl Caller {
     pub fn new(session: &Arc<Session>, seconds: Option<f64>) -> PyResult<Self> {
-        let deadline = seconds.map(span).transpose()?.and_then(|it| Instant::now().checked_add(it));
-        Ok(Self { session: session.clone(), deadline, cancel: session.closed.child_token() })
+        let timeout = seconds.map(span).transpose().map_err(exception)?;
+        Ok(Self { session: session.clone(), limit: Limit::new(&session.closed, timeout) })
     }
-
-    pub fn error(&self) -> Error {
-        if self.cancel.is_cancelled() { Error::Closed } else { Error::Timeout }
-    }
-
-    pub fn is_reached(&self) -> bool {
-        self.cancel.is_cancelled() || self.deadline.is_some_and(|at| at <= Instant::now())
-    }
-
-    pub async fn reached(&self) {
-        let timer = OptionFuture::from(self.deadline.map(|at| sleep_until(at.into())));
-        // No one runs the timers while a blocking body computes, so the clock is asked as well.
-        let is_late = |_: &mut Context| match self.is_reached() {
-            true => Poll::Ready(()),
-            false => Poll::Pending,
-        };
-        select! {
-            biased;
-            () = self.cancel.cancelled() => {}
-            () = poll_fn(is_late) => {}
-            Some(()) = timer => {}
-        }
-    }
-}
-
-/// A span of time, from Python's seconds. One that is negative is over already.
-pub fn span(seconds: f64) -> PyResult<Duration> {
-    if seconds.is_nan() {
-        return Err(raise("Misuse", "a time must be a number of seconds"));
-    }
-    Ok(Duration::try_from_secs_f64(seconds.max(0.0)).unwrap_or(Duration::MAX))
 }
 
 type Work = BoxFuture<'static, Result<Reply, Fault>>;
 
 /// It does nothing until it is run, and can be run to its end once.
 #[pyclass(frozen, module = "tessel._native")]
-pub struct Task(Local<(Limit, Mutex<Option<Work>>)>);
+pub struct Task(Local<(Caller, Mutex<Option<Work>>)>);
 
 #[pymethods]
 impl Task {
     /// Runs one that never waits.
     fn now(&self, py: Python) -> PyResult<Py<PyAny>> {
         let result = self.take()?.now_or_never().expect("this operation sends no message");
-        self.deliver(py, result?)
+        self.deliver(py, result)
     }
 
     /// Blocks without the GIL. If `signals`, an exception from a signal's handler ends the wait.
     fn wait(&self, py: Python, signals: bool) -> PyResult<Py<PyAny>> {
-        let (tessel, mut work) = (self.limit()?.session.tessel()?, self.take()?);
+        let (tessel, mut work) = (self.caller()?.session.tessel()?, self.take()?);
         loop {
             let slice = async {
                 match signals {
@@ -107,7 +71,7 @@ impl Task {
                 }
             };
             match py.detach(|| tessel.block_on(slice)) {
-                Some(result) => return self.deliver(py, result?),
+                Some(result) => return self.deliver(py, result),
                 None => py.check_signals()?,
             }
         }
@@ -116,10 +80,10 @@ impl Task {
     /// Returns its result in a tuple, or else none, and then rings `bell` with `number` when it is
     /// worth polling again.
     fn poll(&self, py: Python, bell: &Bell, number: u64) -> PyResult<Option<(Py<PyAny>,)>> {
-        let (tessel, mut work) = (self.limit()?.session.tessel()?, self.take()?);
+        let (tessel, mut work) = (self.caller()?.session.tessel()?, self.take()?);
         let waker = bell.waker(number)?;
         match tessel.block_on(async { work.poll_unpin(&mut Context::from_waker(&waker)) }) {
-            Poll::Ready(result) => Ok(Some((self.deliver(py, result?)?,))),
+            Poll::Ready(result) => Ok(Some((self.deliver(py, result)?,))),
             Poll::Pending => {
                 *lock(&self.0.get()?.1) = Some(work);
                 Ok(None)
@@ -135,27 +99,20 @@ impl Task {
 
 impl Task {
     /// For work that minds the limit itself.
-    pub fn new(limit: Limit, work: Work) -> Self {
-        Self(Local::new((limit, Mutex::new(Some(work)))))
+    pub fn new(caller: Caller, work: Work) -> Self {
+        Self(Local::new((caller, Mutex::new(Some(work)))))
     }
 
     /// For work that is safe to drop, as it is when the limit is reached.
     pub fn within(
-        limit: Limit,
+        caller: Caller,
         work: impl Future<Output = Result<Reply, Fault>> + Send + 'static,
     ) -> Self {
-        let own = limit.clone();
-        let limited = async move {
-            select! {
-                biased;
-                result = pin!(work) => result,
-                () = own.reached() => Err(own.error().into()),
-            }
-        };
-        Self::new(limit, limited.boxed())
+        let limited = caller.limit.clone().run(work).boxed();
+        Self::new(caller, limited)
     }
 
-    fn limit(&self) -> PyResult<&Limit> {
+    fn caller(&self) -> PyResult<&Caller> {
         Ok(&self.0.get()?.0)
     }
 
@@ -164,11 +121,11 @@ impl Task {
         work.ok_or_else(|| raise("Misuse", "this operation has been run already"))
     }
 
-    fn deliver(&self, py: Python, reply: Reply) -> PyResult<Py<PyAny>> {
-        match reply {
+    fn deliver(&self, py: Python, reply: Result<Reply, Fault>) -> PyResult<Py<PyAny>> {
+        match reply.map_err(exception)? {
             Reply::Value(value) => values::to_python(py, value)?.into_py_any(py),
             Reply::Handle(handle) => Reference::new(handle).into_handle(py)?.into_py_any(py),
-            Reply::Attempt(tx) => Tx::new(tx, self.limit()?.clone()).into_py_any(py),
+            Reply::Attempt(tx) => Tx::new(tx, self.caller()?.clone()).into_py_any(py),
         }
     }
 }

@@ -4,15 +4,16 @@ use std::sync::{Arc, Mutex};
 
 use pyo3::prelude::*;
 use tessel::{Attempt, Dynamic, HostId, Reason, binding};
+use tessel_ffi::{Arguments, operations, span};
 
-use crate::errors::{Fault, exception};
+use crate::errors::exception;
 use crate::local::Local;
 use crate::reference::Reference;
-use crate::task::{Limit, Reply, Task, span};
-use crate::{lock, operations, values};
+use crate::task::{Caller, Reply, Task};
+use crate::{lock, values};
 
 #[pyclass(frozen, module = "tessel._native")]
-pub struct Tx(Local<(Arc<tessel::Tx>, Limit)>);
+pub struct Tx(Local<(Arc<tessel::Tx>, Caller)>);
 
 #[pymethods]
 impl Tx {
@@ -31,7 +32,7 @@ impl Tx {
     }
 
     fn retry(&self) -> PyResult<()> {
-        Ok(self.tx()?.retry().map_err(Fault::from)?)
+        self.tx()?.retry().map_err(exception)
     }
 
     fn branch(&self) -> PyResult<Branch> {
@@ -64,8 +65,8 @@ impl Tx {
 }
 
 impl Tx {
-    pub fn new(tx: tessel::Tx, limit: Limit) -> Self {
-        Self(Local::new((Arc::new(tx), limit)))
+    pub fn new(tx: tessel::Tx, caller: Caller) -> Self {
+        Self(Local::new((Arc::new(tx), caller)))
     }
 
     fn tx(&self) -> PyResult<&tessel::Tx> {
@@ -76,18 +77,14 @@ impl Tx {
     where
         F: Future<Output = Attempt<Dynamic>> + Send + 'static,
     {
-        let (tx, limit) = self.0.get()?.clone();
-        // An operation that need not wait would otherwise never meet the limit.
-        if limit.is_reached() {
-            binding::time_out(&tx);
-            return Err(exception(limit.error()));
-        }
+        let (tx, caller) = self.0.get()?.clone();
+        caller.limit.admit(&tx).map_err(exception)?;
         let work = work(tx);
-        Ok(Task::within(limit, async { Ok(Reply::Value(work.await?)) }))
+        Ok(Task::within(caller, async { Ok(Reply::Value(work.await?)) }))
     }
 }
 
-fn arguments(args: &[Bound<PyAny>]) -> PyResult<operations::Arguments> {
+fn arguments(args: &[Bound<PyAny>]) -> PyResult<Arguments> {
     args.iter().map(values::from_python).collect()
 }
 
@@ -114,7 +111,7 @@ pub struct Delay(tessel::Delay);
 impl Delay {
     #[new]
     fn new(seconds: f64) -> PyResult<Self> {
-        Ok(Self(tessel::Delay::new(span(seconds)?)))
+        Ok(Self(tessel::Delay::new(span(seconds).map_err(exception)?)))
     }
 
     fn is_over(&self, tx: &Tx) -> PyResult<bool> {

@@ -7,7 +7,7 @@ from collections.abc import Callable, Coroutine, Iterable
 
 from . import _native
 from ._attempt import Attempt, Then
-from ._client import COMMITTED, Addresses, Client, Folder, raise_doubt, routes, was_applied
+from ._client import COMMITTED, Addresses, Client, Folder, raise_doubt, routes
 from ._errors import Misuse
 from ._kinds import TChan, TCounter, TMVar, TVar
 from ._running import running
@@ -136,7 +136,7 @@ class Tessel(Client):
         way. A body that is running by then gets `Timeout` from its next operation. Without a
         timeout this waits for as long as the outcome is unknown.
         """
-        call = self._call(timeout)
+        call = self._call(body, timeout)
         try:
             attempt = _block(call.advance(None))
             while attempt is not None:
@@ -164,7 +164,7 @@ class Tessel(Client):
 
         Raises `Forgotten` if the process that made the commit has been gone for some minutes.
         """
-        return id == COMMITTED or was_applied(id, _block(self._connection().resolve(id, timeout)))
+        return id == COMMITTED or _block(self._connection().resolve(id, timeout))
 
     def close(self) -> None:
         """Ends the connection, and this program's node if it has one. Waits raise `Closed`."""

@@ -17,7 +17,7 @@ from collections.abc import Callable, Iterable
 
 from . import _native
 from ._attempt import Attempt, Then
-from ._errors import Closed, Error, Forgotten, InDoubt, Interrupted, Misuse
+from ._errors import Closed, Error, InDoubt, Interrupted, Misuse
 from ._handle import Handle, reference_of
 from ._kinds import Delay
 from ._running import in_body, running
@@ -94,10 +94,10 @@ class Client(Variables):
         while self._open:
             self._open.pop().close()
 
-    def _call(self, timeout: float | None) -> _native.Call:
+    def _call(self, body: Callable[..., Any], timeout: float | None) -> _native.Call:
         if in_body():
             raise Misuse("a connection was used inside a transaction; use its `tx` instead")
-        return self._connection().call(timeout)
+        return self._connection().call(timeout, _code_of(body))
 
     def _create(self, kind: str, host: int | None, args: list[Any], *types: Any) -> Any:
         return self.atomically(Attempt._create, kind, host, args, *types)
@@ -143,6 +143,14 @@ def transactional(body: Callable[Concatenate[Any, P], R]) -> Callable[Concatenat
     return run
 
 
+def _code_of(body: Any) -> int:
+    """Identifies a body's code. Under overload, the calls of different bodies take turns."""
+    if isinstance(body, functools.partial):
+        return _code_of(body.func)
+    body = getattr(body, "__wrapped__", body)  # Every `@transactional` wrapper has the same code.
+    return id(getattr(body, "__code__", type(body)))
+
+
 def routes(addresses: Addresses | None) -> list[str]:
     if addresses is None:
         addresses = os.environ.get("TESSEL_ADDRESS", "")
@@ -153,13 +161,6 @@ def raise_doubt(id: str | None, stop: BaseException) -> None:
     """If `stop` has left a commit in doubt, says so in a way that still stops the program."""
     if id is not None and isinstance(stop, (Exception, KeyboardInterrupt)):
         raise (InDoubt if isinstance(stop, Exception) else Interrupted)(id) from stop
-
-
-def was_applied(id: str, outcome: bool | None) -> bool:
-    """The answer of `resolve`. A forgotten outcome is raised, since None would pass for False."""
-    if outcome is None:
-        raise Forgotten(f"the cluster no longer knows whether {id} committed")
-    return outcome
 
 
 def _arrive(kind: type[Client], routes: list[str]) -> Client:

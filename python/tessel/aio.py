@@ -29,16 +29,7 @@ import tessel
 from . import _native
 from ._attempt import Attempt, Then
 from ._bell import complete
-from ._client import (
-    COMMITTED,
-    Addresses,
-    Client,
-    Folder,
-    raise_doubt,
-    routes,
-    transactional,
-    was_applied,
-)
+from ._client import COMMITTED, Addresses, Client, Folder, raise_doubt, routes, transactional
 from ._errors import InDoubt
 from ._forgotten import holds, on_dropped_coroutine, other_tasks
 from ._kinds import TChan, TCounter, TMVar, TVar
@@ -196,7 +187,7 @@ class Tessel(Client):
         If it is cancelled nothing is applied, unless it raises `Cancelled`, which is an `InDoubt`.
         `asyncio.wait_for` hides that, so prefer `timeout=`.
         """
-        call = self._call(timeout)
+        call = self._call(body, timeout)
         try:
             attempt = await complete(call.advance(None))
             while attempt is not None:
@@ -224,9 +215,7 @@ class Tessel(Client):
 
     async def resolve(self, id: str, *, timeout: float | None = None) -> bool:
         """See `tessel.Tessel.resolve`."""
-        if id == COMMITTED:
-            return True
-        return was_applied(id, await complete(self._connection().resolve(id, timeout)))
+        return id == COMMITTED or await complete(self._connection().resolve(id, timeout))
 
     async def close(self) -> None:
         """See `tessel.Tessel.close`."""

@@ -9,7 +9,7 @@ pub use tessel_node::LivenessLock;
 
 use crate::handle::EXTENSION;
 use crate::link::{Link, random};
-use crate::{Abort, AnyHandle, ClusterId, Dynamic, Error, Tessel, Tx};
+use crate::{Abort, AnyHandle, Attempt, ClusterId, Dynamic, Error, Failure, Tessel, Tx};
 
 /// A part of a body that may be abandoned. Dropping it keeps its writes.
 ///
@@ -44,6 +44,22 @@ pub fn share(tx: &Tx) -> Tx {
 /// [`Branch`] can catch that.
 pub fn time_out(tx: &Tx) {
     tx.core.time_out();
+}
+
+/// As [`Tessel::atomically_until`]. Under overload, the calls of different bodies take turns. All of
+/// a binding's bodies have one type, so it tells them apart by `code`.
+pub async fn atomically(
+    tessel: &Tessel,
+    code: u64,
+    stop: impl Future<Output = ()>,
+    body: impl AsyncFnOnce(&Tx) -> Attempt<()> + Clone,
+) -> Result<(), Failure> {
+    tessel.transact(worker::Kind(code), body, None, stop, || Error::Cancelled).await
+}
+
+/// Runs `work`, and only then sends the requests that it made, so that they share one write.
+pub fn batch<T>(tessel: &Tessel, work: impl FnOnce() -> T) -> T {
+    tessel.link().then_flush(work)
 }
 
 /// The error that stopped an operation, or none if it was a retry or a conflict.

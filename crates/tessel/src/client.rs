@@ -138,7 +138,10 @@ impl Tessel {
         &self,
         body: impl AsyncFnOnce(&Tx) -> Attempt<T> + Clone,
     ) -> Result<T> {
-        match self.transact(body, None, pending(), || Error::Cancelled).await {
+        match self
+            .transact(worker::Kind::of(&body), body, None, pending(), || Error::Cancelled)
+            .await
+        {
             Ok(result) => return Ok(result),
             Err(Failure::NotApplied(error)) => return Err(error),
             Err(Failure::InDoubt(_)) => {}
@@ -182,7 +185,7 @@ impl Tessel {
             Some(deadline) if deadline <= Instant::now() => Poll::Ready(()),
             _ => timer.as_mut().poll(cx),
         });
-        self.transact(body, deadline, stop, || Error::Timeout).await
+        self.transact(worker::Kind::of(&body), body, deadline, stop, || Error::Timeout).await
     }
 
     /// As [`atomically_within`](Self::atomically_within), but gives up when `stop` completes, with
@@ -192,7 +195,7 @@ impl Tessel {
         stop: impl Future<Output = ()>,
         body: impl AsyncFnOnce(&Tx) -> Attempt<T> + Clone,
     ) -> Result<T, Failure> {
-        self.transact(body, None, stop, || Error::Cancelled).await
+        self.transact(worker::Kind::of(&body), body, None, stop, || Error::Cancelled).await
     }
 
     /// Learns what became of a commit that was left in doubt, waiting for its hosts if need be.
@@ -208,8 +211,9 @@ impl Tessel {
         })
     }
 
-    async fn transact<T>(
+    pub(crate) async fn transact<T>(
         &self,
+        kind: worker::Kind,
         body: impl AsyncFnOnce(&Tx) -> Attempt<T> + Clone,
         deadline: Option<Instant>,
         stop: impl Future<Output = ()>,
@@ -239,7 +243,8 @@ impl Tessel {
         let mut stop = pin!(stop);
         let result = loop {
             let stop_or_ring = poll_fn(|cx| alarm.poll_after(stop.as_mut(), cx));
-            let result = self.worker().atomically(typed_body.clone(), stop_or_ring).await.result;
+            let result =
+                self.worker().atomically_as(kind, typed_body.clone(), stop_or_ring).await.result;
             match result {
                 // It has only its delays to wait for.
                 Err(worker::Failure::Error(worker::Error::EmptyRetry)) if alarm.is_set() => {

@@ -47,6 +47,11 @@ impl Delay {
         Self { ends: Instant::now().checked_add(length) }
     }
 
+    /// One that ends at the given instant.
+    pub fn until(end: Instant) -> Self {
+        Self { ends: Some(end) }
+    }
+
     /// Whether it has ended. Time stands still within an attempt, and if this says no and the
     /// attempt retries, the end of the delay wakes it.
     pub fn is_over(&self, tx: &Tx) -> bool {

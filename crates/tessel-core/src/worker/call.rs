@@ -74,12 +74,22 @@ pub struct Call {
 
 impl Worker {
     /// Runs `body` as a transaction, as many times as it takes or until `cancel` is ready.
-    pub async fn atomically<T, E>(
+    pub fn atomically<T, E>(
         &self,
         body: impl AsyncFnOnce(&Tx) -> Result<T, E> + Clone,
         cancel: impl Future<Output = ()>,
+    ) -> impl Future<Output = Outcome<T, E>> {
+        self.atomically_as(Kind::of(&body), body, cancel)
+    }
+
+    /// As [`Self::atomically`], but the call waits for credit as one of this `kind`.
+    pub async fn atomically_as<T, E>(
+        &self,
+        kind: Kind,
+        body: impl AsyncFnOnce(&Tx) -> Result<T, E> + Clone,
+        cancel: impl Future<Output = ()>,
     ) -> Outcome<T, E> {
-        let mut call = self.call(Kind::of(&body));
+        let mut call = self.call(kind);
         let result = call.run(body, pin!(cancel)).await;
         let (attempts, timestamp) = (call.attempts, call.timestamp);
         let result = match result {

@@ -47,7 +47,8 @@ impl Kind {
         Self::Sem,
     ];
 
-    fn word(self) -> &'static str {
+    /// Its name in ids, such as `var` or `counter-array`.
+    pub fn word(self) -> &'static str {
         match self {
             Self::Var => "var",
             Self::Counter => "counter",

@@ -30,7 +30,7 @@ pub(crate) use dial::Routes;
 use keeper::Errand;
 use parking_lot::Mutex;
 use shm::Outlet;
-use socket::{Connection, SharedSession};
+use socket::{Connection, Sender, SharedSession};
 use socket2::Socket;
 use tessel_core::Time;
 use tessel_core::worker::{Driver, Worker};
@@ -215,14 +215,14 @@ impl Outbox {
 
     /// Returns false if the socket is full. If it has failed, the task will meet its end.
     fn write(&mut self) -> bool {
-        while let Some(mut socket) = self.socket.as_deref()
+        while let Some(socket) = self.socket.as_deref()
             && self.written < self.bytes.len()
         {
             let unsent = &self.bytes[self.written..];
             match self
                 .shm
                 .as_deref()
-                .map_or_else(|| socket.write(unsent), |mut it| it.write(unsent))
+                .map_or_else(|| Sender(socket).write(unsent), |mut it| it.write(unsent))
             {
                 Ok(count) => self.written += count,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return false,

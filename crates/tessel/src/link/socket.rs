@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rustix::net::sockopt::socket_peercred;
+use rustix::net::{SendFlags, send};
 use rustix::process::geteuid;
 use serde::de::DeserializeOwned;
 use socket2::{Domain, SockAddr, Socket, Type};
@@ -122,10 +123,10 @@ impl Connection {
         if let Some(shm) = &self.shm {
             return (&*shm.outlet()).write_all(plain);
         }
-        let Some(session) = &self.session else { return (&**self.socket()).write_all(plain) };
+        let Some(session) = &self.session else { return Sender(self.socket()).write_all(plain) };
         let mut sealed = Vec::new();
         session.lock().seal(plain, &mut sealed);
-        (&**self.socket()).write_all(&sealed)
+        Sender(self.socket()).write_all(&sealed)
     }
 
     pub(super) fn session(&self) -> Option<SharedSession> {
@@ -228,4 +229,36 @@ where
     // SAFETY: it owns its descriptor, and the `Arc` keeps that open and unchanged for as long as the
     // `AsyncFd` lives.
     Ok(unsafe { AsyncFd::register_with_interest(Arc::new(file), interest) }?)
+}
+
+/// Writes to a socket without raising SIGPIPE if the connection has ended. Rust programs ignore
+/// that signal, but it would kill a Go or C program that has loaded this library.
+pub(super) struct Sender<'a>(pub &'a Socket);
+
+impl Write for Sender<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        Ok(send(self.0, bytes, SendFlags::NOSIGNAL)?)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering};
+
+    use socket2::{Domain, Type};
+
+    use super::*;
+
+    #[test]
+    fn writing_to_an_ended_connection_raises_no_signal() {
+        let raised = Arc::new(AtomicBool::new(false));
+        signal_hook::flag::register(signal_hook::consts::SIGPIPE, raised.clone()).unwrap();
+        let (socket, _) = Socket::pair(Domain::UNIX, Type::STREAM, None).unwrap();
+        assert_eq!(Sender(&socket).write(b"x").unwrap_err().kind(), io::ErrorKind::BrokenPipe);
+        assert!(!raised.load(Ordering::SeqCst));
+    }
 }

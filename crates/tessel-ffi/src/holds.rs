@@ -1,4 +1,4 @@
-//! Keeping the variables that Python has handles on.
+//! Keeping the variables that a client has handles on.
 //!
 //! A handle can outlast the connection that it came through, be inherited by a forked child, or
 //! arrive in a pickle. So each is held by every connection that the process has to its cluster:
@@ -7,16 +7,14 @@
 //! A forked child has no connection at first. Its parent's connections keep its handles until it
 //! releases the locks that it inherited: see [`Fork`].
 //!
-//! The list is used only under the GIL, so no fork finds it locked.
+//! Python uses the list only under the GIL, so no fork finds it locked.
 
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, Weak};
 use std::thread::{self, ThreadId};
 
-use pyo3::prelude::*;
+use parking_lot::Mutex;
 use tessel::AnyHandle;
 use tessel::binding::{Fork, Holder, LivenessLock};
-
-use crate::lock;
 
 static ALL: Mutex<All> = Mutex::new(All {
     holders: Vec::new(),
@@ -42,16 +40,17 @@ pub struct Hold {
 }
 
 impl Hold {
+    /// Keeps the variable of `handle` until the result is dropped.
     pub fn new(handle: AnyHandle) -> Arc<Self> {
         let hold = Arc::new(Self { handle, copies: Mutex::default() });
-        let mut all = lock(&ALL);
+        let mut all = ALL.lock();
         all.holders.iter().filter_map(Weak::upgrade).for_each(|holder| hold.add(&holder));
         list(&mut all.holds, &hold);
         hold
     }
 
     fn add(&self, holder: &Arc<Holder>) {
-        let mut copies = lock(&self.copies);
+        let mut copies = self.copies.lock();
         copies.retain(|(holder, _)| holder.strong_count() > 0);
         copies.extend(holder.hold(&self.handle).map(|copy| (Arc::downgrade(holder), copy)));
     }
@@ -59,7 +58,7 @@ impl Hold {
 
 /// Has a new connection hold every handle, for as long as the result lasts.
 pub fn enlist(holder: Holder) -> Arc<Holder> {
-    let (holder, mut all) = (Arc::new(holder), lock(&ALL));
+    let (holder, mut all) = (Arc::new(holder), ALL.lock());
     all.holds.iter().filter_map(Weak::upgrade).for_each(|hold| hold.add(&holder));
     all.forks.iter_mut().for_each(|(_, fork)| fork.cover(&holder));
     list(&mut all.holders, &holder);
@@ -67,30 +66,27 @@ pub fn enlist(holder: Holder) -> Arc<Holder> {
 }
 
 /// Has every connection keep its variables for the child that this thread is about to fork.
-#[pyfunction]
 pub fn before_fork() {
-    let (mut fork, mut all) = (Fork::begin(), lock(&ALL));
+    let (mut fork, mut all) = (Fork::begin(), ALL.lock());
     all.holders.iter().filter_map(Weak::upgrade).for_each(|holder| fork.cover(&holder));
     all.forks.push((thread::current().id(), fork));
 }
 
 /// The parent calls this after the fork, whether or not that succeeded.
-#[pyfunction]
 pub fn after_fork() {
-    lock(&ALL).forks.retain(|(thread, _)| *thread != thread::current().id());
+    ALL.lock().forks.retain(|(thread, _)| *thread != thread::current().id());
 }
 
 /// Forgets the connections, which are the parent's, but keeps this process's shares of their locks.
 pub fn disown() {
-    let All { holders, forks, inherited, .. } = &mut *lock(&ALL);
+    let All { holders, forks, inherited, .. } = &mut *ALL.lock();
     inherited.extend(holders.drain(..).filter_map(|holder| holder.upgrade()?.liveness().cloned()));
     inherited.extend(forks.drain(..).filter_map(|(_, fork)| fork.liveness().cloned()));
 }
 
 /// Lets the ancestors' connections stop keeping variables for this process.
-#[pyfunction]
 pub fn release_ancestors() {
-    lock(&ALL).inherited.drain(..).for_each(|lock| lock.release());
+    ALL.lock().inherited.drain(..).for_each(|lock| lock.release());
 }
 
 /// The dead are cleared out whenever the list would have to grow.

@@ -1,36 +1,18 @@
 //! Every operation on every kind of variable, by name and on dynamic values.
 //!
-//! The names are those of the library's methods, and only the package itself calls these.
+//! The names are those of the library's methods. A new kind of variable needs a line in [`create`],
+//! a line in [`apply`] and a function for its verbs. Nothing else in this crate changes.
 
-use std::collections::VecDeque;
+use std::time::Duration;
 
 use futures_util::future::join;
 use rmpv::ext::{from_value, to_value};
 use tessel::{
-    AnyHandle, Attempt, Dynamic, Error, Handle, Kind, TBag, TChan, TCounter, TMVar, TMap, TQueue,
-    TSem, TVar, Tx,
+    AnyHandle, Attempt, DoubtId, Dynamic, Error, Handle, Kind, Outcome, TArray, TBag, TChan,
+    TCounter, TMVar, TMap, TQueue, TSem, TVar, Tessel, Tx,
 };
 
-/// An operation's arguments, which it takes in order.
-pub struct Arguments(VecDeque<Dynamic>);
-
-impl FromIterator<Dynamic> for Arguments {
-    fn from_iter<I: IntoIterator<Item = Dynamic>>(args: I) -> Self {
-        Self(args.into_iter().collect())
-    }
-}
-
-impl Arguments {
-    fn value(&mut self) -> Dynamic {
-        self.0.pop_front().unwrap_or(Dynamic::Nil)
-    }
-
-    fn number<N: TryFrom<i64>>(&mut self) -> Result<N, Error> {
-        let value = self.value();
-        let number = value.as_i64().and_then(|number| number.try_into().ok());
-        number.ok_or_else(|| Error::Invalid(format!("{value} is not a whole number in range")))
-    }
-}
+use crate::{Arguments, ErrorKind, Fault};
 
 /// Makes a variable.
 pub fn create(tx: &Tx, kind: &str, mut args: Arguments) -> Attempt<AnyHandle> {
@@ -43,7 +25,7 @@ pub fn create(tx: &Tx, kind: &str, mut args: Arguments) -> Attempt<AnyHandle> {
         "array" => tx.array(args.number()?, args.value())?.erase(),
         "counters" => tx.counters(args.number()?, args.number()?)?.erase(),
         "map" => tx.tmap::<Dynamic, Dynamic>()?.erase(),
-        "mvar" => tx.mvar(args.0.pop_front())?.erase(),
+        "mvar" => tx.mvar(args.if_given())?.erase(),
         "chan" => tx.chan::<Dynamic>()?.erase(),
         "broadcast_chan" => tx.broadcast_chan::<Dynamic>()?.erase(),
         "sem" => tx.sem(args.number()?)?.erase(),
@@ -51,7 +33,11 @@ pub fn create(tx: &Tx, kind: &str, mut args: Arguments) -> Attempt<AnyHandle> {
     })
 }
 
-/// Acts on one.
+/// The operations that finish when they are first polled, so a client need not await them.
+pub const NEVER_WAIT: [&str; 5] =
+    ["var.write", "counter.add", "bag.put", "mvar.write", "sem.signal"];
+
+/// Acts on a variable.
 pub async fn apply(tx: &Tx, target: &AnyHandle, verb: &str, args: Arguments) -> Attempt<Dynamic> {
     match target.kind() {
         Kind::Var => var(tx, target.cast()?, verb, args).await,
@@ -179,6 +165,15 @@ pub async fn name(tx: &Tx, verb: &str, name: &str, target: Option<AnyHandle>) ->
 
 /// Reads any mix of variables and counters in one round.
 pub async fn read_many(tx: &Tx, cells: &[AnyHandle]) -> Attempt<Dynamic> {
+    if cells.iter().any(|cell| cell.kind() == Kind::Counter) {
+        // This future is twice as large, and would make every read so.
+        return Box::pin(read_mixed(tx, cells)).await;
+    }
+    let vars: Vec<TVar<Dynamic>> = cast_all(cells.iter())?;
+    Ok(tx.read_many(&vars).await?.into())
+}
+
+async fn read_mixed(tx: &Tx, cells: &[AnyHandle]) -> Attempt<Dynamic> {
     let is_counter = |cell: &&AnyHandle| cell.kind() == Kind::Counter;
     let counters: Vec<TCounter> = cast_all(cells.iter().filter(is_counter))?;
     let vars: Vec<TVar<Dynamic>> = cast_all(cells.iter().filter(|cell| !is_counter(cell)))?;
@@ -187,6 +182,50 @@ pub async fn read_many(tx: &Tx, cells: &[AnyHandle]) -> Attempt<Dynamic> {
     let (mut counts, mut values) = (counts?.into_iter().map(Dynamic::from), values?.into_iter());
     let next = |cell| if is_counter(&cell) { counts.next() } else { values.next() };
     Ok(cells.iter().filter_map(next).collect())
+}
+
+/// The hosts that variables can be made on.
+pub async fn hosts(tessel: &Tessel) -> Result<Dynamic, Error> {
+    Ok(tessel.hosts().await?.iter().map(|host| Dynamic::from(host.0)).collect())
+}
+
+/// Whether a commit that was left in doubt was applied. A forgotten outcome is an error, since a
+/// third value would pass for false.
+pub async fn resolve(tessel: &Tessel, id: &DoubtId) -> Result<bool, Fault> {
+    match tessel.resolve(id).await? {
+        Outcome::Committed => Ok(true),
+        Outcome::NotApplied => Ok(false),
+        Outcome::Forgotten => {
+            let message = format!("the cluster no longer knows whether {id} committed");
+            Err(Fault::new(ErrorKind::Forgotten, message))
+        }
+    }
+}
+
+/// A reference as text, which keeps its variable for `life`.
+pub async fn export(tessel: &Tessel, handle: &AnyHandle, life: Duration) -> Result<String, Error> {
+    if life.is_zero() {
+        return Err(Error::Invalid("an export must last for some time".into()));
+    }
+    tessel.export(handle, life).await
+}
+
+/// An array's length, or a bounded queue's capacity.
+pub fn size(handle: &AnyHandle) -> Result<Option<u64>, Error> {
+    Ok(match handle.kind() {
+        Kind::Queue => handle.cast::<TQueue<Dynamic>>()?.capacity(),
+        Kind::CounterArray => Some(handle.cast::<TArray<TCounter>>()?.len()),
+        Kind::VarArray => Some(handle.cast::<TArray<TVar<Dynamic>>>()?.len()),
+        _ => None,
+    })
+}
+
+/// A handle on one element of an array.
+pub fn element(array: &AnyHandle, index: u64) -> Result<AnyHandle, Error> {
+    Ok(match array.kind() {
+        Kind::CounterArray => array.cast::<TArray<TCounter>>()?.at(index)?.erase(),
+        _ => array.cast::<TArray<TVar<Dynamic>>>()?.at(index)?.erase(),
+    })
 }
 
 fn cast_all<'a, H: Handle>(handles: impl Iterator<Item = &'a AnyHandle>) -> Result<Vec<H>, Error> {

@@ -1,0 +1,60 @@
+//! The requests that need no connection. Each is answered at once.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tessel::{AnyHandle, Delay, Dynamic};
+
+use super::{Reply, unknown};
+use crate::holds::Hold;
+use crate::{Arguments, ErrorKind, Fault, operations};
+
+static HOLDS: Mutex<BTreeMap<u64, Arc<Hold>>> = Mutex::new(BTreeMap::new());
+static NEXT_HOLD: AtomicU64 = AtomicU64::new(1);
+
+/// A delay crosses the ABI as its end, in microseconds since this instant.
+static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
+/// The end of a delay that never ends. JavaScript has no larger exact integer.
+const NEVER: u64 = (1 << 53) - 1;
+
+pub fn submit(verb: &str, mut arguments: Arguments) -> Reply {
+    Ok(match verb {
+        "hold" => hold(arguments.handle()?).into(),
+        "release" => {
+            let released = HOLDS.lock().remove(&arguments.number()?);
+            released.map(|_| Dynamic::Nil).ok_or_else(|| Fault::misuse("there is no such hold"))?
+        }
+        "describe" => describe(&arguments.handle()?)?,
+        "element" => operations::element(&arguments.handle()?, arguments.number()?)?.to_dynamic(),
+        "delay" => {
+            let end = EPOCH.elapsed().saturating_add(arguments.seconds()?).as_micros();
+            u64::try_from(end).unwrap_or(NEVER).min(NEVER).into()
+        }
+        "use_identity" => tessel::use_identity(arguments.text()?.as_ref())
+            .map(|()| Dynamic::Nil)
+            .map_err(|error| Fault::new(ErrorKind::Folder, error))?,
+        _ => return Err(unknown(verb)),
+    })
+}
+
+/// Holds a variable until a `release` request names the number that this returns.
+pub fn hold(handle: AnyHandle) -> u64 {
+    let (number, hold) = (NEXT_HOLD.fetch_add(1, Ordering::Relaxed), Hold::new(handle));
+    HOLDS.lock().insert(number, hold);
+    number
+}
+
+/// The delay that a `delay` request answered with `end`.
+pub fn delay(end: u64) -> Delay {
+    let end = EPOCH.checked_add(Duration::from_micros(end));
+    end.map_or_else(|| Delay::new(Duration::MAX), Delay::until)
+}
+
+fn describe(handle: &AnyHandle) -> Reply {
+    let size = operations::size(handle)?.unwrap_or(0);
+    let (kind, id, host) = (handle.kind().word(), handle.id().to_string(), handle.host().0);
+    Ok(Dynamic::Array(vec![kind.into(), id.into(), host.into(), size.into()]))
+}

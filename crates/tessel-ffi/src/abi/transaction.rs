@@ -1,0 +1,224 @@
+//! The requests that a body makes, and the rules for making them.
+//!
+//! A *scope* is the body of one attempt, or one branch of `or_else` or `catch`. Each has a number,
+//! which every request names. An attempt has one list of writes, and abandoning a branch cuts off
+//! its end. So only the innermost open scope may act, and a scope may open a branch or succeed only
+//! when it has no operation running. A body that breaks these rules cannot commit, even if it
+//! swallows the error: that is how a forgotten `await` is kept from applying half a transaction.
+
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use tessel::binding::Branch;
+use tessel::{AnyHandle, Attempt, Dynamic, HostId, Reason, Tx};
+
+use super::{Reply, process, unknown};
+use crate::{Arguments, Call, ErrorKind, Fault, operations};
+
+const UNAWAITED: &str = "an operation was never awaited, so the transaction was not applied";
+const OUTER_SCOPE: &str = "a `tx` was used while a branch of it was running; a branch must use \
+    the `tx` that it is given, and nothing else may run beside it";
+const ENDED_SCOPE: &str = "a `tx` was used after its body or branch ended";
+
+pub struct Transaction {
+    call: Call,
+    /// The attempt whose body is running.
+    body: Option<Body>,
+    /// The first rule that the latest attempt broke.
+    misuse: Option<&'static str>,
+    /// How many scopes have been numbered, in all attempts.
+    scopes: u64,
+}
+
+struct Body {
+    tx: Arc<Tx>,
+    scope: u64,
+    /// The open branches with their scopes, from the outermost in.
+    branches: Vec<(u64, Branch)>,
+    /// The branches that failed. Tasks that they started may still be running, through no mistake.
+    failed: Vec<u64>,
+}
+
+/// What a request asks of the job.
+pub enum Step {
+    /// Reply with this.
+    Done(Dynamic),
+    /// Reply when this operation finishes.
+    Wait(BoxFuture<'static, Reply>),
+    /// Drop the running operations, and reply with this.
+    LeftBranch(Reply),
+    /// Drop the running operations, and reply with the next attempt.
+    EndedBody,
+    /// Drop the whole transaction.
+    Abandon,
+}
+
+impl Transaction {
+    pub fn new(call: Call) -> Self {
+        Self { call, body: None, misuse: None, scopes: 0 }
+    }
+
+    /// `[scope, attempt, reason]` for the next attempt, or nil if the last body's result stands.
+    pub fn poll_attempt(&mut self, cx: &mut Context) -> Poll<Reply> {
+        let Some(tx) = ready!(self.call.poll_attempt(cx))? else {
+            return Poll::Ready(self.misuse.map(Fault::misuse).map_or(Ok(Dynamic::Nil), Err));
+        };
+        let reason = match tx.reason() {
+            Reason::First => "first",
+            Reason::Conflict => "conflict",
+            Reason::Woken => "woken",
+        };
+        let scope = self.new_scope();
+        let reply = Dynamic::Array(vec![scope.into(), tx.attempt().into(), reason.into()]);
+        let body = Body { tx: Arc::new(tx), scope, branches: Vec::new(), failed: Vec::new() };
+        (self.body, self.misuse) = (Some(body), None);
+        Poll::Ready(Ok(reply))
+    }
+
+    /// Whether the client has an attempt whose body has not ended.
+    pub fn is_in_body(&self) -> bool {
+        self.body.is_some()
+    }
+
+    /// Handles one request. `is_busy` says whether any operation of the attempt is running.
+    pub fn step(&mut self, verb: &str, mut args: Arguments, is_busy: bool) -> Result<Step, Fault> {
+        let scope = args.number()?;
+        match verb {
+            "end" => return self.end(scope, &args.text()?, is_busy),
+            "leave" => return self.leave(scope, &args.text()?, &args.text()?, is_busy),
+            _ => {}
+        }
+        let tx = self.admit(scope)?;
+        self.call.limit().admit(&tx)?;
+        Ok(match verb {
+            "branch" if is_busy => return Err(self.broke(OUTER_SCOPE)),
+            "branch" => {
+                let scope = self.new_scope();
+                self.body()?.branches.push((scope, Branch::open(&tx)));
+                Step::Done(scope.into())
+            }
+            "retry" => Step::Done(tx.retry()?),
+            "is_over" => Step::Done(process::delay(args.number()?).is_over(&tx).into()),
+            "new" => {
+                let (kind, host) = (args.text()?, args.optional(Arguments::number)?);
+                let tx = tx.on(host.map_or(tx.home(), HostId));
+                Step::Done(operations::create(&tx, &kind, args)?.to_dynamic())
+            }
+            "read_many" => {
+                let cells = args.rest(Arguments::handle)?;
+                wait(async move { operations::read_many(&tx, &cells).await })
+            }
+            _ => operation(tx, verb, args)?,
+        })
+    }
+
+    fn end(&mut self, scope: u64, outcome: &str, is_busy: bool) -> Result<Step, Fault> {
+        let body = self.body()?;
+        if scope != body.scope {
+            return Err(Fault::misuse(ENDED_SCOPE));
+        }
+        if outcome == "abandoned" {
+            return Ok(Step::Abandon);
+        }
+        let is_busy = is_busy || !body.branches.is_empty();
+        let succeeded = self.judge(outcome, is_busy)?;
+        self.body = None;
+        self.call.end_body(succeeded && self.misuse.is_none());
+        Ok(Step::EndedBody)
+    }
+
+    /// Ends a branch. Replies whether it was undone, in which case its alternative must run.
+    fn leave(&mut self, scope: u64, outcome: &str, undo: &str, busy: bool) -> Result<Step, Fault> {
+        let branches = &self.body()?.branches;
+        let depth = branches.iter().position(|&(open, _)| open == scope);
+        let depth = depth.ok_or_else(|| Fault::misuse(ENDED_SCOPE))?;
+        let is_busy = busy || depth + 1 < branches.len();
+        let succeeded = self.judge(outcome, is_busy)?;
+        let body = self.body()?;
+        if !succeeded {
+            body.failed.extend(body.branches[depth..].iter().map(|&(open, _)| open));
+        }
+        let (_, branch) = body.branches.drain(depth..).next().expect("it was found at this depth");
+        Ok(Step::LeftBranch(match undo {
+            _ if !succeeded && outcome != "failed" => Err(Fault::misuse(UNAWAITED)),
+            "if_retried" => Ok(branch.abandon_if_retried().into()),
+            "if_failed" => Ok((!succeeded && branch.abandon_failed()).into()),
+            "never" => Ok(false.into()),
+            _ => Err(self.broke("a branch ended with an unknown rule for undoing it")),
+        }))
+    }
+
+    /// Whether a scope that ended with this outcome succeeded.
+    fn judge(&mut self, outcome: &str, is_busy: bool) -> Result<bool, Fault> {
+        match outcome {
+            "returned" if !is_busy => return Ok(true),
+            "returned" | "unawaited" => _ = self.broke(UNAWAITED),
+            "failed" => {}
+            _ => return Err(Fault::misuse(format!("there is no outcome `{outcome}`"))),
+        }
+        Ok(false)
+    }
+
+    /// The attempt, if `scope` may act on it now.
+    fn admit(&mut self, scope: u64) -> Result<Arc<Tx>, Fault> {
+        let body = self.body()?;
+        let innermost = body.branches.last().map_or(body.scope, |&(scope, _)| scope);
+        if scope == innermost {
+            Ok(body.tx.clone())
+        } else if scope < body.scope || body.failed.contains(&scope) {
+            Err(Fault::misuse(ENDED_SCOPE))
+        } else if scope == body.scope || body.branches.iter().any(|&(open, _)| open == scope) {
+            Err(self.broke(OUTER_SCOPE))
+        } else {
+            Err(self.broke(ENDED_SCOPE))
+        }
+    }
+
+    /// Notes that the attempt broke a rule, and so cannot commit.
+    fn broke(&mut self, rule: &'static str) -> Fault {
+        self.misuse.get_or_insert(rule);
+        Fault::misuse(rule)
+    }
+
+    fn body(&mut self) -> Result<&mut Body, Fault> {
+        self.body.as_mut().ok_or_else(|| Fault::misuse(ENDED_SCOPE))
+    }
+
+    fn new_scope(&mut self) -> u64 {
+        self.scopes += 1;
+        self.scopes
+    }
+}
+
+/// Whether a request with this verb may have to wait. Any other is always answered at once.
+pub fn may_wait(verb: &str) -> bool {
+    !(["branch", "leave", "retry", "is_over", "new"].contains(&verb)
+        || operations::NEVER_WAIT.contains(&verb))
+}
+
+/// An operation on a name or a variable, such as `name.lookup` or `bag.take`.
+fn operation(tx: Arc<Tx>, request: &str, mut args: Arguments) -> Result<Step, Fault> {
+    let (kind, verb) = request.split_once('.').ok_or_else(|| unknown(request))?;
+    if kind == "name" {
+        let verb = verb.to_owned();
+        let (name, target) = (args.text()?, args.optional(Arguments::handle)?);
+        return Ok(wait(async move { operations::name(&tx, &verb, &name, target).await }));
+    }
+    let target: AnyHandle = args.handle()?;
+    if target.kind().word() != kind {
+        let message = format!("{} is not a handle of the kind `{kind}`", target.id());
+        return Err(Fault::new(ErrorKind::WrongType, message));
+    }
+    if operations::NEVER_WAIT.contains(&request) {
+        let result = operations::apply(&tx, &target, verb, args).now_or_never();
+        return Ok(Step::Done(result.expect("this operation sends no message")?));
+    }
+    let verb = verb.to_owned();
+    Ok(wait(async move { operations::apply(&tx, &target, &verb, args).await }))
+}
+
+fn wait(operation: impl Future<Output = Attempt<Dynamic>> + Send + 'static) -> Step {
+    Step::Wait(operation.map(|result| Ok(result?)).boxed())
+}

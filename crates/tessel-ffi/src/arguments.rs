@@ -1,0 +1,82 @@
+//! An operation's arguments, checked as they are taken.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tessel::{AnyHandle, Dynamic, Error, binding};
+
+/// The arguments that an operation has not taken yet. A missing argument is nil.
+pub struct Arguments(VecDeque<Dynamic>);
+
+impl From<Vec<Dynamic>> for Arguments {
+    fn from(arguments: Vec<Dynamic>) -> Self {
+        Self(arguments.into())
+    }
+}
+
+impl FromIterator<Dynamic> for Arguments {
+    fn from_iter<I: IntoIterator<Item = Dynamic>>(arguments: I) -> Self {
+        Self(arguments.into_iter().collect())
+    }
+}
+
+impl Arguments {
+    /// The next argument, unless there are no more.
+    pub fn if_given(&mut self) -> Option<Dynamic> {
+        self.0.pop_front()
+    }
+
+    /// The next argument, of any type.
+    pub fn value(&mut self) -> Dynamic {
+        self.if_given().unwrap_or(Dynamic::Nil)
+    }
+
+    /// The next argument as `take` reads it, or none if it is nil.
+    pub fn optional<T>(
+        &mut self,
+        take: impl FnOnce(&mut Self) -> Result<T, Error>,
+    ) -> Result<Option<T>, Error> {
+        match self.0.front() {
+            None | Some(Dynamic::Nil) => Ok(self.if_given().and(None)),
+            Some(_) => take(self).map(Some),
+        }
+    }
+
+    /// The next argument, which must be an integer that fits in `N`.
+    pub fn number<N: TryFrom<i64>>(&mut self) -> Result<N, Error> {
+        let value = self.value();
+        let number = value.as_i64().and_then(|number| number.try_into().ok());
+        number.ok_or_else(|| expected("a whole number in range", &value))
+    }
+
+    /// The next argument, which must be a number of seconds.
+    pub fn seconds(&mut self) -> Result<Duration, Error> {
+        crate::span(self.value().as_f64().unwrap_or(f64::NAN))
+    }
+
+    /// The next argument, which must be a string.
+    pub fn text(&mut self) -> Result<String, Error> {
+        match self.value() {
+            Dynamic::String(text) if text.is_str() => Ok(text.into_str().unwrap_or_default()),
+            other => Err(expected("a string of UTF-8", &other)),
+        }
+    }
+
+    /// The next argument, which must be a handle. The result does not hold its variable.
+    pub fn handle(&mut self) -> Result<AnyHandle, Error> {
+        let value = self.value();
+        binding::unheld(&value).ok_or_else(|| expected("a handle", &value))
+    }
+
+    /// All the remaining arguments, each as `take` reads it.
+    pub fn rest<T>(
+        &mut self,
+        take: impl Fn(&mut Self) -> Result<T, Error>,
+    ) -> Result<Vec<T>, Error> {
+        (0..self.0.len()).map(|_| take(self)).collect()
+    }
+}
+
+fn expected(what: &str, found: &Dynamic) -> Error {
+    Error::Invalid(format!("{found} is not {what}"))
+}

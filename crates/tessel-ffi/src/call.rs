@@ -1,0 +1,108 @@
+//! One transaction, advanced an attempt at a time.
+//!
+//! The retry loop is the library's own. The body that it is given only hands its attempt out to the
+//! client, and waits to be told how the client's body ended.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use parking_lot::Mutex;
+use tessel::{Abort, DoubtId, Error, Failure, Tessel, Tx, binding};
+
+use crate::{Fault, Limit};
+
+/// A transaction whose body runs in another language.
+///
+/// [`poll_attempt`](Self::poll_attempt) yields an attempt. The client runs the body on it, calls
+/// [`end_body`](Self::end_body), and polls again.
+pub struct Call {
+    limit: Limit,
+    handover: Arc<Mutex<Handover>>,
+    /// The retry loop, until it ends.
+    running: Option<BoxFuture<'static, Result<(), Failure>>>,
+}
+
+/// What passes between the library's body and the client's.
+#[derive(Default)]
+struct Handover {
+    attempt: Option<Tx>,
+    succeeded: Option<bool>,
+}
+
+/// How a call stood when it was given up.
+pub enum GaveUp {
+    /// Nothing was applied, and nothing will be.
+    NotApplied,
+    /// Its commit had just succeeded.
+    Committed,
+    /// Its commit was on the way.
+    InDoubt(DoubtId),
+}
+
+impl Call {
+    /// A transaction that starts when it is first polled. `code` is any number that identifies the
+    /// code of its body.
+    pub fn new(tessel: Tessel, limit: Limit, code: u64) -> Self {
+        let handover = Arc::<Mutex<Handover>>::default();
+        let running = run(tessel, limit.clone(), code, handover.clone()).boxed();
+        Self { limit, handover, running: Some(running) }
+    }
+
+    /// When its waits must end.
+    pub fn limit(&self) -> &Limit {
+        &self.limit
+    }
+
+    /// Records how the body of the current attempt ended.
+    pub fn end_body(&mut self, succeeded: bool) {
+        self.handover.lock().succeeded = Some(succeeded);
+    }
+
+    /// The next attempt, or none if the last body's result stands, be it a value or an error.
+    pub fn poll_attempt(&mut self, cx: &mut Context) -> Poll<Result<Option<Tx>, Fault>> {
+        let Some(running) = &mut self.running else {
+            return Poll::Ready(Err(Error::Closed.into()));
+        };
+        let Poll::Ready(result) = running.poll_unpin(cx) else {
+            let attempt = self.handover.lock().attempt.take();
+            return attempt.map_or(Poll::Pending, |tx| Poll::Ready(Ok(Some(tx))));
+        };
+        self.running = None;
+        Poll::Ready(match result {
+            // The client has kept the body's own error.
+            Ok(()) | Err(Failure::NotApplied(Error::Aborted(_))) => Ok(None),
+            Err(Failure::NotApplied(Error::Cancelled)) => Err(self.limit.error().into()),
+            Err(failure) => Err(failure.into()),
+        })
+    }
+
+    /// Ends the call without waiting.
+    pub fn give_up(&mut self) -> GaveUp {
+        let Some(mut running) = self.running.take() else { return GaveUp::NotApplied };
+        self.limit.cancel();
+        match running.poll_unpin(&mut Context::from_waker(Waker::noop())) {
+            Poll::Ready(Ok(())) => GaveUp::Committed,
+            Poll::Ready(Err(Failure::InDoubt(id))) => GaveUp::InDoubt(id),
+            _ => GaveUp::NotApplied,
+        }
+    }
+}
+
+async fn run(
+    tessel: Tessel,
+    limit: Limit,
+    code: u64,
+    handover: Arc<Mutex<Handover>>,
+) -> Result<(), Failure> {
+    let body = async move |tx: &Tx| {
+        handover.lock().attempt = Some(binding::share(tx));
+        // The client polls again after `end_body`, so no waker is needed.
+        let ended =
+            poll_fn(|_| handover.lock().succeeded.take().map_or(Poll::Pending, Poll::Ready));
+        if ended.await { Ok(()) } else { Err(Abort::new("the body failed")) }
+    };
+    binding::atomically(&tessel, code, limit.reached(), body).await
+}

@@ -1,0 +1,98 @@
+//! Deadlines and cancellation.
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
+
+use futures_util::future::OptionFuture;
+use tessel::{Error, Tx, binding};
+use tokio::select;
+use tokio::time::sleep_until;
+use tokio_util::sync::CancellationToken;
+
+use crate::Fault;
+
+/// When the waits of one call must end: at its deadline, when it is cancelled, or when its
+/// connection is closed. Clones share one state.
+#[derive(Clone)]
+pub struct Limit(Arc<Shared>);
+
+struct Shared {
+    deadline: Option<Instant>,
+    /// Cancelled by [`Limit::cancel`], and by the connection's closing.
+    stop: CancellationToken,
+    cancelled_by_caller: AtomicBool,
+}
+
+impl Limit {
+    /// The limit of a call that starts now, on a connection that cancels `closed` as it closes.
+    pub fn new(closed: &CancellationToken, timeout: Option<Duration>) -> Self {
+        let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
+        let cancelled_by_caller = AtomicBool::new(false);
+        Self(Arc::new(Shared { deadline, stop: closed.child_token(), cancelled_by_caller }))
+    }
+
+    /// Ends the call's waits now.
+    pub fn cancel(&self) {
+        self.0.cancelled_by_caller.store(true, Ordering::SeqCst);
+        self.0.stop.cancel();
+    }
+
+    /// Runs `work`, which must be safe to drop, until it finishes or the limit is reached.
+    pub async fn run<T>(self, work: impl Future<Output = Result<T, Fault>>) -> Result<T, Fault> {
+        select! {
+            biased;
+            result = pin!(work) => result,
+            () = self.reached() => Err(self.error().into()),
+        }
+    }
+
+    /// Ends the attempt if the limit has been reached. Call it before each operation, since one that
+    /// need not wait would otherwise never meet the limit.
+    pub fn admit(&self, tx: &Tx) -> Result<(), Error> {
+        if self.0.stop.is_cancelled() || self.is_late() {
+            binding::time_out(tx);
+            return Err(self.error());
+        }
+        Ok(())
+    }
+
+    fn is_late(&self) -> bool {
+        self.0.deadline.is_some_and(|deadline| deadline <= Instant::now())
+    }
+
+    /// Why the limit was reached.
+    pub(crate) fn error(&self) -> Error {
+        if self.0.cancelled_by_caller.load(Ordering::SeqCst) {
+            Error::Cancelled
+        } else if self.0.stop.is_cancelled() {
+            Error::Closed
+        } else {
+            Error::Timeout
+        }
+    }
+
+    pub(crate) async fn reached(&self) {
+        let timer = OptionFuture::from(self.0.deadline.map(|at| sleep_until(at.into())));
+        // No one runs the timers while a blocking body computes, so the clock is asked as well.
+        let is_late =
+            |_: &mut Context| if self.is_late() { Poll::Ready(()) } else { Poll::Pending };
+        select! {
+            biased;
+            () = self.0.stop.cancelled() => {}
+            () = poll_fn(is_late) => {}
+            Some(()) = timer => {}
+        }
+    }
+}
+
+/// A number of seconds as a duration. A negative number is zero, and a huge one never ends.
+pub fn span(seconds: f64) -> Result<Duration, Error> {
+    if seconds.is_nan() {
+        return Err(Error::Invalid("a time must be a number of seconds".into()));
+    }
+    Ok(Duration::try_from_secs_f64(seconds.max(0.0)).unwrap_or(Duration::MAX))
+}
