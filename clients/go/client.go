@@ -1,0 +1,224 @@
+// Package tessel is the Go client of Tessel: distributed, durable software transactional memory.
+//
+// Programs on many machines share variables, and change them in transactions that are atomic,
+// strictly serializable, and on disk when they return. A transaction that cannot go on retries,
+// which parks it until something that it read has changed. See [Client.Atomically].
+//
+// The package loads Tessel's native library, which it embeds, and does not need cgo.
+package tessel
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ebitengine/purego"
+)
+
+// A Client is a connection to a cluster, which any number of goroutines may use at once. If its
+// node goes away it connects to another, and its transactions carry on.
+type Client struct {
+	number  uint64
+	home    Host
+	tokens  atomic.Uint64
+	waiting sync.Map // From a request's token to its *exchange.
+	closed  chan struct{}
+}
+
+// A Host owns variables.
+type Host uint32
+
+// UseIdentity has this process use TLS, with a folder from `tessel certs`, in place of $TESSEL_TLS.
+// Call it before the first connection.
+func UseIdentity(folder string) error {
+	return askProcess(nil, "use_identity", folder)
+}
+
+// Connect connects to the first of the addresses that answers, or with none to $TESSEL_ADDRESS.
+// The context limits only the connecting. The caller must close the client.
+func Connect(ctx context.Context, addresses ...string) (*Client, error) {
+	if err := load(); err != nil {
+		return nil, err
+	}
+	number, _, _ := purego.SyscallN(abi.client)
+	if int(number) < 0 {
+		return nil, statusError(int(number))
+	}
+	c := &Client{number: uint64(number), closed: make(chan struct{})}
+	go func() {
+		defer close(c.closed)
+		pump(c.number, func(token uint64, reply []byte) {
+			if e, ok := c.waiting.Load(token); ok {
+				e.(*exchange).completed <- reply
+			}
+		})
+	}()
+	if err := c.ask(ctx, &c.home, "connect", spread(addresses)...); err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+// Close ends the connection. Calls that are waiting fail with [ErrClosed] or an [InDoubtError].
+func (c *Client) Close() error {
+	purego.SyscallN(abi.close, uintptr(c.number))
+	<-c.closed
+	return nil
+}
+
+// Home returns the host on which variables are made, unless [Tx.On] names another.
+func (c *Client) Home() Host { return c.home }
+
+// Hosts returns the hosts that variables can be made on.
+func (c *Client) Hosts(ctx context.Context) (hosts []Host, err error) {
+	err = c.ask(ctx, &hosts, "hosts")
+	return hosts, err
+}
+
+// Resolve reports whether the commit of an [InDoubtError] was applied. Any process may ask, and
+// gets [ErrForgotten] if the process that made the commit has been gone for some minutes.
+func (c *Client) Resolve(ctx context.Context, id string) (committed bool, err error) {
+	err = c.ask(ctx, &committed, "resolve", id)
+	return committed, err
+}
+
+// Export writes a reference as text, and keeps its variable for life whoever else holds it.
+func (c *Client) Export(ctx context.Context, v Variable, life time.Duration) (text string, err error) {
+	err = c.ask(ctx, &text, "export", v, life.Seconds())
+	return text, err
+}
+
+// Import returns the variable that was exported as text, or [ErrNotFound] once that has expired.
+func Import[V Variable](ctx context.Context, c *Client, text string) (v V, err error) {
+	var imported Handle
+	var hold uint64
+	if err := c.ask(ctx, tuple{&imported, &hold}, "import", text); err != nil {
+		return v, err
+	}
+	release(hold)
+	return As[V](imported)
+}
+
+// Atomically runs body as one transaction, and returns once that is on disk.
+//
+// The body may run many times, so it should do nothing but use tx, and should return any error that
+// an operation gives it. If it returns an error or panics, nothing is applied.
+//
+// Every error means that nothing was applied, except an [InDoubtError]. That comes only if ctx
+// ends, or the client is closed, while a commit is on its way.
+func (c *Client) Atomically(ctx context.Context, body func(tx *Tx) error) error {
+	return c.atomically(ctx, codeOf(body), body)
+}
+
+// codeOf identifies a body's code. Under overload, the calls of different bodies take turns.
+func codeOf(body any) uintptr { return reflect.ValueOf(body).Pointer() }
+
+func (c *Client) atomically(ctx context.Context, code uintptr, body func(tx *Tx) error) error {
+	if outer, ok := ctx.Value(bodyKey{}).(*attempt); ok && !outer.ended.Load() {
+		return fmt.Errorf("%w: a transaction was started inside another; use its tx", ErrMisuse)
+	}
+	next := &attempt{}
+	call, stop, err := c.start(ctx, next.fields(), "begin", code)
+	defer stop()
+	for err == nil {
+		next.client, next.call, next.ctx = c, call, ctx
+		tx := &Tx{attempt: next, scope: next.scope, actions: &actions{}}
+		outcome, failure := tx.run(body)
+		if ctx.Err() != nil {
+			c.cancel(call) // The watcher that start set up may not have run yet.
+		}
+		next = &attempt{}
+		if err = tx.do(next.fields(), "end", outcome); err == nil && next.number == 0 {
+			if failure == nil {
+				tx.actions.run()
+			}
+			return failure
+		}
+	}
+	return contextError(ctx, err)
+}
+
+// Atomically is [Client.Atomically] for a body that has a result.
+func Atomically[T any](ctx context.Context, c *Client, body func(tx *Tx) (T, error)) (T, error) {
+	var result, zero T
+	if err := c.atomically(ctx, codeOf(body), into(&result, body)); err != nil {
+		return zero, err
+	}
+	return result, nil
+}
+
+// ask makes a request that is not part of a transaction.
+func (c *Client) ask(ctx context.Context, result any, verb string, arguments ...any) error {
+	_, stop, err := c.start(ctx, result, verb, arguments...)
+	stop()
+	return contextError(ctx, err)
+}
+
+// start makes a request that has a deadline, and has ctx cancel it until stop is called.
+func (c *Client) start(ctx context.Context, result any, verb string, arguments ...any) (token uint64, stop func() bool, err error) {
+	token, stop = c.tokens.Add(1), func() bool { return false }
+	if err := ctx.Err(); err != nil {
+		return token, stop, err
+	}
+	var timeout any
+	if deadline, ok := ctx.Deadline(); ok {
+		timeout = time.Until(deadline).Seconds()
+	}
+	watch := func() {
+		if ctx.Done() != nil {
+			stop = context.AfterFunc(ctx, func() { c.cancel(token) })
+		}
+	}
+	err = c.request(token, watch, result, verb, nil, append([]any{timeout}, arguments...))
+	return token, stop, err
+}
+
+func (c *Client) cancel(token uint64) {
+	// This fails only if the client is closed, which ends every wait too.
+	_ = c.request(c.tokens.Add(1), nil, nil, "cancel", []uint64{token}, nil)
+}
+
+// request submits a request, calls submitted if it is not nil, and waits for the reply.
+func (c *Client) request(token uint64, submitted func(), result any, verb string, ids []uint64, arguments []any) error {
+	e := exchanges.Get().(*exchange)
+	defer exchanges.Put(e)
+	if err := e.write(verb, ids, arguments); err != nil {
+		return err
+	}
+	c.waiting.Store(token, e)
+	defer c.waiting.Delete(token)
+	reply, err := e.submit(c.number, token)
+	if err != nil {
+		return err
+	}
+	if submitted != nil {
+		submitted()
+	}
+	if reply == nil {
+		reply = <-e.completed
+	}
+	runtime.KeepAlive(arguments) // Their handles keep their variables until the attempt holds them.
+	return e.read(reply, result)
+}
+
+// contextError corrects a cancellation that was caused by the context's deadline.
+func contextError(ctx context.Context, err error) error {
+	if errors.Is(err, context.Canceled) && ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return err
+}
+
+func spread[T any](items []T) []any {
+	arguments := make([]any, len(items))
+	for i, item := range items {
+		arguments[i] = item
+	}
+	return arguments
+}

@@ -1,0 +1,384 @@
+// Driver runs the conformance suite's expressions on this package. clients/conformance defines them.
+package main
+
+import (
+	"bufio"
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"reflect"
+	"runtime"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	tessel "tessel/clients/go"
+)
+
+// thrown is the error of a body's own.
+type thrown struct{}
+
+func (thrown) Error() string { return "the body failed" }
+
+var (
+	client              *tessel.Client
+	keptTx              *tessel.Tx
+	variables, commands sync.Map
+	notes               []any
+	notesLock           sync.Mutex
+)
+
+// A place is where an expression is evaluated.
+type place struct {
+	ctx context.Context
+	tx  *tessel.Tx
+}
+
+func (p place) branch(expression any) func(*tessel.Tx) (any, error) {
+	return func(tx *tessel.Tx) (any, error) { return place{tx.Context(), tx}.eval(expression) }
+}
+
+func (p place) eval(expression any) (any, error) {
+	switch e := expression.(type) {
+	case []any:
+		return p.form(e[0].(string), e[1:])
+	case float64:
+		if e == float64(int64(e)) {
+			return int64(e), nil
+		}
+	}
+	return expression, nil
+}
+
+// form evaluates the expressions that decide when their arguments are evaluated.
+func (p place) form(name string, args []any) (result any, err error) {
+	switch name {
+	case "atomically":
+		if len(args) > 1 {
+			var cancel func()
+			p.ctx, cancel = context.WithTimeout(p.ctx, seconds(args[1]))
+			defer cancel()
+		}
+		return tessel.Atomically(p.ctx, client, p.branch(args[0]))
+	case "other_code":
+		return tessel.Atomically(p.ctx, client, func(tx *tessel.Tx) (any, error) { return p.branch(args[0])(tx) })
+	case "or_else":
+		var branches []func(*tessel.Tx) (any, error)
+		for _, arg := range args {
+			branches = append(branches, p.branch(arg))
+		}
+		return tessel.OrElse(p.tx, branches[0], branches[1:]...)
+	case "catch":
+		run := func(tx *tessel.Tx, expression any) (err error) {
+			result, err = p.branch(expression)(tx)
+			return err
+		}
+		err = tessel.Catch(p.tx, func(tx *tessel.Tx) error { return run(tx, args[0]) },
+			func(tx *tessel.Tx, _ thrown) error { return run(tx, args[1]) })
+		return result, err
+	case "try":
+		if result, err = p.eval(args[0]); err != nil {
+			result, _ = describe(err)
+		}
+		return result, nil
+	case "together":
+		values, errs := make([]any, len(args)), make([]error, len(args))
+		var group sync.WaitGroup
+		for i, arg := range args {
+			group.Go(func() { values[i], errs[i] = p.eval(arg) })
+		}
+		group.Wait()
+		return values, errors.Join(errs...)
+	case "repeat":
+		for i := int64(0); i < int64(args[0].(float64)) && err == nil; i++ {
+			variables.Store("i", i)
+			_, err = p.eval(args[1])
+		}
+		return nil, err
+	case "on":
+		host, _ := p.eval(args[0])
+		return p.branch(args[1])(p.tx.On(convert(host, reflect.TypeFor[tessel.Host]()).Interface().(tessel.Host)))
+	case "with_kept_tx":
+		return p.branch(args[0])(keptTx)
+	}
+	values := make([]any, len(args))
+	for i, arg := range args {
+		if values[i], err = p.eval(arg); err != nil {
+			return nil, err
+		}
+	}
+	return p.function(name, values)
+}
+
+func (p place) function(name string, args []any) (any, error) {
+	if function, ok := p.functions()[name]; ok {
+		return call(reflect.ValueOf(function), args)
+	}
+	if maker, ok := makers[name]; ok {
+		if name == "new.mvar" && len(args) == 0 {
+			maker = tessel.NewEmptyMVar[any]
+		}
+		return call(reflect.ValueOf(maker), append([]any{p.tx}, args...))
+	}
+	kind, verb, _ := strings.Cut(name, ".")
+	target, err := typed(kind, args[0])
+	if err != nil {
+		return nil, err
+	}
+	method := reflect.ValueOf(target).MethodByName(methodName(verb))
+	return call(method, append([]any{p.tx}, args[1:]...))
+}
+
+func (p place) functions() map[string]any {
+	return map[string]any{
+		"do":   func(values ...any) any { return values[len(values)-1] },
+		"list": func(items ...any) []any { return items },
+		"map":  makeMap,
+		"int": func(text string) (any, error) {
+			if number, err := strconv.ParseInt(text, 10, 64); err == nil {
+				return number, nil
+			}
+			return strconv.ParseUint(text, 10, 64)
+		},
+		"bytes":      hex.DecodeString,
+		"cyclic":     func() any { value := []any{nil}; value[0] = value; return value },
+		"unstorable": func() any { return main },
+		"get":        func(name string) any { value, _ := variables.Load(name); return value },
+		"let":        func(name string, value any) any { variables.Store(name, value); return value },
+		"forget":     func(name string) { variables.Delete(name); runtime.GC() },
+		"release":    func(name string) error { value, _ := variables.Load(name); return untyped(value).Close() },
+		"plus":       func(a, b int64) int64 { return a + b },
+		"equal":      func(a, b any) bool { return reflect.DeepEqual(render(a), render(b)) },
+		"item":       func(items any, index int) any { return reflect.ValueOf(items).Index(index).Interface() },
+		"count":      func(items any) int { return reflect.ValueOf(items).Len() },
+		"await_notes": func(count int) {
+			for len(readNotes()) < count {
+				time.Sleep(5 * time.Millisecond)
+			}
+		},
+		"note":   note,
+		"notes":  readNotes,
+		"reset":  func() { notesLock.Lock(); defer notesLock.Unlock(); notes = nil; variables.Clear() },
+		"cancel": func(id float64) { cancel, _ := commands.Load(id); cancel.(context.CancelFunc)() },
+
+		"use_identity": tessel.UseIdentity,
+		"connect": func(addresses ...string) (err error) {
+			client, err = tessel.Connect(p.ctx, addresses...)
+			return err
+		},
+		"close":    func() error { return client.Close() },
+		"hosts":    func() ([]tessel.Host, error) { return client.Hosts(p.ctx) },
+		"resolve":  func(id string) (bool, error) { return client.Resolve(p.ctx, id) },
+		"export":   func(v tessel.Variable, life any) (string, error) { return client.Export(p.ctx, v, seconds(life)) },
+		"import":   func(text string) (any, error) { return tessel.Import[tessel.Handle](p.ctx, client, text) },
+		"host_of":  func(v any) tessel.Host { return untyped(v).Host() },
+		"at":       func(array any, index int) (any, error) { return property(array, "At", index) },
+		"length":   func(array any) (any, error) { return property(array, "Len") },
+		"capacity": func(queue any) (any, error) { return property(queue, "Capacity") },
+		"delay":    func(span any) tessel.Delay { return tessel.NewDelay(seconds(span)) },
+
+		"fail":          func() error { return thrown{} },
+		"retry":         p.tx.Retry,
+		"check":         p.tx.Check,
+		"attempt":       p.tx.Attempt,
+		"reason":        p.tx.Reason,
+		"keep_tx":       func() { keptTx = p.tx },
+		"after_commit":  func(value any) { p.tx.AfterCommit(func() { note(value) }) },
+		"wait_out":      func(delay tessel.Delay) error { return delay.Wait(p.tx) },
+		"name.register": p.tx.Register,
+		"name.replace": func(name string, v tessel.Variable) (any, error) {
+			previous, _, err := p.tx.Replace(name, v)
+			return previous, err
+		},
+		"name.unregister": p.tx.Unregister,
+		"name.names":      p.tx.Names,
+	}
+}
+
+// makers are the functions that take a tx and no target.
+var makers = map[string]any{
+	"new.var": tessel.NewVar[any], "new.counter": tessel.NewCounter, "new.bag": tessel.NewBag[any],
+	"new.queue": tessel.NewQueue[any], "new.bounded_queue": tessel.NewBoundedQueue[any],
+	"new.array": tessel.NewVarArray[any], "new.counters": tessel.NewCounterArray,
+	"new.map": tessel.NewMap[any, any], "new.mvar": tessel.NewMVar[any], "new.sem": tessel.NewSem,
+	"new.chan": tessel.NewChan[any], "new.broadcast_chan": tessel.NewBroadcastChan[any],
+	"name.lookup": tessel.Lookup[tessel.Handle], "name.wait_for": tessel.WaitFor[tessel.Handle],
+	"lookup_bag": tessel.Lookup[tessel.Bag[any]],
+	"read_vars":  tessel.ReadVars[any], "read_counters": tessel.ReadCounters,
+}
+
+var casts = map[string]any{
+	"var": tessel.As[tessel.Var[any]], "counter": tessel.As[tessel.Counter],
+	"bag": tessel.As[tessel.Bag[any]], "queue": tessel.As[tessel.Queue[any]],
+	"var-array": tessel.As[tessel.VarArray[any]], "counter-array": tessel.As[tessel.CounterArray],
+	"map": tessel.As[tessel.Map[any, any]], "mvar": tessel.As[tessel.MVar[any]],
+	"chan": tessel.As[tessel.Chan[any]], "sem": tessel.As[tessel.Sem],
+}
+
+func untyped(v any) tessel.Handle { return v.(tessel.Variable).Untyped() }
+
+func typed(kind string, v any) (any, error) { return call(reflect.ValueOf(casts[kind]), []any{v}) }
+
+func property(v any, method string, args ...any) (any, error) {
+	target, _ := typed(untyped(v).Kind(), v)
+	return call(reflect.ValueOf(target).MethodByName(method), args)
+}
+
+func methodName(verb string) (name string) {
+	if renamed, ok := map[string]string{"wait": "Acquire", "signal": "Release"}[verb]; ok {
+		return renamed
+	}
+	for word := range strings.SplitSeq(verb, "_") {
+		name += strings.ToUpper(word[:1]) + word[1:]
+	}
+	return name
+}
+
+// call gives a result that may be absent as a list of one or none, and two results as a list of two.
+func call(function reflect.Value, args []any) (any, error) {
+	signature, in := function.Type(), make([]reflect.Value, len(args))
+	for i, arg := range args {
+		if last := signature.NumIn() - 1; signature.IsVariadic() && i >= last {
+			in[i] = convert(arg, signature.In(last).Elem())
+		} else {
+			in[i] = convert(arg, signature.In(i))
+		}
+	}
+	var results []any
+	for _, result := range function.Call(in) {
+		if result.Type() != reflect.TypeFor[error]() {
+			results = append(results, result.Interface())
+		} else if !result.IsNil() {
+			return nil, result.Interface().(error)
+		}
+	}
+	switch {
+	case len(results) < 2:
+		return append(results, nil)[0], nil
+	case results[1] == true:
+		return results[:1], nil
+	case results[1] == false:
+		return []any{}, nil
+	}
+	return results, nil
+}
+
+func convert(value any, to reflect.Type) reflect.Value {
+	if value == nil {
+		return reflect.Zero(to)
+	}
+	if v, ok := value.(tessel.Variable); ok && to.Kind() == reflect.Struct {
+		value, _ = typed(v.Untyped().Kind(), v)
+	}
+	return reflect.ValueOf(value).Convert(to)
+}
+
+func makeMap(parts ...any) any {
+	entries := map[any]any{}
+	for i := 0; i < len(parts); i += 2 {
+		key := parts[i]
+		switch slice := key.(type) {
+		case []any:
+			key = [2]any(slice)
+		case []byte:
+			key = [1]byte(slice)
+		}
+		entries[key] = parts[i+1]
+	}
+	return entries
+}
+
+func note(value any) {
+	notesLock.Lock()
+	defer notesLock.Unlock()
+	notes = append(notes, value)
+}
+
+func readNotes() []any {
+	notesLock.Lock()
+	defer notesLock.Unlock()
+	return notes
+}
+
+func seconds(value any) time.Duration {
+	return time.Duration(convert(value, reflect.TypeFor[float64]()).Float() * float64(time.Second))
+}
+
+func render(value any) any {
+	switch value := value.(type) {
+	case tessel.Variable:
+		if id := value.Untyped().ID(); id != "" {
+			return []any{"handle", id}
+		}
+		return nil
+	case tessel.Entry[any, any]:
+		return render([]any{value.Key, value.Value})
+	case [1]byte:
+		return render(value[:])
+	case []byte:
+		return []any{"bytes", hex.EncodeToString(value)}
+	}
+	switch v := reflect.ValueOf(value); {
+	case v.CanInt() || v.CanUint():
+		return []any{"int", fmt.Sprint(value)}
+	case v.Kind() == reflect.Slice || v.Kind() == reflect.Array:
+		list := []any{"list"}
+		for _, item := range v.Seq2() {
+			list = append(list, render(item.Interface()))
+		}
+		return list
+	case v.Kind() == reflect.Map:
+		entries := []any{"map"}
+		for key, item := range v.Seq2() {
+			entries = append(entries, render(key.Interface()), render(item.Interface()))
+		}
+		return entries
+	}
+	return value
+}
+
+var errorKinds = map[error]string{
+	thrown{}: "Thrown", tessel.ErrRetry: "Retry", tessel.ErrUnreachable: "Unreachable",
+	context.DeadlineExceeded: "Timeout", context.Canceled: "Cancelled", tessel.ErrClosed: "Closed",
+	tessel.ErrNotFound: "NotFound", tessel.ErrNameTaken: "NameTaken", tessel.ErrTooLarge: "TooLarge",
+	tessel.ErrBadValue: "BadValue", tessel.ErrWrongType: "WrongType", tessel.ErrOverflow: "Overflow",
+	tessel.ErrMisuse: "Misuse", tessel.ErrForgotten: "Forgotten",
+}
+
+func describe(err error) (kind, message string) {
+	if doubt := new(tessel.InDoubtError); errors.As(err, &doubt) {
+		return "InDoubt", doubt.ID
+	}
+	for known, kind := range errorKinds {
+		if errors.Is(err, known) {
+			return kind, err.Error()
+		}
+	}
+	return "Unknown", err.Error()
+}
+
+func main() {
+	input := json.NewDecoder(bufio.NewReader(os.Stdin))
+	for {
+		var command []any
+		if input.Decode(&command) != nil {
+			return
+		}
+		ctx, cancel := context.WithCancel(context.Background())
+		commands.Store(command[0], cancel)
+		go func() {
+			reply := map[string]any{"id": command[0]}
+			if value, err := (place{ctx: ctx}).eval(command[1]); err != nil {
+				reply["error"], reply["message"] = describe(err)
+			} else {
+				reply["value"] = render(value)
+			}
+			line, _ := json.Marshal(reply)
+			fmt.Println(string(line))
+		}()
+	}
+}

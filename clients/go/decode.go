@@ -1,0 +1,249 @@
+package tessel
+
+import (
+	"encoding"
+	"errors"
+	"fmt"
+	"math"
+	"reflect"
+	"slices"
+
+	"github.com/vmihailenco/msgpack/v5/msgpcode"
+)
+
+// A tuple has a pointer for each item of an array. To decode nil into one changes nothing.
+type tuple []any
+
+// decode reads the reply's next value into what result points to.
+func (e *exchange) decode(result any) error {
+	if parts, ok := result.(tuple); ok {
+		count, err := e.decoder.DecodeArrayLen()
+		if count >= 0 && count != len(parts) {
+			err = fmt.Errorf("%w: found %d items, not %d", ErrWrongType, count, len(parts))
+		}
+		for i := 0; i < count && err == nil; i++ {
+			err = e.decode(parts[i])
+		}
+		return err
+	}
+	v := reflect.ValueOf(result).Elem()
+	err := e.decodeValue(v)
+	if err != nil && !errors.Is(err, ErrWrongType) {
+		return fmt.Errorf("%w: the value is not a %v: %w", ErrWrongType, v.Type(), err)
+	}
+	return err
+}
+
+func (e *exchange) decodeValue(v reflect.Value) error {
+	code, err := e.decoder.PeekCode()
+	switch kind := v.Kind(); {
+	case err != nil:
+		return err
+	case code == msgpcode.Nil:
+		nilable := kind == reflect.Pointer || kind == reflect.Interface || kind == reflect.Slice || kind == reflect.Map
+		if !nilable && !isHandle(v.Type()) {
+			return fmt.Errorf("found nil in place of a %v", v.Type())
+		}
+		v.SetZero()
+		return e.decoder.DecodeNil()
+	case kind == reflect.Pointer:
+		v.Set(reflect.New(v.Type().Elem()))
+		return e.decodeValue(v.Elem())
+	case kind == reflect.Interface:
+		return e.decodeAny(v, code)
+	case msgpcode.IsExt(code) && isHandle(v.Type()):
+		return e.decodeHandle(v)
+	case isArray(code) && (kind == reflect.Slice || kind == reflect.Array || kind == reflect.Struct):
+		return e.decodeItems(v)
+	case isMap(code) && kind == reflect.Map:
+		return e.decodeMap(v)
+	case isMap(code) && kind == reflect.Struct && !isHandle(v.Type()):
+		return e.decodeStruct(v)
+	case isArray(code) || isMap(code) || msgpcode.IsExt(code):
+		return fmt.Errorf("found an array, a map or a handle in place of a %v", v.Type())
+	}
+	scalar, err := e.decodeScalar(code)
+	if err != nil {
+		return err
+	}
+	return assign(v, scalar)
+}
+
+// decodeScalar gives an integer as an int64, or as a uint64 if it is too large for that.
+func (e *exchange) decodeScalar(code byte) (any, error) {
+	if msgpcode.IsBin(code) {
+		return e.decoder.DecodeBytes()
+	}
+	scalar, err := e.decoder.DecodeInterfaceLoose()
+	if number, ok := scalar.(uint64); ok && number <= math.MaxInt64 {
+		return int64(number), err
+	}
+	return scalar, err
+}
+
+func assign(v reflect.Value, scalar any) error {
+	from := reflect.ValueOf(scalar)
+	switch text, isText := scalar.(string); {
+	case from.CanInt() && v.CanInt() && !v.OverflowInt(from.Int()),
+		from.CanInt() && v.CanUint() && from.Int() >= 0 && !v.OverflowUint(uint64(from.Int())),
+		from.CanUint() && v.CanUint() && !v.OverflowUint(from.Uint()),
+		from.CanFloat() && v.CanFloat() && !v.OverflowFloat(from.Float()),
+		(from.CanInt() || from.CanUint()) && v.CanFloat(),
+		from.Kind() == v.Kind() && !from.CanFloat() && from.CanConvert(v.Type()):
+		v.Set(from.Convert(v.Type()))
+		return nil
+	case from.Kind() == reflect.Slice && v.Kind() == reflect.Array && from.Len() == v.Len() && from.CanConvert(v.Type()):
+		v.Set(from.Convert(v.Type()))
+		return nil
+	case isText && v.Kind() == reflect.Struct:
+		if unmarshaler, ok := v.Addr().Interface().(encoding.TextUnmarshaler); ok {
+			return unmarshaler.UnmarshalText([]byte(text))
+		}
+	}
+	return fmt.Errorf("found %.40v in place of a %v", fmt.Sprint(scalar), v.Type())
+}
+
+// decodeAny gives a map as a map[string]any if all its keys are strings, and else as a map[any]any.
+func (e *exchange) decodeAny(v reflect.Value, code byte) (err error) {
+	var value any
+	switch {
+	case msgpcode.IsExt(code):
+		value, err = decodeAs[Handle](e)
+	case isArray(code):
+		value, err = decodeAs[[]any](e)
+	case isMap(code):
+		var entries map[any]any
+		entries, err = decodeAs[map[any]any](e)
+		value = withStringKeys(entries)
+	default:
+		value, err = e.decodeScalar(code)
+	}
+	if err != nil {
+		return err
+	}
+	if !reflect.TypeOf(value).AssignableTo(v.Type()) {
+		return fmt.Errorf("found a %T in place of a %v", value, v.Type())
+	}
+	v.Set(reflect.ValueOf(value))
+	return nil
+}
+
+func decodeAs[T any](e *exchange) (value T, err error) {
+	err = e.decodeValue(reflect.ValueOf(&value).Elem())
+	return value, err
+}
+
+func withStringKeys(entries map[any]any) any {
+	record := make(map[string]any, len(entries))
+	for key, value := range entries {
+		name, ok := key.(string)
+		if !ok {
+			return entries
+		}
+		record[name] = value
+	}
+	return record
+}
+
+func (e *exchange) decodeHandle(v reflect.Value) error {
+	var p packed
+	if extension, length, _ := e.decoder.DecodeExtHeader(); extension != handleExtension || length != len(p) {
+		return errors.New("found an unknown MessagePack extension")
+	}
+	e.reply.Read(p[:])
+	h, err := hold(p)
+	v.Addr().Interface().(interface{ set(Handle) }).set(h)
+	return err
+}
+
+func (e *exchange) decodeItems(v reflect.Value) error {
+	if entry, ok := v.Addr().Interface().(interface{ fields() tuple }); ok {
+		return e.decode(entry.fields())
+	}
+	count, err := e.decoder.DecodeArrayLen()
+	if v.Kind() == reflect.Slice {
+		v.Set(reflect.MakeSlice(v.Type(), count, count))
+	} else if v.Kind() == reflect.Struct || v.Len() != count {
+		return fmt.Errorf("found an array of %d in place of a %v", count, v.Type())
+	}
+	for i := 0; i < count && err == nil; i++ {
+		err = e.decodeValue(v.Index(i))
+	}
+	return err
+}
+
+func (e *exchange) decodeMap(v reflect.Value) error {
+	count, err := e.decoder.DecodeMapLen()
+	v.Set(reflect.MakeMapWithSize(v.Type(), count))
+	for range count {
+		key, value := reflect.New(v.Type().Key()).Elem(), reflect.New(v.Type().Elem()).Elem()
+		if err := e.decodeValue(key); err != nil {
+			return err
+		}
+		if err := e.decodeValue(value); err != nil {
+			return err
+		}
+		if key.Kind() == reflect.Interface && !key.IsNil() {
+			key = asKey(key.Elem())
+		}
+		if !key.Comparable() {
+			return errors.New("found a key that Go cannot hash; give the map a type of key")
+		}
+		v.SetMapIndex(key, value)
+	}
+	if v.Len() < count {
+		return fmt.Errorf("found keys that are equal in a %v", v.Type())
+	}
+	return err
+}
+
+// asKey turns a slice into an array, which can be the key of a Go map.
+func asKey(v reflect.Value) reflect.Value {
+	if content, ok := v.Interface().([]byte); ok {
+		return v.Convert(reflect.ArrayOf(len(content), reflect.TypeFor[byte]()))
+	}
+	items, ok := v.Interface().([]any)
+	if !ok {
+		return v
+	}
+	array := reflect.New(reflect.ArrayOf(len(items), reflect.TypeFor[any]())).Elem()
+	for i, item := range items {
+		if item != nil {
+			array.Index(i).Set(asKey(reflect.ValueOf(item)))
+		}
+	}
+	return array
+}
+
+// decodeStruct leaves zero the fields that are not stored. It skips the stored fields that the
+// struct lacks, unless the struct has a place for them.
+func (e *exchange) decodeStruct(v reflect.Value) error {
+	count, err := e.decoder.DecodeMapLen()
+	fields := fieldsOf(v.Type())
+	unknown := unknownFields(v)
+	for ; count > 0 && err == nil; count-- {
+		var name string
+		if name, err = e.decoder.DecodeString(); err != nil {
+			break
+		}
+		if i := slices.IndexFunc(fields, func(f field) bool { return f.name == name }); i >= 0 && name != unknownTag {
+			err = e.decodeValue(v.FieldByIndex(fields[i].index))
+		} else if unknown.IsValid() {
+			if unknown.IsNil() {
+				unknown.Set(reflect.ValueOf(map[string]any{}))
+			}
+			unknown.Interface().(map[string]any)[name], err = decodeAs[any](e)
+		} else {
+			err = e.decoder.Skip()
+		}
+	}
+	return err
+}
+
+func isArray(code byte) bool {
+	return msgpcode.IsFixedArray(code) || code == msgpcode.Array16 || code == msgpcode.Array32
+}
+
+func isMap(code byte) bool {
+	return msgpcode.IsFixedMap(code) || code == msgpcode.Map16 || code == msgpcode.Map32
+}

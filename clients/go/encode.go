@@ -1,0 +1,212 @@
+package tessel
+
+import (
+	"bytes"
+	"encoding"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"sync"
+	"unicode/utf8"
+)
+
+// The msgpack package reads and writes the format, but this package walks Go's values itself. That
+// package's own walk overflows the stack on a cycle, which no program can recover from, and
+// silently truncates a number that does not fit.
+
+const (
+	handleExtension = 84
+	// A map[string]any with this tag keeps the stored fields that its struct does not have.
+	unknownTag = "*"
+	// These two are past the native library's exact limits. They stop a value that holds itself.
+	maxDepth        = 300
+	maxRequestBytes = 16 << 20
+)
+
+// A field is an exported field of a struct, under the name that it is stored by.
+type field struct {
+	name  string
+	index []int
+}
+
+var fieldsByType sync.Map
+
+// fieldsOf lists a struct's fields. Those of an embedded struct count as its own.
+func fieldsOf(t reflect.Type) []field {
+	if known, ok := fieldsByType.Load(t); ok {
+		return known.([]field)
+	}
+	var fields []field
+	for i := range t.NumField() {
+		f := t.Field(i)
+		switch name := f.Tag.Get("tessel"); {
+		case name == "-":
+		case name == "" && f.Anonymous && f.Type.Kind() == reflect.Struct && !isHandle(f.Type):
+			for _, inner := range fieldsOf(f.Type) {
+				fields = append(fields, field{inner.name, append([]int{i}, inner.index...)})
+			}
+		case !f.IsExported():
+		case name == "":
+			fields = append(fields, field{f.Name, f.Index})
+		default:
+			fields = append(fields, field{name, f.Index})
+		}
+	}
+	fieldsByType.Store(t, fields)
+	return fields
+}
+
+// unknownFields returns the field of a struct that has the unknownTag, or the zero Value.
+func unknownFields(v reflect.Value) reflect.Value {
+	for _, f := range fieldsOf(v.Type()) {
+		if f.name == unknownTag && v.FieldByIndex(f.index).Type() == reflect.TypeFor[map[string]any]() {
+			return v.FieldByIndex(f.index)
+		}
+	}
+	return reflect.Value{}
+}
+
+// isHandle reports whether t is Handle, or a struct that embeds a handle and has nothing else.
+func isHandle(t reflect.Type) bool {
+	return t == reflect.TypeFor[Handle]() ||
+		t.Kind() == reflect.Struct && t.NumField() == 1 && t.Field(0).Anonymous && isHandle(t.Field(0).Type)
+}
+
+// encode appends one argument to the request. Writes to its buffer cannot fail.
+func (e *exchange) encode(value any) error {
+	switch value := value.(type) {
+	case Handle:
+		return e.encodeHandle(value)
+	case packed:
+		return e.encodePacked(&value)
+	}
+	return e.encodeValue(reflect.ValueOf(value), 0)
+}
+
+func (e *exchange) encodeValue(v reflect.Value, depth int) error {
+	if depth > maxDepth {
+		return fmt.Errorf("%w: the value holds itself, or is nested too deeply", ErrBadValue)
+	}
+	if e.request.Len() > maxRequestBytes {
+		return fmt.Errorf("%w: the value is far over the limit of 1 MiB", ErrTooLarge)
+	}
+	switch kind := v.Kind(); {
+	case kind == reflect.Invalid:
+		return e.encoder.EncodeNil()
+	case kind == reflect.Pointer || kind == reflect.Interface:
+		return e.encodeValue(v.Elem(), depth+1)
+	case kind == reflect.Bool:
+		return e.encoder.EncodeBool(v.Bool())
+	case v.CanInt():
+		return e.encoder.EncodeInt(v.Int())
+	case v.CanUint():
+		return e.encoder.EncodeUint(v.Uint())
+	case v.CanFloat():
+		return e.encoder.EncodeFloat64(v.Float())
+	case kind == reflect.String:
+		return e.encodeText(v.String())
+	case kind == reflect.Slice && v.Type().Elem().Kind() == reflect.Uint8:
+		e.encoder.EncodeBytesLen(v.Len())
+		e.request.Write(v.Bytes())
+		return nil
+	case kind == reflect.Array && v.Type().Elem() == reflect.TypeFor[byte]():
+		content := make([]byte, v.Len())
+		reflect.Copy(reflect.ValueOf(content), v)
+		return e.encodeValue(reflect.ValueOf(content), depth)
+	case kind == reflect.Slice || kind == reflect.Array:
+		err := e.encoder.EncodeArrayLen(v.Len())
+		for i := 0; i < v.Len() && err == nil; i++ {
+			err = e.encodeValue(v.Index(i), depth+1)
+		}
+		return err
+	case kind == reflect.Map:
+		return e.encodeMap(v, depth+1)
+	case kind == reflect.Struct:
+		return e.encodeStruct(v, depth+1)
+	}
+	return fmt.Errorf("%w: a %v cannot be stored", ErrBadValue, v.Type())
+}
+
+func (e *exchange) encodeText(text string) error {
+	if !utf8.ValidString(text) {
+		return fmt.Errorf("%w: a string must be UTF-8; store other bytes as a []byte", ErrBadValue)
+	}
+	return e.encoder.EncodeString(text)
+}
+
+// encodeMap sorts the entries, so that the same map is always the same bytes and wakes no one.
+func (e *exchange) encodeMap(v reflect.Value, depth int) error {
+	e.encoder.EncodeMapLen(v.Len())
+	start := e.request.Len()
+	entries := make([][]byte, 0, v.Len())
+	for key, value := range v.Seq2() {
+		from := e.request.Len()
+		for _, part := range []reflect.Value{key, value} {
+			if err := e.encodeValue(part, depth); err != nil {
+				return err
+			}
+		}
+		entries = append(entries, bytes.Clone(e.request.Bytes()[from:]))
+	}
+	slices.SortFunc(entries, bytes.Compare)
+	e.request.Truncate(start)
+	for _, entry := range entries {
+		e.request.Write(entry)
+	}
+	return nil
+}
+
+func (e *exchange) encodeStruct(v reflect.Value, depth int) error {
+	if isHandle(v.Type()) {
+		return e.encodeHandle(v.Interface().(Variable).Untyped())
+	}
+	pointer := reflect.New(v.Type())
+	if marshaler, ok := pointer.Interface().(encoding.TextMarshaler); ok {
+		pointer.Elem().Set(v)
+		text, err := marshaler.MarshalText()
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrBadValue, err)
+		}
+		return e.encodeText(string(text))
+	}
+	fields := fieldsOf(v.Type())
+	if len(fields) == 0 && v.NumField() > 0 {
+		return fmt.Errorf("%w: a %v has no exported field", ErrBadValue, v.Type())
+	}
+	if unknown := unknownFields(v); unknown.IsValid() {
+		all := map[string]any{}
+		maps.Copy(all, unknown.Interface().(map[string]any))
+		for _, f := range fields {
+			if f.name != unknownTag {
+				all[f.name] = v.FieldByIndex(f.index).Interface()
+			}
+		}
+		return e.encodeMap(reflect.ValueOf(all), depth)
+	}
+	e.encoder.EncodeMapLen(len(fields))
+	for _, f := range fields {
+		e.encoder.EncodeString(f.name)
+		if err := e.encodeValue(v.FieldByIndex(f.index), depth); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// encodeHandle stores the zero handle as nil.
+func (e *exchange) encodeHandle(h Handle) error {
+	if h.ref == nil {
+		return e.encoder.EncodeNil()
+	}
+	if h.ref.closed.Load() {
+		return fmt.Errorf("%w: the handle %v has been closed", ErrMisuse, h)
+	}
+	return e.encodePacked(&h.ref.packed)
+}
+
+func (e *exchange) encodePacked(p *packed) error {
+	e.encoder.EncodeExtHeader(handleExtension, len(p))
+	e.request.Write(p[:])
+	return nil
+}

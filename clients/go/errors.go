@@ -1,0 +1,66 @@
+package tessel
+
+import (
+	"context"
+	"errors"
+	"fmt"
+)
+
+// The kinds of error, for use with [errors.Is]. Each means that the transaction applied nothing.
+// So do [context.DeadlineExceeded] and [context.Canceled], which report the end of its context.
+var (
+	ErrUnreachable = errors.New("tessel: unreachable")
+	ErrClosed      = errors.New("tessel: closed")
+	ErrNotFound    = errors.New("tessel: not found")
+	ErrNameTaken   = errors.New("tessel: name taken")
+	ErrTooLarge    = errors.New("tessel: too large")
+	ErrBadValue    = errors.New("tessel: bad value")
+	ErrWrongType   = errors.New("tessel: wrong type")
+	ErrOverflow    = errors.New("tessel: overflow")
+	ErrMisuse      = errors.New("tessel: misuse")
+	ErrFolder      = errors.New("tessel: unusable folder")
+)
+
+// ErrRetry is what an operation returns once its attempt has retried or met a conflict. The body
+// should return it. A body that ignores it still cannot commit.
+var ErrRetry = errors.New("tessel: this attempt is over; return this error")
+
+// ErrForgotten reports that [Client.Resolve] came too late. The transaction may have been applied.
+var ErrForgotten = errors.New("tessel: forgotten")
+
+// ErrInternal reports a bug in Tessel. Nothing is known about the transaction's outcome.
+var ErrInternal = errors.New("tessel: internal error")
+
+// InDoubtError reports that a caller stopped waiting while its commit was on the way. Do not simply
+// run the transaction again: [Client.Resolve] says whether it was applied.
+type InDoubtError struct{ ID string }
+
+func (e *InDoubtError) Error() string {
+	return "tessel: the transaction may or may not have committed; resolve " + e.ID + " to find out"
+}
+
+var errorKinds = map[string]error{
+	"Unreachable": ErrUnreachable, "Closed": ErrClosed, "NotFound": ErrNotFound,
+	"NameTaken": ErrNameTaken, "TooLarge": ErrTooLarge, "BadValue": ErrBadValue,
+	"WrongType": ErrWrongType, "Overflow": ErrOverflow, "Misuse": ErrMisuse, "Folder": ErrFolder,
+	"Timeout": context.DeadlineExceeded, "Cancelled": context.Canceled, "Forgotten": ErrForgotten,
+}
+
+func replyError(kind, message string) error {
+	switch {
+	case kind == "Retry":
+		return ErrRetry
+	case kind == "InDoubt":
+		return &InDoubtError{message}
+	case errorKinds[kind] == nil:
+		return fmt.Errorf("%w: %s", ErrInternal, message)
+	}
+	return fmt.Errorf("%w: %s", errorKinds[kind], message)
+}
+
+func statusError(status int) error {
+	if status == noClient {
+		return ErrClosed
+	}
+	return fmt.Errorf("%w: the native library returned status %d", ErrInternal, status)
+}

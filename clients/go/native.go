@@ -1,0 +1,172 @@
+package tessel
+
+import (
+	"bytes"
+	"embed"
+	"encoding/binary"
+	"fmt"
+	"os"
+	"runtime"
+	"sync"
+	"unsafe"
+
+	"github.com/ebitengine/purego"
+	"github.com/vmihailenco/msgpack/v5"
+	"github.com/vmihailenco/msgpack/v5/msgpcode"
+)
+
+// This file calls the C ABI, which docs/abi.md in Tessel's repository specifies.
+
+const (
+	abiVersion = 1
+	noClient   = -1
+	replyRoom  = 1024
+)
+
+//go:embed native
+var embedded embed.FS
+
+// The addresses of the library's functions.
+var abi struct{ version, client, submit, next, close uintptr }
+
+// load opens the native library, once.
+var load = sync.OnceValue(func() error {
+	library, err := openLibrary()
+	for name, function := range map[string]*uintptr{
+		"abi_version": &abi.version, "client": &abi.client, "submit": &abi.submit,
+		"next": &abi.next, "close": &abi.close,
+	} {
+		if err == nil {
+			*function, err = purego.Dlsym(library, "tessel_"+name)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("tessel: loading the native library: %w", err)
+	}
+	if version, _, _ := purego.SyscallN(abi.version); uint32(version) != abiVersion {
+		return fmt.Errorf("tessel: the native library has ABI %d, not %d", version, abiVersion)
+	}
+	return nil
+})
+
+func openLibrary() (uintptr, error) {
+	if path := os.Getenv("TESSEL_LIBRARY"); path != "" {
+		return purego.Dlopen(path, purego.RTLD_NOW)
+	}
+	content, err := embedded.ReadFile("native/libtessel-" + runtime.GOOS + "-" + runtime.GOARCH + ".so")
+	if err != nil {
+		return 0, err
+	}
+	file, err := os.CreateTemp("", "libtessel-*.so")
+	if err != nil {
+		return 0, err
+	}
+	defer os.Remove(file.Name())
+	_, err = file.Write(content)
+	if file.Close(); err != nil {
+		return 0, err
+	}
+	return purego.Dlopen(file.Name(), purego.RTLD_NOW)
+}
+
+// An exchange has the buffers for one request and its reply.
+type exchange struct {
+	request bytes.Buffer
+	encoder *msgpack.Encoder
+	room    [replyRoom]byte
+	reply   bytes.Reader
+	decoder *msgpack.Decoder
+	// The pump sends the reply here if the request has to wait.
+	completed chan []byte
+}
+
+var exchanges = sync.Pool{New: func() any {
+	e := &exchange{completed: make(chan []byte, 1)}
+	e.encoder, e.decoder = msgpack.NewEncoder(&e.request), msgpack.NewDecoder(&e.reply)
+	return e
+}}
+
+// write encodes a request, whose first arguments are the ids.
+func (e *exchange) write(verb string, ids []uint64, arguments []any) error {
+	e.request.Reset()
+	e.encoder.EncodeArrayLen(1 + len(ids) + len(arguments))
+	e.encoder.EncodeString(verb)
+	for _, id := range ids {
+		e.encoder.EncodeUint(id)
+	}
+	for _, argument := range arguments {
+		if err := e.encode(argument); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// submit returns the reply, or nil if the pump will deliver it.
+func (e *exchange) submit(client, token uint64) ([]byte, error) {
+	request := e.request.Bytes()
+	result, _, _ := purego.SyscallN(abi.submit, uintptr(client), uintptr(token),
+		uintptr(unsafe.Pointer(&request[0])), uintptr(len(request)),
+		uintptr(unsafe.Pointer(&e.room[0])), replyRoom)
+	if length := int(result); length < 0 {
+		return nil, statusError(length)
+	} else if length > 0 {
+		return e.room[:length], nil
+	}
+	return nil, nil
+}
+
+// read decodes a reply into the value that result points to, unless result is nil.
+func (e *exchange) read(reply []byte, result any) error {
+	e.reply.Reset(reply[1:])
+	if code, _ := e.decoder.PeekCode(); code != msgpcode.Nil {
+		kind, _ := e.decoder.DecodeString()
+		message, _ := e.decoder.DecodeString()
+		return replyError(kind, message)
+	}
+	if e.decoder.DecodeNil(); result == nil {
+		return nil
+	}
+	return e.decode(result)
+}
+
+// askProcess makes a request that needs no connection.
+func askProcess(result any, verb string, arguments ...any) error {
+	if err := load(); err != nil {
+		return err
+	}
+	e := exchanges.Get().(*exchange)
+	defer exchanges.Put(e)
+	if err := e.write(verb, nil, arguments); err != nil {
+		return err
+	}
+	defer runtime.KeepAlive(arguments) // An array keeps its variable until its element is held.
+	reply, err := e.submit(0, 0)
+	if err != nil {
+		return err
+	}
+	return e.read(reply, result)
+}
+
+// pump delivers a client's replies until it has been closed.
+func pump(client uint64, deliver func(token uint64, reply []byte)) {
+	const headerBytes = 12
+	buffer := make([]byte, 64<<10)
+	for {
+		result, _, _ := purego.SyscallN(abi.next, uintptr(client),
+			uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), 1)
+		length := int(result)
+		if length < 0 {
+			return
+		}
+		if length > len(buffer) {
+			buffer = make([]byte, length)
+			continue
+		}
+		for frames := bytes.Clone(buffer[:length]); len(frames) > 0; {
+			end := headerBytes + int(binary.LittleEndian.Uint32(frames[8:]))
+			deliver(binary.LittleEndian.Uint64(frames), frames[headerBytes:end])
+			frames = frames[end:]
+		}
+	}
+}

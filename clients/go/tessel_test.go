@@ -1,0 +1,174 @@
+package tessel
+
+// These test what is particular to Go. clients/conformance tests what every language shares.
+// They need a node at $TESSEL_ADDRESS.
+
+import (
+	"context"
+	"errors"
+	"math"
+	"reflect"
+	"runtime"
+	"testing"
+	"time"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func connect(t *testing.T) *Client {
+	client := must(Connect(t.Context()))
+	t.Cleanup(func() { client.Close() })
+	return client
+}
+
+func newCounter(t *testing.T, c *Client) Counter {
+	return must(Atomically(t.Context(), c, func(tx *Tx) (Counter, error) { return NewCounter(tx, 0) }))
+}
+
+func expectError(t *testing.T, err, want error) {
+	t.Helper()
+	if !errors.Is(err, want) {
+		t.Errorf("got %v, want %v", err, want)
+	}
+}
+
+func expectUnchanged(t *testing.T, c *Client, counter Counter) {
+	t.Helper()
+	if count := must(Atomically(t.Context(), c, counter.Get)); count != 0 {
+		t.Errorf("a failed transaction added %d", count)
+	}
+}
+
+// readAs stores a value, and reads it as a T.
+func readAs[T any](t *testing.T, c *Client, value any) (T, error) {
+	return Atomically(t.Context(), c, func(tx *Tx) (zero T, _ error) {
+		v, err := NewVar(tx, value)
+		if err != nil {
+			return zero, err
+		}
+		return must(As[Var[T]](v)).Read(tx)
+	})
+}
+
+func errorOf[T any](_ T, err error) error { return err }
+
+func TestStructsRoundTrip(t *testing.T) {
+	type Base struct{ Serial uint16 }
+	type Order struct {
+		Base
+		Name    string `tessel:"name"`
+		Ignored func() `tessel:"-"`
+		Placed  time.Time
+		Lines   map[[2]int]float32
+		Next    *Order
+		Unset   Bag[int]
+	}
+	c, placed := connect(t), time.Date(2020, 1, 2, 3, 4, 5, 6, time.UTC)
+	inner := &Order{Lines: map[[2]int]float32{}}
+	order := Order{Base: Base{7}, Name: "a", Placed: placed, Lines: map[[2]int]float32{{1, 2}: 0.1}, Next: inner}
+	if read := must(readAs[Order](t, c, order)); !reflect.DeepEqual(read, order) {
+		t.Errorf("got %+v, want %+v", read, order)
+	}
+	stored := must(readAs[map[string]any](t, c, order))
+	if stored["Serial"] != int64(7) || stored["name"] != "a" || len(stored) != 6 {
+		t.Errorf("other languages would see %v", stored)
+	}
+}
+
+func TestAStructCanKeepTheFieldsThatItDoesNotKnow(t *testing.T) {
+	type Old struct {
+		Count   int            `tessel:"count"`
+		Unknown map[string]any `tessel:"*"`
+	}
+	c := connect(t)
+	old := must(readAs[Old](t, c, map[string]any{"count": 1, "added": []any{"later"}}))
+	old.Count++
+	want := map[string]any{"count": int64(2), "added": []any{"later"}}
+	if stored := must(readAs[any](t, c, old)); !reflect.DeepEqual(stored, want) {
+		t.Errorf("got %v, want %v", stored, want)
+	}
+}
+
+func TestAValueThatDoesNotFitIsAnError(t *testing.T) {
+	c := connect(t)
+	for _, err := range []error{
+		errorOf(readAs[int8](t, c, 300)),
+		errorOf(readAs[uint](t, c, -1)),
+		errorOf(readAs[int64](t, c, uint64(math.MaxUint64))),
+		errorOf(readAs[int](t, c, 1.5)),
+		errorOf(readAs[int](t, c, nil)),
+		errorOf(readAs[float32](t, c, 1e300)),
+		errorOf(readAs[string](t, c, 65)),
+		errorOf(readAs[[]int](t, c, []byte{1})),
+		errorOf(readAs[[2]int](t, c, []int{1})),
+		errorOf(readAs[map[float64]int](t, c, map[any]int{1: 1, 1.0: 2})),
+		errorOf(readAs[error](t, c, "text")),
+		errorOf(readAs[Counter](t, c, map[string]int{})),
+		errorOf(readAs[struct{ A int }](t, c, []int{1})),
+		errorOf(readAs[map[any]int](t, c, map[struct{ A int }]int{{1}: 1})),
+	} {
+		expectError(t, err, ErrWrongType)
+	}
+}
+
+func TestAValueThatCannotBeStoredIsAnError(t *testing.T) {
+	c := connect(t)
+	var loop any
+	loop = &loop
+	for _, value := range []any{loop, "\xff", make(chan int), struct{ hidden int }{}} {
+		expectError(t, errorOf(readAs[any](t, c, value)), ErrBadValue)
+	}
+}
+
+func TestZeroValuesAndWrongKindsAreErrors(t *testing.T) {
+	c := connect(t)
+	expectError(t, newCounter(t, c).Add(nil, 1), ErrMisuse)
+	expectError(t, errorOf(Atomically(t.Context(), c, Counter{}.Get)), ErrMisuse)
+	expectError(t, errorOf(Atomically(t.Context(), c, Bag[int]{newCounter(t, c).Handle}.Take)), ErrWrongType)
+	expectError(t, errorOf(As[Variable](Handle{})), ErrMisuse)
+}
+
+func TestAPanicOrAnExitAppliesNothing(t *testing.T) {
+	c := connect(t)
+	counter := newCounter(t, c)
+	for want, leave := range map[any]func(){"planted": func() { panic("planted") }, nil: runtime.Goexit} {
+		recovered := make(chan any)
+		go func() {
+			defer func() { recovered <- recover() }()
+			c.Atomically(t.Context(), func(tx *Tx) error {
+				counter.Add(tx, 1)
+				return tx.OrElse(func(*Tx) error { leave(); return nil }, (*Tx).Retry)
+			})
+		}()
+		if got := <-recovered; got != want {
+			t.Errorf("recovered %v, want %v", got, want)
+		}
+	}
+	expectUnchanged(t, c, counter)
+}
+
+func TestAContextThatEndsInTheBodyAppliesNothing(t *testing.T) {
+	c := connect(t)
+	counter := newCounter(t, c)
+	ctx, cancel := context.WithCancel(t.Context())
+	expectError(t, c.Atomically(ctx, func(tx *Tx) error {
+		defer cancel()
+		return counter.Add(tx, 1)
+	}), context.Canceled)
+	expectUnchanged(t, c, counter)
+}
+
+func TestABranchThatUsesTheOuterTxCannotCommit(t *testing.T) {
+	c := connect(t)
+	counter := newCounter(t, c)
+	expectError(t, c.Atomically(t.Context(), func(outer *Tx) error {
+		outer.OrElse(func(*Tx) error { return counter.Add(outer, 1) }, (*Tx).Retry)
+		return counter.Add(outer, 1)
+	}), ErrMisuse)
+	expectUnchanged(t, c, counter)
+}

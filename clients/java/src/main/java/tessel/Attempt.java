@@ -1,0 +1,106 @@
+package tessel;
+
+import static tessel.TesselException.Kind.MISUSE;
+
+import java.lang.reflect.Type;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/** One run of a body. It belongs to the body's thread, so one branch at most is innermost. */
+final class Attempt {
+  final int number;
+  final String reason;
+
+  private final Connection connection;
+  private final long call;
+  private final Thread owner = Thread.currentThread();
+  private final List<Runnable> actions = new ArrayList<>();
+  private long scope;
+
+  /** {@code reply} is the native library's {@code [scope, attempt, reason]}. */
+  Attempt(Connection connection, long call, List<Object> reply) {
+    this.connection = connection;
+    this.call = call;
+    scope = (Long) reply.get(0);
+    number = ((Long) reply.get(1)).intValue();
+    reason = (String) reply.get(2);
+  }
+
+  /** Makes a request in the innermost scope. */
+  <T> T ask(Type result, String verb, Object... arguments) {
+    if (Thread.currentThread() != owner) {
+      throw new TesselException(MISUSE, "a tx may be used only by the thread that runs its body");
+    }
+    Object[] request = new Object[3 + arguments.length];
+    request[0] = verb;
+    request[1] = call;
+    request[2] = scope;
+    System.arraycopy(arguments, 0, request, 3, arguments.length);
+    return connection.ask(call, connection.newToken(), result, request);
+  }
+
+  /** Returns the next attempt, or null if this one's result stands. */
+  List<Object> end(String outcome) {
+    if (owner.isInterrupted()) {
+      connection.cancel(call);
+    }
+    return ask(List.class, "end", outcome);
+  }
+
+  /**
+   * Runs {@code body} as a branch, and {@code otherwise} if that is undone by the rule that {@code
+   * undo} gives. Both functions get what the body threw, or null.
+   */
+  <T, X extends Exception> T branch(
+      Tx tx,
+      Body<? extends T, ? extends X> body,
+      Function<Throwable, String> undo,
+      Function<Throwable, Body<? extends T, ? extends X>> otherwise)
+      throws X {
+    long outer = scope;
+    int kept = actions.size();
+    scope = ask(Long.class, "branch");
+    T result;
+    try {
+      result = body.run(tx);
+    } catch (Throwable failure) {
+      if (!leave("failed", undo.apply(failure), outer, kept)) {
+        throw failure;
+      }
+      return otherwise.apply(failure).run(tx);
+    }
+    return leave("returned", undo.apply(null), outer, kept)
+        ? otherwise.apply(null).run(tx)
+        : result;
+  }
+
+  void afterCommit(Runnable action) {
+    actions.add(action);
+  }
+
+  /** A failure goes no further, as the caller would take it that nothing was applied. */
+  void runActions() {
+    for (Runnable action : actions) {
+      try {
+        action.run();
+      } catch (RuntimeException e) {
+        System.getLogger("tessel")
+            .log(System.Logger.Level.ERROR, "an action failed after its transaction committed", e);
+      }
+    }
+  }
+
+  /** Returns whether the branch was undone. */
+  private boolean leave(String outcome, String undo, long outer, int keptActions) {
+    try {
+      boolean isUndone = ask(Boolean.class, "leave", outcome, undo);
+      if (isUndone) {
+        actions.subList(keptActions, actions.size()).clear();
+      }
+      return isUndone;
+    } finally {
+      scope = outer;
+    }
+  }
+}

@@ -1,0 +1,200 @@
+package tessel;
+
+import static tessel.TesselException.Kind.WRONG_TYPE;
+
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
+import java.lang.reflect.TypeVariable;
+import java.lang.reflect.WildcardType;
+import java.math.BigInteger;
+import java.util.AbstractMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** Turns MessagePack into the Java type that the reader asks for, or fails if it does not fit. */
+final class Decoder {
+  private static final Map<Class<?>, Class<?>> BOXES =
+      Map.of(
+          boolean.class,
+          Boolean.class,
+          byte.class,
+          Byte.class,
+          short.class,
+          Short.class,
+          int.class,
+          Integer.class,
+          long.class,
+          Long.class,
+          float.class,
+          Float.class,
+          double.class,
+          Double.class);
+
+  private final Unpacker unpacker;
+
+  private Decoder(byte[] bytes) {
+    unpacker = new Unpacker(bytes);
+  }
+
+  /** Returns the value of a reply, or throws its error. */
+  @SuppressWarnings("unchecked")
+  static <T> T reply(byte[] reply, Type type) {
+    Decoder decoder = new Decoder(reply);
+    decoder.unpacker.next(); // The start of the array of two.
+    if (decoder.unpacker.next() instanceof String kind) {
+      throw TesselException.of(kind, (String) decoder.unpacker.next());
+    }
+    return (T) decoder.value(type);
+  }
+
+  /** One of a generic type's arguments, or {@code Object} if it has none. */
+  static Type argument(Type type, int index) {
+    return type instanceof ParameterizedType generic
+        ? generic.getActualTypeArguments()[index]
+        : Object.class;
+  }
+
+  static Class<?> raw(Type type) {
+    return switch (type) {
+      case Class<?> plain -> plain;
+      case ParameterizedType generic -> raw(generic.getRawType());
+      case WildcardType wildcard -> raw(wildcard.getUpperBounds()[0]);
+      default -> Object.class;
+    };
+  }
+
+  private Object value(Type type) {
+    return convert(unpacker.next(), type);
+  }
+
+  private Object convert(Object found, Type type) {
+    Class<?> raw = raw(type);
+    if (raw == Optional.class) {
+      return Optional.ofNullable(found == null ? null : convert(found, argument(type, 0)));
+    }
+    Class<?> boxed = raw.isPrimitive() ? BOXES.getOrDefault(raw, raw) : raw;
+    Object value =
+        switch (found) {
+          case Number number -> number(number, boxed);
+          case String name when raw.isEnum() -> constant(raw, name);
+          case Unpacker.Items(int count) -> items(count, type);
+          case Unpacker.Entries(int count) ->
+              raw.isRecord() ? fields(count, type) : entries(count, type);
+          case Unpacker.Extension(byte tag, byte[] bytes) when tag == Packer.HANDLE_EXTENSION ->
+              Handle.of(bytes, type);
+          case Unpacker.Extension _ -> throw mismatch("an unknown MessagePack extension", type);
+          case null, default -> found;
+        };
+    if (value == null ? raw.isPrimitive() : !boxed.isInstance(value)) {
+      throw mismatch("%.40s".formatted(value), type);
+    }
+    return value;
+  }
+
+  /** The number as the class that is wanted, if it fits, and otherwise as it is. */
+  private static Object number(Number number, Class<?> wanted) {
+    return switch (number) {
+      case Long whole when wanted == Integer.class && whole == whole.intValue() -> whole.intValue();
+      case Long whole when wanted == Short.class && whole == whole.shortValue() ->
+          whole.shortValue();
+      case Long whole when wanted == Byte.class && whole == whole.byteValue() -> whole.byteValue();
+      case Long whole when wanted == BigInteger.class -> BigInteger.valueOf(whole);
+      case Number _ when wanted == Double.class -> number.doubleValue();
+      case Number _ when wanted == Float.class -> number.floatValue();
+      default -> number;
+    };
+  }
+
+  private static Object constant(Class<?> type, String name) {
+    return Arrays.stream(type.getEnumConstants())
+        .filter(constant -> ((Enum<?>) constant).name().equals(name))
+        .findAny()
+        .orElseThrow(() -> mismatch(name, type));
+  }
+
+  private Object items(int count, Type type) {
+    if (raw(type) == Map.Entry.class && count == 2) {
+      return new AbstractMap.SimpleImmutableEntry<>(
+          value(argument(type, 0)), value(argument(type, 1)));
+    }
+    if (!raw(type).isAssignableFrom(List.class) && raw(type) != Set.class) {
+      throw mismatch("an array", type);
+    }
+    Collection<Object> items = raw(type) == Set.class ? new LinkedHashSet<>() : new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      items.add(value(argument(type, 0)));
+    }
+    return items;
+  }
+
+  private Object entries(int count, Type type) {
+    if (!raw(type).isAssignableFrom(LinkedHashMap.class)) {
+      throw mismatch("a map", type);
+    }
+    Map<Object, Object> entries = new LinkedHashMap<>();
+    for (int i = 0; i < count; i++) {
+      entries.put(value(argument(type, 0)), value(argument(type, 1)));
+    }
+    if (entries.size() < count) {
+      throw mismatch("a map with keys that are equal in Java", type);
+    }
+    return entries;
+  }
+
+  /** Only an {@code Optional} component may be missing. See also {@link Field#UNKNOWN}. */
+  private Object fields(int count, Type type) {
+    RecordShape shape = RecordShape.of(raw(type));
+    Map<Object, Object> found = new LinkedHashMap<>();
+    Map<Object, Object> unknown = new LinkedHashMap<>();
+    found.put(Field.UNKNOWN, unknown);
+    for (int i = 0; i < count; i++) {
+      Object name = value(String.class);
+      int index = name == null || name.equals(Field.UNKNOWN) ? -1 : shape.names().indexOf(name);
+      if (index < 0 && shape.names().contains(Field.UNKNOWN)) {
+        unknown.put(name, value(Object.class));
+      } else if (index < 0) {
+        unpacker.skip();
+      } else {
+        found.put(name, value(within(type, shape.accessors().get(index).getGenericReturnType())));
+      }
+    }
+    Object[] values = new Object[shape.names().size()];
+    for (int i = 0; i < values.length; i++) {
+      String name = shape.names().get(i);
+      if (!found.containsKey(name) && shape.accessors().get(i).getReturnType() != Optional.class) {
+        throw mismatch("a map without " + name, type);
+      }
+      values[i] = found.getOrDefault(name, Optional.empty());
+    }
+    try {
+      return shape.constructor().newInstance(values);
+    } catch (ReflectiveOperationException | IllegalArgumentException e) {
+      throw (TesselException) mismatch(found.toString(), type).initCause(e);
+    }
+  }
+
+  /** The type of a component, with the type variables of its record replaced. */
+  private static Type within(Type owner, Type type) {
+    return switch (type) {
+      case TypeVariable<?> variable ->
+          argument(owner, Arrays.asList(raw(owner).getTypeParameters()).indexOf(variable));
+      case ParameterizedType generic -> {
+        var arguments = Arrays.stream(generic.getActualTypeArguments()).map(t -> within(owner, t));
+        yield TypeOf.generic(raw(generic), arguments.toArray(Type[]::new));
+      }
+      default -> type;
+    };
+  }
+
+  static TesselException mismatch(String found, Type wanted) {
+    return new TesselException(
+        WRONG_TYPE, "found " + found + " in place of a " + raw(wanted).getSimpleName());
+  }
+}

@@ -1,0 +1,121 @@
+package tessel;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static tessel.TesselException.Kind.BAD_VALUE;
+
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.function.Function;
+
+/** Turns Java's values into MessagePack. */
+final class Encoder {
+  /** This is past the native library's exact limit. It stops a value that holds itself. */
+  private static final int MAX_DEPTH = 300;
+
+  /** A handle as values store it. It holds nothing. */
+  record Packed(byte[] bytes) {}
+
+  private final Packer packer = new Packer();
+
+  private Encoder() {}
+
+  static byte[] request(Object... items) {
+    return encode(Arrays.asList(items), 0);
+  }
+
+  private static byte[] encode(Object value, int depth) {
+    Encoder encoder = new Encoder();
+    encoder.value(value, depth);
+    return encoder.packer.toBytes();
+  }
+
+  private void value(Object value, int depth) {
+    if (depth > MAX_DEPTH) {
+      throw new TesselException(BAD_VALUE, "the value holds itself, or is nested too deeply");
+    }
+    switch (value) {
+      case null -> packer.nil();
+      case Long number -> packer.signed(number);
+      case String text -> string(text);
+      case Handle handle -> value(handle.packed(), depth);
+      case Packed(byte[] bytes) -> packer.handle(bytes);
+      case Boolean truth -> packer.bool(truth);
+      case Integer _, Short _, Byte _ -> packer.signed(((Number) value).longValue());
+      case Double _, Float _ -> packer.real(((Number) value).doubleValue());
+      case BigInteger number when number.bitLength() < Long.SIZE ->
+          packer.signed(number.longValue());
+      case BigInteger number when number.signum() > 0 && number.bitLength() == Long.SIZE ->
+          packer.unsigned(number.longValue());
+      case byte[] bytes -> packer.binary(bytes);
+      case Enum<?> constant -> string(constant.name());
+      case Optional<?> optional -> value(optional.orElse(null), depth + 1);
+      case Set<?> set -> items(sorted(set, item -> item, depth + 1), depth + 1);
+      case Collection<?> items -> items(items, depth + 1);
+      case Map<?, ?> map -> entries(map, depth + 1);
+      case Record fields -> fields(fields, depth + 1);
+      default ->
+          throw new TesselException(
+              BAD_VALUE,
+              ("this %s cannot be stored; use null, a boolean, number of 64 bits, string, byte[],"
+                      + " enum, Optional, collection, map, record or handle")
+                  .formatted(value.getClass().getName()));
+    }
+  }
+
+  private void string(String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    if (!new String(bytes, UTF_8).equals(text)) {
+      throw new TesselException(BAD_VALUE, "a string has a lone surrogate");
+    }
+    packer.utf8(bytes);
+  }
+
+  private void items(Collection<?> items, int depth) {
+    packer.array(items.size());
+    for (Object item : items) {
+      value(item, depth);
+    }
+  }
+
+  private void entries(Map<?, ?> map, int depth) {
+    packer.map(map.size());
+    boolean isOrdered = map instanceof SequencedMap;
+    for (var entry : isOrdered ? map.entrySet() : sorted(map.entrySet(), e -> e.getKey(), depth)) {
+      value(entry.getKey(), depth);
+      value(entry.getValue(), depth);
+    }
+  }
+
+  private void fields(Record fields, int depth) {
+    RecordShape shape = RecordShape.of(fields.getClass());
+    Map<Object, Object> stored = new LinkedHashMap<>();
+    for (int i = 0; i < shape.names().size(); i++) {
+      try {
+        stored.put(shape.names().get(i), shape.accessors().get(i).invoke(fields));
+      } catch (ReflectiveOperationException e) {
+        throw new TesselException(BAD_VALUE, "cannot read a " + fields.getClass() + ": " + e);
+      }
+    }
+    if (stored.remove(Field.UNKNOWN) instanceof Map<?, ?> unknown) {
+      unknown.forEach(stored::putIfAbsent);
+    }
+    entries(stored, depth);
+  }
+
+  /** In an order that every process agrees on, so that equal values are equal bytes. */
+  private static <T> List<T> sorted(Set<T> items, Function<T, Object> key, int depth) {
+    record Keyed<T>(byte[] key, T item) {}
+    return items.stream()
+        .map(item -> new Keyed<>(encode(key.apply(item), depth), item))
+        .sorted((a, b) -> Arrays.compareUnsigned(a.key, b.key))
+        .map(Keyed::item)
+        .toList();
+  }
+}

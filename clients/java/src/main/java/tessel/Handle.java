@@ -1,0 +1,117 @@
+package tessel;
+
+import static tessel.TesselException.Kind.MISUSE;
+
+import java.lang.ref.Cleaner;
+import java.lang.reflect.Type;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiFunction;
+
+/**
+ * A reference to a variable, which can be compared, shared among threads and stored inside values.
+ * The variable is kept until this object is garbage collected or closed.
+ */
+public abstract sealed class Handle implements AutoCloseable
+    permits TVar, TCounter, TBag, TQueue, TArray, TMap, TMVar, TChan, TSem {
+  private static final Cleaner CLEANER = Cleaner.create();
+
+  /** By the number that a stored handle starts with. */
+  private static final List<BiFunction<byte[], Type, Handle>> KINDS =
+      List.of(
+          TVar::new,
+          TCounter::new,
+          TBag::new,
+          TQueue::new,
+          TArray::new,
+          TArray::new,
+          TMap::new,
+          TMVar::new,
+          TChan::new,
+          TSem::new);
+
+  private final Encoder.Packed packed;
+  private final Type type;
+  private final Cleaner.Cleanable release;
+  private volatile boolean closed;
+
+  Handle(byte[] bytes, Type type) {
+    this.packed = new Encoder.Packed(bytes);
+    this.type = Decoder.raw(type) == getClass() ? type : getClass();
+    long hold = Native.askProcess(Long.class, "hold", packed);
+    release = CLEANER.register(this, () -> Native.askProcess(Object.class, "release", hold));
+  }
+
+  static Handle of(byte[] bytes, Type type) {
+    Handle handle = KINDS.get(bytes[0]).apply(bytes, type);
+    if (!Decoder.raw(type).isInstance(handle)) {
+      handle.close();
+      throw Decoder.mismatch(handle.id(), type);
+    }
+    return handle;
+  }
+
+  /** Another handle on the same variable, which reads its values as {@code type} says. */
+  @SuppressWarnings("unchecked")
+  public <H extends Handle> H as(TypeOf<H> type) {
+    return (H) of(packed().bytes(), type.type);
+  }
+
+  /** Its name in logs and commands. */
+  public String id() {
+    return (String) describe().get(1);
+  }
+
+  /** The host that owns its variable. */
+  public int host() {
+    return ((Long) describe().get(2)).intValue();
+  }
+
+  /** Lets go of the variable now. This object must not be used afterwards. */
+  @Override
+  public void close() {
+    closed = true;
+    release.clean();
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Handle handle && Arrays.equals(packed.bytes(), handle.packed.bytes());
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(packed.bytes());
+  }
+
+  @Override
+  public String toString() {
+    return id();
+  }
+
+  Encoder.Packed packed() {
+    if (closed) {
+      throw new TesselException(MISUSE, "the handle " + this + " has been closed");
+    }
+    return packed;
+  }
+
+  /** Its own type, with its arguments. */
+  Type type() {
+    return type;
+  }
+
+  /** The type of what it holds. A map has two. */
+  Type content(int index) {
+    return Decoder.argument(type, index);
+  }
+
+  /** An array's length, or a bounded queue's capacity, or else 0. */
+  long extent() {
+    return (Long) describe().get(3);
+  }
+
+  private List<Object> describe() {
+    return Native.askProcess(List.class, "describe", packed);
+  }
+}

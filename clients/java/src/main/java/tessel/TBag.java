@@ -1,0 +1,25 @@
+package tessel;
+
+import java.lang.reflect.Type;
+
+/** Items that many transactions can put and take at once. */
+public final class TBag<T> extends Handle {
+  TBag(byte[] bytes, Type type) {
+    super(bytes, type);
+  }
+
+  /** Adds an item. */
+  public void put(Tx tx, T item) {
+    tx.ask(Object.class, "bag.put", this, item);
+  }
+
+  /** Removes the oldest free item, or retries if there is none. */
+  public T take(Tx tx) {
+    return tx.ask(content(0), "bag.take", this);
+  }
+
+  /** How many items it holds. This conflicts with every put and take. */
+  public long size(Tx tx) {
+    return tx.ask(Long.class, "bag.len", this);
+  }
+}

@@ -1,0 +1,71 @@
+package tessel;
+
+import java.lang.reflect.Type;
+import java.math.BigInteger;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Millions of entries. Transactions conflict, and wake each other, only over the same key. */
+public final class TMap<K, V> extends Handle {
+  TMap(byte[] bytes, Type type) {
+    super(bytes, type);
+  }
+
+  /** The value for {@code key}. It is empty if there is none, or if that is null. */
+  public Optional<V> get(Tx tx, K key) {
+    return optional(tx, "map.get", this, key);
+  }
+
+  /** The value for {@code key}, or retries if there is none. */
+  public V waitFor(Tx tx, K key) {
+    return tx.ask(content(1), "map.wait_for", this, key);
+  }
+
+  /** Sets the value for {@code key}, and returns the value that it replaces. */
+  public Optional<V> insert(Tx tx, K key, V value) {
+    return optional(tx, "map.insert", this, key, value);
+  }
+
+  /** Removes {@code key}, and returns the value that it had. */
+  public Optional<V> remove(Tx tx, K key) {
+    return optional(tx, "map.remove", this, key);
+  }
+
+  /** How many entries it has. This conflicts with the adding and removing of any key. */
+  public long size(Tx tx) {
+    return tx.ask(Long.class, "map.len", this);
+  }
+
+  /** Every entry, in no order. One transaction can read about 200,000. */
+  public List<Map.Entry<K, V>> entries(Tx tx) {
+    return tx.ask(entryList(), "map.entries", this);
+  }
+
+  /** Whether it has {@code key}. */
+  public boolean containsKey(Tx tx, K key) {
+    return !tx.<List<?>>ask(List.class, "map.get", this, key).isEmpty();
+  }
+
+  /** Some entries, and where the next page starts. That is null after the last page. */
+  public record Page<K, V>(List<Map.Entry<K, V>> entries, BigInteger next) {}
+
+  /**
+   * Up to about a thousand entries. Start from null. Each page may be read in a transaction of its
+   * own.
+   */
+  public Page<K, V> page(Tx tx, BigInteger from) {
+    Type pair = TypeOf.generic(Map.Entry.class, entryList(), BigInteger.class);
+    Map.Entry<List<Map.Entry<K, V>>, BigInteger> page = tx.ask(pair, "map.page", this, from);
+    return new Page<>(page.getKey(), page.getValue());
+  }
+
+  private Optional<V> optional(Tx tx, String verb, Object... arguments) {
+    List<V> found = tx.ask(TypeOf.generic(List.class, content(1)), verb, arguments);
+    return Optional.ofNullable(found.isEmpty() ? null : found.getFirst());
+  }
+
+  private Type entryList() {
+    return TypeOf.generic(List.class, TypeOf.generic(Map.Entry.class, content(0), content(1)));
+  }
+}

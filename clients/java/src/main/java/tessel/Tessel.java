@@ -1,0 +1,172 @@
+package tessel;
+
+import static tessel.TesselException.Kind.CANCELLED;
+import static tessel.TesselException.Kind.MISUSE;
+
+import java.lang.reflect.Type;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * A connection to a Tessel cluster: distributed, durable software transactional memory.
+ *
+ * <p>Any number of threads may use it at once, and a virtual thread that waits holds no platform
+ * thread. If its node goes away it connects to another, and its transactions carry on. To cancel a
+ * call, interrupt its thread.
+ */
+public final class Tessel implements AutoCloseable {
+  private static final ThreadLocal<Boolean> IN_BODY = ThreadLocal.withInitial(() -> false);
+
+  private final Connection connection;
+  private final int home;
+  private final Duration timeout;
+
+  private Tessel(Connection connection, int home, Duration timeout) {
+    this.connection = connection;
+    this.home = home;
+    this.timeout = timeout;
+  }
+
+  /** Connects to the first of the addresses that answers, or with none to $TESSEL_ADDRESS. */
+  public static Tessel connect(String... addresses) {
+    Connection connection = new Connection();
+    try {
+      Tessel unconnected = new Tessel(connection, 0, null);
+      int home = unconnected.ask(Integer.class, "connect", (Object[]) addresses);
+      return new Tessel(connection, home, null);
+    } catch (RuntimeException e) {
+      connection.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Has this process use TLS, with a folder from {@code tessel certs}, in place of $TESSEL_TLS.
+   * Call it before the first connection.
+   */
+  public static void useIdentity(Path folder) {
+    Native.askProcess(Object.class, "use_identity", folder.toString());
+  }
+
+  /** The same connection, but each call through it gives up after {@code timeout}. */
+  public Tessel within(Duration timeout) {
+    return new Tessel(connection, home, timeout);
+  }
+
+  /**
+   * Runs {@code body} as one transaction, and returns its result once that is on disk.
+   *
+   * <p>The body may run many times. If it throws, nothing is applied.
+   *
+   * @throws TesselException if nothing was applied
+   * @throws InDoubtException if a timeout, an interrupt or {@link #close} came while a commit was
+   *     on its way
+   */
+  public <T, X extends Exception> T atomically(Body<T, X> body) throws X {
+    return atomically(body.getClass(), body);
+  }
+
+  /**
+   * Under overload, calls take turns by {@code code}, which is the class of the caller's lambda.
+   */
+  private <T, X extends Exception> T atomically(Class<?> code, Body<T, X> body) throws X {
+    if (IN_BODY.get()) {
+      throw new TesselException(MISUSE, "a transaction was started inside another; use its tx");
+    }
+    long call = newJob();
+    List<Object> next =
+        connection.ask(call, call, List.class, "begin", seconds(timeout), code.hashCode());
+    while (true) {
+      Attempt attempt = new Attempt(connection, call, next);
+      T result;
+      try {
+        IN_BODY.set(true);
+        result = body.run(new Tx(attempt, null));
+      } catch (Throwable failure) {
+        IN_BODY.set(false);
+        if ((next = attempt.end("failed")) == null) {
+          throw failure;
+        }
+        continue;
+      }
+      IN_BODY.set(false);
+      if ((next = attempt.end("returned")) == null) {
+        attempt.runActions();
+        return result;
+      }
+    }
+  }
+
+  /** As {@link #atomically}, for a body with no result. */
+  public <X extends Exception> void run(Body.Statement<X> body) throws X {
+    atomically(
+        body.getClass(),
+        tx -> {
+          body.run(tx);
+          return null;
+        });
+  }
+
+  /** The host on which variables are made, unless {@link Tx#on} names another. */
+  public int home() {
+    return home;
+  }
+
+  /** The hosts that variables can be made on. */
+  public List<Integer> hosts() {
+    return ask(TypeOf.generic(List.class, Integer.class), "hosts");
+  }
+
+  /**
+   * Whether the commit of an {@link InDoubtException} was applied. Any process may ask.
+   *
+   * @throws ForgottenException if the process that made the commit has been gone for some minutes
+   */
+  public boolean resolve(String id) {
+    return ask(Boolean.class, "resolve", id);
+  }
+
+  /** A reference as text, which keeps its variable for {@code life} whoever else holds it. */
+  public String export(Handle handle, Duration life) {
+    return ask(String.class, "export", handle, seconds(life));
+  }
+
+  /** The handle that was exported as {@code text}. It is not found once that has expired. */
+  public <H extends Handle> H importHandle(String text, TypeOf<H> type) {
+    Map.Entry<Handle, Long> held =
+        ask(TypeOf.generic(Map.Entry.class, Handle.class, Long.class), "import", text);
+    Native.askProcess(Object.class, "release", held.getValue());
+    try (Handle untyped = held.getKey()) {
+      return untyped.as(type);
+    }
+  }
+
+  /** Ends the connection. Calls that are waiting fail as closed, or in doubt. */
+  @Override
+  public void close() {
+    connection.close();
+  }
+
+  static Double seconds(Duration span) {
+    return span == null ? null : span.getSeconds() + span.getNano() / 1e9;
+  }
+
+  /** Makes a request that is not part of a transaction. */
+  private <T> T ask(Type result, String verb, Object... arguments) {
+    Stream<Object> head = Stream.of(verb, seconds(timeout));
+    long job = newJob();
+    return connection.ask(
+        job, job, result, Stream.concat(head, Arrays.stream(arguments)).toArray());
+  }
+
+  private long newJob() {
+    if (Thread.currentThread().isInterrupted()) {
+      throw new TesselException(CANCELLED, "the thread was interrupted");
+    }
+    return connection.newToken();
+  }
+}

@@ -1,0 +1,239 @@
+package tessel;
+
+import java.lang.reflect.Type;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * One attempt at a transaction, lent to its body, for that thread alone.
+ *
+ * <p>All that is read through it comes from one state of the whole cluster. Writes are kept until
+ * the commit. Any method that takes a {@code Tx} composes with any other.
+ *
+ * <p>A variable is made on the connection's home, and exists once the transaction commits. For
+ * contents of a generic type, follow with {@link Handle#as}.
+ */
+public final class Tx {
+  /**
+   * What runs in place of a branch that threw.
+   *
+   * @param <E> what was thrown
+   * @param <T> its result
+   * @param <X> the checked exception that it may throw
+   */
+  @FunctionalInterface
+  public interface Handler<E, T, X extends Exception> {
+    /** Runs once the branch's writes have been undone. */
+    T run(Tx tx, E caught) throws X;
+  }
+
+  private final Attempt attempt;
+  private final Integer host;
+
+  Tx(Attempt attempt, Integer host) {
+    this.attempt = attempt;
+    this.host = host;
+  }
+
+  /** How many times the body has been run in this call, this time included. */
+  public int attempt() {
+    return attempt.number;
+  }
+
+  /** Why this attempt runs: "first", "conflict" or "woken". */
+  public String reason() {
+    return attempt.reason;
+  }
+
+  /**
+   * Abandons this attempt, and parks the transaction until a commit changes something that it read.
+   * Inside {@link #orElse} it abandons only the branch. It never returns.
+   */
+  public <T> T retry() {
+    return ask(Object.class, "retry");
+  }
+
+  /** Retries unless {@code condition} holds. */
+  public void check(boolean condition) {
+    if (!condition) {
+      retry();
+    }
+  }
+
+  /**
+   * Runs {@code first}, and if that retries, undoes its writes and runs the next, and so on. If all
+   * retry, a change to what any of them read wakes the transaction.
+   */
+  @SafeVarargs
+  public final <T, X extends Exception> T orElse(Body<T, X> first, Body<T, X>... others) throws X {
+    Body<T, X> choice = first;
+    for (Body<T, X> other : others) {
+      Body<T, X> earlier = choice;
+      choice = tx -> attempt.<T, X>branch(tx, earlier, _ -> "if_retried", _ -> other);
+    }
+    return choice.run(this);
+  }
+
+  /**
+   * Runs {@code body}, and if that throws an {@code E}, undoes its writes and runs {@code handler}.
+   * A plain {@code try} would keep those writes. Retries and conflicts pass through.
+   */
+  public <T, E extends Exception, X extends Exception> T catching(
+      Class<E> type, Body<T, E> body, Handler<E, T, X> handler) throws X {
+    // Every checked exception of the body is an E, and so is caught unless the attempt is over.
+    @SuppressWarnings("unchecked")
+    Body<T, X> handled = (Body<T, X>) (Body<T, ?>) body;
+    return attempt.<T, X>branch(
+        this,
+        handled,
+        thrown -> type.isInstance(thrown) ? "if_failed" : "never",
+        thrown -> tx -> handler.run(tx, type.cast(thrown)));
+  }
+
+  /**
+   * Has {@code action} run once, after the commit and before the call returns. Like a write, it is
+   * dropped with an attempt or branch that is abandoned. It does not run if the call ends in doubt.
+   * If it throws, that is only logged.
+   */
+  public void afterCommit(Runnable action) {
+    attempt.afterCommit(action);
+  }
+
+  /** Reads variables in one round, whichever hosts they are on. All must hold the same type. */
+  public <T> List<T> readVars(List<TVar<T>> vars) {
+    Type content = vars.isEmpty() ? Object.class : vars.getFirst().content(0);
+    return ask(TypeOf.generic(List.class, content), "read_many", vars.toArray());
+  }
+
+  /** Reads counters in one round, whichever hosts they are on. */
+  public List<Long> readCounters(List<TCounter> counters) {
+    return ask(List.class, "read_many", counters.toArray());
+  }
+
+  /** The same attempt, but making its variables on {@code host}: {@code tx.on(host).var(0)}. */
+  public Tx on(int host) {
+    return new Tx(attempt, host);
+  }
+
+  /** Makes a variable, which reads its values as the class of {@code value}. */
+  public <T> TVar<T> var(T value) {
+    return create(TypeOf.generic(TVar.class, classOf(value)), "var", value);
+  }
+
+  /** Makes a counter. */
+  public TCounter counter(long count) {
+    return create(TCounter.class, "counter", count);
+  }
+
+  /** Makes an empty bag. */
+  public <T> TBag<T> bag(Class<T> items) {
+    return create(TypeOf.generic(TBag.class, items), "bag");
+  }
+
+  /** Makes an unbounded queue. */
+  public <T> TQueue<T> queue(Class<T> items) {
+    return create(TypeOf.generic(TQueue.class, items), "queue");
+  }
+
+  /** Makes a queue with room for {@code capacity} items. */
+  public <T> TQueue<T> queue(Class<T> items, long capacity) {
+    return create(TypeOf.generic(TQueue.class, items), "bounded_queue", capacity);
+  }
+
+  /** Makes {@code length} variables that each hold {@code fill}, as quickly as it makes one. */
+  public <T> TArray<TVar<T>> array(long length, T fill) {
+    Type element = TypeOf.generic(TVar.class, classOf(fill));
+    return create(TypeOf.generic(TArray.class, element), "array", length, fill);
+  }
+
+  /** As {@link #array}, but of counters. */
+  public TArray<TCounter> counters(long length, long fill) {
+    return create(TArray.class, "counters", length, fill);
+  }
+
+  /** Makes an empty map. */
+  public <K, V> TMap<K, V> map(Class<K> keys, Class<V> values) {
+    return create(TypeOf.generic(TMap.class, keys, values), "map");
+  }
+
+  /** Makes a full box. */
+  public <T> TMVar<T> mvar(T value) {
+    return create(TypeOf.generic(TMVar.class, classOf(value)), "mvar", value);
+  }
+
+  /** Makes an empty box. */
+  public <T> TMVar<T> emptyMVar(Class<T> values) {
+    return create(TypeOf.generic(TMVar.class, values), "mvar");
+  }
+
+  /** Makes a channel that is also its own first reader. */
+  public <T> TChan<T> chan(Class<T> items) {
+    return create(TypeOf.generic(TChan.class, items), "chan");
+  }
+
+  /** Makes a channel that is only for writing and for making readers. */
+  public <T> TChan<T> broadcastChan(Class<T> items) {
+    return create(TypeOf.generic(TChan.class, items), "broadcast_chan");
+  }
+
+  /** Makes a semaphore. */
+  public TSem sem(long units) {
+    return create(TSem.class, "sem", units);
+  }
+
+  /** Gives {@code handle} a name, which keeps it. It fails if another variable has that name. */
+  public void register(String name, Handle handle) {
+    ask(Object.class, "name.register", name, handle);
+  }
+
+  /** Gives {@code handle} a name, and returns whatever had that name before. */
+  public Optional<Handle> replace(String name, Handle handle) {
+    return Optional.ofNullable(ask(Handle.class, "name.replace", name, handle));
+  }
+
+  /** Frees a name and returns what had it. It fails if nothing did. */
+  public Handle unregister(String name) {
+    return ask(Handle.class, "name.unregister", name);
+  }
+
+  /** What has this name: {@code TBag<Job> jobs = tx.lookup("jobs", new TypeOf<>() {})}. */
+  public <H extends Handle> H lookup(String name, TypeOf<H> type) {
+    return ask(type.type, "name.lookup", name);
+  }
+
+  /** As {@link #lookup}, but retries while nothing has the name. */
+  public <H extends Handle> H waitFor(String name, TypeOf<H> type) {
+    return ask(type.type, "name.wait_for", name);
+  }
+
+  /** The names that start with {@code prefix}. This conflicts with every change to any name. */
+  public Map<String, Handle> names(String prefix) {
+    return ask(Map.class, "name.names", prefix);
+  }
+
+  <T> T ask(Type result, String verb, Object... arguments) {
+    return attempt.ask(result, verb, arguments);
+  }
+
+  private <H> H create(Type type, String kind, Object... contents) {
+    List<Object> arguments = new ArrayList<>(Arrays.asList(kind, host));
+    Collections.addAll(arguments, contents);
+    return ask(type, "new", arguments.toArray());
+  }
+
+  /** What {@code value} would be read back as. The items of a collection have no known type. */
+  private static Type classOf(Object value) {
+    return switch (value) {
+      case Handle handle -> handle.type();
+      case Enum<?> constant -> constant.getDeclaringClass();
+      case Set<?> _ -> Set.class;
+      case Record _, Number _, String _, Boolean _, Optional<?> _ -> value.getClass();
+      case null, default -> Object.class;
+    };
+  }
+}

@@ -1,0 +1,136 @@
+package tessel;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertSame;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tessel.TesselException.Kind.BAD_VALUE;
+import static tessel.TesselException.Kind.CANCELLED;
+import static tessel.TesselException.Kind.MISUSE;
+import static tessel.TesselException.Kind.WRONG_TYPE;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.time.DayOfWeek;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+
+/**
+ * Tests what is particular to Java. clients/conformance tests what every language shares. These
+ * need a node at $TESSEL_ADDRESS.
+ */
+class TesselTest {
+  record Box<T>(T item, List<T> more) {}
+
+  record Order(
+      @Field("order_id") int id,
+      DayOfWeek day,
+      Optional<String> note,
+      Set<Short> tags,
+      Map<Integer, Box<Float>> lines,
+      TBag<Box<Integer>> parts) {}
+
+  record Point(int x, Optional<Integer> y) {}
+
+  private final Tessel tessel = Tessel.connect();
+  private final TCounter counter = tessel.atomically(tx -> tx.counter(0));
+
+  @AfterEach
+  void nothingWasAppliedByAFailure() {
+    try (tessel) {
+      assertEquals(0, tessel.atomically(counter::get));
+    }
+  }
+
+  private <T> T readAs(Object value, TypeOf<TVar<T>> type) {
+    return tessel.atomically(tx -> tx.var(value).as(type).read(tx));
+  }
+
+  private static void assertFails(TesselException.Kind kind, Executable call) {
+    assertEquals(kind, assertThrows(TesselException.class, call).kind());
+  }
+
+  @Test
+  void recordsRoundTripWithTheirGenericTypes() {
+    TBag<Box<Integer>> parts = tessel.atomically(tx -> tx.bag(Object.class).as(new TypeOf<>() {}));
+    var lines = Map.of(1, new Box<>(0.1f, List.of(2f)));
+    Order order = new Order(7, DayOfWeek.FRIDAY, Optional.empty(), Set.of((short) 3), lines, parts);
+    Order read = tessel.atomically(tx -> tx.var(order).read(tx));
+    assertEquals(order, read);
+
+    Box<Integer> part = new Box<>(1, List.of(2));
+    tessel.run(tx -> parts.put(tx, part));
+    assertEquals(part, tessel.atomically(read.parts()::take));
+    Map<String, Object> stored = readAs(order, new TypeOf<>() {});
+    assertEquals(List.of(7L, "FRIDAY"), List.of(stored.get("order_id"), stored.get("day")));
+  }
+
+  @Test
+  void aRecordSkipsUnknownFieldsAndNeedsItsOwn() {
+    var type = new TypeOf<TVar<Point>>() {};
+    assertEquals(
+        new Point(1, Optional.empty()), readAs(Map.of("a", List.of(Map.of(1, 2)), "x", 1), type));
+    assertFails(WRONG_TYPE, () -> readAs(Map.of("y", 1), type));
+  }
+
+  @Test
+  void aRecordCanKeepTheFieldsThatItDoesNotKnow() {
+    record Old(int count, @Field(Field.UNKNOWN) Map<String, Object> unknown) {}
+    Old old = readAs(Map.of("count", 1, "added", "later"), new TypeOf<>() {});
+    Object stored = readAs(new Old(2, old.unknown()), new TypeOf<TVar<Object>>() {});
+    assertEquals(Map.of("count", 2L, "added", "later"), stored);
+  }
+
+  @Test
+  void aValueThatDoesNotFitIsAnError() {
+    assertFails(
+        WRONG_TYPE, () -> readAs(Map.of(1, 1, 1.0, 2), new TypeOf<TVar<Map<Double, Long>>>() {}));
+    assertFails(WRONG_TYPE, () -> readAs(1L << 31, new TypeOf<TVar<Integer>>() {}));
+    assertFails(WRONG_TYPE, () -> readAs(BigInteger.TWO.pow(63), new TypeOf<TVar<Long>>() {}));
+    assertFails(WRONG_TYPE, () -> readAs(1.5, new TypeOf<TVar<Long>>() {}));
+    assertFails(WRONG_TYPE, () -> readAs("Caturday", new TypeOf<TVar<DayOfWeek>>() {}));
+    assertFails(WRONG_TYPE, () -> readAs(List.of("a"), new TypeOf<TVar<List<Long>>>() {}));
+    assertFails(WRONG_TYPE, () -> readAs(counter, new TypeOf<TVar<TSem>>() {}));
+    assertFails(BAD_VALUE, () -> tessel.atomically(tx -> tx.var(BigInteger.TWO.pow(64))));
+    assertFails(BAD_VALUE, () -> tessel.atomically(tx -> tx.var("\ud800")));
+  }
+
+  @Test
+  void aCheckedExceptionReachesTheCallerOrAHandler() {
+    IOException planted = new IOException();
+    Body<Object, IOException> failing =
+        tx -> {
+          counter.add(tx, 1);
+          throw planted;
+        };
+    assertSame(planted, assertThrows(IOException.class, () -> tessel.atomically(failing)));
+    assertSame(
+        planted, tessel.atomically(tx -> tx.catching(IOException.class, failing, (_, e) -> e)));
+  }
+
+  @Test
+  void anInterruptDuringTheBodyAppliesNothingAndIsKept() {
+    Body.Statement<RuntimeException> body =
+        tx -> {
+          counter.add(tx, 1);
+          Thread.currentThread().interrupt();
+        };
+    assertFails(CANCELLED, () -> tessel.run(body));
+    assertTrue(Thread.interrupted());
+  }
+
+  @Test
+  void aTxBelongsToItsThread() {
+    Throwable failure =
+        tessel.atomically(
+            tx -> CompletableFuture.runAsync(() -> counter.add(tx, 1)).handle((_, e) -> e).join());
+    assertEquals(MISUSE, assertInstanceOf(TesselException.class, failure.getCause()).kind());
+  }
+}

@@ -1,0 +1,281 @@
+package tessel.programs;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.math.BigInteger;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import tessel.Body;
+import tessel.Delay;
+import tessel.Handle;
+import tessel.InDoubtException;
+import tessel.TArray;
+import tessel.TBag;
+import tessel.TMap;
+import tessel.TQueue;
+import tessel.Tessel;
+import tessel.TesselException;
+import tessel.Tx;
+import tessel.TypeOf;
+
+/** Runs the conformance suite's expressions on this package. clients/conformance defines them. */
+@SuppressWarnings({"unchecked", "rawtypes"})
+public final class Driver {
+  /** The error of a body's own. */
+  static final class Thrown extends RuntimeException {}
+
+  private static final ObjectMapper JSON =
+      new ObjectMapper().enable(DeserializationFeature.USE_LONG_FOR_INTS);
+  private static final TypeOf<Handle> ANY = new TypeOf<>() {};
+  private static final Map<String, String> RENAMED =
+      Map.of("len", "size", "wait", "acquire", "signal", "release");
+
+  private static final Map<Object, Object> variables = Collections.synchronizedMap(new HashMap<>());
+  private static final Map<Object, Thread> commands = new ConcurrentHashMap<>();
+  private static final List<Object> notes = new CopyOnWriteArrayList<>();
+  private static volatile Tessel tessel;
+  private static volatile Tx keptTx;
+
+  static Object eval(Tx tx, Object expression) {
+    return expression instanceof List<?> call
+        ? form(tx, (String) call.getFirst(), call.subList(1, call.size()).toArray())
+        : expression;
+  }
+
+  static Body<Object, RuntimeException> branch(Object expression) {
+    return tx -> eval(tx, expression);
+  }
+
+  /** The expressions that decide when their arguments are evaluated. */
+  static Object form(Tx tx, String name, Object[] args) {
+    return switch (name) {
+      case "atomically" ->
+          (args.length > 1 ? tessel.within(seconds(args[1])) : tessel).atomically(branch(args[0]));
+      case "other_code" -> tessel.atomically(t -> eval(t, args[0]));
+      case "or_else" ->
+          tx.<Object, RuntimeException>orElse(
+              branch(args[0]), Stream.of(args).skip(1).map(Driver::branch).toArray(Body[]::new));
+      case "catch" -> tx.catching(Thrown.class, t -> eval(t, args[0]), (t, _) -> eval(t, args[1]));
+      case "try" -> {
+        try {
+          yield eval(tx, args[0]);
+        } catch (Throwable error) {
+          yield kindOf(error);
+        }
+      }
+      case "repeat" -> {
+        for (long i = 0; i < (Long) args[0]; i++) {
+          variables.put("i", i);
+          eval(tx, args[1]);
+        }
+        yield null;
+      }
+      case "on" -> eval(tx.on(((Number) eval(tx, args[0])).intValue()), args[1]);
+      case "with_kept_tx" -> eval(keptTx, args[0]);
+      default -> function(tx, name, Stream.of(args).map(arg -> eval(tx, arg)).toArray());
+    };
+  }
+
+  static Object function(Tx tx, String name, Object[] args) {
+    Object first = args.length > 0 ? args[0] : null;
+    return switch (name) {
+      case "do" -> args[args.length - 1];
+      case "list", "together" -> Arrays.asList(args);
+      case "map" -> {
+        Map<Object, Object> map = new LinkedHashMap<>();
+        for (int i = 0; i < args.length; i += 2) {
+          map.put(args[i], args[i + 1]);
+        }
+        yield map;
+      }
+      case "int" -> {
+        BigInteger number = new BigInteger((String) first);
+        yield number.bitLength() < Long.SIZE ? (Object) number.longValue() : number;
+      }
+      case "bytes" -> HexFormat.of().parseHex((String) first);
+      case "cyclic" -> {
+        List<Object> list = new ArrayList<>();
+        list.add(list);
+        yield list;
+      }
+      case "unstorable" -> Thread.currentThread();
+      case "get" -> variables.get(first);
+      case "let" -> {
+        variables.put(first, args[1]);
+        yield args[1];
+      }
+      case "plus" -> (Long) first + (Long) args[1];
+      case "equal" -> Objects.equals(first, args[1]);
+      case "item" -> ((List) first).get(((Long) args[1]).intValue());
+      case "count" -> (long) ((List) first).size();
+      case "notes" -> List.copyOf(notes);
+
+      case "hosts" -> tessel.hosts();
+      case "resolve" -> tessel.resolve((String) first);
+      case "export" -> tessel.export((Handle) first, seconds(args[1]));
+      case "import" -> tessel.importHandle((String) first, ANY);
+      case "host_of" -> ((Handle) first).host();
+      case "at" -> ((TArray) first).at((Long) args[1]);
+      case "length" -> ((TArray) first).length();
+      case "capacity" -> ((TQueue) first).capacity().orElseThrow();
+      case "delay" -> new Delay(seconds(first));
+
+      case "fail" -> throw new Thrown();
+      case "retry" -> tx.retry();
+      case "attempt" -> (long) tx.attempt();
+      case "reason" -> tx.reason();
+      case "read_vars" -> tx.readVars((List) Arrays.asList(args));
+      case "read_counters" -> tx.readCounters((List) Arrays.asList(args));
+      case "lookup_bag" -> tx.lookup((String) first, new TypeOf<TBag<Object>>() {});
+      case "name.lookup" -> tx.lookup((String) first, ANY);
+      case "name.wait_for" -> tx.waitFor((String) first, ANY);
+      case "name.replace" -> tx.replace((String) first, (Handle) args[1]).orElse(null);
+      case "new.var" -> tx.var(first).as(ANY);
+      case "new.array" -> tx.array((Long) first, args[1]).as(ANY);
+      case "new.mvar" -> args.length == 0 ? tx.emptyMVar(Object.class) : tx.mvar(first).as(ANY);
+      case "new.bag" -> tx.bag(Object.class);
+      case "new.queue" -> tx.queue(Object.class);
+      case "new.bounded_queue" -> tx.queue(Object.class, (Long) first);
+      case "new.map" -> tx.map(Object.class, Object.class);
+      case "new.chan" -> tx.chan(Object.class);
+      case "new.broadcast_chan" -> tx.broadcastChan(Object.class);
+      default -> name.contains(".") ? operation(tx, name, args) : statement(tx, name, first, args);
+    };
+  }
+
+  static Object statement(Tx tx, String name, Object first, Object[] args) {
+    switch (name) {
+      case "forget" -> {
+        variables.remove(first);
+        System.gc();
+      }
+      case "release" -> ((Handle) variables.get(first)).close();
+      case "await_notes" -> {
+        while (notes.size() < (Long) first) {
+          LockSupport.parkNanos(5_000_000);
+        }
+      }
+      case "note" -> notes.add(first);
+      case "reset" -> {
+        notes.clear();
+        variables.clear();
+      }
+      case "cancel" -> commands.get(first).interrupt();
+      case "use_identity" -> Tessel.useIdentity(Path.of((String) first));
+      case "connect" -> tessel = Tessel.connect(Arrays.copyOf(args, args.length, String[].class));
+      case "close" -> tessel.close();
+      case "check" -> tx.check((Boolean) first);
+      case "keep_tx" -> keptTx = tx;
+      case "after_commit" -> tx.afterCommit(() -> notes.add(first));
+      case "wait_out" -> ((Delay) first).await(tx);
+      default -> throw new IllegalArgumentException("there is no expression " + name);
+    }
+    return null;
+  }
+
+  /** Calls the method that has the name of the verb. */
+  static Object operation(Tx tx, String name, Object[] args) {
+    String verb = name.substring(name.indexOf('.') + 1);
+    String wanted = RENAMED.getOrDefault(verb, verb.replace("_", ""));
+    boolean hasTarget = !name.startsWith("new.") && !name.startsWith("name.");
+    Object target = hasTarget ? args[0] : tx;
+    if (hasTarget) {
+      args[0] = tx;
+    }
+    Method method =
+        Stream.of(target.getClass().getMethods())
+            .filter(candidate -> candidate.getName().equalsIgnoreCase(wanted))
+            .findAny()
+            .orElseThrow();
+    try {
+      return switch (method.invoke(target, args)) {
+        case Optional<?> found -> found.stream().toList();
+        case TMap.Page<?, ?> page -> Arrays.asList(page.entries(), page.next());
+        case null -> null;
+        case Object other -> other;
+      };
+    } catch (InvocationTargetException e) {
+      if (e.getCause() instanceof Error error) {
+        throw error;
+      }
+      throw (RuntimeException) e.getCause();
+    } catch (IllegalAccessException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  static Duration seconds(Object seconds) {
+    return Duration.ofNanos((long) (((Number) seconds).doubleValue() * 1e9));
+  }
+
+  static Object render(Object value) {
+    return switch (value) {
+      case Handle handle -> List.of("handle", handle.id());
+      case byte[] bytes -> List.of("bytes", HexFormat.of().formatHex(bytes));
+      case List<?> items -> call("list", items.stream());
+      case Map.Entry<?, ?> entry -> call("list", Stream.of(entry.getKey(), entry.getValue()));
+      case Map<?, ?> map ->
+          call("map", map.entrySet().stream().flatMap(e -> Stream.of(e.getKey(), e.getValue())));
+      case BigInteger number -> List.of("int", number.toString());
+      case Delay _ -> null;
+      case null, default -> value;
+    };
+  }
+
+  static Object call(String name, Stream<?> args) {
+    return Stream.concat(Stream.of(name), args.map(Driver::render)).toList();
+  }
+
+  static String kindOf(Throwable error) {
+    if (error instanceof TesselException known) {
+      return Pattern.compile("_?([A-Z])([A-Z]*)")
+          .matcher(known.kind().name())
+          .replaceAll(word -> word.group(1) + word.group(2).toLowerCase());
+    }
+    return error.getClass().getSimpleName().replaceFirst("Exception$", "");
+  }
+
+  static void run(Object id, Object expression) {
+    Map<String, Object> reply = new HashMap<>(Map.of("id", id));
+    try {
+      reply.put("value", render(eval(null, expression)));
+    } catch (Throwable error) {
+      reply.put("error", kindOf(error));
+      reply.put("message", error instanceof InDoubtException doubt ? doubt.id() : error.toString());
+    }
+    commands.remove(id);
+    System.out.writeBytes((JSON.valueToTree(reply) + "\n").getBytes(UTF_8));
+  }
+
+  public static void main(String[] args) throws IOException {
+    BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
+    for (String line; (line = input.readLine()) != null; ) {
+      List<Object> command = JSON.readValue(line, List.class);
+      Thread thread = Thread.ofVirtual().unstarted(() -> run(command.get(0), command.get(1)));
+      commands.put(command.get(0), thread);
+      thread.start();
+    }
+  }
+}

@@ -1,0 +1,167 @@
+// Runs the conformance suite's expressions on this package. clients/conformance defines them.
+
+import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
+import { isDeepStrictEqual } from "node:util";
+import { Delay, Handle, TBag, Tessel, TesselError, type Tx } from "../src/index.js";
+
+/** The error of a body's own. */
+class Thrown extends Error {
+  override name = "Thrown";
+}
+
+/** Where an expression is evaluated. */
+type Place = { tx: Tx; signal: AbortSignal };
+type Table = Record<string, (place: Place, ...args: any[]) => unknown>;
+
+let tessel: Tessel;
+let keptTx: Tx;
+let notes: unknown[] = [];
+const variables = new Map<string, any>();
+const commands = new Map<number, AbortController>();
+
+async function evaluate(place: Place, expression: any): Promise<any> {
+  if (!Array.isArray(expression)) return expression;
+  const [name, ...args] = expression;
+  if (forms[name]) return forms[name](place, ...args);
+  const values = await evaluateEach(place, args);
+  return (await (functions[name] ?? operation(name))(place, ...values)) ?? null;
+}
+
+async function evaluateEach(place: Place, expressions: unknown[]) {
+  const values = [];
+  for (const expression of expressions) values.push(await evaluate(place, expression));
+  return values;
+}
+
+const branch = (place: Place, expression: unknown) => (tx: Tx) =>
+  evaluate({ ...place, tx }, expression);
+
+const forms: Table = {
+  atomically: (place, body, seconds) =>
+    tessel.atomically(branch(place, body), { ...place, timeout: seconds && 1000 * seconds }),
+  other_code: (place, body) => tessel.atomically((tx) => branch(place, body)(tx)),
+  or_else: (place, first, ...others) =>
+    place.tx.orElse(branch(place, first), ...others.map((other) => branch(place, other))),
+  catch: (place, body, handler) =>
+    place.tx.catch(branch(place, body), branch(place, handler), Thrown),
+  try: (place, body) => evaluate(place, body).catch(kindOf),
+  together: (place, ...args) => Promise.all(args.map((arg) => evaluate(place, arg))),
+  async repeat(place, times, body) {
+    for (let i = 0; i < times; i++) {
+      variables.set("i", i);
+      await evaluate(place, body);
+    }
+  },
+  on: async (place, host, body) => branch(place, body)(place.tx.on(await evaluate(place, host))),
+  with_kept_tx: (place, body) => branch(place, body)(keptTx),
+  async unawaited(place, [name, ...args]) {
+    operation(name)(place, ...(await evaluateEach(place, args)));
+  },
+};
+
+const found = async (value: Promise<unknown>) => [await value].filter((it) => it !== undefined);
+
+const functions: Table = {
+  do: (_, ...values) => values.at(-1),
+  list: (_, ...items) => items,
+  map(_, ...parts) {
+    const entries = parts.flatMap((key, i): [any, any][] => (i % 2 ? [] : [[key, parts[i + 1]]]));
+    const isRecord = entries.every(([key]) => typeof key === "string");
+    return isRecord ? Object.fromEntries(entries) : new Map(entries);
+  },
+  int: (_, text) => BigInt(text),
+  bytes: (_, text) => Buffer.from(text, "hex"),
+  cyclic: (_, value: unknown[] = []) => (value.push(value), value),
+  unstorable: () => console.log,
+  get: (_, name) => variables.get(name),
+  let: (_, name, value) => (variables.set(name, value), value),
+  async forget(_, name) {
+    variables.delete(name);
+    await sleep(0);
+    gc!();
+  },
+  release: (_, name) => variables.get(name).close(),
+  plus: (_, a, b) => a + b,
+  equal: (_, a, b) => (a instanceof Handle ? a.equals(b) : isDeepStrictEqual(a, b)),
+  item: (_, items, index) => items[index],
+  count: (_, items) => items.length,
+  async await_notes(_, count) {
+    while (notes.length < count) await sleep(5);
+  },
+  note: (_, note) => void notes.push(note),
+  notes: () => notes,
+  reset: () => ((notes = []), variables.clear()),
+  cancel: (_, id) => commands.get(id)!.abort(),
+
+  use_identity: (_, folder) => Tessel.useIdentity(folder),
+  connect: async (_, ...addresses) => void (tessel = await Tessel.connect(addresses)),
+  close: () => tessel.close(),
+  hosts: () => tessel.hosts(),
+  resolve: (place, id) => tessel.resolve(id, place),
+  export: (_, handle, seconds) => tessel.export(handle, 1000 * seconds),
+  import: (_, text) => tessel.import(text, Handle),
+  host_of: (_, handle) => handle.host,
+  at: (_, array, index) => array.at(index),
+  length: (_, array) => array.length,
+  capacity: (_, queue) => queue.capacity,
+  delay: (_, seconds) => new Delay(1000 * seconds),
+
+  fail: () => Promise.reject(new Thrown()),
+  retry: ({ tx }) => tx.retry(),
+  check: ({ tx }, condition) => tx.check(condition),
+  attempt: ({ tx }) => tx.attempt,
+  reason: ({ tx }) => tx.reason,
+  keep_tx: ({ tx }) => void (keptTx = tx),
+  after_commit: ({ tx }, note) => tx.afterCommit(() => notes.push(note)),
+  wait_out: ({ tx }, delay) => delay.wait(tx),
+  read_vars: ({ tx }, ...cells) => tx.readMany(cells),
+  read_counters: ({ tx }, ...cells) => tx.readMany(cells),
+  lookup_bag: ({ tx }, name) => tx.lookup(name, TBag),
+  "name.lookup": ({ tx }, name) => tx.lookup(name, Handle),
+  "name.wait_for": ({ tx }, name) => tx.waitFor(name, Handle),
+  "counter.get": async ({ tx }, counter) => {
+    const count = await counter.getBigInt(tx);
+    return count <= Number.MAX_SAFE_INTEGER ? Number(count) : count;
+  },
+  "map.get": ({ tx }, map, key) => found(map.get(tx, key)),
+  "map.insert": ({ tx }, map, key, value) => found(map.insert(tx, key, value)),
+  "map.remove": ({ tx }, map, key) => found(map.remove(tx, key)),
+};
+
+const renamed: Record<string, string> = {
+  len: "size",
+  wait: "acquire",
+  signal: "release",
+  bounded_queue: "queue",
+};
+
+function operation(name: string): Table[string] {
+  const [kind, verb] = name.split(".") as [string, string];
+  const method = renamed[verb] ?? verb.replace(/_(.)/g, (_, letter) => letter.toUpperCase());
+  if (kind === "new" || kind === "name") return ({ tx }, ...args) => (tx as any)[method](...args);
+  return ({ tx }, target, ...args) => target[method](tx, ...args);
+}
+
+function render(value: any): unknown {
+  if (typeof value === "bigint") return ["int", String(value)];
+  if (typeof value !== "object" || value === null) return value ?? null;
+  if (value instanceof Handle) return ["handle", value.id];
+  if (value instanceof Uint8Array) return ["bytes", Buffer.from(value).toString("hex")];
+  if (Array.isArray(value)) return ["list", ...value.map(render)];
+  return ["map", ...(value instanceof Map ? [...value] : Object.entries(value)).flat().map(render)];
+}
+
+function kindOf(error: Error): string {
+  return error instanceof TesselError ? error.code : error.name.replace(/(?<=.)Error$/, "");
+}
+
+for await (const line of createInterface(process.stdin)) {
+  const [id, expression] = JSON.parse(line);
+  commands.set(id, new AbortController());
+  evaluate({ tx: undefined!, signal: commands.get(id)!.signal }, expression)
+    .then((value) => ({ value: render(value) }))
+    .catch((error) => ({ error: kindOf(error), message: error.id ?? error.message }))
+    .then((reply) => console.log(JSON.stringify({ id, ...reply })));
+}
+process.exit();

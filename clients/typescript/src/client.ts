@@ -1,0 +1,163 @@
+import { Call, refuseNesting } from "./call.js";
+import { TesselError } from "./errors.js";
+import { type Handle, type Kind, ofKind } from "./kinds.js";
+import { Connection, askProcess } from "./native.js";
+import type { Body } from "./tx.js";
+
+/** When a call is to stop waiting. */
+export interface Options {
+  /** Aborting it ends the call with `Cancelled`, whose `cause` is the signal's reason. */
+  signal?: AbortSignal;
+  /** After this many milliseconds the call ends with `Timeout`. */
+  timeout?: number;
+}
+
+/** The calls that each signal would cancel. One listener serves any number of them. */
+const cancellations = new WeakMap<AbortSignal, Set<() => void>>();
+
+/** The number that `codeOf` gave to each body's source. Only generated code could fill it. */
+const codes = new Map<string, number>();
+const MAX_CODES = 10_000;
+
+/**
+ * A connection to a cluster, which any number of tasks may use at once. If its node goes away it
+ * connects to another, and its transactions carry on.
+ */
+export class Tessel {
+  readonly #connection = new Connection();
+  #home = 0;
+
+  private constructor() {}
+
+  /** Connects to the first of `addresses` that answers, or with none to `$TESSEL_ADDRESS`. */
+  static async connect(addresses: string | string[] = [], options?: Options): Promise<Tessel> {
+    const tessel = new Tessel();
+    try {
+      tessel.#home = await tessel.#ask(options, "connect", ...[addresses].flat());
+      return tessel;
+    } catch (error) {
+      await tessel.close();
+      throw error;
+    }
+  }
+
+  /**
+   * Has this process use TLS, with a folder from `tessel certs`, in place of `$TESSEL_TLS`. Call it
+   * before the first connection.
+   */
+  static useIdentity(folder: string): void {
+    askProcess("use_identity", folder);
+  }
+
+  /** The host on which variables are made, unless `tx.on` names another. */
+  get home(): number {
+    return this.#home;
+  }
+
+  /**
+   * Runs `body` as one transaction, and resolves to its result once that is on disk.
+   *
+   * The body may run many times, so it should do nothing but use `tx`. If it throws, or returns
+   * without awaiting an operation, nothing is applied. A timeout, an abort or `close` that comes
+   * while a commit is on its way gives an `InDoubtError`. Every other error applied nothing.
+   */
+  atomically<T>(body: Body<T>, options?: Options): Promise<T> {
+    return new Promise((resolve, reject) => {
+      const token = this.#connection.newToken();
+      refuseNesting();
+      const stopWatching = this.#watch(options?.signal, token);
+      const caller = {
+        resolve: (value: T) => (stopWatching?.(), resolve(value)),
+        reject: (error: unknown) => (stopWatching?.(), reject(withCause(error, options))),
+      };
+      const call = new Call(this.#connection, token, body, caller);
+      this.#connection.start(["begin", seconds(options), codeOf(body)], call, token);
+    });
+  }
+
+  /** The hosts that variables can be made on. */
+  hosts(options?: Options): Promise<number[]> {
+    return this.#ask(options, "hosts");
+  }
+
+  /**
+   * Whether the commit of an `InDoubtError` was applied. Any process may ask, and gets a
+   * `ForgottenError` if the process that made the commit has been gone for some minutes.
+   */
+  resolve(id: string, options?: Options): Promise<boolean> {
+    return this.#ask(options, "resolve", id);
+  }
+
+  /** A reference as text, which keeps its variable for `milliseconds` whoever else holds it. */
+  export(handle: Handle, milliseconds: number, options?: Options): Promise<string> {
+    return this.#ask(options, "export", handle, milliseconds / 1000);
+  }
+
+  /** The handle that was exported as `text`. Fails with `NotFound` once that has expired. */
+  async import<H extends Handle>(text: string, kind: Kind<H>, options?: Options): Promise<H> {
+    const [handle, hold] = await this.#ask<[Handle, number]>(options, "import", text);
+    askProcess("release", hold);
+    return ofKind(handle, kind);
+  }
+
+  /** Ends the connection. Calls that are waiting fail with `Closed` or an `InDoubtError`. */
+  close(): Promise<void> {
+    return this.#connection.close();
+  }
+
+  [Symbol.asyncDispose](): Promise<void> {
+    return this.close();
+  }
+
+  /** Makes a request that is not part of a transaction. */
+  async #ask<T>(options: Options | undefined, verb: string, ...args: unknown[]): Promise<T> {
+    const token = this.#connection.newToken();
+    const stopWatching = this.#watch(options?.signal, token);
+    try {
+      return await this.#connection.ask([verb, seconds(options), ...args], token);
+    } catch (error) {
+      throw withCause(error, options);
+    } finally {
+      stopWatching?.();
+    }
+  }
+
+  /** Has `signal` cancel the request `token`, until the function that this returns is called. */
+  #watch(signal: AbortSignal | undefined, token: number): (() => void) | undefined {
+    if (!signal) return;
+    if (signal.aborted) {
+      throw withCause(new TesselError("Cancelled", "the call was cancelled"), { signal });
+    }
+    const calls = cancellations.get(signal) ?? new Set();
+    if (!cancellations.has(signal)) {
+      cancellations.set(signal, calls);
+      signal.addEventListener("abort", () => calls.forEach((cancel) => cancel()));
+    }
+    // This fails only if the connection is closed, which ends every wait too.
+    const cancel = () => void this.#connection.ask(["cancel", token]).catch(() => {});
+    calls.add(cancel);
+    return () => calls.delete(cancel);
+  }
+}
+
+/**
+ * Under overload, the calls of different bodies take turns. JavaScript cannot tell which closures
+ * share their code, so the source stands for it. Bodies beyond `MAX_CODES` share one turn.
+ */
+function codeOf(body: Body<unknown>): number {
+  const source = String(body);
+  const known = codes.get(source);
+  if (known !== undefined || codes.size === MAX_CODES) return known ?? 0;
+  return codes.set(source, codes.size + 1).size;
+}
+
+function seconds(options?: Options): number | undefined {
+  return options?.timeout === undefined ? undefined : options.timeout / 1000;
+}
+
+function withCause(error: unknown, options?: Options): unknown {
+  if (error instanceof TesselError && error.code === "Cancelled") {
+    error.cause ??= options?.signal?.reason;
+  }
+  return error;
+}

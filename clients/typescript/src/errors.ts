@@ -1,0 +1,63 @@
+/** The kinds of `TesselError`. */
+export type ErrorCode =
+  | "Unreachable"
+  | "Timeout"
+  | "Cancelled"
+  | "Closed"
+  | "NotFound"
+  | "NameTaken"
+  | "TooLarge"
+  | "BadValue"
+  | "WrongType"
+  | "Overflow"
+  | "Misuse"
+  | "Folder";
+
+/** The call applied nothing, and never will. It is always safe to make it again. */
+export class TesselError extends Error {
+  override readonly name = "TesselError";
+
+  constructor(
+    readonly code: ErrorCode,
+    message: string,
+  ) {
+    super(message);
+  }
+}
+
+/**
+ * The caller stopped waiting while its commit was on the way. Do not simply run the transaction
+ * again: `tessel.resolve(error.id)` says whether it was applied.
+ */
+export class InDoubtError extends Error {
+  override readonly name = "InDoubtError";
+
+  constructor(readonly id: string) {
+    super(`the transaction may or may not have committed; resolve ${id} to find out`);
+  }
+}
+
+/**
+ * `resolve` came too long after the process that made the commit had gone. The transaction may or
+ * may not have been applied.
+ */
+export class ForgottenError extends Error {
+  override readonly name = "ForgottenError";
+}
+
+/** Unwinds a body that has retried or met a conflict. To catch it changes nothing. */
+export class Retry extends Error {
+  override readonly name = "Retry";
+}
+
+/** It is thrown often and never shown, so one serves for all and no stack is captured. */
+const retry = new Retry("this attempt is over; let the error pass");
+
+/** @internal The error for a reply of the native library. */
+export function errorOf(kind: string, message: string): Error {
+  if (kind === "Retry") return retry;
+  if (kind === "InDoubt") return new InDoubtError(message);
+  if (kind === "Forgotten") return new ForgottenError(message);
+  if (kind === "Internal") return new Error(message);
+  return new TesselError(kind as ErrorCode, message);
+}

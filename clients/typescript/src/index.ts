@@ -1,0 +1,7 @@
+// The TypeScript client of Tessel: distributed, durable software transactional memory.
+
+export { type Options, Tessel } from "./client.js";
+export { type ErrorCode, ForgottenError, InDoubtError, Retry, TesselError } from "./errors.js";
+export { Handle, TArray, TBag, TChan, TCounter, TMVar, TMap, TQueue, TSem, TVar } from "./kinds.js";
+export type { Cursor, Kind } from "./kinds.js";
+export { type Body, Delay, type Reason, Tx } from "./tx.js";

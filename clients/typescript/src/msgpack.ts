@@ -1,0 +1,217 @@
+// MessagePack, for the values that docs/values.md describes.
+//
+// The usual packages cannot do what other languages' values need: they either round integers above
+// 2 ** 53 or write those above 2 ** 32 as floats, and they turn a map's keys into strings.
+
+import { TesselError } from "./errors.js";
+
+const HANDLE_EXTENSION = 84;
+const HANDLE_BYTES = 33;
+/** These two are past the native library's exact limits. They stop a value that holds itself. */
+const MAX_DEPTH = 300;
+const MAX_BYTES = 16 << 20;
+/** A string up to this long is copied by hand if it is ASCII, which is faster than a call. */
+const SHORT_STRING = 31;
+
+/** The key of the method that gives a handle's stored bytes. */
+export const packed = Symbol("packed");
+
+/** Encodes values into a buffer that grows. */
+export class Writer {
+  bytes = Buffer.allocUnsafeSlow(4096);
+  length = 0;
+
+  value(value: unknown, depth = 0): void {
+    switch (typeof value) {
+      case "number":
+        return Number.isSafeInteger(value) && !Object.is(value, -0)
+          ? this.#integer(value)
+          : void this.#room(0xcb, 8).writeDoubleBE(value, this.length - 8);
+      case "bigint":
+        return this.#bigint(value);
+      case "string":
+        return this.#string(value);
+      case "boolean":
+        return void this.#room(value ? 0xc3 : 0xc2, 0);
+      case "undefined":
+      case "object":
+        return value == null ? void this.#room(0xc0, 0) : this.#object(value, depth + 1);
+      default:
+        throw new TesselError("BadValue", `a ${typeof value} cannot be stored`);
+    }
+  }
+
+  arrayHeader(length: number): void {
+    this.#header(0x90, 0xdd, length);
+  }
+
+  #object(value: object, depth: number): void {
+    if (depth > MAX_DEPTH) {
+      throw new TesselError("BadValue", "the value holds itself, or is nested too deeply");
+    }
+    if (packed in value) {
+      const bytes = (value[packed] as () => Uint8Array)();
+      this.#room(0xc7, 2 + HANDLE_BYTES).set(bytes, this.length - HANDLE_BYTES);
+      this.bytes[this.length - HANDLE_BYTES - 2] = HANDLE_BYTES;
+      this.bytes[this.length - HANDLE_BYTES - 1] = HANDLE_EXTENSION;
+    } else if (Array.isArray(value)) {
+      this.arrayHeader(value.length);
+      for (const item of value) this.value(item, depth);
+    } else if (value instanceof Uint8Array) {
+      this.#sized(0xc6, value.length).set(value, this.length - value.length);
+    } else {
+      const entries = entriesOf(value);
+      this.#header(0x80, 0xdf, entries.length);
+      for (const part of entries.flat()) this.value(part, depth);
+    }
+  }
+
+  /** The native library writes each number and length again in its shortest form. */
+  #integer(value: number): void {
+    if (value >= 0 && value < 0x80) this.#room(value, 0);
+    else if (value === (value | 0)) this.#room(0xd2, 4).writeInt32BE(value, this.length - 4);
+    else this.#bigint(BigInt(value));
+  }
+
+  #bigint(value: bigint): void {
+    if (value < -(2n ** 63n) || value >= 2n ** 64n) {
+      throw new TesselError("BadValue", "an integer must fit in 64 bits");
+    }
+    this.#room(value < 0 ? 0xd3 : 0xcf, 8).writeBigUInt64BE(
+      BigInt.asUintN(64, value),
+      this.length - 8,
+    );
+  }
+
+  #string(text: string): void {
+    if (text.length <= SHORT_STRING) {
+      const start = this.length;
+      const bytes = this.#room(0xa0 | text.length, text.length);
+      let seen = 0;
+      for (let i = 0; i < text.length; i++) seen |= bytes[start + 1 + i] = text.charCodeAt(i);
+      if (seen < 0x80) return;
+      this.length = start;
+    }
+    if (!text.isWellFormed()) throw new TesselError("BadValue", "a string has a lone surrogate");
+    const length = Buffer.byteLength(text);
+    this.#sized(0xdb, length).write(text, this.length - length);
+  }
+
+  #header(short: number, long: number, count: number): void {
+    if (count < 16) this.#room(short | count, 0);
+    else this.#room(long, 4).writeUInt32BE(count, this.length - 4);
+  }
+
+  /** As `#room`, with the length written after the marker. */
+  #sized(marker: number, length: number): Buffer {
+    this.#room(marker, 4 + length).writeUInt32BE(length, this.length - length - 4);
+    return this.bytes;
+  }
+
+  /** Writes a marker, and adds `length` bytes for the caller to fill in. */
+  #room(marker: number, length: number): Buffer {
+    const end = this.length + 1 + length;
+    if (end > this.bytes.length) {
+      if (end > MAX_BYTES) throw new TesselError("TooLarge", "the value is far over 1 MiB");
+      const larger = Buffer.allocUnsafeSlow(Math.min(2 * end, MAX_BYTES));
+      this.bytes.copy(larger, 0, 0, this.length);
+      this.bytes = larger;
+    }
+    this.bytes[this.length] = marker;
+    this.length = end;
+    return this.bytes;
+  }
+}
+
+function entriesOf(value: object): [unknown, unknown][] {
+  if (value instanceof Map) return [...value];
+  const prototype = Object.getPrototypeOf(value);
+  if (prototype === Object.prototype || prototype === null) {
+    return Object.entries(value).filter(([, field]) => field !== undefined);
+  }
+  throw new TesselError(
+    "BadValue",
+    `a ${value.constructor?.name} cannot be stored; use null, a boolean, number, bigint, string, ` +
+      "Uint8Array, array, Map, plain object or handle",
+  );
+}
+
+/** Decodes what the native library wrote, which is always well formed. */
+export class Reader {
+  constructor(
+    private readonly bytes: Buffer,
+    private offset: number,
+    private readonly handle: (packed: Uint8Array) => unknown,
+  ) {}
+
+  value(): unknown {
+    const bytes = this.bytes;
+    const marker = bytes[this.offset++]!;
+    if (marker < 0x80) return marker;
+    if (marker < 0x90) return this.#map(marker - 0x80);
+    if (marker < 0xa0) return this.#array(marker - 0x90);
+    if (marker < 0xc0) return this.#string(marker - 0xa0);
+    if (marker >= 0xe0) return marker - 0x100;
+    // prettier-ignore
+    switch (marker) {
+      case 0xc0: return null;
+      case 0xc2: return false;
+      case 0xc3: return true;
+      case 0xc4: case 0xc5: case 0xc6: return this.#binary(this.#unsigned(marker - 0xc4));
+      case 0xca: return bytes.readFloatBE(this.#skip(4));
+      case 0xcb: return bytes.readDoubleBE(this.#skip(8));
+      case 0xcc: case 0xcd: case 0xce: return this.#unsigned(marker - 0xcc);
+      case 0xcf: return exact(bytes.readBigUInt64BE(this.#skip(8)));
+      case 0xd0: return bytes.readInt8(this.#skip(1));
+      case 0xd1: return bytes.readInt16BE(this.#skip(2));
+      case 0xd2: return bytes.readInt32BE(this.#skip(4));
+      case 0xd3: return exact(bytes.readBigInt64BE(this.#skip(8)));
+      case 0xd9: case 0xda: case 0xdb: return this.#string(this.#unsigned(marker - 0xd9));
+      case 0xdc: case 0xdd: return this.#array(this.#unsigned(marker - 0xdb));
+      case 0xde: case 0xdf: return this.#map(this.#unsigned(marker - 0xdd));
+    }
+    if (marker === 0xc7 && bytes[this.#skip(2) + 1] === HANDLE_EXTENSION) {
+      return this.handle(this.#binary(HANDLE_BYTES));
+    }
+    throw new TesselError("WrongType", "the value uses an unknown MessagePack extension");
+  }
+
+  /** An integer of `2 ** order` bytes. */
+  #unsigned(order: number): number {
+    return this.bytes.readUIntBE(this.#skip(1 << order), 1 << order);
+  }
+
+  #string(length: number): string {
+    return this.bytes.toString("utf8", this.#skip(length), this.offset);
+  }
+
+  #binary(length: number): Uint8Array {
+    return new Uint8Array(this.bytes.subarray(this.#skip(length), this.offset));
+  }
+
+  #array(length: number): unknown[] {
+    const items = [];
+    while (items.length < length) items.push(this.value());
+    return items;
+  }
+
+  /** A plain object if every key is a string, and otherwise a `Map`. */
+  #map(length: number): unknown {
+    const entries: [unknown, unknown][] = [];
+    while (entries.length < length) entries.push([this.value(), this.value()]);
+    if (entries.every(([key]) => typeof key === "string")) return Object.fromEntries(entries);
+    const map = new Map(entries);
+    if (map.size === length) return map;
+    throw new TesselError("WrongType", "the value has keys that are equal in JavaScript");
+  }
+
+  /** Moves past `length` bytes, and returns where they start. */
+  #skip(length: number): number {
+    return (this.offset += length) - length;
+  }
+}
+
+/** An integer is a number unless that would round it. */
+function exact(value: bigint): number | bigint {
+  return Number.isSafeInteger(Number(value)) ? Number(value) : value;
+}

@@ -1,0 +1,161 @@
+// Keeping count of a body's operations, so that one that was never awaited fails the attempt.
+
+import { TesselError } from "./errors.js";
+import type { Connection, Waiter } from "./native.js";
+
+/** How a body or a branch ended, in the native library's words, with its value or error. */
+export type Ending<T> =
+  { outcome: "returned"; value: T } | { outcome: "failed" | "unawaited"; error: unknown };
+
+/** One attempt's body, or one branch of it. */
+export class Scope {
+  /** What is to run after the commit. */
+  readonly actions: (() => unknown)[] = [];
+  /** The operations that are running, or whose result no one has asked for. */
+  unfinished = 0;
+  /** Whether it returned too early. Its operations then never settle, so their tasks stop quietly. */
+  forgotten = false;
+  #requests = 0;
+
+  constructor(
+    readonly connection: Connection,
+    readonly call: number,
+    readonly number: number,
+  ) {}
+
+  /** Makes a request that never waits. */
+  now<T>(verb: string, ...args: unknown[]): T {
+    this.#requests++;
+    return this.connection.now([verb, this.call, this.number, ...args]);
+  }
+
+  /** Makes a request that may wait. Its result is what `convert` makes of the reply. */
+  ask<T>(verb: string, args: readonly unknown[], convert?: (reply: any) => T): Promise<T> {
+    const operation = this.#begin(convert);
+    this.connection.start([verb, this.call, this.number, ...args], operation);
+    operation.started();
+    return operation;
+  }
+
+  /** Counts other work as an operation. */
+  track<T>(work: Promise<T>): Promise<T> {
+    const operation = this.#begin<T>();
+    operation.started();
+    work.then(
+      (value) => operation.resolve(value),
+      (error) => operation.reject(error),
+    );
+    return operation;
+  }
+
+  /** Runs this scope's function, and tells `ended` how that went. */
+  run<T>(body: () => T | PromiseLike<T>, ended: (ending: Ending<T>) => void): void {
+    const failed = (error: unknown) => ended({ outcome: "failed", error });
+    const returned = (value: T) => {
+      const requests = this.#requests;
+      this.forgotten = this.unfinished > 0;
+      // A task that was not awaited may be between two operations, and will then move first.
+      afterMicrotasks(() => {
+        this.forgotten ||= this.#requests > requests;
+        ended(
+          this.forgotten ? { outcome: "unawaited", error: null } : { outcome: "returned", value },
+        );
+      });
+    };
+    try {
+      Promise.resolve(body()).then(returned, failed);
+    } catch (error) {
+      failed(error);
+    }
+  }
+
+  #begin<T>(convert?: (reply: any) => T): Operation<T> {
+    this.#requests++;
+    this.unfinished++;
+    return new Operation(this, convert);
+  }
+}
+
+/**
+ * A promise that notices whether anyone asks for its result. It settles only if someone does, so a
+ * forgotten operation is reported once, by its transaction, and never as an unhandled rejection.
+ */
+class Operation<T> extends Promise<T> implements Waiter {
+  readonly #scope: Scope;
+  readonly #convert?: (reply: any) => T;
+  readonly #fulfil: (value: T) => void;
+  readonly #fail: (error: unknown) => void;
+  #isClaimed = false;
+  #maySettle = false;
+  /** One of the two functions above, with its argument, once there is a reply. */
+  #settle?: (result: any) => void;
+  #result: unknown;
+
+  static {
+    // `await`, `then`, `catch` and `Promise.all` each read a promise's constructor. Given `Promise`,
+    // they treat this as a plain one, which costs far less than to call an overridden `then`.
+    Object.defineProperty(this.prototype, "constructor", {
+      get(this: object) {
+        if (#isClaimed in this && !this.#isClaimed) {
+          this.#isClaimed = true;
+          this.#finish();
+        }
+        return Promise;
+      },
+    });
+  }
+
+  constructor(scope: Scope, convert?: (reply: any) => T) {
+    let fulfil!: (value: T) => void, fail!: (error: unknown) => void;
+    super((resolve, reject) => ((fulfil = resolve), (fail = reject)));
+    this.#scope = scope;
+    this.#convert = convert;
+    this.#fulfil = fulfil;
+    this.#fail = fail;
+  }
+
+  /**
+   * An operation that has its reply already still takes a moment. Otherwise a task that the body
+   * did not await could run ahead of the body's return, and go unnoticed.
+   */
+  started(): void {
+    if (!this.#settle) this.#maySettle = true;
+    else afterMicrotasks(() => ((this.#maySettle = true), this.#finish()));
+  }
+
+  resolve(reply: unknown): void {
+    this.#result = this.#convert ? this.#convert(reply) : reply;
+    this.#settle = this.#fulfil;
+    this.#finish();
+  }
+
+  reject(error: unknown): void {
+    this.#result = error;
+    this.#settle = this.#fail;
+    this.#finish();
+  }
+
+  #finish(): void {
+    if (!this.#settle || !this.#maySettle || !this.#isClaimed || this.#scope.forgotten) return;
+    this.#scope.unfinished--;
+    this.#settle(this.#result);
+  }
+}
+
+let waitingForMicrotasks: (() => void)[] = [];
+
+/** Called from a microtask, this runs `action` once no microtask is left. */
+function afterMicrotasks(action: () => void): void {
+  if (waitingForMicrotasks.push(action) > 1) return;
+  process.nextTick(() => {
+    const actions = waitingForMicrotasks;
+    waitingForMicrotasks = [];
+    for (const action of actions) action();
+  });
+}
+
+/** The scope of `tx`, which a program without types may have left out. */
+export function scopeOf(tx: { readonly scope: Scope }): Scope {
+  if (tx?.scope instanceof Scope) return tx.scope;
+  throw new TesselError("Misuse", "an operation needs the `tx` of a transaction");
+}

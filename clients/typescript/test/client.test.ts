@@ -1,0 +1,74 @@
+// These test what is particular to TypeScript. clients/conformance tests what every language
+// shares. They need a node at $TESSEL_ADDRESS.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { after, test } from "node:test";
+import { type Body, Tessel, type Tx } from "../src/index.js";
+
+const tessel = await Tessel.connect();
+after(() => tessel.close());
+const [source, target] = await tessel.atomically((tx) => [tx.counter(9), tx.counter()] as const);
+
+async function appliesNothing(body: Body<unknown>, code = "Misuse", signal?: AbortSignal) {
+  await assert.rejects(tessel.atomically(body, { signal }), { code });
+  assert.deepEqual(await tessel.atomically((tx) => tx.readMany([source, target])), [9, 0]);
+}
+
+test("a helper that is not awaited applies nothing, wherever it has got to", async () => {
+  for (const take of ["take", "deduct"] as const) {
+    const helper = async (tx: Tx) => {
+      await source[take](tx);
+      target.add(tx);
+    };
+    await appliesNothing((tx) => void helper(tx));
+    await appliesNothing(async (tx) => void helper(tx));
+    await appliesNothing((tx) => void tx.orElse(helper, helper));
+    await appliesNothing((tx) => tx.orElse((tx) => void helper(tx), helper));
+  }
+});
+
+test("an operation whose result is ignored applies nothing, even if it has finished", async () => {
+  await appliesNothing(async (tx) => {
+    source.take(tx);
+    await source.get(tx);
+  });
+});
+
+test("a branch runs alone, and with its own tx", async () => {
+  await appliesNothing((outer) => outer.orElse(() => target.add(outer)).catch(() => {}));
+  const branch = (tx: Tx) => tx.orElse((tx) => source.take(tx));
+  await appliesNothing((tx) => Promise.allSettled([branch(tx), branch(tx)]));
+});
+
+test("one operation that retries ends the others beside it", async () => {
+  const both = (tx: Tx) => Promise.all([source.take(tx), (async () => tx.retry())()]);
+  assert.equal(await tessel.atomically((tx) => tx.orElse(both, (tx) => source.get(tx))), 9);
+});
+
+test("an abort during the body applies nothing, and keeps its reason", async () => {
+  const controller = new AbortController();
+  const body = (tx: Tx) => (target.add(tx), controller.abort("why"));
+  await appliesNothing(body, "Cancelled", controller.signal);
+  await assert.rejects(tessel.atomically(body, controller), { code: "Cancelled", cause: "why" });
+});
+
+test("a program without types gets errors for its mistakes", async () => {
+  const untyped = (value: unknown) => value as any;
+  await appliesNothing((tx) => tx.check(untyped(source.get(tx))));
+  await appliesNothing(() => target.add(untyped(undefined)));
+  await appliesNothing((tx) => target.add(tx, 1.5));
+  await appliesNothing((tx) => target.add(tx, untyped("9".repeat(100_000))));
+  for (const value of [new Date(), new Set(), Promise.resolve(), 2n ** 64n, "\ud800", Symbol()]) {
+    await appliesNothing((tx) => tx.var(value), "BadValue");
+  }
+  await appliesNothing((tx) => tx.counter(2n ** 53n).get(tx), "Overflow");
+});
+
+test("an idle connection does not keep the process alive", () => {
+  const index = new URL("../src/index.js", import.meta.url);
+  const program = `const t = await (await import("${index}")).Tessel.connect();
+    console.log(await t.atomically((tx) => tx.counter(7).get(tx)))`;
+  const output = execFileSync(process.execPath, ["--input-type=module", "-e", program]);
+  assert.equal(output.toString(), "7\n");
+});
