@@ -99,8 +99,8 @@ def main():
     audit(t, bins, receipts)
 
 
-def audit(t, bins, receipts):
-    assert sorted(receipt.job.number for receipt in receipts) == list(range(JOBS))
+def audit(t, bins, receipts, total=JOBS):
+    assert sorted(receipt.job.number for receipt in receipts) == list(range(total))
     expected = dict.fromkeys(bins, STOCK)
     for job in (receipt.job for receipt in receipts if receipt.filled):
         expected[job.source] -= job.count
@@ -109,7 +109,7 @@ def audit(t, bins, receipts):
 
     for language, jobs in collections.Counter(receipt.picker for receipt in receipts).items():
         print(f"{language} pickers did {jobs} jobs")
-    print(f"each of {JOBS} jobs was done once, and every bin holds what the receipts say")
+    print(f"each of {total} jobs was done once, and every bin holds what the receipts say")
 
 
 if __name__ == "__main__":

@@ -28,6 +28,7 @@ the wrong guesses. Figures are of the commit and the machine that the entry name
 | [library](library.md) | what a round trip costs |
 | [python](python.md) | the package, and the kinds of variable that came with it |
 | [mistakes](mistakes.md) | forgotten awaits, unions, unknown fields, equal keys and dangling handles |
+| [clients](clients.md) | Go, Java and TypeScript on one C ABI, and one conformance suite |
 | [local-clusters](local-clusters.md) | ports, orphans and readiness |
 
 | checking and measuring | |

@@ -1,4 +1,4 @@
-"""Which bodies count as the same code. clients/conformance shows that different codes take turns."""
+"""Which bodies count as the same code. clients/conformance shows that codes take turns."""
 
 from functools import partial
 

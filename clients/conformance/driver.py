@@ -1,0 +1,215 @@
+"""Runs the conformance suite's expressions on the Python package. README.md defines them."""
+
+import asyncio
+import gc
+import inspect
+import json
+import sys
+
+import tessel
+import tessel.aio
+
+
+class Thrown(Exception):
+    """The error of a body's own."""
+
+
+class Driver:
+    t = kept_tx = None
+    variables, notes, commands = {}, [], {}
+
+
+async def evaluate(tx, expression):
+    if not isinstance(expression, list):
+        return expression
+    name, *args = expression
+    if name in FORMS:
+        return await FORMS[name](tx, *args)
+    values = [await evaluate(tx, arg) for arg in args]
+    result = FUNCTIONS[name](tx, *values) if name in FUNCTIONS else operate(tx, name, *values)
+    return await result if inspect.isawaitable(result) else result
+
+
+def branch(expression):
+    return lambda tx, *_: evaluate(tx, expression)
+
+
+async def attempt(tx, expression):
+    try:
+        return await evaluate(tx, expression)
+    except Exception as error:
+        return type(error).__name__
+
+
+async def repeat(tx, times, expression):
+    for i in range(times):
+        Driver.variables["i"] = i
+        await evaluate(tx, expression)
+
+
+class On:
+    """A `tx` that makes its variables on another host."""
+
+    def __init__(self, tx, host):
+        self.tx, self.host = tx, host
+
+    def __getattr__(self, maker):
+        return lambda *args: getattr(self.tx, maker)(*args, host=self.host)
+
+
+async def on(tx, host, expression):
+    return await evaluate(On(tx, await evaluate(tx, host)), expression)
+
+
+async def unawaited(tx, expression):
+    name, *args = expression
+    operate(tx, name, *[await evaluate(tx, arg) for arg in args])
+
+
+FORMS = {
+    "atomically": lambda _, body, timeout=None: Driver.t.atomically(branch(body), timeout=timeout),
+    "other_code": lambda _, body: Driver.t.atomically(lambda tx: evaluate(tx, body)),
+    "or_else": lambda tx, *branches: tx.or_else(*map(branch, branches)),
+    "catch": lambda tx, body, handler: tx.catch(branch(body), branch(handler), Thrown),
+    "try": attempt,
+    "together": lambda tx, *args: asyncio.gather(*(evaluate(tx, arg) for arg in args)),
+    "repeat": repeat,
+    "on": on,
+    "with_kept_tx": lambda _, expression: evaluate(Driver.kept_tx, expression),
+    "unawaited": unawaited,
+}
+
+
+def let(_, name, value):
+    Driver.variables[name] = value
+    return value
+
+
+def forget(_, name):
+    del Driver.variables[name]
+    gc.collect()
+
+
+def fail(_):
+    raise Thrown
+
+
+def cyclic(_):
+    value = []
+    value.append(value)
+    return value
+
+
+async def await_notes(_, count):
+    while len(Driver.notes) < count:
+        await asyncio.sleep(0.005)
+
+
+async def connect(_, *addresses):
+    Driver.t = await tessel.aio.connect(addresses)
+
+
+async def found(operation):
+    """A value that may be absent, as a list of one or none."""
+    return [] if (value := await operation) is None else [value]
+
+
+def frozen(key):
+    return tuple(map(frozen, key)) if isinstance(key, list) else key
+
+
+FUNCTIONS = {
+    "do": lambda _, *values: values[-1],
+    "list": lambda _, *items: list(items),
+    "map": lambda _, *parts: dict(zip(map(frozen, parts[::2]), parts[1::2], strict=True)),
+    "int": lambda _, text: int(text),
+    "bytes": lambda _, text: bytes.fromhex(text),
+    "cyclic": cyclic,
+    "unstorable": lambda _: print,
+    "get": lambda _, name: Driver.variables[name],
+    "let": let,
+    "forget": forget,
+    "release": forget,
+    "plus": lambda _, a, b: a + b,
+    "equal": lambda _, a, b: a == b,
+    "item": lambda _, items, index: items[index],
+    "count": lambda _, items: len(items),
+    "note": lambda _, note: Driver.notes.append(note),
+    "await_notes": await_notes,
+    "notes": lambda _: list(Driver.notes),
+    "reset": lambda _: Driver.notes.clear() or Driver.variables.clear(),
+    "cancel": lambda _, id: Driver.commands[id].cancel() and None,
+    "use_identity": lambda _, folder: tessel.use_identity(folder),
+    "connect": connect,
+    "close": lambda _: Driver.t.close(),
+    "hosts": lambda _: Driver.t.hosts(),
+    "resolve": lambda _, id: Driver.t.resolve(id),
+    "export": lambda _, handle, seconds: Driver.t.export(handle, seconds),
+    "import": lambda _, text: Driver.t.import_(text),
+    "host_of": lambda _, handle: handle.host,
+    "at": lambda _, array, index: array[index],
+    "length": lambda _, array: len(array),
+    "capacity": lambda _, queue: queue.capacity,
+    "delay": lambda _, seconds: tessel.Delay(seconds),
+    "fail": fail,
+    "retry": lambda tx: tx.retry(),
+    "check": lambda tx, condition: tx.check(condition),
+    "attempt": lambda tx: tx.attempt,
+    "reason": lambda tx: tx.reason,
+    "keep_tx": lambda tx: setattr(Driver, "kept_tx", tx),
+    "after_commit": lambda tx, note: tx.after_commit(Driver.notes.append, note),
+    "wait_out": lambda tx, delay: delay.wait(tx),
+    "read_vars": lambda tx, *cells: tx.read_many(cells),
+    "read_counters": lambda tx, *cells: tx.read_many(cells),
+    "new.bounded_queue": lambda tx, capacity: tx.queue(capacity),
+    "new.broadcast_chan": lambda tx: tx.chan(broadcast=True),
+    "map.entries": lambda tx, map: map.items(tx),
+    "map.get": lambda tx, map, key: found(map.get(tx, key)),
+    "map.insert": lambda tx, map, key, value: found(map.insert(tx, key, value)),
+    "map.remove": lambda tx, map, key: found(map.remove(tx, key)),
+}
+
+
+def operate(tx, name, *args):
+    kind, verb = name.split(".")
+    if kind in ("new", "name"):
+        return getattr(tx, verb)(*args)
+    return getattr(args[0], verb)(tx, *args[1:])
+
+
+def render(value):
+    match value:
+        case list() | tuple():
+            return ["list", *map(render, value)]
+        case dict():
+            return ["map", *(render(part) for entry in value.items() for part in entry)]
+        case bytes():
+            return ["bytes", value.hex()]
+        case tessel.Handle():
+            return ["handle", value.id]
+        case tessel.Delay():
+            return None
+    return value
+
+
+async def run(id, expression):
+    try:
+        reply = {"value": render(await evaluate(None, expression))}
+    except tessel.InDoubt as doubt:
+        reply = {"error": "InDoubt", "message": doubt.id}
+    except asyncio.CancelledError:
+        reply = {"error": "Cancelled", "message": ""}
+    except Exception as error:
+        kind = "Misuse" if isinstance(error, IndexError) else type(error).__name__
+        reply = {"error": kind, "message": str(error)}
+    print(json.dumps({"id": id} | reply), flush=True)
+    del Driver.commands[id]
+
+
+async def main():
+    while line := await asyncio.to_thread(sys.stdin.readline):
+        id, expression = json.loads(line)
+        Driver.commands[id] = asyncio.create_task(run(id, expression))
+
+
+asyncio.run(main())

@@ -1,0 +1,285 @@
+//! Runs the conformance suite's expressions on the Rust library. `../README.md` defines them.
+//!
+//! It borrows only the table of operations and the names of errors from `tessel-ffi`.
+
+#![allow(clippy::unit_arg, reason = "`nil(statement)` keeps each expression to one line")]
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use serde_json::{Value as Json, json};
+use tessel::{
+    Abort, AnyHandle, Attempt, Delay, Dynamic, Error, Failure, HostId, TBag, TCounter, Tessel, Tx,
+    binding,
+};
+use tessel_ffi::{Arguments, Fault, operations};
+use tokio::sync::mpsc;
+use tokio::task::{LocalSet, spawn_local};
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+
+const NIL: Dynamic = Dynamic::Nil;
+
+/// The error of a body's own.
+#[derive(Debug, thiserror::Error)]
+#[error("the body failed")]
+struct Thrown;
+
+#[derive(Default)]
+struct Driver {
+    tessel: Option<Tessel>,
+    /// Each value, with holds on the handles in it.
+    variables: HashMap<String, (Dynamic, Vec<AnyHandle>)>,
+    delays: Vec<Delay>,
+    notes: Vec<Dynamic>,
+    kept_tx: Option<Tx>,
+    commands: HashMap<u64, CancellationToken>,
+}
+
+thread_local! {
+    static DRIVER: RefCell<Driver> = RefCell::default();
+}
+
+fn driver<T>(act: impl FnOnce(&mut Driver) -> T) -> T {
+    DRIVER.with_borrow_mut(act)
+}
+
+fn tessel() -> Tessel {
+    driver(|it| it.tessel.clone()).expect("the harness connects first")
+}
+
+/// Where an expression is evaluated.
+#[derive(Clone, Copy)]
+struct Place<'a> {
+    tx: Option<&'a Tx>,
+    cancel: &'a CancellationToken,
+}
+
+impl<'a> Place<'a> {
+    fn tx(self) -> &'a Tx {
+        self.tx.expect("this expression belongs in a transaction")
+    }
+
+    async fn eval_in(self, tx: &Tx, expression: &Json) -> Attempt<Dynamic> {
+        Place { tx: Some(tx), ..self }.eval(expression).await
+    }
+
+    async fn eval(self, expression: &Json) -> Attempt<Dynamic> {
+        match expression {
+            Json::Array(call) => Box::pin(self.form(call[0].as_str().unwrap(), &call[1..])).await,
+            literal => Ok(serde_json::from_value(literal.clone())?),
+        }
+    }
+
+    /// The expressions that decide when their arguments are evaluated.
+    async fn form(self, name: &str, args: &[Json]) -> Attempt<Dynamic> {
+        match name {
+            "atomically" => self.atomically(&args[0], args.get(1).and_then(Json::as_f64)).await,
+            "other_code" => {
+                Ok(tessel().atomically(async |tx| self.eval_in(tx, &args[0]).await).await?)
+            }
+            "or_else" => self.or_else(self.tx(), args).await,
+            "catch" => {
+                let body = async |tx: &Tx| self.eval_in(tx, &args[0]).await;
+                match self.tx().catch(body).await? {
+                    Ok(value) => Ok(value),
+                    Err(Thrown) => self.eval(&args[1]).await,
+                }
+            }
+            "try" => Ok(self.eval(&args[0]).await.unwrap_or_else(|it| describe(it).0.into())),
+            "together" => Ok(try_join_all(args.iter().map(|arg| self.eval(arg))).await?.into()),
+            "unawaited" => {
+                let counter: TCounter =
+                    binding::unheld(&self.eval(&args[0][1]).await?).unwrap().cast()?;
+                match args[0][0].as_str() {
+                    Some("counter.take") => drop(counter.take(self.tx(), 1)),
+                    _ => drop(counter.deduct(self.tx(), 1)),
+                }
+                Ok(NIL)
+            }
+            "repeat" => {
+                for i in 0..args[0].as_u64().unwrap() {
+                    driver(|it| it.variables.insert("i".into(), (i.into(), Vec::new())));
+                    self.eval(&args[1]).await?;
+                }
+                Ok(NIL)
+            }
+            "on" => {
+                let host = HostId(self.eval(&args[0]).await?.as_u64().unwrap() as u32);
+                self.eval_in(&self.tx().on(host), &args[1]).await
+            }
+            "with_kept_tx" => {
+                self.eval_in(&driver(|it| it.kept_tx.take()).unwrap(), &args[0]).await
+            }
+            _ => {
+                let mut values = Vec::new();
+                for arg in args {
+                    values.push(self.eval(arg).await?);
+                }
+                self.function(name, values).await
+            }
+        }
+    }
+
+    async fn atomically(self, body: &Json, timeout: Option<f64>) -> Attempt<Dynamic> {
+        let (tessel, body) = (tessel(), async |tx: &Tx| self.eval_in(tx, body).await);
+        Ok(match timeout.map(Duration::from_secs_f64) {
+            Some(timeout) => tessel.atomically_within(timeout, body).await?,
+            None => tessel.atomically_until(self.cancel.cancelled(), body).await?,
+        })
+    }
+
+    async fn or_else(self, tx: &Tx, branches: &[Json]) -> Attempt<Dynamic> {
+        let first = async |tx: &Tx| self.eval_in(tx, &branches[0]).await;
+        match &branches[1..] {
+            [] => first(tx).await,
+            rest => tx.or_else(first, async |tx| Box::pin(self.or_else(tx, rest)).await).await,
+        }
+    }
+
+    async fn function(self, name: &str, values: Vec<Dynamic>) -> Attempt<Dynamic> {
+        let mut args = Arguments::from(values.clone());
+        Ok(match name {
+            "do" => values.last().cloned().unwrap_or(NIL),
+            "list" => values.into(),
+            "map" => {
+                Dynamic::Map(values.chunks(2).map(|it| (it[0].clone(), it[1].clone())).collect())
+            }
+            "int" => serde_json::from_str(&args.text()?)?,
+            "bytes" => hex::decode(args.text()?)?.into(),
+            "get" => driver(|it| it.variables[values[0].as_str().unwrap()].0.clone()),
+            "let" => {
+                let (name, held) = (args.text()?, holds_in(&values[1]));
+                driver(|it| it.variables.insert(name, (values[1].clone(), held)));
+                values[1].clone()
+            }
+            "forget" | "release" => nil(driver(|it| it.variables.remove(&args.text().unwrap()))),
+            "plus" => (args.number::<i64>()? + args.number::<i64>()?).into(),
+            "equal" => (values[0] == values[1]).into(),
+            "item" => args.value()[args.number::<usize>()?].clone(),
+            "count" => values[0].as_array().unwrap().len().into(),
+            "await_notes" => {
+                while driver(|it| it.notes.len() as u64) < values[0].as_u64().unwrap() {
+                    sleep(Duration::from_millis(5)).await;
+                }
+                NIL
+            }
+            "note" => nil(driver(|it| it.notes.push(args.value()))),
+            "notes" => driver(|it| it.notes.clone()).into(),
+            "reset" => nil(driver(|it| (it.notes.clear(), it.variables.clear()))),
+            "cancel" => nil(driver(|it| it.commands[&values[0].as_u64().unwrap()].cancel())),
+
+            "use_identity" => nil(tessel::use_identity(args.text()?.as_ref())?),
+            "connect" => {
+                let tessel = Tessel::connect(args.rest(Arguments::text)?).await?;
+                nil(driver(|it| it.tessel.replace(tessel)))
+            }
+            "close" => nil(driver(|it| it.tessel.take()).unwrap().close().await),
+            "hosts" => operations::hosts(&tessel()).await?,
+            "resolve" => operations::resolve(&tessel(), &args.text()?.parse()?).await?.into(),
+            "export" => tessel().export(&args.handle()?, args.seconds()?).await?.into(),
+            "import" => tessel().import::<AnyHandle>(&args.text()?).await?.to_dynamic(),
+            "host_of" => args.handle()?.host().0.into(),
+            "at" => operations::element(&args.handle()?, args.number()?)?.to_dynamic(),
+            "length" | "capacity" => operations::size(&args.handle()?)?.unwrap().into(),
+            "delay" => {
+                let delay = Delay::new(args.seconds()?);
+                driver(|it| (it.delays.len().into(), it.delays.push(delay)).0)
+            }
+
+            "fail" => Err(Thrown)?,
+            "retry" => self.tx().retry()?,
+            "check" => nil(self.tx().check(values[0].as_bool().unwrap())?),
+            "attempt" => self.tx().attempt().into(),
+            "reason" => format!("{:?}", self.tx().reason()).to_lowercase().into(),
+            "keep_tx" => nil(driver(|it| it.kept_tx.replace(binding::share(self.tx())))),
+            "after_commit" => {
+                nil(self.tx().after_commit(move || driver(|it| it.notes.push(args.value()))))
+            }
+            "wait_out" => {
+                nil(driver(|it| it.delays[values[0].as_u64().unwrap() as usize]).wait(self.tx())?)
+            }
+            "read_vars" | "read_counters" => {
+                operations::read_many(self.tx(), &args.rest(Arguments::handle)?).await?
+            }
+            "lookup_bag" => {
+                self.tx().lookup::<TBag<Dynamic>>(&args.text()?).await?.erase().to_dynamic()
+            }
+            _ => match name.split_once('.').expect("there is no such expression") {
+                ("new", kind) => operations::create(self.tx(), kind, args)?.to_dynamic(),
+                ("name", verb) => {
+                    let (name, target) = (args.text()?, args.optional(Arguments::handle)?);
+                    operations::name(self.tx(), verb, &name, target).await?
+                }
+                (_, verb) => operations::apply(self.tx(), &args.handle()?, verb, args).await?,
+            },
+        })
+    }
+}
+
+fn nil<T>(_: T) -> Dynamic {
+    NIL
+}
+
+fn holds_in(value: &Dynamic) -> Vec<AnyHandle> {
+    match value {
+        Dynamic::Array(items) => items.iter().flat_map(holds_in).collect(),
+        Dynamic::Map(entries) => entries.iter().flat_map(|(_, value)| holds_in(value)).collect(),
+        other => AnyHandle::from_dynamic(other).into_iter().collect(),
+    }
+}
+
+/// The kind of an error, and its message.
+fn describe(abort: Abort) -> (String, String) {
+    let Some(error) = binding::error_of(abort) else { return ("Retry".into(), String::new()) };
+    let fault = match error.downcast() {
+        Ok(Failure::NotApplied(error)) | Err(error @ Error::Aborted(_))
+            if error.downcast_ref::<Thrown>().is_some() =>
+        {
+            return ("Thrown".into(), String::new());
+        }
+        Ok(failure) => Fault::from(failure),
+        Err(error) => error.downcast().unwrap_or_else(Fault::from),
+    };
+    (fault.kind.name(), fault.message)
+}
+
+fn render(value: &Dynamic) -> Json {
+    let call = |name: &str, args: Vec<&Dynamic>| {
+        Json::from_iter([json!(name)].into_iter().chain(args.into_iter().map(render)))
+    };
+    match value {
+        Dynamic::Integer(number) => json!(["int", number.to_string()]),
+        Dynamic::Binary(bytes) => json!(["bytes", hex::encode(bytes)]),
+        Dynamic::Array(items) => call("list", items.iter().collect()),
+        Dynamic::Map(entries) => call("map", entries.iter().flat_map(|(k, v)| [k, v]).collect()),
+        Dynamic::Ext(..) => json!(["handle", binding::unheld(value).unwrap().id().to_string()]),
+        other => json!(other),
+    }
+}
+
+async fn run(id: u64, expression: Json, cancel: CancellationToken) {
+    match (Place { tx: None, cancel: &cancel }).eval(&expression).await.map_err(describe) {
+        Ok(value) => println!("{}", json!({"id": id, "value": render(&value)})),
+        Err((kind, message)) => {
+            println!("{}", json!({"id": id, "error": kind, "message": message}))
+        }
+    }
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() {
+    let (sender, mut lines) = mpsc::unbounded_channel();
+    std::thread::spawn(move || std::io::stdin().lines().try_for_each(|line| sender.send(line)));
+    let serve = async {
+        while let Some(Ok(line)) = lines.recv().await {
+            let (id, expression): (u64, Json) = serde_json::from_str(&line).unwrap();
+            let cancel = driver(|it| it.commands.entry(id).or_default().clone());
+            spawn_local(run(id, expression, cancel));
+        }
+    };
+    LocalSet::new().run_until(serve).await;
+    drop(DRIVER.take());
+}
