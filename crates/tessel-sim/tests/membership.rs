@@ -94,7 +94,8 @@ fn a_disk_from_when_it_was_the_only_replica_is_discarded() {
         world.run_for(ms(500));
         world.settle()?;
         let beside_it = world.start_worker(ONE);
-        world.complete(beside_it, [Append(A)]).map(drop)
+        world.complete(beside_it, [Append(A)])?;
+        world.complete(0, [Append(A)]).map(drop)
     });
 }
 
