@@ -21,6 +21,8 @@ const LAST_WORDS: Duration = Duration::from_secs(1);
 /// Lines on their way out.
 #[derive(Default)]
 pub struct Spool {
+    /// What each line begins with, if several nodes share one standard error.
+    label: String,
     waiting: Mutex<Waiting>,
     changed: Condvar,
 }
@@ -32,10 +34,15 @@ struct Waiting {
     is_writing: bool,
 }
 
-pub fn start(format: LogFormat) -> Result<Arc<Spool>> {
+/// If the node has a `name`, each line says so.
+pub fn start(format: LogFormat, name: Option<String>) -> Result<Arc<Spool>> {
     let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into());
     let filter = filter.with_env_var("TESSEL_LOG").from_env().context("TESSEL_LOG is not valid")?;
-    let spool = Arc::<Spool>::default();
+    let label = name.map_or(String::new(), |name| match format {
+        LogFormat::Text => format!("{name} "),
+        LogFormat::Json => format!(r#""folder":"{name}","#),
+    });
+    let spool = Arc::new(Spool { label, ..Spool::default() });
     let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(spool.clone());
     match format {
         LogFormat::Text => logger.with_ansi(io::stderr().is_terminal()).init(),
@@ -85,7 +92,8 @@ impl Write for &Spool {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
         let mut waiting = self.lock();
         if waiting.lines.len() < MOST_BYTES {
-            waiting.lines.extend_from_slice(line);
+            let (brace, rest) = line.split_at(usize::from(line.starts_with(b"{")));
+            waiting.lines.extend([brace, self.label.as_bytes(), rest].into_iter().flatten());
             self.changed.notify_all();
         } else {
             waiting.dropped += 1;

@@ -18,6 +18,7 @@ mod node;
 mod output;
 mod overrule;
 mod settings;
+mod siblings;
 mod status;
 mod up;
 mod variables;

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{env, process, thread};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use tessel::NodeOptions;
@@ -23,6 +23,7 @@ use crate::console::Console;
 use crate::logging::{self, Spool};
 use crate::memory;
 use crate::settings::{DEFAULT_ADDRESS, Settings};
+use crate::siblings::{self, Sibling};
 
 #[derive(clap::Args)]
 #[command(
@@ -40,29 +41,34 @@ impl Node {
     pub fn run(self, tls: Option<PathBuf>) -> Result<()> {
         memory::give_back_in_background();
         let from_file = self.config.as_deref().map(Settings::read).transpose()?;
-        let settings = self.settings.or(from_file.unwrap_or_default());
+        let mut settings = self.settings.or(from_file.unwrap_or_default());
         settings.check_addresses()?;
+        let sibling = Sibling::of_this_process(&mut settings)?;
         settings.core.map(tessel_node::check_core).transpose()?;
         if let (None, None, Some(folder)) =
             (tls, env::var_os(FOLDER_VARIABLE), &settings.tls_folder)
         {
             tessel_tls::use_identity(folder)?;
         }
-        let log = logging::start(settings.log_format.unwrap_or_default())?;
+        let log =
+            logging::start(settings.log_format.unwrap_or_default(), sibling.map(Sibling::name))?;
         if env::var_os(LIFELINE_VARIABLE).is_some() {
             let log = log.clone();
             thread::spawn(move || exit_with_stdin(&log));
         }
-        let ended = serve(settings);
+        let ended = match (settings.nodes, sibling) {
+            (Some(nodes), None) => siblings::supervise(nodes, &settings),
+            _ => serve(settings, sibling),
+        };
         log.finish();
         ended
     }
 }
 
-fn serve(settings: Settings) -> Result<()> {
+fn serve(settings: Settings, sibling: Option<Sibling>) -> Result<()> {
     tessel_node::raise_file_limit();
 
-    let (node, console) = start(settings)?;
+    let (node, console) = start(settings, sibling)?;
     let node = Arc::new(node);
     let (mut signals, stopper) = (Signals::new([SIGINT, SIGTERM])?, node.clone());
     thread::spawn(move || {
@@ -83,8 +89,11 @@ fn serve(settings: Settings) -> Result<()> {
     Ok(())
 }
 
-fn start(settings: Settings) -> Result<(tessel_node::Node, Option<Arc<Console>>)> {
-    let dir = settings.dir.clone().context("a node needs a data folder; name one with --dir")?;
+fn start(
+    settings: Settings,
+    sibling: Option<Sibling>,
+) -> Result<(tessel_node::Node, Option<Arc<Console>>)> {
+    let dir = settings.dir()?.to_owned();
     if let Some(seeds) = &settings.join {
         join(&dir, seeds, &settings)?;
     }
@@ -101,7 +110,10 @@ fn start(settings: Settings) -> Result<(tessel_node::Node, Option<Arc<Console>>)
     let serve =
         |http: String| Console::start(&http, settings.insecure, listener.local_addr().to_string());
     let console = settings.http.map(serve).transpose()?;
-    let seeds = settings.peers.into_iter().chain(settings.join).flatten().collect();
+    let mut seeds = settings.peers.into_iter().chain(settings.join).flatten().collect();
+    if let Some(sibling) = sibling {
+        listener = sibling.share_port(listener, &mut seeds)?;
+    }
     let zone = settings.zone.unwrap_or_default();
     let pace = settings
         .reclaim_every

@@ -7,6 +7,8 @@ use anyhow::{Context, Result, anyhow};
 use bytesize::ByteSize;
 use serde::Deserialize;
 
+use crate::siblings::Nodes;
+
 /// Loopback, so that nothing is exposed until someone asks for it.
 pub const DEFAULT_ADDRESS: &str = "127.0.0.1:7400";
 
@@ -25,6 +27,10 @@ pub struct Settings {
     /// The address at which others reach this node, if it is not the one it listens on
     #[arg(long, env = "TESSEL_ADVERTISE", value_name = "HOST:PORT")]
     pub advertise: Option<String>,
+    /// Run several nodes, to use a large machine whole: a number, or `auto` for one to every four
+    /// cores. Workers are spread over them at --listen, and their own ports follow that one
+    #[arg(long, env = "TESSEL_NODES", value_name = "N|auto")]
+    pub nodes: Option<Nodes>,
     /// Other nodes, separated by commas. A node whose folder is empty learns from them who it is,
     /// and one that was once alone learns whether its folder is old
     #[arg(long, alias = "seeds", env = "TESSEL_PEERS", value_name = "HOST:PORT")]
@@ -104,6 +110,7 @@ impl Settings {
             dir: self.dir.or(fallback.dir),
             listen: self.listen.or(fallback.listen),
             advertise: self.advertise.or(fallback.advertise),
+            nodes: self.nodes.or(fallback.nodes),
             peers: self.peers.or(fallback.peers),
             join: self.join.or(fallback.join),
             zone: self.zone.or(fallback.zone),
@@ -117,6 +124,10 @@ impl Settings {
             keep_outcomes: self.keep_outcomes.or(fallback.keep_outcomes),
             core: self.core.or(fallback.core),
         }
+    }
+
+    pub fn dir(&self) -> Result<&Path> {
+        self.dir.as_deref().context("a node needs a data folder; name one with --dir")
     }
 
     /// Catches a mistyped address now, rather than when the node first needs it.
@@ -173,6 +184,14 @@ mod tests {
         assert_eq!(settings.dir, Some("c".into()));
         assert_eq!(settings.peers, Some(vec!["b:1".to_owned()]));
         assert_eq!(settings.log_limit, Some(ByteSize::mib(8)));
+    }
+
+    #[test]
+    fn the_file_gives_the_nodes_as_a_number_or_a_word() {
+        let nodes = |text| Settings::parse(text).ok().and_then(|settings| settings.nodes);
+        assert_eq!(nodes("nodes = 3"), Some(Nodes::Exactly(3)));
+        assert_eq!(nodes("nodes = 'auto'"), Some(Nodes::Auto));
+        assert_eq!(nodes("nodes = 0"), None);
     }
 
     #[test]

@@ -20,6 +20,7 @@ use tessel_wire::Role;
 use tessel_wire::handshake::{Greeting, Hello, Rejection};
 
 use crate::connection::{Broken, Connection};
+use crate::listener::Entrance;
 use crate::reactor::{Owner, Registry};
 use crate::{Listener, system};
 
@@ -38,7 +39,7 @@ const WARN_EVERY: Duration = Duration::from_secs(10);
 /// Someone who has said hello.
 pub struct Caller {
     pub connection: Connection,
-    pub over_tcp: bool,
+    pub entrance: Entrance,
     pub role: Role,
 }
 
@@ -63,7 +64,7 @@ pub struct Acceptor {
 
 impl Acceptor {
     pub fn new(listener: Option<Listener>, registry: Registry) -> io::Result<Self> {
-        for socket in listener.iter().flat_map(|listener| [&listener.tcp, &listener.unix]) {
+        for socket in Entrance::ALL.into_iter().filter_map(|it| listener.as_ref()?.socket(it)) {
             registry.add(socket, Owner::Listener, Interest::READABLE)?;
         }
         let file_limit = system::file_limit();
@@ -124,13 +125,18 @@ impl Acceptor {
     }
 
     fn vet(&mut self, hello: Hello, caller: Caller) -> Option<(Hello, Caller)> {
-        if let Some(role) = caller.connection.role().filter(|&role| role >= hello.needs()) {
-            return Some((hello, Caller { role, ..caller }));
+        let Some(role) = caller.connection.role().filter(|&role| role >= hello.needs()) else {
+            let rejection = Rejection::NeedsRole(hello.needs());
+            self.warn(&caller, &rejection);
+            self.refuse(caller, rejection);
+            return None;
+        };
+        if (hello, caller.entrance) == (Hello::Founder, Entrance::SharedPort) {
+            let siblings = self.listener.as_ref()?.shared.as_ref()?.siblings.clone();
+            self.dismiss(caller, &Greeting::Siblings(siblings));
+            return None;
         }
-        let rejection = Rejection::NeedsRole(hello.needs());
-        self.warn(&caller, &rejection);
-        self.refuse(caller, rejection);
-        None
+        Some((hello, Caller { role, ..caller }))
     }
 
     fn warn(&mut self, caller: &Caller, why: &dyn Display) {
@@ -150,10 +156,10 @@ impl Acceptor {
     /// Accepts a few callers, and turns away those that have been silent for too long.
     pub fn poll(&mut self, now: Instant) {
         if self.accept_at.is_some_and(|at| at <= now) {
-            self.accept_at = match (self.accept(true), self.accept(false)) {
-                (Ok(false), Ok(false)) => None,
-                (Ok(_), Ok(_)) => Some(now),
-                (Err(error), _) | (_, Err(error)) => {
+            let accepted = Entrance::ALL.map(|entrance| self.accept(entrance));
+            self.accept_at = match accepted.into_iter().collect::<io::Result<Vec<_>>>() {
+                Ok(have_more) => have_more.contains(&true).then_some(now),
+                Err(error) => {
                     tracing::warn!(%error, "cannot accept connections for now");
                     Some(now + PAUSE)
                 }
@@ -177,11 +183,12 @@ impl Acceptor {
     }
 
     /// Whether there may be more in that backlog.
-    fn accept(&mut self, over_tcp: bool) -> io::Result<bool> {
+    fn accept(&mut self, entrance: Entrance) -> io::Result<bool> {
         for _ in 0..ACCEPTS_PER_TURN {
-            let Some(listener) = &self.listener else { return Ok(false) };
-            match if over_tcp { &listener.tcp } else { &listener.unix }.accept() {
-                Ok((socket, _)) => self.admit(socket, over_tcp)?,
+            let listening = self.listener.as_ref().and_then(|listener| listener.socket(entrance));
+            let Some(listening) = listening else { return Ok(false) };
+            match listening.accept() {
+                Ok((socket, _)) => self.admit(socket, entrance)?,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
                 Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
                 Err(error) => return Err(error),
@@ -192,17 +199,18 @@ impl Acceptor {
 
     /// Lets in a worker from this process.
     pub fn attach(&mut self, stream: UnixStream) {
-        if let Err(error) = self.admit(stream.into(), false) {
+        if let Err(error) = self.admit(stream.into(), Entrance::Unix) {
             tracing::warn!(%error, "cannot attach a worker");
         }
     }
 
-    fn admit(&mut self, socket: Socket, over_tcp: bool) -> io::Result<()> {
+    fn admit(&mut self, socket: Socket, entrance: Entrance) -> io::Result<()> {
         socket.set_nonblocking(true)?;
         // The kernel hands out the lowest free descriptor, so a high one means that few are left.
         let rejection = if socket.as_raw_fd() as u64 + RESERVED_FILES >= self.file_limit {
             Some(Rejection::Full)
-        } else if !over_tcp && socket_peercred(&socket)?.uid != rustix::process::geteuid() {
+        } else if !entrance.is_tcp() && socket_peercred(&socket)?.uid != rustix::process::geteuid()
+        {
             Some(Rejection::OtherUser)
         } else {
             None
@@ -210,10 +218,10 @@ impl Acceptor {
         self.arrivals += 1;
         let owner = Owner::Stranger(self.arrivals);
         let mut connection = Connection::new(socket, &self.registry, owner, Interest::READABLE)?;
-        if over_tcp && rejection.is_none() {
+        if entrance.is_tcp() && rejection.is_none() {
             connection.set_session(self.identity().map(Identity::accept));
         }
-        let caller = Caller { connection, over_tcp, role: Role::Worker };
+        let caller = Caller { connection, entrance, role: Role::Worker };
         match rejection {
             Some(rejection) => self.refuse(caller, rejection),
             None => self.keep(caller, false),

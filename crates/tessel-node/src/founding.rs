@@ -58,8 +58,18 @@ pub(crate) enum Membership {
     Member(Arc<ClusterMap>),
 }
 
+impl Membership {
+    fn of((call, greeting): (Call, Greeting)) -> Result<Self, CallError> {
+        match greeting {
+            Greeting::Candidate(member) => Ok(Self::Candidate(call, member)),
+            Greeting::Map(map) => Ok(Self::Member(map)),
+            _ => Err(CallError::Unexpected),
+        }
+    }
+}
+
 /// Makes the nodes at these addresses a cluster, numbered from 1 in the order given, or finishes
-/// doing so. It waits up to `timeout` for nodes that are still starting.
+/// doing so. A port that several nodes share stands for them all. It waits up to `timeout` for nodes that are still starting.
 pub fn found_cluster(
     addresses: &[String],
     timeout: Duration,
@@ -68,15 +78,11 @@ pub fn found_cluster(
     system::raise_file_limit();
     let deadline = Instant::now() + timeout;
     let (mut candidates, mut founded, mut failure) = (Vec::new(), Vec::new(), None);
-    for (address, membership) in
-        in_parallel(addresses, |address| (address, hold(address, deadline)))
-    {
+    for (address, membership) in hold_all(addresses, deadline) {
         match membership {
             Ok(Membership::Candidate(call, member)) => candidates.push((address, call, member)),
             Ok(Membership::Member(map)) => founded.push((address, map)),
-            Err(error) => {
-                _ = failure.get_or_insert(FoundError::Unavailable(address.clone(), error))
-            }
+            Err(error) => _ = failure.get_or_insert(FoundError::Unavailable(address, error)),
         }
     }
     let members: Vec<_> = candidates.iter().map(|(.., member)| member.clone()).collect();
@@ -89,23 +95,33 @@ pub fn found_cluster(
             .find(|(_, listed)| **listed == member)
             .expect("every candidate is in the map");
         call.grant(&Founding::Charter(Charter { node, map: map.clone() }), CHARTER_TIMEOUT)
-            .map_err(|error| FoundError::Interrupted(address.clone(), error))
+            .map_err(|error| FoundError::Interrupted(address, error))
     });
     verdicts.into_iter().collect::<Result<(), _>>().map(|()| map)
 }
 
-pub(crate) fn hold(address: &str, deadline: Instant) -> Result<Membership, CallError> {
+/// Calls each node, and holds those that are in no cluster yet.
+pub(crate) fn hold_all(
+    addresses: &[String],
+    deadline: Instant,
+) -> Vec<(String, Result<Membership, CallError>)> {
+    let hold = |address: &String| match call_when_up(address, deadline) {
+        Ok((_, Greeting::Siblings(siblings))) => in_parallel(siblings, |sibling| {
+            let membership = call_when_up(&sibling, deadline).and_then(Membership::of);
+            (sibling, membership)
+        }),
+        answer => vec![(address.clone(), answer.and_then(Membership::of))],
+    };
+    in_parallel(addresses, hold).into_iter().flatten().collect()
+}
+
+fn call_when_up(address: &str, deadline: Instant) -> Result<(Call, Greeting), CallError> {
     loop {
         match Call::open(address, Hello::Founder, HELLO_TIMEOUT) {
-            Ok((call, Greeting::Candidate(member))) => {
-                return Ok(Membership::Candidate(call, member));
-            }
-            Ok((_, Greeting::Map(map))) => return Ok(Membership::Member(map)),
-            Ok(_) => return Err(CallError::Unexpected),
             Err(error) if may_pass(&error) && Instant::now() < deadline => {
                 thread::sleep(RETRY_AFTER)
             }
-            Err(error) => return Err(error),
+            answer => return answer,
         }
     }
 }
@@ -121,7 +137,7 @@ fn may_pass(error: &CallError) -> bool {
 
 /// The map that an interrupted founder meant these candidates to have, if any node is a member.
 fn unfinished(
-    founded: &[(&String, Arc<ClusterMap>)],
+    founded: &[(String, Arc<ClusterMap>)],
     candidates: &[Member],
 ) -> Result<Option<Arc<ClusterMap>>, FoundError> {
     let Some((address, map)) = founded.first() else { return Ok(None) };
@@ -130,7 +146,7 @@ fn unfinished(
     if agreed && !candidates.is_empty() && candidates.iter().all(awaited) {
         return Ok(Some(map.clone()));
     }
-    Err(FoundError::AlreadyFounded { address: (*address).clone(), cluster: map.cluster })
+    Err(FoundError::AlreadyFounded { address: address.clone(), cluster: map.cluster })
 }
 
 pub(crate) fn draw_up(members: Vec<Member>) -> Result<Arc<ClusterMap>, FoundError> {

@@ -19,11 +19,37 @@ const BACKLOG: i32 = 65_535;
 #[derive(Debug)]
 pub struct Listener {
     pub(crate) tcp: Socket,
-    pub(crate) unix: Socket,
+    unix: Socket,
     pub(crate) unix_name: String,
+    pub(crate) shared: Option<SharedPort>,
     pub(crate) identity: Option<&'static Identity>,
     local: SocketAddr,
     address: String,
+}
+
+/// How a caller reaches a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Entrance {
+    OwnPort,
+    SharedPort,
+    Unix,
+}
+
+impl Entrance {
+    pub const ALL: [Self; 3] = [Self::OwnPort, Self::SharedPort, Self::Unix];
+
+    pub fn is_tcp(self) -> bool {
+        self != Self::Unix
+    }
+}
+
+/// A port on which all the nodes of a machine listen. The kernel deals its callers out among those
+/// that are running (`SO_REUSEPORT`).
+#[derive(Debug)]
+pub(crate) struct SharedPort {
+    pub socket: Socket,
+    /// Each node's own address, this one's included.
+    pub siblings: Vec<String>,
 }
 
 impl Listener {
@@ -48,30 +74,46 @@ impl Listener {
     }
 
     fn open(address: &str, place: SocketAddr) -> io::Result<Self> {
-        let tcp = listen(&place.into())?;
-        // Accepted connections inherit this.
-        tcp.set_tcp_nodelay(true)?;
+        let tcp = listen(&place.into(), false)?;
         let local = tcp.local_addr()?.as_socket().expect("a TCP socket has an IP address");
         let host = match address.rsplit_once(':') {
             Some((host, _)) if !local.ip().is_unspecified() => host.to_owned(),
             _ => system::host_name(),
         };
         let unix_name = format!("tessel-{:016x}", system::random());
-        let unix = listen(&SockAddr::unix(format!("\0{unix_name}"))?)?;
+        let unix = listen(&SockAddr::unix(format!("\0{unix_name}"))?, false)?;
         Ok(Self {
             tcp,
             unix,
             unix_name,
+            shared: None,
             identity: None,
             local,
             address: format!("{host}:{}", local.port()),
         })
     }
 
+    pub(crate) fn socket(&self, entrance: Entrance) -> Option<&Socket> {
+        match entrance {
+            Entrance::OwnPort => Some(&self.tcp),
+            Entrance::SharedPort => self.shared.as_ref().map(|shared| &shared.socket),
+            Entrance::Unix => Some(&self.unix),
+        }
+    }
+
     /// Has others reach the node at `address`, which may be a proxy's.
     #[must_use]
     pub fn advertise(self, address: String) -> Self {
         Self { address, ..self }
+    }
+
+    /// Also listens on `port`, together with the other nodes of this machine, so that workers can be
+    /// given one address for them all. `siblings` are the addresses of those nodes and of this one.
+    pub fn share_port(self, port: u16, siblings: Vec<String>) -> Result<Self, NodeError> {
+        let place = SocketAddr::new(self.local.ip(), port);
+        let failed = |error| NodeError::Listen(place.to_string(), Arc::new(error));
+        let socket = listen(&place.into(), true).map_err(failed)?;
+        Ok(Self { shared: Some(SharedPort { socket, siblings }), ..self })
     }
 
     /// Where others reach the node. Unless another was advertised it is the address that was bound,
@@ -86,10 +128,13 @@ impl Listener {
     }
 }
 
-fn listen(address: &SockAddr) -> io::Result<Socket> {
+fn listen(address: &SockAddr, is_shared: bool) -> io::Result<Socket> {
     let socket = Socket::new(address.domain(), Type::STREAM.nonblocking(), None)?;
     if address.domain() != Domain::UNIX {
         socket.set_reuse_address(true)?;
+        socket.set_reuse_port(is_shared)?;
+        // Accepted connections inherit this.
+        socket.set_tcp_nodelay(true)?;
     }
     socket.bind(address)?;
     socket.listen(BACKLOG)?;

@@ -14,7 +14,7 @@ use tessel_wire::{ClusterMap, HostId, Member, NodeId, frame};
 
 use crate::FoundError;
 use crate::call::{Call, in_parallel};
-use crate::founding::{Membership, check_distinct, draw_up, hold};
+use crate::founding::{Membership, check_distinct, draw_up, hold_all};
 
 /// A node writes all its replicas to disk before it answers its charter.
 const TIMEOUT: Duration = Duration::from_secs(3600);
@@ -32,7 +32,7 @@ impl Restoring {
         crate::system::raise_file_limit();
         let deadline = Instant::now() + timeout;
         let (mut calls, mut members) = (Vec::new(), Vec::new());
-        for (address, membership) in in_parallel(addresses, |it| (it.clone(), hold(it, deadline))) {
+        for (address, membership) in hold_all(addresses, deadline) {
             match membership {
                 Ok(Membership::Candidate(call, member)) => {
                     calls.push((address, call));

@@ -61,6 +61,11 @@ impl Folder {
         Ok(Self { path, lock, membership: membership.ok(), limit: Limit::default() })
     }
 
+    /// Whether a node has used the folder at `path`.
+    pub fn is_at(path: &Path) -> bool {
+        path.join(LOCK).exists() || path.join(STORE).join(MAP).exists()
+    }
+
     /// Where it is.
     pub fn path(&self) -> &Path {
         &self.path
@@ -212,7 +217,7 @@ fn create_durably(path: &Path) -> Result<()> {
 /// A folder is ours if we have been there before, or if it is as good as empty.
 fn refuse_strangers(path: &Path) -> Result<()> {
     let names = file::names(path)?;
-    if names.iter().any(|name| name == LOCK) || path.join(STORE).join(MAP).exists() {
+    if Folder::is_at(path) {
         return Ok(());
     }
     match names.into_iter().find(|name| name != "lost+found") {

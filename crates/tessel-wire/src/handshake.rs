@@ -23,6 +23,7 @@ pub enum Hello {
     /// Gets `Peer`, and only then do the frames of [`peer`](crate::peer) flow.
     Peer { cluster: ClusterId, from: NodeId, to: NodeId, link: LinkId },
     /// Gets `Map` from a member. Any other node answers `Candidate` and waits for a [`Founding`].
+    /// On a port that several nodes share, it gets `Siblings`.
     Founder,
     /// Gets `Map`, and the connection ends.
     Map,
@@ -45,6 +46,8 @@ pub enum Greeting {
     SharedMemory {
         seat: usize,
     },
+    /// The port is shared by the nodes at these addresses, and the founder should call each of them.
+    Siblings(Vec<String>),
 }
 
 /// One node's name for a connection to another, which tells a new dial from a belated one.

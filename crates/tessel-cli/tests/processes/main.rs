@@ -17,6 +17,7 @@ mod raw;
 mod reclaiming;
 mod recovery;
 mod rig;
+mod siblings;
 mod starting;
 mod stranded;
 mod tls;

@@ -5,7 +5,7 @@ mod plan;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tessel_wire::{ClusterId, ClusterMap, HostId, Member, NodeId};
 
@@ -13,6 +13,7 @@ pub use self::plan::{arrive, plan};
 
 const FOLLOWERS: usize = 2;
 const REPLICAS: usize = FOLLOWERS + 1;
+const FALLBACKS: usize = 4;
 
 /// The map of a new cluster. Its members are numbered from 1, in the order given.
 pub fn found(cluster: ClusterId, members: Vec<Member>) -> ClusterMap {
@@ -43,6 +44,21 @@ pub fn join_avoiding(map: &mut ClusterMap, member: Member, silent: &[NodeId]) ->
 /// The host that was made for `node`, where its workers create variables. The map says where it is.
 pub fn home_host(node: NodeId) -> HostId {
     HostId(node.0)
+}
+
+/// The addresses of a few nodes for the workers of `node` to turn to. They are the next ones round,
+/// on different machines as far as there are any.
+pub fn fallbacks(map: &ClusterMap, node: NodeId) -> Vec<String> {
+    let others = map.members.range(NodeId(node.0 + 1)..).chain(map.members.range(..node));
+    let staying = others.filter(|(node, member)| member.permanent && !map.is_leaving(**node));
+    let (mut machines, mut apart, mut rest) = (BTreeSet::new(), Vec::new(), Vec::new());
+    for (_, member) in staying {
+        if machines.insert(&member.machine) { &mut apart } else { &mut rest }.push(member);
+        if apart.len() == FALLBACKS {
+            break;
+        }
+    }
+    apart.into_iter().chain(rest).take(FALLBACKS).map(|member| member.address.clone()).collect()
 }
 
 /// Gives `host` three replicas, or one where three cannot be had: two would tolerate no failure.

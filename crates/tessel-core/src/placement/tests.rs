@@ -141,3 +141,19 @@ fn the_planner_comes_to_rest_whatever_happens() {
         }
     }
 }
+
+#[test]
+fn big_machines_share_no_host_and_their_workers_can_fall_back_on_other_machines() {
+    let member = |n: usize| Member {
+        address: n.to_string(),
+        machine: (n / 8).to_string(),
+        permanent: true,
+        ..Member::default()
+    };
+    let map = found(ClusterId(1), (0..24).map(member).collect());
+    for replicas in map.hosts.values() {
+        let machines = BTreeSet::from_iter(replicas.iter().map(|it| &map.members[it].machine));
+        assert_eq!(machines.len(), 3);
+    }
+    assert_eq!(fallbacks(&map, NodeId(1)), ["1", "8", "16", "2"]);
+}

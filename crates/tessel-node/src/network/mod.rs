@@ -116,7 +116,7 @@ impl Network {
         if used >= room || self.workers.len() >= limits::CONNECTIONS {
             return self.acceptor.refuse(caller, Rejection::Full);
         }
-        let wants_shm = hello == Hello::LocalWorker && !caller.over_tcp && used < room / 2;
+        let wants_shm = hello == Hello::LocalWorker && !caller.entrance.is_tcp() && used < room / 2;
         self.workers.admit(caller, wants_shm, self.acceptor.unix_name(), &mut self.inputs);
     }
 

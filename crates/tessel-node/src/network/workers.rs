@@ -95,10 +95,10 @@ impl Workers {
         socket: Option<String>,
         inputs: &mut Vec<Input>,
     ) {
-        let Caller { mut connection, over_tcp, role } = caller;
+        let Caller { mut connection, entrance, role } = caller;
         self.joined += 1;
         let id = ConnId(self.joined);
-        let watched = if over_tcp { connection.keep_alive() } else { Ok(()) };
+        let watched = if entrance.is_tcp() { connection.keep_alive() } else { Ok(()) };
         if let Err(error) = watched.and_then(|()| connection.hand_to(Owner::Worker(id))) {
             return tracing::warn!(%error, "cannot admit a worker");
         }

@@ -20,9 +20,6 @@ use crate::io::ConnId;
 use crate::reclaim::Holds;
 use crate::{Time, placement};
 
-/// How many other nodes' addresses a worker is given, to try if this node fails.
-const FALLBACKS: usize = 4;
-
 /// The state of a request that has not been answered yet.
 #[derive(Clone, Copy, Debug)]
 pub enum Open {
@@ -84,14 +81,12 @@ impl Sessions {
         let roll_call = self.holds.called();
         self.conns.insert(conn, Conn { role, last_heard: now, roll_call, ..Conn::default() });
         let (node, map) = (transport.node, &transport.map);
-        let others = map.members.range(NodeId(node.0 + 1)..).chain(map.members.range(..node));
-        let staying = others.filter(|(node, member)| member.permanent && !map.is_leaving(**node));
         let welcome = Welcome {
             cluster: map.cluster,
             node,
             home: placement::home_host(node),
             name_hosts: map.name_hosts.clone(),
-            fallbacks: staying.take(FALLBACKS).map(|(_, member)| member.address.clone()).collect(),
+            fallbacks: placement::fallbacks(map, node),
             heartbeat_ms: self.holds.pace.heartbeat().as_millis() as u64,
         };
         self.notify(conn, Response::Welcome(Box::new(welcome)), transport, now);
