@@ -72,18 +72,19 @@ fn a_core_is_for_the_event_loop_alone() {
     let core = ours.split([',', '-']).next().unwrap();
     let mut rig = Rig::with_flags(1, &["--core", core]);
     let node = rig.node_mut(0);
-    let mut seen = 0;
-    for task in fs::read_dir(format!("/proc/{}/task", node.pid().unwrap())).unwrap() {
-        let task = task.unwrap().path();
-        let expected = match fs::read_to_string(task.join("comm")).unwrap_or_default().trim() {
-            "tessel-node" => core,
-            "tessel-log" | "tessel-snapshot" | "tessel-ringer" => &ours,
-            _ => continue,
-        };
-        assert_eq!(allowed(&task).unwrap(), expected);
-        seen += 1;
-    }
-    assert_eq!(seen, 4);
+    let names = ["tessel-log", "tessel-node", "tessel-ringer", "tessel-snapshot"];
+    // A new thread has its parent's name until it first runs.
+    let threads = eventually("every thread has its own name", || {
+        let tasks = fs::read_dir(format!("/proc/{}/task", node.pid().unwrap())).unwrap();
+        let named =
+            |task: &Path| Some((fs::read_to_string(task.join("comm")).ok()?, allowed(task)?));
+        let mut threads: Vec<_> = tasks.filter_map(|task| named(&task.unwrap().path())).collect();
+        threads.retain(|(name, _)| names.contains(&name.trim()));
+        threads.sort();
+        threads.iter().map(|(name, _)| name.trim()).eq(names).then_some(threads)
+    });
+    let cores: Vec<_> = threads.iter().map(|(_, cores)| cores).collect();
+    assert_eq!(cores, [&ours, core, &ours, &ours]);
 
     node.kill();
     tessel(&["node", "--dir", text(node.dir()), "--listen", node.address(), "--core", "99999"])
