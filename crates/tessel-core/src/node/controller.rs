@@ -148,3 +148,16 @@ pub fn release(state: &State) -> Option<Request> {
         state.outcomes().map(|(id, _)| id).filter(|id| id.session == SESSION).collect();
     (!ids.is_empty()).then_some(Request::Forget(ids))
 }
+
+#[test]
+fn a_controller_that_is_cut_off_from_most_of_a_huge_cluster_finds_no_one_absent() {
+    let member = Member { permanent: true, ..Member::default() };
+    let members = (1..=4_000).map(|n| (NodeId(n), member.clone())).collect();
+    let (map, mut controller) =
+        (ClusterMap { members, ..ClusterMap::default() }, PlacementController::default());
+    for roll in 0..2 * MISSED_CALLS {
+        let called = controller.call_roll(&map, Time(0) + timing::ROLL_CALL_INTERVAL * roll);
+        called.range(..NodeId(1_900)).for_each(|&node| controller.hear(node, Vec::new(), &map));
+        assert_eq!(controller.absent(&map).len(), 0, "after {roll} calls");
+    }
+}
