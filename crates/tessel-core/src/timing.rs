@@ -13,7 +13,7 @@ use crate::Time;
 
 /// Promise P4: a parked transaction reruns within this long of a change to what it read.
 pub const WAKE_DEADLINE: Duration = Duration::from_secs(1);
-/// A leader's heartbeat, and the tick that elections count.
+/// The shortest time between a leader's heartbeats, and the tick that elections count.
 pub const HEARTBEAT: Duration = Duration::from_millis(50);
 /// How often a worker speaks while a body that holds locks is running.
 pub const KEEPALIVE: Duration = Duration::from_millis(20);
@@ -137,6 +137,8 @@ pub const BLOCKED_RETRY_INTERVAL_EACH: Duration = part(MAX_BLOCKED_RETRY_INTERVA
 
 /// A small log entry does not follow an unsettled one more closely than this.
 pub const SMALL_ENTRY_SPACING: Duration = part(HEARTBEAT, 1, 25);
+/// A leader waits at least this long for its quickest followers before it turns to the others.
+pub const MIN_HEDGE_DELAY: Duration = part(HEARTBEAT, 1, 50);
 /// A log that has had entries to apply for this long, and has applied none, is reported as stalled.
 pub const STALL_TIMEOUT: Duration = UNREACHABLE_AFTER;
 /// How often each host is sent the commits that it may forget.
@@ -196,6 +198,8 @@ pub const DROP_INTERVAL: Duration = part(KEEPALIVE, 1, 10);
 
 /// The ticks for which a follower waits for its leader, on an idle cluster.
 pub const ELECTION_TICKS: u32 = 6;
+/// The ticks between a leader's messages to a follower that answers, when there is nothing to log.
+pub const IDLE_HEARTBEAT_TICKS: u32 = ELECTION_TICKS / 3;
 /// The ticks for which a worker waits for the answer to a ping, at first.
 pub const PING_TICKS: u32 = 5;
 

@@ -117,7 +117,7 @@ impl Replica {
     }
 
     /// Logs the next step of a move, if it is time for one. The entry holds nothing else.
-    pub(super) fn propose_configuration(&mut self) {
+    pub(super) fn propose_configuration(&mut self, now: Time) {
         let Some(order) = self.assignment.order.filter(|_| !self.is_ahead_of_map()) else { return };
         let is_free = self.configuration().at.index <= self.raft.raft_log.applied;
         let serves = matches!(self.lead(), Lead::Serving(_)) && self.raft.promotable();
@@ -125,14 +125,14 @@ impl Replica {
             return;
         }
         let Some(mut configuration) = self.next_configuration(order) else { return };
-        while self.append_batch() {}
+        while self.append_batch(now) {}
         configuration.at = Point { term: self.term(), index: self.end().index + 1 };
         let place =
             |node: &NodeId| self.assignment.replicas.iter().take_while(|&it| it != node).count();
         configuration.voters.sort_by_key(place);
         tracing::info!(host = %self.host, ?configuration.voters, ?configuration.learners, "moving copies");
         self.speculative.mutation(Mutation::Configuration(Box::new(configuration)));
-        self.append_batch();
+        self.append_batch(now);
     }
 
     fn next_configuration(&self, order: u64) -> Option<Configuration> {

@@ -15,7 +15,7 @@ use tessel_wire::log::Point;
 use tessel_wire::replica::{Body, ElectionKind};
 use tessel_wire::{NodeId, Term};
 
-use super::leader_state::APPENDS_IN_FLIGHT;
+use super::fanout::APPENDS_IN_FLIGHT;
 use super::log::Log;
 use super::{Replica, Sizes, codec};
 use crate::timing;
@@ -57,6 +57,7 @@ impl Replica {
     pub fn set_timeout(&mut self, timeout: Duration) {
         let extra = timeout.saturating_sub(timing::MIN_TIMEOUT).div_duration_f32(timing::HEARTBEAT);
         self.timeout_ticks = ELECTION_TIMEOUT_TICKS + extra as usize;
+        self.is_congested = timeout > timing::MIN_TIMEOUT;
     }
 
     pub(super) fn tick_election(&mut self) {

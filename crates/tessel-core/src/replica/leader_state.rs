@@ -13,6 +13,7 @@ use tessel_wire::replica::Body;
 use tessel_wire::{NodeId, Term};
 
 use super::election::ELECTION_TIMEOUT_TICKS;
+use super::fanout::{APPENDS_IN_FLIGHT, Flow, HedgeDelay, IDLE_HEARTBEAT_TICKS};
 use super::leader_transfer::LeaderTransfer;
 use super::snapshot_transfer::Outgoing;
 use super::{Replica, codec};
@@ -22,14 +23,11 @@ use crate::{Time, timing};
 
 /// While this many entries are unsettled, the next batch stays open and grows.
 const ENTRIES_IN_FLIGHT: usize = 2;
-/// Whatever its size, an entry costs four packets and three flushes. So a small one does not follow
+/// Whatever its size, an entry costs two packets and two flushes. So a small one does not follow
 /// an unsettled one more closely than this.
 const SMALL_BATCH_BYTES: usize = 2 << 10;
 /// A full batch gains nothing by waiting, so a few more may be unsettled.
 const FULL_ENTRIES_IN_FLIGHT: usize = 4;
-/// Unacknowledged appends to one follower, and the same when some of them may be large.
-pub const APPENDS_IN_FLIGHT: usize = 16;
-const LARGE_APPENDS_IN_FLIGHT: usize = 2;
 /// A leader whose disk finishes nothing for this long, while its followers' do, gives way to them.
 const STUCK_DISK_TICKS: usize = 20;
 /// A follower that is silent for this long has nothing more kept for it.
@@ -45,14 +43,18 @@ pub struct LeaderState {
     sent_round: u64,
     /// The round of the last check. One is out at a time.
     asked_round: u64,
+    asked_at: Time,
     unsettled: VecDeque<Proposed>,
     last_proposed: Time,
     pub followers: BTreeMap<NodeId, Follower>,
     /// How many voters make a majority, and how many of those must be followers.
     quorum: usize,
-    needed: usize,
-    /// Where the log ended at the last tick.
-    last_end: u64,
+    pub needed: usize,
+    /// Where the log ended at the last few ticks, oldest first.
+    last_ends: [u64; IDLE_HEARTBEAT_TICKS],
+    pub hedge_delay: HedgeDelay,
+    /// When to turn to the spares, unless a majority answers first.
+    pub hedge_at: Time,
     /// Snapshots sent so far.
     pub streams: u64,
     pub leader_transfer: LeaderTransfer,
@@ -62,10 +64,12 @@ struct Proposed {
     index: u64,
     position: Position,
     round: u64,
+    at: Time,
 }
 
 #[derive(Default)]
 pub struct Follower {
+    pub flow: Flow,
     pub silent_ticks: usize,
     pub snapshot_transfer: Option<Outgoing>,
     /// It is not just a learner.
@@ -86,7 +90,7 @@ pub struct Follower {
 impl Follower {
     /// Whether it has all that matters, the configuration included, and is still answering.
     pub fn is_caught_up(&self) -> bool {
-        self.kept_up && self.silent_ticks <= 2
+        self.kept_up && self.silent_ticks <= IDLE_HEARTBEAT_TICKS + 1
     }
 
     pub fn is_lost(&self) -> bool {
@@ -102,12 +106,15 @@ impl LeaderState {
             checked_round: 0,
             sent_round: 0,
             asked_round: 0,
+            asked_at: Time(0),
             unsettled: VecDeque::new(),
             last_proposed: Time(0),
             followers: BTreeMap::new(),
             quorum: 0,
             needed: 0,
-            last_end: 0,
+            last_ends: Default::default(),
+            hedge_delay: HedgeDelay::default(),
+            hedge_at: Time::NEVER,
             streams: 0,
             leader_transfer: LeaderTransfer::default(),
         };
@@ -129,6 +136,22 @@ impl LeaderState {
     pub fn has_successor(&self) -> bool {
         let staying = self.voters().filter(|follower| !follower.is_lost() && !follower.retiring);
         staying.count() >= self.quorum
+    }
+
+    /// The followers in order, one at a time, for a loop that changes the replica as it goes.
+    pub fn follower_after(&self, node: NodeId) -> Option<NodeId> {
+        self.followers.keys().copied().find(|&next| next > node)
+    }
+
+    /// The round of the lead check that is out, if one is.
+    pub fn open_check(&self) -> Option<u64> {
+        (self.asked_round > self.checked_round).then_some(self.asked_round)
+    }
+
+    /// When the oldest entry or lead check that still lacks a majority was sent.
+    pub fn waiting_since(&self) -> Option<Time> {
+        let check = self.open_check().map(|_| self.asked_at);
+        self.unsettled.front().map(|proposed| proposed.at).into_iter().chain(check).min()
     }
 
     fn voters(&self) -> impl Iterator<Item = &Follower> {
@@ -153,11 +176,8 @@ impl LeaderState {
 
 impl Replica {
     pub(super) fn propose(&mut self, now: Time) {
-        if self.proposal_due() <= now
-            && let Some(leader_state) = &mut self.leader_state
-        {
-            leader_state.last_proposed = now;
-            self.append_batch();
+        if self.proposal_due() <= now {
+            self.append_batch(now);
         }
     }
 
@@ -174,20 +194,21 @@ impl Replica {
     }
 
     /// Proposes the oldest batch, and says whether there was one.
-    pub(super) fn append_batch(&mut self) -> bool {
+    pub(super) fn append_batch(&mut self, now: Time) -> bool {
         let Some(leader_state) = &mut self.leader_state else { return false };
         let Some((data, position)) = self.speculative.take_batch() else { return false };
         assert!(leader_state.serving, "only a serving leader edits");
+        leader_state.followers.values_mut().for_each(|it| it.flow.note_proposed(data.len()));
         let entry = eraftpb::Entry { data: data.into(), ..Default::default() };
         assert!(self.raft.append_entry(&mut [entry]), "Raft has no limit on uncommitted entries");
         let (index, round) = (self.raft.raft_log.last_index(), self.wanted_round);
-        leader_state.unsettled.push_back(Proposed { index, position, round });
-        leader_state.sent_round = round;
+        leader_state.unsettled.push_back(Proposed { index, position, round, at: now });
+        (leader_state.sent_round, leader_state.last_proposed) = (round, now);
         self.raft.bcast_append();
         true
     }
 
-    pub(super) fn ask_for_check(&mut self) {
+    pub(super) fn ask_for_check(&mut self, now: Time) {
         let Some(leader_state) =
             self.leader_state.as_mut().filter(|leader_state| leader_state.serving)
         else {
@@ -201,7 +222,7 @@ impl Replica {
             && self.speculative.batch_bytes() == 0
         {
             (leader_state.sent_round, leader_state.asked_round) = (round, round);
-            self.tell_all(&Body::Check { round });
+            leader_state.asked_at = now;
         }
     }
 
@@ -230,11 +251,6 @@ impl Replica {
             self.tell_all(&Body::Resign);
             return self.raft.become_follower(self.raft.term, raft::INVALID_ID);
         }
-        if leader_state.asked_round > leader_state.checked_round {
-            let round = leader_state.asked_round;
-            self.tell_all(&Body::Check { round });
-        }
-        self.raft.ping();
         for node in self.follower_nodes() {
             if self.follower(node).is_some_and(|follower| follower.silent_ticks == ABSENCE_TICKS) {
                 self.forget_follower(node);
@@ -249,8 +265,10 @@ impl Replica {
     fn note_who_keeps_up(&mut self) {
         let (end, configuration) = (self.end().index, self.configuration().at.index);
         let Some(leader_state) = &mut self.leader_state else { return };
-        // Level with the log as of the last tick, or with what is committed if round trips are long.
-        let last_end = std::mem::replace(&mut leader_state.last_end, end);
+        // Level with the log as of a spare's last batch, or with what is committed if round trips
+        // are long.
+        let last_end = std::mem::replace(&mut leader_state.last_ends[0], end);
+        leader_state.last_ends.rotate_left(1);
         let level = last_end.min(self.raft.raft_log.committed).max(configuration).max(1);
         for (&node, follower) in &mut leader_state.followers {
             let progress = self.raft.prs().get(codec::id(node));
@@ -274,12 +292,10 @@ impl Replica {
     /// overtake large appends, so on a slow link each would add another copy to the queue. An empty
     /// append keeps its place behind the others, and the answer to it shows whether they were lost.
     pub(super) fn handle_alive(&mut self, node: NodeId) {
-        if self.follower(node).is_none() {
-            return;
-        }
+        let Some(is_held) = self.follower(node).map(|it| it.flow.is_held()) else { return };
         let (progress, log) = (self.progress(node), self.raft.store());
         let last_sent = progress.next_idx - 1;
-        let lacks_entries = progress.matched < self.end().index
+        let lacks_entries = progress.matched < if is_held { last_sent } else { self.end().index }
             && progress.state != ProgressState::Snapshot
             && last_sent >= log.base().index;
         if lacks_entries && !progress.is_paused() {
@@ -312,9 +328,7 @@ impl Replica {
     pub(super) fn heard_from_follower(&mut self, node: NodeId) {
         let Some(follower) = self.follower(node) else { return };
         follower.silent_ticks = 0;
-        let large = self.raft.store().has_large_entry_after(self.progress(node).matched);
-        let window = if large { LARGE_APPENDS_IN_FLIGHT } else { APPENDS_IN_FLIGHT };
-        self.raft.adjust_max_inflight_msgs(codec::id(node), window);
+        self.set_window(node);
         self.send_snapshot_if_needed(node);
     }
 
@@ -322,7 +336,7 @@ impl Replica {
     pub(super) fn forget_follower(&mut self, node: NodeId) {
         let Some(follower) = self.follower(node) else { return };
         (follower.snapshot_transfer, follower.retiring, follower.kept_up) = (None, false, false);
-        follower.snapshot_bytes = 0;
+        (follower.snapshot_bytes, follower.flow) = (0, Flow::default());
         let next = self.end().index + 1;
         *self.progress_mut(node) = raft::Progress::new(next, APPENDS_IN_FLIGHT);
     }

@@ -8,6 +8,7 @@
 //! - `election` says when to stand, and `leader_transfer` when to give the lead to the home;
 //! - `configuration` moves the replicas to where the map wants them;
 //! - `leader_state` proposes a leader's mutations, and checks that it still leads;
+//! - `fanout` decides which follower is sent what, and when;
 //! - `consistency` compares the replicas' states, and keeps one that differs from serving;
 //! - `unpack` reads the mutations in another leader's entries;
 //! - `stall` notices a log that has stopped committing;
@@ -21,6 +22,7 @@ mod codec;
 mod configuration;
 mod consistency;
 mod election;
+mod fanout;
 mod leader_state;
 mod leader_transfer;
 mod log;
@@ -119,6 +121,7 @@ pub struct Replica {
     /// The highest round given to [`Self::request_read_index`].
     wanted_round: u64,
     awaited: bool,
+    is_congested: bool,
     next_tick: Time,
     outbox: Vec<Effect>,
 }
@@ -170,6 +173,7 @@ impl Replica {
             timeout_ticks: election::ELECTION_TIMEOUT_TICKS,
             wanted_round: 0,
             awaited: true,
+            is_congested: false,
             next_tick: now,
             outbox: Vec::new(),
             assignment: assignment.clone(),
@@ -254,11 +258,12 @@ impl Replica {
         }
         self.campaign_if_due();
         self.keep_up();
-        self.propose_configuration();
+        self.propose_configuration(now);
         if ticks || !self.may_defer() {
             self.propose(now);
-            self.ask_for_check();
+            self.ask_for_check(now);
         }
+        self.fan_out(ticks, now);
         self.hand_over_if_drained();
         self.write();
         self.watch_for_stall(now);
@@ -267,7 +272,7 @@ impl Replica {
     }
 
     /// Says whether anyone is waiting for the mutations and the lead check. If not, they go with the
-    /// next that someone is, or with the next heartbeat, and cost no flush or packet of their own.
+    /// next that someone is, or with the next tick, and seldom cost a flush or packet of their own.
     pub fn set_awaited(&mut self, awaited: bool) {
         self.awaited = awaited;
     }
@@ -280,7 +285,8 @@ impl Replica {
 
     /// When to poll again, if nothing else happens first. It may be in the past.
     pub fn next_timer(&self) -> Time {
-        let timer = self.next_tick.min(self.stall.next_timer());
+        let hedge_at = self.leader_state.as_ref().map_or(Time::NEVER, |it| it.hedge_at);
+        let timer = self.next_tick.min(self.stall.next_timer()).min(hedge_at);
         match (self.can_apply(), self.may_defer()) {
             (true, _) => Time::default(),
             (false, true) => timer,

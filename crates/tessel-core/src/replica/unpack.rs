@@ -11,8 +11,9 @@ use tessel_wire::frame::{self, FrameError};
 use tessel_wire::log::Mutation;
 use tessel_wire::replica::Body;
 
-/// More than a follower that keeps up ever has unapplied.
-const KEPT_ENTRIES: usize = 8;
+/// More than a follower that keeps up ever has unapplied, though it gets its entries in batches.
+const KEPT_ENTRIES: usize = 1024;
+const KEPT_BYTES: usize = 2 << 20;
 const KEPT_ENTRY_BYTES: usize = 256 << 10;
 
 /// See the [module](self).
@@ -20,6 +21,7 @@ const KEPT_ENTRY_BYTES: usize = 256 << 10;
 pub struct Unpacker {
     /// Oldest first.
     kept: VecDeque<(Bytes, Vec<Mutation>)>,
+    kept_bytes: usize,
 }
 
 impl Unpacker {
@@ -31,15 +33,24 @@ impl Unpacker {
 
     pub fn mutations(&mut self, data: &Bytes) -> Result<Vec<Mutation>, FrameError> {
         let place = self.kept.iter().position(|(kept, _)| kept == data);
-        let found = place.and_then(|place| self.kept.drain(..=place).next_back());
-        found.map_or_else(|| decode(data), |(_, mutations)| Ok(mutations))
+        let found = place.and_then(|place| (0..=place).filter_map(|_| self.take_oldest()).last());
+        found.map_or_else(|| decode(data), Ok)
     }
 
     fn keep(&mut self, data: &Bytes, mutations: Vec<Mutation>) {
         if data.len() <= KEPT_ENTRY_BYTES {
-            self.kept.drain(..self.kept.len().saturating_sub(KEPT_ENTRIES - 1));
             self.kept.push_back((data.clone(), mutations));
+            self.kept_bytes += data.len();
         }
+        while self.kept.len() > KEPT_ENTRIES || self.kept_bytes > KEPT_BYTES {
+            self.take_oldest();
+        }
+    }
+
+    fn take_oldest(&mut self) -> Option<Vec<Mutation>> {
+        let (data, mutations) = self.kept.pop_front()?;
+        self.kept_bytes -= data.len();
+        Some(mutations)
     }
 }
 

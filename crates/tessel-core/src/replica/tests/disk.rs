@@ -29,6 +29,8 @@ impl Image {
 pub struct Disk {
     pub image: Image,
     pub stalled: bool,
+    /// How much longer each flush takes than on the other disks.
+    pub extra_ms: u64,
     /// How long a snapshot takes to save, if not ten times as long as a flush.
     pub save_ms: Option<u64>,
     /// Each is due at its millisecond. The two queues overtake each other.
@@ -40,7 +42,7 @@ impl Disk {
     pub fn start(&mut self, job: DiskJob, now: u64, takes: u64) {
         match job {
             DiskJob::Append { number, records, .. } => {
-                self.appends.push_back((now + takes, number, records))
+                self.appends.push_back((now + takes + self.extra_ms, number, records))
             }
             DiskJob::Snapshot(_, snapshot) => {
                 self.snapshots.push_back((now + self.save_ms.unwrap_or(10 * takes), *snapshot))

@@ -162,10 +162,10 @@ fn cost(act: fn(&mut Group)) -> usize {
 }
 
 #[test]
-fn a_write_or_a_check_or_both_cost_one_round_trip_to_each_follower() {
+fn a_write_costs_a_round_trip_to_each_follower_and_a_check_to_only_one() {
     assert_eq!(cost(|_| {}), 0);
     assert_eq!(cost(|group| _ = group.write(A)), 4);
-    assert_eq!(cost(|group| _ = (group.request_read_index(A), group.request_read_index(A))), 4);
+    assert_eq!(cost(|group| _ = (group.request_read_index(A), group.request_read_index(A))), 2);
     assert_eq!(cost(|group| _ = (group.request_read_index(A), group.write(A))), 4);
 }
 

@@ -2,6 +2,7 @@
 
 mod coming_back;
 mod disk;
+mod fanning_out;
 mod garbled;
 mod group;
 mod history;
