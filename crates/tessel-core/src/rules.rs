@@ -69,6 +69,10 @@ rules! {
     AbsenceUsesReadIndex,
     /// A count's change is admitted only if all bounds hold whichever way undecided commits go.
     Escrow,
+    /// A snapshot or a digest leaves out what only other replicas' disks have made durable.
+    SnapshotsWaitForOwnDisk,
+    /// A leader stops proposing when its own disk is far behind what is committed.
+    LeaderStaysNearOwnDisk,
 
     // Batches.
 
@@ -102,6 +106,8 @@ rules! {
     BackNoOneBehind,
     /// It keeps asking until it has caught up, since that end may never have been flushed.
     AskUntilCaughtUp,
+    /// It is not caught up until all have answered again, after the last of their first answers.
+    AskAgainOnceAllHaveAnswered,
     /// A leader forgets what a restarted replica had acknowledged.
     LeaderForgetsAcks,
     /// A message from or to a replica's earlier incarnation is dropped.

@@ -272,7 +272,7 @@ impl Replica {
         if applied == index && !self.checker.is_hashing {
             (self.checker.is_hashing, self.checker.hashing_ticks) = (true, 0);
             self.checker.own = Some((id, Stage::Hashing));
-            let state = Box::new(self.speculative.durable_state());
+            let state = Box::new(self.speculative.settled_state());
             self.outbox.push(Effect::Disk(DiskJob::Digest(self.host, id, state)));
         } else if applied >= index {
             self.checker.own = Some((id, Stage::Done(None)));

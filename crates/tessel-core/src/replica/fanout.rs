@@ -131,7 +131,9 @@ impl Replica {
     pub(super) fn fan_out(&mut self, ticks: bool, now: Time) {
         self.time_acknowledgements(now);
         let Some(leader_state) = &self.leader_state else { return };
-        let is_steady = matches!(self.lead(), Lead::Serving(_))
+        // While its own disk trails, a leader needs one more follower for a majority.
+        let is_steady = self.raft.raft_log.committed <= self.raft.raft_log.persisted
+            && matches!(self.lead(), Lead::Serving(_))
             && self.configuration().at.index <= self.raft.raft_log.applied
             && (*SPARES == 2 || (*SPARES == 1 && self.is_congested));
         let is_late = leader_state.late_at() <= now;

@@ -4,6 +4,12 @@
 //! A leader has proven a round once a majority has accepted its term after the round was asked
 //! for, since no later leader existed when it asked. A committed entry shows
 //! that as well as anything, so a round rides on the next entry if there is one to come.
+//!
+//! An entry is committed once any majority of the voters has flushed it, with or without the leader.
+//! Whatever waited for its mutations to be durable is released then. The entry is applied only once it
+//! is flushed here too, so snapshots, digests, trimming and changes of configuration never pass this
+//! replica's own disk. A leader that loses its unflushed entries has restarted, and `rejoin` has it
+//! back no one who lacks them.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -21,13 +27,17 @@ use crate::rules::Rule;
 use crate::state::{FULL_BATCH_BYTES, Position, SpeculativeState};
 use crate::{Time, timing};
 
-/// While this many entries are unsettled, the next batch stays open and grows.
+/// While this many entries are uncommitted, the next batch stays open and grows.
 const ENTRIES_IN_FLIGHT: usize = 2;
 /// Whatever its size, an entry costs two packets and two flushes. So a small one does not follow
-/// an unsettled one more closely than this.
+/// an uncommitted one more closely than this.
 const SMALL_BATCH_BYTES: usize = 2 << 10;
-/// A full batch gains nothing by waiting, so a few more may be unsettled.
+/// A full batch gains nothing by waiting, so a few more may be uncommitted.
 const FULL_ENTRIES_IN_FLIGHT: usize = 4;
+/// A leader proposes nothing while its own disk lacks this many committed entries, or this many
+/// bytes of them. That bounds the memory that they take, and the time that the disk needs to catch up.
+const MAX_UNFLUSHED_ENTRIES: usize = 512;
+const MAX_UNFLUSHED_BYTES: usize = 4 * FULL_BATCH_BYTES;
 /// A leader whose disk finishes nothing for this long, while its followers' do, gives way to them.
 const STUCK_DISK_TICKS: usize = 20;
 /// A follower that is silent for this long has nothing more kept for it.
@@ -44,7 +54,10 @@ pub struct LeaderState {
     /// The round of the last check. One is out at a time.
     asked_round: u64,
     asked_at: Time,
-    unsettled: VecDeque<Proposed>,
+    uncommitted: VecDeque<Proposed>,
+    /// The entries that are committed and wait for this replica's disk, and their size.
+    unapplied: VecDeque<Proposed>,
+    unapplied_bytes: usize,
     last_proposed: Time,
     pub followers: BTreeMap<NodeId, Follower>,
     /// How many voters make a majority, and how many of those must be followers.
@@ -65,6 +78,7 @@ struct Proposed {
     position: Position,
     round: u64,
     at: Time,
+    bytes: usize,
 }
 
 #[derive(Default)]
@@ -107,7 +121,9 @@ impl LeaderState {
             sent_round: 0,
             asked_round: 0,
             asked_at: Time(0),
-            unsettled: VecDeque::new(),
+            uncommitted: VecDeque::new(),
+            unapplied: VecDeque::new(),
+            unapplied_bytes: 0,
             last_proposed: Time(0),
             followers: BTreeMap::new(),
             quorum: 0,
@@ -151,7 +167,7 @@ impl LeaderState {
     /// When the oldest entry or lead check that still lacks a majority was sent.
     pub fn waiting_since(&self) -> Option<Time> {
         let check = self.open_check().map(|_| self.asked_at);
-        self.unsettled.front().map(|proposed| proposed.at).into_iter().chain(check).min()
+        self.uncommitted.front().map(|proposed| proposed.at).into_iter().chain(check).min()
     }
 
     fn voters(&self) -> impl Iterator<Item = &Follower> {
@@ -164,13 +180,33 @@ impl LeaderState {
         self.voters().filter(|follower| follower.silent_ticks < timeout).count() < self.needed
     }
 
+    /// The entries up to `index` are committed.
+    pub fn note_committed(&mut self, index: u64, speculative: &mut SpeculativeState) {
+        while let Some(proposed) = self.uncommitted.pop_front_if(|it| it.index <= index) {
+            speculative.note_durable(proposed.position);
+            self.checked_round = self.checked_round.max(proposed.round);
+            if Rule::SnapshotsWaitForOwnDisk.kept() {
+                self.unapplied_bytes += proposed.bytes;
+                self.unapplied.push_back(proposed);
+            } else {
+                speculative.settle(proposed.position);
+            }
+        }
+    }
+
     /// This term's entry at `index` is committed, and flushed here.
     pub fn settle(&mut self, index: u64, speculative: &mut SpeculativeState) {
         self.serving = true;
-        if let Some(proposed) = self.unsettled.pop_front_if(|proposed| proposed.index == index) {
+        if let Some(proposed) = self.unapplied.pop_front_if(|proposed| proposed.index == index) {
+            self.unapplied_bytes -= proposed.bytes;
             speculative.settle(proposed.position);
-            self.checked_round = self.checked_round.max(proposed.round);
         }
+    }
+
+    fn is_far_ahead_of_disk(&self) -> bool {
+        (self.unapplied.len() >= MAX_UNFLUSHED_ENTRIES
+            || self.unapplied_bytes >= MAX_UNFLUSHED_BYTES)
+            && Rule::LeaderStaysNearOwnDisk.kept()
     }
 }
 
@@ -181,10 +217,11 @@ impl Replica {
         }
     }
 
-    /// When the open batch may be proposed, unless an entry settles first.
+    /// When the open batch may be proposed, unless an entry is committed or applied first.
     pub(super) fn proposal_due(&self) -> Time {
         let Some(leader_state) = &self.leader_state else { return Time::NEVER };
-        match (self.speculative.batch_bytes(), leader_state.unsettled.len()) {
+        match (self.speculative.batch_bytes(), leader_state.uncommitted.len()) {
+            _ if leader_state.is_far_ahead_of_disk() => Time::NEVER,
             (0, _) | (..FULL_BATCH_BYTES, ENTRIES_IN_FLIGHT..) | (_, FULL_ENTRIES_IN_FLIGHT..) => {
                 Time::NEVER
             }
@@ -198,11 +235,12 @@ impl Replica {
         let Some(leader_state) = &mut self.leader_state else { return false };
         let Some((data, position)) = self.speculative.take_batch() else { return false };
         assert!(leader_state.serving, "only a serving leader edits");
-        leader_state.followers.values_mut().for_each(|it| it.flow.note_proposed(data.len()));
+        let bytes = data.len();
+        leader_state.followers.values_mut().for_each(|it| it.flow.note_proposed(bytes));
         let entry = eraftpb::Entry { data: data.into(), ..Default::default() };
         assert!(self.raft.append_entry(&mut [entry]), "Raft has no limit on uncommitted entries");
         let (index, round) = (self.raft.raft_log.last_index(), self.wanted_round);
-        leader_state.unsettled.push_back(Proposed { index, position, round, at: now });
+        leader_state.uncommitted.push_back(Proposed { index, position, round, at: now, bytes });
         (leader_state.sent_round, leader_state.last_proposed) = (round, now);
         self.raft.bcast_append();
         true

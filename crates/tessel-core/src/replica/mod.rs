@@ -15,8 +15,8 @@
 //! - `writer` logs and saves, and holds back whatever speaks for the disk until it is flushed;
 //! - `snapshot_transfer` streams a snapshot to a replica that the `log` in memory no longer reaches.
 //!
-//! Between calls, the speculative state's durable part is the log up to the applied entry, and that entry is
-//! both committed and flushed here. Only a leader that has applied its own first entry has more.
+//! Between calls, the speculative state's settled part is the log up to the applied entry, and that
+//! entry is both committed and flushed here. Only a leader that has applied its own first entry has more.
 
 mod codec;
 mod configuration;
@@ -428,7 +428,10 @@ impl Replica {
             self.leader_state =
                 leads.map(|term| LeaderState::new(term, self.configuration(), self.me));
         }
-        self.rejoin.observe(self.end());
+        if let Some(leader_state) = &mut self.leader_state {
+            leader_state.note_committed(self.raft.raft_log.committed, &mut self.speculative);
+        }
+        self.observe_own_log();
         if self.can_apply() {
             self.apply_some();
             self.trim_log();

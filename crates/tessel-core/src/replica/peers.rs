@@ -66,6 +66,11 @@ impl Peers {
         Message::Ask { incarnation: self.incarnation, question }
     }
 
+    /// From now on, only an answer to a later question counts.
+    pub fn renew_question(&mut self, node: NodeId) {
+        self.peers.entry(node).and_modify(|peer| peer.question = peer.question.wrapping_add(1));
+    }
+
     /// Brings the link up, if `question` is the current one. Returns whether it is.
     pub fn confirm(&mut self, node: NodeId, question: u64) -> bool {
         let peer = self.peers.get_mut(&node).filter(|peer| peer.question == question);

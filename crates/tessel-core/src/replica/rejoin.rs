@@ -8,9 +8,15 @@
 //! - it backs no one whose log is behind the furthest end it heard, its **floor**;
 //! - once its own log reaches the floor, Raft's usual rule for votes says as much, and it is done.
 //!
+//! Those answers make its votes safe, but need not show all that it forgot. A leader goes on counting
+//! its earlier acknowledgements until the question arrives, and may meanwhile commit an entry with a
+//! follower that has already answered. If the leader then crashes before its own flush, no answer has
+//! that entry, and only one disk does. So once all have answered, the replica asks them all again, and
+//! it does not call itself caught up before it has those second answers.
+//!
 //! The floor may be an entry that was never flushed and is now lost, which no one can ever reach. So
-//! the replica keeps asking. Any answer given since its start covers all that it forgot, and it keeps
-//! each peer's lowest: the floor can fall, and never runs away under load.
+//! the replica keeps asking. A second or later answer covers all that it forgot, and it keeps each
+//! peer's lowest: the floor can fall, and never runs away under load.
 //!
 //! An old disk remembers old replicas too. So each answer says who they are now, and the replica waits
 //! for the newest [`KnownReplicas`] that it hears of. That is the true one: a newer configuration that mattered
@@ -61,12 +67,14 @@ enum Answer {
     Awaited,
     /// By an operator.
     Waived,
+    /// Given before all the others had answered.
+    First(Point),
     End(Point),
 }
 
 impl Answer {
     fn end(self) -> Point {
-        if let Self::End(end) = self { end } else { Point::default() }
+        if let Self::First(end) | Self::End(end) = self { end } else { Point::default() }
     }
 }
 
@@ -117,13 +125,6 @@ impl Rejoin {
         }
     }
 
-    /// Notes where this replica's own log now ends.
-    pub fn observe(&mut self, end: Point) {
-        if self.phase == Phase::Behind && end.index > 0 && end >= self.floor() {
-            self.phase = Phase::CaughtUp;
-        }
-    }
-
     pub fn waive(&mut self, gone: NodeId) {
         self.waived.insert(gone);
         self.answers.entry(gone).and_modify(|answer| *answer = Answer::Waived);
@@ -154,6 +155,21 @@ impl Rejoin {
 }
 
 impl Replica {
+    /// Notes whether this replica's own log has caught up.
+    pub(super) fn observe_own_log(&mut self) {
+        if self.rejoin.phase != Phase::Behind {
+            return;
+        }
+        // A replica that has since been removed may never answer again, and no longer counts.
+        let is_unconfirmed =
+            |node| matches!(self.rejoin.answers.get(&node), Some(Answer::First(_)));
+        let is_confirmed = !self.configuration().nodes().any(is_unconfirmed);
+        let end = self.end();
+        if end.index > 0 && end >= self.rejoin.floor() && is_confirmed {
+            self.rejoin.phase = Phase::CaughtUp;
+        }
+    }
+
     pub(super) fn ask_around(&mut self) {
         let mut nodes = std::mem::take(&mut self.rejoin.callers);
         let acquainted = self.configuration().nodes().chain(self.wanted().iter().copied());
@@ -209,12 +225,14 @@ impl Replica {
             self.checker.note_blank(from);
         }
         self.rejoin.hear_of(known_replicas);
+        let is_first = !self.rejoin.has_joined() && Rule::AskAgainOnceAllHaveAnswered.kept();
         let Some(answer) = self.rejoin.answers.get_mut(&from) else { return self.try_to_join() };
-        *answer = Answer::End(match *answer {
-            Answer::Awaited | Answer::Waived => end,
-            Answer::End(old) if Rule::AskUntilCaughtUp.kept() => old.min(end),
-            Answer::End(old) => old,
-        });
+        *answer = match *answer {
+            _ if is_first => Answer::First(end),
+            Answer::Awaited | Answer::Waived | Answer::First(_) => Answer::End(end),
+            Answer::End(old) if Rule::AskUntilCaughtUp.kept() => Answer::End(old.min(end)),
+            Answer::End(old) => Answer::End(old),
+        };
         self.rejoin.term = self.rejoin.term.max(term);
         self.try_to_join();
     }
@@ -239,7 +257,11 @@ impl Replica {
             self.raft.vote = self.raft.id;
         }
         self.rejoin.phase = Phase::Behind;
-        self.rejoin.observe(self.end());
+        for node in self.rejoin.those(|answer| matches!(answer, Answer::First(_))) {
+            self.peers.renew_question(node);
+            self.send(node, self.peers.question(node));
+        }
+        self.observe_own_log();
         if self.me == self.configuration().voters[0] {
             self.expire_election_timer();
         }
@@ -257,7 +279,9 @@ impl Replica {
             {
                 Role::Blank
             }
-            Phase::Behind => Role::Waiting(self.rejoin.those(|answer| answer.end() > end)),
+            Phase::Behind => Role::Waiting(
+                self.rejoin.those(|it| it.end() > end || matches!(it, Answer::First(_))),
+            ),
         }
     }
 }

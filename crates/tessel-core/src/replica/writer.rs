@@ -2,7 +2,8 @@
 //!
 //! A vote, a request for one, and the answer to an append all speak for the disk, so each waits
 //! until everything written before it is flushed. Nothing else waits: a leader's entries go to its
-//! followers while its own flush runs, and Raft counts the leader only once that is done.
+//! followers while its own flush runs, and Raft counts the leader only once that is done. Two
+//! followers can therefore commit an entry without it.
 //!
 //! Snapshots are of committed states, and each is later than the one before.
 
@@ -175,7 +176,7 @@ impl Replica {
 
     pub(super) fn applied_snapshot(&self) -> Snapshot {
         let point = self.raft.store().point(self.raft.raft_log.applied);
-        Snapshot { point, state: self.speculative.durable_state() }
+        Snapshot { point, state: self.speculative.settled_state() }
     }
 
     fn ballot(&self) -> Ballot {

@@ -162,7 +162,7 @@ mod tests {
         rolled_back.mutation(Mutation::Cell(var(3).at(8), cell(3, 1)));
         rolled_back.mutation(Mutation::Wake(vec![var(4)]));
         let digest = state.into_digest();
-        for other in [from_snapshot, reordered, rolled_back.durable_state()] {
+        for other in [from_snapshot, reordered, rolled_back.settled_state()] {
             assert_eq!(other.into_digest(), digest);
         }
     }

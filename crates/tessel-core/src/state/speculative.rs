@@ -1,8 +1,10 @@
 //! A state that runs ahead of its log.
 //!
-//! A leader applies each mutation at once, so the next transaction need not wait for a flush. The
-//! speculative state keeps the inverse of every mutation that is not yet durable, to take it back if the lead is
-//! lost. Reads then have one place to look, whatever kind of variable they ask about.
+//! A leader applies each mutation at once, so the next transaction need not wait for a flush. A
+//! mutation is **durable** once its entry is on a majority of the host's disks, and **settled** once
+//! this replica's disk has it too. The speculative state keeps the inverse of every mutation that is
+//! not yet settled, to take it back if the lead is lost. Reads then have one place to look, whatever
+//! kind of variable they ask about.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -23,8 +25,9 @@ pub struct Position(u64);
 #[derive(Clone, Debug, Default)]
 pub struct SpeculativeState {
     state: State,
-    /// For the mutations after `durable`, oldest first.
+    /// For the mutations after `settled`, oldest first.
     undo: VecDeque<Undo>,
+    settled: Position,
     durable: Position,
     /// The batches that are full and have not been handed to the log, oldest first, and their size.
     full: VecDeque<(Vec<u8>, Position)>,
@@ -76,7 +79,7 @@ impl SpeculativeState {
 
     /// Everything in [`Self::state`] is durable once this position is.
     pub fn head(&self) -> Position {
-        Position(self.durable.0 + self.undo.len() as u64)
+        Position(self.settled.0 + self.undo.len() as u64)
     }
 
     /// How far the mutations are durable.
@@ -104,15 +107,22 @@ impl SpeculativeState {
         Some((data, self.head()))
     }
 
-    /// The batch that reached `position` is durable.
-    pub fn settle(&mut self, position: Position) {
-        let settled = self.undo.drain(..(position.0 - self.durable.0) as usize);
-        settled.for_each(|undo| self.state.settle(undo));
-        self.durable = position;
+    /// The batch that reached `position` is durable, though perhaps not on this replica's disk.
+    pub fn note_durable(&mut self, position: Position) {
+        self.durable = self.durable.max(position);
     }
 
-    /// Takes back every mutation that is not known to be durable.
+    /// The batch that reached `position` is durable, and on this replica's disk.
+    pub fn settle(&mut self, position: Position) {
+        let settled = self.undo.drain(..(position.0 - self.settled.0) as usize);
+        settled.for_each(|undo| self.state.settle(undo));
+        self.settled = position;
+        self.note_durable(position);
+    }
+
+    /// Takes back every mutation that is not settled. Those that are durable come again from the log.
     pub fn roll_back(&mut self) {
+        self.durable = self.settled;
         self.undo.drain(..).rev().for_each(|undo| self.state.undo(undo));
         self.batch.clear();
         self.full.clear();
@@ -166,8 +176,8 @@ impl SpeculativeState {
         vars.iter().for_each(|&var| self.state.variables.spill_again(var));
     }
 
-    /// The state as of [`Self::durable`], for a snapshot.
-    pub fn durable_state(&self) -> State {
+    /// The state without the mutations that are not settled, for a snapshot or a digest.
+    pub fn settled_state(&self) -> State {
         let mut state = self.state.clone();
         self.undo.iter().rev().for_each(|undo| state.undo(undo.clone()));
         state

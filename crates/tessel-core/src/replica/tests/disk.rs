@@ -31,6 +31,8 @@ pub struct Disk {
     pub stalled: bool,
     /// How much longer each flush takes than on the other disks.
     pub extra_ms: u64,
+    /// How many more appends it finishes, if there is a limit.
+    pub trickle: Option<usize>,
     /// How long a snapshot takes to save, if not ten times as long as a flush.
     pub save_ms: Option<u64>,
     /// Each is due at its millisecond. The two queues overtake each other.
@@ -59,10 +61,11 @@ impl Disk {
     }
 
     pub fn finish(&mut self, now: u64) -> Option<DiskEvent> {
-        if self.stalled {
+        if self.stalled || self.trickle == Some(0) {
             return None;
         }
         if let Some((_, number, records)) = self.appends.pop_front_if(|job| job.0 <= now) {
+            self.trickle = self.trickle.map(|left| left - 1);
             self.image.records.extend(records);
             return Some(DiskEvent::Flushed(HOST, number));
         }

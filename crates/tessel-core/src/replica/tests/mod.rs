@@ -1,5 +1,6 @@
 //! Three replicas on a made-up clock, network and disk, checked after every millisecond.
 
+mod any_two_disks;
 mod coming_back;
 mod disk;
 mod fanning_out;
