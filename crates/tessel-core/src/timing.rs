@@ -160,6 +160,17 @@ pub const SHRINK_DELAY: Duration = times(WAKE_DEADLINE, 5);
 /// How much later each next node does so.
 pub const SHRINK_STAGGER: Duration = times(WAKE_DEADLINE, 4);
 
+// Slow machines.
+
+/// The span over which a node averages its machine's delays.
+pub const SLOWNESS_WINDOW: Duration = times(HEARTBEAT, 10);
+/// A machine whose delays add up to less than this is not slow, however quick the others are.
+pub const MIN_SLOW_DELAY: Duration = part(HEARTBEAT, 2, 25);
+/// A leader gives the lead away once its machine has been slow for this long.
+pub const SLOW_LEADER_TIMEOUT: Duration = times(SLOWNESS_WINDOW, 4);
+/// It gets the lead back once its machine has been quick for this long, the first time.
+pub const PROBATION: Duration = times(SLOW_LEADER_TIMEOUT, 5);
+
 // Membership and reports.
 
 /// How often the directory's leader calls the roll.

@@ -19,7 +19,7 @@ use crate::mailbox::Mail;
 use crate::network::Network;
 use crate::process::{Machine, ProcessChecker};
 use crate::reactor::Reactor;
-use crate::stalls::{Stall, Stalls};
+use crate::stalls::Stalls;
 use crate::{NodeError, Pace, Retention, system};
 
 /// The longest that a node spends on handing over before it stops anyway.
@@ -81,8 +81,14 @@ impl Driver {
         let (mut stalls, mut wake_at) = (Stalls::new(started), None);
         loop {
             let now = Instant::now();
-            if let Some(Stall { length, cpu }) = stalls.check(now, wake_at) {
-                tracing::warn!(?length, ?cpu, "the node stood still");
+            if let Some(stall) = stalls.check(now, wake_at) {
+                self.core.note_stall(stall.imposed());
+                if stall.is_long() {
+                    tracing::warn!(length = ?stall.length, cpu = ?stall.cpu, "the node stood still");
+                }
+            }
+            if let Some(took) = self.store.take_flush_time() {
+                self.core.note_flush(took);
             }
             self.core.poll(time(now), &mut self.effects);
             self.network.set_timeout(self.core.timeout(time(now)));

@@ -29,6 +29,8 @@ pub enum Hazard {
     /// Bad weather for one step of a protocol alone.
     Clog,
     SlowDisk,
+    /// A machine has a slow disk or half its CPU, often for long enough to lose its leads.
+    SlowMachine,
     Skew,
     /// One host's clock leaps ahead, and the others do not hear of it in passing.
     Divergence,
@@ -58,7 +60,7 @@ impl Hazard {
         &[
             Kill, PowerOff, Blackout, Brownout, DiskLoss, Amnesia, Pause, Isolation, Zombie,
             Partition, OneWayCut, Weather, Clog, SlowDisk, Skew, Divergence, Rumour,
-            WorkerKill, WorkerFork, WorkerPause, WorkerSkew, Disconnect, Stall,
+            WorkerKill, WorkerFork, WorkerPause, WorkerSkew, Disconnect, Stall, SlowMachine,
         ]
     };
     /// Those that make someone silent.
@@ -125,6 +127,12 @@ impl Strike<'_> {
                 self.storm(Some(step), &[0.0, 0.5, 0.9]);
             }
             Hazard::SlowDisk => self.world.inflict(Fault::StallDisk(node, lasts)),
+            Hazard::SlowMachine => {
+                let fault = self.dice.pick(&[Fault::SlowFlushes, Fault::HalveCpu]);
+                let span = self.dice.span(ms(10), ms(100));
+                self.lasts += self.dice.pick(&[us(0), ms(3000)]);
+                self.spell(fault(node, span), fault(node, us(0)));
+            }
             Hazard::Skew => {
                 let pace = self.dice.pick(&[1000, 1000, 100, 700, 1500, 4000]);
                 self.skew(leap, pace);

@@ -8,10 +8,11 @@
 //! maintainer saves the map, the log drops the entries, and the maintainer then deletes the snapshot.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::sync::{Arc, Mutex, Weak};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tessel_core::disk::{CheckId, DiskEvent, DiskJob, Litter, Snapshot};
 use tessel_core::state::{Bundle, Fetch, State};
@@ -47,6 +48,7 @@ pub struct Store {
     chores: Sender<Chore>,
     fetches: Sender<(HostId, Fetch)>,
     ledger: SharedLedger,
+    flush_ns: Arc<AtomicU64>,
     _threads: [Joined; 4],
     _lock: Lock,
 }
@@ -78,8 +80,9 @@ impl Store {
     ) -> Result<Self> {
         let ledger = log.ledger().clone();
         let maintainer = Maintainer::new(dir.clone(), ledger.clone(), limit);
+        let (flush_ns, notify) = (Arc::<AtomicU64>::default(), Mutex::new(Some(notify)));
         let shared =
-            Arc::new(Shared { dir, ledger: ledger.clone(), notify: Mutex::new(Some(notify)) });
+            Arc::new(Shared { dir, ledger: ledger.clone(), flush_ns: flush_ns.clone(), notify });
         // Declared first so that, if a thread cannot be started, the queues close before the wait.
         let (appending, saving, keeping, fetching);
         let (appends, append_queue) = channel();
@@ -98,7 +101,22 @@ impl Store {
             shared.spawn("tessel-keeper", |shared| shared.keep(maintainer, chore_queue, to_log))?;
         fetching = shared.spawn("tessel-fetch", |shared| shared.fetch(fetch_queue))?;
         let threads = [appending, saving, keeping, fetching];
-        Ok(Self { appends, snapshots, chores, fetches, ledger, _threads: threads, _lock: lock })
+        Ok(Self {
+            appends,
+            snapshots,
+            chores,
+            fetches,
+            ledger,
+            flush_ns,
+            _threads: threads,
+            _lock: lock,
+        })
+    }
+
+    /// How long the last append to the log took with its flush, unless that has been asked already.
+    pub fn take_flush_time(&self) -> Option<Duration> {
+        Some(Duration::from_nanos(self.flush_ns.swap(0, Ordering::Relaxed)))
+            .filter(|it| !it.is_zero())
     }
 
     /// Hands over jobs, without waiting for the disk. The appends among them share one flush.
@@ -135,6 +153,8 @@ impl Store {
 struct Shared {
     dir: OwnedDir,
     ledger: SharedLedger,
+    /// See [`Store::take_flush_time`].
+    flush_ns: Arc<AtomicU64>,
     /// Taken by the first failure.
     notify: Mutex<Option<Notify>>,
 }
@@ -193,7 +213,9 @@ impl Shared {
                     }
                 }
             }
+            let began = Instant::now();
             let needs_maintenance = log.append(&batch)?;
+            self.flush_ns.store(began.elapsed().as_nanos() as u64, Ordering::Relaxed);
             self.report(numbers.drain(..).map(|(host, number)| DiskEvent::Flushed(host, number)));
             batch.clear();
             discarded.drain(..).for_each(|host| _ = bulk.send(Bulk::Discard(host)));

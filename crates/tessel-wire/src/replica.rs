@@ -118,6 +118,21 @@ pub enum Body {
     Behind {
         end: u64,
     },
+    /// How slow the sender's machine has lately been. If the sender gave the lead away for being slow,
+    /// it asks not to get the lead back until it has been quick for `probation_ticks`.
+    Slowness {
+        delays: Delays,
+        probation_ticks: u32,
+    },
+}
+
+/// How long a machine has lately made a node's work wait, on average.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delays {
+    /// For an event loop that had work to do and was not running.
+    pub stall_us: u32,
+    /// For one flush of the log.
+    pub flush_us: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,6 +6,7 @@
 //! together thus shares one log entry, one flush and one packet.
 
 mod controller;
+mod delays;
 mod heat;
 mod hosted;
 mod membership;
@@ -25,6 +26,7 @@ use tessel_wire::worker::{FromWorker, Request, Response};
 use tessel_wire::{ClusterMap, HostId, NodeId, Role, Term, Timestamp, backup, replica};
 
 use self::controller::PlacementController;
+use self::delays::DelayMeter;
 pub(crate) use self::hosted::HostedReplica;
 pub(crate) use self::hosted::HostedReplica as HostCopy;
 use self::outbox::Outbox;
@@ -46,6 +48,7 @@ pub struct Node {
     seed: u64,
     seeds: Seeds,
     detector: Detector,
+    delay_meter: DelayMeter,
     gateway: Gateway,
     replicas: BTreeMap<HostId, HostedReplica>,
     reclaimer: Reclaimer,
@@ -91,6 +94,7 @@ impl Node {
             seed,
             seeds,
             detector: Detector::new(id),
+            delay_meter: DelayMeter::default(),
             gateway,
             replicas,
             reclaimer,
@@ -160,11 +164,24 @@ impl Node {
         }
     }
 
+    /// Notes that the node had work to do, and that its machine did not run it for this long.
+    pub fn note_stall(&mut self, length: Duration) {
+        self.delay_meter.note_stall(length);
+    }
+
+    /// Notes how long the disk took over one flush of the log.
+    pub fn note_flush(&mut self, took: Duration) {
+        self.delay_meter.note_flush(took);
+    }
+
     /// Runs the timers that are due, and appends all that there is to do to `effects`.
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) {
         let first = effects.len();
         let timeout = self.timeout(now);
         self.replicas.values_mut().for_each(|hosted| hosted.replica.set_timeout(timeout));
+        if let Some(delays) = self.delay_meter.poll(now) {
+            self.replicas.values_mut().for_each(|hosted| hosted.replica.set_delays(delays));
+        }
         self.serve_requests(now);
         self.poll_controller(now);
         self.ask_if_dropped(now);

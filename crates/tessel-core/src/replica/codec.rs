@@ -119,6 +119,7 @@ pub fn to_raft(from: NodeId, to: NodeId, term: Term, body: Body) -> Option<eraft
         | Body::Retiring
         | Body::Consistency(_)
         | Body::Behind { .. }
+        | Body::Slowness { .. }
         | Body::Check { .. }
         | Body::Checked { .. }
         | Body::Chunk(_)

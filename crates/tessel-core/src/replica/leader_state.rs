@@ -21,6 +21,7 @@ use tessel_wire::{NodeId, Term};
 use super::election::ELECTION_TIMEOUT_TICKS;
 use super::fanout::{APPENDS_IN_FLIGHT, Flow, HedgeDelay, IDLE_HEARTBEAT_TICKS};
 use super::leader_transfer::LeaderTransfer;
+use super::slowness::Comparison;
 use super::snapshot_transfer::Outgoing;
 use super::{Replica, codec};
 use crate::rules::Rule;
@@ -84,6 +85,7 @@ struct Proposed {
 #[derive(Default)]
 pub struct Follower {
     pub flow: Flow,
+    pub comparison: Comparison,
     pub silent_ticks: usize,
     pub snapshot_transfer: Option<Outgoing>,
     /// It is not just a learner.
@@ -297,6 +299,7 @@ impl Replica {
         }
         self.note_who_keeps_up();
         self.tell_laggards();
+        self.compare_machines();
         self.tick_leader_transfer();
     }
 
@@ -375,6 +378,7 @@ impl Replica {
         let Some(follower) = self.follower(node) else { return };
         (follower.snapshot_transfer, follower.retiring, follower.kept_up) = (None, false, false);
         (follower.snapshot_bytes, follower.flow) = (0, Flow::default());
+        follower.comparison = Comparison::default();
         let next = self.end().index + 1;
         *self.progress_mut(node) = raft::Progress::new(next, APPENDS_IN_FLIGHT);
     }

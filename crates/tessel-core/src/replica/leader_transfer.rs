@@ -1,5 +1,5 @@
 //! Giving the lead away: back to the home, where the host's own workers are, or to any other replica
-//! when this one is about to stop or to be removed.
+//! when this one is about to stop or to be removed, or its machine is slow.
 //!
 //! The leader waits until its successor has kept up for a moment, stops taking mutations, lets the last ones
 //! settle, and tells the successor to call an election. No mutation is rolled back, so no transaction is left
@@ -85,7 +85,11 @@ impl Replica {
         if self.retiring || self.is_divergent() || !self.raft.promotable() {
             wanted.iter().chain(&self.configuration().voters).copied().find(is_fit)
         } else if wanted.contains(&self.me) {
-            Some(wanted[0]).filter(is_fit)
+            let quicker = self.much_quicker_followers();
+            let quickest = quicker.filter(|(_, node)| is_fit(node) && wanted.contains(node)).min();
+            let is_back =
+                |home: &NodeId| is_fit(home) && !followers[home].comparison.is_on_probation();
+            Some(wanted[0]).filter(is_back).or(quickest.map(|(_, node)| node))
         } else {
             wanted.iter().copied().find(is_fit)
         }
@@ -100,6 +104,7 @@ impl Replica {
             && self.progress(successor).matched == self.end().index;
         if let Some(leader_state) = self.leader_state.as_mut().filter(|_| drained) {
             leader_state.leader_transfer.phase = Phase::Offered;
+            self.note_offer(successor);
             self.tell(successor, Body::TakeOver);
         }
     }

@@ -6,6 +6,7 @@
 //! - `rejoin` keeps a restarted replica, whose disk may be old, from doing harm;
 //! - `witness` does the same for one that was its host's only replica;
 //! - `election` says when to stand, and `leader_transfer` when to give the lead to the home;
+//! - `slowness` has it give the lead to a replica on a much quicker machine;
 //! - `configuration` moves the replicas to where the map wants them;
 //! - `leader_state` proposes a leader's mutations, and checks that it still leads;
 //! - `fanout` decides which follower is sent what, and when;
@@ -28,6 +29,7 @@ mod leader_transfer;
 mod log;
 mod peers;
 mod rejoin;
+mod slowness;
 mod snapshot_transfer;
 mod stall;
 #[cfg(test)]
@@ -52,6 +54,7 @@ use self::leader_state::LeaderState;
 use self::log::Log;
 use self::peers::Peers;
 use self::rejoin::Rejoin;
+use self::slowness::Slowness;
 use self::snapshot_transfer::Incoming;
 use self::stall::Stall;
 use self::unpack::Unpacker;
@@ -109,6 +112,7 @@ pub struct Replica {
     unpacker: Unpacker,
     checker: Checker,
     stall: Stall,
+    slowness: Slowness,
     /// The next entry to apply wakes variables that are still on the disk.
     awaits_fetch: bool,
     /// Exactly while Raft says that this replica leads.
@@ -166,6 +170,7 @@ impl Replica {
             unpacker: Unpacker::default(),
             checker: Checker::default(),
             stall: Stall::default(),
+            slowness: Slowness::default(),
             awaits_fetch: false,
             leader_state: None,
             incoming: None,
@@ -388,6 +393,9 @@ impl Replica {
         match body {
             Body::RequestVote { kind, end } => self.handle_vote_request(from, term, kind, end),
             Body::Behind { end } if current => self.stall.hear_of(end),
+            Body::Slowness { delays, probation_ticks } if current => {
+                self.handle_slowness(from, delays, probation_ticks)
+            }
             Body::Resign if current => self.doubt(from),
             Body::Check { round } if current => self.tell(from, Body::Checked { round }),
             Body::Checked { round } if current => self.handle_checked(from, round),
@@ -512,6 +520,11 @@ impl Replica {
     }
 
     fn send(&mut self, to: NodeId, message: Message) {
+        if let Message::Linked { body: Body::Alive | Body::Appended { .. }, .. } = message
+            && self.leader() == Some(to)
+        {
+            self.report_slowness(to);
+        }
         self.outbox.push(Effect::Peer(to, PeerMessage::Replica(self.host, message)));
     }
 }

@@ -41,6 +41,10 @@ pub enum Fault {
     Weather(Weather),
     /// The node's disk finishes nothing for this long.
     StallDisk(NodeId, Duration),
+    /// Each of the node's flushes takes this much longer. Zero ends that.
+    SlowFlushes(NodeId, Duration),
+    /// The node gets half of its CPU, in slices of this length. Zero ends that.
+    HalveCpu(NodeId, Duration),
     /// The node's clock leaps ahead, then ticks this often for each thousand true ticks.
     Skew(NodeId, Duration, u64),
     /// The first node is told that the second has probably died.
@@ -113,6 +117,8 @@ impl World {
                 let until = &mut self.machine(node).disk_stalled_until;
                 *until = (now + span).max(*until);
             }
+            Fault::SlowFlushes(node, extra) => self.machine(node).extra_flush = extra,
+            Fault::HalveCpu(node, slice) => self.machine(node).time_slice = slice,
             Fault::Skew(node, leap, pace) => self.skew(node, leap, pace),
             Fault::Rumour(node, peer) => {
                 self.note_jolt(None);
@@ -150,6 +156,8 @@ impl World {
         self.network.cuts.clear();
         self.network.weather = Weather::default();
         for node in self.all_nodes() {
+            let machine = self.machine(node);
+            (machine.extra_flush, machine.time_slice) = Default::default();
             match self.process(node) {
                 None => self.inflict(Fault::Restart(node, Comeback::Intact)),
                 Some(process) if process.schedule.paused => self.inflict(Fault::Resume(node)),

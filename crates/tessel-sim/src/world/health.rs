@@ -120,6 +120,7 @@ impl World {
             || !self.network.filters.is_empty()
             || self.network.cuts.iter().any(partial)
             || self.machines.iter().any(|machine| machine.disk_stalled_until > self.now())
+            || self.machines.iter().any(|machine| machine.is_slow())
             || processes.any(|process| !process.clock.keeps_time())
     }
 

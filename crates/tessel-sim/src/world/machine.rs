@@ -21,6 +21,10 @@ pub struct Machine {
     pub disk: Disk,
     /// Nothing is flushed or saved before this.
     pub disk_stalled_until: Time,
+    /// How much longer each flush takes than the hardware's.
+    pub extra_flush: Duration,
+    /// The machine runs its node for this long, then stops it for as long, and so on.
+    pub time_slice: Duration,
     /// What an old disk comes back as.
     pub backup: Platter,
     /// It has lost part of its disk, and has not yet caught up.
@@ -38,6 +42,9 @@ pub struct Process {
     /// The peers that it knows it has a connection to.
     pub linked: BTreeSet<NodeId>,
     inbox: Vec<Input>,
+    /// When the running flush began, and the stall that the node is in.
+    flush_began: Time,
+    stall_began: Option<Time>,
 }
 
 impl Machine {
@@ -48,11 +55,23 @@ impl Machine {
             life: 0,
             disk,
             disk_stalled_until: Time(0),
+            extra_flush: Duration::ZERO,
+            time_slice: Duration::ZERO,
             backup,
             suspect: false,
             condemned: false,
             seeds: Vec::new(),
         }
+    }
+
+    pub fn is_slow(&self) -> bool {
+        !(self.extra_flush + self.time_slice).is_zero()
+    }
+
+    /// When it will next run its node, if it is not doing so `now`.
+    fn next_slice(&self, now: Time) -> Option<Time> {
+        let slice = now.0.checked_div(self.time_slice.as_micros() as u64)?;
+        (slice % 2 == 1).then(|| now.floor(self.time_slice) + self.time_slice)
     }
 }
 
@@ -86,6 +105,8 @@ impl World {
             schedule: Schedule::new(),
             linked: BTreeSet::new(),
             inbox: Vec::new(),
+            flush_began: now,
+            stall_began: None,
         });
         self.run_node_at(id, now);
     }
@@ -108,9 +129,17 @@ impl World {
 
     pub(super) fn run_node(&mut self, id: NodeId) {
         let now = self.now();
+        let next_slice = self.machine(id).next_slice(now);
         let Some(process) = &mut self.machines[id.0 as usize - 1].process else { return };
         if !process.schedule.claim(now) {
             return;
+        }
+        if let Some(next_slice) = next_slice {
+            process.stall_began.get_or_insert(now);
+            return self.run_node_at(id, next_slice);
+        }
+        if let Some(began) = process.stall_began.take() {
+            process.node.note_stall(now - began);
         }
         let (local, had_input) = (process.clock.read(now), !process.inbox.is_empty());
         // A round-trip measurement is a few bytes in another message's packet.
@@ -188,7 +217,9 @@ impl World {
 
     fn start_flush(&mut self, id: NodeId) {
         if self.machine(id).disk.start_flush() {
-            let takes = self.dice.span(self.hardware.flush / 4, self.hardware.flush);
+            let (now, extra) = (self.now(), self.machine(id).extra_flush);
+            self.process(id).into_iter().for_each(|process| process.flush_began = now);
+            let takes = self.dice.span(self.hardware.flush / 4, self.hardware.flush) + extra;
             self.after_disk(id, takes, Event::Flushed);
         }
     }
@@ -204,7 +235,10 @@ impl World {
     }
 
     pub(super) fn finish_flush(&mut self, id: NodeId) {
-        let log_limit = self.hardware.log_limit;
+        let (now, log_limit) = (self.now(), self.hardware.log_limit);
+        if let Some(process) = self.process(id) {
+            process.node.note_flush(now - process.flush_began);
+        }
         for event in self.machine(id).disk.finish_flush(log_limit) {
             self.feed(id, Input::Disk(event));
         }

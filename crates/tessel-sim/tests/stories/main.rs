@@ -5,6 +5,7 @@ mod faults;
 mod large;
 mod lines;
 mod locks;
+mod slow_machines;
 
 use std::cell::Cell;
 use std::rc::Rc;

@@ -11,6 +11,7 @@ mod lagging;
 mod leading;
 mod moving;
 mod seeded;
+mod slow_machines;
 
 /// The home, and its two followers.
 const A: usize = 0;

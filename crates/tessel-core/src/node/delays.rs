@@ -1,0 +1,62 @@
+//! Measuring how slow this node's machine is, for its replicas to compare with their peers' machines.
+//!
+//! Only delay that the machine imposes counts. A node that is slow because it is busy would take its
+//! work along with its leads, so the driver leaves the node's own CPU time out of every stall, and
+//! times a flush on the thread that makes it.
+
+use std::time::Duration;
+
+use tessel_wire::replica::Delays;
+
+use crate::{Time, timing};
+
+/// See the [module](self).
+#[derive(Default)]
+pub struct DelayMeter {
+    window_began: Time,
+    /// The sum of the squares of this window's stalls, in square seconds.
+    stalls_squared: f64,
+    flushes: u32,
+    flushing: Duration,
+    /// The mean flush in the last window that had any, and when that window ended.
+    last_flush: (Duration, Time),
+}
+
+impl DelayMeter {
+    pub fn note_stall(&mut self, length: Duration) {
+        self.stalls_squared += length.as_secs_f64() * length.as_secs_f64();
+    }
+
+    pub fn note_flush(&mut self, took: Duration) {
+        self.flushes += 1;
+        self.flushing += took;
+    }
+
+    /// Returns the window's delays, if it is over.
+    pub fn poll(&mut self, now: Time) -> Option<Delays> {
+        let window = Some(now - self.window_began).filter(|&it| it >= timing::SLOWNESS_WINDOW)?;
+        // Work that comes at a random moment meets a stall in proportion to its length, and waits
+        // for half of it.
+        let stall = self.stalls_squared / 2.0 / window.as_secs_f64();
+        let last_flush = match self.flushing.checked_div(self.flushes) {
+            Some(mean) => (mean, now),
+            None if now - self.last_flush.1 < timing::PROBATION => self.last_flush,
+            None => Default::default(),
+        };
+        *self = Self { window_began: now, last_flush, ..Self::default() };
+        let micros = |seconds: f64| (seconds * 1e6).round() as u32;
+        Some(Delays { stall_us: micros(stall), flush_us: micros(last_flush.0.as_secs_f64()) })
+    }
+}
+
+#[test]
+fn long_stalls_count_for_more_than_many_short_ones_and_an_idle_disk_is_forgotten() {
+    let (mut meter, ms) = (DelayMeter::default(), Duration::from_millis);
+    (0..5).for_each(|_| meter.note_stall(ms(50)));
+    [ms(1), ms(3)].into_iter().for_each(|took| meter.note_flush(took));
+    assert_eq!(meter.poll(Time(0) + ms(499)), None);
+    assert_eq!(meter.poll(Time(0) + ms(500)), Some(Delays { stall_us: 12_500, flush_us: 2000 }));
+    (0..250).for_each(|_| meter.note_stall(ms(1)));
+    assert_eq!(meter.poll(Time(0) + ms(1000)), Some(Delays { stall_us: 250, flush_us: 2000 }));
+    assert_eq!(meter.poll(Time(0) + ms(11_000)), Some(Delays::default()));
+}

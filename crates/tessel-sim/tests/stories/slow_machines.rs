@@ -1,0 +1,72 @@
+//! One machine is slow but alive. The workers on the others hardly notice.
+
+use tessel_wire::status::Role;
+
+use super::*;
+
+fn leader_of_a(world: &World) -> Option<NodeId> {
+    let leads = |&node: &NodeId| {
+        let replicas = world.node(node).into_iter().flat_map(|node| node.status().copies);
+        replicas.into_iter().any(|it| it.host == A.host() && it.replica.role == Role::Leader)
+    };
+    world.nodes().into_iter().find(leads)
+}
+
+/// A worker on node 2 writes `A` for `span`. Returns its slowest call.
+fn slowest_write(world: &mut World, span: Duration) -> Verdict<Duration> {
+    let (over, mut slowest) = (world.now() + span, Duration::ZERO);
+    while world.now() < over {
+        let call = world.complete(1, [Set(A)])?;
+        slowest = slowest.max(the_call(world, call).ended() - the_call(world, call).began);
+        world.run_for(ms(7));
+    }
+    Ok(slowest)
+}
+
+#[test]
+fn a_lead_leaves_a_slow_machine_and_comes_back_when_it_is_well() {
+    for fault in [Fault::SlowFlushes, Fault::HalveCpu] {
+        tell(|world| {
+            world.inflict(fault(ONE, ms(30)));
+            slowest_write(world, ms(4000))?;
+            let stand_in = leader_of_a(world);
+            assert!(stand_in.is_some_and(|node| node != ONE));
+            let slowest = slowest_write(world, ms(15_000))?;
+            assert!(slowest < ms(10), "a write took {slowest:?}");
+            world.inflict(fault(ONE, ms(0)));
+            slowest_write(world, ms(9000))?;
+            assert_eq!(leader_of_a(world), stand_in);
+            slowest_write(world, ms(3000))?;
+            assert_eq!(leader_of_a(world), Some(ONE));
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_slow_disk_delays_no_write_even_before_its_lead_leaves() {
+    tell(|world| {
+        slowest_write(world, ms(500))?;
+        world.inflict(Fault::SlowFlushes(ONE, ms(30)));
+        let slowest = slowest_write(world, ms(1500))?;
+        assert!(slowest < ms(10) && leader_of_a(world) == Some(ONE), "a write took {slowest:?}");
+        world.inflict(Fault::SlowFlushes(ONE, ms(0)));
+        Ok(())
+    });
+}
+
+#[test]
+fn no_lead_moves_when_every_machine_is_slow() {
+    for fault in [Fault::SlowFlushes, Fault::HalveCpu] {
+        tell(|world| {
+            for (node, span) in world.nodes().into_iter().zip([40, 30, 25]) {
+                world.inflict(fault(node, ms(span)));
+            }
+            for _ in 0..10 {
+                slowest_write(world, ms(1000))?;
+                assert_eq!(leader_of_a(world), Some(ONE));
+            }
+            Ok(())
+        });
+    }
+}
