@@ -171,7 +171,9 @@ impl World {
     fn idle_until_tidy(&mut self, fences: Fences) -> Verdict {
         let limit = self.now() + LONG_IDLE;
         while residue::check(self, fences).is_err() && self.now() < limit {
-            self.run_for(ms(100));
+            // Traces may log every 200 ms, and followers apply an entry up to 100 ms after their
+            // leader. Longer steps can fall in with that rhythm, and miss every quiet moment.
+            self.run_for(ms(10));
         }
         residue::check(self, fences)
     }
