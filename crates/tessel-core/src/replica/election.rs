@@ -57,7 +57,6 @@ impl Replica {
     pub fn set_timeout(&mut self, timeout: Duration) {
         let extra = timeout.saturating_sub(timing::MIN_TIMEOUT).div_duration_f32(timing::HEARTBEAT);
         self.timeout_ticks = ELECTION_TIMEOUT_TICKS + extra as usize;
-        self.is_congested = timeout > timing::MIN_TIMEOUT;
     }
 
     pub(super) fn tick_election(&mut self) {

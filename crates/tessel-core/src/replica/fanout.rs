@@ -28,13 +28,6 @@ const LARGE_APPENDS_IN_FLIGHT: usize = 2;
 /// A spare is sent its batch once it is this large, so that applying it is a short step.
 const SPARE_BATCH_BYTES: usize = 32 << 10;
 
-fn knob(name: &str, default: u32) -> u32 {
-    std::env::var(name).map_or(default, |it| it.parse().unwrap())
-}
-/// For the comparison in the journal. Spares are used never (0), under congestion (1) or always (2).
-static SPARES: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| knob("TESSEL_SPARES", 2));
-static STEPS: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| knob("TESSEL_STEPS", 9));
-
 /// The flow of messages to one follower.
 #[derive(Default)]
 pub struct Flow {
@@ -89,7 +82,7 @@ impl HedgeDelay {
     /// One step up undoes nine steps down. A long stall is only one step, so it barely counts.
     fn observe(&mut self, round_trip: Duration) {
         let (delay, step) = (self.get(), self.get() / 64);
-        self.0 = if round_trip > delay { delay + *STEPS * step } else { delay - step };
+        self.0 = if round_trip > delay { delay + 9 * step } else { delay - step };
     }
 }
 
@@ -134,8 +127,7 @@ impl Replica {
         // While its own disk trails, a leader needs one more follower for a majority.
         let is_steady = self.raft.raft_log.committed <= self.raft.raft_log.persisted
             && matches!(self.lead(), Lead::Serving(_))
-            && self.configuration().at.index <= self.raft.raft_log.applied
-            && (*SPARES == 2 || (*SPARES == 1 && self.is_congested));
+            && self.configuration().at.index <= self.raft.raft_log.applied;
         let is_late = leader_state.late_at() <= now;
         let mut next = leader_state.follower_after(NodeId(0));
         while let (Some(node), Some(leader_state)) = (next, &self.leader_state) {

@@ -125,7 +125,6 @@ pub struct Replica {
     /// The highest round given to [`Self::request_read_index`].
     wanted_round: u64,
     awaited: bool,
-    is_congested: bool,
     next_tick: Time,
     outbox: Vec<Effect>,
 }
@@ -178,7 +177,6 @@ impl Replica {
             timeout_ticks: election::ELECTION_TIMEOUT_TICKS,
             wanted_round: 0,
             awaited: true,
-            is_congested: false,
             next_tick: now,
             outbox: Vec::new(),
             assignment: assignment.clone(),
