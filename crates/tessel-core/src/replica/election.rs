@@ -15,7 +15,7 @@ use tessel_wire::log::Point;
 use tessel_wire::replica::{Body, ElectionKind};
 use tessel_wire::{NodeId, Term};
 
-use super::leader_state::APPENDS_IN_FLIGHT;
+use super::fanout::APPENDS_IN_FLIGHT;
 use super::log::Log;
 use super::{Replica, Sizes, codec};
 use crate::timing;

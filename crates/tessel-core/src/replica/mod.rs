@@ -6,26 +6,30 @@
 //! - `rejoin` keeps a restarted replica, whose disk may be old, from doing harm;
 //! - `witness` does the same for one that was its host's only replica;
 //! - `election` says when to stand, and `leader_transfer` when to give the lead to the home;
+//! - `slowness` has it give the lead to a replica on a much quicker machine;
 //! - `configuration` moves the replicas to where the map wants them;
 //! - `leader_state` proposes a leader's mutations, and checks that it still leads;
+//! - `fanout` decides which follower is sent what, and when;
 //! - `consistency` compares the replicas' states, and keeps one that differs from serving;
 //! - `unpack` reads the mutations in another leader's entries;
 //! - `stall` notices a log that has stopped committing;
 //! - `writer` logs and saves, and holds back whatever speaks for the disk until it is flushed;
 //! - `snapshot_transfer` streams a snapshot to a replica that the `log` in memory no longer reaches.
 //!
-//! Between calls, the speculative state's durable part is the log up to the applied entry, and that entry is
-//! both committed and flushed here. Only a leader that has applied its own first entry has more.
+//! Between calls, the speculative state's settled part is the log up to the applied entry, and that
+//! entry is both committed and flushed here. Only a leader that has applied its own first entry has more.
 
 mod codec;
 mod configuration;
 mod consistency;
 mod election;
+mod fanout;
 mod leader_state;
 mod leader_transfer;
 mod log;
 mod peers;
 mod rejoin;
+mod slowness;
 mod snapshot_transfer;
 mod stall;
 #[cfg(test)]
@@ -50,6 +54,7 @@ use self::leader_state::LeaderState;
 use self::log::Log;
 use self::peers::Peers;
 use self::rejoin::Rejoin;
+use self::slowness::Slowness;
 use self::snapshot_transfer::Incoming;
 use self::stall::Stall;
 use self::unpack::Unpacker;
@@ -107,6 +112,7 @@ pub struct Replica {
     unpacker: Unpacker,
     checker: Checker,
     stall: Stall,
+    slowness: Slowness,
     /// The next entry to apply wakes variables that are still on the disk.
     awaits_fetch: bool,
     /// Exactly while Raft says that this replica leads.
@@ -163,6 +169,7 @@ impl Replica {
             unpacker: Unpacker::default(),
             checker: Checker::default(),
             stall: Stall::default(),
+            slowness: Slowness::default(),
             awaits_fetch: false,
             leader_state: None,
             incoming: None,
@@ -254,11 +261,12 @@ impl Replica {
         }
         self.campaign_if_due();
         self.keep_up();
-        self.propose_configuration();
+        self.propose_configuration(now);
         if ticks || !self.may_defer() {
             self.propose(now);
-            self.ask_for_check();
+            self.ask_for_check(now);
         }
+        self.fan_out(ticks, now);
         self.hand_over_if_drained();
         self.write();
         self.watch_for_stall(now);
@@ -267,7 +275,7 @@ impl Replica {
     }
 
     /// Says whether anyone is waiting for the mutations and the lead check. If not, they go with the
-    /// next that someone is, or with the next heartbeat, and cost no flush or packet of their own.
+    /// next that someone is, or with the next tick, and seldom cost a flush or packet of their own.
     pub fn set_awaited(&mut self, awaited: bool) {
         self.awaited = awaited;
     }
@@ -280,7 +288,8 @@ impl Replica {
 
     /// When to poll again, if nothing else happens first. It may be in the past.
     pub fn next_timer(&self) -> Time {
-        let timer = self.next_tick.min(self.stall.next_timer());
+        let hedge_at = self.leader_state.as_ref().map_or(Time::NEVER, |it| it.hedge_at);
+        let timer = self.next_tick.min(self.stall.next_timer()).min(hedge_at);
         match (self.can_apply(), self.may_defer()) {
             (true, _) => Time::default(),
             (false, true) => timer,
@@ -382,6 +391,9 @@ impl Replica {
         match body {
             Body::RequestVote { kind, end } => self.handle_vote_request(from, term, kind, end),
             Body::Behind { end } if current => self.stall.hear_of(end),
+            Body::Slowness { delays, probation_ticks } if current => {
+                self.handle_slowness(from, delays, probation_ticks)
+            }
             Body::Resign if current => self.doubt(from),
             Body::Check { round } if current => self.tell(from, Body::Checked { round }),
             Body::Checked { round } if current => self.handle_checked(from, round),
@@ -422,7 +434,10 @@ impl Replica {
             self.leader_state =
                 leads.map(|term| LeaderState::new(term, self.configuration(), self.me));
         }
-        self.rejoin.observe(self.end());
+        if let Some(leader_state) = &mut self.leader_state {
+            leader_state.note_committed(self.raft.raft_log.committed, &mut self.speculative);
+        }
+        self.observe_own_log();
         if self.can_apply() {
             self.apply_some();
             self.trim_log();
@@ -503,6 +518,11 @@ impl Replica {
     }
 
     fn send(&mut self, to: NodeId, message: Message) {
+        if let Message::Linked { body: Body::Alive | Body::Appended { .. }, .. } = message
+            && self.leader() == Some(to)
+        {
+            self.report_slowness(to);
+        }
         self.outbox.push(Effect::Peer(to, PeerMessage::Replica(self.host, message)));
     }
 }
