@@ -102,6 +102,10 @@ pub const COMMIT_WAIT_TIMEOUT: Duration = times(MIN_TIMEOUT, 2);
 pub const UNLOCKED_READ_TIMEOUT: Duration = part(STUCK_AFTER, 4, 5);
 /// A host drops a query that is blocked on an intent for this long, in case it has been abandoned.
 pub const BLOCKED_QUERY_TIMEOUT: Duration = STUCK_AFTER;
+/// How long a rerun's first read keeps its locks on some hosts while it waits at another.
+pub const YIELD_TIMEOUT: Duration = part(KEEPALIVE, 1, 5);
+/// The first pause before the rerun of a call that keeps losing its locks. Each is twice the last.
+pub const FIRST_RESPITE: Duration = times(YIELD_TIMEOUT, 2);
 /// How long a query with speculative takes waits for a free item.
 pub const SPECULATIVE_TAKE_TIMEOUT: Duration = part(WAVE_TIMEOUT, 9, 10);
 /// The longest that a push is delayed for the consumers that wait in a queue's line.

@@ -43,7 +43,7 @@ use self::coordinator::{Commit, Coordinator, Outcome};
 use self::ids::Caller;
 use self::parking::{Ending, Parking, Rerun};
 use self::reads::{Gathered, Reads};
-use self::scheduler::{Eviction, Occasion, Scheduler};
+use self::scheduler::{Eviction, Occasion, Scheduler, Submitted};
 use self::sessions::{Open, Sessions};
 pub use self::transport::Outgoing;
 use self::transport::{CutOffCheck, Purpose, Transport};
@@ -217,8 +217,12 @@ impl Gateway {
         self.transport.poll(detector, now);
         self.drain_transport(now);
         self.poll_leases(now);
+        while let Some((caller, request)) = self.scheduler.next_rested(now) {
+            self.start(caller, request, now);
+        }
         self.combiner.poll(now);
         self.drain_combiner(now);
+        self.reads.poll_straddles(now);
         self.drain_reads(now);
         self.coordinator.poll(&mut self.transport, now);
         self.drain_coordinator(now);
@@ -332,8 +336,12 @@ impl Gateway {
 impl Gateway {
     fn submit(&mut self, caller: Caller, request: Request, bytes: usize, now: Time) {
         match self.scheduler.submit(caller, request, bytes, &mut self.transport, now) {
-            Some(request) => self.start(caller, request, now),
-            None => self.sessions.open(caller, Open::Queued),
+            Submitted::Start(request) => self.start(caller, request, now),
+            Submitted::Queued => self.sessions.open(caller, Open::Queued),
+            Submitted::Resting(priority) => {
+                self.revoke_locks(priority);
+                self.sessions.open(caller, Open::Queued);
+            }
         }
     }
 
@@ -442,7 +450,8 @@ impl Gateway {
                 self.drain_coordinator(now);
             }
             Some(Open::Park(id)) => self.parking.cancel(id),
-            Some(Open::Queued) | None => {}
+            Some(Open::Queued) => self.scheduler.withdraw(caller),
+            None => {}
         }
     }
 
@@ -556,9 +565,16 @@ impl Gateway {
 
     fn drain_reads(&mut self, now: Time) {
         while let Some(event) = self.reads.next_event() {
+            let Self { transport, reads, scheduler, .. } = self;
             match event {
                 reads::Event::Gathered(gathered) => self.on_gathered(gathered, now),
                 reads::Event::Unreachable(caller, host) => self.deliver(caller, Err(host), now),
+                reads::Event::Unlock(priority, key) => scheduler.unlock(priority, key, transport),
+                reads::Event::Refetch(priority, refetch) => {
+                    let clock = &mut transport.clock;
+                    let at_hosts = scheduler.priority(priority, Occasion::Read, clock, now);
+                    reads.refetch(refetch, at_hosts, transport, now);
+                }
             }
         }
     }

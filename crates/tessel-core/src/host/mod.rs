@@ -339,7 +339,7 @@ impl Leader {
         arrived: Time,
         step: &mut Step,
     ) -> Result<(), Wait> {
-        let mut policy = self.scheduler.start_read(priority, query, arrived, step.now);
+        let mut policy = self.scheduler.start_read(asker, priority, query, arrived, step.now)?;
         #[cfg(feature = "sabotage")]
         let mut policy = scheduler::random::RandomRead::new(&mut policy, step.now);
         if let Err(wait) = self.participant.read(asker, query, &mut policy, step) {

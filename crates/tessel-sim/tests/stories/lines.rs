@@ -3,6 +3,19 @@
 use super::*;
 
 #[test]
+fn a_call_that_stands_in_one_line_keeps_no_other_key_of_that_host() {
+    let a2 = A.var.at(1);
+    tell(|world| {
+        occupy(world, 1, a2, ms(400))?;
+        let both = world.call(2, [ReadMany(vec![A, a2]), Append(A), Append(a2)]);
+        world.run_for(ms(20));
+        world.complete(2, [Append(A)])?;
+        assert!(the_call(world, both).end.is_none());
+        Ok(())
+    });
+}
+
+#[test]
 fn calls_that_stand_in_line_cost_few_messages() {
     tell(|world| {
         occupy(world, 0, A, ms(950))?;
@@ -44,6 +57,26 @@ fn the_calls_of_a_silent_node_hold_up_a_line_once_and_not_once_each() {
     });
 }
 
+#[test]
+fn a_call_that_waits_for_one_host_does_not_hold_up_another() {
+    tell(|world| {
+        world.call(1, [Read(A), Sleep(ms(200)), Append(A)]);
+        world.run_for(ms(150));
+        let both = world.call(2, [Append(A), Append(B), Sleep(ms(60))]);
+        world.run_for(ms(10));
+        world.complete(0, [Set(A)])?;
+        world.run_for(ms(90));
+        let other = world.complete(0, [Append(B)])?;
+        let other = the_call(world, other);
+        assert!(other.ended() - other.began < ms(20), "{other:?}");
+        world.run_for(ms(400));
+        let both = the_call(world, both);
+        assert!(both.end.is_some() && both.attempts.len() == 2, "{both:?}");
+        Ok(())
+    });
+}
+
+/// Each of them gives `B` back while it waits for `A`, and then takes it from the younger call.
 #[test]
 fn a_call_does_not_lose_an_attempt_to_each_of_a_long_line_of_older_ones() {
     tell(|world| {

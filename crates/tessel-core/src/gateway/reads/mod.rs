@@ -4,18 +4,21 @@
 //! One query to one host is a **fetch**. Calls that were woken together may [share](coalesce) one.
 
 mod coalesce;
+mod straddle;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use tessel_wire::host::Request;
-use tessel_wire::{Answer, HostId, Priority, Query, RequestId, Seen, limits};
+use tessel_wire::{Answer, HostId, Key, Priority, Query, RequestId, Seen, limits};
 
 use self::coalesce::Coalescer;
+pub use self::straddle::Refetch;
+use self::straddle::Straddle;
 use super::ids::{Caller, FetchId, WaveId};
 use super::transport::{Purpose, Transport};
-use crate::{Clock, Time};
+use crate::{Clock, Time, timing};
 
 /// A worker's request, and the index of one query in it.
 type Slot = (Caller, usize);
@@ -36,6 +39,10 @@ pub enum Event {
     Gathered(Gathered),
     /// The request has failed, because one of its hosts cannot be reached.
     Unreachable(Caller, HostId),
+    /// A [straddle] gives back its lock on this key.
+    Unlock(Priority, Key),
+    /// A [straddle] needs a fresh answer. Pass this to [`Reads::refetch`].
+    Refetch(Priority, Refetch),
 }
 
 #[derive(Clone, Debug)]
@@ -54,6 +61,7 @@ struct Gather {
     is_confirmation: bool,
     fetches: Vec<FetchId>,
     answers: Vec<Option<Answer>>,
+    straddle: Option<Straddle>,
 }
 
 /// See the [module](self).
@@ -63,6 +71,8 @@ pub struct Reads {
     fetches: FxHashMap<FetchId, Fetch>,
     last_fetch: FetchId,
     coalescer: Coalescer,
+    /// When each straddle starts to yield. No timer is needed: the transport polls while it waits.
+    straddles: VecDeque<(Time, Caller)>,
     events: VecDeque<Event>,
 }
 
@@ -80,6 +90,10 @@ impl Reads {
     ) -> Option<Gathered> {
         let member = self.coalescer.member(priority, caller.conn);
         let is_confirmation = matches!(queries[0].1, Query::Confirm { .. });
+        let straddle = Straddle::of(&queries);
+        if straddle.is_some() {
+            self.straddles.push_back((now + timing::YIELD_TIMEOUT, caller));
+        }
         let mut fetches = Vec::with_capacity(queries.len());
         let mut answers = Vec::with_capacity(queries.len());
         for (index, (host, query)) in queries.into_iter().enumerate() {
@@ -96,7 +110,7 @@ impl Reads {
             fetches.push(id);
             answers.push(answer);
         }
-        let gather = Gather { priority, is_confirmation, fetches, answers };
+        let gather = Gather { priority, is_confirmation, fetches, answers, straddle };
         self.gathers.insert(caller, gather);
         self.take_if_complete(caller)
     }
@@ -119,6 +133,7 @@ impl Reads {
                 Ok(answer) => {
                     gather.answers[index] = Some(answer);
                     self.coalescer.advance(gather.priority, self.last_fetch);
+                    straddle::steer(gather, (caller, index), &mut self.events);
                     if let Some(gathered) = self.take_if_complete(caller) {
                         self.events.push_back(Event::Gathered(gathered));
                     }

@@ -25,7 +25,7 @@ pub struct Call {
     /// The priority that the hosts know it by, which may be younger than its worker claims.
     pub priority: Priority,
     pub attempt: u32,
-    attempt_began: Time,
+    pub attempt_began: Time,
     pub idle_timeout: Duration,
     hold_limit: Duration,
     /// How much of the hold limit it has used.

@@ -12,6 +12,7 @@ mod admission;
 mod call;
 mod leases;
 mod priority;
+mod respite;
 
 use rustc_hash::FxHashMap;
 use tessel_wire::worker::Request;
@@ -22,11 +23,23 @@ use self::call::Call;
 pub use self::leases::Eviction;
 pub use self::priority::Occasion;
 use self::priority::Priorities;
+use self::respite::Respites;
 use super::activity::CallSummary;
 use super::ids::Caller;
 use super::transport::Transport;
 use crate::io::ConnId;
 use crate::{Clock, Time};
+
+/// What becomes of a query or a commit that a worker has sent.
+#[derive(Debug)]
+pub enum Submitted {
+    /// It may start now.
+    Start(Request),
+    /// It waits for admission.
+    Queued,
+    /// It waits out a [respite], and the locks of this call are to be revoked meanwhile.
+    Resting(Priority),
+}
 
 /// See the [module](self).
 #[derive(Clone, Debug, Default)]
@@ -40,10 +53,11 @@ pub struct Scheduler {
     priorities: Priorities,
     swept_at: Time,
     pub admission: Admission,
+    respites: Respites,
 }
 
 impl Scheduler {
-    /// Takes in a query or a commit of `bytes`, and hands it back if it may start now.
+    /// Decides when a query or a commit of `bytes` may start.
     pub fn submit(
         &mut self,
         caller: Caller,
@@ -51,12 +65,28 @@ impl Scheduler {
         bytes: usize,
         transport: &mut Transport,
         now: Time,
-    ) -> Option<Request> {
-        let (Request::Query { priority, .. } | Request::Commit { priority, .. }) = &request else {
-            unreachable!("only queries and commits are scheduled");
-        };
-        let has_locks = self.calls.contains_key(priority);
-        self.admission.submit(caller, request, bytes, has_locks, transport, now)
+    ) -> Submitted {
+        match self.respite_for(&request, now) {
+            Some((priority, until)) => {
+                self.respites.add(until, caller, request);
+                Submitted::Resting(priority)
+            }
+            None => {
+                let (Request::Query { priority, .. } | Request::Commit { priority, .. }) = &request
+                else {
+                    unreachable!("only queries and commits are scheduled");
+                };
+                let has_locks = self.calls.contains_key(priority);
+                let admitted =
+                    self.admission.submit(caller, request, bytes, has_locks, transport, now);
+                admitted.map_or(Submitted::Queued, Submitted::Start)
+            }
+        }
+    }
+
+    /// Drops a request that has not started.
+    pub fn withdraw(&mut self, caller: Caller) {
+        self.respites.withdraw(caller);
     }
 
     /// The priority that the hosts are to give a request of the call that claims `claimed`.
@@ -184,7 +214,7 @@ impl Scheduler {
     }
 
     pub fn next_timer(&self) -> Time {
-        self.next_sweep().min(self.admission.next_timer())
+        self.next_sweep().min(self.admission.next_timer()).min(self.respites.next_timer())
     }
 
     /// The record of a call that is asking for a lock.

@@ -48,6 +48,9 @@ pub trait ReadPolicy {
         view: View,
     ) -> Result<Option<u64>, Wait>;
 
+    /// Called when the query has to wait at the first of `unread`.
+    fn on_wait(&mut self, unread: &[Ask], wait: Wait, view: View);
+
     /// Called with the whole answer, if it includes an item.
     fn on_item(&mut self, asks: &[Ask], seen: &[Seen], view: View);
 }
@@ -165,7 +168,11 @@ impl Participant {
             policy.before(ask, view)?;
             let seen = match self.read_one(ask, policy, view) {
                 Err(_) if is_speculative_take => break,
-                seen => seen?,
+                Err(wait) => {
+                    policy.on_wait(&asks[all.len()..], wait, view);
+                    return Err(wait);
+                }
+                Ok(seen) => seen,
             };
             has_item |= matches!(seen.found, Found::Item { .. });
             weight += seen.weight();

@@ -25,6 +25,8 @@ pub struct Lease {
     pub locks: Vec<(Key, Access)>,
     /// Its queries that are in locks' wait queues.
     pub queued: Vec<Asker>,
+    /// When it last [yielded](super::batch_locks) its locks.
+    yielded_at: Option<Time>,
 }
 
 /// What a sweep has found.
@@ -74,6 +76,12 @@ impl Leases {
         lease.gateway = asker.node;
         lease.queued.retain(|&other| other != asker);
         lease.queued.extend(is_queued.then_some(asker));
+    }
+
+    /// Whether the transaction has locks to yield, and has not yielded any at this instant already.
+    pub fn try_yield(&mut self, priority: Priority, now: Time) -> bool {
+        let Some(lease) = self.leases.get_mut(&priority) else { return false };
+        !lease.locks.is_empty() && lease.yielded_at.replace(now) != Some(now)
     }
 
     /// All the leases of a suspected gateway expire together, so that it delays each queue once, and

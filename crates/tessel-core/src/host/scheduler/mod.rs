@@ -12,6 +12,7 @@
 //! for the decisions of transactions that were sent before it.
 
 mod barrier;
+mod batch_locks;
 mod commit;
 mod items;
 mod leases;

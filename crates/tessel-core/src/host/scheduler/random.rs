@@ -225,6 +225,10 @@ impl ReadPolicy for RandomRead<'_, '_> {
         }
     }
 
+    fn on_wait(&mut self, unread: &[Ask], wait: Wait, view: View) {
+        self.0.on_wait(unread, wait, view);
+    }
+
     fn on_item(&mut self, asks: &[Ask], seen: &[Seen], view: View) {
         if !happens(GRANT) {
             self.0.on_item(asks, seen, view);

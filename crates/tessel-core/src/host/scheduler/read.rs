@@ -22,17 +22,22 @@ pub struct ReadAttempt<'a> {
 }
 
 impl Scheduler {
-    /// Returns the policy to read with.
+    /// Returns the policy to read with, unless the query must wait before it reads anything.
     pub fn start_read(
         &mut self,
+        reader: Asker,
         priority: Priority,
         query: &Query,
         arrived: Time,
         now: Time,
-    ) -> ReadAttempt<'_> {
+    ) -> Result<ReadAttempt<'_>, Wait> {
+        if let Some(wait) = self.stand_back(priority, query, now) {
+            self.reopen_barrier(reader);
+            return Err(wait);
+        }
         let waits_for_item =
             items::speculative_take_deadline(query, arrived).is_some_and(|end| now < end);
-        ReadAttempt { scheduler: self, priority, waits_for_item }
+        Ok(ReadAttempt { scheduler: self, priority, waits_for_item })
     }
 
     /// Whether a query that has met `wait` waits there, rather than being refused. If it is blocked
@@ -137,13 +142,17 @@ impl ReadPolicy for ReadAttempt<'_> {
         self.scheduler.reserve_in(self.priority, ask, bag, window, taken, view)
     }
 
+    fn on_wait(&mut self, unread: &[Ask], wait: Wait, view: View) {
+        self.scheduler.claim_ahead(self.priority, unread, wait, view);
+    }
+
     fn on_item(&mut self, asks: &[Ask], seen: &[Seen], view: View) {
         self.scheduler.keep_empty(self.priority, asks, seen, view);
     }
 }
 
 /// The access of the lock that `ask` requests, for an answer that uses its key with `access`.
-fn requested_lock(ask: &Ask, access: Access) -> Option<Access> {
+pub fn requested_lock(ask: &Ask, access: Access) -> Option<Access> {
     match ask.lock {
         Lock::None => None,
         Lock::Batch if matches!(ask.want, Want::Item { .. } | Want::Front(_)) => None,
