@@ -87,8 +87,10 @@ rules! {
 
     // Timers and leases.
 
-    /// A firing checks again that its timer is due, since the wall clock may have been set back.
-    TimersWaitUntilDue,
+    /// A delay is counted from when the host applies the write that gives it.
+    DelaysStartAtCommit,
+    /// A delay that started by a clock far ahead of the leader's starts again.
+    DelaysRestart,
     /// A firing waits for the undecided transactions that use its timer's cell.
     FiringWaitsForIntents,
     /// A new leader fires the timers that were armed under earlier leaders.
@@ -99,6 +101,15 @@ rules! {
     FinishNeedsLease,
     /// The lease of a job's last try leads to the dead-letter queue.
     LastTryIsDeadLettered,
+
+    // Purging the emptied elements of tables.
+
+    /// An element that may have been purged is known to be empty only since its table's last purge.
+    EmptySincePurge,
+    /// A park that saw an element filled is woken by news that it may have been purged.
+    PurgeWakesWhoSawValue,
+    /// A park that saw it empty is not.
+    PurgeSparesWhoSawNothing,
 
     // Backing up.
 

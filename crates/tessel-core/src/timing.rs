@@ -96,6 +96,10 @@ pub const MAX_CLAIMED_AGE: Duration = part(WAKE_DEADLINE, 1, 4);
 pub const FAILOVER_WINDOW: Duration = times(UNREACHABLE_AFTER, 2);
 /// A priority that has aged at a gateway is remembered for this long, or up to twice as long.
 pub const AGE_MEMORY: Duration = WAKE_DEADLINE;
+/// A timer's delay starts again if it started by a wall clock more than this far ahead of the leader's.
+pub const WALL_CLOCK_TOLERANCE: Duration = WAKE_DEADLINE;
+/// How often a leader looks for emptied elements of tables that are old enough to purge.
+pub const PURGE_INTERVAL: Duration = times(WAKE_DEADLINE, 10);
 /// How long a one-host commit waits before it is refused, so that it retries with locks.
 pub const COMMIT_WAIT_TIMEOUT: Duration = times(MIN_TIMEOUT, 2);
 /// A read without a lock that still meets new intents after this long is refused, to retry with one.

@@ -8,6 +8,7 @@ use tessel_wire::worker::Reason;
 use tessel_wire::{Timestamp, VarId};
 
 use crate::check::residue::{self, Fences};
+use crate::check::timers::{self, Deed, Ticket};
 use crate::check::{self, Promise, Serial, Verdict, reclaimed, saved, woken};
 use crate::dice::ms;
 use crate::history::{Call, End};
@@ -101,10 +102,7 @@ impl World {
 
     /// Settles, and holds all that has happened to every promise.
     pub fn judge(&mut self, fences: Fences) -> Verdict {
-        self.settle()?;
-        self.end_calls()?;
-        let auditor = self.start_worker(self.nodes()[0]);
-        self.learn_outcomes(auditor)?;
+        let auditor = self.conclude()?;
         reclaimed::never_early(&self.history(), &Serial::replay(&self.history())?)?;
         saved::outcomes_agree(&self.history())?;
         saved::only_the_gone_are_forgotten(&self.history(), &self.workers())?;
@@ -116,6 +114,14 @@ impl World {
         self.idle_until_reclaimed()?;
         self.idle_until_tidy(fences)?;
         reclaimed::never_early(&self.history(), &Serial::replay(&self.history())?)
+    }
+
+    /// Settles, ends every call and learns every outcome. Returns a new worker, which can still call.
+    pub(crate) fn conclude(&mut self) -> Verdict<usize> {
+        self.settle()?;
+        self.end_calls()?;
+        let auditor = self.start_worker(self.nodes()[0]);
+        self.learn_outcomes(auditor).map(|()| auditor)
     }
 
     fn await_calls(&mut self, what: &str, ready: impl Fn(&Call) -> bool) -> Verdict {
@@ -221,6 +227,14 @@ impl World {
         let dropped =
             history.commits.values().filter(|c| c.shown.is_some() && c.timestamp().is_none());
         paths.extend(dropped.map(|_| "commit shown by a leader, then dropped"));
+        paths.extend(timers::facts(&history).iter().filter_map(|fact| match fact.deed {
+            Deed::Cancelled(Ticket { tries: 0, .. }) => Some("timer: cancelled"),
+            Deed::Cancelled(_) => Some("lease: finished"),
+            Deed::Received(_) => Some("timer: fired"),
+            Deed::Lost(_) => Some("lease: lost"),
+            Deed::Buried(_) => Some("lease: dead letter"),
+            _ => None,
+        }));
         drop(history);
         paths.into_iter().for_each(|path| self.probes.hit(path));
     }

@@ -1,6 +1,6 @@
 //! What the workers did, sent and got: all that the promises are judged by.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -10,6 +10,7 @@ use tessel_wire::log::Outcome;
 use tessel_wire::worker::{FromWorker, Park, Parked, Reason, Request, Response, ToWorker};
 use tessel_wire::*;
 
+use crate::check::timers::Deed;
 use crate::model::Op;
 
 /// See the [module](self). Times are true times.
@@ -37,6 +38,12 @@ pub struct History {
     pub members: BTreeMap<TxId, (TxId, u64)>,
     /// When some host last had a new leader, or a node last started.
     pub elected: Time,
+    /// What each attempt of the programs on timers did. The model knows nothing of those attempts.
+    pub timer_deeds: Vec<(AttemptId, Deed)>,
+    /// Their calls.
+    pub timer_calls: BTreeSet<usize>,
+    /// Whether some node's wall clock has ever been wrong.
+    pub has_wrong_wall_clock: bool,
     /// The latest term in which each host has had a leader.
     terms: FxHashMap<HostId, Term>,
     /// When each worker was last sent anything.

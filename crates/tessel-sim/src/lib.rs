@@ -31,7 +31,7 @@ use self::nemesis::Nemesis;
 pub use self::plan::Hardware;
 use self::plan::Plan;
 pub use self::report::{Probes, Report};
-use self::work::{Mix, Theme};
+use self::work::{Mix, Theme, Timetable};
 pub use self::work::{Patience, Step};
 pub use self::world::{Backup, Comeback, Costs, Fault, Order, Packet, Weather, World};
 
@@ -52,6 +52,8 @@ pub struct Options {
     pub restores: bool,
     /// Whether some values and transactions are of the largest size, and links of limited speed.
     pub large: bool,
+    /// Whether programs on timers and leases run too. It cannot be combined with `restores`.
+    pub timers: bool,
 }
 
 /// Runs one seed. The same seed always gives the same report.
@@ -63,6 +65,7 @@ pub fn run(seed: u64, options: Options) -> Report {
     let plan = if options.hours { Plan::draw_hours(&mut dice) } else { Plan::draw(&mut dice) };
     let mut plan =
         Plan { reshapes: options.reshapes, random_scheduler: options.random_scheduler, ..plan };
+    plan.has_timers = options.timers;
     if options.random_scheduler && dice.chance(0.5) {
         // The scheduler has most say over items, and ordinary seeds seldom contend for them.
         plan.themes = vec![Theme::Bags, Theme::Queues, Theme::Joins, dice.pick(Theme::ALL)];
@@ -105,10 +108,15 @@ fn play(
     dice: &mut Dice,
     mut interlude: impl FnMut(&mut World, &mut Nemesis),
 ) -> Verdict {
+    let timetable = plan.has_timers.then(|| Timetable::create(world, dice)).transpose()?;
+    let wall_clocks_jump = plan.has_timers && dice.chance(0.5);
     let end = world.now() + plan.length;
     let employ = |world: &mut World, worker, dice: &mut Dice| {
         for _ in 0..plan.tasks {
             world.spawn(worker, |context| mix.clone().task(context, dice.fork(), end));
+        }
+        for timetable in [&timetable; 2].into_iter().flatten() {
+            world.spawn(worker, |context| timetable.clone().task(context, dice.fork(), end));
         }
     };
     world.workers().into_iter().for_each(|worker| employ(world, worker, dice));
@@ -120,6 +128,9 @@ fn play(
     let mut nemesis = Nemesis::new(plan, dice.fork());
     while world.now() < end {
         interlude(world, &mut nemesis);
+        if wall_clocks_jump {
+            Timetable::set_a_clock(world, dice);
+        }
         let newest = world.workers().pop();
         nemesis.strike(world, end);
         // A forked child goes to work with the handles that it inherited.
@@ -140,5 +151,9 @@ fn play(
 
     world.settle()?;
     world.complete(dice.pick(&world.workers()), mix.stir())?;
+    if let Some(timetable) = timetable {
+        let auditor = world.conclude()?;
+        timetable.drain(world, auditor)?;
+    }
     world.judge(if plan.lingers { Fences::MustGo } else { Fences::MayStay })
 }

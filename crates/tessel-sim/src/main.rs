@@ -41,6 +41,9 @@ struct Arguments {
     /// Add the largest legal values and transactions, and limit the speed of the links
     #[arg(long)]
     large: bool,
+    /// Add programs that use timers and leases, and in half of the seeds wall clocks that jump
+    #[arg(long, conflicts_with_all = ["restore", "hours"])]
+    timers: bool,
     /// Switch off a safety rule, such as VoteWaitsForDisk, to see seeds fail
     #[arg(long = "break", value_name = "RULE", value_parser = rule)]
     broken: Option<Rule>,
@@ -63,6 +66,7 @@ fn main() -> ExitCode {
         random_scheduler: arguments.random_scheduler,
         restores: arguments.restore,
         large: arguments.large,
+        timers: arguments.timers,
     };
     let limit = if options.hours { 10 * RUNAWAY } else { RUNAWAY };
     std::thread::spawn(move || stop_runaways(limit));

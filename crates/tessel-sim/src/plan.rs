@@ -88,6 +88,8 @@ pub(crate) struct Plan {
     pub random_scheduler: bool,
     /// Whether some transactions are of the largest size.
     pub is_large: bool,
+    /// Whether programs on timers and leases run too.
+    pub has_timers: bool,
 }
 
 impl Plan {
@@ -133,6 +135,7 @@ impl Plan {
             reshapes: false,
             random_scheduler: false,
             is_large: false,
+            has_timers: false,
         };
         if plan.hazards == Hazard::FAILOVERS {
             // Some calls must be parked, and the node away for longer than they may wait.

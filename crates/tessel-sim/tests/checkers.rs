@@ -69,8 +69,13 @@ impl Story {
     fn park_until(&mut self, woken_ms: u64) {
         let call = self.call(10, &[read(X, "")], End::Abandoned);
         call.attempts[0].retried = Some(call.began);
-        call.attempts[0].parked =
-            vec![Parked { key: X, version: Timestamp(1), unsure_in: None, wants_item: false }];
+        call.attempts[0].parked = vec![Parked {
+            key: X,
+            version: Timestamp(1),
+            unsure_in: None,
+            wants_item: false,
+            was_empty: false,
+        }];
         call.attempts.push(attempt(woken_ms, Reason::Woken, &[]));
     }
 

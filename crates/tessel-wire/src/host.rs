@@ -148,6 +148,9 @@ pub struct Change {
     /// Whether it is a subscription, which stays set after this change.
     pub stands: bool,
     pub version: Timestamp,
+    /// Whether the key is an empty value of a table that has forgotten when it was last emptied, if it
+    /// ever was. `version` is then the latest that this may have been.
+    pub is_purged: bool,
     /// How long ago the key may first have changed, if the host knows.
     pub age_us: Option<u64>,
     /// How many of the node's parked consumers could get an item.

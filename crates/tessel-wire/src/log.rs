@@ -44,6 +44,8 @@ pub enum Mutation {
     Configuration(Box<Configuration>),
     /// The record of a commit born before this may have been dropped because its session is gone.
     Forgotten(Timestamp),
+    /// A value of this table that takes no room may have been emptied as late as this version.
+    Purged(VarId, Timestamp),
 }
 
 /// The members of a host's Raft group.

@@ -39,8 +39,8 @@ impl Add<Duration> for WallTime {
 pub enum Due {
     /// When the wall clock of the host's leader shows this time.
     At(WallTime),
-    /// This long after the write is applied. The host stores it as [`Self::At`], so the worker's
-    /// clock plays no part.
+    /// This long after the write is applied. The host notes when that was, so the worker's clock plays
+    /// no part.
     After(Duration),
 }
 
@@ -56,24 +56,9 @@ impl From<SystemTime> for Due {
     }
 }
 
-const AT: u8 = 0;
-const AFTER: u8 = 1;
-/// One of the two tags above, and a number of microseconds.
-const HEADER_BYTES: usize = 1 + size_of::<u64>();
-
 impl Due {
-    /// When the timer with this cell is due, or `None` if it is not armed.
-    pub fn of(cell: &Value) -> Option<Self> {
-        let [tag, micros @ ..] = *cell.bytes().first_chunk::<HEADER_BYTES>()?;
-        match (tag, u64::from_be_bytes(micros), cell.refs()) {
-            (AT, micros, [_target, ..]) => Some(Self::At(WallTime(micros))),
-            (AFTER, micros, [_target, ..]) => Some(Self::After(Duration::from_micros(micros))),
-            _ => None,
-        }
-    }
-
     /// The time that this stands for, in a write that is applied at `now`.
-    pub fn resolve(self, now: WallTime) -> WallTime {
+    fn resolve(self, now: WallTime) -> WallTime {
         match self {
             Self::At(time) => time,
             Self::After(delay) => now + delay,
@@ -81,10 +66,58 @@ impl Due {
     }
 }
 
+const AT: u8 = 0;
+const AFTER: u8 = 1;
+/// One of the two tags above, the due time or the delay, and the start. Numbers are microseconds.
+const HEADER_BYTES: usize = 1 + 2 * size_of::<u64>();
+
+/// The header of an armed timer's cell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Schedule {
+    pub due: Due,
+    /// When the host applied the write, if that gave a delay. Otherwise it is zero.
+    pub started: WallTime,
+}
+
+impl From<Due> for Schedule {
+    fn from(due: Due) -> Self {
+        Self { due, started: WallTime(0) }
+    }
+}
+
+impl Schedule {
+    /// Decodes the header of a timer's cell. Returns `None` if the timer is not armed.
+    pub fn of(cell: &Value) -> Option<Self> {
+        let (&tag, rest) = cell.bytes().split_first().filter(|_| !cell.refs().is_empty())?;
+        let (&micros, rest) = rest.split_first_chunk()?;
+        let (micros, started) = (u64::from_be_bytes(micros), *rest.first_chunk()?);
+        let due = match tag {
+            AT => Due::At(WallTime(micros)),
+            AFTER => Due::After(Duration::from_micros(micros)),
+            _ => return None,
+        };
+        Some(Self { due, started: WallTime(u64::from_be_bytes(started)) })
+    }
+
+    /// The schedule as a host stores it, if it applies the write at `now`.
+    #[must_use]
+    pub fn start(self, now: WallTime) -> Self {
+        match self.due {
+            Due::At(_) => self.due.into(),
+            Due::After(_) => Self { started: now, ..self },
+        }
+    }
+
+    /// When the timer is due, once a host has stored the schedule.
+    pub fn time(self) -> WallTime {
+        self.due.resolve(self.started)
+    }
+}
+
 /// What an armed timer will do.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Delivery {
-    pub due: Due,
+    pub schedule: Schedule,
     /// A bag or queue on the timer's host.
     pub target: VarId,
     pub item: Value,
@@ -96,20 +129,25 @@ impl Delivery {
 
     /// Decodes a timer's cell. Returns `None` if the timer is not armed.
     pub fn of(cell: &Value) -> Option<Self> {
-        let (due, (&target, refs)) = (Due::of(cell)?, cell.refs().split_first()?);
-        Some(Self { due, target, item: Value::new(&cell.bytes()[HEADER_BYTES..], refs.to_vec()) })
+        let (schedule, (&target, refs)) = (Schedule::of(cell)?, cell.refs().split_first()?);
+        Some(Self {
+            schedule,
+            target,
+            item: Value::new(&cell.bytes()[HEADER_BYTES..], refs.to_vec()),
+        })
     }
 
     /// The cell of a timer that is armed to do this.
     pub fn to_cell(&self) -> Value {
-        let tag = if matches!(self.due, Due::At(_)) { AT } else { AFTER };
-        let micros = self.due.resolve(WallTime(0)).0.to_be_bytes();
+        let Schedule { due, started } = self.schedule;
+        let tag = if matches!(due, Due::At(_)) { AT } else { AFTER };
+        let times = [due.resolve(WallTime(0)), started].map(|time| time.0.to_be_bytes());
         let refs = once(self.target).chain(self.item.refs().iter().copied());
-        Value::new(&[&[tag], &micros[..], self.item.bytes()].concat(), refs.collect())
+        Value::new(&[&[tag], times.as_flattened(), self.item.bytes()].concat(), refs.collect())
     }
 
     /// Whether the cell of `timer` may hold this value.
     pub fn is_valid(timer: VarId, cell: &Value) -> bool {
-        cell.weight() == 0 || (Due::of(cell).is_some() && cell.refs()[0].host == timer.host)
+        cell.weight() == 0 || (Schedule::of(cell).is_some() && cell.refs()[0].host == timer.host)
     }
 }

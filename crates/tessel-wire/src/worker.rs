@@ -107,6 +107,8 @@ pub struct Parked {
     pub unsure_in: Option<Term>,
     /// Whether the key is a bag or queue that had no item to take.
     pub wants_item: bool,
+    /// Whether the key held a value of no bytes.
+    pub was_empty: bool,
 }
 
 /// A session's record of a transaction that it has committed.

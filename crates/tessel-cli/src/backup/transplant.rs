@@ -96,10 +96,10 @@ impl Transplant {
             Shape::Array { len, fill } => Shape::Array { len, fill: self.content(fill) },
             // A snapshot has a timer's content here, and never in a mutation of its cell.
             Shape::Timer(ref cell)
-                if let Some(Delivery { due, target, item }) = Delivery::of(cell) =>
+                if let Some(Delivery { schedule, target, item }) = Delivery::of(cell) =>
             {
                 let (target, item) = (self.var(target), self.value(item));
-                Shape::Timer(Delivery { due, target, item }.to_cell())
+                Shape::Timer(Delivery { schedule, target, item }.to_cell())
             }
             empty => empty,
         }

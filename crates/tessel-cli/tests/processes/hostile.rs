@@ -47,7 +47,13 @@ fn query(queries: Vec<(HostId, Query)>) -> Request {
 
 fn park(keys: impl Iterator<Item = Key>) -> Request {
     let version = Timestamp(Timestamp::LIMIT.0 - 1);
-    let reads = keys.map(|key| Parked { key, version, unsure_in: None, wants_item: false });
+    let reads = keys.map(|key| Parked {
+        key,
+        version,
+        unsure_in: None,
+        wants_item: false,
+        was_empty: false,
+    });
     let (priority, next, prefetch) = (Priority::default(), Priority::default(), vec![read(A, 1)]);
     Request::Park(Park { priority, reads: reads.collect(), next, prefetch, repeated: false })
 }

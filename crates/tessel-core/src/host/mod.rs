@@ -46,6 +46,7 @@ use self::scheduler::{Pass, Pending, Scheduler};
 use self::timers::Timers;
 use self::watch::Watches;
 use crate::detector::Detector;
+use crate::rules::Rule;
 use crate::state::{SpeculativeState, State};
 use crate::{Time, WallClock};
 
@@ -148,6 +149,7 @@ impl Leader {
         self.fire_timers(step);
         self.participant.recover(detector, step.now);
         self.participant.sweep(step, out);
+        self.participant.purge(step);
         self.watches.poll(|item| self.scheduler.is_reserved(item), detector, step);
     }
 
@@ -227,7 +229,9 @@ impl Leader {
     /// Deletes variables that were unreachable when every clock was at most `since`.
     pub fn free(&mut self, mut vars: Vec<VarId>, since: Timestamp, step: &mut Step) {
         // A program that made up a handle from its id may have armed a timer since then.
-        vars.retain(|&var| step.state().timers().get(var).is_none());
+        vars.retain(|&var| {
+            step.state().timers().get(var).is_none() || !Rule::ArmedTimersAreRoots.kept()
+        });
         self.scheduler.on_deleted(&vars);
         self.participant.free(vars, since, step);
     }
@@ -382,6 +386,7 @@ impl Leader {
     /// Fires one slice of the timers that are due.
     fn fire_timers(&mut self, step: &mut Step) {
         let (clock, now) = (self.participant.wall_clock(), step.now);
+        self.timers.watch_clock(clock.read(now), step.state());
         if now < self.timers.next_timer(clock) {
             return;
         }

@@ -6,6 +6,9 @@
 //! attempt for each change however many timers are due. A firing that waits at its own timer holds up
 //! no other.
 //!
+//! A new leader also goes once through the whole index, for delays that started by a clock that was
+//! ahead of its own. So does a leader whose clock is set back.
+//!
 //! Firings go in slices, and only a few slices may be waiting for the disk. So they take a bounded
 //! share of each turn of the event loop, and of each flush.
 
@@ -17,7 +20,7 @@ use tessel_wire::{Key, Priority, RequestId, VarId, WallTime};
 use super::participant::Unfired;
 use super::request::{Asker, Firing, Wait};
 use crate::rules::Rule;
-use crate::state::{Deadline, Position, SpeculativeState, State};
+use crate::state::{Armed, Deadline, Position, SpeculativeState, State};
 use crate::{Time, WallClock, timing};
 
 /// A slice ends after this many attempts, or once it has logged this many bytes.
@@ -32,6 +35,10 @@ const MAX_TAKEN: usize = 4 * SLICE_FIRINGS;
 pub struct Timers {
     /// Every armed timer that comes before this deadline is in `due`. With `None`, they all are.
     cursor: Option<Deadline>,
+    /// How far the search for delays that started ahead has got, if it is under way.
+    search: Option<Deadline>,
+    /// The latest that the wall clock has shown since that search began.
+    latest: WallTime,
     /// The timers that have been taken from the index, and have not fired.
     due: FxHashMap<VarId, DueTimer>,
     backlogs: FxHashMap<VarId, Backlog>,
@@ -72,10 +79,16 @@ pub struct Slice {
 
 impl Timers {
     pub fn new(state: &State) -> Self {
-        Self {
-            cursor: state.timers().first().filter(|_| Rule::TimersAreInherited.kept()),
-            ..Self::default()
+        let first = state.timers().first().filter(|_| Rule::TimersAreInherited.kept());
+        Self { cursor: first, search: first, ..Self::default() }
+    }
+
+    /// Notes what the wall clock shows, in case it has been set back.
+    pub fn watch_clock(&mut self, now: WallTime, state: &State) {
+        if now + timing::WALL_CLOCK_TOLERANCE < self.latest {
+            (self.search, self.latest) = (state.timers().first(), now);
         }
+        self.latest = self.latest.max(now);
     }
 
     /// How many of the scheduler's waiters are firings.
@@ -85,7 +98,8 @@ impl Timers {
 
     /// When there is next a slice to start.
     pub fn next_timer(&self, clock: WallClock) -> Time {
-        if !self.runnable.is_empty() && self.unflushed.len() < MAX_UNFLUSHED_SLICES {
+        let can_fire = !self.runnable.is_empty() && self.unflushed.len() < MAX_UNFLUSHED_SLICES;
+        if can_fire || self.search.is_some() {
             return Time(0);
         }
         let due = self.cursor.map(|deadline| clock.reaches(deadline.time));
@@ -107,6 +121,11 @@ impl Timers {
         for _ in 0..MAX_TAKEN {
             let Some(next) = self.cursor.filter(|it| it.time <= clock.read(now)) else { break };
             self.cursor = state.timers().after(next);
+            self.take(next.timer, priority, clock.read(now), state);
+        }
+        for _ in 0..MAX_TAKEN {
+            let Some(next) = self.search else { break };
+            self.search = state.timers().after(next);
             self.take(next.timer, priority, clock.read(now), state);
         }
         Slice {
@@ -174,8 +193,8 @@ impl Timers {
         let void = self.forget(key.var);
         match state.timers().get(key.var) {
             // Moving the cursor back for this one would have the whole backlog read again.
-            Some((deadline, _)) if deadline.time <= now => self.take(key.var, priority, now, state),
-            Some((deadline, _)) => self.rewind(deadline),
+            Some(armed) if armed.time <= now => self.take(key.var, priority, now, state),
+            Some(armed) => self.rewind(Deadline { time: armed.time, timer: key.var }),
             None => {}
         }
         void
@@ -206,12 +225,14 @@ impl Timers {
         self.cursor = Some(self.cursor.map_or(deadline, |cursor| cursor.min(deadline)));
     }
 
-    /// Adds a timer to its target's backlog, if it is due and is not there already.
+    /// Adds a timer to its target's backlog, if it needs firing and is not there already.
     fn take(&mut self, timer: VarId, priority: Priority, now: WallTime, state: &State) {
-        let Some((deadline, target)) = state.timers().get(timer) else { return };
-        if now < deadline.time || self.due.contains_key(&timer) {
+        let armed = state.timers().get(timer).filter(|armed| armed.needs_firing(now));
+        let Some(Armed { time, target, .. }) = armed.filter(|_| !self.due.contains_key(&timer))
+        else {
             return;
-        }
+        };
+        let deadline = Deadline { time, timer };
         self.last_id += 1;
         let (firing, asker) = (Firing { timer, target, priority }, RequestId(self.last_id));
         let asker = Asker { node: Asker::LEADER, id: asker };

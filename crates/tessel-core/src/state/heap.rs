@@ -65,6 +65,11 @@ impl Heap {
         self.live.get(&var).map(|live| &live.variable)
     }
 
+    /// The arrays, bags, queues and tables that are in memory, in no order.
+    pub fn collections(&self) -> impl Iterator<Item = (VarId, &Variable)> {
+        self.live.collections()
+    }
+
     /// Reads a dormant variable, and leaves it dormant.
     pub fn dormant(&self, var: VarId) -> Option<Variable> {
         self.dormant.get(&var).map(Sleeper::read)

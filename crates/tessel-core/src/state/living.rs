@@ -50,6 +50,10 @@ impl Living {
         self.collections.remove(var).or_else(|| self.lone.remove(var))
     }
 
+    pub fn collections(&self) -> impl Iterator<Item = (VarId, &Variable)> {
+        self.collections.iter().map(|(&var, live)| (var, &live.variable))
+    }
+
     pub fn into_entries(self) -> impl Iterator<Item = (VarId, Live)> + Send {
         self.collections.into_iter().chain(self.lone)
     }

@@ -23,7 +23,7 @@ use rustc_hash::FxBuildHasher;
 use tessel_wire::log::{Configuration, Mutation, Outcome};
 use tessel_wire::reclaim::{Holder, TraceId};
 use tessel_wire::{
-    Cell, Content, Due, HostId, Key, NodeId, Recollection, SessionId, Shape, Timestamp, TxId,
+    Cell, Content, HostId, Key, NodeId, Recollection, Schedule, SessionId, Shape, Timestamp, TxId,
     Value, VarId,
 };
 
@@ -33,7 +33,7 @@ use heap::Place;
 pub use heap::{Chores, Heap, Scan};
 pub use speculative::{FULL_BATCH_BYTES, Position, SpeculativeState};
 pub use table::Table;
-pub use timers::{ArmedTimers, Deadline};
+pub use timers::{Armed, ArmedTimers, Deadline};
 pub use variable::{Items, Variable};
 
 /// See the [module](self). The default is what a snapshot's mutations are applied to.
@@ -82,6 +82,11 @@ impl State {
     /// All the variables, live and dormant.
     pub fn heap(&self) -> &Heap {
         &self.variables
+    }
+
+    /// The table with this id, unless it is dormant.
+    pub fn table(&self, var: VarId) -> Option<&Table> {
+        self.variable(var)?.table()
     }
 
     /// The timers that are armed.
@@ -278,6 +283,9 @@ impl State {
             Mutation::Sleep(vars) => return Undo::Places(self.variables.sleep(vars)),
             Mutation::Wake(vars) => return Undo::Places(self.variables.wake(vars)),
             Mutation::Free(vars) => return Undo::Places(self.variables.free(vars)),
+            Mutation::Purged(var, new) => (self.variables.live_mut(var))
+                .and_then(|table| table.set_purged(new))
+                .map(|old| Mutation::Purged(var, old)),
             Mutation::Configuration(new) => {
                 Some(Mutation::Configuration(replace(&mut self.configuration, new)))
             }
@@ -291,7 +299,7 @@ impl State {
             Mutation::Create(var, Shape::Timer(cell), _) => self.timers.update(*var, cell),
             // Most writes are ruled out without looking up their variable.
             Mutation::Cell(Key { var, index: 0 }, Cell { content: Content::Value(cell), .. })
-                if (cell.weight() == 0 || Due::of(cell).is_some())
+                if (cell.weight() == 0 || Schedule::of(cell).is_some())
                     && self.variable(*var).and_then(Variable::timer).is_some() =>
             {
                 self.timers.update(*var, cell)

@@ -1,11 +1,13 @@
 //! The layout in memory of a table: an array with an element at every index there is.
 //!
-//! Only the elements that have been written take room. One that is emptied again stays, since its
-//! version must never go back to one that a reader or a parked transaction has seen.
+//! Only the elements that have been written take room. One that is emptied again stays for a while as
+//! a *tombstone*, so that readers and parked transactions can tell when it changed. The leader then
+//! purges it, which leaves it as if it had never been written. So of an element that takes no room, it
+//! is known only that it has been empty since the last tombstone that was purged.
 
 use std::iter::once;
 
-use imbl::OrdMap;
+use imbl::{OrdMap, OrdSet};
 use tessel_wire::log::Mutation;
 use tessel_wire::{Cell, Content, Listing, Shape, Timestamp, Value, VarId};
 
@@ -19,13 +21,51 @@ pub struct Table {
     zero: Cell,
     empty: Cell,
     pub(super) written: OrdMap<u64, Cell>,
+    /// The version and the index of each written value that is empty.
+    tombstones: OrdSet<(Timestamp, u64)>,
+    /// See [`Mutation::Purged`].
+    pub(super) purged: Timestamp,
 }
 
 impl Table {
     pub(super) fn new(version: Timestamp) -> Self {
         let cell = |content| Cell { version, content };
         let (zero, empty) = (cell(Content::Count(0)), cell(Content::Value(Value::default())));
-        Self { zero, empty, written: OrdMap::new() }
+        Self {
+            zero,
+            empty,
+            written: OrdMap::new(),
+            tombstones: OrdSet::new(),
+            purged: Timestamp::NEVER,
+        }
+    }
+
+    /// The version and the index of each tombstone, oldest first.
+    pub fn tombstones(&self) -> impl Iterator<Item = (Timestamp, u64)> {
+        self.tombstones.iter().copied()
+    }
+
+    /// Whether there are any.
+    pub fn has_tombstones(&self) -> bool {
+        !self.tombstones.is_empty()
+    }
+
+    /// The latest version that a value may have had, if it takes no room and any has been purged.
+    pub fn purged(&self, index: u64) -> Option<Timestamp> {
+        (self.purged != Timestamp::NEVER && self.is_unwritten(index)).then_some(self.purged)
+    }
+
+    /// Whether this is the index of a value that takes no room.
+    pub fn is_unwritten(&self, index: u64) -> bool {
+        index >= Shape::TABLE_COUNTERS && !self.written.contains_key(&index)
+    }
+
+    /// The mutations that purge these tombstones of `var`, which is this table. The oldest comes first.
+    pub fn purge(&self, var: VarId, tombstones: &[(Timestamp, u64)]) -> Vec<Mutation> {
+        let purged =
+            tombstones.last().map(|&(last, _)| Mutation::Purged(var, last.max(self.purged)));
+        let unwrite = |&(_, index)| Mutation::Cell(var.at(index), self.empty.clone());
+        purged.into_iter().chain(tombstones.iter().map(unwrite)).collect()
     }
 
     /// The values that are not empty, among some of those at `from` and after.
@@ -51,16 +91,25 @@ impl Table {
 
     /// Returns what was there. Taking back an element's first write leaves no trace of it.
     pub(super) fn replace(&mut self, index: u64, new: Cell) -> Cell {
-        let old = match new == *self.unwritten(index) {
-            true => self.written.remove(&index),
-            false => self.written.insert(index, new),
+        let takes_room = new != *self.unwritten(index);
+        let tombstone =
+            |cell: &Cell| (cell.content == self.empty.content).then_some((cell.version, index));
+        let added = tombstone(&new).filter(|_| takes_room);
+        let old = match takes_room {
+            true => self.written.insert(index, new),
+            false => self.written.remove(&index),
         };
+        old.as_ref().and_then(tombstone).inspect(|old| _ = self.tombstones.remove(old));
+        self.tombstones.extend(added);
         old.unwrap_or_else(|| self.unwritten(index).clone())
     }
 
     pub(super) fn into_mutations(self, var: VarId) -> impl Iterator<Item = Mutation> + Send {
         let cells = self.written.into_iter();
+        let purged =
+            (self.purged != Timestamp::NEVER).then_some(Mutation::Purged(var, self.purged));
         once(Mutation::Create(var, Shape::Table, self.empty.version))
+            .chain(purged)
             .chain(cells.map(move |(index, cell)| Mutation::Cell(var.at(index), cell)))
     }
 

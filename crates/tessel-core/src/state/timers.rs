@@ -6,9 +6,12 @@
 use std::ops::Bound::{Excluded, Unbounded};
 
 use imbl::{OrdMap, OrdSet};
-use tessel_wire::{Due, Value, VarId, WallTime};
+use tessel_wire::{Schedule, Value, VarId, WallTime};
 
-/// An armed timer. The order is the order in which timers come due.
+use crate::rules::Rule;
+use crate::timing;
+
+/// When a timer is due. The order is the order in which timers come due.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Deadline {
     /// When the timer is due.
@@ -17,18 +20,40 @@ pub struct Deadline {
     pub timer: VarId,
 }
 
+/// What the index has of an armed timer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Armed {
+    /// When it is due.
+    pub time: WallTime,
+    /// When its delay started, or zero if it was given a time.
+    pub started: WallTime,
+    /// Where its item goes.
+    pub target: VarId,
+}
+
+impl Armed {
+    /// Whether the timer is due, or is [ahead](Self::is_ahead), when the wall clock shows `now`.
+    pub fn needs_firing(self, now: WallTime) -> bool {
+        self.time <= now || self.is_ahead(now)
+    }
+
+    /// Whether its delay started by a clock that was well ahead of the one that shows `now`.
+    pub fn is_ahead(self, now: WallTime) -> bool {
+        now + timing::WALL_CLOCK_TOLERANCE < self.started && Rule::DelaysRestart.kept()
+    }
+}
+
 /// Every armed timer of a host, whether in memory or dormant. Cheap to clone.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct ArmedTimers {
-    /// Each timer's due time and target.
-    by_timer: OrdMap<VarId, (WallTime, VarId)>,
+    by_timer: OrdMap<VarId, Armed>,
     by_time: OrdSet<Deadline>,
 }
 
 impl ArmedTimers {
-    /// The deadline and the target of `timer`, if that is an armed timer.
-    pub fn get(&self, timer: VarId) -> Option<(Deadline, VarId)> {
-        self.by_timer.get(&timer).map(|&(time, target)| (Deadline { time, timer }, target))
+    /// The entry for `timer`, if that is an armed timer.
+    pub fn get(&self, timer: VarId) -> Option<Armed> {
+        self.by_timer.get(&timer).copied()
     }
 
     /// The earliest deadline.
@@ -48,11 +73,12 @@ impl ArmedTimers {
 
     /// Notes what a timer's cell holds now.
     pub(super) fn update(&mut self, timer: VarId, cell: &Value) {
-        if let Some((time, _)) = self.by_timer.remove(&timer) {
+        if let Some(Armed { time, .. }) = self.by_timer.remove(&timer) {
             self.by_time.remove(&Deadline { time, timer });
         }
-        if let Some(Due::At(time)) = Due::of(cell) {
-            self.by_timer.insert(timer, (time, cell.refs()[0]));
+        if let Some(schedule) = Schedule::of(cell) {
+            let (time, started) = (schedule.time(), schedule.started);
+            self.by_timer.insert(timer, Armed { time, started, target: cell.refs()[0] });
             self.by_time.insert(Deadline { time, timer });
         }
     }

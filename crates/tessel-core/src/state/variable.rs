@@ -111,6 +111,11 @@ impl Variable {
         if let Self::Items(items) = self { Some(items) } else { None }
     }
 
+    /// Its elements, if it is a table.
+    pub fn table(&self) -> Option<&Table> {
+        if let Self::Table(table, _) = self { Some(table) } else { None }
+    }
+
     /// What its cell holds, if it is a timer.
     pub fn timer(&self) -> Option<&Value> {
         match self {
@@ -201,6 +206,12 @@ impl Variable {
 
     pub(super) fn swap_cells(&mut self, first: u64, cells: &mut [Cell]) {
         (first..u64::MAX).zip(cells).try_for_each(|(index, new)| self.swap_cell(index, new));
+    }
+
+    /// Returns what it was, if this is a table.
+    pub(super) fn set_purged(&mut self, version: Timestamp) -> Option<Timestamp> {
+        let Self::Table(table, _) = self else { return None };
+        Some(std::mem::replace(&mut Arc::make_mut(table).purged, version))
     }
 
     pub(super) fn set_item(&mut self, index: u64, value: Option<Value>) -> Option<Value> {

@@ -36,6 +36,6 @@ impl Tx {
     /// Changes when a timer is due. Returns whether it was still armed.
     pub async fn reschedule(&self, timer: VarId, due: Due) -> Result<bool, Stop> {
         let Some(delivery) = self.pending(timer).await? else { return Ok(false) };
-        self.arm(timer, &Delivery { due, ..delivery }).map(|()| true)
+        self.arm(timer, &Delivery { schedule: due.into(), ..delivery }).map(|()| true)
     }
 }

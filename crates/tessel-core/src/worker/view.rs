@@ -70,6 +70,8 @@ impl Sighting {
 pub struct Known {
     /// What to park on: the version of the exact answer, or else of the first.
     pub version: Timestamp,
+    /// Since when an exact answer was true. This is after its version only for a table's purged value.
+    since: Timestamp,
     durable: bool,
     /// Whether a take found it empty.
     pub had_no_item: bool,
@@ -217,6 +219,7 @@ impl View {
         let durable = new.seen.durable;
         let blank = || Known {
             version,
+            since: Timestamp::NEVER,
             durable,
             had_no_item: false,
             exact: None,
@@ -270,9 +273,10 @@ impl View {
     pub fn parked(&self) -> Vec<Parked> {
         let parked = |(&key, known): (&Key, &Known)| Parked {
             key,
-            version: known.version,
+            version: known.version.max(known.since),
             unsure_in: self.hosts[&key.host()].term.filter(|_| !known.durable),
             wants_item: known.had_no_item,
+            was_empty: matches!(&known.exact, Some(Some(content)) if content.weight() == 0),
         };
         self.keys.iter().map(parked).collect()
     }
@@ -313,6 +317,9 @@ impl Known {
         };
         if self.exact.is_some() {
             return if seen.version == self.version { Ok(false) } else { Err(Stop::Conflict) };
+        }
+        if let Some(Content::Value(_)) = content {
+            self.since = seen.since;
         }
         (self.version, self.durable, self.exact) = (seen.version, seen.durable, Some(content));
         Ok(true)

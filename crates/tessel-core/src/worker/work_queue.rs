@@ -73,7 +73,7 @@ impl WorkQueue {
 
     /// Adds a job later. Returns the timer that will do so.
     pub fn put_later(self, tx: &Tx, job: &Value, due: Due) -> Result<VarId, Stop> {
-        tx.schedule(&Delivery { due, target: self.ready(), item: new_job(job)? })
+        tx.schedule(&Delivery { schedule: due.into(), target: self.ready(), item: new_job(job)? })
     }
 
     /// Claims the oldest free job for `duration`. Retries while there is none.
@@ -84,7 +84,8 @@ impl WorkQueue {
             true => (self.dead_letters(), job.clone()),
             false => (self.ready(), with_tries(&job, tries)),
         };
-        let timer = tx.schedule(&Delivery { due: Due::After(duration), target, item })?;
+        let timer =
+            tx.schedule(&Delivery { schedule: Due::After(duration).into(), target, item })?;
         Ok(Claim { job, tries, lease: Lease(timer) })
     }
 }
@@ -106,7 +107,7 @@ impl Lease {
     /// Ends the lease now, and has the job go on after `delay` as if the lease had run out then.
     pub async fn put_back(self, tx: &Tx, delay: Duration) -> Result<(), Stop> {
         let delivery = tx.cancel(self.0).await?.ok_or(Error::LeaseLost)?;
-        tx.schedule(&Delivery { due: Due::After(delay), ..delivery }).map(drop)
+        tx.schedule(&Delivery { schedule: Due::After(delay).into(), ..delivery }).map(drop)
     }
 }
 

@@ -12,6 +12,7 @@ pub mod reclaimed;
 pub mod residue;
 pub mod saved;
 mod serial;
+pub mod timers;
 pub mod woken;
 
 pub use self::serial::Serial;

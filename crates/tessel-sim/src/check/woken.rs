@@ -49,7 +49,9 @@ fn first_news<'a>(serial: &'a Serial, id: AttemptId, attempt: &Attempt) -> Optio
 
 /// An attempt is told that it was woken only if a commit changed what the one before it read.
 pub fn never_for_nothing(history: &History, serial: &Serial) -> Verdict {
-    for call in &history.calls {
+    let calls = history.calls.iter().enumerate();
+    // The model knows nothing of what the programs on timers read.
+    for (_, call) in calls.filter(|(number, _)| !history.timer_calls.contains(number)) {
         for [parked, next] in call.attempts.array_windows() {
             if next.reason == Reason::Woken && !had_news(serial, parked, next) {
                 return Promise::Woken.broken(format!(

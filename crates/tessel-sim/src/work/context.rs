@@ -16,6 +16,7 @@ use tessel_wire::VarId;
 use super::Step;
 use super::body::{Body, Halt};
 use super::pocket::{Hand, Pocket};
+use crate::check::timers::Deed;
 use crate::history::{End, History};
 
 /// How a caller waits.
@@ -159,6 +160,32 @@ impl Context {
         }
         self.history.borrow_mut().end_call(call, end);
         doubt
+    }
+
+    /// Runs a transaction that writes down deeds instead of operations, for at most `limit`.
+    pub async fn call_with_deeds<T>(
+        &self,
+        body: impl AsyncFn(&Tx, &RefCell<Vec<Deed>>) -> Result<T, Stop>,
+        limit: Duration,
+    ) -> Option<T> {
+        let call = self.history.borrow_mut().begin_call(self.number);
+        self.history.borrow_mut().timer_calls.insert(call);
+        let (body, value) = (&body, &Cell::new(None));
+        let recorded = async move |tx: &Tx| {
+            let id = self.history.borrow_mut().begin_attempt(call, tx.priority(), tx.reason());
+            let deeds = RefCell::default();
+            let result = body(tx, &deeds).await;
+            let mut history = self.history.borrow_mut();
+            history.timer_deeds.extend(deeds.take().into_iter().map(|deed| (id, deed)));
+            let retried = (tx.stopped() == Some(Stop::Retry)).then_some(history.now);
+            history.attempt_mut(id).retried = retried;
+            result.map(|result| value.set(Some(result))).map_err(Halt::Stop)
+        };
+        let deadline = self.wait(self.now() + limit, || self.cancelled.get());
+        let (end, _) = ending(self.worker.atomically(recorded, deadline).await.result);
+        let value = value.take().filter(|_| end == End::Done);
+        self.history.borrow_mut().end_call(call, end);
+        value
     }
 
     pub async fn import(&self, voucher: VarId) {

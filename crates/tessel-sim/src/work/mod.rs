@@ -4,6 +4,7 @@ mod body;
 mod context;
 mod mix;
 mod pocket;
+mod timers;
 
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use tessel_wire::{HostId, Key, Shape, VarId};
 pub(crate) use self::context::Context;
 pub use self::context::Patience;
 pub(crate) use self::mix::{Mix, Theme};
+pub(crate) use self::timers::Timetable;
 
 /// One step of a transaction's body. Whatever it writes or puts is unlike any other value in the run.
 #[derive(Clone, Debug)]

@@ -43,6 +43,8 @@ pub enum Fault {
     StallDisk(NodeId, Duration),
     /// The node's clock leaps ahead, then ticks this often for each thousand true ticks.
     Skew(NodeId, Duration, u64),
+    /// The node's wall clock is this many milliseconds ahead of true time from now on.
+    SetWallClock(NodeId, i64),
     /// The first node is told that the second has probably died.
     Rumour(NodeId, NodeId),
     /// The worker dies for good.
@@ -114,6 +116,11 @@ impl World {
                 *until = (now + span).max(*until);
             }
             Fault::Skew(node, leap, pace) => self.skew(node, leap, pace),
+            Fault::SetWallClock(node, ahead_ms) => {
+                self.history.borrow_mut().has_wrong_wall_clock = true;
+                self.machine(node).wall_clock_ahead_ms = ahead_ms;
+                self.run_node_at(node, now);
+            }
             Fault::Rumour(node, peer) => {
                 self.note_jolt(None);
                 self.tell_lost(node, peer);

@@ -6,13 +6,16 @@ use std::time::Duration;
 use tessel_core::Time;
 use tessel_core::disk::{DiskEvent, DiskJob};
 use tessel_core::node::{Effect, Input, Node};
-use tessel_wire::NodeId;
 use tessel_wire::peer::PeerMessage;
+use tessel_wire::{NodeId, WallTime};
 
 use super::agenda::{LocalClock, Schedule};
 use super::disk::{Disk, Platter};
 use super::{Event, World};
 use crate::dice::{ms, us};
+
+/// What a wall clock that is right shows as a run begins.
+const EPOCH_US: u64 = 1_800_000_000_000_000;
 
 pub struct Machine {
     pub process: Option<Process>,
@@ -29,6 +32,7 @@ pub struct Machine {
     pub condemned: bool,
     /// The nodes whose addresses it is started with.
     pub seeds: Vec<NodeId>,
+    pub wall_clock_ahead_ms: i64,
 }
 
 pub struct Process {
@@ -52,6 +56,7 @@ impl Machine {
             suspect: false,
             condemned: false,
             seeds: Vec::new(),
+            wall_clock_ahead_ms: 0,
         }
     }
 }
@@ -108,6 +113,8 @@ impl World {
 
     pub(super) fn run_node(&mut self, id: NodeId) {
         let now = self.now();
+        let wall =
+            (EPOCH_US + now.0).saturating_add_signed(1000 * self.machine(id).wall_clock_ahead_ms);
         let Some(process) = &mut self.machines[id.0 as usize - 1].process else { return };
         if !process.schedule.claim(now) {
             return;
@@ -123,6 +130,7 @@ impl World {
             process.node.handle(input, local);
         }
         let mut effects = Vec::new();
+        process.node.set_wall_clock(WallTime(wall), local);
         process.node.poll(local, &mut effects);
         self.dormant_reads.by_nodes += self.dormant_reads.all() - reads;
         let timer = process.clock.reaches(process.node.next_timer());

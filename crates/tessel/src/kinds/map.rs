@@ -26,7 +26,7 @@ const REMOVALS: u64 = 1;
 /// Transactions conflict only if they use the same key, and one that parks on a missing key is
 /// woken by no other. Two keys are the same if they are encoded alike, whatever the order of their
 /// fields or of the entries in their maps. A set is encoded as a sequence, so a key may hold a
-/// `BTreeSet` but not a `HashSet`. A removed key keeps a few dozen bytes until the map is reclaimed.
+/// `BTreeSet` but not a `HashSet`. A removed key keeps a few dozen bytes for about a minute.
 ///
 /// ```
 /// # #[tokio::main(flavor = "current_thread")]

@@ -5,7 +5,7 @@ use std::marker::PhantomData;
 use std::time::SystemTime;
 
 use serde::Serialize;
-use tessel_wire::{Delivery, Due, Shape, Value, VarId};
+use tessel_wire::{Delivery, Due, Shape, Value, VarId, WallTime};
 
 use crate::handle::typed_handle;
 use crate::{AnyHandle, Attempt, Handle, Kind, Result, TBag, TBoundedBag, TQueue, Tessel, Tx};
@@ -18,6 +18,7 @@ use crate::{AnyHandle, Attempt, Handle, Kind, Result, TBag, TBoundedBag, TQueue,
 ///
 /// A time is a [`Duration`](std::time::Duration) from the commit, or a [`SystemTime`]. The wall clock
 /// of the host's leader decides when it has come, so a clock that is wrong or jumps moves that time.
+/// If it is set back, or the next leader's is behind, a delay at worst starts again.
 /// A timer whose target is full waits for room. An armed timer is kept even if no one refers to it.
 ///
 /// ```
@@ -115,12 +116,19 @@ impl Tx {
     }
 
     fn delivery(&self, target: &impl Target, item: &impl Serialize, due: Due) -> Result<Delivery> {
-        Ok(Delivery { due, target: self.admit(target)?.var, item: self.encode(item)? })
+        Ok(Delivery {
+            schedule: due.into(),
+            target: self.admit(target)?.var,
+            item: self.encode(item)?,
+        })
     }
 
     pub(super) async fn due(&self, timer: VarId) -> Attempt<Option<SystemTime>> {
         let pending = self.core.pending(timer).await?;
-        Ok(pending.map(|delivery| delivery.due.resolve(SystemTime::now().into()).into()))
+        Ok(pending.map(|Delivery { schedule, .. }| match schedule.started {
+            WallTime(0) => schedule.start(SystemTime::now().into()).time().into(),
+            _ => schedule.time().into(),
+        }))
     }
 }
 

@@ -20,6 +20,7 @@ use tessel_wire::{HostId, Key, RequestId, Term, Timestamp, limits};
 
 use crate::gateway::ids::ParkId;
 use crate::gateway::transport::{Purpose, Transport};
+use crate::rules::Rule;
 use crate::{Time, timing};
 
 /// Up to this many readers of one key are woken all at once.
@@ -103,12 +104,19 @@ impl Waiters {
 struct Report {
     term: Term,
     version: Timestamp,
+    /// See [`Change::is_purged`].
+    is_purged: bool,
 }
 
 impl Report {
     /// Why the transaction that made this read should rerun, if it should.
     fn wake_reason(self, read: &mut Parked) -> Option<Reason> {
-        if self.version == read.version {
+        let is_same = match self.is_purged {
+            true if read.was_empty => Rule::PurgeSparesWhoSawNothing.kept(),
+            true => !Rule::PurgeWakesWhoSawValue.kept(),
+            false => self.version == read.version,
+        };
+        if is_same {
             read.unsure_in = None;
             None
         } else if read.unsure_in.is_some_and(|read_in| read_in < self.term) {
@@ -193,8 +201,12 @@ impl Watches {
     }
 
     /// Takes in a key's version, and returns the parks that it makes due.
-    pub fn report(&mut self, term: Term, &Change { key, version, .. }: &Change) -> Vec<Due> {
-        let report = Report { term, version };
+    pub fn report(
+        &mut self,
+        term: Term,
+        &Change { key, version, is_purged, .. }: &Change,
+    ) -> Vec<Due> {
+        let report = Report { term, version, is_purged };
         let Some(watch) = self.watches.get_mut(&key).filter(|watch| watch.report <= report) else {
             return Vec::new();
         };

@@ -85,7 +85,7 @@ impl Participant {
         let version = timestamp.max(self.clock.first());
         for (var, shape) in &proposal.part.creates {
             let shape = match shape {
-                Shape::Timer(cell) => Shape::Timer(self.resolve_delay(cell, step.now)),
+                Shape::Timer(cell) => Shape::Timer(self.start_delay(cell, step.now)),
                 other => other.clone(),
             };
             step.speculative.mutation(Mutation::Create(*var, shape, version));
@@ -134,7 +134,7 @@ impl Participant {
         let old = old.expect("a valid part writes to cells that exist");
         let content = match (write, &old.content) {
             (Write::Set(_, cell), _) if let Some(Variable::Timer(_)) = variable => {
-                Content::Value(self.resolve_delay(cell, step.now))
+                Content::Value(self.start_delay(cell, step.now))
             }
             (Write::Set(_, value), _) => Content::Value(value.clone()),
             (_, Content::Count(count)) => Content::Count(count.saturating_add(delta)),
@@ -142,6 +142,11 @@ impl Participant {
         };
         if content == old.content {
             return None;
+        }
+        if content.weight() == 0
+            && let Some(Variable::Table(..)) = variable
+        {
+            self.purger.on_emptied(key.var);
         }
         // Changes to a count may be decided out of the order of their timestamps.
         let version = timestamp.max(old.version.next());

@@ -7,6 +7,9 @@
 //!   and wait for any undecided transaction that has read or written the cell.
 //! - A timer does not fire before this leader's wall clock shows its due time.
 //!
+//! A delay that started by a clock far ahead of this one could take any time to end. Its firing only
+//! writes the cell again, which starts the delay afresh. So no timer is much further off than its delay.
+//!
 //! No one will ask about a firing, so it leaves no outcome. If it is lost with its leader, the timer
 //! is still armed at the next leader, which fires it again.
 
@@ -58,14 +61,13 @@ impl Participant {
         step: &mut Step,
     ) -> Result<Vec<Key>, Unfired> {
         let Firing { timer, target, .. } = firing;
-        let (due, _) = step.state().timers().get(timer).ok_or(Unfired::NotDue)?;
-        if self.wall_clock.read(step.now) < due.time && Rule::TimersWaitUntilDue.kept() {
-            return Err(Unfired::NotDue);
-        }
+        let now = self.wall_clock.read(step.now);
+        let armed = step.state().timers().get(timer).filter(|armed| armed.needs_firing(now));
+        let restarts = armed.ok_or(Unfired::NotDue)?.is_ahead(now);
         if !wake_dormant([timer, target].into_iter(), step) {
             return Err(Unfired::Busy);
         }
-        let proposal = self.propose(firing, step);
+        let proposal = self.propose(firing, restarts, step);
         let valid = self.validate(&proposal, policy, step).map_err(|obstacle| match obstacle {
             Obstacle::Wait(wait) => Unfired::Wait(wait),
             // The proposal was made from the state as it is, so only a full target can refuse it.
@@ -76,15 +78,27 @@ impl Participant {
         Ok(self.apply_part(&proposal, timestamp, step))
     }
 
-    fn propose(&self, Firing { timer, priority, .. }: Firing, step: &Step) -> Arc<Proposal> {
+    fn propose(
+        &self,
+        Firing { timer, priority, .. }: Firing,
+        restarts: bool,
+        step: &Step,
+    ) -> Arc<Proposal> {
         let (cell, state) = (timer.head(), step.state());
-        // Only a faulty client can name a target that is no bag or queue. Its item is dropped.
-        let put = (state.variable(timer).and_then(Variable::timer).and_then(Delivery::of))
-            .filter(|it| state.variable(it.target).and_then(Variable::items).is_some())
-            .map(|Delivery { target, item, .. }| Write::Put(target, item));
+        let empty = Write::Set(cell, Value::default());
+        let writes = match state.variable(timer).and_then(Variable::timer).and_then(Delivery::of) {
+            Some(delivery) if restarts => vec![Write::Set(cell, delivery.to_cell())],
+            Some(Delivery { target, item, .. })
+                if state.variable(target).and_then(Variable::items).is_some() =>
+            {
+                vec![empty, Write::Put(target, item)]
+            }
+            // Only a faulty client can name a target that is no bag or queue. Its item is dropped.
+            _ => vec![empty],
+        };
         let part = Part {
             conditions: vec![ReadCondition::Version(cell, state.version(cell))],
-            writes: [Write::Set(cell, Value::default())].into_iter().chain(put).collect(),
+            writes,
             ..Part::default()
         };
         Arc::new(Proposal {
@@ -97,10 +111,12 @@ impl Participant {
         })
     }
 
-    /// What to store when `cell` is written to a timer. A delay becomes a due time.
-    pub(super) fn resolve_delay(&self, cell: &Value, now: Time) -> Value {
-        let Some(delivery) = Delivery::of(cell) else { return cell.clone() };
-        let due = Due::At(delivery.due.resolve(self.wall_clock.read(now)));
-        Delivery { due, ..delivery }.to_cell()
+    /// What to store when `cell` is written to a timer. A delay starts now.
+    pub(super) fn start_delay(&self, cell: &Value, now: Time) -> Value {
+        let Some(delivery) = Delivery::of(cell).filter(|_| Rule::DelaysStartAtCommit.kept()) else {
+            return cell.clone();
+        };
+        let schedule = delivery.schedule.start(self.wall_clock.read(now));
+        Delivery { schedule, ..delivery }.to_cell()
     }
 }

@@ -25,6 +25,7 @@ mod intents;
 mod outbox;
 mod outcome;
 mod pause;
+mod purge;
 mod read;
 mod reclaim;
 mod recovery;
@@ -47,6 +48,7 @@ pub use self::intents::{Intents, Prepared};
 pub use self::outbox::Outbox;
 pub use self::outcome::Resolved;
 pub use self::pause::Pause;
+use self::purge::Purger;
 pub use self::read::{ReadPolicy, passes_unvoted};
 pub use self::reclaim::{wake_dormant, wake_dormant_for};
 pub use self::validate::{CommitPolicy, Objection, Obstacle};
@@ -78,6 +80,7 @@ pub struct Participant {
     unflushed_votes: VecDeque<(Position, TxId, Asker)>,
     outbox: Outbox,
     pause: Pause,
+    purger: Purger,
     /// No later than the earliest time at which an undecided transaction is due for recovery.
     recover_at: Time,
     /// When to look for old fences and batch records.
@@ -100,6 +103,7 @@ impl Participant {
             unflushed_votes: VecDeque::new(),
             outbox: Outbox::new(round),
             pause: Pause::default(),
+            purger: Purger::new(step.state()),
             recover_at: Time::NEVER,
             sweep_at: step.now,
             led_logged_at: step.now,
@@ -181,6 +185,7 @@ impl Participant {
     pub fn settle(&mut self, confirmed: u64, step: &Step) {
         let durable = step.speculative.durable();
         self.clock.settle(durable);
+        self.purger.settle(durable);
         self.outbox.release(durable, confirmed);
     }
 
@@ -212,6 +217,6 @@ impl Participant {
     }
 
     pub fn next_timer(&self) -> Time {
-        self.recover_at.min(self.sweep_at)
+        self.recover_at.min(self.sweep_at).min(self.purger.next_timer())
     }
 }

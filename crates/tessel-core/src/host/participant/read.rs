@@ -111,7 +111,9 @@ impl Participant {
                 Ok(Answer::Read { seen, clock, term })
             }
             Query::Extend { ref conditions, at } | Query::Confirm { ref conditions, at } => {
-                if !conditions.iter().all(|&it| self.holds_from(it, at, self.view(step))) {
+                if !conditions.iter().all(|&it| self.holds_from(it, at, self.view(step)))
+                    || self.is_overtaken_by_purge(conditions, at, step.state())
+                {
                     return Ok(Answer::Conflict);
                 }
                 for &condition in conditions.iter().filter(|_| Rule::ConfirmWaitsForIntents.kept())
@@ -190,7 +192,10 @@ impl Participant {
         let Some(cell) = view.state.cell(ask.key) else { return self.read_missing(ask.key) };
         let (found, since) = match self.read_inexactly(ask, cell, policy, view)? {
             Some(answer) => answer,
-            None => (self.read_exactly(ask, cell, policy, view)?, cell.version),
+            None => {
+                let found = self.read_exactly(ask, cell, policy, view)?;
+                (found, self.unchanged_since(ask.key, cell.version, view))
+            }
         };
         let durable = self.clock.is_durable(cell.version);
         Ok(Seen { found, version: cell.version, since, durable })

@@ -1,0 +1,251 @@
+//! Programs that arm, move and cancel timers, and work through a queue of jobs under leases. They run
+//! beside the others, on variables of their own, and write down [`Deed`]s.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use tessel_core::Time;
+use tessel_core::worker::{Error, Hold, Items, Lease, Stop, Tx, WorkQueue};
+use tessel_wire::{Content, Delivery, Due, HostId, Key, Shape, Value, VarId};
+
+use super::Context;
+use crate::check::timers::{self, Deed, MAX_TRIES, Ticket};
+use crate::check::{Promise, Verdict};
+use crate::dice::{Dice, ms, us};
+use crate::world::{Fault, World};
+
+const LONGEST_DELAY: Duration = ms(1500);
+/// No other program uses this element of a host's root array.
+const NAME: u64 = 100;
+
+/// The variables of these programs.
+pub struct Timetable {
+    /// A bag, a queue and a bounded bag on one host, and some timers there.
+    targets: [Items; 3],
+    timers: [VarId; 3],
+    jobs: WorkQueue,
+    /// A counter on any host, which some transactions add to so that they span hosts.
+    elsewhere: Key,
+    numbers: Cell<u64>,
+}
+
+/// What a task does next.
+#[derive(Clone, Copy)]
+enum Errand {
+    /// Arms a new timer, and keeps no reference to it.
+    Schedule(Items),
+    Arm(VarId, Items),
+    Move(VarId),
+    Cancel(VarId),
+    Receive(Items),
+    Submit,
+    Claim,
+    Extend(Lease, Ticket),
+    PutBack(Lease, Ticket),
+    Finish(Lease, Ticket),
+    Bury,
+}
+
+/// A lease that a task has claimed.
+type Held = (Lease, Ticket, Hold);
+
+impl Timetable {
+    /// Creates the variables, and names them.
+    pub fn create(world: &mut World, dice: &mut Dice) -> Verdict<Rc<Self>> {
+        let hosts = world.map().name_hosts.clone();
+        let (host, other) = (dice.pick(&hosts), dice.pick(&hosts));
+        let body = async move |tx: &Tx, _: &_| {
+            let (bag, bounded) = (Shape::Bag, Shape::BoundedBag { capacity: 2 });
+            let (queue, timer) = (Shape::Queue { capacity: None }, Shape::Timer(Value::default()));
+            let shapes = [bag, queue, bounded, timer.clone(), timer.clone(), timer];
+            let vars: Vec<_> = shapes.map(|it| tx.create(host, it)).into_iter().flatten().collect();
+            let jobs = WorkQueue::create(tx, host, MAX_TRIES)?;
+            let counter = tx.create(other, Shape::One(Content::Count(0)))?;
+            tx.write(name(host), Value::new(b"", [&vars[..], &[jobs.root, counter]].concat()))?;
+            Ok(Rc::new(Self {
+                targets: [Items::Bag(vars[0]), Items::Queue(vars[1]), Items::Bag(vars[2])],
+                timers: [vars[3], vars[4], vars[5]],
+                jobs,
+                elsewhere: counter.head(),
+                numbers: Cell::new(0),
+            }))
+        };
+        complete(world, 0, body)
+    }
+
+    /// Makes calls until `end`.
+    pub async fn task(self: Rc<Self>, context: Context, mut dice: Dice, end: Time) {
+        let mut held = None::<Held>;
+        while context.now() < end {
+            let errand = self.choose(held.as_ref(), &mut dice);
+            let (delay, spans) = (dice.span(us(200), LONGEST_DELAY), dice.chance(0.5));
+            let body = async |tx: &Tx, deeds: &RefCell<Vec<Deed>>| {
+                let claimed = self.run(tx, errand, delay, deeds).await?;
+                if spans {
+                    tx.add(self.elsewhere, 1)?;
+                }
+                Ok(claimed)
+            };
+            let result = context.call_with_deeds(body, dice.span(ms(2), ms(500))).await;
+            // A lease is kept after it has been extended, and sometimes just abandoned.
+            let keeps = matches!(errand, Errand::Extend(..));
+            held = result.flatten().or(held.filter(|_| keeps)).filter(|_| dice.chance(0.9));
+            let longest = if held.is_some() { 2 * delay } else { ms(60) };
+            context.sleep(dice.span(us(100), longest.min(end - context.now()).max(us(200)))).await;
+        }
+    }
+
+    /// Sets some node's wall clock, mostly to a wrong time.
+    pub fn set_a_clock(world: &mut World, dice: &mut Dice) {
+        const YEAR_MS: i64 = 365 * 24 * 3600 * 1000;
+        let ahead_ms = dice.pick(&[0, 300, 5000, YEAR_MS]) * dice.pick(&[-1, 1]);
+        world.inflict(Fault::SetWallClock(dice.pick(&world.nodes()), ahead_ms));
+    }
+
+    /// Takes all that is delivered until no timer should be left, judges the deeds, and drops the
+    /// name. No other call may be open or in doubt.
+    pub fn drain(self: &Rc<Self>, world: &mut World, auditor: usize) -> Verdict {
+        // A delay may have started again just now, and a clock within the tolerance adds to it.
+        let all_due = world.now() + 2 * LONGEST_DELAY + ms(3000);
+        let errands =
+            self.targets.map(Errand::Receive).into_iter().chain([Errand::Claim, Errand::Bury]);
+        loop {
+            let (is_last, before) = (world.now() > all_due, world.history().timer_deeds.len());
+            for errand in errands.clone() {
+                let this = self.clone();
+                complete(world, auditor, async move |tx: &Tx, deeds: &RefCell<Vec<Deed>>| {
+                    let run = async { this.run(tx, errand, Duration::ZERO, deeds).await.map(drop) };
+                    tx.or_else(run, async { Ok(()) }).await
+                })?;
+            }
+            let is_idle = world.history().timer_deeds.len() == before;
+            if is_idle && is_last || world.now() > all_due + ms(60_000) {
+                break;
+            }
+            world.run_for(ms(if is_idle { 500 } else { 20 }));
+        }
+        timers::check(&world.history(), &timers::facts(&world.history()))?;
+        let name = name(self.jobs.root.host);
+        complete(world, auditor, async move |tx: &Tx, _: &_| tx.write(name, Value::default()))
+    }
+
+    fn choose(&self, held: Option<&Held>, dice: &mut Dice) -> Errand {
+        let (timer, target) = (dice.pick(&self.timers), dice.pick(&self.targets));
+        match (held, dice.below(12)) {
+            (Some(&(lease, ticket, _)), 0..3) => Errand::Extend(lease, ticket),
+            (Some(&(lease, ticket, _)), 3..6) => Errand::PutBack(lease, ticket),
+            (Some(&(lease, ticket, _)), _) => Errand::Finish(lease, ticket),
+            (None, 0) => Errand::Schedule(target),
+            (None, 1 | 2) => Errand::Arm(timer, target),
+            (None, 3) => Errand::Move(timer),
+            (None, 4) => Errand::Cancel(timer),
+            (None, 5 | 6) => Errand::Receive(target),
+            (None, 7) => Errand::Submit,
+            (None, 8) => Errand::Bury,
+            (None, _) => Errand::Claim,
+        }
+    }
+
+    /// Returns the lease that it claimed, if any.
+    async fn run(
+        &self,
+        tx: &Tx,
+        errand: Errand,
+        delay: Duration,
+        deeds: &RefCell<Vec<Deed>>,
+    ) -> Result<Option<Held>, Stop> {
+        let note = |deed| deeds.borrow_mut().push(deed);
+        let item =
+            |cell: Option<Delivery>| cell.map(|it| Ticket { number: number(&it.item), tries: 0 });
+        let delivery = |target: Items| {
+            let (number, may_wait) = (self.fresh(), target == self.targets[2]);
+            note(Deed::Armed { ticket: Ticket { number, tries: 0 }, delay, may_wait });
+            let (Items::Bag(target) | Items::Queue(target)) = target;
+            Delivery { schedule: Due::After(delay).into(), target, item: value(number) }
+        };
+        let unless_lost = |result, ticket, deed| {
+            note(match result {
+                Ok(()) => deed,
+                Err(Stop::Error(Error::LeaseLost)) => Deed::Lost(ticket),
+                Err(stop) => return Err(stop),
+            });
+            Ok(())
+        };
+        match errand {
+            Errand::Schedule(target) => _ = tx.schedule(&delivery(target))?,
+            Errand::Arm(timer, target) => {
+                item(tx.pending(timer).await?).inspect(|&ticket| note(Deed::Cancelled(ticket)));
+                tx.arm(timer, &delivery(target))?;
+            }
+            Errand::Move(timer) => {
+                item(tx.pending(timer).await?).inspect(|&ticket| note(Deed::Moved(ticket, delay)));
+                tx.reschedule(timer, Due::After(delay)).await?;
+            }
+            Errand::Cancel(timer) => {
+                item(tx.cancel(timer).await?).into_iter().map(Deed::Cancelled).for_each(note)
+            }
+            Errand::Receive(target) => {
+                note(Deed::Received(Ticket { number: number(&tx.pop(target).await?), tries: 0 }));
+            }
+            Errand::Submit => {
+                let job = self.fresh();
+                self.jobs.put(tx, &value(job)).map(|()| note(Deed::Submitted(job)))?;
+            }
+            Errand::Claim => {
+                let claim = self.jobs.claim(tx, delay).await?;
+                let ticket = Ticket { number: number(&claim.job), tries: claim.tries };
+                if ticket.tries > 1 {
+                    note(Deed::Received(Ticket { tries: ticket.tries - 1, ..ticket }));
+                }
+                note(Deed::Armed { ticket, delay, may_wait: false });
+                return Ok(Some((claim.lease, ticket, tx.worker().hold(claim.lease.0))));
+            }
+            Errand::Extend(lease, ticket) => {
+                unless_lost(lease.extend(tx, delay).await, ticket, Deed::Moved(ticket, delay))?
+            }
+            Errand::PutBack(lease, ticket) => {
+                unless_lost(lease.put_back(tx, delay).await, ticket, Deed::Moved(ticket, delay))?
+            }
+            Errand::Finish(lease, ticket) => {
+                unless_lost(lease.finish(tx).await, ticket, Deed::Cancelled(ticket))?
+            }
+            Errand::Bury => {
+                note(Deed::Buried(number(&tx.pop(Items::Queue(self.jobs.dead_letters())).await?)))
+            }
+        }
+        Ok(None)
+    }
+
+    fn fresh(&self) -> u64 {
+        self.numbers.replace(self.numbers.get() + 1)
+    }
+}
+
+fn name(host: HostId) -> Key {
+    VarId::root(host).at(NAME)
+}
+
+fn value(number: u64) -> Value {
+    Value::from(&number.to_be_bytes()[..])
+}
+
+fn number(value: &Value) -> u64 {
+    u64::from_be_bytes(value.bytes().try_into().expect("an item is a number"))
+}
+
+/// Has `worker` run a transaction that must succeed.
+fn complete<T: 'static>(
+    world: &mut World,
+    worker: usize,
+    body: impl AsyncFn(&Tx, &RefCell<Vec<Deed>>) -> Result<T, Stop> + 'static,
+) -> Verdict<T> {
+    let ended = Rc::new(RefCell::new(None));
+    let result = ended.clone();
+    world.spawn(worker, async move |context| {
+        result.replace(Some(context.call_with_deeds(body, ms(20_000)).await));
+    });
+    world.run_until("a call on timers to end", |_| ended.borrow().is_some())?;
+    let failed = || Promise::Progress.broken("a call on timers failed in calm".into());
+    ended.take().flatten().map_or_else(failed, Ok)
+}

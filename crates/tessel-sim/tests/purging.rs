@@ -1,0 +1,121 @@
+//! Tables free their emptied elements, and no reader or parked call is misled by that.
+
+use std::time::Duration;
+
+use tessel_core::rules::Rule;
+use tessel_sim::Step::*;
+use tessel_sim::check::residue::Fences;
+use tessel_sim::check::{Promise, Verdict};
+use tessel_sim::model::SLOTS;
+use tessel_sim::{Comeback, Fault, World, ms};
+use tessel_wire::host::Request;
+use tessel_wire::{HostId, Key, NodeId, Shape, VarId};
+
+/// Every tombstone is purged within this long.
+const PURGED: Duration = ms(75_000);
+const ELSEWHERE: Key = VarId::root(HostId(2)).at(0);
+
+/// Tells a story about two slots of a table on host 1.
+fn tell(seed: u64, story: impl Fn(&mut World, [Key; 2]) -> Verdict) -> Verdict {
+    let mut world = World::ready(3, 3, seed)?;
+    let table = world.create(0, [Create(HostId(1), Shape::Table)])?[0];
+    story(&mut world, [0, 1].map(|nth| table.at(SLOTS.start + nth)))?;
+    world.judge(Fences::MayStay)
+}
+
+fn story_needs(rule: Rule, promise: Promise, story: impl Fn(&mut World, [Key; 2]) -> Verdict) {
+    for seed in 0..4 {
+        tell(seed, &story).unwrap_or_else(|it| panic!("with the rule on, seed {seed}: {it}"));
+        let verdict = rule.broken_in(|| tell(seed, &story));
+        assert!(
+            verdict.as_ref().is_err_and(|it| it.promise == promise),
+            "seed {seed}: {verdict:?}"
+        );
+    }
+}
+
+fn fill_and_empty(world: &mut World, slot: Key) -> Verdict {
+    world.complete(0, [Insert(slot)])?;
+    world.complete(0, [Remove(slot)]).map(drop)
+}
+
+fn restart(world: &mut World, node: NodeId) -> Verdict {
+    world.inflict(Fault::Kill(node));
+    world.run_for(ms(2000));
+    world.inflict(Fault::Restart(node, Comeback::Intact));
+    world.settle()
+}
+
+/// How many replicas still keep anything for the slot.
+fn keepers(world: &World, slot: Key) -> usize {
+    let state = |node| world.node(node).unwrap().state(slot.host()).unwrap().state();
+    let keeps = |&node: &NodeId| !state(node).table(slot.var).unwrap().is_unwritten(slot.index);
+    world.nodes().into_iter().filter(keeps).count()
+}
+
+#[test]
+fn every_replica_frees_what_was_removed_even_under_an_earlier_leader() {
+    let verdict = tell(0, |world, [removed, kept]| {
+        world.complete(0, [Insert(kept)])?;
+        fill_and_empty(world, removed)?;
+        restart(world, NodeId(1))?;
+        world.run_for(PURGED / 2);
+        assert_eq!(keepers(world, removed), 3);
+        world.run_for(PURGED / 2);
+        assert_eq!([removed, kept].map(|slot| keepers(world, slot)), [0, 3]);
+        fill_and_empty(world, removed)
+    });
+    verdict.unwrap();
+}
+
+/// The reader finds the slot empty. It is then paused on its way to a value that was there only while
+/// the slot was filled.
+#[test]
+fn empty_since_purge() {
+    story_needs(Rule::EmptySincePurge, Promise::Consistent, |world, [slot, _]| {
+        world.call(2, [Read(slot), Sleep(ms(50)), Read(ELSEWHERE)]);
+        world.run_for(ms(20));
+        world.complete(0, [Insert(slot), Set(ELSEWHERE)])?;
+        world.hold(|packet| matches!(packet.request(), Some(Request::Query(..))));
+        world.run_for(ms(40));
+        world.inflict(Fault::PauseWorker(2));
+        world.release();
+        world.run_for(ms(20));
+        world.complete(0, [Remove(slot), Set(ELSEWHERE)])?;
+        world.run_for(PURGED);
+        world.inflict(Fault::ResumeWorker(2));
+        Ok(())
+    });
+}
+
+/// The parked call hears nothing of the removal until its tombstone has gone.
+#[test]
+fn purge_wakes_who_saw_value() {
+    story_needs(Rule::PurgeWakesWhoSawValue, Promise::Woken, |world, [slot, _]| {
+        world.complete(0, [Insert(slot)])?;
+        world.call(2, [AwaitChange(slot)]);
+        world.run_for(ms(100));
+        world.inflict(Fault::PauseWorker(2));
+        world.inflict(Fault::Disconnect(2));
+        world.complete(0, [Remove(slot)])?;
+        world.run_for(PURGED);
+        world.inflict(Fault::ResumeWorker(2));
+        Ok(())
+    });
+}
+
+/// One call parks on a slot that was never written, and another on one whose tombstone goes.
+#[test]
+fn purge_spares_who_saw_nothing() {
+    story_needs(Rule::PurgeSparesWhoSawNothing, Promise::Woken, |world, [removed, unused]| {
+        world.call(2, [AwaitChange(unused)]);
+        fill_and_empty(world, removed)?;
+        world.call(2, [AwaitChange(removed)]);
+        world.run_for(PURGED);
+        // This one's node still has a report of the tombstone's version.
+        world.call(2, [AwaitChange(removed)]);
+        restart(world, NodeId(1))?;
+        world.run_for(ms(2000));
+        world.complete(0, [Insert(removed), Insert(unused)]).map(drop)
+    });
+}

@@ -1,0 +1,116 @@
+//! Timers and leases under seeded faults.
+
+use rayon::prelude::*;
+use tessel_core::Time;
+use tessel_core::rules::Rule;
+use tessel_sim::check::timers::{self, Deed, Fact, MAX_TRIES, Ticket};
+use tessel_sim::check::{Promise, Verdict};
+use tessel_sim::history::History;
+use tessel_sim::{Options, Probes, ms, run};
+use tessel_wire::Timestamp;
+
+const SEEDS: u64 = 1_000;
+
+fn with_timers() -> Options {
+    Options { timers: true, ..Options::default() }
+}
+
+#[test]
+fn seeds_with_timers_and_leases_keep_every_promise() {
+    let options = |seed| Options {
+        reshapes: seed % 4 == 1,
+        random_scheduler: seed % 4 == 2,
+        ..with_timers()
+    };
+    let reports: Vec<_> = (0..SEEDS).into_par_iter().map(|seed| run(seed, options(seed))).collect();
+    let mut probes = Probes::default();
+    for (seed, report) in reports.into_iter().enumerate() {
+        report.verdict.unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+        probes.merge(report.probes);
+    }
+    for path in
+        ["timer: cancelled", "timer: fired", "lease: finished", "lease: lost", "lease: dead letter"]
+    {
+        assert!(probes.0.contains_key(path), "no seed reached {path:?}");
+    }
+}
+
+/// Some seed must break a promise in a way that `evidence` describes, and only without the rule.
+fn seeds_need(rule: Rule, evidence: &str) {
+    let options = Options { broken: Some(rule), ..with_timers() };
+    let fails =
+        |&seed: &u64| run(seed, options).verdict.is_err_and(|it| it.evidence.contains(evidence));
+    let seed = (0..SEEDS).into_par_iter().find_any(fails).expect("no seed noticed");
+    run(seed, with_timers()).verdict.unwrap_or_else(|it| panic!("seed {seed}: {it}"));
+}
+
+const LOST: &str = "armed 1 times and ended 0";
+const DOUBLED: &str = "armed 1 times and ended 2";
+
+#[test]
+fn delays_start_at_commit() {
+    seeds_need(Rule::DelaysStartAtCommit, "fired early");
+}
+
+#[test]
+fn delays_restart() {
+    seeds_need(Rule::DelaysRestart, LOST);
+}
+
+#[test]
+fn firing_waits_for_intents() {
+    seeds_need(Rule::FiringWaitsForIntents, DOUBLED);
+}
+
+#[test]
+fn timers_are_inherited() {
+    seeds_need(Rule::TimersAreInherited, LOST);
+}
+
+#[test]
+fn armed_timers_are_roots() {
+    seeds_need(Rule::ArmedTimersAreRoots, LOST);
+}
+
+#[test]
+fn finish_needs_lease() {
+    seeds_need(Rule::FinishNeedsLease, DOUBLED);
+}
+
+#[test]
+fn last_try_is_dead_lettered() {
+    seeds_need(Rule::LastTryIsDeadLettered, "one try too many");
+}
+
+/// Each deed takes a millisecond, from the time in milliseconds that comes with it.
+fn judge(deeds: &[(u64, Deed)]) -> Verdict {
+    let fact = |&(at, deed): &(u64, Deed)| {
+        let began = Time(0) + ms(at);
+        Fact { deed, worker: 0, timestamp: Timestamp(at), began, known: began + ms(1) }
+    };
+    timers::check(&History::default(), &deeds.iter().map(fact).collect::<Vec<_>>())
+}
+
+#[test]
+fn the_checker_notices_what_no_rule_breaks() {
+    let broken = |deeds: &[(u64, Deed)]| judge(deeds).err().map(|violation| violation.promise);
+    let ticket = Ticket { number: 1, tries: 1 };
+    let (put, claim) =
+        ((0, Deed::Submitted(1)), (1, Deed::Armed { ticket, delay: ms(100), may_wait: false }));
+    assert_eq!(broken(&[put, claim, (2000, Deed::Cancelled(ticket))]), None);
+    assert_eq!(
+        broken(&[put, claim, (2200, Deed::Cancelled(ticket))]),
+        Some(Promise::Woken),
+        "late"
+    );
+    let lost_early = [put, claim, (50, Deed::Lost(ticket)), (60, Deed::Cancelled(ticket))];
+    assert_eq!(broken(&lost_early), Some(Promise::Woken));
+    assert_eq!(broken(&[put]), Some(Promise::Saved), "never claimed");
+    assert_eq!(broken(&[claim, (2, Deed::Cancelled(ticket))]), Some(Promise::Saved), "never put");
+    const { assert!(MAX_TRIES > 1) };
+    assert_eq!(
+        broken(&[put, claim, (200, Deed::Buried(1))]),
+        Some(Promise::Saved),
+        "tries were left"
+    );
+}
