@@ -33,6 +33,10 @@ pub enum Record {
     Offered(Offered),
     /// A worker's share of the round has ended. It may still claim and pick.
     Quiet,
+    /// A claim of this job will never be finished: its worker is dying, or has lost the lease.
+    Lapsed(Serial),
+    /// A worker with no call open is about to be killed. It has used this many serials.
+    Dying(u32),
     /// A worker has recorded all that it ever will.
     Stopped,
     /// The run cannot go on.
@@ -86,6 +90,8 @@ pub struct Timing {
 pub enum Deed {
     Submit(Serial, QueueId),
     Claim(Serial, HostIndex),
+    /// A claim of a job whose last lease ran out.
+    ClaimAgain(Serial, HostIndex),
     Pick(Serial, Vec<Change>),
     Move(Vec<Change>),
     Transfer(Vec<Change>),
@@ -190,7 +196,7 @@ impl Record {
             | Self::Lead(Lead { at, .. })
             | Self::Lost { noticed: at, .. } => shift(&mut [at]),
             Self::Ready | Self::Quiet | Self::Stopped | Self::Failed(_) => {}
-            Self::Offered(_) | Self::RoundTrip(_) => {}
+            Self::Offered(_) | Self::RoundTrip(_) | Self::Lapsed(_) | Self::Dying(_) => {}
         }
     }
 }
@@ -199,7 +205,7 @@ impl Deed {
     pub fn kind(&self) -> Kind {
         match self {
             Self::Submit(..) => Kind::Submit,
-            Self::Claim(..) => Kind::Claim,
+            Self::Claim(..) | Self::ClaimAgain(..) => Kind::Claim,
             Self::Pick(..) => Kind::Pick,
             Self::Move(_) => Kind::Move,
             Self::Transfer(_) => Kind::Transfer,
@@ -224,7 +230,10 @@ impl Deed {
 
     pub fn hosts(&self) -> Hosts {
         match *self {
-            Self::Submit(_, QueueId { host, .. }) | Self::Claim(_, host) | Self::Look(host) => {
+            Self::Submit(_, QueueId { host, .. })
+            | Self::Claim(_, host)
+            | Self::ClaimAgain(_, host)
+            | Self::Look(host) => {
                 smallvec![host]
             }
             // The one hot variable is on the first host.

@@ -4,12 +4,15 @@
 //! known outcome: one that is in doubt when the run stops is resolved first.
 
 use std::cell::{Cell, RefCell};
+use std::convert::Infallible;
+use std::future::pending;
 use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use rustix::process::{Signal, getpid, kill_process};
 use serde::{Deserialize, Serialize};
 use tessel::{Attempt, Error, Failure, Reason, Tessel, Tx};
 use tessel_torture::RunQueue;
@@ -71,6 +74,7 @@ struct Process {
     grain: Micros,
     /// What the open calls of each worker may take.
     backlog_bytes: u64,
+    used_serials: u32,
 }
 
 /// Thousands of runnable workers would otherwise leave a node on the same machine almost no CPU.
@@ -117,11 +121,25 @@ fn give_way(manner: Manner) -> std::io::Result<()> {
 }
 
 impl Process {
-    fn new(plan: Plan, &Assignment { manner, backlog_bytes, .. }: &Assignment) -> Self {
+    fn new(
+        plan: Plan,
+        &Assignment { manner, backlog_bytes, used_serials, .. }: &Assignment,
+    ) -> Self {
         let (records, written, urgent, round, stop) = Default::default();
         let grain = if matches!(manner, Manner::InTurn) { CROWD_GRAIN } else { 1 };
         let run_queue = RunQueue::of_this_thread();
-        Self { plan, records, written, urgent, round, stop, run_queue, grain, backlog_bytes }
+        Self {
+            plan,
+            records,
+            written,
+            urgent,
+            round,
+            stop,
+            run_queue,
+            grain,
+            backlog_bytes,
+            used_serials,
+        }
     }
 
     async fn obey(&self, mut from: OwnedReadHalf) -> Result<()> {
@@ -144,6 +162,9 @@ impl Process {
             let _ = timeout(until(next), self.urgent.notified()).await;
             let records = self.records.take();
             send(&mut to, &records).await?;
+            if records.iter().any(|record| matches!(record, Record::Dying(_))) {
+                kill_process(getpid(), Signal::KILL)?;
+            }
         }
     }
 
@@ -191,9 +212,11 @@ pub struct Worker {
 impl Worker {
     async fn connect(process: Rc<Process>, number: u32, seat: &Seat) -> Result<Self> {
         let tessel = seat.connect().await?;
-        let seed = process.plan.seed.rotate_left(32) ^ u64::from(number);
+        let serials = Cell::new(process.used_serials);
+        let seed =
+            (process.plan.seed ^ u64::from(serials.get())).rotate_left(32) ^ u64::from(number);
         let rng = RefCell::new(SmallRng::seed_from_u64(seed));
-        Ok(Self { number, tessel, process, rng, serials: Cell::new(0) })
+        Ok(Self { number, tessel, process, rng, serials })
     }
 
     pub fn configuration(&self) -> &Configuration {
@@ -218,6 +241,10 @@ impl Worker {
     /// Says that it is ready, and then plays each round that is ordered, until the run stops.
     pub async fn rounds(&self, play: impl AsyncFn(&Round) -> Result<()>) -> Result<()> {
         let mut rounds = self.process.round.subscribe();
+        // A replacement is sent its round at once, and may have been slower to connect.
+        if rounds.borrow().is_some() {
+            rounds.mark_changed();
+        }
         self.process.announce(Record::Ready);
         while self.process.stop.run_until_cancelled(rounds.changed()).await.is_some() {
             let round = rounds.borrow_and_update().clone().context("a round was ordered")?;
@@ -285,6 +312,12 @@ impl Worker {
             }
         };
         Ok((last.take().filter(|_| committed), Timing { ended: now(), ..timing.take() }))
+    }
+
+    /// Has this worker's process killed, once its records are sent. No call may be open.
+    pub async fn die(&self) -> Infallible {
+        self.process.announce(Record::Dying(self.serials.get()));
+        pending().await
     }
 
     pub fn record(&self, record: Record) {

@@ -85,6 +85,16 @@ fn dispatch_in_order() {
 }
 
 #[test]
+fn dispatch_with_leases_and_workers_that_are_killed() {
+    for flags in ["--leases", "--leases --rate 600"] {
+        let flags = format!("dispatch --bins 5000 --seconds 4 --deaths 1000 {flags}");
+        let result = passes_alone(&flags, "redelivered workers_killed");
+        assert!(result["workers_killed"].as_u64() > Some(0), "{result}");
+        assert!(result["redelivered"].as_u64() >= result["workers_killed"].as_u64(), "{result}");
+    }
+}
+
+#[test]
 fn dispatch_with_a_rush_queue() {
     for flags in ["--rush", "--rush --plain"] {
         passes_alone(&format!("dispatch --bins 5000 --seconds 2 {flags}"), "rush_p99_ms");

@@ -59,13 +59,15 @@ pub struct Configuration {
 }
 
 /// A worker process's part in the plan.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Assignment {
     pub workers: Vec<(u32, Seat)>,
     pub cores: Option<Vec<usize>>,
     pub manner: Manner,
     /// What the open calls of each of these workers may take.
     pub backlog_bytes: u64,
+    /// How many serials were used by the workers that this process replaces.
+    pub used_serials: u32,
 }
 
 /// How far a worker process gives way to others.

@@ -1,17 +1,21 @@
 //! The worker processes of one machine.
 
+use std::sync::Arc;
+
 use anyhow::{Context, Result};
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
 use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 
 use super::brood::Brood;
-use super::link::{frame, receive};
+use super::link::{frame, receive, send};
 use super::monitor::{count_packets, monitor};
 use super::{Assignment, Manner, Order, Plan, Post};
 use crate::Common;
+use crate::clock::now;
 use crate::layout::{Layout, is_crowded};
 use crate::record::Record;
 use crate::site::Seat;
@@ -20,8 +24,14 @@ use crate::site::Seat;
 #[derive(Default)]
 pub struct Team {
     broods: Vec<Brood>,
-    links: Vec<OwnedWriteHalf>,
+    links: Vec<Arc<Mutex<Link>>>,
     tasks: JoinSet<()>,
+}
+
+/// The way to one worker process, or to its replacement.
+struct Link {
+    to: OwnedWriteHalf,
+    last_order: Option<Order>,
 }
 
 impl Team {
@@ -58,7 +68,7 @@ impl Team {
         let assign = |(process, workers): (usize, &[_])| {
             let own = layout.map(|layout| vec![layout.core_of(process, processes)]);
             let cores = own.or(common.worker_cores.clone().map(|cores| cores.0));
-            Assignment { workers: workers.to_vec(), cores, manner, backlog_bytes }
+            Assignment { workers: workers.to_vec(), cores, manner, backlog_bytes, used_serials: 0 }
         };
         let mut assignments: Vec<_> =
             workers.chunks(common.workers_per_process).enumerate().map(assign).collect();
@@ -68,8 +78,9 @@ impl Team {
             cores: common.worker_cores.clone().map(|cores| cores.0),
             manner: Manner::Nice,
             backlog_bytes,
+            used_serials: 0,
         }));
-        let plan = frame(plan)?;
+        let plan = Arc::from(frame(plan)?);
         for assignments in assignments.chunks(if common.unrelated { 1 } else { usize::MAX }) {
             team.spawn(assignments, &plan, post).await.context(
                 "starting worker processes; --workers-per-process makes do with fewer of them",
@@ -78,40 +89,94 @@ impl Team {
         Ok(team)
     }
 
-    async fn spawn(&mut self, assignments: &[Assignment], plan: &[u8], post: &Post) -> Result<()> {
+    async fn spawn(
+        &mut self,
+        assignments: &[Assignment],
+        plan: &Arc<[u8]>,
+        post: &Post,
+    ) -> Result<()> {
         let brood = self.broods.push_mut(Brood::new()?);
         for assignment in assignments {
-            let link = brood.add()?;
-            link.set_nonblocking(true)?;
-            let (from, mut to) = UnixStream::from_std(link)?.into_split();
-            self.tasks.spawn(listen(from, assignment.workers.len(), post.clone()));
-            to.write_all(&[&frame(assignment)?, plan].concat()).await?;
-            self.links.push(to);
+            let (from, to) = fork(brood, assignment, plan).await?;
+            let link = self.links.push_mut(Arc::new(Mutex::new(Link { to, last_order: None })));
+            let (link, assignment, plan, post) =
+                (link.clone(), assignment.clone(), plan.clone(), post.clone());
+            self.tasks.spawn(async move {
+                if let Err(error) = attend(from, &link, assignment, &plan, &post).await {
+                    _ = post.send(vec![Record::Failed(format!("{error:#}"))]).await;
+                }
+            });
         }
         brood.complete()
     }
 
     pub async fn order(&mut self, order: &Order) -> Result<()> {
-        let order = frame(order)?;
-        for link in &mut self.links {
-            link.write_all(&order).await.context("a worker process has ended")?;
+        let framed = frame(order)?;
+        for link in &self.links {
+            let mut link = link.lock().await;
+            link.last_order = Some(order.clone());
+            // If the process has ended, `attend` replaces it or fails the run.
+            _ = link.to.write_all(&framed).await;
         }
         Ok(())
     }
 }
 
-/// Passes on a process's records until all its `workers` have stopped.
-async fn listen(mut from: OwnedReadHalf, mut workers: usize, post: Post) {
-    while workers > 0 {
-        let Ok(records) = receive::<Vec<Record>>(&mut from).await else {
-            let failure = Record::Failed("a worker process ended early".into());
-            return drop(post.send(vec![failure]).await);
-        };
-        workers -= records.iter().filter(|record| matches!(record, Record::Stopped)).count();
-        if post.send(records).await.is_err() {
-            return;
+async fn fork(
+    brood: &mut Brood,
+    assignment: &Assignment,
+    plan: &[u8],
+) -> Result<(OwnedReadHalf, OwnedWriteHalf)> {
+    let link = brood.add()?;
+    link.set_nonblocking(true)?;
+    let (from, mut to) = UnixStream::from_std(link)?.into_split();
+    to.write_all(&[&frame(assignment)?, plan].concat()).await?;
+    Ok((from, to))
+}
+
+/// Passes on a process's records until all its workers have stopped. A process that was meant to die
+/// is replaced, and the new one takes up what is left of the round.
+async fn attend(
+    mut from: OwnedReadHalf,
+    link: &Mutex<Link>,
+    mut assignment: Assignment,
+    plan: &[u8],
+    post: &Post,
+) -> Result<()> {
+    let mut replacement = None;
+    while let Some(used_serials) = listen(from, assignment.workers.len(), post).await? {
+        assignment.used_serials = used_serials;
+        let (mut link, brood) = (link.lock().await, replacement.insert(Brood::new()?));
+        (from, link.to) = fork(brood, &assignment, plan).await?;
+        brood.complete()?;
+        if let Some(mut order) = link.last_order.clone() {
+            if let Order::Run(round) = &mut order {
+                round.span.start = now().min(round.span.end);
+            }
+            send(&mut link.to, &order).await?;
         }
     }
+    Ok(())
+}
+
+/// Passes on records until all `workers` have stopped, or the process has died as it said it would.
+/// Returns how many serials it had used by then.
+async fn listen(mut from: OwnedReadHalf, mut workers: usize, post: &Post) -> Result<Option<u32>> {
+    let mut dying = None;
+    while workers > 0 {
+        let Ok(records) = receive::<Vec<Record>>(&mut from).await else {
+            return dying.context("a worker process ended early").map(Some);
+        };
+        for record in &records {
+            match *record {
+                Record::Stopped => workers -= 1,
+                Record::Dying(used_serials) => dying = Some(used_serials),
+                _ => {}
+            }
+        }
+        post.send(records).await?;
+    }
+    Ok(None)
 }
 
 /// Each process takes a socket, and the usual limit is 1,024.

@@ -31,6 +31,9 @@ struct Life {
     queue: Option<QueueId>,
     claims: u8,
     picks: u8,
+    /// How many of its leases lapsed, and how many claims followed those.
+    lapses: u8,
+    redeliveries: u8,
     /// When its submit was due.
     due: Micros,
     submit: Commit,
@@ -53,6 +56,11 @@ impl Ledger for Jobs {
                 (life.claims, life.claim) = (life.claims.saturating_add(1), commit);
                 serial
             }
+            Deed::ClaimAgain(serial, _) => {
+                let life = self.life(serial);
+                life.redeliveries = life.redeliveries.saturating_add(1);
+                return None;
+            }
             Deed::Pick(serial, _) => {
                 self.picked += 1;
                 let life = self.life(serial);
@@ -69,6 +77,11 @@ impl Ledger for Jobs {
 
     fn enter_park(&mut self, park: Park) {
         self.parks.push(park);
+    }
+
+    fn enter_lapse(&mut self, job: Serial) {
+        let life = self.life(job);
+        life.lapses = life.lapses.saturating_add(1);
     }
 
     fn is_settled(&self) -> bool {
@@ -96,11 +109,19 @@ impl Jobs {
         self.submitted
     }
 
+    pub fn redelivered(&self) -> u64 {
+        self.lives().map(|(_, life)| u64::from(life.redeliveries)).sum()
+    }
+
     pub fn check_once(&self) -> Check {
-        let faults = self.lives().filter_map(|(serial, &Life { queue, claims, picks, .. })| {
+        let faults = self.lives().filter_map(|(serial, life)| {
+            let Life { queue, claims, picks, lapses, redeliveries, .. } = *life;
             let submits = u8::from(queue.is_some());
-            (claims != submits || picks != submits).then(|| {
-                format!("job {serial} had {submits} submits, {claims} claims and {picks} picks")
+            (claims != submits || picks != submits || redeliveries != lapses).then(|| {
+                format!(
+                    "job {serial} had {submits} submits, {claims} claims and {picks} picks, \
+                     and was claimed {redeliveries} more times after {lapses} lapsed leases"
+                )
             })
         });
         Check::none_of("every job was claimed once and picked once", faults)
@@ -225,6 +246,16 @@ mod tests {
         ];
         for deeds in wrong {
             assert!(!after(deeds).check_once().ok(), "{deeds:?}");
+        }
+    }
+
+    #[test]
+    fn a_job_must_come_again_exactly_when_its_lease_has_lapsed() {
+        let again = Deed::ClaimAgain(JOB, 0);
+        let mut jobs = after(&[SUBMIT, CLAIM, again, PICK]);
+        for is_ok in [false, true, false] {
+            assert_eq!(jobs.check_once().ok(), is_ok);
+            jobs.enter_lapse(JOB);
         }
     }
 

@@ -13,7 +13,7 @@ use self::queue::Queue;
 pub(crate) use self::work::Work;
 use crate::clock::{Micros, in_ms, now};
 use crate::harness::{Harness, Ledger, Load, Tally, Wait};
-use crate::record::{Call, Kind, Park};
+use crate::record::{Call, Kind, Park, Serial};
 use crate::site::Site;
 pub use crate::warehouse::Skew;
 use crate::warehouse::{Bins, Picker, Shape, Stock};
@@ -44,6 +44,12 @@ pub struct Options {
     /// Send one job in 200 to a single rush queue, which every worker tries first
     #[arg(long)]
     pub rush: bool,
+    /// Claim each job under a lease, and kill and replace workers while they hold one
+    #[arg(long, conflicts_with_all = ["ordered", "burst", "flood", "workers_per_process"])]
+    pub leases: bool,
+    /// With --leases, how many workers in 1,000 are killed each second
+    #[arg(long, default_value_t = 1, value_name = "N", requires = "leases")]
+    pub deaths: u32,
     /// Kill the busiest node this far into the measured time
     #[arg(long, value_name = "SECONDS", conflicts_with = "address")]
     pub kill_at: Option<f64>,
@@ -160,6 +166,10 @@ impl<'a> Dispatch<'a> {
         report.set("skew", options.skew);
         report.set("variables", if options.plain { "plain" } else { "counters and bags" });
         report.set("ordered", options.ordered);
+        if options.leases {
+            report.set("redelivered", harness.ledger.jobs.redelivered());
+            report.set("workers_killed", harness.killed);
+        }
         if options.rush {
             let latency = harness.ledger.jobs.rush_latency(&tally.window, now());
             report.set("rush_jobs", latency.count());
@@ -204,6 +214,10 @@ impl Ledger for Books {
 
     fn enter_park(&mut self, park: Park) {
         self.jobs.enter_park(park);
+    }
+
+    fn enter_lapse(&mut self, job: Serial) {
+        self.jobs.enter_lapse(job);
     }
 
     fn is_settled(&self) -> bool {

@@ -1,11 +1,12 @@
 //! Jobs, and the queues that they wait in.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use tessel::{Attempt, Kind, TBag, TQueue, TVar, Tessel, Tx};
+use tessel::{Abort, Attempt, Claim, Kind, Lease, TBag, TQueue, TVar, TWorkQueue, Tessel, Tx};
 
 use super::Options;
 use crate::record::{Bin, Change, HostIndex, QueueId, Serial};
@@ -20,6 +21,9 @@ pub const OVERFLOW: u8 = QUEUES;
 pub const RUSH: QueueId = QueueId { host: 0, index: OVERFLOW + 1 };
 /// With `--ordered`, the most jobs that a queue holds.
 pub const CAPACITY: u64 = 256;
+/// With `--leases`, how long a claim lasts, and how many a job may have.
+const LEASE: Duration = Duration::from_secs(3);
+const MAX_TRIES: u32 = 100;
 
 /// An order to move `units` between two bins of one host.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -40,10 +44,19 @@ impl Job {
     }
 }
 
+/// A job that a worker has taken.
+pub struct Taken {
+    pub job: Job,
+    /// With `--leases`, its lease and its number of tries.
+    pub lease: Option<Lease>,
+    pub tries: u32,
+}
+
 pub enum Queue {
     Plain(TVar<VecDeque<Job>>),
     Bag(TBag<Job>),
     Ordered(TQueue<Job>),
+    Leased(TWorkQueue<Job>),
 }
 
 impl Queue {
@@ -53,6 +66,7 @@ impl Queue {
             let body = async |tx: &Tx| {
                 let tx = tx.on(host.id);
                 let create = |_| match options {
+                    Options { leases: true, .. } => tx.work_queue(MAX_TRIES).map(Self::Leased),
                     Options { ordered: true, .. } => tx.bounded_queue(CAPACITY).map(Self::Ordered),
                     Options { plain: true, .. } => tx.var(VecDeque::new()).map(Self::Plain),
                     _ => tx.bag().map(Self::Bag),
@@ -69,6 +83,7 @@ impl Queue {
         match self {
             Self::Plain(jobs) => jobs.id().to_string(),
             Self::Bag(jobs) => jobs.id().to_string(),
+            Self::Leased(jobs) => jobs.id().to_string(),
             Self::Ordered(jobs) => jobs.id().to_string(),
         }
     }
@@ -77,6 +92,7 @@ impl Queue {
         let handle = tessel.handle(id.parse()?)?;
         Ok(match handle.kind() {
             Kind::Bag => Self::Bag(handle.cast()?),
+            Kind::WorkQueue => Self::Leased(handle.cast()?),
             Kind::Queue => Self::Ordered(handle.cast()?),
             _ => Self::Plain(handle.cast()?),
         })
@@ -86,6 +102,7 @@ impl Queue {
     pub async fn put(&self, tx: &Tx, job: Job) -> Attempt<()> {
         match self {
             Self::Bag(jobs) => jobs.put(tx, job),
+            Self::Leased(jobs) => jobs.put(tx, job),
             Self::Ordered(jobs) => jobs.push(tx, job).await,
             Self::Plain(jobs) => {
                 let mut waiting = jobs.read(tx).await?;
@@ -96,16 +113,21 @@ impl Queue {
     }
 
     /// Retries while there is no job.
-    pub async fn take(&self, tx: &Tx) -> Attempt<Job> {
-        match self {
-            Self::Bag(jobs) => jobs.take(tx).await,
-            Self::Ordered(jobs) => jobs.pop(tx).await,
+    pub async fn take(&self, tx: &Tx) -> Attempt<Taken> {
+        let job = match self {
+            Self::Bag(jobs) => jobs.take(tx).await?,
+            Self::Ordered(jobs) => jobs.pop(tx).await?,
             Self::Plain(jobs) => {
                 let mut waiting = jobs.read(tx).await?;
                 let Some(job) = waiting.pop_front() else { return tx.retry() };
-                jobs.write(tx, waiting)?;
-                Ok(job)
+                jobs.write(tx, waiting).map(|()| job)?
             }
-        }
+            Self::Leased(jobs) => {
+                let Claim { job, tries, lease } = jobs.claim(tx, LEASE).await?;
+                let job = job.map_err(|undecodable| Abort::new(undecodable.0))?;
+                return Ok(Taken { job, lease: Some(lease), tries });
+            }
+        };
+        Ok(Taken { job, lease: None, tries: 1 })
     }
 }

@@ -5,18 +5,19 @@
 //! a submit costs a **credit** and a pick earns one. That bounds the backlog and keeps the mix.
 
 use std::cell::Cell;
+use std::future::pending;
 use std::rc::Rc;
 
 use anyhow::{Context, Result, ensure};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
-use tessel::{Attempt, TVar, Tx};
+use tessel::{Attempt, Error, Lease, TVar, Tx};
 use tokio::sync::Semaphore;
 use tokio::task::spawn_local;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::Options;
-use super::queue::{Job, OVERFLOW, QUEUES, Queue, RUSH};
+use super::queue::{Job, OVERFLOW, QUEUES, Queue, RUSH, Taken};
 use crate::arrivals::keep_open;
 use crate::clock::{Micros, SECOND, now, until};
 use crate::crew::{Configuration, Round};
@@ -38,6 +39,8 @@ pub struct Work {
     bins: Vec<String>,
     ask_first: bool,
     rush: bool,
+    /// The chance that a worker is killed in any one second.
+    death_rate: f64,
     queues: Vec<Vec<String>>,
     flood: usize,
     pub bystanders: u32,
@@ -50,6 +53,15 @@ enum Errand {
     Look(Vec<Bin>),
 }
 
+/// A worker is killed at the worst time for its job, just after claiming it. It first lets its errands
+/// end, so that the outcome of every call is known.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Fate {
+    Working,
+    DiesAtNextClaim,
+    Dying,
+}
+
 struct Post {
     worker: Rc<Worker>,
     picker: Picker,
@@ -59,6 +71,8 @@ struct Post {
     staffed: Vec<u8>,
     own: QueueId,
     rush: bool,
+    death_rate: f64,
+    fate: Cell<Fate>,
     hand: TVar<Option<Job>>,
     credits: Semaphore,
     /// How many calls it keeps open beside its share of the load.
@@ -76,7 +90,8 @@ impl Work {
     ) -> Self {
         let Options { ask_first, rush, flood, bystanders, .. } = *options;
         let queues = queues.iter().map(|queues| queues.iter().map(Queue::id).collect()).collect();
-        Self { picker, bins: bins.ids(), ask_first, rush, queues, flood, bystanders }
+        let death_rate = if options.leases { f64::from(options.deaths) / 1000.0 } else { 0.0 };
+        Self { picker, bins: bins.ids(), ask_first, rush, death_rate, queues, flood, bystanders }
     }
 
     pub async fn run(&self, worker: &Rc<Worker>) -> Result<()> {
@@ -90,12 +105,14 @@ impl Work {
             staffed: staffed(worker.configuration(), self.queues.len()),
             own: queue_of(worker.configuration(), worker.number),
             rush: self.rush,
+            death_rate: self.death_rate,
+            fate: Cell::new(Fate::Working),
             hand: tessel.var(None).await?,
             credits: Semaphore::new(0),
             flood: if worker.number == 0 { self.flood } else { 0 },
             waited_for_core: Cell::default(),
         });
-        let errands = worker.rounds(async |round| post.play(round).await);
+        let errands = worker.rounds(async |round| post.live(round).await);
         let serving = spawn_local(post.clone().serve());
         tokio::try_join!(Box::pin(errands), async { serving.await? }).map(drop)
     }
@@ -176,6 +193,25 @@ impl Post {
         &self.queues[usize::from(host)][usize::from(index)]
     }
 
+    /// Plays a round, unless the worker is killed first.
+    async fn live(&self, round: &Round) -> Result<()> {
+        if self.death_rate == 0.0 {
+            return self.play(round).await;
+        }
+        let seconds = -self.worker.draw(|rng| rng.random::<f64>()).ln() / self.death_rate;
+        let death = round.span.start.saturating_add((seconds * SECOND as f64) as Micros);
+        let span = round.span.start..death.min(round.span.end);
+        self.play(&Round { span, ..round.clone() }).await?;
+        if death < round.span.end {
+            self.fate.set(Fate::DiesAtNextClaim);
+            sleep(until(round.span.end)).await;
+            if self.fate.replace(Fate::Working) == Fate::Dying {
+                return pending().await;
+            }
+        }
+        Ok(())
+    }
+
     async fn play(&self, round: &Round) -> Result<()> {
         let (worker, picker) = (&*self.worker, &self.picker);
         self.waited_for_core.set(worker.waited_for_core());
@@ -239,14 +275,22 @@ impl Post {
 
     /// Claims and picks until the run stops.
     async fn serve(self: Rc<Self>) -> Result<()> {
-        while let Some(job) = self.claim().await? {
-            self.pick(job).await?;
+        while let Some(Taken { job, lease, .. }) = self.claim().await? {
+            if self.fate.get() == Fate::DiesAtNextClaim {
+                self.fate.set(Fate::Dying);
+                self.worker.record(Record::Lapsed(job.serial));
+                match self.worker.die().await {}
+            }
+            match lease {
+                Some(lease) => self.finish(job, &lease).await?,
+                None => self.pick(job).await?,
+            }
             self.credits.add_permits(1);
         }
         Ok(())
     }
 
-    async fn claim(&self) -> Result<Option<Job>> {
+    async fn claim(&self) -> Result<Option<Taken>> {
         let parked = Cell::new(None);
         let wake = || {
             if let Some(since) = parked.take().filter(|since| now() - since >= SECOND) {
@@ -262,13 +306,14 @@ impl Post {
             };
             tx.or_else(async |tx| self.take_in_hand(tx).await, park).await
         };
-        let (job, timing) = self.worker.call(now(), body).await?;
+        let (taken, timing) = self.worker.call(now(), body).await?;
         wake();
-        if let Some(job) = job {
-            let claim = Deed::Claim(job.serial, self.own.host);
+        if let Some(Taken { job, tries, .. }) = &taken {
+            let deed = if *tries == 1 { Deed::Claim } else { Deed::ClaimAgain };
+            let claim = deed(job.serial, self.own.host);
             self.worker.record_call(claim, Some(Outcome::Done), timing);
         }
-        Ok(job)
+        Ok(taken)
     }
 
     fn record_park(&self, since: Micros, until: Micros) {
@@ -278,7 +323,7 @@ impl Post {
         self.worker.record(Record::Parked(park));
     }
 
-    async fn take_in_hand(&self, tx: &Tx) -> Attempt<Job> {
+    async fn take_in_hand(&self, tx: &Tx) -> Attempt<Taken> {
         let own = self.queue(self.own.host, self.own.index);
         let overflow = self.queue(self.own.host, OVERFLOW);
         if let Queue::Plain(jobs) = own {
@@ -289,9 +334,28 @@ impl Post {
             tx.or_else(async |tx| own.take(tx).await, async |tx| overflow.take(tx).await).await
         };
         let rush = async |tx: &Tx| self.queue(RUSH.host, RUSH.index).take(tx).await;
-        let job = if self.rush { tx.or_else(rush, routine).await? } else { routine(tx).await? };
-        self.hand.write(tx, Some(job))?;
-        Ok(job)
+        let taken = if self.rush { tx.or_else(rush, routine).await? } else { routine(tx).await? };
+        // A lease is what remembers a job in hand, if there is one.
+        if taken.lease.is_none() {
+            self.hand.write(tx, Some(taken.job))?;
+        }
+        Ok(taken)
+    }
+
+    async fn finish(&self, job: Job, lease: &Lease) -> Result<()> {
+        let changes = job.changes(self.own.host);
+        let body = async |tx: &Tx| match tx.catch(async |tx| lease.finish(tx).await).await? {
+            Ok(()) => self.bins.try_change(tx, &changes).await.map(Some),
+            Err(Error::LeaseLost) => Ok(None),
+            Err(error) => Err(error.into()),
+        };
+        match self.worker.call(now(), body).await? {
+            (Some(None), _) => self.worker.record(Record::Lapsed(job.serial)),
+            (outcome, timing) => {
+                self.worker.record_call(Deed::Pick(job.serial, changes), outcome.flatten(), timing)
+            }
+        }
+        Ok(())
     }
 
     async fn pick(&self, claimed: Job) -> Result<()> {

@@ -17,7 +17,7 @@ pub use self::tally::Tally;
 use self::usage::Meter;
 use crate::clock::{MILLISECOND, Micros, SECOND, in_ms, now, until};
 use crate::crew::{Crew, Order, Round};
-use crate::record::{Call, HostIndex, Kind, Outcome, Park, Record};
+use crate::record::{Call, HostIndex, Kind, Outcome, Park, Record, Serial};
 use crate::site::{Site, median};
 use crate::worker::Work;
 use crate::{Burst, Common, Event, Observer, Report};
@@ -38,6 +38,8 @@ pub trait Ledger {
     fn enter(&mut self, call: &Call) -> Option<Wait>;
 
     fn enter_park(&mut self, _: Park) {}
+
+    fn enter_lapse(&mut self, _: Serial) {}
 
     /// Whether the calls entered leave workers nothing more to do.
     fn is_settled(&self) -> bool {
@@ -97,6 +99,8 @@ pub struct Harness<'a, L> {
     pub ledger: L,
     /// When the first round's warm-up began.
     pub load_began: Micros,
+    /// How many workers have been killed and replaced.
+    pub killed: u32,
     common: &'a Common,
     observer: Observer<'a>,
     tally: Tally,
@@ -132,6 +136,7 @@ impl<'a, L: Ledger> Harness<'a, L> {
             site,
             ledger,
             load_began: Micros::MAX,
+            killed: 0,
             common,
             observer,
             tally,
@@ -266,6 +271,8 @@ impl<'a, L: Ledger> Harness<'a, L> {
         match record {
             Record::Call(call) => self.enter_call(&call),
             Record::Parked(park) => self.ledger.enter_park(park),
+            Record::Lapsed(job) => self.ledger.enter_lapse(job),
+            Record::Dying(_) => self.killed += 1,
             Record::Light { due, ended } => {
                 let took = ended.map_or(self.slowest(), |ended| ended - due);
                 self.tally.time_light(due, took, ended.is_some());
