@@ -12,6 +12,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::PATIENCE;
 use crate::check::{Promise, Violation};
+use crate::desk::Visit;
 use crate::journal::{Job, Journal, Step, now};
 use crate::record::Closing;
 use crate::worker::{Client, Worker, persist};
@@ -112,6 +113,17 @@ impl<'a> Conductor<'a> {
         for chest in 0..CHESTS {
             let take = Job::Take { chests: vec![chest], wait: false, pass_on: None };
             while client.insist(0, &take).await.taken.is_some() {}
+        }
+        for (place, desk) in client.world.desks.iter().enumerate() {
+            let clear = async || {
+                let mut found = false;
+                for visit in Visit::clearing(place) {
+                    found |= client.insist(0, &Job::Desk(visit)).await.effect.is_some();
+                }
+                Ok(found)
+            };
+            // Whatever is still open is missing from the record, where the check finds it.
+            desk.drain(&client.tessel, clear).await?;
         }
         for era in 0..client.world.eras {
             let reads = client.world.keys(era).map(|key| Step { key, append: None });

@@ -12,6 +12,7 @@ use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use tessel::{NodeId, Reason};
 
+use crate::desk::{Effect, Visit};
 use crate::wreath::Deed;
 
 /// Nanoseconds, on the clock of [`now`] if it is an instant.
@@ -69,6 +70,7 @@ pub enum Job {
     Bump {
         long: bool,
     },
+    Desk(Visit),
 }
 
 /// Appends to a list, or else reads it.
@@ -101,6 +103,8 @@ pub struct Saw {
     /// A chest and an item.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub taken: Option<(usize, i64)>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub effect: Option<Effect>,
     /// Whether it ran to its end, and added one to its task's tally beside its other writes.
     pub tallied: bool,
     pub parked: bool,

@@ -7,6 +7,7 @@
 mod check;
 mod conductor;
 mod crew;
+mod desk;
 mod faults;
 mod flood;
 mod forker;

@@ -18,6 +18,7 @@ use tessel_launch::{Cluster, Plan};
 use tokio::runtime::Runtime;
 
 use crate::PATIENCE;
+use crate::desk::Visit;
 use crate::faults::disks;
 use crate::journal::{Nanos, now};
 use crate::worker::persist;
@@ -34,6 +35,8 @@ pub struct Backup {
 /// What a restored cluster holds.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Contents {
+    /// For each desk, how many more items and jobs had gone in than came out.
+    pub left_at_desks: Vec<i64>,
     /// By key, unless it is empty.
     pub lists: HashMap<u64, Vec<i64>>,
     pub balances: Vec<i64>,
@@ -138,7 +141,19 @@ async fn read(addresses: &[String], name: &str, processes: usize) -> Result<Cont
         balances: persist(async || tessel.atomically(balances).await).await?,
         tallies: world.read_tallies(&tessel, processes).await?,
         lists: HashMap::new(),
+        left_at_desks: Vec::new(),
     };
+    for (place, desk) in world.desks.iter().enumerate() {
+        let clear = async || {
+            let mut found = false;
+            for visit in Visit::clearing(place) {
+                let serve = async |tx: &tessel::Tx| desk.serve(tx, visit, &mut None).await;
+                found |= persist(async || tessel.atomically(serve).await).await?.is_some();
+            }
+            Ok(found)
+        };
+        contents.left_at_desks.push(desk.drain(&tessel, clear).await?);
+    }
     for era in 0..world.eras {
         let vars: Vec<_> = world.keys(era).map(|key| world.list(key)).collect::<Result<_, _>>()?;
         let lists = async || tessel.atomically(async |tx| tx.read_many(&vars).await).await;

@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use serde::{Deserialize, Serialize};
 use tessel::{Attempt, HostId, TArray, TBag, TCounter, TQueue, TVar, Tessel, Tx};
 
+use crate::desk::{DESKS, Desk};
 use crate::journal::{Nanos, SECOND};
 use crate::worker::persist;
 use crate::wreath::Hook;
@@ -26,8 +27,10 @@ pub const CAPACITY: u64 = 6;
 /// One of each kind of variable.
 pub const BELLS_PER_HOST: usize = 4;
 
-/// The most tasks that one process runs.
+/// How many tasks with a role one process runs. Its clerk comes after them.
 pub const TASKS: usize = 16;
+pub const CLERK: usize = TASKS;
+const TALLIES: usize = CLERK + 1;
 
 pub fn is_bag(chest: usize) -> bool {
     chest.is_multiple_of(3)
@@ -52,6 +55,7 @@ pub struct World {
     /// On each host, a counter for each task, which counts its commits.
     pub tallies: Vec<TArray<TCounter>>,
     pub hooks: Vec<Hook>,
+    pub desks: Vec<Desk>,
 }
 
 /// A variable of any kind, seen as a number: its value, or how many items it holds.
@@ -99,8 +103,11 @@ impl World {
             chests: each(CHESTS, chest)?,
             bells: each(hosts.len() * BELLS_PER_HOST, bell)?,
             hot: Cell::Var(on(0).var(0)?),
-            tallies: each(hosts.len(), |place| on(place).counters((processes * TASKS) as u64, 0))?,
+            tallies: each(hosts.len(), |place| {
+                on(place).counters((processes * TALLIES) as u64, 0)
+            })?,
             hooks: Hook::create_all(tx, hosts, name)?,
+            desks: each(DESKS, |place| Desk::create(tx, on(place).home(), on(place + 1).home()))?,
         })
     }
 
@@ -123,10 +130,10 @@ impl World {
     ) -> anyhow::Result<HashMap<(usize, usize), i64>> {
         let mut counts = HashMap::new();
         for tallies in &self.tallies {
-            let used: Vec<TCounter> = tallies.iter().take(processes * TASKS).collect();
+            let used: Vec<TCounter> = tallies.iter().take(processes * TALLIES).collect();
             let read = async || tessel.atomically(async |tx| tx.read_many(&used).await).await;
             for (place, count) in persist(read).await?.into_iter().enumerate() {
-                *counts.entry((place / TASKS, place % TASKS)).or_default() += count;
+                *counts.entry((place / TALLIES, place % TALLIES)).or_default() += count;
             }
         }
         Ok(counts)
@@ -135,7 +142,7 @@ impl World {
     /// A task's tally on the host of `cell`, so that tallying adds no host to a transaction.
     pub fn tally(&self, cell: &Cell, process: usize, task: usize) -> tessel::Result<TCounter> {
         let place = self.hosts.iter().position(|&host| host == cell.host()).expect("one of ours");
-        self.tallies[place].at((process * TASKS + task) as u64)
+        self.tallies[place].at((process * TALLIES + task) as u64)
     }
 }
 

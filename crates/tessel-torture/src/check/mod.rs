@@ -2,6 +2,7 @@
 
 mod bank;
 mod chests;
+mod desks;
 pub mod fates;
 mod health;
 pub mod history;
@@ -82,6 +83,7 @@ pub fn judge(record: &mut Record, findings: &mut Findings) -> Vec<Entry> {
     outside::adya(&history, findings);
     bank::check(record, findings);
     chests::check(record, findings);
+    desks::check(record, findings);
     hot::check(record, findings);
     restored::check(record, findings);
     wakes::check_causes(record, findings);

@@ -21,6 +21,10 @@ pub fn check(record: &Record, findings: &mut Findings) {
             findings.broke(Promise::P1, format!("a branch was restored as {branch:?}"));
         }
     }
+    if first.left_at_desks.iter().any(|&left| left != 0) {
+        let what = format!("restored timers lost or doubled items: {:?}", first.left_at_desks);
+        findings.broke(Promise::P1, what);
+    }
     check_tallies(record, restored, first, findings);
     check_lists(record, restored, first, findings);
 }

@@ -9,6 +9,7 @@ use tessel::{Abort, Attempt, Tx};
 use tokio::time::sleep;
 
 use super::Client;
+use crate::desk::Visit;
 use crate::journal::{Event, Job, Saw, Step, now};
 use crate::world::{self, ACCOUNTS, BRANCH_ACCOUNTS};
 
@@ -37,6 +38,7 @@ impl Body<'_> {
             &Job::Feint { bell, fails } => self.feint(tx, bell, fails).await,
             Job::Wait { bells } => self.wait(tx, bells).await,
             &Job::Bump { long } => self.bump(tx, long).await,
+            &Job::Desk(visit) => self.visit(tx, visit).await,
         }
     }
 
@@ -169,6 +171,15 @@ impl Body<'_> {
         self.client.must_halt.set(false);
         self.client.journal.write(&Event::Halted { at: now() });
         kill_process(getpid(), Signal::STOP).expect("a process may signal itself");
+    }
+
+    async fn visit(self, tx: &Tx, visit: Visit) -> Attempt<()> {
+        let (desk, mut lease) =
+            (&self.client.world.desks[visit.desk], self.client.lease.borrow().clone());
+        let effect = desk.serve(tx, visit, &mut lease).await?;
+        self.client.lease.replace(lease);
+        self.saw.borrow_mut().effect = effect;
+        self.tally(tx, &world::Cell::Counter(desk.opened[visit.side].clone()))
     }
 
     async fn count(self, tx: &Tx, cell: &world::Cell) -> Attempt<()> {

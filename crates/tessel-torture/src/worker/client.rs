@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::future::pending;
 
-use tessel::{DoubtId, Error, Failure, Outcome, Tessel, Tx};
+use tessel::{DoubtId, Error, Failure, Lease, Outcome, Tessel, Tx};
 
 use super::bodies::Body;
 use crate::journal::{Attempt, Ending, Event, Job, Journal, Nanos, Saw, now};
@@ -16,6 +16,8 @@ pub struct Client {
     pub process: usize,
     /// Set when the process is to stop itself the next time it holds the hot variable's turn.
     pub must_halt: Cell<bool>,
+    /// The lease of the last attempt that claimed a job.
+    pub lease: RefCell<Option<Lease>>,
 }
 
 /// Writes an attempt down however it ends, even if a deadline drops it halfway.
@@ -39,7 +41,14 @@ impl Drop for Witness<'_> {
 
 impl Client {
     pub fn new(tessel: Tessel, world: World, journal: Journal, process: usize) -> Self {
-        Self { tessel, world, journal, process, must_halt: Cell::new(false) }
+        Self {
+            tessel,
+            world,
+            journal,
+            process,
+            must_halt: Cell::new(false),
+            lease: RefCell::default(),
+        }
     }
 
     /// Runs `job` until it ends or `stop` does. Returns what its last attempt saw, too.

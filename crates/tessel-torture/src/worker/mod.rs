@@ -4,6 +4,7 @@
 //! can park are then cancelled, and all others must end by themselves.
 
 mod bodies;
+mod clerk;
 mod client;
 mod florist;
 mod roles;
@@ -17,7 +18,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures_util::future::{try_join, try_join_all};
+use futures_util::future::{try_join_all, try_join3};
 use tessel::{Error, TVar, Tessel};
 use tokio::select;
 use tokio::sync::{mpsc, watch};
@@ -76,7 +77,7 @@ impl Worker {
         let tasks = (0..TASKS).map(|task| self.task(&client, task, finish));
         let florist = Florist::new(self, &client).run(finish);
         select! {
-            ended = try_join(try_join_all(tasks), florist) => ended.map(drop)?,
+            ended = try_join3(try_join_all(tasks), florist, clerk::run(self, &client, finish)) => ended.map(drop)?,
             failed = self.resolve_for_others(&client) => failed?,
             () = attend(&client, halts) => {}
         }

@@ -1,5 +1,6 @@
 //! Each check, on a small record that is sound and on one with a planted fault. Times are in ms.
 
+mod desks;
 mod overloaded;
 mod reclaiming;
 mod restoring;

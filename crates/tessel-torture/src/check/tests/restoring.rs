@@ -10,7 +10,12 @@ fn appending(ms: Range<u64>, element: i64) -> Call {
 
 fn holding(first: &[i64], second: &[i64]) -> Contents {
     let lists = [(0, first.to_vec()), (1, second.to_vec())].into();
-    Contents { lists, balances: vec![100; 3], tallies: [((1, 1), 1)].into() }
+    Contents {
+        lists,
+        balances: vec![100; 3],
+        tallies: [((1, 1), 1)].into(),
+        left_at_desks: vec![0],
+    }
 }
 
 fn verdict(readings: Vec<Contents>) -> Vec<Promise> {
@@ -37,6 +42,7 @@ fn a_restore_that_loses_splits_or_invents_a_call_is_caught() {
         holding(&[1, 2, 3], &[1, 2, 3]),
         holding(&[1, 9], &[1]),
         Contents { balances: vec![100, 100, 99], ..sound() },
+        Contents { left_at_desks: vec![1], ..sound() },
         Contents { tallies: [].into(), ..sound() },
         Contents { tallies: [((1, 1), 2)].into(), ..sound() },
     ] {

@@ -1,0 +1,110 @@
+//! Timers and leases lose nothing and double nothing (P1, P2), whatever the clocks do.
+//!
+//! Each item that a timer was armed with is received or cancelled, once. Each job is claimed with one
+//! try after another, and ends once: finished by its last claim, or buried after its last try. A lease
+//! that was reported lost, or whose job was claimed again, does nothing more.
+
+use std::collections::BTreeMap;
+
+use super::{Findings, Promise};
+use crate::desk::{Effect, MAX_TRIES, Ticket};
+use crate::record::{Call, Record};
+
+type Life<'a> = Vec<(Effect, &'a Call)>;
+
+pub fn check(record: &Record, findings: &mut Findings) {
+    // The last reading clears every desk.
+    if record.closing.is_none() {
+        return;
+    }
+    let (mut items, mut jobs) = (BTreeMap::<_, Life>::new(), BTreeMap::<_, Life>::new());
+    for call in record.committed() {
+        use Effect::*;
+        let Some(effect) = call.saw().effect else { continue };
+        let life = match effect {
+            Armed(item) | Cancelled(item) | Received(item) => items.entry(item),
+            Submitted(job) | Buried(job) => jobs.entry(job),
+            Claimed(it) | Extended(it) | PutBack(it) | Finished(it) | Lost(it) => {
+                jobs.entry(it.job)
+            }
+        };
+        life.or_default().push((effect, call));
+        match effect {
+            Received(_) => findings.count("timers_fired"),
+            Cancelled(_) => findings.count("timers_cancelled"),
+            Finished(_) => findings.count("leases_finished"),
+            Lost(_) => findings.count("leases_lost"),
+            Buried(_) => findings.count("dead_letters"),
+            _ => {}
+        }
+    }
+    let faults = (items.iter().map(|(item, life)| ("item", item, life, check_item(life))))
+        .chain(jobs.iter().map(|(job, life)| ("job", job, life, check_job(life))));
+    for (kind, number, life, result) in faults {
+        if let Err((promise, what)) = result {
+            let life: Vec<_> =
+                life.iter().map(|(effect, call)| format!("{effect:?} by {call}")).collect();
+            findings.broke(promise, format!("{kind} {number} {what}: {}", life.join("; ")));
+        }
+    }
+}
+
+type Verdict = Result<(), (Promise, &'static str)>;
+
+fn require(holds: bool, promise: Promise, otherwise: &'static str) -> Verdict {
+    if holds { Ok(()) } else { Err((promise, otherwise)) }
+}
+
+fn count(life: &Life, is: impl Fn(Effect) -> bool) -> usize {
+    life.iter().filter(|(effect, _)| is(*effect)).count()
+}
+
+fn begins_and_ends_once(begun: usize, ended: usize) -> Verdict {
+    require(begun == 1, Promise::P2, "was invented")?;
+    require(ended > 0, Promise::P1, "was lost")?;
+    require(ended == 1, Promise::P2, "ended twice")
+}
+
+fn check_item(life: &Life) -> Verdict {
+    let armed = count(life, |effect| matches!(effect, Effect::Armed(_)));
+    begins_and_ends_once(armed, life.len() - armed)
+}
+
+fn check_job(life: &Life) -> Verdict {
+    use Effect::*;
+    let ended = count(life, |effect| matches!(effect, Finished(_) | Buried(_)));
+    begins_and_ends_once(count(life, |effect| matches!(effect, Submitted(_))), ended)?;
+    let tries =
+        |&(effect, _): &(Effect, _)| if let Claimed(it) = effect { Some(it.tries) } else { None };
+    let mut tries: Vec<_> = life.iter().filter_map(tries).collect();
+    tries.sort_unstable();
+    let last = tries.len() as u32;
+    require(
+        last <= MAX_TRIES && tries.into_iter().eq(1..=last),
+        Promise::P2,
+        "had the wrong tries",
+    )?;
+    for &(effect, call) in life {
+        let is_over = |Ticket { tries, .. }| {
+            life.iter().filter(|(_, other)| other.known < call.start).any(|&(earlier, _)| {
+                match earlier {
+                    Claimed(it) => it.tries > tries,
+                    PutBack(it) | Lost(it) => it.tries == tries,
+                    Finished(_) | Buried(_) => true,
+                    _ => false,
+                }
+            })
+        };
+        match effect {
+            Buried(_) => require(last == MAX_TRIES, Promise::P2, "was buried with tries left")?,
+            Finished(it) if it.tries != last => {
+                return Err((Promise::P2, "was finished, and claimed again"));
+            }
+            Extended(it) | PutBack(it) | Finished(it) => {
+                require(!is_over(it), Promise::P2, "had a lease that came back")?
+            }
+            _ => {}
+        }
+    }
+    Ok(())
+}
