@@ -9,8 +9,5 @@ fn main() -> io::Result<()> {
     let blocks = readme.split("```rust\n").skip(1).filter_map(|rest| rest.split("```").next());
     let code = blocks.collect::<String>().replace("\"127.0.0.1:7400\"", "address");
     let folder = env::var_os("OUT_DIR").expect("cargo sets it");
-    fs::write(
-        Path::new(&folder).join("readme.rs"),
-        format!("async |address: &str| {{\n{code}Ok(())\n}}"),
-    )
+    fs::write(Path::new(&folder).join("readme.rs"), format!("async |address: &str| {{\n{code}}}"))
 }

@@ -1,7 +1,9 @@
-//! Runs the README's Rust as it is written, but for the address, on a warehouse with one job.
+//! Runs the README's Rust as it is written, but for the address, on a dock with three jobs.
+
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tessel::{NodeOptions, Result, TBag, TCounter, Tessel};
+use tessel::{Error, NodeOptions, Result, TCounter, TWorkQueue, Tessel, Tx};
 
 #[derive(Serialize, Deserialize)]
 struct Job {
@@ -15,18 +17,30 @@ async fn run(readme: impl AsyncFn(&str) -> Result<()>, address: &str) -> Result<
 }
 
 #[tokio::test]
-async fn the_readme_claims_a_job_and_moves_its_stock() -> Result<()> {
+async fn the_readme_moves_a_jobs_stock_past_one_that_is_garbled_and_one_that_is_short() -> Result<()>
+{
     let folder = tempfile::tempdir().unwrap();
     let node = NodeOptions::new(folder.path()).listen("127.0.0.1:0").open().await?;
-    let (rush, routine): (TBag<Job>, TBag<Job>) = (node.bag().await?, node.bag().await?);
+    let (rush, routine) = (node.work_queue::<String>(3).await?, node.work_queue::<Job>(3).await?);
     node.register("dock-7/rush", &rush).await?;
     node.register("dock-7/routine", &routine).await?;
-    let job = Job { from: node.counter(10).await?, to: node.counter(0).await?, count: 3 };
-    node.atomically(async |tx| routine.put(tx, &job)).await?;
+    let (from, to) = (node.counter(10).await?, node.counter(0).await?);
+    let job = |count| Job { from: from.clone(), to: to.clone(), count };
+    let put = async |tx: &Tx| {
+        rush.put(tx, "no job".to_owned())?;
+        routine.put(tx, job(11))?;
+        routine.put(tx, job(3))
+    };
+    node.atomically(put).await?;
 
-    run(include!(concat!(env!("OUT_DIR"), "/readme.rs")), &node.address().unwrap()).await?;
-
-    let stock = node.atomically(async |tx| tx.read_many([&job.from, &job.to]).await).await?;
-    assert_eq!(stock, [7, 3]);
+    let address = node.address().unwrap();
+    let moved = node.atomically(async |tx| {
+        tx.check(to.get(tx).await? > 0)?;
+        tx.read_many([&from, &to]).await
+    });
+    tokio::select! {
+        ended = run(include!(concat!(env!("OUT_DIR"), "/readme.rs")), &address) => panic!("{ended:?}"),
+        stock = moved => assert_eq!(stock?, [7, 3]),
+    }
     Ok(())
 }

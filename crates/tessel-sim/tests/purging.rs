@@ -119,3 +119,19 @@ fn purge_spares_who_saw_nothing() {
         world.complete(0, [Insert(removed), Insert(unused)]).map(drop)
     });
 }
+
+/// Another slot's tombstone is purged during each of the reader's attempts, until they are kept longer.
+#[test]
+fn a_reader_that_is_slower_than_purging_still_finishes() {
+    let verdict = tell(0, |world, [busy, unused]| {
+        let reader = world.call(2, [Read(unused), Sleep(2 * PURGED), Read(ELSEWHERE)]);
+        for _ in 0..10 {
+            fill_and_empty(world, busy)?;
+            world.run_for(PURGED);
+        }
+        let call = &world.history().calls[reader];
+        assert!(call.end.is_some() && call.attempts.len() > 1, "{call:?}");
+        Ok(())
+    });
+    verdict.unwrap();
+}

@@ -358,3 +358,49 @@ fn so_are_the_large_commits_that_waited_for_one_intent() {
     }
     b.expect_small_entries_after(1..=1);
 }
+
+/// A leader that takes over an empty bag, and `count` timers that are due to fill it.
+fn with_due_timers(bag: Shape, count: u32) -> (Bench, Vec<VarId>) {
+    let mut b = Bench::new();
+    let timers: Vec<_> = (0..count).map(|nth| VarId { serial: 100 + nth, ..BAG.var }).collect();
+    let schedule = Due::At(WallTime(10_000)).into();
+    let cell = Delivery { schedule, target: BAG.var, item: Value::default() }.to_cell();
+    b.speculative.mutation(Mutation::Create(BAG.var, bag, Timestamp(1)));
+    for &timer in &timers {
+        b.speculative.mutation(Mutation::Create(timer, Shape::Timer(cell.clone()), Timestamp(1)));
+    }
+    b.leader =
+        Leader::new(HOST, Term(2), 0, &mut Step { speculative: &mut b.speculative, now: b.now });
+    (b, timers)
+}
+
+fn items_in_bag(b: &Bench) -> usize {
+    b.speculative.state().variable(BAG.var).unwrap().items().unwrap().items.len()
+}
+
+#[test]
+fn a_timer_whose_cancellation_is_undecided_holds_up_no_other() {
+    let (mut b, timers) = with_due_timers(Shape::Bag, 3);
+    b.prepare(2, Write::Set(timers[0].head(), Value::default()));
+    b.wait_ms(20);
+    assert_eq!(items_in_bag(&b), 2);
+    b.decide(2);
+    assert_eq!((items_in_bag(&b), b.leader.status().waiting), (2, 0));
+}
+
+#[test]
+fn one_firing_waits_at_a_full_target_however_many_timers_are_due() {
+    let (mut b, _) = with_due_timers(Shape::BoundedBag { capacity: 2 }, 5000);
+    b.wait_ms(50);
+    assert_eq!((items_in_bag(&b), b.leader.status().waiting), (2, 1));
+    assert!(b.leader.next_timer() > b.now);
+}
+
+#[test]
+fn a_crowd_of_timers_fires_in_slices() {
+    let (mut b, _) = with_due_timers(Shape::Bag, 5000);
+    b.wait_ms(11);
+    assert!((1..1000).contains(&items_in_bag(&b)));
+    b.wait_ms(50);
+    assert_eq!(items_in_bag(&b), 5000);
+}

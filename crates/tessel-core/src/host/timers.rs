@@ -24,7 +24,7 @@ use crate::state::{Armed, Deadline, Position, SpeculativeState, State};
 use crate::{Time, WallClock, timing};
 
 /// A slice ends after this many attempts, or once it has logged this many bytes.
-pub const SLICE_FIRINGS: usize = 256;
+const SLICE_FIRINGS: usize = 256;
 const SLICE_BYTES: usize = 256 << 10;
 const MAX_UNFLUSHED_SLICES: usize = 2;
 /// How many due timers one slice takes from the index.
