@@ -17,6 +17,7 @@ the wrong guesses. Figures are of the commit and the machine that the entry name
 | [membership](membership.md) | moving copies while that is so |
 | [backup](backup.md) | one state of a running cluster, and seeing inside a node |
 | [divergence](divergence.md) | old folders after a restore, and comparing the replicas' states |
+| [timers](timers.md) | timers as variables, leases on them, clocks that jump, and maps that free what is removed |
 | [security](security.md) | TLS, and forged ids and stamps |
 
 | around them | |
