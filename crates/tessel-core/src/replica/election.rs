@@ -23,7 +23,8 @@ use crate::timing;
 /// A follower stands after this much silence from its leader: 250 to 300 ms. It waits longer by as
 /// much as the failure detector's timeout has risen, so that load alone moves no lead.
 pub const ELECTION_TIMEOUT_TICKS: usize = timing::ELECTION_TICKS as usize;
-/// Until this much, it backs no one else. One less, since replicas tick out of step.
+/// Until this much, it backs no one else. One less, since replicas tick out of step. This rises with
+/// the timeout, so a spare, whose silence begins earlier, cannot depose a leader by itself.
 const LEADER_LEASE_TICKS: usize = ELECTION_TIMEOUT_TICKS - 1;
 /// How long a candidate waits for votes at first. Slow disks and links need the doublings.
 const CANDIDATE_TICKS: usize = 3;
@@ -126,7 +127,12 @@ impl Replica {
         // Encouraging both the others, and then casting no vote, would split theirs.
         let cannot_vote =
             kind == ElectionKind::PreVote && self.writer.stalled_ticks() >= STALL_TICKS;
-        if cannot_vote || !self.rejoin.may_back(end) {
+        // Raft makes the same check, but its lease is fixed.
+        let is_loyal = kind == ElectionKind::PreVote
+            && term > self.term()
+            && self.leader().is_some()
+            && !self.is_unattached();
+        if cannot_vote || is_loyal || !self.rejoin.may_back(end) {
             return;
         }
         let better = (self.end(), Reverse(self.rank(self.me))) > (end, Reverse(self.rank(from)));
@@ -161,8 +167,9 @@ impl Replica {
     fn is_unattached(&self) -> bool {
         let backs_another = codec::node(self.raft.vote).is_some_and(|node| node != self.me);
         let attached = self.leader().is_some() || backs_another;
+        let lease_ticks = LEADER_LEASE_TICKS + self.timeout_ticks - ELECTION_TIMEOUT_TICKS;
         match self.raft.state {
-            StateRole::Follower => !attached || self.raft.election_elapsed >= LEADER_LEASE_TICKS,
+            StateRole::Follower => !attached || self.raft.election_elapsed >= lease_ticks,
             StateRole::PreCandidate => true,
             StateRole::Candidate | StateRole::Leader => false,
         }

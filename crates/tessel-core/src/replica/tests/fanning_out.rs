@@ -7,6 +7,7 @@ use super::group::{Group, Packet};
 use super::leading::body;
 use super::{A, B, C};
 use crate::replica::SIZES;
+use crate::timing;
 
 /// A leader that has measured its round trips, and whose appends are of the usual size.
 pub fn measured(seed: u64) -> Group {
@@ -98,5 +99,21 @@ fn a_spare_takes_over_without_losing_what_it_was_never_sent() {
         group.crash(B + C - survivor, 0);
         [A, B + C - survivor].into_iter().for_each(|member| group.restart(member));
         group.converge();
+    }
+}
+
+#[test]
+fn under_load_a_spare_does_not_depose_a_leader_that_stalls_for_less_than_the_timeout() {
+    for seed in 0..100 {
+        let mut group = measured(seed);
+        // A follower now waits for 400 to 450 ms.
+        [A, B, C].into_iter().for_each(|it| group.replica(it).set_timeout(timing::MAX_TIMEOUT));
+        let term = group.replica(A).term();
+        write_often(&mut group, 20);
+        group.machines[A].paused = true;
+        group.run(330);
+        group.machines[A].paused = false;
+        group.converge();
+        assert_eq!(group.replica(A).term(), term, "seed {seed}");
     }
 }
