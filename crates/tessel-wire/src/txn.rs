@@ -13,21 +13,30 @@ bitflags::bitflags! {
     pub struct Access: u8 {
         /// Relies on exactly what is there.
         const READ = 1;
-        /// Changes a count by some amount, or relies on it staying within bounds.
+        /// Changes a count by some amount.
         const CHANGE = 2;
         /// Adds to the back of a queue.
         const PUSH = 4;
         /// Removes from the front of a queue.
         const POP = 8;
+        /// Relies on a count staying within bounds. Escrow decides which changes that allows.
+        const BOUND = 16;
         /// Excludes everyone else.
         const WRITE = Self::READ.bits() | Self::CHANGE.bits();
     }
 }
 
 impl Access {
+    /// Whether the access changes its key.
+    pub fn is_change(self) -> bool {
+        self.intersects(Self::CHANGE | Self::PUSH | Self::POP)
+    }
+
     /// Whether the two accesses fail to commute.
     pub fn conflicts_with(self, other: Self) -> bool {
-        let disturbs = |a: Self, b: Self| a.contains(Self::READ) && b.intersects(!Self::READ);
+        let disturbs = |a: Self, b: Self| {
+            (a.contains(Self::READ) && b.is_change()) || (a.contains(Self::WRITE) && !b.is_empty())
+        };
         disturbs(self, other)
             || disturbs(other, self)
             || (self & other).intersects(Self::PUSH | Self::POP)
@@ -50,6 +59,21 @@ impl Bounds {
 
     pub fn covers(self, other: Self) -> bool {
         self.min <= other.min && other.max <= self.max
+    }
+
+    /// Every count that one of these could become, by a change that may or may not be made.
+    #[must_use]
+    pub fn widen(self, delta: i64) -> Self {
+        Self {
+            min: self.min.saturating_add(delta.min(0)),
+            max: self.max.saturating_add(delta.max(0)),
+        }
+    }
+
+    /// The counts that are within these bounds once `delta` has been added to them.
+    #[must_use]
+    pub fn before(self, delta: i64) -> Self {
+        Self { min: self.min.saturating_sub(delta), max: self.max.saturating_sub(delta) }
     }
 
     /// The counts that are in both.
@@ -86,6 +110,9 @@ pub enum Want {
     /// As `Exact`, or else [`Found::Busy`] if it would have to wait, or wound a lock's holder. Only a
     /// gateway may ask this, for a batch.
     IfFree,
+    /// Up to this many items from the front of a queue, or else its length of zero. Only a gateway
+    /// may ask this, for a batch.
+    Front(u32),
 }
 
 /// The items of a bag or queue that an attempt has been given already. It derefs to their indexes.
@@ -129,8 +156,8 @@ pub enum Lock {
     Shared,
     /// A lock that excludes everyone else.
     Exclusive,
-    /// As `Exclusive`, for an attempt that expects only to read these keys and write some back. Its
-    /// gateway may answer with a [`Found::SpeculativeValue`].
+    /// For an attempt that expects to read nothing more, so that its gateway may answer it from a
+    /// batch. On a value it is otherwise `Exclusive`, and on a queue's item it is `None`.
     Batch,
 }
 
@@ -152,6 +179,7 @@ impl Seen {
     pub fn weight(&self) -> usize {
         let on_heap = match &self.found {
             Found::Value(value) | Found::Item { value, .. } => value.weight(),
+            Found::Front(items) => items.iter().map(|(_, value)| value.weight()).sum(),
             Found::Listing(listing) => size_of_val(&listing.indexes[..]),
             _ => 0,
         };
@@ -184,6 +212,25 @@ pub enum Found {
     /// Others are using the key, or a bag has no free item in a [`Taken::window`]. This says
     /// nothing about its content.
     Busy,
+    /// A queue's first items, each with its index.
+    Front(Vec<(u64, Value)>),
+    /// The item that is at the front of a queue once a batch's earlier members, of which `by` is
+    /// the last, have taken theirs. Like a speculative value, it has no validity interval.
+    SpeculativeItem {
+        index: u64,
+        value: Value,
+        by: TxId,
+    },
+}
+
+impl Found {
+    /// The member of a batch whose commit this answer follows from, if it is speculative.
+    pub fn left_by(&self) -> Option<TxId> {
+        match *self {
+            Self::SpeculativeValue { by, .. } | Self::SpeculativeItem { by, .. } => Some(by),
+            _ => None,
+        }
+    }
 }
 
 /// The indexes of a table's values that are not empty, in order, up to but not including `next`.
@@ -200,7 +247,8 @@ pub enum ReadCondition {
     Version(Key, Timestamp),
     /// The bounds are on the count before this transaction's own change.
     Within(Key, Bounds),
-    /// The named transaction was the last in the batch to write the key. Only that batch can check this.
+    /// The named transaction was the last in the batch to write the key, or to take from the queue
+    /// whose head it is. Only that batch can check this.
     LeftBy(Key, TxId),
 }
 
@@ -232,7 +280,7 @@ impl Write {
 }
 
 /// One host's part of a transaction. Its variables are created first, then its writes are applied
-/// in order. A key has at most one `Set`, `Add` or `Take`, but in a batch a `Set` for each member.
+/// in order. A key has at most one `Set`, `Add` or `Take`, but in a batch one for each member.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Part {
     pub conditions: Vec<ReadCondition>,
@@ -277,15 +325,24 @@ pub enum Query {
     Import(VarId),
     /// Could the host have dropped this commit's record? Gets `Recollection`, as `Confirm` gets `Holds`.
     Recollect(TxId),
+    /// As a first `Read`, but answered only when a `Confirm` would be. A transaction that reads no
+    /// more, and writes nothing, then needs no second round.
+    ConfirmedRead(Vec<Ask>),
 }
 
 impl Query {
+    /// What the query asks about single keys, if it is a read.
+    pub fn asks(&self) -> &[Ask] {
+        match self {
+            Self::Read { asks, .. } | Self::ConfirmedRead(asks) => asks,
+            _ => &[],
+        }
+    }
+
     pub fn at(&self) -> Timestamp {
         match *self {
             Self::Read { at, .. } | Self::Extend { at, .. } | Self::Confirm { at, .. } => at,
-            Self::Enrol(_) | Self::Export(..) | Self::Import(_) | Self::Recollect(_) => {
-                Timestamp::NEVER
-            }
+            _ => Timestamp::NEVER,
         }
     }
 }

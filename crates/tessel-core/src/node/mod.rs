@@ -23,14 +23,13 @@ use tessel_wire::host::{FromHost, Reply, ToHost};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::status::NodeStatus;
 use tessel_wire::worker::{FromWorker, Request, Response};
-use tessel_wire::{ClusterMap, HostId, NodeId, Role, Term, Timestamp, backup, replica};
+use tessel_wire::{ClusterMap, HostId, NodeId, Role, Term, Timestamp, WallTime, backup, replica};
 
 use self::controller::PlacementController;
 use self::delays::DelayMeter;
 pub(crate) use self::hosted::HostedReplica;
 pub(crate) use self::hosted::HostedReplica as HostCopy;
 use self::outbox::Outbox;
-use crate::Time;
 use crate::detector::Detector;
 use crate::disk::{DiskEvent, Stored, StoredReplica};
 use crate::gateway::{Gateway, Outgoing};
@@ -41,6 +40,7 @@ use crate::replica::Lead;
 pub use crate::replica::Seeds;
 use crate::rules::Rule;
 use crate::state::SpeculativeState;
+use crate::{Time, WallClock};
 
 /// See the [module](self).
 pub struct Node {
@@ -49,6 +49,7 @@ pub struct Node {
     seeds: Seeds,
     detector: Detector,
     delay_meter: DelayMeter,
+    wall_clock: WallClock,
     gateway: Gateway,
     replicas: BTreeMap<HostId, HostedReplica>,
     reclaimer: Reclaimer,
@@ -95,6 +96,7 @@ impl Node {
             seeds,
             detector: Detector::new(id),
             delay_meter: DelayMeter::default(),
+            wall_clock: WallClock::default(),
             gateway,
             replicas,
             reclaimer,
@@ -123,6 +125,11 @@ impl Node {
         }
         self.reclaimer.set_machine(machine);
         self
+    }
+
+    /// Takes a reading of the wall clock, by which timers fire. The driver gives one before each poll.
+    pub fn set_wall_clock(&mut self, reading: WallTime, now: Time) {
+        self.wall_clock = WallClock { reading, at: now };
     }
 
     /// Takes in one input.
@@ -155,12 +162,8 @@ impl Node {
             }
             Input::Retire => self.retire(),
             Input::Disk(event) => self.handle_disk(event, now),
-            Input::Map(map) => {
-                self.adopt(map.clone(), now);
-                for &peer in map.members.keys().filter(|&&peer| peer != self.id) {
-                    self.outbox.send(peer, PeerMessage::Map(map.clone()));
-                }
-            }
+            Input::Map(map) if map == *self.map() => self.spread_map(),
+            Input::Map(map) => self.adopt(map, now),
         }
     }
 
@@ -182,6 +185,7 @@ impl Node {
         if let Some(delays) = self.delay_meter.poll(now) {
             self.replicas.values_mut().for_each(|hosted| hosted.replica.set_delays(delays));
         }
+        self.replicas.values_mut().for_each(|hosted| hosted.set_wall_clock(self.wall_clock));
         self.serve_requests(now);
         self.poll_controller(now);
         self.ask_if_dropped(now);

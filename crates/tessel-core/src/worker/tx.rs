@@ -17,7 +17,7 @@ use super::attempt::{Attempt, Halt, each};
 use super::locks::Locks;
 use super::operations::Operations;
 use super::pending::Running;
-use super::prefetch::Prefetch;
+use super::prefetch::{Pattern, Prefetch};
 use super::view::Sighting;
 use super::{Error, Items, Stop, Worker, lock};
 
@@ -51,6 +51,10 @@ pub(super) struct State {
     pub prefetched: FxHashMap<Key, Sighting>,
     /// What to fetch ahead once the body first reads.
     pub deferred: Option<Arc<AsyncMutex<Option<Prefetch>>>>,
+    /// What the attempt is expected to do. Only its first round of reads depends on this.
+    pub expected: Pattern,
+    /// Whether the body has turned to a queue for an item.
+    pub wants_queue: bool,
     pub rounds_done: u32,
     pub rounds_open: u32,
     pub running: Option<Running>,
@@ -107,11 +111,15 @@ impl Tx {
     /// Makes a variable, which exists once the transaction commits.
     pub fn create(&self, host: HostId, shape: Shape) -> Result<VarId, Stop> {
         let var = self.worker().session().names.variable(host);
+        self.create_as(var, shape).map(|()| var)
+    }
+
+    /// The same, with an id that the session has just made up.
+    pub(super) fn create_as(&self, var: VarId, shape: Shape) -> Result<(), Stop> {
         self.hold(&[var]);
         self.worker().session().holds.set_uncommitted(var, true);
         self.hold(shape.refs());
-        self.with(|state| Ok(state.attempt.create(var, shape)?))?;
-        Ok(var)
+        self.with(|state| Ok(state.attempt.create(var, shape)?))
     }
 
     /// A plain variable's value.
@@ -155,16 +163,16 @@ impl Tx {
         self.run(|attempt| each(keys, |key| attempt.count(key))).await
     }
 
-    /// Adds an item to a bag or an unbounded queue, without reading it.
+    /// Adds an item to an unbounded bag or queue, without reading it.
     pub fn put(&self, items: Items, value: Value) -> Result<(), Stop> {
         self.hold(value.refs());
         self.with(|state| Ok(state.attempt.put(items, value)?))
     }
 
-    /// Adds an item to a queue made with this capacity. Retries while it is full.
-    pub async fn put_bounded(&self, queue: VarId, capacity: i64, value: Value) -> Result<(), Stop> {
+    /// Adds an item to a bag or queue that was made with this capacity. Retries while it is full.
+    pub async fn put_bounded(&self, items: Items, capacity: i64, value: Value) -> Result<(), Stop> {
         self.hold(value.refs());
-        self.run(|attempt| attempt.put_bounded(queue, capacity, value.clone())).await
+        self.run(|attempt| attempt.put_bounded(items, capacity, value.clone())).await
     }
 
     /// Takes the next item. Retries while there is none.
@@ -189,7 +197,13 @@ impl Tx {
 }
 
 impl Tx {
-    pub(super) fn new(worker: Worker, reason: Reason, home: HostId, locks: Locks) -> Self {
+    pub(super) fn new(
+        worker: Worker,
+        reason: Reason,
+        home: HostId,
+        locks: Locks,
+        expected: Pattern,
+    ) -> Self {
         let priority = locks.priority;
         let state = State {
             attempt: Attempt { may_presume: reason == Reason::First, ..Attempt::default() },
@@ -200,6 +214,8 @@ impl Tx {
             asked: Prefetch::default(),
             prefetched: FxHashMap::default(),
             deferred: None,
+            expected,
+            wants_queue: false,
             rounds_done: 0,
             rounds_open: 0,
             running: None,
@@ -276,7 +292,10 @@ impl Tx {
         items: Items,
         operation: impl Fn(&mut Attempt) -> Result<Value, Halt>,
     ) -> Result<Value, Stop> {
-        let consumers = self.with(|state| Ok(state.consumers.entry(items).or_default().clone()))?;
+        let consumers = self.with(|state| {
+            state.wants_queue |= matches!(items, Items::Queue(_));
+            Ok(state.consumers.entry(items).or_default().clone())
+        })?;
         let _alone = consumers.lock().await;
         self.run(operation).await
     }
