@@ -14,6 +14,7 @@ the wrong guesses. Figures are of the commit and the machine that the entry name
 | [parking](parking.md) | waking thousands on time, without a herd |
 | [reclaiming](reclaiming.md) | tracing, why no list of holders is kept, and what churn costs its neighbours |
 | [replication](replication.md) | Raft when a disk may be old, and quick elections |
+| [quorum](quorum.md) | a spare follower, committing on any two disks, and leaving a slow machine |
 | [membership](membership.md) | moving copies while that is so |
 | [backup](backup.md) | one state of a running cluster, and seeing inside a node |
 | [divergence](divergence.md) | old folders after a restore, and comparing the replicas' states |

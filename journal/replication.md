@@ -78,6 +78,6 @@ old and empty disks. It runs 3,000 seeds, and has passed 100,000. No seed lost a
 - Replacing a leader with a stuck disk took up to 1,584 ms instead of about 1,000. It granted both
   mirrors' polls, which need no flush, and could then cast no vote. It now answers no poll.
 
-Not handled: a slow (as opposed to stuck) leader's disk slows its host; and
+Fewer packets and slow disks came [later](quorum.md). Not handled:
 a host with only one copy left running stays down until a second is started, even an empty one.
 Moving copies has [its own entry](membership.md).
