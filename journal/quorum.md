@@ -69,11 +69,16 @@ The trouble is to tell a slow machine from a busy node, whose lead would take it
 - Round trips. They cannot say which end is slow.
 
 So the driver reports how late each turn began, less the CPU time that the thread used, and the log's thread times its own flushes.
-Stalls are weighted by their squares, which gives the mean wait of work that arrives at random. A follower
+Stalls are weighted so as to give the mean wait of work that arrives at random. A follower
 counts as better only if it is hardly stalled itself, since on machines that are short of cores the busier node always waits more.
 
 *Simulated*, a lead leaves a machine with 30 ms flushes, or with half its CPU in slices of 30 ms, within 4 s. Writes from other machines
 then take under 10 ms, and the lead returns 10 s after the machine recovers. Half a CPU in slices under about 16 ms stays below the floor of 4 ms, and moves nothing.
+
+With real processes (`scripts/overload D-disk`, single runs on the loaded machine), the worst kind's p99 was 118 ms before, and 14 ms and 43 ms after.
+`D-cpu` at first moved nothing. A node with 30 calls a second has few timers, so it saw only the ends of some stalls. Now a late timer also stands for the sleep
+before it, and a node that has just stalled sleeps for at most 15 ms at a time. It then measured 7.9 and 8.6 ms, where the true figure is 7.5, and gave its lead away.
+That cannot help the slow node's own workers, who are enough to set a p99.
 
 ## Not built: acknowledging straight to the gateway
 

@@ -82,7 +82,7 @@ impl Driver {
         loop {
             let now = Instant::now();
             if let Some(stall) = stalls.check(now, wake_at) {
-                self.core.note_stall(stall.imposed());
+                self.core.note_stall(stall.slept, stall.imposed());
                 if stall.is_long() {
                     tracing::warn!(length = ?stall.length, cpu = ?stall.cpu, "the node stood still");
                 }
@@ -96,7 +96,7 @@ impl Driver {
             self.carry_out(now);
             let timer = started.checked_add(self.core.next_timer() - Time(0));
             let deadline = self.check_ending(now)?;
-            wake_at = timer.into_iter().chain(deadline).min();
+            wake_at = timer.into_iter().chain(deadline).chain(stalls.next_timer()).min();
             self.network.wait(wake_at)?;
             self.network.receive(|input, now| self.core.handle(input, time(now)))?;
         }

@@ -11,11 +11,17 @@ const LONG_STALL: Duration = Duration::from_millis(250);
 const LOOK_EVERY: Duration = Duration::from_millis(4);
 /// The reactor rounds a sleep up to this.
 const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
+/// Only a timer shows a stall, and a quiet node has few. So after a stall this long, the loop sleeps
+/// for at most [`WATCH_EVERY`] at a time, until [`WATCH_FOR`] has passed without another.
+const SUSPICIOUS_STALL: Duration = Duration::from_millis(8);
+const WATCH_EVERY: Duration = Duration::from_millis(15);
+const WATCH_FOR: Duration = Duration::from_secs(1);
 
 pub struct Stalls {
     looked: Instant,
     cpu: Duration,
     last_turn: Instant,
+    watch_until: Instant,
 }
 
 /// One that took little CPU was spent paused, or waiting for a core or for memory.
@@ -23,6 +29,8 @@ pub struct Stalls {
 pub struct Stall {
     pub length: Duration,
     pub cpu: Duration,
+    /// How long the loop meant to sleep before it.
+    pub slept: Duration,
 }
 
 impl Stall {
@@ -39,7 +47,12 @@ impl Stall {
 impl Stalls {
     /// For this thread.
     pub fn new(now: Instant) -> Self {
-        Self { looked: now, cpu: system::thread_cpu(), last_turn: now }
+        Self { looked: now, cpu: system::thread_cpu(), last_turn: now, watch_until: now }
+    }
+
+    /// When to wake, if only to see whether the machine lets the loop run.
+    pub fn next_timer(&self) -> Option<Instant> {
+        (self.last_turn < self.watch_until).then_some(self.last_turn + WATCH_EVERY)
     }
 
     /// Call it at each turn, with the time until which the loop meant to sleep before it.
@@ -48,10 +61,14 @@ impl Stalls {
         if now - self.looked < LOOK_EVERY {
             return None;
         }
-        let before = std::mem::replace(self, Self::new(now));
-        let cpu = self.cpu - before.cpu;
-        let late = slept_until.map_or(Duration::ZERO, |until| now - until.max(last_turn));
-        Some(Stall { length: late.max(cpu), cpu })
+        let cpu_before = std::mem::replace(&mut self.cpu, system::thread_cpu());
+        let (cpu, due) = (self.cpu - cpu_before, slept_until.unwrap_or(now).max(last_turn));
+        let stall = Stall { length: (now - due).max(cpu), cpu, slept: due - last_turn };
+        self.looked = now;
+        if stall.imposed() >= SUSPICIOUS_STALL {
+            self.watch_until = now + WATCH_FOR;
+        }
+        Some(stall)
     }
 }
 
@@ -62,9 +79,13 @@ fn a_late_turn_is_a_stall_and_a_long_sleep_is_not() {
     let at = |count| start + count * LONG_STALL;
     assert!(stalls.check(at(4), Some(at(4))).unwrap().imposed().is_zero());
     assert!(!stalls.check(at(8), None).unwrap().is_long());
+    assert_eq!(stalls.next_timer(), None);
     let stall = stalls.check(at(12), Some(at(9))).unwrap();
     assert_eq!(stall.length, 3 * LONG_STALL);
     assert!(stall.is_long() && stall.imposed() > 2 * LONG_STALL);
+    assert_eq!(stalls.next_timer(), Some(at(12) + WATCH_EVERY));
+    stalls.check(at(12) + WATCH_FOR, None);
+    assert_eq!(stalls.next_timer(), None);
 }
 
 #[test]

@@ -14,8 +14,8 @@ use crate::{Time, timing};
 #[derive(Default)]
 pub struct DelayMeter {
     window_began: Time,
-    /// The sum of the squares of this window's stalls, in square seconds.
-    stalls_squared: f64,
+    /// The wait for a stall to end, summed over every moment of this window, in square seconds.
+    waiting: f64,
     flushes: u32,
     flushing: Duration,
     /// The mean flush in the last window that had any, and when that window ended.
@@ -23,8 +23,10 @@ pub struct DelayMeter {
 }
 
 impl DelayMeter {
-    pub fn note_stall(&mut self, length: Duration) {
-        self.stalls_squared += length.as_secs_f64() * length.as_secs_f64();
+    /// Work that came during the stall would on average have waited for half of it. Nothing is known of
+    /// the sleep before it, so the wait of the work that ended that sleep stands for all of it.
+    pub fn note_stall(&mut self, slept: Duration, length: Duration) {
+        self.waiting += length.as_secs_f64() * (slept + length / 2).as_secs_f64();
     }
 
     pub fn note_flush(&mut self, took: Duration) {
@@ -35,9 +37,7 @@ impl DelayMeter {
     /// Returns the window's delays, if it is over.
     pub fn poll(&mut self, now: Time) -> Option<Delays> {
         let window = Some(now - self.window_began).filter(|&it| it >= timing::SLOWNESS_WINDOW)?;
-        // Work that comes at a random moment meets a stall in proportion to its length, and waits
-        // for half of it.
-        let stall = self.stalls_squared / 2.0 / window.as_secs_f64();
+        let stall = self.waiting / window.as_secs_f64();
         let last_flush = match self.flushing.checked_div(self.flushes) {
             Some(mean) => (mean, now),
             None if now - self.last_flush.1 < timing::PROBATION => self.last_flush,
@@ -52,11 +52,13 @@ impl DelayMeter {
 #[test]
 fn long_stalls_count_for_more_than_many_short_ones_and_an_idle_disk_is_forgotten() {
     let (mut meter, ms) = (DelayMeter::default(), Duration::from_millis);
-    (0..5).for_each(|_| meter.note_stall(ms(50)));
+    (0..5).for_each(|_| meter.note_stall(ms(0), ms(50)));
     [ms(1), ms(3)].into_iter().for_each(|took| meter.note_flush(took));
     assert_eq!(meter.poll(Time(0) + ms(499)), None);
     assert_eq!(meter.poll(Time(0) + ms(500)), Some(Delays { stall_us: 12_500, flush_us: 2000 }));
-    (0..250).for_each(|_| meter.note_stall(ms(1)));
+    (0..250).for_each(|_| meter.note_stall(ms(0), ms(1)));
     assert_eq!(meter.poll(Time(0) + ms(1000)), Some(Delays { stall_us: 250, flush_us: 2000 }));
+    (0..10).for_each(|_| meter.note_stall(ms(45), ms(10)));
+    assert_eq!(meter.poll(Time(0) + ms(1500)).map(|it| it.stall_us), Some(10_000));
     assert_eq!(meter.poll(Time(0) + ms(11_000)), Some(Delays::default()));
 }

@@ -167,9 +167,9 @@ impl Node {
         }
     }
 
-    /// Notes that the node had work to do, and that its machine did not run it for this long.
-    pub fn note_stall(&mut self, length: Duration) {
-        self.delay_meter.note_stall(length);
+    /// Notes that the node had `slept` until work fell due, and then was not run for `length`.
+    pub fn note_stall(&mut self, slept: Duration, length: Duration) {
+        self.delay_meter.note_stall(slept, length);
     }
 
     /// Notes how long the disk took over one flush of the log.

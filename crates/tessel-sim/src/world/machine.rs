@@ -139,7 +139,7 @@ impl World {
             return self.run_node_at(id, next_slice);
         }
         if let Some(began) = process.stall_began.take() {
-            process.node.note_stall(now - began);
+            process.node.note_stall(Duration::ZERO, now - began);
         }
         let (local, had_input) = (process.clock.read(now), !process.inbox.is_empty());
         // A round-trip measurement is a few bytes in another message's packet.
