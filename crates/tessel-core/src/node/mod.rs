@@ -48,8 +48,8 @@ pub struct Node {
     seed: u64,
     seeds: Seeds,
     detector: Detector,
-    wall_clock: WallClock,
     delay_meter: DelayMeter,
+    wall_clock: WallClock,
     gateway: Gateway,
     replicas: BTreeMap<HostId, HostedReplica>,
     reclaimer: Reclaimer,
@@ -95,8 +95,8 @@ impl Node {
             seed,
             seeds,
             detector: Detector::new(id),
-            wall_clock: WallClock::default(),
             delay_meter: DelayMeter::default(),
+            wall_clock: WallClock::default(),
             gateway,
             replicas,
             reclaimer,
@@ -167,9 +167,9 @@ impl Node {
         }
     }
 
-    /// Notes that the node had work to do, and that its machine did not run it for this long.
-    pub fn note_stall(&mut self, length: Duration) {
-        self.delay_meter.note_stall(length);
+    /// Notes that the node had `slept` until work fell due, and then was not run for `length`.
+    pub fn note_stall(&mut self, slept: Duration, length: Duration) {
+        self.delay_meter.note_stall(slept, length);
     }
 
     /// Notes how long the disk took over one flush of the log.
@@ -182,10 +182,10 @@ impl Node {
         let first = effects.len();
         let timeout = self.timeout(now);
         self.replicas.values_mut().for_each(|hosted| hosted.replica.set_timeout(timeout));
-        self.replicas.values_mut().for_each(|hosted| hosted.set_wall_clock(self.wall_clock));
         if let Some(delays) = self.delay_meter.poll(now) {
             self.replicas.values_mut().for_each(|hosted| hosted.replica.set_delays(delays));
         }
+        self.replicas.values_mut().for_each(|hosted| hosted.set_wall_clock(self.wall_clock));
         self.serve_requests(now);
         self.poll_controller(now);
         self.ask_if_dropped(now);
