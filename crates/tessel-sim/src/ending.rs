@@ -213,6 +213,10 @@ impl World {
             Some(_) => "draft shown, and committed",
             None => "draft shown, then dropped",
         }));
+        paths.extend(history.batched_pops.iter().map(|id| match history.commits[id].timestamp() {
+            Some(_) => "batched pop: committed",
+            None => "batched pop: refused",
+        }));
         paths.extend(history.members.keys().map(|id| match &history.commits[id] {
             member if member.timestamp().is_none() => "rider across hosts: refused",
             member

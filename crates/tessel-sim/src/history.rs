@@ -36,6 +36,8 @@ pub struct History {
     pub draws: BTreeMap<Priority, Draw>,
     /// The batch and the place of each commit that was prepared in one.
     pub members: BTreeMap<TxId, (TxId, u64)>,
+    /// The pops in batches that left their queue's next item to another call.
+    pub batched_pops: BTreeSet<TxId>,
     /// When some host last had a new leader, or a node last started.
     pub elected: Time,
     /// What each attempt of the programs on timers did. The model knows nothing of those attempts.
@@ -50,6 +52,8 @@ pub struct History {
     heard: FxHashMap<usize, Time>,
     /// The latest attempt with each priority.
     priorities: FxHashMap<Priority, AttemptId>,
+    /// The attempts whose bodies have begun and not returned.
+    running: FxHashSet<AttemptId>,
     /// The commit that each worker's unanswered request is about.
     asked: FxHashMap<(usize, RequestId), TxId>,
     /// The priority of each worker's unanswered query.
@@ -212,9 +216,14 @@ impl History {
         });
         let id = (call, attempts.len() - 1);
         self.priorities.insert(priority, id);
+        self.running.insert(id);
         let heard = self.heard.get(&self.calls[call].worker).copied().unwrap_or_default();
         self.draws.entry(priority).or_insert(Draw { attempt: id, heard });
         id
+    }
+
+    pub(crate) fn end_body(&mut self, id: AttemptId) {
+        self.running.remove(&id);
     }
 
     pub(crate) fn end_call(&mut self, call: usize, end: End) {
@@ -267,12 +276,14 @@ impl History {
         if let Some(priority) = self.queried.remove(&(worker, message.id))
             && let Response::Answers(answers) = &message.response
         {
-            // A pop is answered while its attempt runs. A rerun's reads are fetched before it begins.
-            let (writers, is_pop) = speculative_values_in(answers);
-            if is_pop {
-                self.attempt_mut(self.priorities[&priority]).speculative_values = writers;
-            } else {
-                self.speculative_values.insert(priority, writers);
+            let seen = speculative_values_in(answers);
+            let items = seen.iter().filter(|it| matches!(it, Found::SpeculativeItem { .. }));
+            self.batched_pops.extend(items.filter_map(|found| found.left_by()));
+            let writers = seen.iter().filter_map(|found| found.left_by());
+            // A rerun's reads are fetched before it begins, unless the attempt before it retried.
+            match self.priorities.get(&priority).filter(|id| self.running.contains(id)) {
+                Some(&id) => self.attempt_mut(id).speculative_values.extend(writers),
+                None => _ = self.speculative_values.insert(priority, writers.collect()),
             }
             if self.confirmed_reads.remove(&(worker, message.id))
                 && let [Answer::Read { seen, .. }] = &answers[..]
@@ -359,14 +370,13 @@ impl History {
     }
 }
 
-/// The commits that these answers follow from, and whether one of the answers is an item.
-fn speculative_values_in(answers: &[Answer]) -> (Vec<TxId>, bool) {
+/// Those of the answers that follow from a commit in a batch.
+fn speculative_values_in(answers: &[Answer]) -> Vec<&Found> {
     let seen = answers.iter().flat_map(|answer| match answer {
         Answer::Read { seen, .. } => &seen[..],
         _ => &[],
     });
-    let is_pop = seen.clone().any(|seen| matches!(seen.found, Found::SpeculativeItem { .. }));
-    (seen.filter_map(|seen| seen.found.left_by()).collect(), is_pop)
+    seen.map(|seen| &seen.found).filter(|found| found.left_by().is_some()).collect()
 }
 
 /// For the whole cluster (`None`) and for each worker, the spans of time in which it was in trouble.

@@ -300,6 +300,17 @@ impl Part {
         created.chain(stored).copied()
     }
 
+    /// About how many bytes it takes in a message or in a log.
+    pub fn weight(&self) -> usize {
+        let created = self.creates.iter().map(|(_, shape)| shape.weight());
+        let stored = self.writes.iter().map(|write| match write {
+            Write::Set(_, value) | Write::Put(_, value) => value.weight(),
+            Write::Add(..) | Write::Take(_) => 0,
+        });
+        let keys = self.creates.len() + self.writes.len() + self.conditions.len();
+        created.chain(stored).sum::<usize>() + keys * size_of::<ReadCondition>()
+    }
+
     /// The variables that it relies on or writes to.
     pub fn touched(&self) -> impl Iterator<Item = VarId> {
         let written = self.writes.iter().map(|write| write.cell().var);

@@ -166,6 +166,7 @@ impl Leader {
             self.participant.outbox().now(asker, reply);
         }
         self.participant.settle(confirmed, step);
+        self.scheduler.large.on_durable(step.speculative.durable());
         self.timers.settle(step.speculative.durable());
         self.watches.send_news(step.speculative.durable(), step.now, self.participant.outbox());
         for (node, message) in self.participant.drain_replies(step.now) {
@@ -378,8 +379,12 @@ impl Leader {
                 self.scheduler.release(proposal.priority);
             }
             Err(Obstacle::Wait(wait)) if policy.may_wait(arrived, step.now) => return Err(wait),
-            Err(obstacle) => self.participant.refuse(asker, obstacle, step),
+            Err(obstacle) => {
+                self.participant.refuse(asker, obstacle, step);
+                return Ok(());
+            }
         }
+        self.scheduler.large.on_logged(proposal, step.speculative.head());
         Ok(())
     }
 
@@ -434,6 +439,7 @@ impl Leader {
     fn on_resolved(&mut self, Resolved { prepared, changed }: Resolved, step: &Step) {
         prepared.accesses.iter().for_each(|access| self.scheduler.notify(access.key));
         let Some(changed) = changed else { return };
+        self.scheduler.large.on_logged(&prepared.proposal, step.speculative.head());
         for key in changed {
             self.watches.fire(key, prepared.since, step);
             self.scheduler.notify(key);

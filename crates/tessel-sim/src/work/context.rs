@@ -135,6 +135,7 @@ impl Context {
             let body =
                 Body { context: self, tx, id, awaited: &awaited, made: Cell::new(0), hand: &hand };
             let result = body.run(steps).await;
+            self.history.borrow_mut().end_body(id);
             if let Some(Stop::Retry) = tx.stopped() {
                 let now = self.now();
                 self.history.borrow_mut().attempt_mut(id).retried = Some(now);
@@ -176,6 +177,7 @@ impl Context {
             let deeds = RefCell::default();
             let result = body(tx, &deeds).await;
             let mut history = self.history.borrow_mut();
+            history.end_body(id);
             history.timer_deeds.extend(deeds.take().into_iter().map(|deed| (id, deed)));
             let retried = (tx.stopped() == Some(Stop::Retry)).then_some(history.now);
             history.attempt_mut(id).retried = retried;

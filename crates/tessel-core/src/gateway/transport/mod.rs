@@ -10,6 +10,7 @@
 //! did nothing with it. In any other doubt it becomes a status query, which either finds the commit
 //! or fences it out.
 
+mod bulk;
 mod cut_off;
 mod route;
 
@@ -21,6 +22,7 @@ use tessel_wire::host::{Change, FromHost, Reply, Request, ToHost};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::{ClusterMap, HostId, NodeId, Priority, RequestId, Term, Timestamp, TxId};
 
+use self::bulk::Bulk;
 pub use self::cut_off::CutOffCheck;
 use self::route::Route;
 use super::ids::FetchId;
@@ -117,6 +119,7 @@ pub struct Transport {
     pending: FxHashMap<RequestId, Pending>,
     /// The requests that a busy leader has handed back, and when to send each again.
     postponed: BTreeSet<(Time, RequestId)>,
+    bulk: Bulk,
     /// When some route is next to be checked.
     check_at: Time,
     /// When many hosts are silent at once the fault is the network's, and to probe them all again
@@ -132,7 +135,7 @@ pub struct Transport {
 /// Sending.
 impl Transport {
     pub fn new(node: NodeId, map: Arc<ClusterMap>, seed: u64) -> Self {
-        let (clock, routes, pending, postponed, events, out) = Default::default();
+        let (clock, routes, pending, postponed, bulk, events, out) = Default::default();
         Self {
             node,
             map,
@@ -140,6 +143,7 @@ impl Transport {
             routes,
             pending,
             postponed,
+            bulk,
             check_at: Time::NEVER,
             probes: TokenBucket::new(timing::PROBE_INTERVAL, PROBE_BURST),
             ask_for_map_at: Time(0),
@@ -163,6 +167,7 @@ impl Transport {
             route.add_request(purpose, now);
             route.leader
         });
+        let holder = holder.filter(|&leader| self.bulk.admit(leader, self.last_id, &request));
         if let Some(leader) = holder {
             self.post(leader, host, self.last_id, request.clone());
         }
@@ -202,7 +207,8 @@ impl Transport {
         let Some(pending) = self.pending.get_mut(&id).filter(|it| it.holder.is_none()) else {
             return;
         };
-        pending.holder = self.routes[&pending.host].leader;
+        let leader = self.routes[&pending.host].leader;
+        pending.holder = leader.filter(|&leader| self.bulk.admit(leader, id, &pending.request));
         if let Some(leader) = pending.holder {
             let (host, request) = (pending.host, pending.request.clone());
             self.post(leader, host, id, request);
@@ -301,6 +307,7 @@ impl Transport {
     pub fn handle(&mut self, from: NodeId, message: FromHost, now: Time) {
         let FromHost { host, id, term, reply, clock } = message;
         self.clock.observe(clock, now);
+        self.bulk.on_reply(from, id);
         let route = self.route(host);
         let (old_leader, old_term) = (route.leader, route.term);
         let is_denial = matches!(reply, Reply::NotLeader | Reply::Unknown);
@@ -329,12 +336,16 @@ impl Transport {
         if let Some(leader) = leader.filter(|_| leader != old_leader) {
             self.redirect(host, leader);
         }
+        while let Some(id) = self.bulk.next_released(from) {
+            self.send(id);
+        }
     }
 
     /// The link to `node` has broken, so requests or their replies may have been lost. They are sent
     /// again once a leader has been heard from.
     pub fn handle_broken_link(&mut self, node: NodeId, is_dead: bool, now: Time) {
         self.pending.values_mut().filter(|it| it.holder == Some(node)).for_each(Pending::doubt);
+        self.bulk.on_broken_link(node);
         for (&host, route) in &mut self.routes {
             route.leader.take_if(|leader| *leader == node);
             if !is_dead && self.map.holders(host).any(|replica| replica == node) {

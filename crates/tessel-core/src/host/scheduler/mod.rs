@@ -9,12 +9,13 @@
 //!
 //! There is no deadlock. A request waits only for older priorities, for intents, and for read
 //! barriers, which wait only for intents. A prepare waits for none of these, and its vote waits only
-//! for the decisions of transactions that were sent before it.
+//! for the decisions of transactions that were sent before it. A [`large`] commit may also wait for the log.
 
 mod barrier;
 mod batch_locks;
 mod commit;
 mod items;
+mod large;
 mod leases;
 mod locks;
 mod queue;
@@ -27,6 +28,7 @@ use tessel_wire::{Access, Key, Priority, VarId};
 
 use self::barrier::Barriers;
 use self::items::Reservations;
+use self::large::LargeCommits;
 use self::leases::Leases;
 use self::locks::Locks;
 use self::queue::Waiters;
@@ -43,6 +45,7 @@ pub struct Scheduler {
     waiters: Waiters,
     barriers: Barriers,
     reservations: Reservations,
+    pub large: LargeCommits,
     /// The keys whose waiters may now be able to proceed.
     notified: Vec<Key>,
     messages: Vec<(Asker, Reply)>,
@@ -160,6 +163,9 @@ impl Scheduler {
     }
 
     pub fn next_timer(&self) -> Time {
+        if self.large.is_ready() {
+            return Time(0);
+        }
         self.barriers.next_timer().min(self.leases.next_timer()).min(self.waiters.next_timer())
     }
 }

@@ -97,6 +97,14 @@ impl Scheduler {
         if let Some(delay) = self.push_delay(&work) {
             self.waiters.delayed.insert((now + delay, asker), work);
             None
+        } else if let Work::Commit(proposal) = &work
+            && self.large.must_wait(proposal)
+        {
+            match self.large.is_full() {
+                true => self.messages.push((asker, Reply::Busy)),
+                false => self.large.add_waiter(asker, proposal.clone()),
+            }
+            None
         } else if self.waiters.by_asker.contains_key(&asker) {
             // A gateway repeats its queries after a broken link. The first copy is still waiting.
             None
@@ -208,12 +216,20 @@ impl Scheduler {
         }
     }
 
-    /// The next request whose deadline has come or whose delay is over.
+    /// The next request whose deadline has come or whose delay is over, or a large commit whose turn it is.
     pub fn next_due(&mut self, now: Time) -> Option<Pending> {
         if let Some(&(deadline, asker)) = self.waiters.deadlines.first()
             && deadline <= now
         {
             return self.take_waiter(asker);
+        }
+        if let Some((asker, proposal)) = self.large.next_ready() {
+            return Some(Pending {
+                asker,
+                work: Work::Commit(proposal),
+                arrived: now,
+                waited: None,
+            });
         }
         let first = self.waiters.delayed.first_entry().filter(|first| first.key().0 <= now)?;
         let ((_, asker), work) = first.remove_entry();
@@ -223,11 +239,11 @@ impl Scheduler {
     /// Every request that is waiting.
     pub fn waiting(&self) -> impl Iterator<Item = Asker> {
         let delayed = self.waiters.delayed.keys().map(|&(_, asker)| asker);
-        self.waiters.by_asker.keys().copied().chain(delayed)
+        self.waiters.by_asker.keys().copied().chain(delayed).chain(self.large.waiting())
     }
 
     pub fn waiting_count(&self) -> usize {
-        self.waiters.by_asker.len() + self.waiters.delayed.len()
+        self.waiters.by_asker.len() + self.waiters.delayed.len() + self.large.waiting().len()
     }
 
     /// Drops a request if it is still waiting, and tells its gateway so.
