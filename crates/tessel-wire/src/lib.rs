@@ -22,6 +22,7 @@
 
 pub mod activity;
 pub mod backup;
+mod block;
 mod codec;
 pub mod consistency;
 pub mod frame;
@@ -41,6 +42,7 @@ mod txn;
 mod value;
 pub mod worker;
 
+pub use block::Block;
 pub use ids::*;
 pub use map::*;
 pub use role::Role;

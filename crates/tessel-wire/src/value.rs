@@ -4,6 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use triomphe::ThinArc;
 
 use crate::{Timestamp, VarId};
 
@@ -17,6 +18,8 @@ const INLINE_BYTES: usize = 14;
 #[derive(Clone, PartialEq, Eq)]
 enum Repr {
     Inline { len: u8, bytes: [u8; INLINE_BYTES] },
+    /// One reference and the bytes, in one allocation. The links of lists and trees are like this.
+    Link(ThinArc<VarId, u8>),
     Shared(Arc<Shared>),
 }
 
@@ -28,6 +31,9 @@ struct Shared {
 
 impl Value {
     pub fn new(bytes: &[u8], refs: Vec<VarId>) -> Self {
+        if let [var] = refs[..] {
+            return Self(Repr::Link(ThinArc::from_header_and_slice(var, bytes)));
+        }
         if bytes.len() > INLINE_BYTES || !refs.is_empty() {
             return Self(Repr::Shared(Arc::new(Shared { bytes: bytes.into(), refs: refs.into() })));
         }
@@ -39,6 +45,7 @@ impl Value {
     pub fn bytes(&self) -> &[u8] {
         match &self.0 {
             Repr::Inline { len, bytes } => &bytes[..usize::from(*len)],
+            Repr::Link(link) => &link.slice,
             Repr::Shared(shared) => &shared.bytes,
         }
     }
@@ -46,6 +53,7 @@ impl Value {
     pub fn refs(&self) -> &[VarId] {
         match &self.0 {
             Repr::Inline { .. } => &[],
+            Repr::Link(link) => std::slice::from_ref(&link.header.header),
             Repr::Shared(shared) => &shared.refs,
         }
     }

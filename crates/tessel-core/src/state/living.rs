@@ -1,13 +1,14 @@
 //! The variables that are in memory, by id.
 //!
-//! Lone variables are many, so they are in a tree, which is compact and keeps those that were made
-//! together side by side. Arrays, bags, queues and tables are few and busy, so they are hashed.
+//! Lone variables are many, so they are in a tree of [`Block`]s, which stores no id for each and keeps
+//! those that were made together side by side. Arrays, bags, queues and tables are few and busy, so they are hashed.
 
 use imbl::shared_ptr::DefaultSharedPtr;
 use imbl::{GenericHashMap, OrdMap};
 use rustc_hash::FxBuildHasher;
-use tessel_wire::VarId;
 use tessel_wire::reclaim::TraceId;
+use tessel_wire::{Block, VarId};
+use triomphe::Arc;
 
 use super::Variable;
 
@@ -21,34 +22,97 @@ pub struct Live {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Living {
     collections: GenericHashMap<VarId, Live, FxBuildHasher, DefaultSharedPtr>,
-    lone: OrdMap<VarId, Live>,
+    lone: OrdMap<Block, Packed>,
+    lone_count: usize,
+}
+
+/// The lone variables of one block, of which there is at least one.
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Packed {
+    bitmap: u64,
+    /// One for each bit that is set, in order.
+    variables: Arc<Vec<Live>>,
 }
 
 impl Living {
     pub fn len(&self) -> usize {
-        self.collections.len() + self.lone.len()
+        self.collections.len() + self.lone_count
     }
 
     pub fn get(&self, var: &VarId) -> Option<&Live> {
-        self.collections.get(var).or_else(|| self.lone.get(var))
+        self.collections.get(var).or_else(|| {
+            let (block, bit) = Block::of(*var);
+            let packed = self.lone.get(&block)?;
+            Some(&packed.variables[packed.find(bit).ok()?])
+        })
     }
 
     pub fn get_mut(&mut self, var: &VarId) -> Option<&mut Live> {
-        self.collections.get_mut(var).or_else(|| self.lone.get_mut(var))
+        self.collections.get_mut(var).or_else(|| {
+            let (block, bit) = Block::of(*var);
+            let packed = self.lone.get_mut(&block)?;
+            let at = packed.find(bit).ok()?;
+            Some(&mut Arc::make_mut(&mut packed.variables)[at])
+        })
     }
 
     pub fn insert(&mut self, var: VarId, live: Live) -> Option<Live> {
         match live.variable {
-            Variable::One(_) => self.lone.insert(var, live).or(self.collections.remove(&var)),
-            _ => self.collections.insert(var, live).or(self.lone.remove(&var)),
+            Variable::One(_) => self.insert_lone(var, live).or(self.collections.remove(&var)),
+            _ => self.collections.insert(var, live).or(self.remove_lone(var)),
         }
     }
 
     pub fn remove(&mut self, var: &VarId) -> Option<Live> {
-        self.collections.remove(var).or_else(|| self.lone.remove(var))
+        self.collections.remove(var).or_else(|| self.remove_lone(*var))
     }
 
     pub fn into_entries(self) -> impl Iterator<Item = (VarId, Live)> + Send {
-        self.collections.into_iter().chain(self.lone)
+        let unpack = |(block, packed): (Block, Packed)| {
+            block.vars(packed.bitmap).zip(Arc::unwrap_or_clone(packed.variables))
+        };
+        self.collections.into_iter().chain(self.lone.into_iter().flat_map(unpack))
+    }
+
+    fn insert_lone(&mut self, var: VarId, live: Live) -> Option<Live> {
+        let (block, bit) = Block::of(var);
+        let packed = self.lone.entry(block).or_default();
+        let (found, variables) = (packed.find(bit), Arc::make_mut(&mut packed.variables));
+        let at = match found {
+            Ok(at) => return Some(std::mem::replace(&mut variables[at], live)),
+            Err(at) => at,
+        };
+        if variables.len() == variables.capacity() {
+            // Doubling would leave a quarter of the room unused.
+            variables.reserve_exact(1 + variables.len() / 4);
+        }
+        variables.insert(at, live);
+        packed.bitmap |= bit;
+        self.lone_count += 1;
+        None
+    }
+
+    fn remove_lone(&mut self, var: VarId) -> Option<Live> {
+        let (block, bit) = Block::of(var);
+        let packed = self.lone.get_mut(&block)?;
+        let at = packed.find(bit).ok()?;
+        let variables = Arc::make_mut(&mut packed.variables);
+        let live = variables.remove(at);
+        packed.bitmap &= !bit;
+        self.lone_count -= 1;
+        match variables.len() {
+            0 => drop(self.lone.remove(&block)),
+            len if 4 * len <= variables.capacity() => variables.shrink_to_fit(),
+            _ => {}
+        }
+        Some(live)
+    }
+}
+
+impl Packed {
+    /// Where the variable with this bit is, or else where it would go.
+    fn find(&self, bit: u64) -> Result<usize, usize> {
+        let before = (self.bitmap & (bit - 1)).count_ones() as usize;
+        if self.bitmap & bit != 0 { Ok(before) } else { Err(before) }
     }
 }
