@@ -7,6 +7,7 @@
 
 pub mod churn;
 pub mod dispatch;
+pub mod heap;
 pub mod hot;
 pub mod long;
 pub mod storm;
@@ -58,6 +59,8 @@ pub enum Command {
     Storm(storm::Options),
     /// Makes, passes on and drops a million references a minute, while their holders fail
     Churn(churn::Options),
+    /// Keeps very many small variables, and a little garbage beside them
+    Heap(heap::Options),
     /// One of churn's processes. Its conductor is on its standard input
     #[command(hide = true)]
     Holder,
@@ -85,6 +88,7 @@ pub fn run(command: Command) -> Result<ExitCode> {
         }
         Command::Storm(options) => conduct(&options.common, storm::run(options, show)),
         Command::Churn(options) => conduct(&options.common, churn::run(options, show)),
+        Command::Heap(options) => conduct(&options.common, heap::run(options, show)),
         Command::Sleeper => storm::room_main().map(|()| ExitCode::SUCCESS),
         Command::Holder => churn::holder::main().map(|()| ExitCode::SUCCESS),
         Command::Worker => worker::main().map(|()| ExitCode::SUCCESS),

@@ -156,6 +156,14 @@ impl Site {
         Ok(node.id())
     }
 
+    /// Kills the `nth` node, as `kill -9` does, and starts it again.
+    pub fn kill_and_restart(&mut self, nth: usize) -> Result<()> {
+        let local = self.local.as_mut().context("a run can only kill a node that it started")?;
+        let node = local.cluster.node_mut(nth);
+        node.kill();
+        Ok(node.restart()?)
+    }
+
     fn busiest(&mut self) -> Result<&mut tessel_launch::Node> {
         let local = self.local.as_mut().context("a run can only kill a node that it started")?;
         Ok(local.cluster.node_mut(self.hosts[0].home.node.0 as usize - 1))

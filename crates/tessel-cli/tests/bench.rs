@@ -73,6 +73,15 @@ fn churn_beside_dispatch() {
 }
 
 #[test]
+fn heap() {
+    let dir = tempfile::tempdir().unwrap();
+    let flags = "heap --variables 20000 --seconds 2 --restart-every 3 --dir";
+    let flags = format!("{flags} {}", dir.path().display());
+    let run = start(Command::new(BINARY).arg("bench").env("TESSEL_RECLAIM_EVERY", "1"), &flags);
+    assert_ne!(passes(run, "bytes_per_variable idle_cores reclaim_max_s")["restarts"], 0);
+}
+
+#[test]
 fn dispatch() {
     for flags in ["--skew host", "--plain --skew global", "--rate 300 --workers-per-process 4"] {
         passes_alone(&format!("dispatch --bins 5000 --seconds 2 {flags}"), DISPATCH);

@@ -164,7 +164,8 @@ impl Ledger {
     }
 }
 
-fn gone(survey: &Survey, host: HostId, vars: Vec<VarId>) -> Vec<VarId> {
+/// Those of `vars` that their host's leader says are deleted.
+pub fn gone(survey: &Survey, host: HostId, vars: Vec<VarId>) -> Vec<VarId> {
     let Some(node) = survey.leader(host) else { return Vec::new() };
     let (address, cluster) = (&survey.map.members[&node].address, survey.map.cluster);
     let residences = Probe { address, cluster, node, timeout: PROBING }.residences(&vars);

@@ -6,7 +6,7 @@
 mod faults;
 mod footprint;
 pub(crate) mod holder;
-mod ledger;
+pub(crate) mod ledger;
 mod neighbour;
 
 use std::cell::RefCell;
