@@ -11,7 +11,7 @@ use std::sync::LazyLock;
 use std::thread;
 use std::time::Duration;
 
-use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t};
+use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t, mi_thread_init};
 use mimalloc::MiMalloc;
 
 const GIVE_BACK_EVERY: Duration = Duration::from_secs(10);
@@ -63,6 +63,9 @@ pub fn give_back_in_background() {
     // SAFETY: no other thread can be reading the option.
     unsafe { mi_option_set(PURGE_DELAY, HOUR_MS) };
     thread::spawn(|| {
+        // Collecting does nothing on a thread that the allocator has not been told of.
+        // SAFETY: any thread may call it at any time.
+        unsafe { mi_thread_init() };
         loop {
             thread::sleep(GIVE_BACK_EVERY);
             // SAFETY: any thread may call it at any time, and it touches only what has been freed.

@@ -17,7 +17,10 @@ const INLINE_BYTES: usize = 14;
 
 #[derive(Clone, PartialEq, Eq)]
 enum Repr {
-    Inline { len: u8, bytes: [u8; INLINE_BYTES] },
+    Inline {
+        len: u8,
+        bytes: [u8; INLINE_BYTES],
+    },
     /// One reference and the bytes, in one allocation. The links of lists and trees are like this.
     Link(ThinArc<VarId, u8>),
     Shared(Arc<Shared>),

@@ -133,6 +133,17 @@ fn an_idle_node_gives_back_the_disk_space_of_what_is_deleted() {
 }
 
 #[test]
+fn an_idle_node_gives_back_the_memory_of_what_is_deleted() {
+    let (rig, tessel) = start(1);
+    let vars: Vec<_> = (0..400).map(|_| tessel.var("x".repeat(1 << 19)).unwrap()).collect();
+    let rss_mib =
+        || Some(rig.survey().ok()?.nodes.into_values().flatten().next()?.process.rss_bytes >> 20);
+    assert!(rss_mib() >= Some(200));
+    drop(vars);
+    eventually("it has shrunk", || rss_mib().filter(|&mib| mib < 150));
+}
+
+#[test]
 fn a_holder_that_dies_while_its_node_is_down_is_proven_gone() {
     let (mut rig, tessel) = start(3);
     let (holder, id) = sole_holder(&rig, &tessel, 2, "held");
