@@ -89,6 +89,10 @@ pub struct Cast {
     /// The newest host that takes part. One that joins meanwhile does not.
     pub last_host: HostId,
     pub absent_nodes: Vec<NodeId>,
+    /// The first trace of the cycle that this one belongs to. Bright marks last for a whole cycle.
+    pub cycle: TraceId,
+    /// The term of each host that takes part, in order. A host's marks last for one term.
+    pub terms: Vec<(HostId, Term)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -127,6 +131,8 @@ pub enum Answer {
         leads: Vec<(HostId, Term)>,
         /// The highest-numbered trace that the node has heard of, or that its replicas have logged.
         newest: TraceId,
+        /// The cycle whose marks the node has, if any.
+        cycle: Option<TraceId>,
     },
     Done,
     Frozen(Timestamp),

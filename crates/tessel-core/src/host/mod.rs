@@ -200,6 +200,11 @@ impl Leader {
         self.participant.join_trace(trace, step)
     }
 
+    /// The variables that have been given a reference since this was last called.
+    pub(crate) fn take_written(&mut self) -> crate::state::VarSet {
+        self.participant.take_written()
+    }
+
     /// The variables that undecided transactions touch, create or refer to.
     pub fn in_doubt(&self) -> FxHashSet<VarId> {
         self.participant.in_doubt()

@@ -6,14 +6,14 @@
 //!   can take that term back, so a conductor that musters a later number than its own steps down,
 //!   and the directory's next term is above it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tessel_wire::reclaim::{Answer, Body, Cast, Order, Progress, Report, Shade, TraceId};
 use tessel_wire::{ClusterMap, Content, HostId, NodeId, Term, Timestamp, frame};
 
 use super::census::{Attendance, Census, Findings};
-use super::{Outbox, Retention, Site};
+use super::{Outbox, Pace, Retention, Site};
 use crate::Time;
 use crate::rules::Rule;
 
@@ -27,7 +27,35 @@ pub struct Conductor {
     due: Time,
     trace: Option<Trace>,
     census: Census,
+    cycle: Cycle,
     pub progress: Progress,
+}
+
+/// The traces that share their bright marks.
+#[derive(Clone, Copy, Default)]
+struct Cycle {
+    id: TraceId,
+    began: Time,
+    /// Nothing until one of its traces has finished.
+    ends: Option<Time>,
+}
+
+impl Cycle {
+    /// Goes on with the nodes' cycle, unless it is over or they disagree.
+    fn choose(&mut self, nodes: BTreeSet<TraceId>, trace: TraceId, now: Time) -> TraceId {
+        let agreed = nodes.first().copied().filter(|_| nodes.len() == 1);
+        let is_over = |id| id == self.id && self.ends.is_some_and(|ends| ends <= now);
+        let id = agreed.filter(|&id| !is_over(id)).unwrap_or(trace);
+        if id != self.id {
+            *self = Self { id, began: now, ends: None };
+        }
+        id
+    }
+
+    /// Marking afresh takes a tenth of the time, unless old garbage would then stay for too long.
+    fn finish(&mut self, pace: Pace, now: Time) {
+        self.ends.get_or_insert(self.began + ((now - self.began) * 10).min(pace.0 * 6));
+    }
 }
 
 struct Trace {
@@ -69,7 +97,7 @@ impl Conductor {
     pub fn new(term: Term, retention: Retention, site: &Site) -> Self {
         let (census, progress) = (Census::new(retention), Progress::default());
         let (last, due) = (TraceId(term.0 << COUNT_BITS), site.now + site.pace().0 / 2);
-        Self { term, last, due, trace: None, census, progress }
+        Self { term, last, due, trace: None, census, cycle: Cycle::default(), progress }
     }
 
     pub fn term(&self) -> Term {
@@ -97,13 +125,14 @@ impl Conductor {
             self.trace = Some(Trace::new(self.last, site));
         }
         let Some(trace) = &mut self.trace else { return };
-        match trace.advance(&mut self.census, site) {
+        match trace.advance(&mut self.census, &mut self.cycle, site) {
             Ok(moved_on) if moved_on || now >= self.due => {
                 self.due = now + pace.resend();
                 trace.send(out);
             }
             Ok(_) => {}
             Err(Ending::Finished) => {
+                self.cycle.finish(pace, now);
                 self.due = (trace.began + pace.0).max(now + pace.retry());
                 self.progress = Progress {
                     finished: self.progress.finished + 1,
@@ -162,7 +191,12 @@ impl Trace {
     }
 
     /// Says whether there is something new to send.
-    fn advance(&mut self, census: &mut Census, site: &mut Site) -> Result<bool, Ending> {
+    fn advance(
+        &mut self,
+        census: &mut Census,
+        cycle: &mut Cycle,
+        site: &mut Site,
+    ) -> Result<bool, Ending> {
         let (now, patience) = (site.now, site.pace().patience());
         let is_overdue = self.open.values().any(|&heard| now - heard > patience);
         let has_failed = self.answers.values().any(|answer| *answer == Answer::Failed);
@@ -171,7 +205,7 @@ impl Trace {
         }
         if self.open.is_empty() || is_overdue {
             let answers = std::mem::take(&mut self.answers);
-            (self.stage, self.order) = self.conclude(answers, census, site)?;
+            (self.stage, self.order) = self.conclude(answers, census, cycle, site)?;
             self.step += 1;
             self.open.clear();
         } else if now - self.asked <= patience {
@@ -189,11 +223,12 @@ impl Trace {
         &mut self,
         answers: BTreeMap<NodeId, Answer>,
         census: &mut Census,
+        cycle: &mut Cycle,
         site: &mut Site,
     ) -> Result<(Stage, Order), Ending> {
         let mark = |shade, seen| (Stage::Mark(shade, seen), Order::Mark(shade));
         Ok(match &self.stage {
-            Stage::Muster => (Stage::Begin, Order::Begin(Arc::new(self.muster(answers)?))),
+            Stage::Muster => (Stage::Begin, Order::Begin(Arc::new(self.muster(answers, cycle)?))),
             Stage::Begin => (Stage::Freeze, Order::Freeze),
             Stage::Freeze => {
                 let clock =
@@ -220,15 +255,20 @@ impl Trace {
         })
     }
 
-    fn muster(&mut self, answers: BTreeMap<NodeId, Answer>) -> Result<Cast, Ending> {
-        let mut leaders = BTreeMap::new();
+    fn muster(
+        &mut self,
+        answers: BTreeMap<NodeId, Answer>,
+        cycle: &mut Cycle,
+    ) -> Result<Cast, Ending> {
+        let (mut leaders, mut cycles) = (BTreeMap::new(), BTreeSet::new());
         for (node, answer) in answers {
-            let Answer::Present { life, machine, leads, newest } = answer else {
+            let Answer::Present { life, machine, leads, newest, cycle } = answer else {
                 return Err(Ending::Failed);
             };
             if newest >= self.id {
                 return Err(Ending::Superseded(newest));
             }
+            cycles.extend(cycle);
             self.present.nodes.insert(node, (life, machine));
             for (host, term) in
                 leads.into_iter().filter(|(host, _)| self.map.hosts.contains_key(host))
@@ -250,6 +290,8 @@ impl Trace {
         Ok(Cast {
             moved: led.filter(|(host, leader)| *leader != Some(NodeId(host.0))).collect(),
             last_host,
+            cycle: cycle.choose(cycles, self.id, self.began),
+            terms: leaders.iter().map(|(&host, &(term, _))| (host, term)).collect(),
             absent_nodes: members.filter(|node| !self.present.nodes.contains_key(node)).collect(),
         })
     }

@@ -80,6 +80,12 @@ impl Courier {
         }
     }
 
+    /// The marks that are not known to have arrived.
+    pub fn into_undelivered(self) -> impl Iterator<Item = VarId> + Send {
+        let left = |route: Route| route.out.into_iter().flat_map(|it| it.1).chain(route.waiting);
+        self.routes.into_values().chain(self.unopened.into_values()).flat_map(left)
+    }
+
     pub fn is_idle(&self) -> bool {
         self.routes.is_empty() && self.unopened.is_empty()
     }

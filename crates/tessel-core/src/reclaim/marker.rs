@@ -1,8 +1,12 @@
 //! Marking through the clones of the hosts that one node has frozen.
 //!
-//! To mark a variable is to take it out of its clone, so what is left at the end is garbage. The
-//! work is done in [slices](super::effort), and never holds up a commit for long.
+//! The work is done in [slices](super::effort), and never holds up a commit for long.
 //!
+//! Bright marks are sticky, as in a generational collector: each trace of a cycle inherits the marks and
+//! the unfinished work of the last. Extra marks only keep garbage, so it is enough that:
+//!
+//! - Whatever a bright variable refers to is bright, or is in some node's work. A variable that is
+//!   given a reference is scanned again, and the marks for a host that has a new term are sent again.
 //! - Nothing is marked dim until bright marking has ended on every node.
 
 use std::collections::BTreeMap;
@@ -14,10 +18,10 @@ use tessel_wire::{HostId, NodeId, TxId, VarId};
 
 use super::courier::Courier;
 use super::effort::Effort;
-use super::{Vars, leader_in, outcomes};
+use super::{Vars, leader_in, outcomes, term_in};
 use crate::Time;
 use crate::rules::Rule;
-use crate::state::{Heap, Scan, State};
+use crate::state::{Heap, Scan, State, VarSet};
 
 /// Each item costs a little to produce, and only some are roots.
 type Roots = Box<dyn Iterator<Item = Option<VarId>> + Send>;
@@ -25,7 +29,9 @@ type Roots = Box<dyn Iterator<Item = Option<VarId>> + Send>;
 /// One host, as far as it has been marked.
 #[derive(Default)]
 pub struct Marked {
-    pub unmarked: Heap,
+    pub heap: Heap,
+    /// Both shades, once marking has ended. Until then, only the dim.
+    pub reached: VarSet,
     pub dim: Vec<VarId>,
     /// Bright, but dormant.
     pub wanted: Vec<VarId>,
@@ -38,6 +44,11 @@ pub struct Marker {
     me: NodeId,
     cast: Arc<Cast>,
     hosts: BTreeMap<HostId, Marked>,
+    /// This cycle's bright marks: those scanned at each host here, and those sent to each other host.
+    scanned: BTreeMap<HostId, VarSet>,
+    sent: BTreeMap<HostId, VarSet>,
+    /// Bright, but not in their hosts' clones. They may be in the next.
+    unborn: VarSet,
     shade: Shade,
     /// Work, from the most urgent. Following references first keeps the first list short.
     found: Vec<VarId>,
@@ -63,6 +74,9 @@ impl Marker {
             me,
             cast,
             hosts: BTreeMap::new(),
+            scanned: BTreeMap::new(),
+            sent: BTreeMap::new(),
+            unborn: VarSet::default(),
             shade: Shade::Bright,
             found: Vec::new(),
             scans: Vec::new(),
@@ -75,21 +89,59 @@ impl Marker {
         }
     }
 
+    pub fn cycle(&self) -> TraceId {
+        self.cast.cycle
+    }
+
+    /// Takes over the marks and the unfinished work of an earlier trace of this cycle.
+    pub fn inherit(&mut self, last: Self) {
+        let is_unchanged = |host| term_in(&last.cast, host) == term_in(&self.cast, host);
+        for (kept, earlier) in [(&mut self.scanned, last.scanned), (&mut self.sent, last.sent)] {
+            for (host, marks) in earlier {
+                match is_unchanged(host) {
+                    true => drop(kept.insert(host, marks)),
+                    false => self.bright.push(roots(marks.into_vars())),
+                }
+            }
+        }
+        self.bright.push(roots(last.unborn.into_vars()));
+        self.bright.extend(last.bright);
+        if last.shade == Shade::Bright {
+            let mut found = last.found;
+            for scan in last.scans {
+                _ = std::iter::successors(Some(scan), |it| {
+                    it.clone().advance(|refs| found.extend(refs))
+                })
+                .count();
+            }
+            for var in last.courier.into_undelivered() {
+                self.sent.entry(var.host).or_default().remove(var);
+                found.push(var);
+            }
+            self.bright.extend(last.roots.into_iter().chain([roots(found)]));
+        }
+    }
+
     /// A host's roots are its names, its unexpired exports, and whatever is in doubt there.
     pub fn freeze(
         &mut self,
         host: HostId,
         state: &State,
         in_doubt: impl IntoIterator<Item = VarId>,
+        written: VarSet,
     ) {
+        let scanned = self.scanned.entry(host).or_default();
+        let stale: Vec<_> = written.into_vars().filter(|&var| scanned.contains(var)).collect();
+        stale.iter().for_each(|&var| scanned.remove(var));
+        self.bright.push(roots(stale));
         let (exports, led_ms) = (state.exports().clone(), state.led_ms());
         let unexpired =
             exports.clone().into_iter().map(move |(var, until)| (until >= led_ms).then_some(var));
         let in_doubt = in_doubt.into_iter().filter(|_| Rule::UndecidedAreRoots.kept());
         let own: Vec<_> = in_doubt.chain(VarId::inborn(host)).collect();
         self.bright.extend([Box::new(unexpired), roots(own)]);
-        let (unmarked, commits) = (state.heap().clone(), outcomes::committed(state));
-        self.hosts.insert(host, Marked { unmarked, exports, commits, ..Marked::default() });
+        let (heap, commits) = (state.heap().clone(), outcomes::committed(state));
+        self.hosts.insert(host, Marked { heap, exports, commits, ..Marked::default() });
     }
 
     pub fn commits(&self) -> impl Iterator<Item = &TxId> {
@@ -109,7 +161,7 @@ impl Marker {
         self.shade = shade;
         self.roots.extend(dim.into_iter().map(roots));
         for marked in self.hosts.values().filter(|_| horizon > TraceId::default()) {
-            let births = marked.unmarked.clone().into_births();
+            let births = marked.heap.clone().into_births();
             self.roots
                 .push(Box::new(births.map(move |(var, born)| (born < horizon).then_some(var))));
         }
@@ -127,6 +179,9 @@ impl Marker {
     }
 
     pub fn finish(&mut self) -> BTreeMap<HostId, Marked> {
+        for (host, marked) in &mut self.hosts {
+            marked.reached.append(self.scanned[host].clone());
+        }
         std::mem::take(&mut self.hosts)
     }
 
@@ -165,13 +220,25 @@ impl Marker {
     }
 
     fn mark(&mut self, var: VarId) {
+        let is_bright = self.shade == Shade::Bright;
         let Some(marked) = self.hosts.get_mut(&var.host) else {
-            if let Some(node) = leader_in(&self.cast, var.host).filter(|&node| node != self.me) {
+            let sent = self.sent.entry(var.host).or_default();
+            let is_news = if is_bright { sent.insert(var) } else { !sent.contains(var) };
+            if let Some(node) =
+                leader_in(&self.cast, var.host).filter(|&node| node != self.me && is_news)
+            {
                 self.courier.add(node, self.shade, var);
             }
             return;
         };
-        let Some(scan) = marked.unmarked.extract(var) else { return };
+        let scanned = self.scanned.entry(var.host).or_default();
+        if scanned.contains(var) || marked.reached.contains(var) {
+            return;
+        }
+        let Some(scan) = marked.heap.scan(var) else {
+            return self.unborn.extend(is_bright.then_some(var));
+        };
+        if is_bright { scanned } else { &mut marked.reached }.insert(var);
         match (self.shade, scan.is_dormant()) {
             (Shade::Bright, true) => marked.wanted.push(var),
             (Shade::Dim(_), false) => marked.dim.push(var),

@@ -17,7 +17,9 @@
 //!
 //! A trace also drops the `outcomes` of commits whose workers are gone.
 //!
-//! A trace that meets a restart or a failover is given up, having changed nothing. Time decides
+//! Bright marks last for a *cycle* of several traces (`marker`). So a trace that meets a restart or a
+//! failover is given up, but the next goes on from where it stopped. And once a large heap has been
+//! marked, the other traces of its cycle scan only what has changed. Time decides
 //! when a variable leaves memory, but never whether it may be deleted.
 
 mod census;
@@ -132,6 +134,11 @@ fn leader_in(cast: &Cast, host: HostId) -> Option<NodeId> {
         Ok(at) => cast.moved[at].1,
         Err(_) => (host <= cast.last_host).then_some(NodeId(host.0)),
     }
+}
+
+/// The term of the leader that has frozen `host`, if any has.
+fn term_in(cast: &Cast, host: HostId) -> Option<tessel_wire::Term> {
+    cast.terms.binary_search_by_key(&host, |(host, _)| *host).ok().map(|at| cast.terms[at].1)
 }
 
 /// One node's part of reclaiming.

@@ -43,7 +43,7 @@ impl Sweeper {
             marked.commits.retain(|id| order.departed.binary_search(&id.session).is_ok());
             let left = Left {
                 wake: Box::new(marked.wanted.into_iter()),
-                free: Box::new(marked.unmarked.into_births().map(|(var, _)| var)),
+                free: Box::new(marked.heap.except(&marked.reached).into_iter()),
                 sleep: Box::new(if order.sleep { marked.dim } else { Vec::new() }.into_iter()),
                 exports: Box::new(marked.exports.into_iter().map(|(var, _)| var)),
                 commits: marked.commits,

@@ -14,7 +14,7 @@ use tessel_wire::{HostId, NodeId, SessionId, Term, Timestamp};
 use super::effort::Effort;
 use super::marker::Marker;
 use super::sweeper::Sweeper;
-use super::{Outbox, Site, leader_in, outcomes};
+use super::{Outbox, Site, leader_in, outcomes, term_in};
 use crate::Time;
 use crate::disk::Litter;
 use crate::node::HostCopy;
@@ -30,6 +30,8 @@ pub struct Tracer {
     /// The last trace that it has begun.
     begun: TraceId,
     part: Option<Part>,
+    /// The marker of the last part, if that has lapsed.
+    lapsed: Option<Marker>,
     /// For each node, the trace that had last begun when it was last heard from.
     contacts: FxHashMap<NodeId, TraceId>,
     /// To be told to the conductor.
@@ -69,7 +71,18 @@ enum Task {
 impl Tracer {
     pub fn new(me: NodeId, life: u64) -> Self {
         let (machine, begun, contacts, dead, condemned, litter) = Default::default();
-        Self { me, life, machine, begun, part: None, contacts, dead, condemned, litter }
+        Self {
+            me,
+            life,
+            machine,
+            begun,
+            part: None,
+            lapsed: None,
+            contacts,
+            dead,
+            condemned,
+            litter,
+        }
     }
 
     pub fn note_contact(&mut self, node: NodeId) {
@@ -94,7 +107,9 @@ impl Tracer {
         let mut answer = |answer| out.send(conductor, trace, Body::Answer { step, answer });
         match &order {
             Order::Muster => answer(self.present(site)),
-            Order::Begin(cast) if trace > self.begun && life == self.life => {
+            Order::Begin(cast)
+                if trace > self.begun && life == self.life && self.may_join(cast, trace) =>
+            {
                 self.begin(conductor, trace, cast.clone(), site);
             }
             _ => {}
@@ -143,7 +158,7 @@ impl Tracer {
 
     pub fn poll(&mut self, site: &mut Site, out: &mut Outbox) {
         if let Some(part) = self.part.take_if(|part| part.lapses <= site.now) {
-            self.litter.push(Litter::of(part));
+            self.lapsed = Some(part.marker);
             site.gateway.holds_mut().abandon();
         }
         let Some(part) = &mut self.part else { return };
@@ -164,12 +179,27 @@ impl Tracer {
         part.lapses.min(part.marker.next_timer()).min(sweeps)
     }
 
+    fn cycle(&self) -> Option<TraceId> {
+        self.part.as_ref().map(|part| &part.marker).or(self.lapsed.as_ref()).map(Marker::cycle)
+    }
+
+    /// A late order may have changed this node's cycle since the muster.
+    fn may_join(&self, cast: &Cast, trace: TraceId) -> bool {
+        cast.cycle == trace || self.cycle().is_none_or(|cycle| cycle == cast.cycle)
+    }
+
     fn present(&self, site: &mut Site) -> Answer {
         let led = |(&host, copy): (_, &mut HostCopy)| Some((host, copy.reign(site.now)?.0.term()));
         let leads = site.copies.iter_mut().filter_map(led).collect();
         let logged = site.copies.values().map(|copy| copy.replica.speculative().state().trace());
         let newest = logged.fold(site.gateway.holds().newest(), TraceId::max);
-        Answer::Present { life: self.life, machine: self.machine.clone(), leads, newest }
+        Answer::Present {
+            life: self.life,
+            machine: self.machine.clone(),
+            leads,
+            newest,
+            cycle: self.cycle(),
+        }
     }
 
     fn begin(&mut self, conductor: NodeId, trace: TraceId, cast: Arc<Cast>, site: &mut Site) {
@@ -180,10 +210,14 @@ impl Tracer {
         let hosts: BTreeSet<_> =
             candidates.filter(|&host| leader_in(&cast, host) == Some(self.me)).collect();
         let effort = Effort::new(site.pace(), site.now);
-        self.litter.extend(self.part.take().map(Litter::of));
+        let mut marker = Marker::new(self.me, conductor, trace, cast.clone(), effort);
+        match self.part.take().map(|part| part.marker).or(self.lapsed.take()) {
+            Some(last) if last.cycle() == cast.cycle => marker.inherit(last),
+            last => self.litter.extend(last.map(Litter::of)),
+        }
         self.part = Some(Part {
             conductor,
-            marker: Marker::new(self.me, conductor, trace, cast.clone(), effort),
+            marker,
             cast,
             hosts: hosts.into_iter().collect(),
             lapses: site.now,
@@ -207,7 +241,11 @@ impl Tracer {
                 let (mutations, clock) = part.log(self.begun, site)?;
                 for &host in &part.hosts {
                     let (leader, step) = site.reign(host)?;
-                    part.marker.freeze(host, step.speculative.state(), leader.in_doubt());
+                    if term_in(&part.cast, host) != Some(leader.term()) {
+                        return None;
+                    }
+                    let written = leader.take_written();
+                    part.marker.freeze(host, step.speculative.state(), leader.in_doubt(), written);
                 }
                 Task::Log(mutations, Answer::Frozen(clock))
             }

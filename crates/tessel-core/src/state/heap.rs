@@ -116,10 +116,10 @@ impl Heap {
         Some(Scan { place, next: 0 })
     }
 
-    /// The same, taking the variable out.
-    pub fn extract(&mut self, var: VarId) -> Option<Scan> {
-        // Even a removal that finds nothing copies what it shares.
-        self.scan(var).inspect(|_| drop(self.take(var)))
+    /// The variables that are not in `set`.
+    pub(crate) fn except(&self, set: &super::VarSet) -> Vec<VarId> {
+        let dormant = self.dormant.keys().copied().filter(|&var| !set.contains(var));
+        self.live.except(set).chain(dormant).collect()
     }
 
     /// Whether waking `var` would read the disk.

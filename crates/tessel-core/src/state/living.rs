@@ -10,7 +10,7 @@ use tessel_wire::reclaim::TraceId;
 use tessel_wire::{Block, VarId};
 use triomphe::Arc;
 
-use super::Variable;
+use super::{VarSet, Variable};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Live {
@@ -72,6 +72,14 @@ impl Living {
             block.vars(packed.bitmap).zip(Arc::unwrap_or_clone(packed.variables))
         };
         self.collections.into_iter().chain(self.lone.into_iter().flat_map(unpack))
+    }
+
+    /// The variables that are not in `set`. It takes one step for each block.
+    pub fn except(&self, set: &VarSet) -> impl Iterator<Item = VarId> {
+        let rest =
+            |(block, packed): (&Block, &Packed)| block.vars(packed.bitmap & !set.bitmap(*block));
+        let collections = self.collections.keys().copied().filter(|&var| !set.contains(var));
+        collections.chain(self.lone.iter().flat_map(rest))
     }
 
     fn insert_lone(&mut self, var: VarId, live: Live) -> Option<Live> {

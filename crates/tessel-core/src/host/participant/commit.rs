@@ -107,6 +107,10 @@ impl Participant {
     /// Returns the key whose version changed. Writing what is already there changes no version.
     fn write(&mut self, write: &Write, timestamp: Timestamp, step: &mut Step) -> Option<Key> {
         let key = write.cell();
+        if matches!(write, Write::Set(_, value) | Write::Put(_, value) if !value.refs().is_empty())
+        {
+            self.written.insert(key.var);
+        }
         let delta = match *write {
             Write::Set(..) => 0,
             Write::Add(_, delta) => delta,

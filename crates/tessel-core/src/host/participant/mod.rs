@@ -75,6 +75,8 @@ pub struct Participant {
     unflushed_votes: VecDeque<(Position, TxId, Asker)>,
     outbox: Outbox,
     pause: Pause,
+    /// The variables that have been given a reference since the host last froze.
+    written: crate::state::VarSet,
     /// No later than the earliest time at which an undecided transaction is due for recovery.
     recover_at: Time,
     /// When to look for old fences and batch records.
@@ -96,6 +98,7 @@ impl Participant {
             unflushed_votes: VecDeque::new(),
             outbox: Outbox::new(round),
             pause: Pause::default(),
+            written: Default::default(),
             recover_at: Time::NEVER,
             sweep_at: step.now,
             led_logged_at: step.now,

@@ -25,6 +25,11 @@ impl Participant {
         self.clock.last()
     }
 
+    /// The variables that have been given a reference since this was last called.
+    pub(crate) fn take_written(&mut self) -> crate::state::VarSet {
+        std::mem::take(&mut self.written)
+    }
+
     /// The variables that undecided transactions touch, create or refer to.
     pub fn in_doubt(&self) -> FxHashSet<VarId> {
         let parts = self.intents.transactions().map(|prepared| &prepared.proposal.part);

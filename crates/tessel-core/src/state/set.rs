@@ -1,0 +1,73 @@
+//! A set of variables that takes a few bytes for each, and that clones share.
+
+use imbl::OrdMap;
+use imbl::ordmap::Entry;
+use tessel_wire::{Block, VarId};
+
+/// A bitmap for each [`Block`] that has a member.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct VarSet {
+    blocks: OrdMap<Block, u64>,
+    len: usize,
+}
+
+impl VarSet {
+    pub fn contains(&self, var: VarId) -> bool {
+        let (block, bit) = Block::of(var);
+        self.bitmap(block) & bit != 0
+    }
+
+    pub fn bitmap(&self, block: Block) -> u64 {
+        self.blocks.get(&block).copied().unwrap_or_default()
+    }
+
+    /// Returns whether it is new.
+    pub fn insert(&mut self, var: VarId) -> bool {
+        let before = self.len;
+        self.insert_block(Block::of(var));
+        self.len > before
+    }
+
+    pub fn insert_block(&mut self, (block, bits): (Block, u64)) {
+        let bitmap = self.blocks.entry(block).or_default();
+        self.len += (bits & !*bitmap).count_ones() as usize;
+        *bitmap |= bits;
+    }
+
+    pub fn remove(&mut self, var: VarId) {
+        let (block, bit) = Block::of(var);
+        if let Entry::Occupied(mut entry) = self.blocks.entry(block) {
+            self.len -= usize::from(entry.get() & bit != 0);
+            *entry.get_mut() &= !bit;
+            if *entry.get() == 0 {
+                entry.remove();
+            }
+        }
+    }
+
+    /// Adds the members of `other`, in time that follows the smaller set.
+    pub fn append(&mut self, mut other: Self) {
+        if other.blocks.len() > self.blocks.len() {
+            std::mem::swap(self, &mut other);
+        }
+        other.blocks.into_iter().for_each(|block| self.insert_block(block));
+    }
+
+    pub fn into_vars(self) -> impl Iterator<Item = VarId> + Send {
+        self.blocks.into_iter().flat_map(|(block, bitmap)| block.vars(bitmap))
+    }
+}
+
+impl Extend<VarId> for VarSet {
+    fn extend<I: IntoIterator<Item = VarId>>(&mut self, vars: I) {
+        vars.into_iter().for_each(|var| self.insert_block(Block::of(var)));
+    }
+}
+
+impl FromIterator<VarId> for VarSet {
+    fn from_iter<I: IntoIterator<Item = VarId>>(vars: I) -> Self {
+        let mut set = Self::default();
+        set.extend(vars);
+        set
+    }
+}
