@@ -12,7 +12,7 @@ the wrong guesses. Figures are of the commit and the machine that the entry name
 | [progress](progress.md) | turns, convoys and queues, and the speed of hot data |
 | [plain](plain.md) | why plain variables collapsed on many machines, and their ceiling |
 | [parking](parking.md) | waking thousands on time, without a herd |
-| [reclaiming](reclaiming.md) | tracing, why no list of holders is kept, and what churn costs its neighbours |
+| [reclaiming](reclaiming.md) | reference lists against tracing, and what churn costs its neighbours |
 | [replication](replication.md) | Raft when a disk may be old, and quick elections |
 | [membership](membership.md) | moving copies while that is so |
 | [backup](backup.md) | one state of a running cluster, and seeing inside a node |

@@ -30,8 +30,9 @@ pub struct Gone {
 impl Gone {
     pub fn run(self) -> Result<()> {
         let (machine, mut survey) = (&self.machine, self.client.survey()?);
-        let count =
-            self.unheard(&survey).context("no trace has finished yet; see `tessel status`")?;
+        let count = self
+            .unheard(&survey)
+            .context("some host has not looked for garbage yet; see `tessel status`")?;
         ensure!(count > 0, "no worker of {machine} is unheard; see `tessel status`");
         let workers = counted(count, "unheard worker");
         ensure!(
@@ -39,8 +40,8 @@ impl Gone {
             "nothing was changed: whatever only the {workers} of {machine} can reach would be \
              deleted, so bring the machine back if you can, or else repeat this with --for-good"
         );
-        note("Waiting for the next trace...");
-        // The word is not logged until a trace acts on it, so it is repeated until one has.
+        note("Waiting for the next collections...");
+        // The word is not logged until a collection acts on it, so it is repeated until all have.
         while self.unheard(&survey) != Some(0) {
             self.condemn(&survey)?;
             sleep(LOOK_EVERY);
@@ -55,7 +56,7 @@ impl Gone {
     }
 
     fn unheard(&self, survey: &Survey) -> Option<u64> {
-        let unheard = &survey.reclaiming().filter(|progress| progress.finished > 0)?.unheard;
+        let unheard = survey.reclaiming()?.unheard;
         Some(unheard.iter().filter(|holder| holder.process.machine == self.machine).count() as u64)
     }
 

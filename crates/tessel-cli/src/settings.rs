@@ -63,7 +63,7 @@ pub struct Settings {
     pub reclaim_every: Option<f64>,
     /// For how many of those periods the commits of a worker that is gone can still be resolved. The
     /// same on every node [default: 10]
-    #[arg(long, env = "TESSEL_KEEP_OUTCOMES", value_name = "TRACES")]
+    #[arg(long, env = "TESSEL_KEEP_OUTCOMES", value_name = "PERIODS")]
     pub keep_outcomes: Option<u32>,
     /// Run the event loop on this core alone. Keep everything else off it, the node's other threads
     /// too: it need not be among those that `taskset` gives the node
@@ -157,7 +157,9 @@ fn period(text: &str) -> Result<f64, String> {
 fn check_period(seconds: f64) -> Result<f64, String> {
     let least = tessel_node::Pace::QUICKEST.0.as_secs_f64();
     if !(least..=LONGEST_PERIOD).contains(&seconds) {
-        return Err(format!("the time between traces must be {least} to {LONGEST_PERIOD} seconds"));
+        return Err(format!(
+            "the time between collections must be {least} to {LONGEST_PERIOD} seconds"
+        ));
     }
     Ok(seconds)
 }

@@ -156,7 +156,7 @@ fn presence_name(presence: Presence) -> &'static str {
     match presence {
         Presence::Heard => "heard",
         Presence::Quiet => "quiet",
-        Presence::Closed | Presence::SaidGoodbye => "disconnected",
+        Presence::Closed => "disconnected",
     }
 }
 

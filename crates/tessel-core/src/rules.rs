@@ -134,20 +134,40 @@ rules! {
 
     // Reclaiming.
 
-    /// A hold that is dropped while the hosts freeze still counts in that trace.
-    DropsWaitForReport,
+    /// A commit that stores a reference has the variable's own host list the host that stores it.
+    ReferrersAreListed,
+    /// A variable that predates those lists may be referred to from any host in the newest map.
+    UnlistedAsksEveryHost,
+    /// A collection discounts a reference only if it has counted the host that stores it.
+    OnlyCountedRefsCancel,
     /// A reference reaches a program only if it is still stored after its hold was declared.
     RefsAreConfirmed,
     /// A variable is missing only as of the last sweep, so a doomed attempt reruns rather than see that.
     MissingSinceSweep,
-    /// What an undecided commit touches or refers to is a root.
+    /// A collection keeps what a commit uses between a host's snapshot and its validation.
+    BarrierRecordsCommits,
+    /// It keeps what a confirmation reads meanwhile, too.
+    BarrierRecordsReads,
+    /// And what a worker starts to hold meanwhile, outside any transaction.
+    BarrierRecordsAdoptions,
+    /// What is used by a commit that is undecided at the snapshot is a root.
     UndecidedAreRoots,
-    /// A host that has frozen refuses references from a commit that began before the trace did.
+    /// So is what a commit stores, for as long as its gateway does not know its outcome.
+    CommitsInFlightAreRoots,
+    /// A host takes references only under an enrolment that still stands.
     LateRefsAreRefused,
-    /// A gateway that has missed a trace vouches only for workers that have answered it since.
-    RollCall,
-    /// Each connection is enrolled in a host's log before it is used to get or store a reference.
+    /// A validation revokes the registrations of connections whose gateways did not report on them.
+    SilentAreRevoked,
+    /// And those of connections that enrolled after the snapshot, whose gateways were not asked.
+    LateEnrolmentsAreRevoked,
+    /// A collection uses one snapshot of each host, from its first question to its validation.
+    OneSnapshotPerHost,
+    /// A host answers a validation only once it has shown that it still leads.
+    ValidationProvesLead,
+    /// Each connection is enrolled in a host's log before it gets or stores a reference there.
     EnrolFirst,
+    /// It enrols again when it meets a new term, in case an operator's override has cut the log short.
+    EnrolInEachTerm,
     /// A session keeps what it held at a fork until the child has enrolled or is gone.
     ForkKeepsHolds,
     /// A session that closes before then says no goodbye.
@@ -156,26 +176,22 @@ rules! {
     HostConfirmsImport,
     /// A quiet worker keeps what it holds, even with its connection closed.
     QuietKeepsHolds,
-    /// An enrolled holder that no gateway accounts for may hold anything born before the horizon.
+    /// An enrolled connection that no gateway accounts for may hold anything born before its horizon.
     SilentKeepsHorizon,
-    /// So may a host that is absent.
-    AbsentKeepsHorizon,
-    /// The horizon moves up whenever references may have reached whoever is silent.
+    /// A connection's horizon at a host moves up with each of its commits and confirmations there.
     ContactMovesHorizon,
-    /// Marking ends only after two looks at every node in which nothing has happened.
-    MarkingEndsEverywhere,
-    /// A conductor lasts as long as its term, so that no two traces share a number.
-    OneConductorPerTerm,
+    /// A host that is absent keeps every variable that lists it.
+    AbsentReferrerKeeps,
 
     // Dropping the outcomes of sessions that are gone.
 
     /// A session is enrolled before its first commit, whether or not it holds anything.
     CommittersEnrol,
-    /// No unreleased record is dropped while a host has its session enrolled, or a gateway has it attached.
+    /// No unreleased record is dropped while a host has its session enrolled.
     OnlyTheGoneAreForgotten,
     /// No such record is dropped while a host has a transaction of its session prepared.
     ForgettingWaitsForDecisions,
-    /// No such record is dropped in a trace from which a host is absent.
+    /// No such record is dropped until every host has been asked.
     ForgettingNeedsEveryHost,
     /// `resolve` says "not applied" only once a host has ruled out that the record was dropped.
     ForgottenIsNotRefused,

@@ -226,6 +226,17 @@ const _: () = {
     assert!(fits(&[HEARTBEAT, LINGER], ACKNOWLEDGEMENT_DELAY));
 };
 
+// Collecting garbage. The longer spans follow from the operator's [`Pace`](crate::reclaim::Pace).
+
+/// How long a collector waits for a reply, over a link that has not broken, before it tries another node.
+pub const COLLECTOR_TIMEOUT: Duration = MAX_BACKLOG;
+/// The longest that it waits while calls are using all of the gateway's budget.
+pub const COLLECTOR_LONG_TIMEOUT: Duration = times(MAX_BACKLOG, 4);
+/// From one slice of a collection's work to the next.
+pub const COLLECTOR_REST: Duration = part(HEARTBEAT, 1, 50);
+/// The same while calls are using all of the gateway's budget.
+pub const COLLECTOR_LONG_REST: Duration = SWEEP_INTERVAL;
+
 /// When next to try something that was first tried at `since`: after as long again as it has been
 /// waited for, within `least` and [`MAX_BACKOFF`].
 pub fn back_off(since: Time, least: Duration, now: Time) -> Time {

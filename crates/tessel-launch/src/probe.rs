@@ -73,7 +73,7 @@ impl Probe<'_> {
         Ok(all)
     }
 
-    /// Has the next trace give up the unheard workers of `machine`.
+    /// Has every host's next collection give up the unheard workers of `machine`.
     pub fn condemn(self, machine: &str) -> Result<(), String> {
         self.ask(Request::Condemn(machine.into())).map(drop).map_err(in_plain_words)
     }
@@ -129,17 +129,12 @@ impl Line {
 
     /// Waits for the response. That the request was invalid is an error.
     pub fn response(&mut self) -> io::Result<Response> {
-        loop {
-            match self.receive(|input| frame::take::<ToWorker>(input, FRAME_BYTES))?.response {
-                Response::RollCall(_) => {}
-                Response::Invalid(why)
-                    if why == Rejection::NeedsRole(Role::Operator).to_string() =>
-                {
-                    return Err(io::Error::new(ErrorKind::PermissionDenied, why));
-                }
-                Response::Invalid(why) => return Err(io::Error::other(why)),
-                response => return Ok(response),
+        match self.receive(|input| frame::take::<ToWorker>(input, FRAME_BYTES))?.response {
+            Response::Invalid(why) if why == Rejection::NeedsRole(Role::Operator).to_string() => {
+                Err(io::Error::new(ErrorKind::PermissionDenied, why))
             }
+            Response::Invalid(why) => Err(io::Error::other(why)),
+            response => Ok(response),
         }
     }
 

@@ -118,9 +118,13 @@ impl Survey {
         self.map.hosts.keys().map(|&host| self.dormant(host)).sum()
     }
 
-    /// How reclaiming stands, if the directory's leader answered.
-    pub fn reclaiming(&self) -> Option<&Progress> {
-        self.report(self.leader(HostId::DIRECTORY)?)?.reclaiming.as_ref()
+    /// How reclaiming stands, if every host that has a leader has been through a collection under it.
+    pub fn reclaiming(&self) -> Option<Progress> {
+        let mut progress = Progress::default();
+        for report in self.nodes.values().flatten() {
+            progress.add(report.reclaiming.as_ref()?);
+        }
+        Some(progress)
     }
 
     /// Asks every member why a variable is kept.

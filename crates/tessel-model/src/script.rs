@@ -54,7 +54,7 @@ impl Script {
         let set = Write::Set(value(host), Value::from(&[b'a' + tx as u8][..]));
         let add = Write::Add(tally(host, tx), 1);
         let writes = if self.writes_to(host) { vec![set, add] } else { Vec::new() };
-        Part { conditions: read.into_iter().collect(), creates: Vec::new(), writes }
+        Part { conditions: read.into_iter().collect(), writes, ..Part::default() }
     }
 }
 

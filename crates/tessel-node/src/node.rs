@@ -32,7 +32,7 @@ pub struct Config {
     pub seeds: Vec<String>,
     /// How often what no one can reach is looked for. It should be the same on every node.
     pub pace: Pace,
-    /// For how many of those traces the outcomes of a worker that is gone are kept. Likewise.
+    /// For how many of those periods the outcomes of a worker that is gone are kept. Likewise.
     pub retention: Retention,
     /// A core that has been set aside for its event loop.
     pub core: Option<usize>,

@@ -1,10 +1,11 @@
 //! Proof that a worker's process is gone.
 //!
 //! A wrong "gone" deletes what a live program holds, and a wrong "there" only costs disk. So
-//! whatever cannot be seen from here (another container, another machine) is still there. A node
-//! accepts two proofs:
+//! whatever cannot be seen from here (another machine, a container with a `/dev/zero` of its own) is
+//! still there. A node accepts two proofs:
 //!
-//! - The worker ran under the node's own boot, and its session's [`LivenessLock`] is free.
+//! - The worker ran under the node's own boot, and its session's [`LivenessLock`] is free. It may be
+//!   in any process namespace, but it must have locked the very file that the node looks at.
 //! - The worker ran under a boot that the node's data folder has run under too, on this hardware.
 //!   Any other boot may be that of a cloned machine, which has the same name and is still running.
 
@@ -32,7 +33,7 @@ pub fn worker_process(session: SessionId) -> (Process, Option<LivenessLock>) {
     if let Err(error) = &lock {
         tracing::warn!(%error, "could not lock /dev/zero, so no node can tell if this process dies");
     }
-    let namespace = if lock.is_ok() { lock_namespace(&process) } else { 0 };
+    let namespace = if lock.is_ok() { lock_namespace() } else { 0 };
     (Process { namespace, ..process }, lock.ok())
 }
 
@@ -50,10 +51,10 @@ fn this_process() -> Process {
     Process { machine: machine_identity(), boot, namespace, pid, started: started.unwrap_or(0) }
 }
 
-/// A number that is the same only for processes that see each other's liveness locks, or zero.
-fn lock_namespace(me: &Process) -> u64 {
-    let file = LivenessLock::file_identity().filter(|_| me.namespace != 0);
-    file.map_or(0, |file| me.namespace ^ file)
+/// A number that is the same only for processes that see each other's liveness locks, or zero. A
+/// lock keeps its file in existence, so no other file can take the number while the session lasts.
+fn lock_namespace() -> u64 {
+    LivenessLock::file_identity().unwrap_or(0)
 }
 
 /// A digest of the firmware's id and the network cards' addresses. A reboot keeps it, and a machine
@@ -98,8 +99,12 @@ impl Machine {
         match other.namespace {
             _ if other.boot != me.boot => self.boots.contains(&other.boot) && is_free(),
             0 => false,
-            namespace if namespace == lock_namespace(me) => is_free(),
-            // Workers of earlier versions took no lock, and hosts' logs may still name them.
+            namespace if namespace == lock_namespace() => is_free(),
+            // Hosts' logs may still name workers of earlier versions. Those mixed their process
+            // namespace into the number, or took no lock.
+            namespace if namespace == me.namespace ^ lock_namespace() && lock_namespace() != 0 => {
+                is_free()
+            }
             namespace => namespace == me.namespace && has_exited(other),
         }
     }
@@ -117,7 +122,7 @@ impl ProcessChecker {
         Self { machine, mailbox, busy: None }
     }
 
-    /// Reports those that are gone, unless it is still busy. The next trace suspects them again.
+    /// Reports those that are gone, unless it is still busy. The next collection suspects them again.
     pub fn examine(&mut self, suspects: Vec<Holder>) {
         if suspects.is_empty() || self.busy.as_ref().is_some_and(|it| !it.is_finished()) {
             return;

@@ -15,7 +15,12 @@ use crate::NodeError;
 ///
 /// Cloned machines often share a machine id, and unconfigured ones a host name, so it has both. The
 /// id is meant to stay private, so it has only a little of that.
+///
+/// A container has a host name of its own, so `$TESSEL_MACHINE_ID` can give the machine's instead.
 pub fn machine_identity() -> String {
+    if let Some(name) = std::env::var("TESSEL_MACHINE_ID").ok().filter(|name| !name.is_empty()) {
+        return name;
+    }
     let id = fs::read_to_string("/etc/machine-id").unwrap_or_default();
     match id.get(..8) {
         Some(id) => format!("{}-{id}", host_name()),

@@ -32,11 +32,11 @@ pub struct Hardware {
     pub log_limit: usize,
     /// Whether messages and snapshots pass through their encoding.
     pub encodes: bool,
-    /// How often the nodes trace. A run of seconds needs it far quicker than it is shipped.
+    /// How often each host collects garbage. A run of seconds needs it far quicker than it is shipped.
     pub pace: Pace,
     /// How long nodes and the network take over their work.
     pub costs: Costs,
-    /// For how many traces a dead worker's outcomes are kept. With few, they go amid the faults.
+    /// For how many periods a dead worker's outcomes are kept. With few, they go amid the faults.
     pub retention: Retention,
 }
 

@@ -2,8 +2,6 @@
 //!
 //! Worker `i` starts on node `i + 1`, and hosts are led by their homes.
 
-use std::cell::Cell;
-use std::rc::Rc;
 use std::time::Duration;
 
 use tessel_core::reclaim::Pace;
@@ -14,7 +12,7 @@ use tessel_sim::history::End;
 use tessel_sim::{Comeback, Fault, Hardware, World, ms};
 use tessel_wire::log::Mutation;
 use tessel_wire::peer::PeerMessage;
-use tessel_wire::reclaim::{Body, Order, Residence};
+use tessel_wire::reclaim::Residence;
 use tessel_wire::replica;
 use tessel_wire::status::ReplicaStatus;
 use tessel_wire::worker::Request;
@@ -213,7 +211,7 @@ fn a_replica_that_is_founded_empty_in_a_restored_cluster_loses_nothing() {
 /// The directory's replicas are on nodes 1 to 3. Host 4 has two of its own on nodes 4 and 5, and
 /// loses nothing, so it is still owed every promise.
 #[test]
-fn traces_keep_rising_after_an_override_has_lowered_the_directorys_term() {
+fn garbage_is_still_collected_after_an_override_has_lowered_the_directorys_term() {
     let mut world = World::new(Hardware { pace: Pace(ms(200)), ..Hardware::plain(5, 5) }, 0);
     world.settle().unwrap();
     world.inflict(Fault::BackUp(ONE));
@@ -224,16 +222,6 @@ fn traces_keep_rising_after_an_override_has_lowered_the_directorys_term() {
         world.inflict(Fault::Resume(THREE));
         world.run_for(3 * SECOND);
     }
-    let (newest, fell) = (Cell::default(), Rc::new(Cell::new(false)));
-    let noted = fell.clone();
-    world.hold(move |packet| {
-        if let PeerMessage::Reclaim(it) = &packet.message
-            && matches!(it.body, Body::Order { order: Order::Begin(_), .. })
-        {
-            noted.set(noted.get() || it.trace < newest.replace(it.trace));
-        }
-        false
-    });
     world.run_for(5 * SECOND);
 
     world.inflict(Fault::Kill(THREE));
@@ -247,6 +235,5 @@ fn traces_keep_rising_after_an_override_has_lowered_the_directorys_term() {
     let garbage = world.create(3, [Link(link, HostId(4))]).unwrap()[0];
     world.complete(3, [Set(link)]).unwrap();
     world.run_for(20 * SECOND);
-    assert!(!fell.get(), "a trace began with a lower number than an earlier one");
     assert_ne!(world.residence(garbage), Residence::Live);
 }

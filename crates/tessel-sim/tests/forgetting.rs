@@ -1,7 +1,7 @@
 //! The outcome records of workers that are gone: each rule for dropping them, at the shipped pace.
 //!
 //! There are two nodes, so each host has one replica and is away whenever its node is. Workers 0 and 2
-//! start on node 1, which conducts the traces, and worker 1 on node 2.
+//! start on node 1, and worker 1 on node 2.
 
 use std::time::Duration;
 
@@ -17,7 +17,7 @@ use tessel_wire::{HostId, Key, NodeId, TxId, VarId};
 const A: Key = VarId::root(HostId(1)).at(0);
 const B: Key = VarId::root(HostId(2)).at(0);
 const TWO: NodeId = NodeId(2);
-/// Fifteen traces.
+/// Fifteen periods.
 const PROMISED: Duration = Duration::from_secs(300);
 
 type Story = fn(&mut World) -> Verdict;

@@ -11,6 +11,7 @@ use tessel_sim::Step::*;
 use tessel_sim::check::Verdict;
 use tessel_sim::history::End;
 use tessel_sim::{Comeback, Costs, Fault, Step, World, ms, us};
+use tessel_wire::reclaim::Residence;
 use tessel_wire::{Content, HostId, Key, NodeId, Shape, VarId};
 
 const NODES: usize = 24;
@@ -116,7 +117,7 @@ fn assert_keeps_up(seconds: &[usize], capacity: usize) {
 fn keeps_its_rate_and_its_leaders(costs: Costs) -> Verdict {
     let mut warehouse = Warehouse::new(costs)?;
     let (capacity, terms) = (warehouse.capacity(), warehouse.terms());
-    // Long enough for a trace, at the shipped pace.
+    // Long enough for a collection, at the shipped pace.
     assert_keeps_up(&warehouse.offer(4 * capacity, 12)[1..], capacity);
     assert_eq!(warehouse.terms(), terms, "load alone caused an election");
     Ok(())
@@ -130,6 +131,19 @@ fn a_congested_network_keeps_its_rate_and_its_leaders() -> Verdict {
 #[test]
 fn busy_cores_keep_their_rate_and_their_leaders() -> Verdict {
     keeps_its_rate_and_its_leaders(SLOW_CORES)
+}
+
+#[test]
+fn garbage_is_collected_under_overload() -> Verdict {
+    for costs in [SLOW_NETWORK, SLOW_CORES] {
+        let mut warehouse = Warehouse::new(costs)?;
+        let (capacity, link) = (warehouse.capacity(), VarId::root(HostId(1)).at(0));
+        let garbage = warehouse.world.create(0, [Link(link, HostId(2))])?[0];
+        warehouse.world.complete(0, [Set(link)])?;
+        warehouse.offer(2 * capacity, 45);
+        assert_eq!(warehouse.world.residence(garbage), Residence::Gone);
+    }
+    Ok(())
 }
 
 #[test]

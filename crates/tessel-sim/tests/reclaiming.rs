@@ -1,13 +1,12 @@
 //! P5 at the shipped pace: each rule of reclaiming, and what is owed while someone stays away.
 //!
-//! Worker `i` starts on node `i + 1`, hosts are led by their homes, and node 1 conducts. With two
-//! nodes each host has one replica, so a host is away whenever its node is.
+//! Worker `i` starts on node `i + 1`, and hosts are led by their homes. With two nodes
+//! each host has one replica, so a host is away whenever its node is.
 
 use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tessel_core::reclaim::Pace;
 use tessel_core::rules::Rule;
 use tessel_sim::Step::*;
 use tessel_sim::check::residue::Fences;
@@ -15,9 +14,8 @@ use tessel_sim::check::{Promise, Verdict};
 use tessel_sim::{Comeback, Fault, Hardware, Packet, Patience, Step, World, ms};
 use tessel_wire::host::{Reply, Request};
 use tessel_wire::peer::PeerMessage;
-use tessel_wire::reclaim::{Body, Errand, Order, Residence};
-use tessel_wire::replica;
-use tessel_wire::{HostId, Key, NodeId, VarId};
+use tessel_wire::reclaim::{self, Body, Party, Residence};
+use tessel_wire::{HostId, Key, NodeId, RequestId, VarId};
 
 const A: Key = VarId::root(HostId(1)).at(0);
 const B: Key = VarId::root(HostId(2)).at(0);
@@ -81,23 +79,57 @@ fn litter(world: &mut World, worker: usize, hosts: [u32; 2]) -> Verdict<[VarId; 
     Ok(cycle)
 }
 
-fn order(packet: &Packet) -> Option<&Order> {
-    match &packet.message {
-        PeerMessage::Reclaim(message) => match &message.body {
-            Body::Order { order, .. } => Some(order),
-            _ => None,
-        },
-        _ => None,
-    }
+/// Whether it is a collector's request to `party`, of a kind that `is_kind` picks.
+fn is_request(packet: &Packet, party: Party, is_kind: fn(&reclaim::Request) -> bool) -> bool {
+    matches!(&packet.message, PeerMessage::Reclaim(reclaim::Message { body: Body::Request(to, it), .. })
+        if *to == party && is_kind(it))
 }
 
-/// Lets the next trace run until it has frozen every node but the second.
-fn freeze_all_but_two(world: &mut World) -> Verdict {
-    world.hold(|packet| packet.to == TWO && order(packet) == Some(&Order::Freeze));
+/// Whether it asks a gateway for roots in a collection that has read two hosts or more.
+fn asks_for_roots(request: &reclaim::Request) -> bool {
+    matches!(request, reclaim::Request::Roots(_, hosts) if hosts.len() >= 2)
+}
+
+/// Lets time pass until a packet that `filter` picks has been held back, and then a little more.
+fn hold_next(world: &mut World, filter: impl Fn(&Packet) -> bool + 'static) {
+    world.hold(filter);
+    let limit = world.now() + 2 * MINUTE;
     while world.held().is_empty() {
+        assert!(world.now() < limit, "no such packet was sent");
         world.run_for(ms(10));
     }
     world.run_for(ms(20));
+}
+
+/// Has a worker tell its gateway at once of what it has dropped.
+fn report_drops(world: &mut World, worker: usize) {
+    world.inflict(Fault::SkewWorker(worker, MINUTE));
+    world.run_for(ms(20));
+}
+
+/// Leaves worker 1 with the only handle on a variable of host 1, which refers to one of host 2. Returns
+/// the first, once host 1's collector has taken both snapshots and has asked every gateway but that worker's.
+fn collect_while_only_worker_1_holds(world: &mut World) -> Verdict<VarId> {
+    let outer = make(world, 0, 1)?;
+    make(world, 0, 2)?;
+    transact(world, 0, [Tie(1, 0), Pass(0, B), Discard(0), Discard(1)])?;
+    transact(world, 1, [Grab(B)])?;
+    world.run_for(MINUTE);
+    // Worker 1 is enrolled only at host 2, so host 1 does not know that its new suspect is held.
+    transact(world, 0, [Grab(B), Set(B)])?;
+    transact(world, 0, [Pass(0, A), Discard(0)])?;
+    transact(world, 0, [Set(A)])?;
+    report_drops(world, 0);
+    hold_next(world, |packet| is_request(packet, Party::Gateway(TWO), asks_for_roots));
+    Ok(outer)
+}
+
+/// Worker 1 drops its handle, and only then is its gateway asked.
+fn drop_and_finish(world: &mut World) -> Verdict {
+    transact(world, 1, [Discard(0)])?;
+    report_drops(world, 1);
+    world.release();
+    world.run_for(MINUTE);
     Ok(())
 }
 
@@ -107,19 +139,39 @@ fn cut_off(world: &mut World, node: NodeId) {
     world.inflict(Fault::PauseWorker(node.0 as usize - 1));
 }
 
-/// A reference moves from a host that is yet to freeze to one that has, and its mover drops it.
 #[test]
-fn drops_wait_for_report() {
-    needs(Rule::DropsWaitForReport, 2, |world| {
-        plant(world, 0, 1, B)?;
-        freeze_all_but_two(world)?;
-        transact(world, 0, [Grab(B), Set(B)])?;
-        transact(world, 0, [Pass(0, A), Discard(0)])?;
-        world.inflict(Fault::SkewWorker(0, MINUTE));
+fn referrers_are_listed() {
+    needs(Rule::ReferrersAreListed, 2, |world| plant(world, 0, 1, B).map(drop));
+}
+
+/// A reference moves from a worker that is yet to be asked to a host that has taken its snapshot.
+#[test]
+fn barrier_records_commits() {
+    needs(Rule::BarrierRecordsCommits, 2, |world| {
+        collect_while_only_worker_1_holds(world)?;
+        transact(world, 1, [Pass(0, B)])?;
+        drop_and_finish(world)
+    });
+}
+
+/// A worker that has been asked already reads a variable by its id, while another still holds it.
+#[test]
+fn barrier_records_reads() {
+    needs(Rule::BarrierRecordsReads, 2, |world| {
+        let outer = collect_while_only_worker_1_holds(world)?;
+        transact(world, 0, [Grab(outer.head())])?;
+        drop_and_finish(world)
+    });
+}
+
+/// A child inherits the handle, and has enrolled by the time that its parent is asked.
+#[test]
+fn barrier_records_adoptions() {
+    needs(Rule::BarrierRecordsAdoptions, 2, |world| {
+        collect_while_only_worker_1_holds(world)?;
+        world.fork_worker(1, ms(1));
         world.run_for(ms(20));
-        world.release();
-        world.run_for(MINUTE);
-        Ok(())
+        drop_and_finish(world)
     });
 }
 
@@ -165,7 +217,7 @@ fn undecided_are_roots() {
 #[test]
 fn late_refs_are_refused() {
     needs(Rule::LateRefsAreRefused, 2, |world| {
-        make(world, 0, 1)?;
+        make(world, 0, 2)?;
         world.hold(|packet| matches!(packet.request(), Some(Request::Commit(_))));
         world.call(0, [Pass(0, B)]);
         world.run_for(ms(20));
@@ -179,15 +231,31 @@ fn late_refs_are_refused() {
     });
 }
 
-/// A commit lies unread at a gateway that misses every trace, while its worker gives up, moves on
-/// and drops the reference. Then the gateway hears of the latest trace, and only then reads it.
+/// A worker gives up on a commit that is slow to reach a host, and drops the reference in it.
 #[test]
-fn roll_call() {
-    needs(Rule::RollCall, 3, |world| {
+fn commits_in_flight_are_roots() {
+    needs(Rule::CommitsInFlightAreRoots, 2, |world| {
+        make(world, 0, 2)?;
+        world.hold(|packet| {
+            matches!(packet.request(), Some(Request::Commit(_) | Request::QueryAndFence(_)))
+        });
+        world.call_with(0, [Pass(0, B)], Patience::Deadline(ms(10)));
+        world.run_for(ms(20));
+        transact(world, 0, [Discard(0)])?;
+        world.run_for(2 * MINUTE);
+        world.release();
+        Ok(())
+    });
+}
+
+/// A commit lies unread at a gateway that is cut off, while its worker gives up, moves on and drops
+/// the reference. Long after the variable has gone, the gateway comes back and reads it.
+#[test]
+fn a_commit_from_an_earlier_connection_stores_no_reference() {
+    needs(Rule::LateRefsAreRefused, 3, |world| {
         let var = make(world, 2, 1)?;
         let unstalled = world.now() + 20 * MINUTE;
         world.inflict(Fault::StallConnection(2, 20 * MINUTE));
-        world.hold(|packet| packet.to == THREE && order(packet).is_some());
         world.inflict(Fault::Isolate(THREE));
         world.direct(2, TWO);
         world.call_with(2, [Pass(0, A)], Patience::Deadline(ms(10)));
@@ -202,6 +270,178 @@ fn roll_call() {
         world.run_for(ms(200));
         Ok(())
     });
+}
+
+/// Whether it is a commit from node 3, or a question that would fence one out.
+fn is_slow_commit(packet: &Packet) -> bool {
+    let request = packet.request().filter(|_| packet.from == THREE);
+    matches!(request, Some(Request::Commit(_) | Request::QueryAndFence(_)))
+}
+
+/// Leaves worker 2 with a handle on a variable of host 1, which it has got from `B`.
+fn share_through_b(world: &mut World) -> Verdict {
+    make(world, 0, 1)?;
+    transact(world, 0, [Pass(0, B), Discard(0)])?;
+    transact(world, 2, [Grab(B)])?;
+    world.run_for(MINUTE);
+    Ok(())
+}
+
+/// Lets only the held commit arrive.
+fn deliver_slow_commit(world: &mut World) -> Verdict {
+    let is_commit = |packet: &Packet| matches!(packet.request(), Some(Request::Commit(_)));
+    let slow = std::mem::take(world.held()).into_iter().find(is_commit).expect("one was sent");
+    world.pass(slow);
+    world.run_for(ms(200));
+    Ok(())
+}
+
+/// A dead worker's last commit is slow, and its gateway stops answering collectors. Host 2, where it
+/// got the reference, has retired it. Host 1 has not, but last heard from it before the variable was made.
+#[test]
+fn silent_are_revoked() {
+    needs(Rule::SilentAreRevoked, 3, |world| {
+        make(world, 2, 1)?;
+        transact(world, 2, [Discard(0)])?;
+        share_through_b(world)?;
+        let asks_gateway = |packet: &Packet| is_request(packet, Party::Gateway(THREE), |_| true);
+        let is_from_one = |packet: &Packet| matches!(&packet.message, PeerMessage::Reclaim(message) if message.origin == ONE);
+        world.hold(move |it| is_slow_commit(it) || asks_gateway(it) && is_from_one(it));
+        world.call(2, [Pass(0, A)]);
+        world.run_for(ms(20));
+        world.inflict(Fault::KillWorker(2));
+        world.run_for(2 * MINUTE);
+        world.hold(move |it| is_slow_commit(it) || asks_gateway(it));
+        transact(world, 0, [Set(B)])?;
+        world.run_for(2 * MINUTE);
+        deliver_slow_commit(world)
+    });
+}
+
+/// Between the snapshots of hosts 1 and 2, a worker enrols at host 1, sends it a slow commit, gives up
+/// and moves to another node. So neither snapshot names the gateway that has the commit.
+#[test]
+fn late_enrolments_are_revoked() {
+    needs(Rule::LateEnrolmentsAreRevoked, 3, |world| {
+        share_through_b(world)?;
+        transact(world, 0, [Grab(B)])?;
+        transact(world, 0, [Pass(0, A), Discard(0)])?;
+        transact(world, 0, [Set(A)])?;
+        report_drops(world, 0);
+        hold_next(world, examines_host_2);
+        let examine = world.held().remove(0);
+        world.release();
+        let enrols = |it: &reclaim::Request| matches!(it, reclaim::Request::Enrol(_));
+        world.hold(move |it| is_slow_commit(it) || is_request(it, Party::Host(HostId(1)), enrols));
+        transact(world, 0, [Set(B)])?;
+        world.call_with(2, [Pass(0, A)], Patience::Deadline(ms(10)));
+        world.run_for(ms(15));
+        transact(world, 2, [Discard(0)])?;
+        world.direct(2, TWO);
+        world.inflict(Fault::Disconnect(2));
+        transact(world, 2, [Read(B)])?;
+        world.pass(examine);
+        world.run_for(ms(500));
+        deliver_slow_commit(world)
+    });
+}
+
+fn examines_host_2(packet: &Packet) -> bool {
+    let examines = |it: &reclaim::Request| matches!(it, reclaim::Request::Examine(..));
+    is_request(packet, Party::Host(HostId(2)), examines)
+}
+
+/// Two of node 1's questions for its own host come back to it late, by way of node 2: one from an earlier
+/// collection and one from this. Each takes a new snapshot, whose barrier has missed a read.
+#[test]
+fn one_snapshot_per_host() {
+    needs(Rule::OneSnapshotPerHost, 2, |world| {
+        let collection = Rc::new(Cell::new(0));
+        let noted = collection.clone();
+        world.hold(move |packet| {
+            if let Some(&reclaim::Request::Examine((HostId(1), number), _)) = packet.collecting() {
+                noted.set(number);
+            }
+            false
+        });
+        let outer = collect_while_only_worker_1_holds(world)?;
+        transact(world, 0, [Grab(outer.head())])?;
+        for number in [collection.get() - 1, collection.get()] {
+            let request = reclaim::Request::Examine((HostId(1), number), Default::default());
+            let body = Body::Request(Party::Host(HostId(1)), request.into());
+            let mut late = world.held()[0].clone();
+            (late.from, late.to) = (TWO, ONE);
+            late.message =
+                PeerMessage::Reclaim(reclaim::Message { origin: ONE, id: RequestId(number), body });
+            world.pass(late);
+            world.run_for(ms(20));
+        }
+        drop_and_finish(world)
+    });
+}
+
+/// Host 3's leader is cut off from its followers, and its clock is too slow for it to notice. The next
+/// leader stores a reference, while the old one still answers another host's collector.
+#[test]
+fn validation_proves_lead() {
+    needs(Rule::ValidationProvesLead, 5, |world| {
+        let replicas = world.map().hosts[&HostId(3)].clone();
+        let followers: Vec<_> = replicas.iter().copied().filter(|&node| node != THREE).collect();
+        let outsider = world.nodes().into_iter().find(|node| !replicas.contains(node));
+        let key = VarId::root(HostId(outsider.expect("there are five nodes").0)).at(0);
+        let worker = world.start_worker(followers[0]);
+        make(world, worker, 3)?;
+        transact(world, worker, [Pass(0, key)])?;
+        world.run_for(MINUTE);
+        world.inflict(Fault::Skew(THREE, ms(0), 10));
+        world.inflict(Fault::Cut(vec![THREE], followers.clone()));
+        world.inflict(Fault::Cut(followers, vec![THREE]));
+        transact(world, worker, [Pass(0, VarId::root(HostId(3)).at(0)), Set(key), Discard(0)])?;
+        report_drops(world, worker);
+        world.run_for(MINUTE);
+        Ok(())
+    });
+}
+
+/// A backup has no lists, so in the restored cluster only host 2 knows that it refers to the variable.
+#[test]
+fn unlisted_asks_every_host() {
+    needs(Rule::UnlistedAsksEveryHost, 2, |world| {
+        plant(world, 0, 1, B)?;
+        let backup = world.back_up(|_| {}).expect("nothing spoils it");
+        *world = World::restored(Hardware::plain(2, 3), 100, &backup);
+        world.settle()?;
+        world.run_for(2 * MINUTE);
+        Ok(())
+    });
+}
+
+/// An operator's override loses the end of host 1's log, with the enrolment of a worker on node 4. No
+/// promise covers that, but what the worker reads there afterwards is still kept for it.
+#[test]
+fn enrol_in_each_term() {
+    let story = || {
+        let mut world = World::ready(5, 5, 0)?;
+        let var = plant(&mut world, 4, 1, A)?;
+        world.inflict(Fault::BackUp(ONE));
+        world.inflict(Fault::Kill(TWO));
+        transact(&mut world, 3, [Grab(A)])?;
+        transact(&mut world, 3, [Discard(0)])?;
+        world.inflict(Fault::Kill(THREE));
+        world.inflict(Fault::Kill(ONE));
+        world.inflict(Fault::Restart(ONE, Comeback::Old));
+        world.inflict(Fault::Restart(TWO, Comeback::Intact));
+        for host in (0..=5).map(HostId) {
+            world.tell_nodes(&tessel_wire::worker::Request::Override { host, gone: THREE });
+        }
+        world.run_for(ms(5000));
+        transact(&mut world, 3, [Grab(A)])?;
+        transact(&mut world, 4, [Set(A)])?;
+        world.run_for(2 * MINUTE);
+        Verdict::Ok(world.residence(var))
+    };
+    assert_eq!(story().unwrap(), Residence::Live);
+    assert_eq!(Rule::EnrolInEachTerm.broken_in(story).unwrap(), Residence::Gone);
 }
 
 /// A worker is paused while its node restarts, so nothing but a log can say that it exists.
@@ -291,12 +531,12 @@ fn a_stopped_child_outlives_its_parent_and_their_node_and_then_holds_its_own() {
     });
 }
 
-/// An importer whose clock is behind reads an export that a trace has found expired, after the
-/// trace has taken the reports and before it sweeps.
+/// An importer whose clock is behind reads an export that a collection has found expired, after the
+/// collection has been validated at the export's host and before it sweeps.
 #[test]
 fn host_confirms_import() {
     needs(Rule::HostConfirmsImport, 2, |world| {
-        let (voucher, var) = (make(world, 0, 2)?, make(world, 0, 2)?);
+        let (voucher, var) = (make(world, 0, 2)?, make(world, 0, 1)?);
         world.export(0, voucher, 2 * MINUTE);
         transact(world, 0, [Tie(1, 0), Discard(0), Discard(1)])?;
         world.run_for(MINUTE);
@@ -307,10 +547,9 @@ fn host_confirms_import() {
 
         world.run_for(MINUTE);
         assert_eq!(world.residence(var), Residence::Live);
-        world.hold(|packet| packet.to == TWO && matches!(order(packet), Some(Order::Sweep(_))));
-        while world.held().is_empty() {
-            world.run_for(ms(10));
-        }
+        hold_next(world, |packet| {
+            matches!(packet.collecting(), Some(reclaim::Request::Validate(..)))
+        });
         world.import(1, voucher);
         world.run_for(ms(50));
         world.release();
@@ -337,21 +576,22 @@ fn an_export_outlasts_snapshots_and_restarts() {
 }
 
 #[test]
-fn absent_keeps_horizon() {
-    needs(Rule::AbsentKeepsHorizon, 2, |world| {
-        plant(world, 0, 1, B)?;
+fn absent_referrer_keeps() {
+    needs(Rule::AbsentReferrerKeeps, 2, |world| {
+        make(world, 0, 1)?;
+        transact(world, 0, [Pass(0, B), Discard(0)])?;
         world.inflict(Fault::PowerOff(TWO));
         world.run_for(PROMISED);
         Ok(())
     });
 }
 
-/// Node 3 cannot reach the conductor, but its worker goes on making variables on host 2.
+/// Node 3 answers no collector, but its worker goes on making variables on host 2.
 #[test]
 fn contact_moves_horizon() {
     needs(Rule::ContactMovesHorizon, 3, |world| {
         make(world, 2, 2)?;
-        world.hold(|packet| packet.to == THREE && order(packet).is_some());
+        world.hold(|packet| is_request(packet, Party::Gateway(THREE), |_| true));
         world.run_for(2 * MINUTE);
         make(world, 2, 2)?;
         world.run_for(2 * MINUTE);
@@ -359,20 +599,17 @@ fn contact_moves_horizon() {
     });
 }
 
-/// A chain runs from node 1 to node 2 and back twice over, and each hop of the marking is slow.
+/// A chain runs from node 1 to node 2 and back twice over, and each question about it is slow.
 #[test]
-fn marking_ends_everywhere() {
-    needs(Rule::MarkingEndsEverywhere, 2, |world| {
+fn a_chain_that_is_read_slowly_is_kept() {
+    holds(2, |world| {
         for host in [2, 1, 2, 1, 2] {
             make(world, 0, host)?;
         }
         let ties = (0..4).map(|nth| Tie(nth + 1, nth));
         let steps: Vec<_> = ties.chain([Pass(0, A)]).chain((0..5).map(Discard)).collect();
         transact(world, 0, steps)?;
-        world.hold(|packet| {
-            matches!(&packet.message, PeerMessage::Reclaim(it)
-                if matches!(it.body, Body::Errand { errand: Errand::Marks(..), .. }))
-        });
+        world.hold(|packet| packet.collecting().is_some());
         for _ in 0..2400 {
             world.run_for(ms(25));
             std::mem::take(world.held()).into_iter().for_each(|packet| world.pass(packet));
@@ -403,7 +640,7 @@ fn a_worker_paused_for_an_hour_finds_what_it_held_and_meanwhile_that_is_dormant(
     });
 }
 
-/// They are woken by a new leader's watch, by a read, by a commit and by a trace, on every replica.
+/// They are woken by a new leader's watch, by a read, by a commit and by a collection, on every replica.
 #[test]
 fn no_node_waits_for_its_disk_to_wake_a_variable() {
     holds(3, |world| {
@@ -487,7 +724,7 @@ fn only_an_operator_ends_the_holds_of_a_machine_that_never_returns() {
 }
 
 #[test]
-fn marks_go_round_two_nodes_that_cannot_talk() {
+fn requests_go_round_two_nodes_that_cannot_talk() {
     holds(3, |world| {
         let kept = plant(world, 0, 3, B)?;
         let cycle = litter(world, 0, [2, 3])?;
@@ -499,30 +736,65 @@ fn marks_go_round_two_nodes_that_cannot_talk() {
     });
 }
 
-/// A node that took an order of one trace for another's would send its marks to the wrong leaders.
+/// Nothing that the lost nodes' workers or hosts have had to do with is deleted, and all else is.
 #[test]
-fn a_hand_over_that_comes_to_nothing_repeats_no_trace() {
-    let repeats = || {
-        let mut world = World::new(Hardware { pace: Pace(ms(200)), ..Hardware::plain(3, 3) }, 0);
-        world.settle().unwrap();
-        let (newest, repeats) = (Cell::default(), Rc::new(Cell::new(false)));
-        let noted = repeats.clone();
-        world.hold(move |packet| match &packet.message {
-            PeerMessage::Replica(_, replica::Message::Linked { body, .. }) => {
-                *body == replica::Body::TakeOver
-            }
-            PeerMessage::Reclaim(it) if matches!(it.body, Body::Order { .. }) => {
-                noted.set(noted.get() || it.trace < newest.replace(it.trace));
-                false
-            }
-            _ => false,
-        });
-        world.inflict(Fault::Kill(ONE));
-        world.run_for(ms(2000));
-        world.inflict(Fault::Restart(ONE, Comeback::Intact));
-        world.run_for(ms(5000));
-        repeats.get()
-    };
-    assert!(!repeats());
-    assert!(Rule::OneConductorPerTerm.broken_in(repeats));
+fn older_garbage_that_never_involved_an_absent_host_is_deleted() {
+    for away in [[1, 2], [5, 6]] {
+        for seed in 0..3 {
+            let mut world = World::ready(6, 0, seed).unwrap();
+            let is_away = |node: &&NodeId| away.contains(&node.0);
+            let stays = |host: &HostId| {
+                !away.contains(&host.0)
+                    && world.map().hosts[host].iter().filter(is_away).count() < 2
+            };
+            let hosts: Vec<_> = (1..=6).map(HostId).filter(stays).collect();
+            let (key, worker) =
+                (VarId::root(hosts[0]).at(0), world.start_worker(NodeId(hosts[0].0)));
+            let cycle = [0, 1].map(|nth| make(&mut world, worker, hosts[nth].0).unwrap());
+            let steps = [Tie(0, 1), Tie(1, 0), Pass(0, key), Discard(0), Discard(1)];
+            transact(&mut world, worker, steps).unwrap();
+            world.run_for(MINUTE);
+            away.into_iter().for_each(|node| world.inflict(Fault::PowerOff(NodeId(node))));
+            world.run_for(5 * MINUTE);
+            transact(&mut world, worker, [Set(key)]).unwrap();
+            world.run_for(PROMISED);
+            assert!(world.map().hosts.keys().any(|&host| world.leader(host).is_none()));
+            assert_eq!(cycle.map(|var| world.residence(var)), [Residence::Gone; 2]);
+            world.judge(Fences::MayStay).unwrap();
+        }
+    }
+}
+
+/// Counts the requests that collectors send from now on.
+fn count_requests(world: &mut World, is_kind: fn(&reclaim::Request) -> bool) -> Rc<Cell<usize>> {
+    let count = Rc::new(Cell::new(0));
+    let counter = count.clone();
+    world.hold(move |packet| {
+        counter.set(counter.get() + usize::from(packet.collecting().is_some_and(is_kind)));
+        false
+    });
+    count
+}
+
+#[test]
+fn a_long_list_costs_no_round_trip_for_each_link_and_nothing_while_it_is_left_alone() -> Verdict {
+    const LINKS: usize = 3000;
+    let mut world = World::ready(2, 1, 0)?;
+    make(&mut world, 0, 1)?;
+    for link in 1..LINKS as u32 {
+        world.complete(0, [Make(HostId(1 + link % 2))])?;
+        world.complete(0, [Tie(0, 1), Discard(0)])?;
+    }
+    let examined = count_requests(&mut world, |it| matches!(it, reclaim::Request::Examine(..)));
+    transact(&mut world, 0, [Pass(0, A), Discard(0)])?;
+    world.run_for(2 * MINUTE);
+    assert!(examined.replace(0) < LINKS / 10);
+    world.run_for(PROMISED);
+    assert_eq!(examined.get(), 0);
+    transact(&mut world, 0, [Set(A)])?;
+    world.run_for(MINUTE);
+    assert!(examined.get() < LINKS / 10);
+    let first = world.history().handles[0].var;
+    assert_eq!(world.residence(first), Residence::Gone);
+    Ok(())
 }

@@ -23,7 +23,7 @@ use tessel_wire::{ClusterId, NodeId, frame};
 use crate::error::{Doing, Result, StoreError};
 
 /// The version of the disk format. It covers the encoding of the map, the records and the mutations.
-pub const VERSION: u32 = 4;
+pub const VERSION: u32 = 5;
 /// Later versions have only added to this one, so its files can still be read.
 const OLDEST_VERSION: u32 = 3;
 

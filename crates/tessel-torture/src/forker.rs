@@ -1,7 +1,7 @@
 //! Workers that fork, and whose children use the handles that they inherited.
 //!
 //! A forker ties a wreath and forks. The child does nothing at all until the run closes its standard
-//! input, several traces later. Meanwhile the parent exits, is killed, or drops the wreath. The child
+//! input, several collections later. Meanwhile the parent exits, is killed, or drops the wreath. The child
 //! then connects and enrols, as the Python package does for its children, and walks the wreath.
 
 #![allow(unsafe_code)]

@@ -15,7 +15,7 @@ use crate::journal::{MILLISECOND, Nanos, SECOND};
 /// Small enough that snapshots are taken, and sent to replicas that lag, all through a run.
 const LOG_LIMIT: &str = "1MiB";
 
-/// Short enough that traces finish between faults, and that a paused worker's variables go dormant.
+/// Short enough that collections finish between faults, and that a paused worker's variables go dormant.
 pub const TRACE_EVERY: Nanos = 250 * MILLISECOND;
 
 pub struct Rig {

@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 use tessel::{Attempt, Error, HostId, TBag, TQueue, TVar, Tx};
 
-/// Enough that a wreath hangs through several traces before someone takes it down.
+/// Enough that a wreath hangs through several collections before someone takes it down.
 const HOOKS: usize = 64;
 
 pub type Wreath = TVar<Knot>;

@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::reclaim::TraceId;
 use crate::*;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -57,8 +56,6 @@ pub struct Proposal {
     /// Every participant.
     pub hosts: Vec<HostId>,
     pub part: Part,
-    /// The last trace that is sure to count the references that its worker holds.
-    pub trace: TraceId,
     /// If it is a batch, the transactions in it that have this host, in order.
     pub members: Vec<BatchMember>,
 }
@@ -127,8 +124,6 @@ pub enum Vote {
     No(Refusal),
     /// The host has no record of it, and has made sure that it will never accept it.
     Absent,
-    /// Refused, because it stores references that this later trace may not have counted.
-    Behind(TraceId),
 }
 
 /// Keys whose watches have fired or whose items are offered. A new leader announces itself with an

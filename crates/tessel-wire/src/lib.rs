@@ -7,7 +7,7 @@
 //! - [`peer`]: between nodes. It wraps the next three.
 //! - [`host`]: between a gateway and the leader of a host.
 //! - [`replica`]: between the replicas of one host.
-//! - [`reclaim`]: between the nodes that trace what is reachable.
+//! - [`reclaim`]: between the nodes that look for garbage.
 //! - [`backup`]: between whoever takes a backup and a host's leader.
 //! - [`status`] and [`activity`]: what a node tells an operator.
 //! - [`log`]: what a replica keeps on disk.

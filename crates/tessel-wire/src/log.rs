@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::host::Proposal;
-use crate::reclaim::{Holder, TraceId};
+use crate::reclaim::Holder;
 use crate::*;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -27,10 +27,10 @@ pub enum Mutation {
     TimestampBound(Timestamp),
     /// Transactions born before this are refused, so their fences can go.
     Watermark(Timestamp),
-    /// The last trace that the host joined, and for how many milliseconds it has been led.
-    Trace(TraceId, u64),
-    /// A variable is born in the host's last trace, unless this says that it was an earlier one.
-    Born(VarId, TraceId),
+    /// The second number is for how many milliseconds the host has been led. The first is unused.
+    Led(u64, u64),
+    /// Has no effect. Only the files of earlier versions contain it.
+    Obsolete(VarId, u64),
     /// Enrols or retires a session that may hold references.
     Holder(SessionId, Option<Holder>),
     /// Keeps a variable until the host has been led for this many milliseconds.
@@ -44,6 +44,27 @@ pub enum Mutation {
     Configuration(Box<Configuration>),
     /// The record of a commit born before this may have been dropped because its session is gone.
     Forgotten(Timestamp),
+    /// A timestamp from before a variable was created. It also says that every host which stores a
+    /// reference to the variable is a `Referrer`. Without it, any host may store one unlisted.
+    Birth(VarId, Timestamp),
+    /// Lists a host that stores references to these variables, for as long as they exist.
+    Referrer(HostId, Vec<VarId>),
+    Suspects(Suspicion),
+}
+
+/// A change to the set of variables that a host suspects of being garbage. A variable joins the set
+/// by itself when it is created or spilled, and when the host gains or loses a reference to it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Suspicion {
+    /// A collection begins.
+    Examine,
+    /// Removes these, except any that have joined again since the collection began.
+    Clear(Vec<VarId>),
+    /// A snapshot ends with these three, to replace the suspects that building its variables made.
+    Reset,
+    Add(Vec<VarId>),
+    /// Adds variables that may be garbage even if something refers to them.
+    AddCyclic(Vec<VarId>),
 }
 
 /// The members of a host's Raft group.

@@ -1,18 +1,12 @@
-//! Finding out what no one can reach: between the node that conducts a trace and all the others.
+//! Garbage collection: what a host's collector asks of other hosts and of gateways.
 //!
-//! Every message here is safe to repeat, and is repeated until it is answered.
+//! Every request here is safe to repeat. One that is repeated has a new id.
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::*;
-
-/// One trace of the whole cluster: the directory's term, then a count. Later ones are larger.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-pub struct TraceId(pub u64);
 
 /// Enough to tell, on its machine, whether a process still exists.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,133 +32,169 @@ pub struct Holder {
     pub process: Arc<Process>,
 }
 
+/// A set of variables, as a bitmap for each block.
+pub type Bitmaps = Vec<(Block, u64)>;
+
+/// A request or its reply. Any node passes one on, so two nodes that cannot talk can use a third.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Message {
-    pub trace: TraceId,
+    /// The node that made the request, and the number that it chose for it.
+    pub origin: NodeId,
+    pub id: RequestId,
     pub body: Body,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Body {
-    /// `step` counts the trace's orders. `life` is what the node mustered with.
-    Order {
-        step: u32,
-        life: u64,
-        order: Order,
-    },
-    Answer {
-        step: u32,
-        answer: Answer,
-    },
-    /// Any node passes this on towards `to`, so two that cannot talk can go through a third.
-    Errand {
-        from: NodeId,
-        to: NodeId,
-        number: u64,
-        errand: Errand,
-    },
+    Request(Party, Box<Request>),
+    /// `None` if the request did not reach its party.
+    Reply(Option<Box<Reply>>),
+    /// An operator has declared this machine gone for good. It gets no reply.
+    Condemned(String),
 }
+
+/// Whom a request is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Party {
+    /// The host's leader, whichever node that is.
+    Host(HostId),
+    Gateway(NodeId),
+}
+
+/// One collection: the host whose collector runs it, and a number that the collector chose.
+pub type CollectionId = (HostId, u64);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Order {
-    /// Who is there? Gets `Present`.
-    Muster,
-    /// Stop forgetting the holds that workers drop. Gets `Done`.
-    Begin(Arc<Cast>),
-    /// Take a clone of each host's variables. Gets `Frozen`.
-    Freeze,
-    /// Say who the holders are, and start marking from their holds. Gets `Report`.
-    Report,
-    /// Gets `Idle` once there is nothing left to mark.
-    Mark(Shade),
-    /// Gets `Done`.
-    Sweep(Box<Sweep>),
-}
-
-/// Who takes part in a trace.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Cast {
-    /// The hosts that are not led by the node that they were made for, or by anyone that is present.
-    pub moved: Vec<(HostId, Option<NodeId>)>,
-    /// The newest host that takes part. One that joins meanwhile does not.
-    pub last_host: HostId,
-    pub absent_nodes: Vec<NodeId>,
-    /// The first trace of the cycle that this one belongs to. Bright marks last for a whole cycle.
-    pub cycle: TraceId,
-    /// The term of each host that takes part, in order. A host's marks last for one term.
-    pub terms: Vec<(HostId, Term)>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Shade {
-    /// Reachable from a name, an export or a worker that has lately been heard.
-    Bright,
-    /// Reachable from a quiet worker, or from anything born before this trace: the horizon.
-    Dim(TraceId),
+pub enum Request {
+    /// Reads from the host's snapshot for this collection. The first such request takes the snapshot.
+    Examine(CollectionId, Questions),
+    /// Asks a gateway about these connections, and what they hold of these hosts' variables.
+    Roots(Vec<Holder>, Vec<HostId>),
+    /// Ends the host's snapshot, and asks what was used while it lasted.
+    Validate(CollectionId, Missing),
+    /// Gets `Done` once it is durable.
+    Sweep(Sweep),
+    /// Does for a worker what [`Query::Enrol`] does. Gets `Done` once it is durable.
+    Enrol(Vec<(Holder, Vec<VarId>)>),
+    /// Asks which of these sessions are enrolled at the host, or have a transaction prepared there.
+    Sessions(Vec<SessionId>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Sweep {
-    /// No host's clock was past this when it froze.
-    pub clock: Timestamp,
-    /// Whether what is dim goes dormant this time.
-    pub sleep: bool,
-    /// Sessions that have ended, to strike from the hosts here.
-    pub retire: Vec<SessionId>,
-    /// Connections to this gateway whose holds no longer count.
-    pub forget: Vec<(SessionId, u32)>,
-    /// Sessions that have been gone for long enough that the hosts here may drop their outcomes.
-    pub departed: Vec<SessionId>,
-    /// Unheard holders on this node's machine. Do their processes still exist?
-    pub suspects: Vec<Holder>,
+pub struct Questions {
+    /// Whether the collection has had no reply from this host yet.
+    pub is_first: bool,
+    /// Variables of this host, each with the place in it to go on from.
+    pub describe: Vec<(VarId, u64)>,
+    /// How many neighbours of each to describe as well: those with higher ids, or lower if negative.
+    pub prefetch: i32,
+    /// Variables of other hosts, whose references from this one are to be counted.
+    pub count: Vec<VarId>,
+}
+
+/// The sessions, of those in [`Examined::enrolled`], whose holds no gateway reported.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Missing {
+    /// The host retires these.
+    pub ended: Vec<SessionId>,
+    /// The host revokes the registrations of these. They are in order.
+    pub silent: Vec<SessionId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Answer {
-    /// Not yet.
-    Working,
-    /// The node has restarted or lost a lead, so the trace cannot go on.
-    Failed,
-    Present {
-        life: u64,
-        machine: String,
-        leads: Vec<(HostId, Term)>,
-        /// The highest-numbered trace that the node has heard of, or that its replicas have logged.
-        newest: TraceId,
-        /// The cycle whose marks the node has, if any.
-        cycle: Option<TraceId>,
-    },
+pub enum Sweep {
+    /// Deletes variables that were unreachable while every clock was at most this timestamp.
+    Free(Vec<VarId>, Timestamp),
+    /// Moves variables to disk.
+    Spill(Vec<VarId>),
+    /// Brings spilled variables back into memory.
+    Load(Vec<VarId>),
+    /// What has been freed led to more than this collection could examine. The host now suspects the
+    /// rest, and is to go on with it at once.
+    Resume,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Reply {
+    Examined(Examined),
+    Roots(Roots),
+    /// Sent once the host has shown that it still leads, as is `Sessions`.
+    Validated(Validated),
     Done,
-    Frozen(Timestamp),
-    Report(Box<Report>),
-    /// With how many batches of marks it has taken in so far.
-    Idle(u64),
+    /// With the epoch of the map, if the host is the directory.
+    Sessions(Vec<SessionId>, u64),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Report {
-    /// The holders that the gateway has the holds of.
-    pub attached: Vec<Attached>,
-    /// The holders in the logs of the hosts here.
-    pub enrolled: Vec<Holder>,
-    /// The sessions whose commits the hosts here had records of when they froze.
-    pub remembered: Vec<SessionId>,
-    /// The sessions with a transaction that is prepared at a host here.
-    pub undecided: Vec<SessionId>,
-    /// Sessions whose processes are known not to exist.
-    pub dead: Vec<SessionId>,
-    /// Machines that an operator has declared gone for good.
-    pub condemned: Vec<String>,
-    /// Whether references may have passed to an absent node or host since the last trace began.
-    pub contact: bool,
+pub struct Examined {
+    /// The snapshot, named by the request that took it.
+    pub snapshot: RequestId,
+    /// Only in reply to the first questions: the connections that are enrolled at the host, each with
+    /// its horizon. It has got no reference here to a variable that was born later.
+    pub enrolled: Option<Vec<(Holder, Timestamp)>>,
+    /// Those asked for, in order, and then the neighbours. It stops short if the reply grows large.
+    pub descriptions: Vec<Description>,
+    /// One for each of [`Questions::count`].
+    pub counts: Vec<Counts>,
+}
+
+/// One variable, or one more page of it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Description {
+    pub var: VarId,
+    pub residence: Residence,
+    /// See [`Mutation::Birth`](crate::log::Mutation::Birth).
+    pub born: Timestamp,
+    /// The other hosts that have ever stored a reference to it.
+    pub referrers: Vec<HostId>,
+    /// The references to it from its own host.
+    pub counts: Counts,
+    /// The references in it, from the place `first` on, and the place to go on from if it has more.
+    pub refs: Vec<VarId>,
+    pub first: u64,
+    pub next: Option<u64>,
+}
+
+/// How many references one host has to a variable, by where they are stored.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counts {
+    /// In names and exports.
+    pub named: u64,
+    pub in_memory: u64,
+    pub spilled: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Roots {
+    /// One for each connection that was asked about.
+    pub statuses: Vec<Status>,
+    /// What those connections hold that have been heard lately, and what undecided commits store.
+    pub live: Bitmaps,
+    /// What the others hold.
+    pub possibly_live: Bitmaps,
+}
+
+/// What a node knows of one connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Status {
+    Heard,
+    /// It is closed or has long said nothing, but what it holds is known.
+    Unheard,
+    /// Nothing is known of it.
+    Unknown,
+    /// Its session has said goodbye, or its process is certain not to exist.
+    Ended,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Attached {
-    pub holder: Holder,
-    pub presence: Presence,
-    /// Whether the session can have used no earlier connection since this trace began.
-    pub whole: bool,
+pub struct Validated {
+    /// The snapshot that has ended.
+    pub snapshot: RequestId,
+    /// The variables that transactions used at the host while the snapshot lasted.
+    pub used: Bitmaps,
+    pub clock: Timestamp,
+    /// The epoch of the map, if the host is the directory.
+    pub epoch: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -173,14 +203,6 @@ pub enum Presence {
     /// Its connection is open, but it has said nothing for a long time.
     Quiet,
     Closed,
-    SaidGoodbye,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Errand {
-    /// These are reachable. Gets `Marked`.
-    Marks(Shade, Vec<VarId>),
-    Marked,
 }
 
 /// What one node knows of why a variable is kept.
@@ -207,15 +229,30 @@ pub enum Residence {
     Gone,
 }
 
-/// How reclaiming stands, according to the node that conducts it.
+/// How reclaiming stands, at one node or in a whole cluster.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Progress {
-    /// The traces that it has finished, and given up, since it took the lead.
+    /// The collections that have ended, and how many of those lost touch with a host.
     pub finished: u64,
     pub failed: u64,
-    /// The rest is of the last finished one.
+    /// The rest is of each host's last collection. This is how long the slowest took.
     pub took_ms: u64,
     pub absent_hosts: Vec<HostId>,
     /// Holders that are neither heard nor known to be gone.
     pub unheard: Vec<Holder>,
+}
+
+impl Progress {
+    /// Adds the progress of other hosts.
+    pub fn add(&mut self, other: &Self) {
+        self.finished += other.finished;
+        self.failed += other.failed;
+        self.took_ms = self.took_ms.max(other.took_ms);
+        self.absent_hosts.extend(&other.absent_hosts);
+        self.absent_hosts.sort();
+        self.absent_hosts.dedup();
+        self.unheard.extend_from_slice(&other.unheard);
+        self.unheard.sort_by_key(|holder| holder.session);
+        self.unheard.dedup_by_key(|holder| holder.session);
+    }
 }

@@ -75,7 +75,7 @@ impl Request {
             | Self::Release(_)
             | Self::Holds { .. }
             | Self::Attach(_)
-            | Self::Here(_)
+            | Self::Enrol(..)
             | Self::Goodbye
             | Self::Why(_)
             | Self::Residences(_)

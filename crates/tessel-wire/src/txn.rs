@@ -5,7 +5,7 @@ use std::ops::{Deref, RangeInclusive};
 use serde::{Deserialize, Serialize};
 
 use crate::reclaim::Holder;
-use crate::{Key, Shape, Term, Timestamp, TxId, Value, VarId};
+use crate::{HostId, Key, Shape, Term, Timestamp, TxId, Value, VarId};
 
 bitflags::bitflags! {
     /// How a transaction uses a key. It decides which locks and which intents conflict.
@@ -238,6 +238,19 @@ pub struct Part {
     pub conditions: Vec<ReadCondition>,
     pub creates: Vec<(VarId, Shape)>,
     pub writes: Vec<Write>,
+    /// A correct worker sets this if the part creates a variable, stores a reference, or is at the
+    /// host of a variable that another part stores a reference to.
+    #[serde(with = "crate::codec::marked")]
+    pub registration: Option<Box<Registration>>,
+}
+
+/// What a host needs to know of a transaction for [garbage collection](crate::reclaim).
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Registration {
+    /// The clock in the host's answer to the worker's [`Query::Enrol`].
+    pub enrolled_at: Timestamp,
+    /// The other hosts that are to store references to this host's variables, and to which.
+    pub referrers: Vec<(HostId, Vec<VarId>)>,
 }
 
 impl Part {
@@ -250,6 +263,13 @@ impl Part {
             Write::Add(..) | Write::Take(_) => &[],
         });
         created.chain(stored).copied()
+    }
+
+    /// Every variable that it names.
+    pub fn used(&self) -> impl Iterator<Item = VarId> {
+        let referrers = self.registration.iter().flat_map(|it| &it.referrers);
+        let listed = referrers.flat_map(|(_, vars)| vars).copied();
+        self.touched().chain(self.refs()).chain(listed)
     }
 
     /// The variables that it relies on or writes to.
@@ -269,8 +289,9 @@ pub enum Query {
     /// As `Extend`, but answers only once all that this leader has shown is durable and it is confirmed
     /// by a read index to be the leader still. It ends a transaction that writes nothing.
     Confirm { conditions: Vec<ReadCondition>, at: Timestamp },
-    /// Logs that this holder may have references. Gets `Holds` once that is durable.
-    Enrol(Holder),
+    /// Logs that this holder may have references that it got at the host. It has come to hold the
+    /// listed variables of the host outside any transaction. Gets `Holds` once that is durable.
+    Enrol(Holder, Vec<VarId>),
     /// Keeps a variable for at least this many milliseconds. Gets `Holds` once that is durable.
     Export(VarId, u64),
     /// Is this variable's export still in force? Gets `Holds` as `Confirm` does, or else `Conflict`.
@@ -283,7 +304,7 @@ impl Query {
     pub fn at(&self) -> Timestamp {
         match *self {
             Self::Read { at, .. } | Self::Extend { at, .. } | Self::Confirm { at, .. } => at,
-            Self::Enrol(_) | Self::Export(..) | Self::Import(_) | Self::Recollect(_) => {
+            Self::Enrol(..) | Self::Export(..) | Self::Import(_) | Self::Recollect(_) => {
                 Timestamp::NEVER
             }
         }
@@ -333,4 +354,6 @@ pub enum Refusal {
     Overflow(Key),
     /// It breaks a limit or a rule of [`Part`]; no correct worker sends this.
     Malformed,
+    /// Its [`Registration`] has been revoked, or its enrolment has ended. A rerun should enrol again.
+    NotEnrolled,
 }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::reclaim::{Holder, Residence, TraceId, Why};
+use crate::reclaim::{Holder, Residence, Why};
 use crate::status::NodeStatus;
 use crate::*;
 
@@ -67,8 +67,8 @@ pub enum Request {
     /// Identifies the worker. It is sent once this connection has been told of all the worker's
     /// holds.
     Attach(Holder),
-    /// Answers a [`Response::RollCall`].
-    Here(TraceId),
+    /// Has the gateway do a [`Query::Enrol`] of this connection at the host, with no one waiting.
+    Enrol(HostId, Vec<VarId>),
     /// Ends the session, which holds no references from now on.
     Goodbye,
     /// Asks what keeps a variable alive, without taking a hold on it. The response is `Why`.
@@ -154,9 +154,6 @@ pub enum Response {
     /// The request breaks a rule or a limit, and nothing was done about it.
     Invalid(String),
     Backup(backup::Report),
-    /// Sent unprompted when the gateway has missed a trace, to ask whether the worker is still
-    /// here.
-    RollCall(TraceId),
     Why(Box<Why>),
     /// One entry for each variable, which is `None` if this node does not lead the variable's host.
     Residences(Vec<Option<Residence>>),

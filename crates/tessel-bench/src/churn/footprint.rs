@@ -42,7 +42,7 @@ impl Footprint {
         }
     }
 
-    /// Memory and disk rise and fall with each trace, so it gives their peak in each quarter.
+    /// Memory and disk rise and fall with each collection, so it gives their peak in each quarter.
     pub fn report(&self, report: &mut Report, commits: u64) {
         let ([first, .., last] | [first @ last]) = self.samples[..] else { return };
         report.set_ratio(

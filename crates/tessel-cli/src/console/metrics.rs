@@ -71,8 +71,8 @@ impl Collector for Report {
         count(&mut out, "process_cpu_seconds", "User and system time", cpu)?;
         if let Some(progress) = &status.reclaiming {
             let (finished, failed) = (progress.finished as f64, progress.failed as f64);
-            count(&mut out, "tessel_traces_finished", "Traces for reclaiming", finished)?;
-            count(&mut out, "tessel_traces_failed", "Traces that were given up", failed)?;
+            count(&mut out, "tessel_collections_finished", "Garbage collections", finished)?;
+            count(&mut out, "tessel_collections_failed", "Collections that lost a host", failed)?;
         }
         for (name, help, value) in GAUGES {
             let mut gauge = out.encode_descriptor(name, help, None, MetricType::Gauge)?;

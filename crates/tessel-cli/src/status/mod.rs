@@ -81,12 +81,13 @@ fn print_words(survey: &Survey, activity: &Activity, names: &Names) -> io::Resul
 /// A paused worker is no fault of the cluster's, so these are not problems.
 fn unheard(survey: &Survey) -> Vec<String> {
     let mut machines = BTreeMap::<_, u64>::new();
-    for holder in survey.reclaiming().iter().flat_map(|progress| &progress.unheard) {
+    let unheard = survey.reclaiming().unwrap_or_default().unheard;
+    for holder in &unheard {
         *machines.entry(&holder.process.machine).or_default() += 1;
     }
     let line = |(machine, count)| {
         format!(
-            "At the last trace, {machine} had {}. What they may hold is kept, on disk, until they \
+            "At the last collection, {machine} had {}. What they may hold is kept, on disk, until they \
              are back or proven gone. If the machine is gone for good, see `tessel gone {machine}`.",
             counted(count, "unheard worker")
         )

@@ -23,6 +23,8 @@ const STOCK: i64 = 1000;
 type Books = (Vec<TVar<i64>>, Vec<[TVar<i64>; 2]>);
 
 pub struct Ledger {
+    /// The handles came through this connection, and keep their variables only while it is open.
+    _founder: Tessel,
     bins: Arc<[TVar<i64>]>,
     clerks: Vec<(Arc<Clerk>, JoinHandle<Option<DoubtId>>)>,
     stop: watch::Sender<bool>,
@@ -47,8 +49,8 @@ impl Ledger {
         for at in 0..hosts.len() * BINS_PER_HOST {
             bins.push(var(at, STOCK).await);
         }
-        let mut ledger =
-            Self { bins: bins.into(), clerks: Vec::new(), stop: watch::Sender::new(false) };
+        let (_founder, stop) = (founder.clone(), watch::Sender::new(false));
+        let mut ledger = Self { _founder, bins: bins.into(), clerks: Vec::new(), stop };
         for number in 0..CLERKS {
             let tallies = [var(number, 0).await, var(number + 1, 0).await];
             let clerk = Arc::new(Clerk {

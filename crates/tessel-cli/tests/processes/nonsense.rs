@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use fastrand::Rng;
-use tessel_wire::reclaim::{Holder, TraceId};
+use tessel_wire::reclaim::Holder;
 use tessel_wire::worker::{Park, Parked, Receipt, Request};
 use tessel_wire::*;
 
@@ -101,7 +101,13 @@ impl Babbler {
             conditions: self.some(1, |it| it.condition(host)),
             creates: creates.into_iter().collect(),
             writes: self.some(2, |it| it.write(host)),
+            registration: (self.rng.u8(..8) == 0).then(|| self.registration(host).into()),
         }
+    }
+
+    fn registration(&mut self, host: HostId) -> Registration {
+        let referrer = |it: &mut Self| (HostId(it.rng.u32(..5)), it.some(2, |it| it.var(host)));
+        Registration { enrolled_at: self.timestamp(), referrers: self.some(2, referrer) }
     }
 
     fn ask(&mut self, host: HostId) -> Ask {
@@ -132,7 +138,7 @@ impl Babbler {
             0 => Query::Extend { conditions, at },
             1 => Query::Confirm { conditions, at },
             2 => Query::Export(self.var(host), self.number() as u64),
-            3 => Query::Enrol(self.holder()),
+            3 => Query::Enrol(self.holder(), self.some(2, |it| it.var(host))),
             _ => self.read(host),
         }
     }
@@ -180,7 +186,7 @@ impl Babbler {
             19 => {
                 let others = [
                     Request::Attach(self.holder()),
-                    Request::Here(TraceId(self.number() as u64)),
+                    Request::Enrol(hosts[0], self.some(2, |it| it.var(hosts[0]))),
                     Request::Why(self.var(hosts[0])),
                     Request::Goodbye,
                 ];

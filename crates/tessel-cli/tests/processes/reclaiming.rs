@@ -1,5 +1,6 @@
-//! P5 on real processes, with a trace every half second. `tessel watch` is the holder that fails.
+//! P5 on real processes, with a collection every half second. `tessel watch` is the holder that fails.
 
+use std::process::Command;
 use std::time::Duration;
 
 use rustix::process::Signal;
@@ -8,7 +9,7 @@ use tessel::blocking::{Tessel, Wait};
 use tessel::{Error, HostId, Id, TArray, TVar};
 use tessel_wire::reclaim::Residence::{self, Dormant, Gone, Live};
 
-use crate::rig::{PATIENCE, Process, Rig, eventually, freeze, signal};
+use crate::rig::{BINARY, PATIENCE, Process, Rig, eventually, freeze, signal};
 
 fn start(nodes: usize) -> (Rig, Tessel) {
     let rig = Rig::with_flags(nodes, &["--reclaim-every", "0.5"]);
@@ -29,7 +30,7 @@ fn becomes(rig: &Rig, id: Id, state: Residence) {
     });
 }
 
-/// Waits until a variable that is dropped now has gone, which takes whole traces.
+/// Waits until a variable that is dropped now has gone, which takes whole collections.
 fn outlast_garbage(rig: &Rig, tessel: &Tessel) {
     let id = tessel.var(0).unwrap().id();
     becomes(rig, id, Gone);
@@ -111,7 +112,7 @@ fn a_paused_holder_keeps_its_variable_on_disk_and_a_killed_one_does_not() {
     // Now no gateway knows what it holds, and the variable has to come back from the log.
     rig.kill_all();
     rig.start().unwrap();
-    eventually("a trace has missed it", || {
+    eventually("a collection has missed it", || {
         rig.survey().ok()?.reclaiming()?.unheard.first().map(drop)
     });
     outlast_garbage(&rig, &tessel);
@@ -149,6 +150,35 @@ fn a_holder_that_dies_while_its_node_is_down_is_proven_gone() {
     let (holder, id) = sole_holder(&rig, &tessel, 2, "held");
     freeze(holder.pid());
     rig.node_mut(2).kill();
+    becomes(&rig, id, Dormant);
+    drop(holder);
+    becomes(&rig, id, Gone);
+}
+
+/// The container has its own process namespace and host name, and shares only `/dev/zero`.
+#[test]
+fn a_holder_in_a_container_is_kept_while_paused_and_proven_gone_once_killed() {
+    let container = || {
+        let mut unshare = Command::new("unshare");
+        unshare.args("--map-root-user --pid --uts --mount-proc --fork --kill-child".split(' '));
+        unshare
+    };
+    if !container().arg("true").status().is_ok_and(|status| status.success()) {
+        return eprintln!("SKIPPED: this system lets no one make a process namespace.");
+    }
+    let (rig, tessel) = start(3);
+    let var = tessel.var("held").unwrap();
+    let (id, address) = (var.id(), rig.node(1).address());
+    let watch = format!("hostname elsewhere && exec {BINARY} watch {id} --address {address}");
+    let mut command = container();
+    command.args(["sh", "-c", &watch]).env("TESSEL_MACHINE_ID", tessel_node::machine_identity());
+    let mut holder = Process::start(&mut command);
+    assert_eq!(holder.line(), json!("held").to_string());
+    drop(var);
+    let children = format!("/proc/{0}/task/{0}/children", holder.pid());
+    signal(std::fs::read_to_string(children).unwrap().trim().parse().unwrap(), Signal::STOP);
+    becomes(&rig, id, Dormant);
+    (0..3).for_each(|_| outlast_garbage(&rig, &tessel));
     becomes(&rig, id, Dormant);
     drop(holder);
     becomes(&rig, id, Gone);

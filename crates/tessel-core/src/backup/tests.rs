@@ -95,14 +95,12 @@ impl World {
         let hosts = self.rng.choose_multiple(HOSTS, count);
         for &host in &hosts {
             let writes = vec![Write::Add(counter(host, number), 1)];
-            let (part, (priority, trace)) =
-                (Part { writes, ..Part::default() }, Default::default());
+            let (part, priority) = (Part { writes, ..Part::default() }, Default::default());
             let proposal = Proposal {
                 id: id(number),
                 priority,
                 hosts: hosts.clone(),
                 part,
-                trace,
                 members: Vec::new(),
             };
             self.in_flight.push((number, host, Request::Commit(proposal.into())));

@@ -33,7 +33,7 @@ use std::time::Duration;
 
 use tessel_wire::activity::Activity;
 use tessel_wire::host::{FromHost, Reply};
-use tessel_wire::reclaim::{TraceId, Why};
+use tessel_wire::reclaim::{Holder, Roots, Why};
 use tessel_wire::status::GatewayStatus;
 use tessel_wire::worker::{FromWorker, Park, Receipt, Request, Response, ToWorker};
 use tessel_wire::*;
@@ -49,7 +49,7 @@ pub use self::transport::Outgoing;
 use self::transport::{CutOffCheck, Purpose, Transport};
 use crate::detector::Detector;
 use crate::io::ConnId;
-use crate::reclaim::{Holds, Statement};
+use crate::reclaim::Holds;
 use crate::{Clock, Time};
 
 /// See the [module](self).
@@ -137,7 +137,7 @@ impl Gateway {
                 sessions.change_holds(conn, taken, dropped, transport)
             }
             Request::Attach(holder) => sessions.holds.attach(conn, holder),
-            Request::Here(trace) => sessions.on_roll_call_answer(conn, trace),
+            Request::Enrol(host, adopted) => sessions.holds.enrol_later(conn, host, adopted),
             Request::Goodbye => sessions.holds.goodbye(conn),
             Request::Alive
             | Request::Status
@@ -303,21 +303,18 @@ impl Gateway {
         &mut self.sessions.holds
     }
 
-    pub(crate) fn catch_up(&mut self, trace: TraceId, now: Time) {
-        self.sessions.catch_up(trace, &self.transport, now);
+    /// The answer to a [`Request::Roots`](tessel_wire::reclaim::Request::Roots).
+    pub(crate) fn roots(&mut self, holders: &[Holder], hosts: &[HostId], now: Time) -> Roots {
+        self.sessions.holds.note_asked(holders, now);
+        let heard = |conn| self.sessions.last_heard(conn, now);
+        self.holds().roots(holders, hosts, self.coordinator.undecided_refs(), heard, now)
     }
 
-    pub(crate) fn delays_trace(&self, began: Time, now: Time) -> bool {
-        self.coordinator.delays_trace(began, now)
-    }
-
-    pub(crate) fn report_holds(&mut self, now: Time) -> Statement {
-        self.sessions.report_holds(now)
-    }
-
-    /// Ends these holders' connections. A worker still on one gets no answers, and so reconnects.
-    pub(crate) fn forget_holders(&mut self, holders: &[(SessionId, u32)], now: Time) {
-        for conn in self.sessions.holds.forget(holders) {
+    /// Ends the quiet connections of a machine that is gone for good. A worker that is still on one
+    /// gets no answers, and so reconnects and enrols again.
+    pub(crate) fn condemn(&mut self, machine: &str, now: Time) {
+        for conn in self.holds().quiet_on(machine, |conn| self.sessions.last_heard(conn, now), now)
+        {
             self.handle_left(conn, now);
         }
     }
@@ -407,7 +404,7 @@ impl Gateway {
         } else {
             let at_hosts =
                 scheduler.priority(priority, Occasion::Commit, &mut transport.clock, now);
-            coordinator.commit(commit, at_hosts, sessions.vouch(caller.conn), transport, now);
+            coordinator.commit(commit, at_hosts, transport, now);
         }
         self.drain_coordinator(now);
     }
@@ -543,8 +540,6 @@ impl Gateway {
         while let Some(event) = self.coordinator.next_event(&mut self.transport, now) {
             match event {
                 coordinator::Event::Outcome(outcome) => self.on_outcome(outcome, now),
-                coordinator::Event::SentReference(host) => self.sessions.holds.note_sent(host),
-                coordinator::Event::MissedTrace(trace) => self.catch_up(trace, now),
             }
         }
     }

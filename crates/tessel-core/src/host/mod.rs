@@ -25,10 +25,8 @@ mod watch;
 
 use std::sync::Arc;
 
-use rustc_hash::FxHashSet;
 use tessel_wire::host::{FromHost, Proposal, Reply, Request, ToHost};
 use tessel_wire::log::Arrival;
-use tessel_wire::reclaim::TraceId;
 use tessel_wire::status::LeaderStatus;
 use tessel_wire::{
     Answer, ClusterMap, HostId, NodeId, Priority, Query, Term, Timestamp, TxId, VarId,
@@ -195,19 +193,9 @@ impl Leader {
         }
     }
 
-    /// Logs that the host takes part in `trace`. Returns the host's clock.
-    pub fn join_trace(&mut self, trace: TraceId, step: &mut Step) -> Timestamp {
-        self.participant.join_trace(trace, step)
-    }
-
-    /// The variables that have been given a reference since this was last called.
-    pub(crate) fn take_written(&mut self) -> crate::state::VarSet {
-        self.participant.take_written()
-    }
-
-    /// The variables that undecided transactions touch, create or refer to.
-    pub fn in_doubt(&self) -> FxHashSet<VarId> {
-        self.participant.in_doubt()
+    /// The kernel, for the calls that garbage collection makes.
+    pub(crate) fn participant(&mut self) -> &mut Participant {
+        &mut self.participant
     }
 
     /// Deletes variables that were unreachable when every clock was at most `since`.
@@ -320,6 +308,9 @@ impl Leader {
         let mut policy = self.scheduler.start_read(asker, priority, query, arrived, step.now)?;
         #[cfg(feature = "sabotage")]
         let mut policy = scheduler::random::RandomRead::new(&mut policy, step.now);
+        if let Query::Confirm { conditions, .. } = query {
+            self.participant.record_reads(priority.session, conditions);
+        }
         if let Err(wait) = self.participant.read(asker, query, &mut policy, step) {
             let view = self.participant.view(step);
             if self.scheduler.read_may_wait(asker, query, wait, arrived, view) {

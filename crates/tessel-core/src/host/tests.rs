@@ -81,7 +81,6 @@ impl Bench {
             hosts: vec![HOST, HostId(2)],
             part,
             members: Vec::new(),
-            trace: Default::default(),
         };
         self.send(n, Request::Commit(proposal.into()));
     }
@@ -352,9 +351,8 @@ fn so_are_the_large_commits_that_waited_for_one_intent() {
     b.prepare(1, Write::Put(queue, Value::default()));
     for n in 2..=35 {
         let part = Part { writes: vec![Write::Put(queue, megabyte(n))], ..Part::default() };
-        let (id, priority, hosts, (members, trace)) =
-            (id(n), priority(n), vec![HOST], Default::default());
-        b.send(n, Request::Commit(Proposal { id, priority, hosts, part, members, trace }.into()));
+        let (id, priority, hosts, members) = (id(n), priority(n), vec![HOST], Default::default());
+        b.send(n, Request::Commit(Proposal { id, priority, hosts, part, members }.into()));
     }
     b.expect_small_entries_after(1..=1);
 }

@@ -115,14 +115,7 @@ pub fn replace_map(next: &ClusterMap, version: Timestamp, state: &State) -> Requ
     };
     let id = TxId::new(version.max(state.watermark()).next(), SESSION, [HostId::DIRECTORY]);
     let (priority, hosts) = (Priority::default(), vec![HostId::DIRECTORY]);
-    Request::Commit(Arc::new(Proposal {
-        id,
-        priority,
-        hosts,
-        part,
-        trace: state.trace(),
-        members: Vec::new(),
-    }))
+    Request::Commit(Arc::new(Proposal { id, priority, hosts, part, members: Vec::new() }))
 }
 
 /// No one ever asks after a placement controller's commits.

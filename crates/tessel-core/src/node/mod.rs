@@ -26,7 +26,6 @@ use tessel_wire::{ClusterMap, HostId, NodeId, Role, Term, Timestamp, backup, rep
 
 use self::controller::PlacementController;
 pub(crate) use self::hosted::HostedReplica;
-pub(crate) use self::hosted::HostedReplica as HostCopy;
 use self::outbox::Outbox;
 use crate::Time;
 use crate::detector::Detector;
@@ -117,7 +116,7 @@ impl Node {
         for hosted in self.replicas.values_mut() {
             hosted.replica.check_consistency_every(pace.consistency_period());
         }
-        self.reclaimer.set_machine(machine);
+        self.reclaimer.machine = machine;
         self
     }
 
@@ -136,12 +135,9 @@ impl Node {
             {
                 self.turn_away(from, &message)
             }
-            Input::Peer(from, message) => {
-                self.reclaimer.note_contact(from);
-                self.handle_peer(from, message, now);
-            }
+            Input::Peer(from, message) => self.handle_peer(from, message, now),
             Input::Seeded(address, map) => self.hear_seed(&address, map, now),
-            Input::Dead(session) => self.reclaimer.note_dead(session),
+            Input::Dead(session) => self.gateway.holds_mut().end(session),
             Input::LinkBroken(peer) => self.handle_broken_link(peer, false, now),
             Input::PeerLost(peer) => {
                 self.handle_broken_link(peer, true, now);
@@ -168,7 +164,7 @@ impl Node {
         self.serve_requests(now);
         self.poll_controller(now);
         self.ask_if_dropped(now);
-        let mut site = Site { gateway: &mut self.gateway, copies: &mut self.replicas, now };
+        let mut site = Site { gateway: &mut self.gateway, replicas: &mut self.replicas, now };
         self.reclaimer.poll(&mut site, effects);
         // The gateway and the leaders here finish talking before the mutations are cut into an entry.
         loop {
@@ -247,11 +243,12 @@ impl Node {
     }
 
     fn site(&mut self, now: Time) -> Site<'_> {
-        Site { gateway: &mut self.gateway, copies: &mut self.replicas, now }
+        Site { gateway: &mut self.gateway, replicas: &mut self.replicas, now }
     }
 
     fn handle_broken_link(&mut self, peer: NodeId, is_dead: bool, now: Time) {
         self.gateway.handle_broken_link(peer, is_dead, now);
+        self.reclaimer.handle_broken_link(peer);
         self.replicas.values_mut().for_each(|hosted| hosted.handle_broken_link(peer, now));
     }
 
@@ -290,7 +287,7 @@ impl Node {
         let response = match message.request {
             Request::Status => self.status_response(now),
             Request::Condemn(machine) => {
-                self.reclaimer.condemn(machine);
+                self.reclaimer.condemn(machine, &self.gateway);
                 self.status_response(now)
             }
             Request::Override { host, gone } => {

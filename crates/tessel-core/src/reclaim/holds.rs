@@ -1,73 +1,65 @@
 //! What each of a gateway's workers holds.
 //!
 //! A worker declares a hold before the request that lets its program have the reference, on the
-//! same connection. So the holds here are complete for as long as it uses no other connection,
+//! same connection. So the holds here include all that it got on that connection and still has,
 //! whether it is running, paused or cut off.
 //!
-//! - Holds outlive their connection. Only the conductor's word, or a goodbye, ends them.
-//! - From a trace's beginning until this gateway reports, a dropped hold still counts.
-//! - A commit carries the last trace that is sure to count its worker's holds.
+//! - Holds outlive their connection. Forgetting them is always safe, since the connection then counts
+//!   as silent, so they are forgotten once no host asks about them any more.
+//! - One answer reports a connection's holds as of one moment.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use imbl::OrdSet;
-use rustc_hash::{FxHashMap, FxHashSet};
-use tessel_wire::reclaim::{Attached, Holder, Presence, TraceId};
-use tessel_wire::{HostId, SessionId, VarId, limits};
+use tessel_wire::reclaim::{Holder, Presence, Request, Roots, Status};
+use tessel_wire::{Block, HostId, SessionId, VarId, limits};
 
-use super::{Pace, Vars};
+use super::Pace;
 use crate::Time;
 use crate::io::ConnId;
 use crate::rules::Rule;
+use crate::state::VarSet;
 
-/// Passing over this many holds costs about as much as marking one.
-const SKIPS: usize = 32;
+/// How many ended sessions are remembered. A node can prove an older one gone all over again.
+const MAX_ENDED: usize = 1 << 16;
+/// The most blocks in one answer, which keeps it within a frame.
+const MAX_BLOCKS: usize = limits::FRAME_BYTES / 32;
 
 #[derive(Clone, Debug, Default)]
 struct Held {
-    /// A trace takes a clone, and marks far faster in this order, which is the heap's.
-    vars: OrdSet<VarId>,
-    /// Who it is, and the trace that had last begun when it said so.
-    holder: Option<(Holder, TraceId)>,
-    /// Once the connection has closed: when it was last heard.
-    closed: Option<Time>,
-    said_goodbye: bool,
+    vars: VarSet,
+    holder: Option<Holder>,
+    /// Once the connection has closed: when it was last heard, and when a host last asked about it.
+    heard: Time,
+    asked: Time,
 }
+
+/// For each host, the connections to enrol there and the variables that they have adopted.
+type Enrolments = BTreeMap<HostId, BTreeMap<SessionId, (Holder, Vec<VarId>)>>;
 
 /// See the [module](self).
 #[derive(Clone, Debug, Default)]
 pub struct Holds {
     pub pace: Pace,
-    conns: BTreeMap<ConnId, Held>,
-    /// The most that one of them has held.
+    open: BTreeMap<ConnId, Held>,
+    closed: BTreeMap<(SessionId, u32), Held>,
+    next_expiry: Time,
+    /// The sessions that have said goodbye or been proven dead, and the same in that order.
+    ended: BTreeSet<SessionId>,
+    ended_in_order: VecDeque<SessionId>,
+    /// The most that one connection has held.
     most: usize,
-    /// The holds dropped since the trace began, while it is yet to be reported to.
-    dropped: Option<Vec<VarId>>,
-    /// The last trace that it has heard of, begun, reported to, and called the roll for.
-    known: TraceId,
-    begun: TraceId,
-    reported: TraceId,
-    called: TraceId,
-    /// For each host, the trace that had last begun when a reference was last sent to it.
-    sent: FxHashMap<HostId, TraceId>,
-}
-
-/// A gateway's part of a report.
-#[derive(Default)]
-pub struct Statement {
-    pub attached: Vec<Attached>,
-    pub bright: Vec<Vars>,
-    pub dim: Vec<Vars>,
+    /// The enrolments that are yet to be sent, and those that have failed and wait to be tried again.
+    unsent: Enrolments,
+    postponed: Enrolments,
 }
 
 /// What workers do.
 impl Holds {
     pub fn change(&mut self, conn: ConnId, taken: Vec<VarId>, dropped: Vec<VarId>) {
-        let held = self.conns.entry(conn).or_default();
+        let held = self.open.entry(conn).or_default();
         held.vars.extend(taken);
-        dropped.iter().for_each(|var| _ = held.vars.remove(var));
+        dropped.into_iter().for_each(|var| held.vars.remove(var));
         self.most = self.most.max(held.vars.len());
-        self.remember(dropped);
     }
 
     /// Whether any connection has ever held more than its limit.
@@ -76,123 +68,145 @@ impl Holds {
     }
 
     pub fn count(&self, conn: ConnId) -> usize {
-        self.conns.get(&conn).map_or(0, |held| held.vars.len())
+        self.open.get(&conn).map_or(0, |held| held.vars.len())
     }
 
     pub fn attach(&mut self, conn: ConnId, holder: Holder) {
-        self.conns.entry(conn).or_default().holder.get_or_insert((holder, self.begun));
+        self.open.entry(conn).or_default().holder.get_or_insert(holder);
+    }
+
+    pub fn enrol_later(&mut self, conn: ConnId, host: HostId, adopted: Vec<VarId>) {
+        self.holder(conn).into_iter().zip([adopted]).for_each(|it| add(&mut self.unsent, host, it));
     }
 
     pub fn goodbye(&mut self, conn: ConnId) {
-        let Some(held) = self.conns.get_mut(&conn) else { return };
-        held.said_goodbye = true;
-        let vars = std::mem::take(&mut held.vars);
-        self.remember(vars);
-    }
-
-    pub fn close(&mut self, conn: ConnId, heard: Time) {
-        match self.conns.get_mut(&conn) {
-            Some(held) if held.holder.is_some() => held.closed = Some(heard),
-            _ => drop(self.conns.remove(&conn)),
+        if let Some(holder) = self.open.remove(&conn).and_then(|held| held.holder) {
+            self.end(holder.session);
         }
     }
 
-    /// The highest-numbered trace that this gateway has begun or been told of.
-    pub fn newest(&self) -> TraceId {
-        self.known.max(self.begun)
+    pub fn close(&mut self, conn: ConnId, heard: Time) {
+        let Some(held) = self.open.remove(&conn) else { return };
+        let Some(Holder { session, connection, .. }) = held.holder else { return };
+        if !self.ended.contains(&session) {
+            let closed = self.closed.entry((session, connection)).or_default();
+            (closed.holder, closed.heard, closed.asked) = (held.holder, heard, heard);
+            closed.vars.append(held.vars);
+        }
     }
 
-    /// The last roll call. A connection made since need not answer it.
-    pub fn called(&self) -> TraceId {
-        self.called
-    }
-
-    /// What to put in the commit of a worker that has `answered` that roll call.
-    pub fn vouch(&self, answered: TraceId) -> TraceId {
-        let is_here = answered == self.called || !Rule::RollCall.kept();
-        if is_here { self.known } else { TraceId::default() }
-    }
-
-    /// Records that a prepare which stores a reference has been sent to `host`.
-    pub fn note_sent(&mut self, host: HostId) {
-        self.sent.insert(host, self.begun);
-    }
-
-    fn remember(&mut self, vars: impl IntoIterator<Item = VarId>) {
-        if let Some(dropped) = self.dropped.as_mut().filter(|_| Rule::DropsWaitForReport.kept()) {
-            dropped.extend(vars);
+    /// Notes that a session has said goodbye, or that its process is gone.
+    pub fn end(&mut self, session: SessionId) {
+        self.closed.extract_if((session, 0)..=(session, u32::MAX), |_, _| true).for_each(drop);
+        if self.ended.insert(session) {
+            self.ended_in_order.push_back(session);
+        }
+        if self.ended.len() > MAX_ENDED {
+            self.ended_in_order.pop_front().map(|oldest| self.ended.remove(&oldest));
         }
     }
 }
 
-/// What traces do. `heard` tells when an open connection last spoke.
+/// What collections do. `heard` tells when an open connection last spoke.
 impl Holds {
-    /// Takes part in `trace`. It follows on without a roll call if the one before was reported to.
-    pub fn begin(&mut self, trace: TraceId) {
-        (self.begun, self.dropped) = (trace, Some(Vec::new()));
-        if self.reported.0 + 1 == trace.0 {
-            self.known = self.known.max(trace);
-        }
-    }
-
-    /// Says whether `trace` is news. If so, workers may have left for other gateways and dropped
-    /// what they held here, with their last commits still unread. So the roll must be called.
-    pub fn learn(&mut self, trace: TraceId) -> bool {
-        let is_news = trace > self.known;
-        if is_news {
-            (self.known, self.called) = (trace, trace);
-        }
-        is_news
-    }
-
-    /// The trace has been given up.
-    pub fn abandon(&mut self) {
-        self.dropped = None;
-    }
-
-    pub fn report(&mut self, heard: impl Fn(ConnId) -> Time, now: Time) -> Statement {
-        self.reported = self.begun;
-        let dropped = Box::new(self.dropped.take().unwrap_or_default().into_iter());
-        let mut statement = Statement { bright: vec![dropped], ..Statement::default() };
-        let mut last_bright = OrdSet::new();
-        for (&conn, held) in &self.conns {
-            let is_quiet = now - held.closed.unwrap_or_else(|| heard(conn)) > self.pace.silence();
-            let vars = held.vars.clone();
-            match is_quiet {
-                false => {
-                    let marked = std::mem::replace(&mut last_bright, vars.clone());
-                    statement.bright.push(Box::new(mostly_without(vars, marked)));
-                }
-                true if Rule::QuietKeepsHolds.kept() => {
-                    statement.dim.push(Box::new(vars.into_iter()));
-                }
-                true => {}
+    /// Reports on `holders`, and on the variables of `hosts` that they hold or that are `in_flight`.
+    pub fn roots(
+        &self,
+        holders: &[Holder],
+        hosts: &[HostId],
+        in_flight: impl Iterator<Item = VarId>,
+        heard: impl Fn(ConnId) -> Time,
+        now: Time,
+    ) -> Roots {
+        let key = |holder: &Holder| (holder.session, holder.connection);
+        let mut statuses: BTreeMap<_, _> =
+            holders.iter().map(|it| (key(it), Status::Unknown)).collect();
+        let open = self.open.iter().map(|(&conn, held)| (held, heard(conn), true));
+        let closed = holders.iter().filter_map(|holder| self.closed.get(&key(holder)));
+        let [mut live, mut possibly_live] = [(); 2].map(|()| BTreeMap::<Block, u64>::new());
+        for (held, heard, is_open) in closed.map(|held| (held, held.heard, false)).chain(open) {
+            let Some(status) = held.holder.as_ref().and_then(|it| statuses.get_mut(&key(it)))
+            else {
+                continue;
+            };
+            let is_quiet = now - heard > self.pace.silence();
+            *status = if is_open && !is_quiet { Status::Heard } else { Status::Unheard };
+            let union = if is_quiet { &mut possibly_live } else { &mut live };
+            let blocks = hosts.iter().flat_map(|&host| held.vars.blocks_of(host));
+            for (block, bits) in blocks.filter(|_| !is_quiet || Rule::QuietKeepsHolds.kept()) {
+                *union.entry(block).or_default() |= bits;
             }
-            statement.attached.extend(held.holder.clone().map(|(holder, attached_in)| Attached {
-                whole: holder.connection == 1 || attached_in < self.begun,
-                presence: held.presence(is_quiet),
-                holder,
-            }));
         }
-        statement
+        let in_flight = in_flight.filter(|var| hosts.binary_search(&var.host).is_ok());
+        for (block, bit) in
+            in_flight.filter(|_| Rule::CommitsInFlightAreRoots.kept()).map(Block::of)
+        {
+            *live.entry(block).or_default() |= bit;
+        }
+        if live.len() + possibly_live.len() > MAX_BLOCKS {
+            return Roots::default();
+        }
+        let status = |holder: &Holder| match self.ended.contains(&holder.session) {
+            true => Status::Ended,
+            false => statuses[&key(holder)],
+        };
+        let (live, possibly_live) = (Vec::from_iter(live), Vec::from_iter(possibly_live));
+        Roots { statuses: holders.iter().map(status).collect(), live, possibly_live }
     }
 
-    /// The hosts that have been sent a reference since `trace` began.
-    pub fn sent_since(&self, trace: TraceId) -> impl Iterator<Item = HostId> {
-        self.sent.iter().filter(move |(_, last)| **last >= trace).map(|(&host, _)| host)
+    pub fn note_asked(&mut self, holders: &[Holder], now: Time) {
+        for holder in holders {
+            self.closed.entry((holder.session, holder.connection)).and_modify(|it| it.asked = now);
+        }
     }
 
-    /// Returns the connections that these were, which must not be listened to any more.
-    pub fn forget(&mut self, holders: &[(SessionId, u32)]) -> Vec<ConnId> {
-        let holders: FxHashSet<_> = holders.iter().collect();
-        let is_named = |(it, _): &(Holder, _)| holders.contains(&(it.session, it.connection));
-        let forgotten =
-            self.conns.extract_if(.., |_, held| held.holder.as_ref().is_some_and(is_named));
-        forgotten.map(|(conn, _)| conn).collect()
+    pub(super) fn expire(&mut self, now: Time) {
+        if now >= self.next_expiry {
+            self.next_expiry = now + self.pace.0;
+            self.closed.retain(|_, held| now - held.asked < self.pace.expiry());
+        }
+    }
+
+    /// The open connections from `machine` that have long said nothing.
+    pub fn quiet_on(
+        &self,
+        machine: &str,
+        heard: impl Fn(ConnId) -> Time,
+        now: Time,
+    ) -> Vec<ConnId> {
+        let is_from = |held: &Held| held.holder.iter().any(|it| it.process.machine == machine);
+        let conns = self.open.iter().filter(|(_, held)| is_from(held)).map(|(&conn, _)| conn);
+        conns.filter(|&conn| now - heard(conn) > self.pace.silence()).collect()
+    }
+
+    /// The next request that enrols some connections at a host.
+    pub(super) fn next_enrolments(&mut self) -> Option<(HostId, Request)> {
+        let mut first = self.unsent.first_entry()?;
+        let (host, mut all, mut size) = (*first.key(), Vec::new(), 0);
+        while size < limits::BATCH
+            && let Some((session, (holder, adopted))) = first.get_mut().pop_first()
+        {
+            size += 1 + adopted.len();
+            all.extend((!self.ended.contains(&session)).then_some((holder, adopted)));
+        }
+        if first.get().is_empty() {
+            first.remove();
+        }
+        if all.is_empty() { self.next_enrolments() } else { Some((host, Request::Enrol(all))) }
+    }
+
+    pub(super) fn postpone_enrolments(&mut self, host: HostId, all: Vec<(Holder, Vec<VarId>)>) {
+        all.into_iter().for_each(|enrolment| add(&mut self.postponed, host, enrolment));
+    }
+
+    pub(super) fn retry_enrolments(&mut self) {
+        for (host, all) in std::mem::take(&mut self.postponed) {
+            all.into_values().for_each(|enrolment| add(&mut self.unsent, host, enrolment));
+        }
     }
 
     pub fn holder(&self, conn: ConnId) -> Option<Holder> {
-        self.conns.get(&conn)?.holder.clone().map(|(holder, _)| holder)
+        self.open.get(&conn)?.holder.clone()
     }
 
     pub fn holders_of(
@@ -201,51 +215,24 @@ impl Holds {
         heard: impl Fn(ConnId) -> Time,
         now: Time,
     ) -> Vec<(Holder, Presence)> {
-        let holding = self.conns.iter().filter(|(_, held)| held.vars.contains(&var));
-        let describe = |(&conn, held): (&ConnId, &Held)| {
-            Some((self.holder(conn)?, held.presence(now - heard(conn) > self.pace.silence())))
+        let presence = |conn| match now - heard(conn) > self.pace.silence() {
+            true => Presence::Quiet,
+            false => Presence::Heard,
         };
-        holding.filter_map(describe).collect()
+        let open = self.open.iter().map(|(&conn, held)| (held, presence(conn)));
+        let all = open.chain(self.closed.values().map(|held| (held, Presence::Closed)));
+        let holding = all.filter(|(held, _)| held.vars.contains(var));
+        holding.filter_map(|(held, presence)| Some((held.holder.clone()?, presence))).collect()
     }
 }
 
-impl Held {
-    fn presence(&self, is_quiet: bool) -> Presence {
-        match self {
-            Self { said_goodbye: true, .. } => Presence::SaidGoodbye,
-            Self { closed: Some(_), .. } => Presence::Closed,
-            _ if is_quiet => Presence::Quiet,
-            _ => Presence::Heard,
-        }
+/// The adopted variables only close a race with a collection that is under way, so while the host is
+/// away there is no need to keep more than one message's worth.
+fn add(enrolments: &mut Enrolments, host: HostId, (holder, adopted): (Holder, Vec<VarId>)) {
+    let sessions = enrolments.entry(host).or_default();
+    let (known, vars) = sessions.entry(holder.session).or_insert((holder.clone(), Vec::new()));
+    if known.connection < holder.connection {
+        *known = holder;
     }
-}
-
-/// Workers of one program hold much the same, and each mark is a step of a slow trace. So this gives
-/// all of `vars` that are not in `marked`, and just enough of the others to keep each step short.
-fn mostly_without(vars: OrdSet<VarId>, marked: OrdSet<VarId>) -> impl Iterator<Item = VarId> {
-    let (mut marked, mut skipped) = (marked.into_iter().peekable(), 0);
-    vars.into_iter().filter(move |var| {
-        let mut last = None;
-        while skipped < SKIPS
-            && let Some(other) = marked.next_if(|other| other <= var)
-        {
-            (last, skipped) = (Some(other), skipped + 1);
-        }
-        let is_given = last != Some(*var) || skipped == SKIPS;
-        if is_given {
-            skipped = 0;
-        }
-        is_given
-    })
-}
-
-#[test]
-fn what_another_worker_holds_too_is_mostly_left_out_and_nothing_else_is() {
-    let var = |serial| VarId { host: HostId(1), maker: 1, serial };
-    let every = |step| (0..3_200).step_by(step).map(var).collect::<OrdSet<_>>();
-    assert_eq!(mostly_without(every(1), every(1)).count(), 3_200 / SKIPS);
-    for (own, other) in [(1, 2), (2, 3), (100, 1), (101, 2), (1, 100), (7, 4_000)] {
-        let given: OrdSet<VarId> = mostly_without(every(own), every(other)).collect();
-        assert!(given.is_subset(every(own)) && every(own).is_subset(given + every(other)));
-    }
+    vars.extend(adopted.into_iter().take(limits::BATCH.saturating_sub(vars.len())));
 }

@@ -1,59 +1,104 @@
-//! Reclaiming what no one can reach, by tracing the whole cluster again and again.
+//! Garbage collection. Each host's leader collects from its own suspects, and talks only to the hosts
+//! and gateways that those involve.
+//!
+//! A host counts the references that it stores. For each of its variables it also *lists* the other hosts
+//! that have ever stored one (reference listing, as in Birrell's network objects). A variable becomes
+//! a *suspect* when it is created, and when a write adds or removes a reference to it. A *collection*
+//! is a trial deletion (Lins; Bacon and Rajan) of the subgraph that one host's suspects reach:
 //!
 //! ```text
-//! Muster   who is there, and who leads what                          conductor
-//! Begin    gateways stop forgetting the holds that workers drop      holds
-//! Freeze   each host's leader keeps a clone of its variables         tracer
-//! Report   gateways and hosts say who the holders are                census
-//! Mark     bright from names and heard workers, dim from the rest    marker, courier
-//! Sweep    bright stays, dim goes dormant, the rest is deleted       sweeper
+//! Examine    read the subgraph, and each listed host's counts, from snapshots      collection, graph
+//! Roots      ask the gateways what the connections enrolled at those hosts hold    roots, holds
+//! Validate   ask each host which variables were used since its snapshot            host
+//! Sweep      delete what nothing outside leads to, and spill what is only possibly live
 //! ```
 //!
-//! Take any moment after the last freeze and before the first report. What is garbage then stays
-//! garbage. Whatever is reachable then gets marked, because each reference on the way to it is in
-//! a clone, or was stored after the freeze by a worker that held it after `Begin`. If that worker's
-//! holds are not reported, the `census` knows that someone is silent, and sets a *horizon*:
-//! everything born before it may be held, and is dim.
+//! # Invariants
 //!
-//! A trace also drops the `outcomes` of commits whose workers are gone.
+//! The *hosts of* a variable are its own host and those in its list. A variable that came from a
+//! backup or an earlier version has no list, and its hosts are all hosts.
 //!
-//! Bright marks last for a *cycle* of several traces (`marker`). So a trace that meets a restart or a
-//! failover is given up, but the next goes on from where it stopped. And once a large heap has been
-//! marked, the other traces of its cycle scan only what has changed. Time decides
-//! when a variable leaves memory, but never whether it may be deleted.
+//! - **Listed.** Only the hosts of a variable store references to it. The commit that first stores one
+//!   at a host also has the variable's own host as a participant, and lists it there. Lists only grow.
+//! - **Enrolled.** A program gets a reference only when a host of the variable accepts a commit or a
+//!   confirmation that relies on it, or an adoption (`worker/holding.rs`). By then the connection has
+//!   declared its hold to its gateway, and is enrolled in that host's log. An enrolment lasts until
+//!   the session ends, or a later connection, which has declared every hold again, replaces it.
+//! - **Horizon.** A connection has got no reference at a host to a variable that was born after its
+//!   *horizon* there. The horizon follows the host's clock at each such acceptance.
+//! - **Barrier.** From a snapshot until its validation, the host records each variable that such an
+//!   acceptance names. The record starts with those of the commits that are undecided.
+//! - **Registered.** A host accepts a part that stores or lists a reference only with a *registration*
+//!   that this leader gave to the connection. A validation revokes the registrations of all the
+//!   connections whose gateways did not report to that collection.
+//!
+//! # Why what is deleted is garbage
+//!
+//! Let `G` be the variables that a collection deletes, and `T` a moment after its last `Roots` reply and
+//! before its first `Validate`. Whatever is kept keeps all that it refers to. Every host of a member of
+//! `G` took one snapshot before the first `Roots` request, and proved that it led from then until
+//! after `T`. Otherwise that member would have been kept.
+//!
+//! 1. At `T`, only members of `G` store references to `G`. That was so in the snapshots, since their
+//!    counts are all accounted for by edges within `G` (Listed). A commit that was undecided at a
+//!    snapshot, or was accepted after it, would have kept what it stores (Barrier).
+//! 2. At `T`, no program has a reference to `G`. Take the first that one still has. If a host accepted
+//!    it before its snapshot, the snapshot names a connection whose gateway had the hold (Enrolled). The
+//!    gateway reported it, or else everything born before the connection's horizon was kept (Horizon).
+//!    If the host accepted it after the snapshot, it recorded the variable that was adopted or read from (Barrier).
+//! 3. No commit that is in flight at `T` stores one. It needs a registration at a host of the variable.
+//!    If the host accepts it before validating, the barrier has it. If later, the registration was not
+//!    revoked, so the commit's gateway reported. That gateway either had the commit, and reported its
+//!    references, or had not yet read it, and so still had the worker's holds on them. A registration
+//!    that is given after the validation is for a commit that its program sends after `T`.
+//!
+//! So no one can ever reach `G` again. The deletions need no coordination, and may be repeated, lost
+//! or overlap with those of other collections. Lists and enrolments are in the hosts' logs, and so are as
+//! durable as the references themselves. Everything else is in memory, and losing it only keeps more.
+//! Time decides when a variable leaves memory, but never whether it may be deleted.
+//!
+//! # Why garbage is deleted
+//!
+//! The last change to a piece of garbage makes a suspect that leads to it, and so does deleting any part
+//! of it. Suspects are replicated. One is cleared only if a collection that began after that change finds
+//! a reference to it from outside all that it reaches. For a suspect that is merely new, any reference will
+//! do, since the write that closes a cycle makes a suspect of its own. A suspect that only workers hold
+//! is never cleared, so a drop needs no message to any host.
+//!
+//! A collection has a budget, and a failover spoils only the part of it that involves that host. Garbage that
+//! is too long for one collection, such as a list, is deleted from its head, one stretch after another.
 
-mod census;
-mod conductor;
-mod courier;
-mod effort;
+mod collection;
+mod collector;
+mod exchange;
+mod graph;
 mod holds;
-mod marker;
+mod host;
 mod outcomes;
-mod sweeper;
-mod tracer;
+mod roots;
 mod why;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tessel_wire::peer::PeerMessage;
-use tessel_wire::reclaim::{Body, Cast, Message, Progress, TraceId};
-use tessel_wire::{HostId, NodeId, SessionId, VarId};
+use tessel_wire::reclaim::{Body, Message, Party, Progress, Reply, Request, Status, Sweep};
+use tessel_wire::{HostId, NodeId, RequestId, Term};
 
-use self::conductor::Conductor;
-pub(crate) use self::holds::{Holds, Statement};
+use self::collector::Collector;
+use self::exchange::Exchange;
+pub(crate) use self::holds::Holds;
+use self::host::{Caller, Server};
 pub use self::outcomes::Retention;
-use self::tracer::Tracer;
-use crate::disk::DiskJob;
+use crate::disk::{DiskJob, Litter};
 use crate::gateway::Gateway;
 use crate::host::{Leader, Step};
 use crate::io::Effect;
-use crate::node::HostCopy;
+use crate::node::HostedReplica;
 use crate::replica::Lead;
-use crate::rules::Rule;
 use crate::{Time, timing};
 
-/// The time from one trace to the next. Every other interval follows from it.
+/// The time from one of a host's collections to the next. Every other interval follows from it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Pace(pub Duration);
 
@@ -64,7 +109,7 @@ impl Default for Pace {
 }
 
 impl Pace {
-    /// Any quicker, and a trace would give up on a node for one slow flush.
+    /// Any quicker, and a collection would give up on a host for one slow flush.
     pub const QUICKEST: Self = Self(Duration::from_millis(100));
 
     /// How often a worker that holds references speaks.
@@ -72,7 +117,7 @@ impl Pace {
         self.0 / 2
     }
 
-    /// After this long without a word from it, what only it holds goes dormant.
+    /// After this long without a word from a worker, what only it holds is spilled.
     pub fn silence(self) -> Duration {
         self.0 * 3
     }
@@ -82,25 +127,36 @@ impl Pace {
         self.0 * 3
     }
 
-    fn resend(self) -> Duration {
-        (self.0 / 10).min(timing::MAX_BACKOFF)
+    /// The same for a host that does not answer, or a connection that no gateway knows.
+    fn absence(self) -> Duration {
+        self.0 * 3 / 2
     }
 
-    /// How long a node may leave an order unanswered before it is left out, or ends the trace.
-    fn patience(self) -> Duration {
-        self.resend() * 15
+    /// How long a request waits for its reply over a link that has not broken.
+    fn reply_timeout(self) -> Duration {
+        (self.0 * 3 / 2).min(timing::COLLECTOR_TIMEOUT)
     }
 
-    /// From a trace that failed to the next.
+    /// How long to wait before going on with work that could not be finished.
     fn retry(self) -> Duration {
         self.0 / 10
     }
+
+    /// The longest that a host waits after a costly collection.
+    fn longest_rest(self) -> Duration {
+        self.0 * 3
+    }
+
+    /// How long a snapshot, or the holds of a closed connection, are kept after anyone last asked.
+    fn expiry(self) -> Duration {
+        self.0 * 15
+    }
 }
 
-/// The parts of a node that a trace works on.
+/// The parts of a node that garbage collection works on.
 pub(crate) struct Site<'a> {
     pub gateway: &'a mut Gateway,
-    pub copies: &'a mut BTreeMap<HostId, HostCopy>,
+    pub replicas: &'a mut BTreeMap<HostId, HostedReplica>,
     pub now: Time,
 }
 
@@ -110,103 +166,102 @@ impl Site<'_> {
     }
 
     /// A host's leader, if it is here and takes mutations.
-    fn reign(&mut self, host: HostId) -> Option<(&mut Leader, Step<'_>)> {
-        self.copies.get_mut(&host)?.reign(self.now)
+    fn leader(&mut self, host: HostId) -> Option<(&mut Leader, Step<'_>)> {
+        self.replicas.get_mut(&host)?.reign(self.now)
     }
 }
 
-/// Variables to go through a few at a time.
-pub(crate) type Vars = Box<dyn Iterator<Item = VarId> + Send>;
-
-/// Messages for other nodes, or for this one.
-#[derive(Default)]
-struct Outbox(Vec<(NodeId, Message)>);
+/// What the parts of one node have for others, or for each other.
+struct Outbox {
+    me: NodeId,
+    last_id: u64,
+    messages: Vec<(NodeId, Message)>,
+    effects: Vec<Effect>,
+}
 
 impl Outbox {
-    fn send(&mut self, to: NodeId, trace: TraceId, body: Body) {
-        self.0.push((to, Message { trace, body }));
+    /// A number that this node has not used before, in this run or any other.
+    fn next_id(&mut self) -> RequestId {
+        self.last_id = self.last_id.wrapping_add(1);
+        RequestId(self.last_id)
+    }
+
+    fn send(&mut self, to: NodeId, id: RequestId, body: Body) {
+        self.messages.push((to, Message { origin: self.me, id, body }));
+    }
+
+    fn reply(&mut self, Caller { via, origin, id }: Caller, reply: Option<Reply>) {
+        self.messages.push((via, Message { origin, id, body: Body::Reply(reply.map(Box::new)) }));
+    }
+
+    /// Has something large dropped on another thread.
+    fn dispose(&mut self, thing: impl Send + 'static) {
+        self.effects.push(Effect::Disk(DiskJob::Dispose(Litter::of(thing))));
     }
 }
 
-/// The node that has frozen `host`, if any has.
-fn leader_in(cast: &Cast, host: HostId) -> Option<NodeId> {
-    match cast.moved.binary_search_by_key(&host, |(host, _)| *host) {
-        Ok(at) => cast.moved[at].1,
-        Err(_) => (host <= cast.last_host).then_some(NodeId(host.0)),
-    }
+/// A host that this node leads, for one term.
+struct Led {
+    term: Term,
+    server: Server,
+    collector: Collector,
 }
 
-/// The term of the leader that has frozen `host`, if any has.
-fn term_in(cast: &Cast, host: HostId) -> Option<tessel_wire::Term> {
-    cast.terms.binary_search_by_key(&host, |(host, _)| *host).ok().map(|at| cast.terms[at].1)
-}
-
-/// One node's part of reclaiming.
+/// One node's part of garbage collection.
 pub(crate) struct Reclaimer {
-    me: NodeId,
     pub retention: Retention,
-    tracer: Tracer,
-    /// While this node leads the directory.
-    conductor: Option<Conductor>,
+    /// The machine whose processes the driver can look for.
+    pub machine: String,
+    led: BTreeMap<HostId, Led>,
+    /// The enrolments that the gateway makes for its workers, and when to try the failed ones again.
+    enrolling: Exchange,
+    enrol_again: Time,
+    /// How many collections have ended here, and how many of those lost touch with a host.
+    ended: (u64, u64),
     inbox: VecDeque<(NodeId, Message)>,
+    out: Outbox,
 }
 
 impl Reclaimer {
-    /// `life` must be drawn afresh at every start.
-    pub fn new(me: NodeId, life: u64) -> Self {
-        Self {
-            me,
-            retention: Retention::default(),
-            tracer: Tracer::new(me, life),
-            conductor: None,
-            inbox: VecDeque::new(),
+    /// `seed` must be drawn afresh at every start.
+    pub fn new(me: NodeId, seed: u64) -> Self {
+        let (retention, machine, led, enrolling, ended, inbox) = Default::default();
+        let out = Outbox { me, last_id: seed, messages: Vec::new(), effects: Vec::new() };
+        Self { retention, machine, led, enrolling, enrol_again: Time::NEVER, ended, inbox, out }
+    }
+
+    /// Passes an operator's word on to every node.
+    pub fn condemn(&mut self, machine: String, gateway: &Gateway) {
+        for &node in gateway.map().members.keys() {
+            self.out.send(node, RequestId::default(), Body::Condemned(machine.clone()));
         }
-    }
-
-    /// Offers to find out whether the processes of this machine still exist.
-    pub fn set_machine(&mut self, machine: String) {
-        self.tracer.machine = machine;
-    }
-
-    /// To be told of every message from another node, of whatever kind.
-    pub fn note_contact(&mut self, node: NodeId) {
-        self.tracer.note_contact(node);
-    }
-
-    pub fn note_dead(&mut self, session: SessionId) {
-        self.tracer.dead.insert(session);
-    }
-
-    pub fn condemn(&mut self, machine: String) {
-        self.tracer.condemn(machine);
     }
 
     pub fn handle(&mut self, from: NodeId, message: Message) {
         self.inbox.push_back((from, message));
     }
 
+    pub fn handle_broken_link(&mut self, peer: NodeId) {
+        self.exchanges().for_each(|exchange| exchange.handle_broken_link(peer));
+    }
+
     pub fn poll(&mut self, site: &mut Site, effects: &mut Vec<Effect>) {
-        // A hand-over may come to nothing. A second conductor in one term would repeat its numbers.
-        let term = match site.copies.get(&HostId::DIRECTORY).map(|copy| copy.replica.lead()) {
-            Some(Lead::Serving(term)) => Some(term),
-            Some(Lead::Draining(term)) if Rule::OneConductorPerTerm.kept() => Some(term),
-            _ => None,
-        };
-        if term != self.conductor.as_ref().map(Conductor::term) {
-            self.conductor = term.map(|term| Conductor::new(term, self.retention, site));
-        }
-        let mut out = Outbox::default();
+        self.follow_leads(site);
+        site.gateway.holds_mut().expire(site.now);
         loop {
             while let Some((from, message)) = self.inbox.pop_front() {
-                self.deliver(from, message, site, &mut out, effects);
+                self.deliver(from, message, site);
             }
-            self.tracer.poll(site, &mut out);
-            effects.extend(self.tracer.litter.drain(..).map(DiskJob::Dispose).map(Effect::Disk));
-            if let Some(conductor) = &mut self.conductor {
-                conductor.poll(site, &mut out);
+            for (&host, Led { server, collector, .. }) in &mut self.led {
+                server.poll(host, site, &mut self.out);
+                if let Some(was_interrupted) = collector.poll(site, &mut self.out) {
+                    self.ended = (self.ended.0 + 1, self.ended.1 + u64::from(was_interrupted));
+                }
             }
-            for (to, message) in out.0.drain(..) {
-                match to == self.me {
+            self.enrol(site);
+            effects.append(&mut self.out.effects);
+            for (to, message) in self.out.messages.drain(..) {
+                match to == self.out.me {
                     true => self.inbox.push_back((to, message)),
                     false => effects.push(Effect::Peer(to, PeerMessage::Reclaim(message))),
                 }
@@ -218,38 +273,123 @@ impl Reclaimer {
     }
 
     pub fn next_timer(&self) -> Time {
-        self.tracer
-            .next_timer()
-            .min(self.conductor.as_ref().map_or(Time::NEVER, Conductor::next_timer))
+        let led = self.led.values().map(|it| it.collector.next_timer().min(it.server.next_timer()));
+        led.fold(self.enrolling.next_timer().min(self.enrol_again), Time::min)
     }
 
+    /// Nothing until every host that is led here has been through a collection.
     pub fn progress(&self) -> Option<Progress> {
-        self.conductor.as_ref().map(|conductor| conductor.progress.clone())
+        let (finished, failed) = self.ended;
+        let mut progress = Progress { finished, failed, ..Progress::default() };
+        for led in self.led.values() {
+            progress.add(&led.collector.progress()?);
+        }
+        Some(progress)
     }
 
-    fn deliver(
-        &mut self,
-        sender: NodeId,
-        Message { trace, body }: Message,
-        site: &mut Site,
-        out: &mut Outbox,
-        effects: &mut Vec<Effect>,
-    ) {
-        match body {
-            Body::Order { step, life, order } => {
-                let suspects = self.tracer.obey((sender, trace, step), life, order, site, out);
-                effects.extend(suspects.into_iter().map(Effect::Suspect));
+    fn exchanges(&mut self) -> impl Iterator<Item = &mut Exchange> {
+        self.led.values_mut().map(|led| &mut led.collector.exchange).chain([&mut self.enrolling])
+    }
+
+    /// A hand-over may come to nothing, so a host's part lasts until its term does.
+    fn follow_leads(&mut self, site: &Site) {
+        let term_of = |hosted: &HostedReplica| match hosted.replica.lead() {
+            Lead::Serving(term) | Lead::Draining(term) => Some(term),
+            Lead::Elsewhere(_) => None,
+        };
+        let is_over = |host: &HostId, led: &mut Led| {
+            site.replicas.get(host).and_then(term_of) != Some(led.term)
+        };
+        for (_, mut led) in self.led.extract_if(.., is_over) {
+            led.server.refuse_all(&mut self.out);
+            self.out.dispose(led);
+        }
+        for (&host, hosted) in site.replicas.iter() {
+            if let Some(term) = term_of(hosted) {
+                let collector = || Collector::new(host, self.retention, site.pace(), site.now);
+                let new = || Led { term, server: Server::default(), collector: collector() };
+                self.led.entry(host).or_insert_with(new);
             }
-            Body::Answer { step, answer } => {
-                if let Some(conductor) = &mut self.conductor {
-                    conductor.hear(sender, (trace, step), answer, site.now);
+        }
+    }
+
+    fn deliver(&mut self, via: NodeId, Message { origin, id, body }: Message, site: &mut Site) {
+        let (caller, me) = (Caller { via, origin, id }, self.out.me);
+        match body {
+            Body::Request(Party::Host(host), request) if self.led.contains_key(&host) => {
+                let Led { server, collector, .. } =
+                    self.led.get_mut(&host).expect("it is led here");
+                if *request == Request::Sweep(Sweep::Resume) {
+                    collector.resume(site.pace(), site.now);
+                }
+                server.handle(host, caller, *request, site, &mut self.out);
+            }
+            Body::Request(Party::Gateway(node), request) if node == me => {
+                let reply = self.answer_for_gateway(*request, site);
+                self.out.reply(caller, reply);
+            }
+            Body::Request(party, _) => {
+                let next = match party {
+                    Party::Gateway(node) => Some(node),
+                    Party::Host(host) => match site.replicas.get(&host).map(|it| it.replica.lead())
+                    {
+                        Some(Lead::Elsewhere(leader)) => leader,
+                        _ => None,
+                    },
+                };
+                // A request is passed on at most once.
+                match next.filter(|&next| via == origin && next != me) {
+                    Some(next) => self.out.messages.push((next, Message { origin, id, body })),
+                    None => self.out.reply(caller, None),
                 }
             }
-            Body::Errand { from, to, number, errand } if to == self.me => {
-                self.tracer.run_errand(trace, (from, sender), number, errand, out);
+            Body::Reply(_) if origin != me => {
+                self.out.messages.push((origin, Message { origin, id, body }))
             }
-            Body::Errand { from, to, .. } if from == sender => out.send(to, trace, body),
-            Body::Errand { .. } => {}
+            Body::Reply(reply) => {
+                if let Some(exchange) = self.exchanges().find(|exchange| exchange.awaits(id)) {
+                    exchange.handle(id, reply.map(|reply| *reply));
+                }
+            }
+            Body::Condemned(machine) => {
+                site.gateway.condemn(&machine, site.now);
+                self.led.values_mut().for_each(|led| led.collector.condemn(&machine));
+            }
+        }
+    }
+
+    /// The driver looks for the processes of the unheard holders, so a later answer may say more.
+    fn answer_for_gateway(&mut self, request: Request, site: &mut Site) -> Option<Reply> {
+        let Request::Roots(holders, hosts) = request else { return None };
+        let roots = site.gateway.roots(&holders, &hosts, site.now);
+        for (holder, status) in holders.into_iter().zip(&roots.statuses) {
+            let is_unheard = matches!(status, Status::Unheard | Status::Unknown);
+            if is_unheard && holder.process.machine == self.machine {
+                self.out.effects.push(Effect::Suspect(holder));
+            }
+        }
+        Some(Reply::Roots(roots))
+    }
+
+    /// Delivers the enrolments that no worker is waiting for.
+    fn enrol(&mut self, site: &mut Site) {
+        let (now, pace) = (site.now, site.pace());
+        if self.enrol_again <= now {
+            self.enrol_again = Time::NEVER;
+            site.gateway.holds_mut().retry_enrolments();
+        }
+        loop {
+            while self.enrolling.has_room()
+                && let Some((host, request)) = site.gateway.holds_mut().next_enrolments()
+            {
+                self.enrolling.ask(Party::Host(host), request);
+            }
+            self.enrolling.poll(site, &mut self.out);
+            let Some(response) = self.enrolling.take() else { return };
+            if let (Party::Host(host), Request::Enrol(all), None) = response {
+                site.gateway.holds_mut().postpone_enrolments(host, all);
+                self.enrol_again = self.enrol_again.min(now + pace.retry());
+            }
         }
     }
 }

@@ -1,30 +1,36 @@
 //! Dropping the outcome records that no worker is left to release.
 //!
 //! A host keeps the record of a commit until the commit's worker releases it, which a worker that
-//! is killed never does. Traces find such records, and hosts drop them under these rules:
+//! is killed never does. A host's collector notices records that have outlasted a whole period, asks
+//! the other hosts about their sessions, and drops them under these rules:
 //!
 //! - A session enrols before its first commit, and stays enrolled until it is known to have ended.
 //!   So a session that has a record, and that no host has enrolled, is gone.
-//! - A record is dropped only if it said "committed" when its host froze, and no host had an
-//!   undecided transaction of that session when it reported. Every participant had prepared the
-//!   commit before the freeze, so every participant has decided it, and none will ask about it.
-//! - Both tests need the report of every host, so nothing is dropped while one is absent.
+//! - A record is dropped only if it said "committed" before the hosts were asked, and none of them had
+//!   an undecided transaction of that session. Every participant had prepared the commit by then, so
+//!   every participant has decided it, and none will ask about it.
+//! - Both tests need the answer of every host, so nothing is dropped while one is absent. A host that
+//!   needs the records, or does not answer, is asked alone until that changes.
 //! - The worker may have left the id of a commit with another process. So a host logs how far it has
 //!   forgotten, and `resolve` then says "forgotten" where it would have said "not applied".
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use rustc_hash::FxHashSet;
 use tessel_wire::log::{Mutation, Outcome};
-use tessel_wire::reclaim::Report;
-use tessel_wire::{NodeId, SessionId, TxId};
+use tessel_wire::reclaim::{Party, Reply, Request};
+use tessel_wire::{ClusterMap, HostId, SessionId, TxId};
 
+use super::Pace;
+use super::exchange::{Exchange, Response};
+use crate::Time;
 use crate::rules::Rule;
 use crate::state::{SpeculativeState, State};
 
-/// The most sessions that one node reports. Any others wait until these are forgotten.
-const MAX_REPORTED: usize = 1 << 16;
+/// The most sessions that one host follows. Any others wait until these are forgotten.
+const MAX_SESSIONS: usize = 1 << 16;
 
-/// For how many traces the outcomes of a session that is gone can still be resolved.
+/// For how many periods the outcomes of a session that is gone can still be resolved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Retention(pub u32);
 
@@ -34,74 +40,108 @@ impl Default for Retention {
     }
 }
 
-/// The commits that a host has a record of.
-pub fn committed(state: &State) -> Vec<TxId> {
-    let records = state.outcomes().filter(|(_, outcome)| matches!(outcome, Outcome::Committed(_)));
-    records.map(|(id, _)| id).collect()
+/// One host's old records. Losing this only keeps them for longer.
+#[derive(Default)]
+pub struct Orphans {
+    /// The records that there were a period ago, of sessions that are not enrolled here.
+    seen: FxHashSet<TxId>,
+    sessions: BTreeMap<SessionId, Orphan>,
+    /// The epoch of the map whose hosts are being asked.
+    epoch: u64,
 }
 
-/// The sessions that made these commits, in order and each once.
-pub fn sessions<'a>(commits: impl Iterator<Item = &'a TxId>) -> Vec<SessionId> {
-    let all: BTreeSet<_> = commits.map(|id| id.session).collect();
-    all.into_iter().take(MAX_REPORTED).collect()
+struct Orphan {
+    commits: Vec<TxId>,
+    /// A host that needs the records, or did not answer.
+    needed_by: Option<HostId>,
+    /// When every host had said that it does not.
+    gone_since: Option<Time>,
 }
 
-/// The sessions that have a transaction prepared at a host, alone or as a member of a batch.
-pub fn undecided(state: &State) -> impl Iterator<Item = SessionId> {
+impl Orphans {
+    /// Finds the old records, and asks the hosts that needed them last time whether they still do.
+    pub fn review(&mut self, state: &State, exchange: &mut Exchange) {
+        let records = state.outcomes().filter(|(_, it)| matches!(it, Outcome::Committed(_)));
+        let is_needed = |id: &TxId| is_enrolled(id.session, state);
+        let ids: FxHashSet<_> = records.map(|(id, _)| id).filter(|id| !is_needed(id)).collect();
+        let mut old = BTreeMap::<_, Vec<_>>::new();
+        ids.intersection(&self.seen).for_each(|id| old.entry(id.session).or_default().push(*id));
+        let mut known = std::mem::take(&mut self.sessions);
+        let mut questions = BTreeMap::<_, Vec<_>>::new();
+        for (session, commits) in old.into_iter().take(MAX_SESSIONS) {
+            let orphan = match known.remove(&session) {
+                Some(gone @ Orphan { gone_since: Some(_), .. }) => gone,
+                known => {
+                    let host = known.and_then(|orphan| orphan.needed_by);
+                    host.inspect(|&host| questions.entry(host).or_default().push(session));
+                    Orphan { commits, needed_by: None, gone_since: None }
+                }
+            };
+            self.sessions.insert(session, orphan);
+        }
+        self.seen = ids;
+        for (host, sessions) in questions {
+            exchange.ask(Party::Host(host), Request::Sessions(sessions));
+        }
+    }
+
+    /// Asks every host about the sessions that no host is known to need.
+    pub fn ask_every_host(&mut self, map: &ClusterMap, exchange: &mut Exchange) {
+        self.epoch = map.epoch;
+        let sessions: Vec<_> = self.unsettled().map(|(&session, _)| session).collect();
+        for &host in map.hosts.keys().filter(|_| !sessions.is_empty()) {
+            exchange.ask(Party::Host(host), Request::Sessions(sessions.clone()));
+        }
+    }
+
+    pub fn handle(&mut self, response: Response) {
+        let (Party::Host(host), Request::Sessions(asked), reply) = response else { return };
+        let needed = match reply {
+            // A newer map may have a host that has not been asked.
+            Some(Reply::Sessions(needed, epoch)) if epoch <= self.epoch => needed,
+            _ if Rule::ForgettingNeedsEveryHost.kept() => asked,
+            _ => Vec::new(),
+        };
+        for session in needed {
+            self.sessions.entry(session).and_modify(|orphan| orphan.needed_by = Some(host));
+        }
+    }
+
+    /// To be called once every host has responded.
+    pub fn settle(&mut self, now: Time) {
+        self.unsettled().for_each(|(_, orphan)| orphan.gone_since = Some(now));
+    }
+
+    /// Drops the records that have been kept for long enough, having first logged that they may be missing.
+    pub fn forget(&mut self, keep: Retention, pace: Pace, now: Time, host: &mut SpeculativeState) {
+        let is_due = |since: Time| now - since >= pace.0.saturating_mul(keep.0);
+        let due = self.sessions.extract_if(.., |_, orphan| orphan.gone_since.is_some_and(is_due));
+        for id in due.flat_map(|(_, orphan)| orphan.commits) {
+            if let Some(Outcome::Committed(_)) = host.state().outcome(id) {
+                host.mutation(Mutation::Forgotten(host.state().forgotten().max(id.born.next())));
+                host.mutation(Mutation::Outcome(id, None));
+            }
+        }
+    }
+
+    fn unsettled(&mut self) -> impl Iterator<Item = (&SessionId, &mut Orphan)> {
+        self.sessions.iter_mut().filter(|(_, it)| it.needed_by.is_none() && it.gone_since.is_none())
+    }
+}
+
+/// Those of `sessions` that are enrolled at a host, or have a transaction prepared there, alone or as
+/// a member of a batch.
+pub fn needed(mut sessions: Vec<SessionId>, state: &State) -> Vec<SessionId> {
     let prepared = state.outcomes().filter_map(|(_, outcome)| match outcome {
-        Outcome::Prepared(proposal) => Some(proposal),
+        Outcome::Prepared(proposal) if Rule::ForgettingWaitsForDecisions.kept() => Some(proposal),
         _ => None,
     });
     let ids = prepared.flat_map(|it| it.members.iter().map(|member| member.id).chain([it.id]));
-    ids.map(|id| id.session)
+    let undecided: BTreeSet<_> = ids.map(|id| id.session).collect();
+    sessions.retain(|session| undecided.contains(session) || is_enrolled(*session, state));
+    sessions
 }
 
-/// Drops the record of a commit, having first logged that one so old may be missing.
-pub fn forget(id: TxId, host: &mut SpeculativeState) {
-    if let Some(Outcome::Committed(_)) = host.state().outcome(id) {
-        host.mutation(Mutation::Forgotten(host.state().forgotten().max(id.born.next())));
-        host.mutation(Mutation::Outcome(id, None));
-    }
-}
-
-/// The conductor's count of the traces for which each session with records has been gone. Losing
-/// it only keeps the records for longer.
-#[derive(Debug)]
-pub struct Departed {
-    retention: Retention,
-    traces: BTreeMap<SessionId, u32>,
-}
-
-impl Departed {
-    pub fn new(retention: Retention) -> Self {
-        Self { retention, traces: BTreeMap::new() }
-    }
-
-    /// Counts one trace's reports, which are `complete` if no host was absent. Returns the sessions
-    /// whose records may now be dropped.
-    pub fn count(
-        &mut self,
-        reports: &BTreeMap<NodeId, Report>,
-        complete: bool,
-    ) -> BTreeSet<SessionId> {
-        if !complete && Rule::ForgettingNeedsEveryHost.kept() {
-            return BTreeSet::new();
-        }
-        let mut needed = BTreeSet::new();
-        for report in reports.values() {
-            let holders = report.attached.iter().map(|it| &it.holder).chain(&report.enrolled);
-            needed.extend(
-                holders.map(|it| it.session).filter(|_| Rule::OnlyTheGoneAreForgotten.kept()),
-            );
-            needed.extend(
-                report.undecided.iter().filter(|_| Rule::ForgettingWaitsForDecisions.kept()),
-            );
-        }
-        let gone = reports.values().flat_map(|it| &it.remembered).filter(|it| !needed.contains(it));
-        let age =
-            |&session| (session, self.traces.get(&session).map_or(0, |it| it.saturating_add(1)));
-        self.traces = gone.map(age).collect();
-        let due = self.traces.iter().filter(|&(_, &traces)| traces >= self.retention.0);
-        due.map(|(&session, _)| session).collect()
-    }
+fn is_enrolled(session: SessionId, state: &State) -> bool {
+    state.holders().contains_key(&session) && Rule::OnlyTheGoneAreForgotten.kept()
 }

@@ -6,7 +6,7 @@ use tessel_wire::{HostId, VarId};
 use super::Site;
 use crate::state::{State, Variable};
 
-/// No list of who refers to what is kept, so it is searched for: through at most this many
+/// A host counts its references to a variable, but must search for where they are: through at most this many
 /// variables and pages of each host, as commits wait meanwhile.
 const SEARCH: usize = 50_000;
 const SHOWN: usize = 20;
@@ -14,13 +14,13 @@ const SHOWN: usize = 20;
 impl Site<'_> {
     /// Where a variable is, if its host is led here.
     pub fn residence(&mut self, var: VarId) -> Option<Residence> {
-        Some(self.reign(var.host)?.1.speculative.state().heap().residence(var))
+        Some(self.leader(var.host)?.1.speculative.state().heap().residence(var))
     }
 
     pub fn why(&mut self, var: VarId) -> Why {
         let mut why = Why { state: self.residence(var), ..self.gateway.why(var, self.now) };
-        for (&host, copy) in self.copies.iter_mut() {
-            let Some((_, step)) = copy.reign(self.now) else { continue };
+        for (&host, hosted) in self.replicas.iter_mut() {
+            let Some((_, step)) = hosted.reign(self.now) else { continue };
             find_names(var, host, step.speculative.state(), &mut why);
             why.partial |= find_referrers(var, step.speculative.state(), &mut why).is_none();
         }
@@ -36,14 +36,20 @@ fn find_names(var: VarId, host: HostId, state: &State, why: &mut Why) {
 
 /// Nothing if it gave up.
 fn find_referrers(var: VarId, state: &State, why: &mut Why) -> Option<()> {
-    let mut budget = SEARCH;
-    for (other, _) in state.heap().clone().into_births().filter(|(it, _)| !it.is_inborn()) {
-        let (mut scan, mut refers) = (state.heap().scan(other), false);
-        while let Some(rest) = scan.filter(|_| !refers) {
+    let (heap, mut budget) = (state.heap(), SEARCH);
+    let counts = heap.references().counts(var);
+    let mut unfound = counts.in_memory + counts.spilled;
+    let mut others = heap.clone().into_vars().filter(|other| !other.is_inborn());
+    while let Some(other) = others.next().filter(|_| unfound > 0) {
+        let (mut next, before) = (Some(0), unfound);
+        while let Some(first) = next {
             budget = budget.checked_sub(1).filter(|_| why.referrers.len() < SHOWN)?;
-            scan = rest.advance(|refs| refers |= refs.contains(&var));
+            let found =
+                |refs: &[VarId]| unfound -= refs.iter().filter(|&&it| it == var).count() as u64;
+            next = heap.scan(other, first, found);
         }
-        why.referrers.extend(refers.then(|| (other, state.exports().contains_key(&other))));
+        why.referrers
+            .extend((unfound < before).then(|| (other, state.exports().contains_key(&other))));
     }
     Some(())
 }

@@ -28,7 +28,6 @@ impl State {
             timestamp_bound,
             watermark,
             forgotten,
-            trace,
             led_ms,
             holders,
             exports,
@@ -40,7 +39,6 @@ impl State {
             timestamp_bound,
             watermark,
             forgotten,
-            trace,
             led_ms,
             holders,
             exports,
@@ -48,6 +46,8 @@ impl State {
         );
         let hash = |bytes: Vec<u8>| XxHash64::oneshot(0, &bytes);
         let outcomes = outcomes.into_iter().map(|outcome| hash(frame::encode(&outcome)));
+        let lists = variables.references().clone().into_lists();
+        let outcomes = outcomes.chain(lists.map(|list| hash(frame::encode(&list))));
         let mut buffer = Vec::new();
         let variables = variables.into_variables().map(|(var, born, residence, variable)| {
             frame::encode_into(&(var, born, residence), &mut buffer);
@@ -92,7 +92,6 @@ mod tests {
     use std::collections::BTreeSet;
 
     use tessel_wire::log::Outcome;
-    use tessel_wire::reclaim::TraceId;
     use tessel_wire::{Content, HostId, NodeId, SessionId, Timestamp, TxId, Value};
 
     use super::*;
@@ -133,13 +132,14 @@ mod tests {
             Mutation::Cell(var(4).head(), cell(2, 1)),
             Mutation::Item(var(4).at(2), Some(Value::from(&b"a"[..]))),
             Mutation::Item(var(4).at(2), Some(Value::from(&b"b"[..]))),
-            Mutation::Born(var(1), TraceId(5)),
+            Mutation::Birth(var(1), Timestamp(5)),
+            Mutation::Referrer(HostId(2), vec![var(1)]),
             Mutation::Sleep(vec![var(1), var(4)]),
             Mutation::Export(var(1), Some(9)),
             Mutation::Subscriber(NodeId(2), true),
             Mutation::TimestampBound(Timestamp(9)),
             Mutation::Watermark(Timestamp(3)),
-            Mutation::Trace(TraceId(6), 0),
+            Mutation::Led(0, 6),
             fence(1),
             fence(2),
         ]

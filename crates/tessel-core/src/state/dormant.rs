@@ -1,8 +1,8 @@
 //! Variables that went dormant together.
 //!
 //! A bundle never changes, and every clone of a state shares it. It starts out in memory, and the
-//! driver moves it to disk in its own time. Only the references in it stay behind, so that a trace
-//! never reads the disk.
+//! driver moves it to disk in its own time. Only the references in it stay behind, so that a
+//! collection never reads the disk.
 
 use std::fmt;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -40,10 +40,7 @@ impl Bundle {
     pub(super) fn new(variables: Vec<Variable>) -> Arc<Self> {
         let (mut refs, mut ends) = (Vec::new(), Vec::new());
         for variable in &variables {
-            let mut next = Some(0);
-            while let Some(first) = next {
-                next = variable.scan(first, |found| refs.extend(found));
-            }
+            variable.scan_all(|found| refs.extend(found));
             ends.push(refs.len());
         }
         let weight = variables.iter().map(Variable::weight).sum();

@@ -2,15 +2,18 @@
 //!
 //! - A variable is in one place or the other, never both.
 //! - Going dormant and waking change neither its content, its versions nor its birth.
+//! - Every change to the variables updates the counts of [`References`].
 
 use std::iter::{from_fn, once};
 use std::sync::Arc;
 
-use tessel_wire::VarId;
 use tessel_wire::log::Mutation;
-use tessel_wire::reclaim::{Residence, TraceId};
+use tessel_wire::reclaim::Residence;
+use tessel_wire::{Cell, HostId, Key, Timestamp, Value, VarId};
 
 use super::living::{Live, Living};
+use super::references::{References, Source};
+use super::variable::SCAN_REFS;
 use super::{Bundle, Fetch, Fetched, Variable};
 
 /// How many dormant variables of a snapshot share a bundle when it is read back.
@@ -19,12 +22,16 @@ const BUNDLE_LEN: usize = 256;
 /// A variable that weighs this much takes longer to drop than a commit takes.
 const BULKY_BYTES: usize = 32 << 10;
 
+/// Variables, each with a host that is listed as referring to it.
+pub(super) type Referrers = Vec<(VarId, HostId)>;
+
 /// Cheap to clone: the clones share whatever neither has changed.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Heap {
     live: Living,
     /// Under churn a hash trie took over half as much memory again.
     dormant: imbl::OrdMap<VarId, Sleeper>,
+    pub(super) references: References,
     pub(super) chores: Chores,
 }
 
@@ -32,7 +39,7 @@ pub struct Heap {
 pub(super) struct Sleeper {
     bundle: Arc<Bundle>,
     slot: usize,
-    born: TraceId,
+    born: Timestamp,
 }
 
 #[derive(Clone, Debug)]
@@ -50,13 +57,6 @@ pub struct Chores {
     pub bulky: Vec<Variable>,
     /// About how much smaller a new snapshot would be for what has been deleted since the last.
     pub freed_bytes: usize,
-}
-
-/// A walk through the references in one variable, a little at a time.
-#[derive(Clone, Debug)]
-pub struct Scan {
-    place: Place,
-    next: u64,
 }
 
 impl Heap {
@@ -94,32 +94,50 @@ impl Heap {
         self.dormant.len()
     }
 
-    /// Every variable and the trace that it was born in, in no order.
-    pub fn into_births(self) -> impl Iterator<Item = (VarId, TraceId)> + Send {
-        let live = self.live.into_entries().map(|(var, live)| (var, live.born));
-        live.chain(self.dormant.into_iter().map(|(var, sleeper)| (var, sleeper.born)))
+    /// Every variable, in no order.
+    pub fn into_vars(self) -> impl Iterator<Item = VarId> + Send {
+        let live = self.live.into_entries().map(|(var, _)| var);
+        live.chain(self.dormant.into_iter().map(|(var, _)| var))
     }
 
     /// Every variable with its birth, in no order. The dormant ones are read from the disk.
     pub(super) fn into_variables(
         self,
-    ) -> impl Iterator<Item = (VarId, TraceId, Residence, Variable)> {
+    ) -> impl Iterator<Item = (VarId, Timestamp, Residence, Variable)> {
         let live = |(var, it): (_, Live)| (var, it.born, Residence::Live, it.variable);
         let dormant = |(var, it): (_, Sleeper)| (var, it.born, Residence::Dormant, it.read());
         self.live.into_entries().map(live).chain(self.dormant.into_iter().map(dormant))
     }
 
-    /// Starts a walk through a variable's references.
-    pub fn scan(&self, var: VarId) -> Option<Scan> {
-        let live = self.live.get(&var).cloned().map(Place::Live);
-        let place = live.or_else(|| self.dormant.get(&var).cloned().map(Place::Dormant))?;
-        Some(Scan { place, next: 0 })
+    /// What the host knows of references.
+    pub fn references(&self) -> &References {
+        &self.references
     }
 
-    /// The variables that are not in `set`.
-    pub(crate) fn except(&self, set: &super::VarSet) -> Vec<VarId> {
-        let dormant = self.dormant.keys().copied().filter(|&var| !set.contains(var));
-        self.live.except(set).chain(dormant).collect()
+    /// Where a variable is, and its [`Mutation::Birth`] or else [`Timestamp::NEVER`].
+    pub fn birth(&self, var: VarId) -> (Residence, Timestamp) {
+        let live = self.live.get(&var).map(|live| (Residence::Live, live.born));
+        let dormant = || self.dormant.get(&var).map(|sleeper| (Residence::Dormant, sleeper.born));
+        live.or_else(dormant).unwrap_or((Residence::Gone, Timestamp::NEVER))
+    }
+
+    /// As [`Variable::scan`]. It never reads the disk.
+    pub fn scan(&self, var: VarId, first: u64, mut found: impl FnMut(&[VarId])) -> Option<u64> {
+        if let Some(variable) = self.live(var) {
+            return variable.scan(first, found);
+        }
+        let rest = self.dormant.get(&var)?.refs().get(first as usize..)?;
+        found(&rest[..rest.len().min(SCAN_REFS)]);
+        (rest.len() > SCAN_REFS).then_some(first + SCAN_REFS as u64)
+    }
+
+    /// Small variables with higher ids than `var`, or else with lower ones, about the nearest first.
+    pub fn neighbours(&self, var: VarId, higher: bool) -> Box<dyn Iterator<Item = VarId> + '_> {
+        match (self.is_dormant(var), higher) {
+            (false, _) => self.live.neighbours(var, higher),
+            (true, true) => Box::new(self.dormant.range(var..).skip(1).map(|(var, _)| *var)),
+            (true, false) => Box::new(self.dormant.range(..var).rev().map(|(var, _)| *var)),
+        }
     }
 
     /// Whether waking `var` would read the disk.
@@ -156,62 +174,78 @@ impl Heap {
         self.chores.unspilled.extend(bundle);
     }
 
-    pub(super) fn live_mut(&mut self, var: VarId) -> Option<&mut Variable> {
-        self.live.get_mut(&var).map(|live| &mut live.variable)
+    /// Exchanges `cell` with what `key` holds, if there is such a key.
+    pub(super) fn swap_cell(&mut self, key: Key, cell: &mut Cell) -> Option<()> {
+        let variable = &mut self.live.get_mut(&key.var)?.variable;
+        let new = (!cell.content.refs().is_empty()).then(|| cell.content.clone());
+        variable.swap_cell(key.index, cell)?;
+        let new = new.as_ref().map_or(&[][..], |content| variable.counted(content));
+        self.references.replace(key.var, variable.counted(&cell.content), new);
+        Some(())
     }
 
-    /// Returns what it replaces.
-    pub(super) fn create(
-        &mut self,
-        var: VarId,
-        variable: Variable,
-        born: TraceId,
-    ) -> Option<Place> {
-        self.live.insert(var, Live { variable, born }).map(Place::Live)
+    /// Returns what the item was, if its variable exists.
+    pub(super) fn set_item(&mut self, key: Key, new: Option<Value>) -> Option<Option<Value>> {
+        let variable = &mut self.live.get_mut(&key.var)?.variable;
+        variable.items()?;
+        let counted = new.as_ref().filter(|value| !value.refs().is_empty()).cloned();
+        let old = variable.set_item(key.index, new);
+        let [was, is] = [&old, &counted].map(|item| item.as_ref().map_or(&[][..], Value::refs));
+        self.references.replace(key.var, was, is);
+        Some(old)
     }
 
     /// Returns the birth that it had.
-    pub(super) fn backdate(&mut self, var: VarId, born: TraceId) -> Option<TraceId> {
+    pub(super) fn set_birth(&mut self, var: VarId, born: Timestamp) -> Option<Timestamp> {
         self.live.get_mut(&var).map(|live| std::mem::replace(&mut live.born, born))
     }
 
     pub(super) fn take(&mut self, var: VarId) -> Option<Place> {
         let live = self.live.remove(&var).map(Place::Live);
-        live.or_else(|| self.dormant.remove(&var).map(Place::Dormant))
+        let place = live.or_else(|| self.dormant.remove(&var).map(Place::Dormant))?;
+        place.for_all_refs(var, |source, refs| self.references.remove(source, refs));
+        Some(place)
     }
 
-    pub(super) fn put(&mut self, var: VarId, place: Place) {
-        self.take(var);
+    /// Returns what it replaces.
+    pub(super) fn put(&mut self, var: VarId, place: Place) -> Option<Place> {
+        let old = self.residence(var).ne(&Residence::Gone).then(|| self.take(var)).flatten();
+        place.for_all_refs(var, |source, refs| self.references.add_initial(var, source, refs));
+        self.references.suspect(var);
         match place {
             Place::Live(live) => drop(self.live.insert(var, live)),
-            Place::Dormant(sleeper) => drop(self.dormant.insert(var, sleeper)),
+            Place::Dormant(sleeper) => {
+                self.dormant.insert(var, sleeper);
+                self.spill_again(var);
+            }
         }
-        self.spill_again(var);
+        old
     }
 
     /// This and the next two return where the variables were.
     pub(super) fn sleep(&mut self, vars: Vec<VarId>) -> Vec<(VarId, Place)> {
-        let take = |var| Some((var, self.live.remove(&var)?));
-        let taken: Vec<_> = vars.into_iter().filter_map(take).collect();
-        let bundle = Bundle::new(taken.iter().map(|(_, live)| live.variable.clone()).collect());
-        for (slot, &(var, Live { born, .. })) in taken.iter().enumerate() {
-            self.dormant.insert(var, Sleeper { bundle: bundle.clone(), slot, born });
-        }
-        self.chores.unspilled.push(bundle);
-        taken.into_iter().map(|(var, live)| (var, Place::Live(live))).collect()
+        let find = |var| Some((var, self.live.get(&var)?.clone()));
+        let found: Vec<_> = vars.into_iter().filter_map(find).collect();
+        let bundle = Bundle::new(found.iter().map(|(_, live)| live.variable.clone()).collect());
+        let spill = |(slot, (var, Live { born, .. }))| {
+            let sleeper = Sleeper { bundle: bundle.clone(), slot, born };
+            Some((var, self.put(var, Place::Dormant(sleeper))?))
+        };
+        found.into_iter().enumerate().filter_map(spill).collect()
     }
 
     pub(super) fn wake(&mut self, vars: Vec<VarId>) -> Vec<(VarId, Place)> {
         let wake = |var| {
-            let sleeper = self.dormant.remove(&var)?;
-            self.create(var, sleeper.read(), sleeper.born);
-            Some((var, Place::Dormant(sleeper)))
+            let sleeper = self.dormant.get(&var)?;
+            let live = Live { variable: sleeper.read(), born: sleeper.born };
+            Some((var, self.put(var, Place::Live(live))?))
         };
         vars.into_iter().filter_map(wake).collect()
     }
 
-    pub(super) fn free(&mut self, vars: Vec<VarId>) -> Vec<(VarId, Place)> {
-        let free = |var| {
+    /// Also returns the referrers that they had.
+    pub(super) fn free(&mut self, vars: Vec<VarId>) -> (Vec<(VarId, Place)>, Referrers) {
+        let free = |&var: &VarId| {
             let place = self.take(var)?;
             self.chores.freed_bytes += match &place {
                 Place::Live(live) => live.variable.weight(),
@@ -219,7 +253,9 @@ impl Heap {
             };
             Some((var, place))
         };
-        vars.into_iter().filter_map(free).collect()
+        let (places, mut unlisted) = (vars.iter().filter_map(free).collect(), Vec::new());
+        vars.into_iter().for_each(|var| self.references.forget(var, &mut unlisted));
+        (places, unlisted)
     }
 
     /// Lets go of where variables were, once they will not be put back.
@@ -233,7 +269,7 @@ impl Heap {
     /// A snapshot has the dormant variables in full, so their bundles need not survive a crash.
     pub(super) fn into_mutations(self) -> impl Iterator<Item = Mutation> + Send {
         let build = |var, variable: Variable, born| {
-            variable.into_mutations(var).chain(once(Mutation::Born(var, born)))
+            variable.into_mutations(var).chain(once(Mutation::Birth(var, born)))
         };
         let mut dormant = self.dormant.into_iter();
         let bundles = from_fn(move || {
@@ -246,11 +282,24 @@ impl Heap {
         });
         let live =
             self.live.into_entries().flat_map(move |(var, it)| build(var, it.variable, it.born));
-        live.chain(bundles.flatten())
+        live.chain(bundles.flatten()).chain(self.references.into_mutations())
+    }
+}
+
+impl Place {
+    fn for_all_refs(&self, var: VarId, mut found: impl FnMut(Source, &[VarId])) {
+        match self {
+            Self::Live(live) => live.variable.scan_all(|refs| found(Source::of(var), refs)),
+            Self::Dormant(sleeper) => found(Source::Disk, sleeper.refs()),
+        }
     }
 }
 
 impl Sleeper {
+    fn refs(&self) -> &[VarId] {
+        self.bundle.refs(self.slot)
+    }
+
     pub(super) fn read(&self) -> Variable {
         self.bundle.read(self.slot)
     }
@@ -266,23 +315,5 @@ impl PartialEq for Sleeper {
 impl PartialEq for Chores {
     fn eq(&self, _: &Self) -> bool {
         true
-    }
-}
-
-impl Scan {
-    /// Whether the variable was dormant.
-    pub fn is_dormant(&self) -> bool {
-        matches!(self.place, Place::Dormant(_))
-    }
-
-    /// Shows `found` some more of the references. Returns itself if there may be more still.
-    pub fn advance(self, mut found: impl FnMut(&[VarId])) -> Option<Self> {
-        match &self.place {
-            Place::Live(live) => Some(Self { next: live.variable.scan(self.next, found)?, ..self }),
-            Place::Dormant(sleeper) => {
-                found(sleeper.bundle.refs(sleeper.slot));
-                None
-            }
-        }
     }
 }

@@ -6,16 +6,15 @@
 use imbl::shared_ptr::DefaultSharedPtr;
 use imbl::{GenericHashMap, OrdMap};
 use rustc_hash::FxBuildHasher;
-use tessel_wire::reclaim::TraceId;
-use tessel_wire::{Block, VarId};
+use tessel_wire::{Block, Timestamp, VarId};
 use triomphe::Arc;
 
-use super::{VarSet, Variable};
+use super::Variable;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Live {
     pub variable: Variable,
-    pub born: TraceId,
+    pub born: Timestamp,
 }
 
 /// An id is in one of the two, never both.
@@ -74,12 +73,16 @@ impl Living {
         self.collections.into_iter().chain(self.lone.into_iter().flat_map(unpack))
     }
 
-    /// The variables that are not in `set`. It takes one step for each block.
-    pub fn except(&self, set: &VarSet) -> impl Iterator<Item = VarId> {
-        let rest =
-            |(block, packed): (&Block, &Packed)| block.vars(packed.bitmap & !set.bitmap(*block));
-        let collections = self.collections.keys().copied().filter(|&var| !set.contains(var));
-        collections.chain(self.lone.iter().flat_map(rest))
+    /// The lone variables with higher ids than `var`, or else with lower ones, the nearest blocks first.
+    pub fn neighbours(&self, var: VarId, higher: bool) -> Box<dyn Iterator<Item = VarId> + '_> {
+        let (block, _) = Block::of(var);
+        let vars = |(block, packed): (&Block, &Packed)| block.vars(packed.bitmap);
+        match higher {
+            true => Box::new(self.lone.range(block..).flat_map(vars).filter(move |it| *it > var)),
+            false => {
+                Box::new(self.lone.range(..=block).rev().flat_map(vars).filter(move |it| *it < var))
+            }
+        }
     }
 
     fn insert_lone(&mut self, var: VarId, live: Live) -> Option<Live> {

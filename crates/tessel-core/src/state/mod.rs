@@ -10,6 +10,7 @@ mod fetch;
 mod heap;
 mod living;
 mod pages;
+mod references;
 mod set;
 mod speculative;
 mod table;
@@ -21,7 +22,7 @@ use imbl::OrdMap;
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 use tessel_wire::log::{Configuration, Mutation, Outcome};
-use tessel_wire::reclaim::{Holder, TraceId};
+use tessel_wire::reclaim::Holder;
 use tessel_wire::{
     Cell, Content, HostId, Key, NodeId, Recollection, SessionId, Shape, Timestamp, TxId, Value,
     VarId,
@@ -29,8 +30,10 @@ use tessel_wire::{
 
 pub use dormant::{Bundle, Spilled};
 pub use fetch::{Fetch, Fetched};
-use heap::Place;
-pub use heap::{Chores, Heap, Scan};
+pub use heap::{Chores, Heap};
+use heap::{Place, Referrers};
+use living::Live;
+pub use references::References;
 pub(crate) use set::VarSet;
 pub use speculative::{FULL_BATCH_BYTES, Position, SpeculativeState};
 pub use table::Table;
@@ -46,7 +49,6 @@ pub struct State {
     timestamp_bound: Timestamp,
     watermark: Timestamp,
     forgotten: Timestamp,
-    trace: TraceId,
     led_ms: u64,
     holders: OrdMap<SessionId, Holder>,
     exports: OrdMap<VarId, u64>,
@@ -58,7 +60,9 @@ pub struct State {
 enum Undo {
     Mutation(Mutation),
     Create(VarId, Option<Place>),
-    Places(Vec<(VarId, Place)>),
+    /// Where variables were, and the referrers that were unlisted with them.
+    Places(Vec<(VarId, Place)>, Referrers),
+    Referrer(HostId, Vec<VarId>),
     Nothing,
 }
 
@@ -145,12 +149,7 @@ impl State {
         }
     }
 
-    /// See [`Mutation::Trace`].
-    pub fn trace(&self) -> TraceId {
-        self.trace
-    }
-
-    /// See [`Mutation::Trace`].
+    /// See [`Mutation::Led`].
     pub fn led_ms(&self) -> u64 {
         self.led_ms
     }
@@ -211,7 +210,7 @@ impl State {
             Mutation::Configuration(self.configuration),
         ]
         .into_iter()
-        .chain([Mutation::Trace(self.trace, self.led_ms)])
+        .chain([Mutation::Led(0, self.led_ms)])
         .chain(self.holders.into_iter().map(|(id, holder)| Mutation::Holder(id, Some(holder))))
         .chain(self.exports.into_iter().map(|(var, until)| Mutation::Export(var, Some(until))))
         .chain(self.subscribers.into_iter().map(|node| Mutation::Subscriber(node, true)))
@@ -223,20 +222,21 @@ impl State {
         use std::mem::replace;
         let inverse = match mutation {
             Mutation::Create(var, shape, timestamp) => {
-                let old = self.variables.create(var, Variable::new(shape, timestamp), self.trace);
-                return Undo::Create(var, old);
+                let live =
+                    Live { variable: Variable::new(shape, timestamp), born: Timestamp::NEVER };
+                return Undo::Create(var, self.variables.put(var, Place::Live(live)));
             }
-            Mutation::Cell(key, mut cell) => (self.variables.live_mut(key.var))
-                .and_then(|variable| variable.swap_cell(key.index, &mut cell))
-                .map(|()| Mutation::Cell(key, cell)),
+            Mutation::Cell(key, mut cell) => {
+                self.variables.swap_cell(key, &mut cell).map(|()| Mutation::Cell(key, cell))
+            }
             Mutation::Cells(first, mut cells) => {
-                self.variables.live_mut(first.var).map(|variable| {
-                    variable.swap_cells(first.index, &mut cells);
-                    Mutation::Cells(first, cells)
-                })
+                let swap = |(index, cell)| self.variables.swap_cell(first.var.at(index), cell);
+                (first.index..u64::MAX).zip(&mut cells).try_for_each(swap);
+                Some(Mutation::Cells(first, cells))
             }
-            Mutation::Item(key, value) => (self.variables.live_mut(key.var))
-                .map(|variable| Mutation::Item(key, variable.set_item(key.index, value))),
+            Mutation::Item(key, value) => {
+                self.variables.set_item(key, value).map(|old| Mutation::Item(key, old))
+            }
             Mutation::Outcome(id, new) => Some(Mutation::Outcome(id, self.set_outcome(id, new))),
             Mutation::Subscriber(node, true) => {
                 Some(Mutation::Subscriber(node, !self.subscribers.insert(node)))
@@ -253,12 +253,17 @@ impl State {
             Mutation::Forgotten(new) => {
                 Some(Mutation::Forgotten(replace(&mut self.forgotten, new)))
             }
-            Mutation::Trace(trace, led_ms) => Some(Mutation::Trace(
-                replace(&mut self.trace, trace),
-                replace(&mut self.led_ms, led_ms),
-            )),
-            Mutation::Born(var, born) => {
-                self.variables.backdate(var, born).map(|old| Mutation::Born(var, old))
+            Mutation::Led(_, new) => Some(Mutation::Led(0, replace(&mut self.led_ms, new))),
+            Mutation::Obsolete(..) => None,
+            Mutation::Birth(var, born) => {
+                self.variables.set_birth(var, born).map(|old| Mutation::Birth(var, old))
+            }
+            Mutation::Referrer(host, mut vars) => {
+                vars.retain(|&var| self.variables.references.set_referrer(var, host, true));
+                return Undo::Referrer(host, vars);
+            }
+            Mutation::Suspects(change) => {
+                self.variables.references.change_suspects(change).map(Mutation::Suspects)
             }
             Mutation::Holder(id, Some(new)) => {
                 Some(Mutation::Holder(id, self.holders.insert(id, new)))
@@ -267,10 +272,16 @@ impl State {
             Mutation::Export(var, Some(new)) => {
                 Some(Mutation::Export(var, self.exports.insert(var, new)))
             }
-            Mutation::Export(var, None) => Some(Mutation::Export(var, self.exports.remove(&var))),
-            Mutation::Sleep(vars) => return Undo::Places(self.variables.sleep(vars)),
-            Mutation::Wake(vars) => return Undo::Places(self.variables.wake(vars)),
-            Mutation::Free(vars) => return Undo::Places(self.variables.free(vars)),
+            Mutation::Export(var, None) => {
+                self.variables.references.suspect_cycle(var);
+                Some(Mutation::Export(var, self.exports.remove(&var)))
+            }
+            Mutation::Sleep(vars) => return Undo::Places(self.variables.sleep(vars), Vec::new()),
+            Mutation::Wake(vars) => return Undo::Places(self.variables.wake(vars), Vec::new()),
+            Mutation::Free(vars) => {
+                let (places, unlisted) = self.variables.free(vars);
+                return Undo::Places(places, unlisted);
+            }
             Mutation::Configuration(new) => {
                 Some(Mutation::Configuration(replace(&mut self.configuration, new)))
             }
@@ -280,7 +291,7 @@ impl State {
 
     /// The mutation that `undo` would take back is there to stay.
     fn settle(&mut self, undo: Undo) {
-        if let Undo::Places(old) = undo {
+        if let Undo::Places(old, _) = undo {
             self.variables.forget(old);
         }
     }
@@ -288,10 +299,18 @@ impl State {
     fn undo(&mut self, undo: Undo) {
         match undo {
             Undo::Mutation(inverse) => self.apply(inverse),
-            Undo::Create(var, Some(old)) => self.variables.put(var, old),
+            Undo::Create(var, Some(old)) => drop(self.variables.put(var, old)),
             Undo::Create(var, None) => drop(self.variables.take(var)),
-            Undo::Places(old) => {
-                old.into_iter().for_each(|(var, place)| self.variables.put(var, place))
+            Undo::Places(old, unlisted) => {
+                old.into_iter().rev().for_each(|(var, place)| drop(self.variables.put(var, place)));
+                for (var, host) in unlisted {
+                    self.variables.references.set_referrer(var, host, true);
+                }
+            }
+            Undo::Referrer(host, listed) => {
+                for var in listed {
+                    self.variables.references.set_referrer(var, host, false);
+                }
             }
             Undo::Nothing => {}
         }

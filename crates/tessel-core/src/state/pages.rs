@@ -1,6 +1,6 @@
 //! The written elements of an array, in a tree of two levels that clones share.
 //!
-//! Every trace and every snapshot takes a clone, and the next write must then copy all that leads
+//! Every collection and every snapshot takes a clone, and the next write must then copy all that leads
 //! to its cell. With one flat list of pages, that held up commits for milliseconds.
 //!
 //! A page holds only the cells that have been written. Writes are scattered, and to fill a whole

@@ -1,8 +1,10 @@
 //! A set of variables that takes a few bytes for each, and that clones share.
 
+use std::ops::{Bound, RangeBounds};
+
 use imbl::OrdMap;
 use imbl::ordmap::Entry;
-use tessel_wire::{Block, VarId};
+use tessel_wire::{Block, HostId, VarId};
 
 /// A bitmap for each [`Block`] that has a member.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -12,6 +14,10 @@ pub struct VarSet {
 }
 
 impl VarSet {
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
     pub fn contains(&self, var: VarId) -> bool {
         let (block, bit) = Block::of(var);
         self.bitmap(block) & bit != 0
@@ -19,6 +25,13 @@ impl VarSet {
 
     pub fn bitmap(&self, block: Block) -> u64 {
         self.blocks.get(&block).copied().unwrap_or_default()
+    }
+
+    /// The hosts of its members, in order.
+    pub fn hosts(&self) -> Vec<HostId> {
+        let from = |host| Some(self.blocks(Block(VarId::root(host))..).next()?.0.0.host);
+        let next = |host: &HostId| from(HostId(host.0.checked_add(1)?));
+        std::iter::successors(from(HostId(0)), next).collect()
     }
 
     /// Returns whether it is new.
@@ -51,6 +64,16 @@ impl VarSet {
             std::mem::swap(self, &mut other);
         }
         other.blocks.into_iter().for_each(|block| self.insert_block(block));
+    }
+
+    pub fn blocks(&self, range: impl RangeBounds<Block>) -> impl Iterator<Item = (Block, u64)> {
+        self.blocks.range(range).map(|(&block, &bitmap)| (block, bitmap))
+    }
+
+    /// The blocks of one host's variables.
+    pub fn blocks_of(&self, host: HostId) -> impl Iterator<Item = (Block, u64)> {
+        let first = Bound::Included(Block(VarId::root(host)));
+        self.blocks((first, Bound::Unbounded)).take_while(move |(block, _)| block.0.host == host)
     }
 
     pub fn into_vars(self) -> impl Iterator<Item = VarId> + Send {

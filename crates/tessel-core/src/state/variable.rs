@@ -10,6 +10,9 @@ use triomphe::Arc;
 use super::Table;
 use super::pages::{PAGE_CELLS, Page, Pages};
 
+/// One step of a [scan](Variable::scan) ends once it has found this many references.
+pub const SCAN_REFS: usize = 4096;
+
 /// Cheap to clone: the clones share whatever neither has changed.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Variable {
@@ -44,7 +47,7 @@ pub struct Items {
     refers: Refers,
 }
 
-/// Whether a reference has ever been written here. If not, a trace need not look inside.
+/// Whether a reference has ever been written here. If not, a scan need not look inside.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Refers(bool);
 
@@ -118,29 +121,46 @@ impl Variable {
         match self {
             Self::One(cell) => found(cell.content.refs()),
             Self::Array(array) => {
-                let number = first as usize / PAGE_CELLS;
-                if number == 0 {
+                let (number, from) = (first as usize / PAGE_CELLS, first as usize % PAGE_CELLS);
+                if first == 0 {
                     found(array.fill.content.refs());
                 }
                 if array.refers.0 && number < array.pages.len() {
-                    let runs = array.pages.get(number).into_iter().flat_map(Page::runs);
-                    runs.flat_map(|(_, run)| run).for_each(|cell| found(cell.content.refs()));
-                    return Some(first + PAGE_CELLS as u64);
+                    let (start, page) = (first - from as u64, array.pages.get(number));
+                    let runs = page.into_iter().flat_map(Page::runs);
+                    let cells = runs.flat_map(|(place, run)| (start + place as u64..).zip(run));
+                    let rest = cells.filter(|(index, _)| *index >= first);
+                    let rest = rest.map(|(index, cell)| (index, self.counted(&cell.content)));
+                    return scan_page(rest, found).or(Some(start + PAGE_CELLS as u64));
                 }
             }
             Self::Items(items) if items.refers.0 => {
-                let mut rest = items.items.range(first..);
-                rest.by_ref().take(PAGE_CELLS).for_each(|(_, value)| found(value.refs()));
-                return rest.next().map(|(&index, _)| index);
+                let rest = items.items.range(first..);
+                return scan_page(rest.map(|(&index, value)| (index, value.refs())), found);
             }
             Self::Table(table, Refers(true)) => {
-                let mut rest = table.written.range(first..);
-                rest.by_ref().take(PAGE_CELLS).for_each(|(_, cell)| found(cell.content.refs()));
-                return rest.next().map(|(&index, _)| index);
+                let rest = table.written.range(first..);
+                return scan_page(rest.map(|(&index, cell)| (index, cell.content.refs())), found);
             }
             Self::Items(_) | Self::Table(..) => {}
         }
         None
+    }
+
+    pub(super) fn scan_all(&self, mut found: impl FnMut(&[VarId])) {
+        let mut next = Some(0);
+        while let Some(first) = next {
+            next = self.scan(first, &mut found);
+        }
+    }
+
+    /// The references that a scan finds in a cell with this content. An array's fill counts once,
+    /// however many of its elements hold it.
+    pub(super) fn counted<'a>(&self, content: &'a Content) -> &'a [VarId] {
+        match (self, content.refs()) {
+            (Self::Array(array), [_, ..]) if array.fill.content == *content => &[],
+            (_, refs) => refs,
+        }
     }
 
     /// A quick guess at how many bytes it takes.
@@ -182,10 +202,6 @@ impl Variable {
         Some(())
     }
 
-    pub(super) fn swap_cells(&mut self, first: u64, cells: &mut [Cell]) {
-        (first..u64::MAX).zip(cells).try_for_each(|(index, new)| self.swap_cell(index, new));
-    }
-
     pub(super) fn set_item(&mut self, index: u64, value: Option<Value>) -> Option<Value> {
         let Self::Items(items) = self else { return None };
         let Items { items, refers, .. } = Arc::make_mut(items);
@@ -220,6 +236,22 @@ impl Variable {
             }
         }
     }
+}
+
+/// Shows `found` some of these values' references. Returns the index of the first that it leaves.
+fn scan_page<'a>(
+    values: impl Iterator<Item = (u64, &'a [VarId])>,
+    mut found: impl FnMut(&[VarId]),
+) -> Option<u64> {
+    let mut count = 0;
+    for (scanned, (index, refs)) in values.enumerate() {
+        if scanned == PAGE_CELLS || count >= SCAN_REFS {
+            return Some(index);
+        }
+        count += refs.len();
+        found(refs);
+    }
+    None
 }
 
 /// One mutation for each run, unless that would make a huge one.
@@ -266,8 +298,8 @@ mod tests {
 
     use super::*;
 
-    /// The references that a trace finds, and the steps that it takes.
-    fn trace(variable: &Variable) -> (Vec<VarId>, usize) {
+    /// The references that a scan finds, and the steps that it takes.
+    fn scan(variable: &Variable) -> (Vec<VarId>, usize) {
         let mut found = Vec::new();
         let next = |&first: &u64| variable.scan(first, |refs| found.extend(refs));
         let steps = std::iter::successors(Some(0), next).count();
@@ -289,15 +321,15 @@ mod tests {
                     &mut Cell { version: Timestamp(2), content: Content::Value(value) },
                 );
             }
-            assert_eq!(trace(&variable).0, refs);
+            assert_eq!(scan(&variable).0, refs);
         }
     }
 
     #[test]
-    fn an_array_that_has_never_held_a_reference_is_one_step_of_a_trace() {
+    fn an_array_that_has_never_held_a_reference_is_one_step_of_a_scan() {
         let shape = Shape::Array { len: 30_000_000, fill: Content::Count(0) };
         let mut bins = Variable::new(shape, Timestamp(1));
         bins.swap_cell(29_999_999, &mut Cell { version: Timestamp(2), content: Content::Count(1) });
-        assert_eq!(trace(&bins), (Vec::new(), 1));
+        assert_eq!(scan(&bins), (Vec::new(), 1));
     }
 }

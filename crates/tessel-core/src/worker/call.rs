@@ -6,6 +6,7 @@
 //! - However a call ends, it leaves no request, lock or loan behind.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::future::poll_fn;
 use std::mem;
 use std::pin::{Pin, pin};
@@ -252,7 +253,16 @@ impl Call {
         }
         self.worker.refuse_dangling(&attempt.changes, parts.values())?;
         self.worker.session().holds.note_commit();
-        self.enrol(attempt, parts.keys().next().copied()).await?;
+        let (first, mut enrolled_at) = (parts.keys().next().copied(), attempt.sources());
+        attempt.register(&mut parts);
+        enrolled_at.extend(parts.iter().filter(|it| it.1.registration.is_some()).map(|it| *it.0));
+        let enrolled_at = self.enrol(&attempt.view, enrolled_at, first).await?;
+        for (&host, part) in &mut parts {
+            if let Some(registration) = &mut part.registration {
+                let clock = self.worker.session().holds.enrolled_at(host);
+                registration.enrolled_at = clock.unwrap_or_default();
+            }
+        }
         for (host, conditions) in attempt.view.conditions() {
             let conditions = conditions.into_iter().map(|condition| attempt.view.weaken(condition));
             parts.entry(host).or_default().conditions = conditions.collect();
@@ -270,7 +280,7 @@ impl Call {
         let is_on_one_host = parts.len() == 1 && self.locks().attempt == 1;
         let (priority, parts) = (self.locks().priority, parts.into_iter().collect());
         let pending =
-            self.worker.submit(Request::Commit { id, priority, parts }, attempt.is_holding())?;
+            self.worker.submit(Request::Commit { id, priority, parts }, enrolled_at.clone())?;
         self.worker.set_uncommitted(&attempt.changes, false);
         let response = self.commit.insert(pending).await;
         if let Some(doubt) = self.commit.take().and_then(Pending::give_up) {
@@ -288,6 +298,10 @@ impl Call {
                 }
                 Ok(Finish::Done)
             }
+            Response::Refused(Refusal::NotEnrolled) => {
+                enrolled_at.into_iter().for_each(|host| self.worker.session().holds.unenrol(host));
+                Ok(Finish::Rerun)
+            }
             Response::Refused(refusal) => self.refused(attempt, refusal).await,
             _ => unreachable!("the session passes on only a response that suits"),
         }
@@ -296,7 +310,7 @@ impl Call {
     async fn refused(&mut self, attempt: &Attempt, refusal: Refusal) -> Result<Finish, Error> {
         let error = match refusal {
             _ if !attempt.presumed.is_empty() => return Ok(Finish::Rerun),
-            Refusal::Conflict => return Ok(Finish::Rerun),
+            Refusal::Conflict | Refusal::NotEnrolled => return Ok(Finish::Rerun),
             Refusal::Malformed => return Err(Error::Invalid("a host refused the commit".into())),
             Refusal::Missing(key) => Error::NotFound(key),
             Refusal::WrongKind(key) => Error::WrongKind(key),
@@ -310,18 +324,32 @@ impl Call {
     }
 
     async fn confirm(&mut self, attempt: &Attempt) -> Result<Finish, Error> {
-        self.enrol(attempt, attempt.view.first_host()).await?;
+        self.enrol(&attempt.view, attempt.sources(), attempt.view.first_host()).await?;
         // One answer came from one state, so only that state's durability is open to question,
         // unless a reference in it may have been reclaimed on its way here.
         let has_refs = attempt.is_holding() && Rule::RefsAreConfirmed.kept();
         self.confirm_conditions(attempt, has_refs || !attempt.view.is_one_answer()).await
     }
 
-    async fn enrol(&mut self, attempt: &Attempt, host: Option<HostId>) -> Result<(), Error> {
-        let is_needed = attempt.is_holding() || self.worker.session().holds.are_unlogged();
-        let Some(host) = host.filter(|_| is_needed) else { return Ok(()) };
-        let &mut Locks { priority, attempt, .. } = self.locks();
-        self.worker.enrol(host, priority, attempt).await
+    /// Enrols the connection at `hosts`, and returns them. If there are none, and no host has heard
+    /// of a session that needs it, it enrols at `any`.
+    async fn enrol(
+        &mut self,
+        view: &View,
+        hosts: BTreeSet<HostId>,
+        any: Option<HostId>,
+    ) -> Result<Vec<HostId>, Error> {
+        let hosts = Vec::from_iter(hosts);
+        for (host, term) in hosts.iter().filter_map(|&host| Some((host, view.term(host)?))) {
+            self.worker.session().holds.note_term(host, term);
+        }
+        let any = any.filter(|_| hosts.is_empty() && self.worker.session().holds.are_unlogged());
+        let needed = if any.is_some() { any.as_slice() } else { &hosts };
+        if !needed.is_empty() {
+            let &mut Locks { priority, attempt, .. } = self.locks();
+            self.worker.enrol(needed, priority, attempt).await?;
+        }
+        Ok(hosts)
     }
 
     async fn confirm_conditions(
@@ -329,7 +357,7 @@ impl Call {
         attempt: &Attempt,
         must_stand: bool,
     ) -> Result<Finish, Error> {
-        let (view, is_holding) = (&attempt.view, attempt.is_holding());
+        let (view, sources) = (&attempt.view, Vec::from_iter(attempt.sources()));
         if view.has_speculative_value() {
             return Ok(Finish::Rerun);
         }
@@ -339,7 +367,7 @@ impl Call {
         };
         let queries = view.conditions().map(confirm).collect();
         let &mut Locks { priority, attempt, .. } = self.locks();
-        let answers = self.worker.query(priority, attempt, queries, is_holding).await?;
+        let answers = self.worker.query(priority, attempt, queries, sources).await?;
         Ok(if view.is_confirmed_by(&answers) { Finish::Done } else { Finish::Rerun })
     }
 

@@ -186,7 +186,7 @@ impl Tx {
             Ok((state.locks.priority, state.locks.attempt))
         })?;
         let _waiting = Waiting(self);
-        Ok(self.worker().query(priority, attempt, queries, false).await?)
+        Ok(self.worker().query(priority, attempt, queries, Vec::new()).await?)
     }
 
     /// Tells the session if, with these rounds over, the body runs with locks or loans to keep.

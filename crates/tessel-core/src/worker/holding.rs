@@ -1,25 +1,30 @@
 //! What a worker does so that no reference it has is ever reclaimed.
 //!
 //! An attempt holds every variable that it creates, or reads or writes a reference to. Before it
-//! ends, its connection is enrolled, and what it read is confirmed. So each reference that reaches
-//! the program was still stored after its hold was known, and one in flight needs no protocol.
+//! ends, its connection is enrolled at each host where it does so, and what it read is confirmed. So
+//! each reference that reaches the program was still stored after its hold was known, and one in
+//! flight needs no protocol. A commit that stores a reference also has the variable's host as a
+//! participant, which lists the host that stores it.
 //!
 //! A reference can also dangle because its variable never came to exist: it escaped from a branch
 //! or an attempt that was abandoned. The session marks its hold on each new variable as
 //! *uncommitted* until a commit that creates it is sent, and no other commit may store it meanwhile.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tessel_wire::{Answer, HostId, Part, Priority, Query, VarId};
+use tessel_wire::{Answer, HostId, Part, Priority, Query, VarId, limits};
 
+use super::attempt::Attempt;
 use super::changes::Changes;
 use super::{Error, Forking, Hold, Worker};
 use crate::rules::Rule;
 
 impl Worker {
     /// Holds a variable. That is sure to be in time if an attempt or this session holds it already.
+    /// Otherwise something else must keep the variable until [`Self::enrol_holds`] returns.
     pub fn hold(&self, var: VarId) -> Hold {
-        self.update(|session, _| session.holds.take(var))
+        self.update(|session, _| session.holds.adopt(var))
     }
 
     /// Has the host keep `var`, which the caller holds, for at least `life` whoever holds it.
@@ -29,7 +34,7 @@ impl Worker {
     }
 
     /// Says whether the export of `var` is still in force. Ask after holding what it leads to: a
-    /// trace that has already found the export expired deletes that, whoever has read it since.
+    /// collection that has already found the export expired deletes that, whoever has read it since.
     pub async fn confirm_import(&self, var: VarId) -> Result<bool, Error> {
         let answer = self.ask(var.host, Query::Import(var)).await?;
         Ok(answer != Answer::Conflict || !Rule::HostConfirmsImport.kept())
@@ -45,17 +50,21 @@ impl Worker {
     /// Makes safe the holds that came from no attempt, such as a forked child's. Once this returns
     /// they are kept whatever becomes of the gateway, or of the process that they came from.
     pub async fn enrol_holds(&self) -> Result<(), Error> {
-        let home = self.ready().await?.home;
-        if !self.session().holds.are_unlogged() {
-            return Ok(());
+        self.ready().await?;
+        let (priority, mut held) =
+            self.drive(|session, now| (session.names.priority(now), session.holds.by_host()));
+        while let Some((host, vars)) = held.pop_first() {
+            for adopted in vars.chunks(limits::BATCH) {
+                self.enrol_once(vec![(host, adopted.to_vec())], priority, 1).await?;
+            }
         }
-        self.enrol(home, self.drive(|session, now| session.names.priority(now)), 1).await
+        Ok(())
     }
 
     /// Puts one query to one host, outside any transaction.
     pub(super) async fn ask(&self, host: HostId, query: Query) -> Result<Answer, Error> {
         let priority = self.drive(|session, now| session.names.priority(now));
-        Ok(self.query(priority, 1, vec![(host, query)], false).await?.remove(0))
+        Ok(self.query(priority, 1, vec![(host, query)], Vec::new()).await?.remove(0))
     }
 
     /// Fails if these parts of a commit would store a reference to an uncommitted variable, other
@@ -77,23 +86,76 @@ impl Worker {
             .for_each(|var| self.session().holds.set_uncommitted(var, uncommitted));
     }
 
-    /// Has `host` log this connection, unless some host has. The attempt needs that host anyway.
+    /// Has each of `hosts` log this connection, unless it has. The attempt needs those hosts anyway.
     pub(super) async fn enrol(
         &self,
-        host: HostId,
+        hosts: &[HostId],
         priority: Priority,
         attempt: u32,
     ) -> Result<(), Error> {
         while Rule::EnrolFirst.kept() {
-            let holder = match &self.session().holds {
-                holds if holds.is_enrolled() => break,
-                holds => holds.holder.clone(),
-            };
-            let connection = holder.connection;
-            self.query(priority, attempt, vec![(host, Query::Enrol(holder))], false).await?;
-            let holds = &mut self.session().holds;
-            holds.enrolled = holds.enrolled.max(connection);
+            let is_missing = |host: &&HostId| self.session().holds.enrolled_at(**host).is_none();
+            let missing = hosts.iter().filter(is_missing).map(|&host| (host, Vec::new()));
+            match Vec::from_iter(missing) {
+                missing if missing.is_empty() => break,
+                missing => self.enrol_once(missing, priority, attempt).await?,
+            }
         }
         Ok(())
+    }
+
+    async fn enrol_once(
+        &self,
+        adopted: Vec<(HostId, Vec<VarId>)>,
+        priority: Priority,
+        attempt: u32,
+    ) -> Result<(), Error> {
+        let hosts: Vec<_> = adopted.iter().map(|(host, _)| *host).collect();
+        let holder = {
+            let holds = &mut self.session().holds;
+            hosts.iter().for_each(|&host| holds.note_enrolling(host));
+            holds.holder.clone()
+        };
+        let query = |(host, vars)| (host, Query::Enrol(holder.clone(), vars));
+        let queries = adopted.into_iter().map(query).collect();
+        let answers = self.query(priority, attempt, queries, Vec::new()).await?;
+        for (host, answer) in hosts.into_iter().zip(answers) {
+            if let Answer::Holds { clock, term } = answer {
+                self.session().holds.note_enrolled(host, holder.connection, term, clock);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Attempt {
+    /// The hosts from which it has read references.
+    pub(super) fn sources(&self) -> BTreeSet<HostId> {
+        let refs = self.is_holding().then(|| self.view.refs());
+        refs.into_iter().flatten().map(|(host, _)| host).collect()
+    }
+
+    /// Gives a registration to each part that creates a variable or stores a reference, and to the
+    /// host of each variable referred to. A reference that the attempt read from the host that is to
+    /// store it again is listed already, so it adds no participant.
+    pub(super) fn register(&self, parts: &mut BTreeMap<HostId, Part>) {
+        if !self.is_holding() {
+            return;
+        }
+        let listed: BTreeSet<_> = self.view.refs().collect();
+        let mut lists = BTreeMap::<(HostId, HostId), BTreeSet<VarId>>::new();
+        for (&host, part) in parts.iter_mut().filter(|(_, part)| part.refs().next().is_some()) {
+            part.registration = Some(Box::default());
+            let is_new = |var: &VarId| {
+                var.host != host && !var.is_inborn() && !listed.contains(&(host, *var))
+            };
+            for var in part.refs().filter(is_new).filter(|_| Rule::ReferrersAreListed.kept()) {
+                lists.entry((var.host, host)).or_default().insert(var);
+            }
+        }
+        for ((owner, referrer), vars) in lists {
+            let registration = parts.entry(owner).or_default().registration.get_or_insert_default();
+            registration.referrers.push((referrer, vars.into_iter().collect()));
+        }
     }
 }

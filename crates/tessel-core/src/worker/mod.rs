@@ -130,7 +130,7 @@ impl Worker {
 
     /// Sends a request that is safe to repeat, and waits for its response.
     pub async fn request(&self, request: Request) -> Result<Response, Error> {
-        self.submit(request, false)?.await
+        self.submit(request, Vec::new())?.await
     }
 
     /// Ends the session. Calls fail from now on, and one more poll yields the last messages.

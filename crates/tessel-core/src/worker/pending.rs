@@ -24,10 +24,14 @@ pub struct Pending {
 }
 
 impl Worker {
-    /// `ends_holding` says that it commits or confirms an attempt that holds references.
-    pub(super) fn submit(&self, request: Request, ends_holding: bool) -> Result<Pending, Error> {
+    /// The request may go only on a connection that is enrolled at the hosts in `enrolled_at`.
+    pub(super) fn submit(
+        &self,
+        request: Request,
+        enrolled_at: Vec<HostId>,
+    ) -> Result<Pending, Error> {
         check_size(frame::encoded_len(&request) + ID_BYTES, limits::TRANSACTION_BYTES)?;
-        let id = self.update(|session, _| session.submit(request, ends_holding))?;
+        let id = self.update(|session, _| session.submit(request, enrolled_at))?;
         Ok(Pending { worker: self.clone(), id: Some(id) })
     }
 
@@ -54,12 +58,12 @@ impl Worker {
         priority: Priority,
         attempt: u32,
         queries: Vec<(HostId, Query)>,
-        ends_holding: bool,
+        enrolled_at: Vec<HostId>,
     ) -> Result<Vec<Answer>, Error> {
         if queries.is_empty() {
             return Ok(Vec::new());
         }
-        match self.submit(Request::Query { priority, attempt, queries }, ends_holding)?.await? {
+        match self.submit(Request::Query { priority, attempt, queries }, enrolled_at)?.await? {
             Response::Answers(answers) => Ok(answers),
             _ => unreachable!("the session passes on only a response that suits"),
         }

@@ -211,7 +211,10 @@ impl Tx {
     /// Holds these until the attempt has finished.
     pub(super) fn hold(&self, vars: &[VarId]) {
         if !vars.is_empty() {
-            let holds: Vec<_> = vars.iter().map(|&var| self.worker().hold(var)).collect();
+            let holds: Vec<_> = vars
+                .iter()
+                .map(|&var| self.worker().update(|session, _| session.holds.take(var)))
+                .collect();
             // An attempt that is over has no need of them.
             _ = self.with(|state| {
                 state.attempt.holds.extend(holds);

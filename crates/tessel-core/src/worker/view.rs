@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 use tessel_wire::worker::Parked;
 use tessel_wire::{
     Answer, Bounds, Content, Found, HostId, Key, Listing, Query, ReadCondition, Seen, Term,
-    Timestamp, Value, Want,
+    Timestamp, Value, VarId, Want,
 };
 
 use super::Stop;
@@ -237,6 +237,20 @@ impl View {
         self.hosts
             .iter()
             .map(|(&id, host)| (id, host.conditions.iter().map(|condition| condition.0).collect()))
+    }
+
+    /// Every reference that the attempt has read, with the host that stores it.
+    pub fn refs(&self) -> impl Iterator<Item = (HostId, VarId)> {
+        self.keys.iter().flat_map(|(key, known)| {
+            let exact = known.exact.iter().flatten().flat_map(Content::refs);
+            let items = known.items.iter().flat_map(|(_, value)| value.refs());
+            exact.chain(items).map(|&var| (key.host(), var))
+        })
+    }
+
+    /// The term in which `host` answered, if it has.
+    pub fn term(&self, host: HostId) -> Option<Term> {
+        self.hosts.get(&host)?.term
     }
 
     pub fn first_host(&self) -> Option<HostId> {

@@ -1,7 +1,7 @@
 //! P5: what can be reached is never deleted, and what cannot is deleted in time.
 //!
 //! The graph is the true one: the references in the [`Serial`] replay, from the names and from the
-//! handles that programs had. It owes nothing to what gateways or traces believed.
+//! handles that programs had. It owes nothing to what gateways or collectors believed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -60,7 +60,7 @@ pub fn never_early(history: &History, serial: &Serial) -> Verdict {
 pub fn nothing_else(world: &World, reachable: &BTreeSet<VarId>) -> Verdict {
     for (&host, replicas) in &world.map().hosts {
         for state in replicas.iter().filter_map(|&id| Some(world.node(id)?.state(host)?.state())) {
-            let mut kept = state.heap().clone().into_births().map(|(var, _)| var);
+            let mut kept = state.heap().clone().into_vars();
             if let Some(var) = kept.find(|var| !reachable.contains(var) && !var.is_inborn()) {
                 return Promise::Reclaimed
                     .broken(format!("no one can reach {var}, but it is kept"));

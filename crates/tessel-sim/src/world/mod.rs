@@ -172,7 +172,7 @@ impl World {
         self.agenda.now()
     }
 
-    /// How often the nodes trace.
+    /// How often each host collects garbage.
     pub fn pace(&self) -> Pace {
         self.hardware.pace
     }

@@ -13,15 +13,15 @@ use tessel_core::node::Input;
 use tessel_wire::host::{Reply, Request, Vote};
 use tessel_wire::log::{Entry, Mutation};
 use tessel_wire::peer::PeerMessage;
-use tessel_wire::reclaim::{Body, Order};
+use tessel_wire::reclaim::{self, Body};
 use tessel_wire::replica;
-use tessel_wire::{NodeId, Timestamp, frame};
+use tessel_wire::{NodeId, Refusal, Timestamp, frame};
 
 use super::{Event, World};
 use crate::dice::ms;
 
 /// A message on its way.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 #[allow(missing_docs)]
 pub struct Packet {
     pub from: NodeId,
@@ -81,14 +81,24 @@ impl Packet {
         if let PeerMessage::FromHost(message) = &self.message { Some(&message.reply) } else { None }
     }
 
+    /// What a collector asks, if it is such a request.
+    pub fn collecting(&self) -> Option<&reclaim::Request> {
+        match &self.message {
+            PeerMessage::Reclaim(reclaim::Message { body: Body::Request(_, request), .. }) => {
+                Some(request)
+            }
+            _ => None,
+        }
+    }
+
     /// The step of a protocol that it stands for, if that is a bad moment for a fault.
     fn moment(&self) -> Option<&'static str> {
-        if let PeerMessage::Reclaim(message) = &self.message {
-            return match &message.body {
-                Body::Order { order: Order::Begin(_), .. } => Some("sent: begin a trace"),
-                Body::Order { order: Order::Freeze, .. } => Some("sent: freeze"),
-                Body::Order { order: Order::Report, .. } => Some("sent: report"),
-                Body::Errand { .. } => Some("sent: marks"),
+        if let PeerMessage::Reclaim(_) = &self.message {
+            return match self.collecting()? {
+                reclaim::Request::Examine(..) => Some("sent: examine"),
+                reclaim::Request::Roots(..) => Some("sent: ask for roots"),
+                reclaim::Request::Validate(..) => Some("sent: validate"),
+                reclaim::Request::Sweep(_) => Some("sent: sweep"),
                 _ => None,
             };
         }
@@ -112,7 +122,7 @@ impl Packet {
             (Some(Request::Watch(_)), _) => "sent: watch",
             (_, Some(Reply::Vote(Vote::Yes(_)))) => "sent: yes",
             (_, Some(Reply::Vote(Vote::Committed(_)))) => "sent: committed",
-            (_, Some(Reply::Vote(Vote::Behind(_)))) => "sent: behind a trace",
+            (_, Some(Reply::Vote(Vote::No(Refusal::NotEnrolled)))) => "sent: not enrolled",
             (_, Some(Reply::Vote(Vote::Absent))) => "sent: absent",
             (_, Some(Reply::News(news))) if news.changes.is_empty() => "sent: new leader",
             (_, Some(Reply::News(_))) => "sent: news",

@@ -10,7 +10,7 @@ use crate::record::{Done, Record};
 use crate::rig::TRACE_EVERY;
 use crate::wreath::Deed;
 
-/// As shipped, five minutes are this many traces.
+/// As shipped, five minutes are this many periods.
 const LIMIT: Nanos = 15 * TRACE_EVERY;
 const OUT_OF_MEMORY: Limit =
     Limit { promise: Promise::P5, most: LIMIT, figure: "slowest_eviction_ms" };

@@ -82,8 +82,8 @@ impl NodeOptions {
 
     /// For how many of those periods a worker's commits can still be [resolved](Tessel::resolve)
     /// once the worker is gone. It should be the same on every node. The default is 10.
-    pub fn keep_outcomes(self, traces: u32) -> Self {
-        Self { retention: Retention(traces), ..self }
+    pub fn keep_outcomes(self, periods: u32) -> Self {
+        Self { retention: Retention(periods), ..self }
     }
 
     /// Accepts workers and other nodes at this `host:port`. Port 0 takes the last run's if it is

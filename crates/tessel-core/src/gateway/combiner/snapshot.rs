@@ -92,7 +92,7 @@ impl Snapshot {
     }
 
     /// Whether a part only replaces values that it has read, and its reads are still current.
-    fn admits(&self, host: HostId, Part { conditions, creates, writes }: &Part) -> bool {
+    fn admits(&self, host: HostId, Part { conditions, creates, writes, .. }: &Part) -> bool {
         let is_value = |key| matches!(self.cells[&key].0.found, Found::Value(_));
         // A reference may reach a worker only from a host, which then keeps its variable alive.
         let replaces = |write: &Write| match write {

@@ -106,9 +106,8 @@ impl Coordinator {
         members.iter().for_each(|member| transport.clock.observe(member.born, now));
         let hosts: Vec<_> = batch.parts.keys().copied().collect();
         let id = TxId::new(transport.clock.draw(now), priority.session, hosts.iter().copied());
-        let trace = Default::default();
         let proposal =
-            |(part, members)| Proposal { id, priority, hosts: hosts.clone(), part, trace, members };
+            |(part, members)| Proposal { id, priority, hosts: hosts.clone(), part, members };
         let proposals = batch.parts.into_values().map(proposal).collect();
         let phase = Phase::Unsent { proposals, since: now };
         self.rounds

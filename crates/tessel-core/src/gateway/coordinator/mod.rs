@@ -23,7 +23,6 @@ mod batch;
 mod forgetting;
 mod recovery;
 mod round;
-mod traces;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -31,9 +30,8 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use tessel_wire::activity::{Histogram, Stage};
 use tessel_wire::host::{Decision, Proposal, Request, Vote};
-use tessel_wire::reclaim::TraceId;
 use tessel_wire::worker::Response;
-use tessel_wire::{HostId, Part, Priority, Refusal, Timestamp, TxId};
+use tessel_wire::{HostId, Part, Priority, Refusal, Timestamp, TxId, VarId};
 
 pub use self::batch::BatchCommit;
 use self::forgetting::Forgetting;
@@ -77,10 +75,6 @@ pub enum Outcome {
 #[derive(Clone, Debug)]
 pub enum Event {
     Outcome(Outcome),
-    /// A prepare that stores a reference has been sent to this host.
-    SentReference(HostId),
-    /// A participant refused a prepare because this gateway has not heard of this trace.
-    MissedTrace(TraceId),
 }
 
 /// Counts of the commits that workers sent to this gateway, for an operator.
@@ -102,8 +96,6 @@ pub struct Coordinator {
     recoveries: Vec<TxId>,
     /// The commit decisions that are to be sent once their outcomes have been reported.
     decisions: VecDeque<(TxId, Timestamp, Arc<[HostId]>)>,
-    /// The commits that a [trace waits for](traces), and when each came.
-    large_commits: Vec<(TxId, Time)>,
     forgetting: Forgetting,
     events: VecDeque<Event>,
     stats: Stats,
@@ -137,32 +129,31 @@ impl Coordinator {
         })
     }
 
-    /// Begins a commit that has no round yet. Its prepares carry `priority` and `trace`.
+    /// Begins a commit that has no round yet. Its prepares carry `priority`.
     pub fn commit(
         &mut self,
         commit: Commit,
         priority: Priority,
-        trace: TraceId,
         transport: &mut Transport,
         now: Time,
     ) {
         let Commit { caller, id, call, parts } = commit;
-        self.note_if_large(id, &parts, now);
         let hosts: Arc<[_]> = parts.iter().map(|(host, _)| *host).collect();
-        let proposal = |(_, part)| Proposal {
-            id,
-            priority,
-            hosts: hosts.to_vec(),
-            part,
-            trace,
-            members: Vec::new(),
-        };
+        let proposal =
+            |(_, part)| Proposal { id, priority, hosts: hosts.to_vec(), part, members: Vec::new() };
+        let refs = parts.iter().flat_map(|(_, part)| part.refs()).collect();
         let proposals = parts.into_iter().map(proposal).collect();
         let round =
             Round::of_call(caller, call, hosts, Phase::Unsent { proposals, since: now }, now);
-        let earlier = self.rounds.insert(id, round);
+        let earlier = self.rounds.insert(id, Round { refs, ..round });
         assert!(earlier.is_none(), "a transaction that has a round is not prepared again");
         self.try_prepare(id, transport, now);
+    }
+
+    /// The references that are stored by commits whose outcome is not known yet.
+    pub fn undecided_refs(&self) -> impl Iterator<Item = VarId> {
+        let undecided = self.rounds.values().filter(|round| round.phase.committed_at().is_none());
+        undecided.flat_map(|round| &round.refs).copied()
     }
 
     /// Counts a participant's answer to a prepare or to a status query.
@@ -182,10 +173,6 @@ impl Coordinator {
             Vote::Committed(timestamp) => self.succeed(id, timestamp, transport, now),
             Vote::No(refusal) => {
                 self.fail(id, Some(Decision::Refused), Response::Refused(refusal), transport, now)
-            }
-            Vote::Behind(trace) => {
-                self.events.push_back(Event::MissedTrace(trace));
-                self.fail(id, Some(Decision::Refused), CONFLICT, transport, now)
             }
             Vote::Absent => self.fail(id, Some(Decision::Absent), CONFLICT, transport, now),
         }
@@ -235,9 +222,6 @@ impl Coordinator {
             round.hosts.iter().filter(|&&host| !transport.is_sound(host, now)).collect();
         if down.is_empty() {
             let send = |(proposal, &host): (Proposal, _)| {
-                if proposal.part.refs().next().is_some() {
-                    self.events.push_back(Event::SentReference(host));
-                }
                 transport.ask(host, Request::Commit(Arc::new(proposal)), Purpose::Vote(id), now)
             };
             round.requests = proposals.drain(..).zip(round.hosts.iter()).map(send).collect();

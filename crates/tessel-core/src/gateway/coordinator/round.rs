@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tessel_wire::host::{Proposal, Request};
-use tessel_wire::{HostId, Priority, RequestId, Timestamp, TxId};
+use tessel_wire::{HostId, Priority, RequestId, Timestamp, TxId, VarId};
 
 use crate::Time;
 use crate::gateway::ids::Caller;
@@ -15,6 +15,8 @@ pub struct Round {
     pub hosts: Arc<[HostId]>,
     pub phase: Phase,
     pub origin: Origin,
+    /// The variables that the commit creates or stores references to, if its worker sent it here.
+    pub refs: Vec<VarId>,
     /// The workers' requests that are waiting for the outcome.
     pub callers: Vec<Caller>,
     /// The prepares or status queries that have been sent in this phase.
@@ -66,7 +68,7 @@ impl Phase {
 impl Round {
     pub fn new(hosts: Arc<[HostId]>, phase: Phase, origin: Origin) -> Self {
         let (callers, requests, seek_help_at) = Default::default();
-        Self { hosts, phase, origin, callers, requests, seek_help_at }
+        Self { hosts, phase, origin, refs: Vec::new(), callers, requests, seek_help_at }
     }
 
     /// The round for a commit that a worker has just sent.

@@ -54,6 +54,9 @@ impl Demand {
                 demand.max_timestamp = demand.max_timestamp.max(receipt.timestamp);
             }
             Request::Attach(holder) => check_holder(holder)?,
+            Request::Enrol(host, adopted) => {
+                (demand.max_host, demand.keys) = (*host, adopted.len())
+            }
             Request::Return(_, key) => demand.max_host = key.host(),
             _ => {}
         }
@@ -88,6 +91,10 @@ impl Demand {
 
     fn add_part(&mut self, part: &Part) {
         self.keys += part.conditions.len() + part.creates.len() + part.writes.len();
+        for (host, vars) in part.registration.iter().flat_map(|it| &it.referrers) {
+            self.max_host = self.max_host.max(*host);
+            self.bytes += ENTRY_BYTES + size_of_val(&vars[..]);
+        }
         for (_, shape) in &part.creates {
             if let Shape::One(content) | Shape::Array { fill: content, .. } = shape {
                 self.bytes += content.weight();
@@ -109,7 +116,10 @@ impl Demand {
                 Query::Extend { conditions, .. } | Query::Confirm { conditions, .. } => {
                     self.keys += conditions.len();
                 }
-                Query::Enrol(holder) => check_holder(holder)?,
+                Query::Enrol(holder, adopted) => {
+                    self.keys += adopted.len();
+                    check_holder(holder)?
+                }
                 Query::Export(..) | Query::Import(_) | Query::Recollect(_) => {}
             }
         }

@@ -9,7 +9,6 @@ mod clock_limiter;
 mod holds;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use tessel_wire::reclaim::TraceId;
 use tessel_wire::worker::{FromWorker, Reason, Request, Response, ToWorker, Welcome};
 use tessel_wire::{HostId, NodeId, Priority, RequestId, Role, TxId};
 
@@ -57,8 +56,6 @@ struct Conn {
     /// The size in bytes of each open request that is over [`check::SMALL_BYTES`], and their sum.
     large: FxHashMap<RequestId, usize>,
     large_bytes: usize,
-    /// The last roll call that the worker answered, or the last one before it connected.
-    roll_call: TraceId,
 }
 
 /// See the [module](self).
@@ -81,8 +78,7 @@ impl Sessions {
 
     /// Registers a new connection, and sends its worker a welcome.
     pub fn join(&mut self, conn: ConnId, role: Role, transport: &Transport, now: Time) {
-        let roll_call = self.holds.called();
-        self.conns.insert(conn, Conn { role, last_heard: now, roll_call, ..Conn::default() });
+        self.conns.insert(conn, Conn { role, last_heard: now, ..Conn::default() });
         let (node, map) = (transport.node, &transport.map);
         let others = map.members.range(NodeId(node.0 + 1)..).chain(map.members.range(..node));
         let staying = others.filter(|(node, member)| member.permanent && !map.is_leaving(**node));

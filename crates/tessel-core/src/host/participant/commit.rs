@@ -47,6 +47,7 @@ impl Participant {
         debug_assert!(step.state().outcome(id).is_none(), "a part is accepted at most once");
         let timestamp = self.clock.next(id.born, step.now);
         self.clock.raise(timestamp, step);
+        self.record_commit(valid.proposal);
         for access in &valid.accesses {
             let view = View { intents: &self.intents, state: step.state(), now: step.now };
             self.history.record(access, timestamp, view);
@@ -72,9 +73,12 @@ impl Participant {
         let version = timestamp.max(self.clock.first());
         for (var, shape) in &proposal.part.creates {
             step.speculative.mutation(Mutation::Create(*var, shape.clone(), version));
-            if proposal.trace < step.state().trace() {
-                step.speculative.mutation(Mutation::Born(*var, proposal.trace));
+            if proposal.part.registration.is_some() {
+                step.speculative.mutation(Mutation::Birth(*var, proposal.id.born));
             }
+        }
+        for (host, vars) in proposal.part.registration.iter().flat_map(|it| &it.referrers) {
+            step.speculative.mutation(Mutation::Referrer(*host, vars.clone()));
         }
         let mut changed = Vec::new();
         let mut writes = proposal.part.writes.iter();
@@ -107,10 +111,6 @@ impl Participant {
     /// Returns the key whose version changed. Writing what is already there changes no version.
     fn write(&mut self, write: &Write, timestamp: Timestamp, step: &mut Step) -> Option<Key> {
         let key = write.cell();
-        if matches!(write, Write::Set(_, value) | Write::Put(_, value) if !value.refs().is_empty())
-        {
-            self.written.insert(key.var);
-        }
         let delta = match *write {
             Write::Set(..) => 0,
             Write::Add(_, delta) => delta,

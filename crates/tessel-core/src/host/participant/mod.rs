@@ -32,9 +32,10 @@ mod vote;
 
 use std::collections::{BTreeMap, VecDeque};
 
+use rustc_hash::FxHashMap;
 use tessel_wire::host::{FromHost, Reply, Request};
 use tessel_wire::log::Outcome;
-use tessel_wire::{HostId, NodeId, Term, Timestamp, TxId};
+use tessel_wire::{HostId, NodeId, SessionId, Term, Timestamp, TxId};
 
 pub use self::access::KeyAccess;
 use self::access::Preview;
@@ -46,6 +47,7 @@ pub use self::outbox::Outbox;
 pub use self::outcome::Resolved;
 pub use self::pause::Pause;
 pub use self::read::{ReadPolicy, passes_unvoted};
+use self::reclaim::{Barrier, Enrolment};
 pub use self::reclaim::{wake_dormant, wake_dormant_for};
 pub use self::validate::{CommitPolicy, Objection, Obstacle};
 pub use self::vote::DurableVote;
@@ -75,8 +77,8 @@ pub struct Participant {
     unflushed_votes: VecDeque<(Position, TxId, Asker)>,
     outbox: Outbox,
     pause: Pause,
-    /// The variables that have been given a reference since the host last froze.
-    written: crate::state::VarSet,
+    barrier: Barrier,
+    enrolments: FxHashMap<SessionId, Enrolment>,
     /// No later than the earliest time at which an undecided transaction is due for recovery.
     recover_at: Time,
     /// When to look for old fences and batch records.
@@ -98,12 +100,14 @@ impl Participant {
             unflushed_votes: VecDeque::new(),
             outbox: Outbox::new(round),
             pause: Pause::default(),
-            written: Default::default(),
+            barrier: Barrier::default(),
+            enrolments: FxHashMap::default(),
             recover_at: Time::NEVER,
             sweep_at: step.now,
             led_logged_at: step.now,
         };
         participant.inherit(step);
+        participant.inherit_enrolments(step);
         participant
     }
 

@@ -2,7 +2,7 @@
 //!
 //! - A transaction with no record here is not committed, or else every participant has decided it
 //!   and its worker has learnt that or is gone. Gateways say `Forget` only in the first case, and
-//!   traces see to the second (`reclaim/outcomes.rs`).
+//!   collectors see to the second (`reclaim/outcomes.rs`).
 //! - Before answering that it has no record, the host makes sure that it will never accept the
 //!   transaction. It logs a fence, unless the transaction was born below the watermark.
 //! - A deposed leader may have missed a decision that has since been forgotten everywhere else. So

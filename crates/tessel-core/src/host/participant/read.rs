@@ -127,7 +127,7 @@ impl Participant {
                 }
                 Ok(Answer::Holds { clock: self.clock.show(step).max(at), term })
             }
-            Query::Enrol(ref holder) => Ok(self.enrol(holder, step)),
+            Query::Enrol(ref holder, ref adopted) => Ok(self.enrol(holder, adopted, step)),
             Query::Export(var, life_ms) => Ok(self.export(var, life_ms, step)),
             Query::Import(var) => Ok(self.import(var, step)),
             Query::Recollect(id) => Ok(Answer::Recollection(step.state().recollect(id))),

@@ -1,39 +1,112 @@
-//! A participant's part in garbage collection: what it logs for a trace, and what a sweep may delete.
+//! A participant's part in [garbage collection](crate::reclaim): its barrier, its enrolments, and
+//! what it may delete.
 //!
 //! - Every variable that a request names is in memory before the request is attempted. Until then
 //!   the request is answered `Busy`.
-//! - Whatever an undecided transaction touches is live, and stays so.
-//! - Once the host has joined a trace, it stores no reference that the trace may not have counted.
+//! - Whatever an undecided transaction uses is live, and stays so.
+//! - An open barrier misses no use of a variable by a commit, a confirmation or an export.
+//! - A registration is accepted only if this leader issued it, under the enrolment that now stands,
+//!   and only if every collection that has been validated since then heard from its gateway.
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tessel_wire::host::Proposal;
 use tessel_wire::log::Mutation;
-use tessel_wire::reclaim::{Holder, TraceId};
-use tessel_wire::{Answer, Query, Timestamp, VarId};
+use tessel_wire::reclaim::Holder;
+use tessel_wire::{Answer, Query, ReadCondition, RequestId, SessionId, Timestamp, VarId};
 
 use super::Participant;
 use crate::host::Step;
 use crate::host::request::Work;
 use crate::rules::Rule;
 
+/// Records which variables are used while any collection has a snapshot of the host. Collections
+/// share one record, so a commit costs the same however many there are.
+#[derive(Clone, Debug, Default)]
+pub struct Barrier {
+    /// How many snapshots have been taken, and that count at each open snapshot.
+    taken: u64,
+    open: FxHashMap<RequestId, u64>,
+    /// The count when each variable was last used.
+    used: FxHashMap<VarId, u64>,
+}
+
+impl Barrier {
+    fn record(&mut self, vars: impl IntoIterator<Item = VarId>) {
+        if !self.open.is_empty() {
+            self.used.extend(vars.into_iter().map(|var| (var, self.taken)));
+        }
+    }
+}
+
+/// What this leader knows of an enrolled connection.
+#[derive(Clone, Copy, Debug)]
+pub struct Enrolment {
+    /// How many snapshots had been taken when it enrolled. Their collections do not know of it.
+    snapshots_before: u64,
+    /// A registration from before this timestamp has been revoked, or is of an earlier enrolment.
+    since: Timestamp,
+    /// The connection has got no reference here to a variable that was born later.
+    horizon: Timestamp,
+}
+
 impl Participant {
-    /// Logs that the host takes part in `trace`. Returns its clock.
-    pub fn join_trace(&mut self, trace: TraceId, step: &mut Step) -> Timestamp {
-        step.speculative
-            .mutation(Mutation::Trace(trace.max(step.state().trace()), self.led_ms(step)));
+    /// Starts to record the variables that are used, for a snapshot that is being taken.
+    pub fn open_barrier(&mut self, snapshot: RequestId) {
+        self.barrier.taken += 1;
+        self.barrier.open.insert(snapshot, self.barrier.taken);
+        if Rule::UndecidedAreRoots.kept() {
+            self.barrier.record(self.in_doubt());
+        }
+    }
+
+    /// Revokes the registrations of the connections whose commits in flight a collection cannot know
+    /// of: those that enrolled after its snapshot, and those of the `silent` sessions.
+    pub fn revoke_unreported(
+        &mut self,
+        snapshot: RequestId,
+        silent: &[SessionId],
+        step: &mut Step,
+    ) {
+        let opened = self.barrier.open.get(&snapshot).copied().unwrap_or_default();
+        let since = self.next_registration(step);
+        for (session, enrolment) in &mut self.enrolments {
+            if enrolment.snapshots_before >= opened && Rule::LateEnrolmentsAreRevoked.kept()
+                || silent.binary_search(session).is_ok() && Rule::SilentAreRevoked.kept()
+            {
+                enrolment.since = since;
+            }
+        }
+    }
+
+    /// Moves the clock past every registration that has been issued, and returns it.
+    fn next_registration(&mut self, step: &mut Step) -> Timestamp {
+        let since = self.clock.next(Timestamp::NEVER, step.now);
+        self.clock.raise(since, step);
+        since
+    }
+
+    /// Returns the variables that have been used since the snapshot was taken, if that was here.
+    pub fn close_barrier(&mut self, snapshot: RequestId) -> Option<Vec<VarId>> {
+        let Barrier { open, used, .. } = &mut self.barrier;
+        let opened = open.remove(&snapshot)?;
+        let vars = used.iter().filter(|(_, at)| **at >= opened).map(|(var, _)| *var).collect();
+        match open.values().min() {
+            Some(oldest) => used.retain(|_, at| *at >= *oldest),
+            None => *used = FxHashMap::default(),
+        }
+        Some(vars)
+    }
+
+    /// Logs how long the host has been led. Returns its clock.
+    pub fn log_time(&mut self, step: &mut Step) -> Timestamp {
+        step.speculative.mutation(Mutation::Led(0, self.led_ms(step)));
         self.led_logged_at = step.now;
         self.clock.last()
     }
 
-    /// The variables that have been given a reference since this was last called.
-    pub(crate) fn take_written(&mut self) -> crate::state::VarSet {
-        std::mem::take(&mut self.written)
-    }
-
-    /// The variables that undecided transactions touch, create or refer to.
+    /// The variables that undecided transactions use.
     pub fn in_doubt(&self) -> FxHashSet<VarId> {
-        let parts = self.intents.transactions().map(|prepared| &prepared.proposal.part);
-        parts.flat_map(|part| part.touched().chain(part.refs())).collect()
+        self.intents.transactions().flat_map(|prepared| prepared.proposal.part.used()).collect()
     }
 
     /// Deletes variables that were unreachable when every clock was at most `since`.
@@ -42,15 +115,89 @@ impl Participant {
         step.speculative.mutation(Mutation::Free(vars));
     }
 
-    pub(super) fn enrol(&mut self, holder: &Holder, step: &mut Step) -> Answer {
+    /// Enrols a connection that has come to hold `adopted`. The answer has the clock to register with.
+    pub fn enrol(&mut self, holder: &Holder, adopted: &[VarId], step: &mut Step) -> Answer {
         let known = step.state().holders().get(&holder.session);
         if known.is_none_or(|known| known.connection < holder.connection) {
             step.speculative.mutation(Mutation::Holder(holder.session, Some(holder.clone())));
+            let (snapshots_before, since) = (self.barrier.taken, self.next_registration(step));
+            self.enrolments
+                .insert(holder.session, Enrolment { snapshots_before, since, horizon: since });
         }
-        Answer::Holds { clock: self.clock.show(step), term: self.term }
+        if Rule::BarrierRecordsAdoptions.kept() {
+            self.barrier.record(adopted.iter().copied());
+        }
+        let clock = self.clock.show(step);
+        self.move_horizon(holder.session);
+        // An old connection's enrolment may arrive after a later one's, and is good for nothing.
+        let stands = step.state().holders()[&holder.session].connection == holder.connection;
+        Answer::Holds { clock: if stands { clock } else { Timestamp::NEVER }, term: self.term }
+    }
+
+    /// Ends the enrolments of sessions that have ended.
+    pub fn retire(&mut self, sessions: &[SessionId], step: &mut Step) {
+        for &session in sessions {
+            self.enrolments.remove(&session);
+            if step.state().holders().contains_key(&session) {
+                step.speculative.mutation(Mutation::Holder(session, None));
+            }
+        }
+    }
+
+    /// The enrolled connections, each with its horizon.
+    pub fn enrolled(&self, step: &Step) -> Vec<(Holder, Timestamp)> {
+        let holders = step.state().holders().values();
+        holders.map(|holder| (holder.clone(), self.enrolment(holder.session).horizon)).collect()
+    }
+
+    /// Whether the proposal has no registration, or one that is still good.
+    pub(super) fn is_registered(&self, Proposal { id, part, .. }: &Proposal, step: &Step) -> bool {
+        part.registration.as_ref().is_none_or(|registration| {
+            step.state().holders().contains_key(&id.session)
+                && self.enrolment(id.session).since <= registration.enrolled_at
+                || !(Rule::LateRefsAreRefused.kept() && Rule::EnrolFirst.kept())
+        })
+    }
+
+    /// Records a proposal that has just been accepted.
+    pub(super) fn record_commit(&mut self, proposal: &Proposal) {
+        if Rule::BarrierRecordsCommits.kept() {
+            self.barrier.record(proposal.part.used());
+        }
+        self.move_horizon(proposal.id.session);
+        proposal.members.iter().for_each(|member| self.move_horizon(member.id.session));
+    }
+
+    /// Records that a session's reads are about to be confirmed.
+    pub fn record_reads(&mut self, session: SessionId, conditions: &[ReadCondition]) {
+        if Rule::BarrierRecordsReads.kept() {
+            self.barrier.record(conditions.iter().map(|condition| condition.key().var));
+        }
+        self.move_horizon(session);
+    }
+
+    fn enrolment(&self, session: SessionId) -> Enrolment {
+        let first = self.clock.first();
+        let inherited = Enrolment { snapshots_before: 0, since: first, horizon: first };
+        self.enrolments.get(&session).copied().unwrap_or(inherited)
+    }
+
+    fn move_horizon(&mut self, session: SessionId) {
+        if let Some(enrolment) = self.enrolments.get_mut(&session)
+            && Rule::ContactMovesHorizon.kept()
+        {
+            enrolment.horizon = self.clock.last();
+        }
+    }
+
+    /// Takes over the enrolments that earlier leaders logged.
+    pub(super) fn inherit_enrolments(&mut self, step: &Step) {
+        let sessions = step.state().holders().keys();
+        self.enrolments = sessions.map(|&session| (session, self.enrolment(session))).collect();
     }
 
     pub(super) fn export(&mut self, var: VarId, life_ms: u64, step: &mut Step) -> Answer {
+        self.barrier.record([var]);
         // The next leader counts on from what is logged, which is never more than has passed.
         let until = self.led_ms(step).saturating_add(life_ms);
         if step.state().exports().get(&var).is_none_or(|&known| known < until) {
@@ -59,7 +206,7 @@ impl Participant {
         Answer::Holds { clock: self.clock.show(step), term: self.term }
     }
 
-    /// An export that is in force now was a root of every trace that has frozen this host so far.
+    /// An export that is in force now was a root in every snapshot of this host so far.
     pub(super) fn import(&mut self, var: VarId, step: &mut Step) -> Answer {
         match step.state().exports().get(&var).is_some_and(|&until| until >= self.led_ms(step)) {
             true => Answer::Holds { clock: self.clock.show(step), term: self.term },
@@ -71,14 +218,6 @@ impl Participant {
     fn led_ms(&self, step: &Step) -> u64 {
         step.state().led_ms() + (step.now - self.led_logged_at).as_millis() as u64
     }
-}
-
-/// Whether the proposal stores a reference that the host's last trace cannot have seen, and whose root
-/// that trace may not have counted.
-pub(super) fn is_behind(proposal: &Proposal, step: &Step) -> bool {
-    proposal.trace < step.state().trace()
-        && proposal.part.refs().next().is_some()
-        && Rule::LateRefsAreRefused.kept()
 }
 
 /// Loads the dormant variables that `work` names, as [`wake_dormant`] does.
@@ -93,7 +232,7 @@ pub fn wake_dormant_for(work: &Work, step: &mut Step) -> bool {
             Query::Extend { conditions, .. } | Query::Confirm { conditions, .. } => {
                 wake_dormant(conditions.iter().map(|condition| condition.key().var), step)
             }
-            Query::Enrol(_) | Query::Export(..) | Query::Import(_) | Query::Recollect(_) => true,
+            Query::Enrol(..) | Query::Export(..) | Query::Import(_) | Query::Recollect(_) => true,
         },
     }
 }

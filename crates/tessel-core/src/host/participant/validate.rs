@@ -11,9 +11,9 @@ use std::sync::Arc;
 use tessel_wire::host::{Proposal, Reply, Vote};
 use tessel_wire::{Access, Bounds, Refusal, TxId};
 
+use super::Participant;
 use super::access::{self, KeyAccess, Preview};
 use super::escrow::{self, Verdict};
-use super::{Participant, reclaim};
 use crate::host::Step;
 use crate::host::request::{Asker, Wait};
 use crate::rules::Rule;
@@ -36,8 +36,6 @@ pub enum Objection {
 
 /// Why a part is not accepted now.
 pub enum Obstacle {
-    /// The part stores references that the host's last trace may not have counted.
-    Behind,
     /// A backup has paused commits.
     Paused,
     Refuse(Refusal),
@@ -74,8 +72,8 @@ impl Participant {
         step: &Step,
     ) -> Result<Valid<'a>, Obstacle> {
         let (state, part) = (step.state(), &proposal.part);
-        if reclaim::is_behind(proposal, step) {
-            return Err(Obstacle::Behind);
+        if !self.is_registered(proposal, step) {
+            return Err(Refusal::NotEnrolled.into());
         }
         if self.pause.stops_commits(step.now) {
             return Err(Obstacle::Paused);
@@ -106,9 +104,6 @@ impl Participant {
     pub fn refuse(&mut self, asker: Asker, obstacle: Obstacle, step: &Step) {
         let no = |refusal| Reply::Vote(Vote::No(refusal));
         match obstacle {
-            Obstacle::Behind => {
-                self.outbox.now(asker, Reply::Vote(Vote::Behind(step.state().trace())))
-            }
             Obstacle::Paused => self.outbox.now(asker, Reply::Busy),
             Obstacle::Wait(_) | Obstacle::Refuse(Refusal::Conflict) => {
                 self.outbox.now(asker, no(Refusal::Conflict))

@@ -6,8 +6,8 @@
 //! A **watched** node is one whose stalls the driver reports. Its silence means little, so its workers
 //! keep no short timers. From a stall until it answers a ping, it is treated like any other.
 //!
-//! An idle worker that holds references expects a roll call with each trace. If it stayed on a dead
-//! connection it would count as silent, and no older garbage could be deleted.
+//! An idle worker that holds references pings its node now and then. If it stayed on a dead
+//! connection it would count as silent, and older garbage at its hosts could not be deleted.
 //!
 //! A query may wait in line for seconds behind thousands of others. Its pings grow further apart, or
 //! together they would take the CPU that the line needs to move.
@@ -113,7 +113,7 @@ impl Health {
     }
 
     /// From now on the node is pinged after this much silence, even if nothing is asked of it.
-    pub fn expect_roll_calls(&mut self, within: Option<Duration>) {
+    pub fn limit_silence(&mut self, within: Option<Duration>) {
         self.max_silence = within;
     }
 

@@ -1,11 +1,14 @@
 //! The variables that a session holds, and what its gateway has been told of them.
 //!
 //! - A new hold is declared ahead of the next request, and so before a program can rely on it.
-//! - Each connection is told everything afresh, and then who the worker is.
+//! - Each connection is told everything afresh, and then who the worker is. Its gateway then
+//!   enrols it wherever an earlier connection may be enrolled.
+//! - A hold that comes from no attempt is *adopted*. The gateway tells the variable's host of it.
 //! - Dropping a [`Hold`] does nothing but let a count fall. The next heartbeat notices.
 //! - A forked child has the program's handles before it has a session. Until it has enrolled one, or
 //!   is gone, this session keeps what it held at the fork, even after it has closed.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -13,15 +16,15 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tessel_wire::limits::BATCH;
 use tessel_wire::reclaim::{Holder, Process};
 use tessel_wire::worker::{Request, Welcome};
-use tessel_wire::{SessionId, VarId};
+use tessel_wire::{HostId, SessionId, Term, Timestamp, VarId};
 
 use crate::rules::Rule;
 use crate::{Time, timing};
 
 /// The most drops that are told at once, since the gateway does nothing else meanwhile.
 const DROPS: usize = 256;
-/// Three traces.
-const BEATS_TO_A_ROLL_CALL: u32 = 6;
+/// An idle worker makes sure of its node after this many heartbeats, which is when it counts as quiet.
+const BEATS_TO_A_PING: u32 = 6;
 
 /// Keeps a variable from being reclaimed, for as long as this and its session both last.
 #[derive(Clone, Debug)]
@@ -42,8 +45,13 @@ struct Child {
 pub struct Holds {
     /// Who the worker is on its latest connection.
     pub holder: Holder,
-    /// The last connection that a host is known to have logged.
+    /// The last connection that any host is known to have logged.
     pub enrolled: u32,
+    /// The hosts that may have the session enrolled. Those that are known to have logged the latest
+    /// connection have the term in which they did, and the clock to register commits with.
+    hosts: BTreeMap<HostId, Option<(Term, Timestamp)>>,
+    /// The hosts at which the gateway has yet to be told to enrol it, with the variables it adopted.
+    untold_hosts: BTreeMap<HostId, Vec<VarId>>,
     held: FxHashMap<VarId, Arc<()>>,
     /// Those of `held` that this session created, and that no commit can have brought to exist.
     uncommitted: FxHashSet<VarId>,
@@ -68,6 +76,8 @@ impl Holds {
                 process: process.into(),
             },
             enrolled: 0,
+            hosts: BTreeMap::new(),
+            untold_hosts: BTreeMap::new(),
             held: FxHashMap::default(),
             uncommitted: FxHashSet::default(),
             untold: Vec::new(),
@@ -103,6 +113,53 @@ impl Holds {
         };
     }
 
+    /// As `take`, for a variable that no attempt may be holding.
+    pub fn adopt(&mut self, var: VarId) -> Hold {
+        if !self.held.get(&var).is_some_and(is_used) && !var.is_inborn() {
+            self.hosts.entry(var.host).or_default();
+            self.untold_hosts.entry(var.host).or_default().push(var);
+        }
+        self.take(var)
+    }
+
+    /// Every variable that is in use, by host.
+    pub fn by_host(&self) -> BTreeMap<HostId, Vec<VarId>> {
+        let mut hosts = BTreeMap::<_, Vec<_>>::new();
+        for (&var, _) in self.held.iter().filter(|(_, count)| is_used(count)) {
+            hosts.entry(var.host).or_default().push(var);
+        }
+        hosts
+    }
+
+    /// The clock to register commits with at `host`, if the latest connection is enrolled there.
+    pub fn enrolled_at(&self, host: HostId) -> Option<Timestamp> {
+        self.hosts.get(&host)?.map(|(_, clock)| clock)
+    }
+
+    /// Notes that `host` has answered in `term`. An enrolment from another term is to be repeated.
+    pub fn note_term(&mut self, host: HostId, term: Term) {
+        if let Some(enrolment) = self.hosts.get_mut(&host) {
+            enrolment.take_if(|(known, _)| *known != term && Rule::EnrolInEachTerm.kept());
+        }
+    }
+
+    /// Notes that `host` is about to be asked to enrol the latest connection.
+    pub fn note_enrolling(&mut self, host: HostId) {
+        self.hosts.entry(host).or_default();
+    }
+
+    /// Notes that `host` may no longer take the clock that it gave.
+    pub fn unenrol(&mut self, host: HostId) {
+        self.hosts.insert(host, None);
+    }
+
+    pub fn note_enrolled(&mut self, host: HostId, connection: u32, term: Term, clock: Timestamp) {
+        self.enrolled = self.enrolled.max(connection);
+        if connection == self.holder.connection {
+            self.hosts.insert(host, Some((term, clock)));
+        }
+    }
+
     pub fn fork(&mut self, is_dependent: Box<dyn Fn() -> bool + Send>) -> Forking {
         self.release_children();
         let forking = Forking(Arc::default());
@@ -127,10 +184,6 @@ impl Holds {
         self.has_held |= self.enrolled == 0 && Rule::CommittersEnrol.kept();
     }
 
-    pub fn is_enrolled(&self) -> bool {
-        self.enrolled == self.holder.connection
-    }
-
     /// Whether it has holds that came of no attempt, and no host has yet heard of it.
     pub fn are_unlogged(&self) -> bool {
         self.has_held && self.enrolled == 0
@@ -144,19 +197,24 @@ impl Holds {
         self.uncommitted.retain(|var| self.held.contains_key(var));
         self.unused.clear();
         self.untold = self.held.keys().copied().collect();
+        for (&host, clock) in &mut self.hosts {
+            *clock = None;
+            self.untold_hosts.entry(host).or_default();
+        }
     }
 
     /// When it has something to say even if no request leaves.
     pub fn due(&self) -> Time {
         match (self.has_held, self.attached) {
             (true, false) => Time(0),
+            (true, true) if !self.untold_hosts.is_empty() => Time(0),
             _ => self.next_beat,
         }
     }
 
-    /// How soon a working node is sure to call the roll, if its answer matters.
-    pub fn roll_call_within(&self) -> Option<Duration> {
-        self.attached.then(|| self.heartbeat * BEATS_TO_A_ROLL_CALL)
+    /// For how long an idle worker may go without a word from its node, if that matters.
+    pub fn max_silence(&self) -> Option<Duration> {
+        self.attached.then(|| self.heartbeat * BEATS_TO_A_PING)
     }
 
     /// Says what must come before the next request.
@@ -164,13 +222,19 @@ impl Holds {
         for taken in std::mem::take(&mut self.untold).chunks(BATCH) {
             say(Request::Holds { taken: taken.to_vec(), dropped: Vec::new() });
         }
-        if now < self.due() {
+        let is_first = self.has_held && !std::mem::replace(&mut self.attached, true);
+        if is_first {
+            self.next_beat = now + self.heartbeat;
+            say(Request::Attach(self.holder.clone()));
+        }
+        for (host, adopted) in std::mem::take(&mut self.untold_hosts) {
+            let chunks = adopted.chunks(BATCH).chain(adopted.is_empty().then_some(&[][..]));
+            chunks.for_each(|chunk| say(Request::Enrol(host, chunk.to_vec())));
+        }
+        if is_first || now < self.due() {
             return;
         }
         self.next_beat = now + self.heartbeat;
-        if !std::mem::replace(&mut self.attached, true) {
-            return say(Request::Attach(self.holder.clone()));
-        }
         let dropped = self.drop_some();
         if !dropped.is_empty() {
             say(Request::Holds { taken: Vec::new(), dropped });

@@ -21,9 +21,9 @@ use std::sync::Arc;
 use std::task::{Poll, Waker};
 
 use smallvec::SmallVec;
-use tessel_wire::RequestId;
 use tessel_wire::reclaim::Process;
 use tessel_wire::worker::{FromWorker, Receipt, Request, Response, ToWorker, Welcome};
+use tessel_wire::{HostId, RequestId};
 
 use self::credits::Credits;
 pub use self::credits::{Kind, Place};
@@ -139,13 +139,17 @@ impl Session {
         self.credits.leave(place);
     }
 
-    pub fn submit(&mut self, request: Request, ends_holding: bool) -> Result<RequestId, Error> {
+    pub fn submit(
+        &mut self,
+        request: Request,
+        enrolled_at: Vec<HostId>,
+    ) -> Result<RequestId, Error> {
         if self.closed {
             return Err(Error::Closed);
         }
         self.credits.end_reservation();
         self.last_id.0 += 1;
-        self.open.insert(self.last_id, Open::new(request, ends_holding));
+        self.open.insert(self.last_id, Open::new(request, enrolled_at));
         self.unsent.push_back(self.last_id);
         Ok(self.last_id)
     }
@@ -277,7 +281,6 @@ impl Session {
         }
         match (self.link, response) {
             (Link::Greeting, Response::Welcome(welcome)) => self.greet(*welcome)?,
-            (Link::Up, Response::RollCall(trace)) => self.notify(Request::Here(trace)),
             (Link::Up, response) => self.respond(id, response, now)?,
             (_, Response::Invalid(why)) => return Err(Error::Invalid(why)),
             _ => return Err(Error::Invalid("the node spoke before its welcome".into())),

@@ -6,6 +6,7 @@ use std::task::Waker;
 use tessel_wire::worker::{Request, Response};
 use tessel_wire::{Answer, HostId, Query, Refusal, TxId};
 
+use super::holds::Holds;
 use crate::rules::Rule;
 use crate::worker::Error;
 
@@ -13,8 +14,8 @@ use crate::worker::Error;
 pub struct Open {
     /// What to send, or to send again.
     pub request: Request,
-    /// Whether it is to commit or confirm an attempt that holds references.
-    ends_holding: bool,
+    /// The hosts at which it gets or stores references, and where its connection must be enrolled.
+    enrolled_at: Vec<HostId>,
     pub stage: Stage,
     /// Set once a commit may have reached a node.
     pub left: Option<(TxId, Vec<HostId>)>,
@@ -32,10 +33,10 @@ pub enum Stage {
 }
 
 impl Open {
-    pub fn new(request: Request, ends_holding: bool) -> Self {
+    pub fn new(request: Request, enrolled_at: Vec<HostId>) -> Self {
         Self {
             request,
-            ends_holding,
+            enrolled_at,
             stage: Stage::Unsent,
             left: None,
             resolving: false,
@@ -59,9 +60,10 @@ impl Open {
     }
 
     /// What it comes to, rather than go out on a connection that is not enrolled.
-    pub fn unenrolled(&self) -> Option<Response> {
+    pub fn unenrolled(&self, holds: &Holds) -> Option<Response> {
+        let is_enrolled = self.enrolled_at.iter().all(|&host| holds.enrolled_at(host).is_some());
         match &self.request {
-            _ if !self.ends_holding || !Rule::EnrolFirst.kept() => None,
+            _ if is_enrolled || !Rule::EnrolFirst.kept() => None,
             Request::Commit { .. } if self.left.is_none() => {
                 Some(Response::Refused(Refusal::Conflict))
             }

@@ -76,13 +76,11 @@ impl Session {
         if !self.closed {
             self.holds.tell(now, |request| out.push(FromWorker { id: NO_ID, request }));
         }
-        self.health.expect_roll_calls(self.holds.roll_call_within());
+        self.health.limit_silence(self.holds.max_silence());
         while self.can_send() {
             let id = self.unsent.pop_front().expect("there is one to send");
             let open = self.open.get_mut(&id).expect("an unsent request is open");
-            if !self.holds.is_enrolled()
-                && let Some(conflict) = open.unenrolled()
-            {
+            if let Some(conflict) = open.unenrolled(&self.holds) {
                 // It was made for an earlier connection. Its rerun enrols this one.
                 self.advance(id, Stage::Ended(Ok(conflict)), now);
                 continue;

@@ -314,13 +314,13 @@ fn a_stall_is_held_against_a_watched_node_until_it_answers_a_ping() {
 }
 
 #[test]
-fn an_idle_holder_leaves_a_node_that_has_stopped_calling_the_roll() {
+fn an_idle_holder_leaves_a_node_that_has_stopped_speaking() {
     let mut s = Script::<()>::new();
     let _hold = s.worker.hold(X.var);
     s.settle();
-    for trace in 1..10 {
+    for _ in 1..10 {
         s.wait_ms(20_000);
-        s.respond(Response::RollCall(reclaim::TraceId(trace)));
+        s.respond(Response::Pong);
     }
     s.wait_ms(59_000);
     assert!(s.sent.iter().all(|sent| sent.request != Request::Ping));
@@ -331,7 +331,7 @@ fn an_idle_holder_leaves_a_node_that_has_stopped_calling_the_roll() {
 #[test]
 fn requests_over_the_limit_wait_for_a_response() {
     let mut s = Script::<()>::new();
-    let submit = |_| s.worker.submit(Request::Ping, false).unwrap();
+    let submit = |_| s.worker.submit(Request::Ping, Vec::new()).unwrap();
     let _open: Vec<_> = (0..limits::OPEN_REQUESTS + 2).map(submit).collect();
     s.settle();
     assert_eq!(s.sent.len(), limits::OPEN_REQUESTS);

@@ -31,7 +31,7 @@ fn takes_ask_only_for_what_own_adds_and_known_bounds_do_not_cover() {
     s.serve(X, Want::Within(at_least(4)), found([(Found::Within, 5)], 10));
     let (conditions, writes) =
         (vec![ReadCondition::Within(X, at_least(4))], vec![Write::Add(X, -3)]);
-    assert_eq!(s.parts(), [(A, Part { conditions, creates: vec![], writes })]);
+    assert_eq!(s.parts(), [(A, Part { conditions, writes, ..Part::default() })]);
 }
 
 #[test]
@@ -69,7 +69,7 @@ fn stored_items_come_before_own_puts_which_cancel_out() {
     s.serve(X, next_after(&[4]), found([(Found::Count(1), 4)], 10));
     let conditions = vec![version(X.var.at(4), 4), version(X, 4)];
     let writes = vec![Write::Take(X.var.at(4)), Write::Put(X.var, value("kept"))];
-    assert_eq!(s.parts(), [(A, Part { conditions, creates: vec![], writes })]);
+    assert_eq!(s.parts(), [(A, Part { conditions, writes, ..Part::default() })]);
     s.respond(Response::Committed(Timestamp(20)));
     assert_eq!(s.outcome().result, Ok(((value("stored"), value("own")), 1)));
 }
@@ -149,7 +149,7 @@ fn new_variables_are_answered_locally() {
         tx.pop(bag).await
     });
     assert_eq!(s.enrol().len(), 3);
-    let (_, Part { conditions, creates, writes }) = s.parts().remove(0);
+    let (_, Part { conditions, creates, writes, .. }) = s.parts().remove(0);
     assert_eq!((conditions, creates.len()), (vec![], 3));
     assert_eq!(creates[0].1, Shape::One(Content::Count(3)));
     assert_eq!(writes, [Write::Set(creates[1].0.at(1), value(""))]);

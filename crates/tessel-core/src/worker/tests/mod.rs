@@ -318,7 +318,7 @@ impl<T> Script<T> {
     fn enrol(&mut self) -> Vec<VarId> {
         let Request::Holds { taken, .. } = self.request() else { panic!("expected holds") };
         let Request::Attach(holder) = self.request() else { panic!("expected a holder") };
-        assert_eq!(self.queries(), [(A, Query::Enrol(holder))]);
+        assert_eq!(self.queries(), [(A, Query::Enrol(holder, Vec::new()))]);
         self.answer([Answer::Holds { clock: Timestamp(0), term: TERM }]);
         taken
     }

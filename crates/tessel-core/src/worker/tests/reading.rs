@@ -132,9 +132,13 @@ fn an_abandoned_branch_leaves_its_reads_and_none_of_its_writes() {
         tx.or_else(first, tx.catch(failing, async |_| Ok(()))).await
     });
     s.serve(X, Want::Exact, text("x", 5, 10));
-    s.enrol();
+    // It has held the new variable, but stores no reference, and so needs no enrolment.
+    assert!(matches!([s.request(), s.request()], [Request::Holds { .. }, Request::Attach(_)]));
     let writes = vec![Write::Set(Z, value("before"))];
-    assert_eq!(s.parts(), [(A, Part { conditions: vec![version(X, 5)], creates: vec![], writes })]);
+    assert_eq!(
+        s.parts(),
+        [(A, Part { conditions: vec![version(X, 5)], writes, ..Part::default() })]
+    );
 }
 
 async fn wait_on(tx: &Tx, key: Key) -> Result<(), Stop> {

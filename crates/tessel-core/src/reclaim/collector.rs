@@ -1,0 +1,330 @@
+//! A host's collector, which lasts for one term of its leader. In each period it does these in turn:
+//!
+//! 1. It asks some gateways about the connections that are enrolled here. It retires those that have
+//!    ended, and learns which suspects are plainly held and so need no examining.
+//! 2. It runs a [collection](super::collection) on the other suspects, if there are any.
+//! 3. It sees to the [outcomes](super::outcomes) of sessions that are gone.
+//!
+//! A host with no suspects therefore does almost nothing, however many variables it has.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tessel_wire::log::{Mutation, Suspicion};
+use tessel_wire::reclaim::{Holder, Progress, Status};
+use tessel_wire::{HostId, NodeId, SessionId};
+
+use super::collection::{Absentee, Collection};
+use super::exchange::Exchange;
+use super::graph::Mark;
+use super::outcomes::Orphans;
+use super::roots::{RootSet, Turn};
+use super::{Outbox, Pace, Retention, Site};
+use crate::state::State;
+use crate::{Time, timing};
+
+/// The most variables that a collection takes in, unless the last one needed more or was interrupted.
+const USUAL_BUDGET: usize = 1 << 18;
+const MIN_BUDGET: usize = 1 << 15;
+/// How many gateways are asked in each period, besides those that there is a reason to ask.
+const ROUTINE_GATEWAYS: usize = 16;
+/// A collection that asks more hosts and gateways than this puts off the next, in proportion.
+const PARTIES_PER_PERIOD: u32 = 128;
+/// The most machines that are waiting to be given up.
+const MAX_CONDEMNED: usize = 1024;
+/// How many suspects one mutation clears.
+const CLEARED_AT_ONCE: usize = 2048;
+
+enum Stage {
+    Resting,
+    /// With the machines whose unheard workers are to be given up.
+    AskingGateways(Box<RootSet>, BTreeSet<String>),
+    Collecting(Box<Collection>),
+    ReviewingOutcomes,
+    AskingEveryHost,
+}
+
+pub struct Collector {
+    host: HostId,
+    retention: Retention,
+    pub exchange: Exchange,
+    stage: Stage,
+    /// When this period began, and when to begin the next.
+    began: Time,
+    due: Time,
+    /// Whether the next is to begin as soon as this one ends.
+    is_resumed: bool,
+    /// Whether there is work that needs no response. No work is done before `rests_until`.
+    has_work: bool,
+    rests_until: Time,
+    periods: u64,
+    budget: usize,
+    /// Until then it is behind: it works in large slices, and soon repeats a collection that lost a host.
+    hurried_until: Time,
+    /// The gateways that held suspects last time, and the last that was asked as a matter of routine.
+    witnesses: BTreeSet<NodeId>,
+    last_routine: NodeId,
+    condemned: BTreeSet<String>,
+    /// Since when each absentee has been missed, and the period in which it last was.
+    absentees: BTreeMap<Absentee, (Time, u64)>,
+    orphans: Orphans,
+    unheard: BTreeMap<SessionId, Holder>,
+    was_interrupted: bool,
+    progress: Option<Progress>,
+}
+
+impl Collector {
+    pub fn new(host: HostId, retention: Retention, pace: Pace, now: Time) -> Self {
+        let (exchange, witnesses, condemned, absentees, orphans, unheard) = Default::default();
+        Self {
+            host,
+            retention,
+            exchange,
+            stage: Stage::Resting,
+            began: now,
+            // Hosts that are elected together do not collect together.
+            due: now + pace.0 * (2 + host.0 * 5 % 13) / 16,
+            is_resumed: false,
+            has_work: false,
+            rests_until: now,
+            periods: 0,
+            budget: USUAL_BUDGET,
+            hurried_until: Time(0),
+            witnesses,
+            last_routine: NodeId(host.0),
+            condemned,
+            absentees,
+            orphans,
+            unheard,
+            was_interrupted: false,
+            progress: None,
+        }
+    }
+
+    pub fn condemn(&mut self, machine: &str) {
+        if self.condemned.len() < MAX_CONDEMNED {
+            self.condemned.insert(machine.into());
+        }
+    }
+
+    /// Goes on with garbage that another collection could not finish.
+    pub fn resume(&mut self, pace: Pace, now: Time) {
+        (self.hurried_until, self.is_resumed) = (now + pace.0, true);
+    }
+
+    /// How the last period went, if one has ended.
+    pub fn progress(&self) -> Option<Progress> {
+        let unheard = self.unheard.values().cloned().collect();
+        Some(Progress { unheard, ..self.progress.clone()? })
+    }
+
+    pub fn next_timer(&self) -> Time {
+        self.next_work().min(self.exchange.next_timer())
+    }
+
+    /// Returns whether the period's collection was interrupted, if the period's work has just ended.
+    pub fn poll(&mut self, site: &mut Site, out: &mut Outbox) -> Option<bool> {
+        let (now, pace) = (site.now, site.pace());
+        self.exchange.poll(site, out);
+        if now < self.next_work() {
+            return None;
+        }
+        self.rests_until = now
+            + if site.gateway.has_spare_budget() {
+                timing::COLLECTOR_REST
+            } else {
+                timing::COLLECTOR_LONG_REST
+            };
+        if site.leader(self.host).is_none() {
+            self.rests_until = now + pace.retry();
+            return None;
+        }
+        self.has_work = false;
+        while self.advance(site, out) {}
+        self.exchange.poll(site, out);
+        matches!(self.stage, Stage::Resting).then(|| std::mem::take(&mut self.was_interrupted))
+    }
+
+    fn next_work(&self) -> Time {
+        match self.stage {
+            Stage::Resting if self.is_resumed => self.rests_until,
+            Stage::Resting => self.due.max(self.rests_until),
+            _ if self.has_work || self.exchange.is_ready() => self.rests_until,
+            _ => Time::NEVER,
+        }
+    }
+
+    /// Returns whether to go straight on with the next stage.
+    fn advance(&mut self, site: &mut Site, out: &mut Outbox) -> bool {
+        let (now, pace, map) = (site.now, site.pace(), site.gateway.map().clone());
+        let (leader, mut step) = site.leader(self.host).expect("the host is led here");
+        self.stage = match &mut self.stage {
+            Stage::Resting => {
+                (self.began, self.due, self.periods) = (now, now + pace.0, self.periods + 1);
+                self.absentees.retain(|_, (_, period)| *period + 1 >= self.periods);
+                (self.exchange, self.is_resumed) = (Exchange::default(), false);
+                if !step.speculative.state().exports().is_empty() {
+                    leader.participant().log_time(&mut step);
+                    expired_exports(step.speculative.state())
+                        .for_each(|it| step.speculative.mutation(it));
+                }
+                if step.speculative.state().heap().references().has_fresh_suspects() {
+                    step.speculative.mutation(Mutation::Suspects(Suspicion::Examine));
+                }
+                let (state, condemned) =
+                    (step.speculative.state(), std::mem::take(&mut self.condemned));
+                let gateways = self.choose_gateways(state, &condemned);
+                let holders = state.holders().values().filter(|it| gateways.contains(&it.node));
+                let suspects = state.heap().references().examined().clone();
+                let (hosts, turn) =
+                    (suspects.hosts(), Turn { host: self.host, period: self.periods as usize });
+                let roots =
+                    RootSet::ask(holders, &hosts, suspects, (map, turn), &mut self.exchange);
+                Stage::AskingGateways(Box::new(roots), condemned)
+            }
+            Stage::AskingGateways(roots, condemned) => {
+                if let Some(response) = self.exchange.take() {
+                    roots.handle(response, &mut self.exchange);
+                    return true;
+                }
+                if !self.exchange.is_idle() {
+                    return false;
+                }
+                let (roots, condemned) = (std::mem::take(roots), std::mem::take(condemned));
+                let ended = self.note_holders(&roots, &condemned, step.speculative.state());
+                leader.participant().retire(&ended, &mut step);
+                let heap = step.speculative.state().heap().clone();
+                let suspects = heap.references().examined().clone();
+                let RootSet { live, witnesses, .. } = *roots;
+                self.witnesses = witnesses;
+                let seed = move |var| {
+                    let is_doubtful = !live.contains(var) || heap.is_dormant(var);
+                    is_doubtful.then(|| (var, heap.references().is_cycle_suspect(var)))
+                };
+                let seeds = Box::new(suspects.clone().into_vars().map(seed));
+                // The number differs from that of any collection under an earlier leader.
+                let id =
+                    (self.host, (out.next_id().0 << 32) + (self.periods & u64::from(u32::MAX)));
+                let mut collection = Collection::new(id, map, suspects, seeds, self.budget);
+                collection.is_hurried = now < self.hurried_until;
+                Stage::Collecting(Box::new(collection))
+            }
+            Stage::Collecting(collection) => {
+                let mark_for = |absentee| {
+                    let (since, period) = self.absentees.entry(absentee).or_insert((now, 0));
+                    *period = self.periods;
+                    if now - *since >= pace.absence() { Mark::PossiblyLive } else { Mark::Unsure }
+                };
+                self.has_work = collection.work(&mut self.exchange, mark_for);
+                let rest = collection.cleared.len().saturating_sub(CLEARED_AT_ONCE);
+                if !collection.cleared.is_empty() {
+                    let cleared = collection.cleared.split_off(rest);
+                    step.speculative.mutation(Mutation::Suspects(Suspicion::Clear(cleared)));
+                }
+                self.has_work |= rest > 0;
+                if self.has_work || !collection.is_done() {
+                    return false;
+                }
+                let done = std::mem::replace(&mut self.stage, Stage::Resting);
+                if let Stage::Collecting(collection) = done {
+                    self.learn_from(&collection, pace, now);
+                    if collection.scope > 0 {
+                        out.dispose(collection);
+                    }
+                }
+                self.orphans.review(step.speculative.state(), &mut self.exchange);
+                Stage::ReviewingOutcomes
+            }
+            stage @ (Stage::ReviewingOutcomes | Stage::AskingEveryHost) => {
+                std::iter::from_fn(|| self.exchange.take()).for_each(|it| self.orphans.handle(it));
+                if !self.exchange.is_idle() {
+                    return false;
+                }
+                if let Stage::ReviewingOutcomes = stage {
+                    self.orphans.ask_every_host(&map, &mut self.exchange);
+                    Stage::AskingEveryHost
+                } else {
+                    self.orphans.settle(now);
+                    if !leader.pause().stops_forgetting(now) {
+                        self.orphans.forget(self.retention, pace, now, step.speculative);
+                    }
+                    self.due = self.due.max(now + pace.retry());
+                    Stage::Resting
+                }
+            }
+        };
+        !matches!(self.stage, Stage::Resting)
+    }
+
+    /// The gateways to ask in this period. With few, it is all of them.
+    fn choose_gateways(&mut self, state: &State, condemned: &BTreeSet<String>) -> BTreeSet<NodeId> {
+        let all: BTreeSet<_> = state.holders().values().map(|holder| holder.node).collect();
+        let (before, after): (Vec<_>, Vec<_>) =
+            all.iter().partition(|&&it| it <= self.last_routine);
+        let routine = Vec::from_iter(after.into_iter().chain(before).take(ROUTINE_GATEWAYS));
+        self.last_routine = routine.last().copied().unwrap_or_default();
+        let is_doubtful = |holder: &&Holder| {
+            self.unheard.contains_key(&holder.session)
+                || condemned.contains(&holder.process.machine)
+        };
+        let doubtful = state.holders().values().filter(is_doubtful).map(|holder| holder.node);
+        let witnesses = self.witnesses.iter().copied().chain([NodeId(self.host.0)]);
+        routine.into_iter().chain(doubtful).chain(witnesses).collect()
+    }
+
+    /// Notes which of the enrolled connections are unheard. Returns the sessions that have ended.
+    fn note_holders(
+        &mut self,
+        roots: &RootSet,
+        condemned: &BTreeSet<String>,
+        state: &State,
+    ) -> Vec<SessionId> {
+        let mut ended = Vec::new();
+        self.unheard.clear();
+        for holder in state.holders().values() {
+            match roots.status(holder) {
+                None | Some(Status::Heard) => {}
+                Some(Status::Ended) => ended.push(holder.session),
+                Some(_) if condemned.contains(&holder.process.machine) => {
+                    ended.push(holder.session)
+                }
+                Some(_) => drop(self.unheard.insert(holder.session, holder.clone())),
+            }
+        }
+        ended
+    }
+
+    /// Sizes and times the next collection.
+    fn learn_from(&mut self, collection: &Collection, pace: Pace, now: Time) {
+        let took = now - self.began;
+        self.witnesses.extend(&collection.roots.witnesses);
+        self.was_interrupted = collection.is_interrupted;
+        let Collection { scope, dead, is_partial, is_interrupted, .. } = *collection;
+        self.budget = match (is_interrupted, is_partial) {
+            // A collection that is too large to fit between two failures gives way to smaller ones.
+            (true, _) => MIN_BUDGET.max(scope / 2),
+            (_, true) if dead >= scope / 2 => USUAL_BUDGET.min(self.budget * 2),
+            _ => USUAL_BUDGET.max(scope * 4),
+        };
+        if is_partial || is_interrupted {
+            self.hurried_until = now + pace.0;
+        }
+        let for_traffic = pace.0 * collection.parties() as u32 / PARTIES_PER_PERIOD;
+        let for_work = if scope > USUAL_BUDGET { took * 2 } else { Duration::ZERO };
+        let is_spoilt = now < self.hurried_until && collection.lost_hosts().next().is_some();
+        self.due = match is_partial || is_spoilt {
+            true => now + for_traffic.min(pace.0),
+            false => self.due.max(now + for_traffic.max(for_work).min(pace.longest_rest())),
+        };
+        let (took_ms, absent_hosts) = (took.as_millis() as u64, collection.lost_hosts().collect());
+        self.progress = Some(Progress { took_ms, absent_hosts, ..Progress::default() });
+    }
+}
+
+fn expired_exports(state: &State) -> impl Iterator<Item = Mutation> + use<> {
+    let (exports, led_ms) = (state.exports().clone(), state.led_ms());
+    exports
+        .into_iter()
+        .filter(move |(_, until)| *until < led_ms)
+        .map(|it| Mutation::Export(it.0, None))
+}

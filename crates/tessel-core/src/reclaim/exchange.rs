@@ -1,0 +1,160 @@
+//! Sending requests to hosts and gateways, a few at a time.
+//!
+//! A request goes first to the node where its party should be. If that node cannot serve it, or the
+//! link breaks, or no reply comes for a long time, it goes to another node, which passes it on. It
+//! fails when a few have been tried. Nothing is repeated after that: the next collection starts afresh.
+//!
+//! These requests come after the workers' calls. While the gateway's budget is spent, one is outstanding, and
+//! it may take longer. So garbage collection has a small share under any load, and adds little to it.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tessel_wire::reclaim::{Body, Party, Reply, Request};
+use tessel_wire::{ClusterMap, NodeId, RequestId};
+
+use super::{Outbox, Site};
+use crate::{Time, timing};
+
+/// The most requests that are outstanding.
+const WINDOW: usize = 8;
+/// How many other nodes are tried when a gateway cannot be reached.
+const DETOURS: usize = 2;
+
+/// A request, and its reply unless it failed.
+pub type Response = (Party, Request, Option<Reply>);
+
+#[derive(Default)]
+pub struct Exchange {
+    waiting: VecDeque<(Party, Request)>,
+    sent: BTreeMap<RequestId, Call>,
+    /// The calls that are to go to their next node.
+    bounced: Vec<Call>,
+    responses: VecDeque<Response>,
+    /// The node that worked for each party whose first node did not.
+    detours: BTreeMap<Party, NodeId>,
+}
+
+struct Call {
+    party: Party,
+    request: Request,
+    /// The nodes to try, of which `tried` have been.
+    route: Vec<NodeId>,
+    tried: usize,
+    /// When it will go to its next node, and how far overload can put that off.
+    deadline: Time,
+    last_deadline: Time,
+}
+
+impl Exchange {
+    pub fn ask(&mut self, party: Party, request: Request) {
+        self.waiting.push_back((party, request));
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.waiting.len() + self.sent.len() + self.bounced.len() < WINDOW
+    }
+
+    /// Whether every request has had its response taken.
+    pub fn is_idle(&self) -> bool {
+        self.waiting.is_empty()
+            && self.sent.is_empty()
+            && self.bounced.is_empty()
+            && !self.is_ready()
+    }
+
+    pub fn is_ready(&self) -> bool {
+        !self.responses.is_empty()
+    }
+
+    pub fn take(&mut self) -> Option<Response> {
+        self.responses.pop_front()
+    }
+
+    pub fn awaits(&self, id: RequestId) -> bool {
+        self.sent.contains_key(&id)
+    }
+
+    pub fn handle(&mut self, id: RequestId, reply: Option<Reply>) {
+        let Some(call) = self.sent.remove(&id) else { return };
+        if reply.is_none() {
+            return self.bounced.push(call);
+        }
+        if call.tried > 1 {
+            self.detours.insert(call.party, call.node());
+        }
+        self.responses.push_back((call.party, call.request, reply));
+    }
+
+    pub fn handle_broken_link(&mut self, peer: NodeId) {
+        let broken = self.sent.extract_if(.., |_, call| call.node() == peer);
+        self.bounced.extend(broken.map(|(_, call)| call));
+    }
+
+    pub fn poll(&mut self, site: &Site, out: &mut Outbox) {
+        if self.is_idle() {
+            return;
+        }
+        let (map, pace, now) = (site.gateway.map(), site.pace(), site.now);
+        let window = if site.gateway.has_spare_budget() { WINDOW } else { 1 };
+        for call in self.sent.values_mut().filter(|_| window < WINDOW) {
+            call.deadline = call.last_deadline.min(now + pace.reply_timeout());
+        }
+        let late = self.sent.extract_if(.., |_, call| call.deadline <= now);
+        self.bounced.extend(late.map(|(_, call)| call));
+        while let Some(mut call) = self.bounced.pop().or_else(|| self.start(window, map, out.me)) {
+            if call.tried == call.route.len() {
+                self.responses.push_back((call.party, call.request, None));
+                continue;
+            }
+            (call.tried, call.deadline) = (call.tried + 1, now + pace.reply_timeout());
+            call.last_deadline = now + timing::COLLECTOR_LONG_TIMEOUT;
+            let id = out.next_id();
+            out.send(call.node(), id, Body::Request(call.party, Box::new(call.request.clone())));
+            self.sent.insert(id, call);
+        }
+    }
+
+    pub fn next_timer(&self) -> Time {
+        self.sent.values().map(|call| call.deadline).fold(Time::NEVER, Time::min)
+    }
+
+    fn start(&mut self, window: usize, map: &ClusterMap, me: NodeId) -> Option<Call> {
+        let (party, request) = self.waiting.pop_front_if(|_| self.sent.len() < window)?;
+        let mut route = route(party, map, me);
+        route.sort_by_key(|node| self.detours.get(&party) != Some(node));
+        Some(Call {
+            party,
+            request,
+            route,
+            tried: 0,
+            deadline: Time::NEVER,
+            last_deadline: Time::NEVER,
+        })
+    }
+}
+
+impl Call {
+    fn node(&self) -> NodeId {
+        self.route[self.tried - 1]
+    }
+}
+
+/// A host's replicas know its leader, and any node knows where a gateway is.
+fn route(party: Party, map: &ClusterMap, me: NodeId) -> Vec<NodeId> {
+    let mut route = Vec::new();
+    match party {
+        Party::Host(host) => {
+            route.extend(map.hosts.get(&host).into_iter().flatten());
+            let moving = map.moves.get(&host).into_iter().flat_map(|it| &it.visited);
+            route.extend(Vec::from_iter(moving.filter(|node| !route.contains(*node))));
+        }
+        Party::Gateway(node) if map.has_dismissed(node) => {}
+        Party::Gateway(node) => {
+            let others = map.members.range(node..).chain(map.members.range(..node));
+            let others = others.map(|(&other, _)| other).filter(|&it| it != node && it != me);
+            route.extend([node].into_iter().chain(others.take(DETOURS)));
+        }
+    }
+    route.retain(|&node| !map.has_dismissed(node));
+    route
+}

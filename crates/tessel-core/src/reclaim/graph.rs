@@ -1,0 +1,223 @@
+//! The subgraph that one collection has read, and the marking of it.
+//!
+//! A variable is *in scope* once a suspect is known to lead to it. The references to it that are left
+//! over when the edges within the scope are taken from its counts come from outside. Any scope is safe,
+//! since a smaller one only leaves more references outside.
+
+use std::collections::BTreeMap;
+
+use indexmap::IndexSet;
+use rustc_hash::FxBuildHasher;
+use smallvec::SmallVec;
+use tessel_wire::reclaim::{Counts, Description, Residence};
+use tessel_wire::{HostId, Timestamp, VarId};
+
+use crate::rules::Rule;
+
+/// A vertex's place in its graph.
+pub type Index = u32;
+
+/// The best reason that has been found to keep a variable. Marking passes it along every edge.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Mark {
+    Garbage,
+    /// Only a worker or a host that has long been silent may reach it, so it belongs on disk.
+    PossiblyLive,
+    /// It was used during the collection, or whoever may reach it has only just gone silent.
+    Unsure,
+    /// A worker that is heard holds it.
+    Held,
+    /// A name, or a variable in memory that is outside the scope, refers to it.
+    Stored,
+}
+
+pub struct Vertex {
+    pub var: VarId,
+    /// Nothing until its host has described it.
+    pub residence: Option<Residence>,
+    pub born: Timestamp,
+    /// The hosts that may refer to it, as a place in [`Graph::host_lists`].
+    hosts: u32,
+    pub edges: SmallVec<[Index; 2]>,
+    /// The references to it that have been counted and not yet accounted for.
+    in_memory: i32,
+    spilled: i32,
+    pub is_named: bool,
+    /// Whether a variable in memory refers to it, be that in scope or not.
+    is_referred_to: bool,
+    pub is_suspect: bool,
+    /// Whether it is a cycle suspect, or has been reached by an edge.
+    pub may_be_in_cycle: bool,
+    /// Whether its edges were left unfollowed because it [is harmless](Self::is_harmless).
+    pub is_skipped: bool,
+    pub is_in_scope: bool,
+    pub mark: Mark,
+}
+
+#[derive(Default)]
+pub struct Graph {
+    /// A hash table would stop the node each time that it grew.
+    indexes: BTreeMap<VarId, Index>,
+    pub vertices: Vec<Vertex>,
+    host_lists: IndexSet<Vec<HostId>, FxBuildHasher>,
+    /// The vertices whose marks have yet to be passed along, each with the next edge to follow.
+    unscanned: Vec<(Index, usize)>,
+}
+
+impl Vertex {
+    /// Whether it is in scope and exists.
+    pub fn is_candidate(&self) -> bool {
+        self.is_in_scope && self.residence.is_some_and(|it| it != Residence::Gone)
+    }
+
+    /// Whether it is a suspect only for being new, and something refers to it. If it is garbage, then
+    /// so is its referrer, and some other suspect leads to both.
+    pub fn is_harmless(&self) -> bool {
+        let is_new = self.residence == Some(Residence::Live) && self.born != Timestamp::NEVER;
+        is_new && self.is_referred_to && !self.may_be_in_cycle
+    }
+
+    pub fn count(&mut self, counts: Counts) {
+        let add = |sum: i32, count: u64| sum.saturating_add(count.try_into().unwrap_or(i32::MAX));
+        self.is_named |= counts.named > 0;
+        self.is_referred_to |= counts.in_memory > 0;
+        self.in_memory = add(self.in_memory, counts.in_memory);
+        self.spilled = add(self.spilled, counts.spilled);
+    }
+
+    /// What the references from outside the scope make it, once every edge has been discounted.
+    pub fn outside_mark(&self) -> Mark {
+        match self {
+            Self { is_named: true, .. } | Self { in_memory: 1.., .. } => Mark::Stored,
+            Self { spilled: 1.., .. } => Mark::PossiblyLive,
+            _ => Mark::Garbage,
+        }
+    }
+}
+
+impl Graph {
+    /// Adds a vertex for `var` if there is none.
+    pub fn find_or_add(&mut self, var: VarId) -> Index {
+        *self.indexes.entry(var).or_insert_with(|| {
+            self.vertices.push(Vertex {
+                var,
+                residence: None,
+                born: Timestamp::NEVER,
+                hosts: 0,
+                edges: SmallVec::new(),
+                in_memory: 0,
+                spilled: 0,
+                is_named: false,
+                is_referred_to: false,
+                is_suspect: false,
+                may_be_in_cycle: false,
+                is_skipped: false,
+                is_in_scope: false,
+                mark: Mark::Garbage,
+            });
+            (self.vertices.len() - 1) as Index
+        })
+    }
+
+    /// Takes in the first page of a variable. `all_hosts` may refer to one that has no list.
+    pub fn describe(&mut self, index: Index, it: Description, all_hosts: &[HostId]) {
+        let mut hosts = it.referrers;
+        if it.born == Timestamp::NEVER && Rule::UnlistedAsksEveryHost.kept() {
+            hosts.extend(all_hosts.iter().filter(|_| it.residence != Residence::Gone));
+        }
+        hosts.push(it.var.host);
+        hosts.sort_unstable();
+        hosts.dedup();
+        let hosts = self.host_lists.insert_full(hosts).0 as u32;
+        let vertex = &mut self[index];
+        (vertex.residence, vertex.born, vertex.hosts) = (Some(it.residence), it.born, hosts);
+        vertex.count(it.counts);
+        self.add_edges(index, &it.refs);
+    }
+
+    pub fn add_edges(&mut self, from: Index, refs: &[VarId]) {
+        for &var in refs {
+            let to = self.find_or_add(var);
+            self[from].edges.push(to);
+        }
+    }
+
+    /// The hosts that may store a reference to a described vertex, or have shown one to a worker.
+    pub fn hosts(&self, index: Index) -> &[HostId] {
+        &self.host_lists[self[index].hosts as usize]
+    }
+
+    /// Takes a vertex's edges from the counts of their targets. Returns how much work that was.
+    pub fn discount_edges(&mut self, from: Index) -> usize {
+        let Vertex { var, residence, .. } = self[from];
+        let edges = if self[from].is_candidate() { self[from].edges.len() } else { 0 };
+        for edge in 0..edges {
+            let to = self[from].edges[edge];
+            // A faulty worker can store a reference unlisted. That must not cancel a counted one.
+            let is_counted = || self.hosts(to).binary_search(&var.host).is_ok();
+            if self[to].is_candidate() && (is_counted() || !Rule::OnlyCountedRefsCancel.kept()) {
+                let Vertex { in_memory, spilled, .. } = &mut self[to];
+                *if residence == Some(Residence::Dormant) { spilled } else { in_memory } -= 1;
+            }
+        }
+        1 + edges
+    }
+
+    /// Gives a vertex at least this mark. [`Self::propagate`] then passes it on.
+    pub fn raise(&mut self, index: Index, mark: Mark) {
+        if self[index].mark < mark && self[index].is_candidate() {
+            self[index].mark = mark;
+            self.unscanned.push((index, 0));
+        }
+    }
+
+    /// Follows one edge from a vertex whose mark has risen. Returns false if there is none left.
+    pub fn propagate(&mut self) -> bool {
+        let Some((from, edge)) = self.unscanned.pop() else { return false };
+        if let Some(&to) = self[from].edges.get(edge) {
+            if edge + 1 < self[from].edges.len() {
+                self.unscanned.push((from, edge + 1));
+            }
+            self.raise(to, self[from].mark);
+        }
+        true
+    }
+}
+
+impl std::ops::Index<Index> for Graph {
+    type Output = Vertex;
+
+    fn index(&self, index: Index) -> &Vertex {
+        &self.vertices[index as usize]
+    }
+}
+
+impl std::ops::IndexMut<Index> for Graph {
+    fn index_mut(&mut self, index: Index) -> &mut Vertex {
+        &mut self.vertices[index as usize]
+    }
+}
+
+/// A faulty worker has stored a reference on host 3 without listing it. Host 2 has the counted one.
+#[test]
+fn only_counted_refs_cancel() {
+    let var = |host| VarId { host: HostId(host), maker: 1, serial: 1 };
+    let mark_of_target = || {
+        let mut graph = Graph::default();
+        let [target, _] = [(1, vec![HostId(2)], vec![]), (3, vec![], vec![var(1)])].map(|it| {
+            let (var, referrers, refs, born) = (var(it.0), it.1, it.2, Timestamp(1));
+            let (index, residence, counts) =
+                (graph.find_or_add(var), Residence::Live, Counts::default());
+            let it =
+                Description { var, residence, born, referrers, counts, refs, first: 0, next: None };
+            graph.describe(index, it, &[]);
+            graph[index].is_in_scope = true;
+            index
+        });
+        graph[target].count(Counts { in_memory: 1, ..Counts::default() });
+        (0..2).for_each(|index| _ = graph.discount_edges(index));
+        graph[target].outside_mark()
+    };
+    assert_eq!(mark_of_target(), Mark::Stored);
+    assert_eq!(Rule::OnlyCountedRefsCancel.broken_in(mark_of_target), Mark::Garbage);
+}

@@ -1,0 +1,247 @@
+//! A host's answers to collections, its own among them.
+//!
+//! - All that one collection reads of the host comes from one snapshot, and the barrier is open from
+//!   the moment that the snapshot is taken.
+//! - A validation is answered only once a mutation made with it is durable. That proves that the
+//!   snapshot is committed, and that no other leader has accepted anything that the barrier lacks.
+//! - Each request is a bounded amount of work, since commits wait meanwhile.
+
+use std::collections::BTreeMap;
+
+use imbl::OrdMap;
+use tessel_wire::log::Mutation;
+use tessel_wire::reclaim::{
+    CollectionId, Counts, Description, Examined, Missing, Questions, Reply, Request, Sweep,
+    Validated,
+};
+use tessel_wire::{
+    ClusterMap, Content, HostId, NodeId, RequestId, SessionId, Timestamp, VarId, frame,
+};
+
+use super::{Outbox, Site, outcomes};
+use crate::Time;
+use crate::host::{Leader, Step, wake_dormant};
+use crate::rules::Rule;
+use crate::state::{Heap, Position, State, VarSet};
+
+/// A reply takes no more descriptions once it has this many references.
+const MAX_REFS: usize = 4096;
+/// The most steps of a scan that one description takes. A page with no references is a step.
+const MAX_STEPS: usize = 16;
+
+/// Where a reply is to go.
+#[derive(Clone, Copy)]
+pub struct Caller {
+    pub via: NodeId,
+    pub origin: NodeId,
+    pub id: RequestId,
+}
+
+#[derive(Default)]
+pub struct Server {
+    /// At most one for each host's collector.
+    snapshots: BTreeMap<HostId, Snapshot>,
+    /// The replies that wait for the log, in its order.
+    replies: Vec<(Position, Caller, Reply)>,
+}
+
+struct Snapshot {
+    id: RequestId,
+    collection: CollectionId,
+    heap: Heap,
+    exports: OrdMap<VarId, u64>,
+    expires: Time,
+}
+
+impl Server {
+    pub fn handle(
+        &mut self,
+        host: HostId,
+        caller: Caller,
+        request: Request,
+        site: &mut Site,
+        out: &mut Outbox,
+    ) {
+        let expires = site.now + site.pace().expiry();
+        let Some((leader, step)) = &mut site.leader(host) else { return out.reply(caller, None) };
+        let reply = match request {
+            Request::Examine(collection, questions) => {
+                let snapshot = self.snapshot(collection, caller.id, leader, step, out);
+                snapshot.expires = expires;
+                let enrolled = questions.is_first.then(|| leader.participant().enrolled(step));
+                let examined = Examined { enrolled, ..snapshot.answer(&questions) };
+                return out.reply(caller, Some(Reply::Examined(examined)));
+            }
+            Request::Validate(collection, Missing { ended, silent }) => {
+                leader.participant().retire(&ended, step);
+                match self.validate(host, collection, &silent, leader, step, out) {
+                    reply if !Rule::ValidationProvesLead.kept() => return out.reply(caller, reply),
+                    reply => reply,
+                }
+            }
+            Request::Sweep(sweep) => {
+                carry_out(sweep, leader, step);
+                Some(Reply::Done)
+            }
+            Request::Enrol(all) => {
+                for (holder, adopted) in all {
+                    leader.participant().enrol(&holder, &adopted, step);
+                }
+                Some(Reply::Done)
+            }
+            Request::Sessions(sessions) => {
+                let (asked, state) = (sessions.len(), step.speculative.state());
+                let (needed, epoch) = (outcomes::needed(sessions, state), epoch(host, state));
+                // Only the word that a session is not needed has to come from the true leader.
+                if needed.len() < asked {
+                    leader.participant().log_time(step);
+                }
+                Some(Reply::Sessions(needed, epoch))
+            }
+            Request::Roots(..) => None,
+        };
+        match reply {
+            Some(reply) => self.replies.push((step.speculative.head(), caller, reply)),
+            None => out.reply(caller, None),
+        }
+    }
+
+    pub fn poll(&mut self, host: HostId, site: &mut Site, out: &mut Outbox) {
+        let now = site.now;
+        if self.replies.is_empty() && now < self.next_timer() {
+            return;
+        }
+        let pace = site.pace();
+        let Some((leader, step)) = site.leader(host) else {
+            self.snapshots.values_mut().for_each(|it| it.expires = now + pace.retry());
+            return self.refuse_all(out);
+        };
+        // A collection that loads variables goes no faster than the disk reads them.
+        let is_ready = |(position, _, reply): &mut (Position, Caller, Reply)| {
+            *position <= step.speculative.durable()
+                && !(*reply == Reply::Done && step.speculative.awaits_fetch())
+        };
+        for (_, caller, reply) in self.replies.extract_if(.., is_ready) {
+            out.reply(caller, Some(reply));
+        }
+        for (_, snapshot) in self.snapshots.extract_if(.., |_, it| it.expires <= now) {
+            snapshot.end(leader, out);
+        }
+    }
+
+    pub fn next_timer(&self) -> Time {
+        self.snapshots.values().map(|snapshot| snapshot.expires).fold(Time::NEVER, Time::min)
+    }
+
+    pub fn refuse_all(&mut self, out: &mut Outbox) {
+        self.replies.drain(..).for_each(|(_, caller, _)| out.reply(caller, None));
+    }
+
+    /// The collection's snapshot, which is taken now and named `id` if there is none.
+    fn snapshot(
+        &mut self,
+        collection: CollectionId,
+        id: RequestId,
+        leader: &mut Leader,
+        step: &Step,
+        out: &mut Outbox,
+    ) -> &mut Snapshot {
+        if self.snapshots.get(&collection.0).is_some_and(|it| it.collection != collection) {
+            self.snapshots.remove(&collection.0).and_then(|stale| stale.end(leader, out));
+        }
+        self.snapshots.entry(collection.0).or_insert_with(|| {
+            leader.participant().open_barrier(id);
+            let state = step.speculative.state();
+            let (heap, exports) = (state.heap().clone(), state.exports().clone());
+            Snapshot { id, collection, heap, exports, expires: Time::NEVER }
+        })
+    }
+
+    fn validate(
+        &mut self,
+        host: HostId,
+        collection: CollectionId,
+        silent: &[SessionId],
+        leader: &mut Leader,
+        step: &mut Step,
+        out: &mut Outbox,
+    ) -> Option<Reply> {
+        self.snapshots.get(&collection.0).filter(|it| it.collection == collection)?;
+        let snapshot = self.snapshots.remove(&collection.0)?;
+        leader.participant().revoke_unreported(snapshot.id, silent, step);
+        let (id, used) = (snapshot.id, VarSet::from_iter(snapshot.end(leader, out)?));
+        let clock = leader.participant().log_time(step);
+        let (used, epoch) = (used.blocks(..).collect(), epoch(host, step.speculative.state()));
+        Some(Reply::Validated(Validated { snapshot: id, used, clock, epoch }))
+    }
+}
+
+impl Snapshot {
+    /// Returns the variables that were used meanwhile.
+    fn end(self, leader: &mut Leader, out: &mut Outbox) -> Option<Vec<VarId>> {
+        let used = leader.participant().close_barrier(self.id);
+        out.dispose(self);
+        used
+    }
+
+    fn answer(&self, questions: &Questions) -> Examined {
+        let counts = questions.count.iter().map(|&var| self.counts(var)).collect();
+        let mut reply = Examined { snapshot: self.id, counts, ..Examined::default() };
+        let asked = questions.describe.iter().copied();
+        let (count, higher) = (questions.prefetch.unsigned_abs() as usize, questions.prefetch > 0);
+        let neighbours = asked.clone().flat_map(|(var, _)| {
+            self.heap.neighbours(var, higher).take(count).map(|neighbour| (neighbour, 0))
+        });
+        let mut refs = 0;
+        for (var, first) in asked.chain(neighbours) {
+            let description = self.describe(var, first);
+            refs += description.refs.len();
+            reply.descriptions.push(description);
+            if refs >= MAX_REFS {
+                break;
+            }
+        }
+        reply
+    }
+
+    fn describe(&self, var: VarId, first: u64) -> Description {
+        let (residence, born) = self.heap.birth(var);
+        let (mut refs, mut next) = (Vec::new(), Some(first).filter(|_| !var.is_inborn()));
+        for _ in 0..MAX_STEPS {
+            let Some(from) = next.filter(|_| refs.len() < MAX_REFS) else { break };
+            next = self.heap.scan(var, from, |found| refs.extend(found));
+        }
+        let (referrers, counts) =
+            (self.heap.references().referrers(var).collect(), self.counts(var));
+        Description { var, residence, born, referrers, counts, refs, first, next }
+    }
+
+    fn counts(&self, var: VarId) -> Counts {
+        let counts = self.heap.references().counts(var);
+        let is_root = var.is_inborn() || self.exports.contains_key(&var);
+        Counts { named: counts.named + u64::from(is_root), ..counts }
+    }
+}
+
+fn carry_out(sweep: Sweep, leader: &mut Leader, step: &mut Step) {
+    // A commit that is bound to abort can use garbage. It must find it there until it has.
+    let in_doubt = leader.participant().in_doubt();
+    let spare = |vars: Vec<VarId>| vars.into_iter().filter(|var| !in_doubt.contains(var)).collect();
+    match sweep {
+        Sweep::Free(vars, clock) => leader.free(spare(vars), clock.min(Timestamp::LIMIT), step),
+        Sweep::Spill(vars) => step.speculative.mutation(Mutation::Sleep(spare(vars))),
+        Sweep::Load(vars) => _ = wake_dormant(vars.into_iter(), step),
+        // It is for the host's collector.
+        Sweep::Resume => {}
+    }
+}
+
+/// The epoch of the map in the directory itself, which any node's own map may lag.
+fn epoch(host: HostId, state: &State) -> u64 {
+    match state.cell(ClusterMap::KEY).map(|cell| &cell.content) {
+        Some(Content::Value(value)) if host == HostId::DIRECTORY => {
+            frame::decode::<ClusterMap>(value.bytes()).map_or(0, |map| map.epoch)
+        }
+        _ => 0,
+    }
+}

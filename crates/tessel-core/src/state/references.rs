@@ -1,0 +1,229 @@
+//! What a host knows of references, for [garbage collection](crate::reclaim).
+//!
+//! - The counts are exactly the references that the host's variables hold, to any host's variables.
+//!   They follow from the variables, so they are not logged.
+//! - The list of a variable's referrers only grows, until the variable is deleted.
+//! - A variable becomes a suspect when it is created. It becomes a *cycle suspect* when a reference to
+//!   it is removed, or is added in a way that could close a cycle. What a new variable holds from the
+//!   start can close one only if it refers to a variable that was made after it.
+//! - Taking a mutation back never removes a suspect, so replicas may differ in having extra ones.
+
+use std::iter::{from_fn, once};
+
+use imbl::OrdMap;
+use tessel_wire::log::{Mutation, Suspicion};
+use tessel_wire::reclaim::Counts;
+use tessel_wire::{Block, HostId, VarId};
+
+use super::VarSet;
+
+/// How many variables one mutation of a snapshot names.
+const MUTATION_LEN: usize = 4096;
+
+/// Where a reference is stored.
+#[derive(Clone, Copy)]
+pub enum Source {
+    /// In one of the two variables that a host is born with, which are roots.
+    Name,
+    Memory,
+    Disk,
+}
+
+impl Source {
+    /// For a reference that is stored in `var`, which is in memory.
+    pub fn of(var: VarId) -> Self {
+        if var.is_inborn() { Self::Name } else { Self::Memory }
+    }
+}
+
+/// See the [module](self).
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct References {
+    /// One for each [`Source`].
+    counts: [Multiset; 3],
+    /// For each block of this host's variables and each other host, the variables it has referred to.
+    referrers: OrdMap<(Block, HostId), u64>,
+    suspects: Suspects,
+}
+
+/// Most variables are referred to once, and then take only a bit.
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Multiset {
+    members: VarSet,
+    repeats: OrdMap<VarId, u64>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Suspects {
+    /// Those that were suspects when the last collection began.
+    examined: VarSet,
+    /// Those that have become suspects since.
+    fresh: VarSet,
+    /// Those of either kind that are cycle suspects.
+    cyclic: VarSet,
+}
+
+impl PartialEq for Suspects {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl References {
+    /// The references that this host has to `var`.
+    pub fn counts(&self, var: VarId) -> Counts {
+        let [named, in_memory, spilled] = self.counts.each_ref().map(|counts| counts.get(var));
+        Counts { named, in_memory, spilled }
+    }
+
+    /// The other hosts that have ever stored a reference to `var`.
+    pub fn referrers(&self, var: VarId) -> impl Iterator<Item = HostId> {
+        let (block, bit) = Block::of(var);
+        let listed = self.referrers.range((block, HostId(0))..=(block, HostId(u32::MAX)));
+        listed.filter(move |(_, bitmap)| *bitmap & bit != 0).map(|((_, host), _)| *host)
+    }
+
+    /// The variables that were suspects at the last [`Suspicion::Examine`], and still are.
+    pub(crate) fn examined(&self) -> &VarSet {
+        &self.suspects.examined
+    }
+
+    /// Whether all that a suspect leads to must be examined, even if something refers to the suspect.
+    pub(crate) fn is_cycle_suspect(&self, var: VarId) -> bool {
+        self.suspects.cyclic.contains(var)
+    }
+
+    /// Whether any variable has become a suspect since then.
+    pub fn has_fresh_suspects(&self) -> bool {
+        self.suspects.fresh.len() > 0
+    }
+
+    /// Counts a change to one value of `var`.
+    #[inline]
+    pub(super) fn replace(&mut self, var: VarId, old: &[VarId], new: &[VarId]) {
+        if old != new {
+            self.add(Source::of(var), new, |_| true);
+            self.remove(Source::of(var), old);
+        }
+    }
+
+    /// Counts the references that `var` holds as it enters the heap.
+    pub(super) fn add_initial(&mut self, var: VarId, source: Source, refs: &[VarId]) {
+        // A worker's numbering of variables carries over from the serial number into the maker.
+        let is_later = |to: VarId| match to.maker.wrapping_sub(var.maker) {
+            0 => to.serial >= var.serial,
+            later => later == 1,
+        };
+        self.add(source, refs, is_later);
+    }
+
+    fn add(&mut self, source: Source, refs: &[VarId], may_close_cycle: impl Fn(VarId) -> bool) {
+        for &var in refs {
+            self.counts[source as usize].insert(var);
+            if may_close_cycle(var) {
+                self.suspect_cycle(var);
+            }
+        }
+    }
+
+    pub(super) fn remove(&mut self, source: Source, refs: &[VarId]) {
+        for &var in refs {
+            self.counts[source as usize].remove(var);
+            self.suspect_cycle(var);
+        }
+    }
+
+    pub(super) fn suspect(&mut self, var: VarId) {
+        self.suspects.fresh.insert(var);
+    }
+
+    pub(super) fn suspect_cycle(&mut self, var: VarId) {
+        self.suspect(var);
+        self.suspects.cyclic.insert(var);
+    }
+
+    /// Lists `host` as a referrer of `var`, or unlists it. Returns whether that changed anything.
+    pub(super) fn set_referrer(&mut self, var: VarId, host: HostId, is_listed: bool) -> bool {
+        let (block, bit) = Block::of(var);
+        let bitmap = self.referrers.entry((block, host)).or_default();
+        let old = std::mem::replace(bitmap, if is_listed { *bitmap | bit } else { *bitmap & !bit });
+        if *bitmap == 0 {
+            self.referrers.remove(&(block, host));
+        }
+        (old & bit != 0) != is_listed
+    }
+
+    /// Forgets a variable that has been deleted. Adds the referrers that it had to `unlisted`.
+    pub(super) fn forget(&mut self, var: VarId, unlisted: &mut Vec<(VarId, HostId)>) {
+        let first = unlisted.len();
+        unlisted.extend(self.referrers(var).map(|host| (var, host)));
+        unlisted[first..].iter().for_each(|&(_, host)| _ = self.set_referrer(var, host, false));
+        self.suspects.examined.remove(var);
+        self.suspects.fresh.remove(var);
+        self.suspects.cyclic.remove(var);
+    }
+
+    /// Returns the change that takes this one back, if one is needed.
+    pub(super) fn change_suspects(&mut self, change: Suspicion) -> Option<Suspicion> {
+        let Suspects { examined, fresh, cyclic } = &mut self.suspects;
+        match change {
+            Suspicion::Examine => examined.append(std::mem::take(fresh)),
+            Suspicion::Clear(vars) => {
+                vars.iter().for_each(|&var| examined.remove(var));
+                vars.iter()
+                    .filter(|&&var| !fresh.contains(var))
+                    .for_each(|&var| cyclic.remove(var));
+                return Some(Suspicion::AddCyclic(vars));
+            }
+            Suspicion::Reset => self.suspects = Suspects::default(),
+            Suspicion::Add(vars) => fresh.extend(vars),
+            Suspicion::AddCyclic(vars) => vars.into_iter().for_each(|var| self.suspect_cycle(var)),
+        }
+        None
+    }
+
+    /// The lists of referrers, which are all of this that replicas log and must agree on.
+    pub(super) fn into_lists(self) -> impl Iterator<Item = ((Block, HostId), u64)> {
+        self.referrers.into_iter()
+    }
+
+    /// The mutations that follow the variables in a snapshot.
+    pub(super) fn into_mutations(self) -> impl Iterator<Item = Mutation> + Send {
+        let referrers = self.referrers.into_iter();
+        let referrers = referrers
+            .map(|((block, host), bitmap)| Mutation::Referrer(host, block.vars(bitmap).collect()));
+        let Suspects { examined, fresh, cyclic } = self.suspects;
+        let suspects = chunks(examined).chain(chunks(fresh)).map(Suspicion::Add);
+        let suspects =
+            once(Suspicion::Reset).chain(suspects).chain(chunks(cyclic).map(Suspicion::AddCyclic));
+        referrers.chain(suspects.map(Mutation::Suspects))
+    }
+}
+
+fn chunks(set: VarSet) -> impl Iterator<Item = Vec<VarId>> + Send {
+    let mut vars = set.into_vars();
+    from_fn(move || {
+        Some(Vec::from_iter(vars.by_ref().take(MUTATION_LEN))).filter(|it| !it.is_empty())
+    })
+}
+
+impl Multiset {
+    fn get(&self, var: VarId) -> u64 {
+        if self.members.contains(var) { 1 + self.repeats.get(&var).unwrap_or(&0) } else { 0 }
+    }
+
+    fn insert(&mut self, var: VarId) {
+        if !self.members.insert(var) {
+            *self.repeats.entry(var).or_default() += 1;
+        }
+    }
+
+    fn remove(&mut self, var: VarId) {
+        debug_assert!(self.members.contains(var), "a reference that is removed was counted");
+        match self.repeats.get(&var) {
+            None => self.members.remove(var),
+            Some(1) => drop(self.repeats.remove(&var)),
+            Some(&repeats) => drop(self.repeats.insert(var, repeats - 1)),
+        }
+    }
+}
