@@ -130,9 +130,9 @@ pub fn to_json(survey: &Survey) -> Value {
         "live_variables": survey.live_variables(),
         "dormant_variables": survey.dormant_variables(),
         "reclaiming": survey.reclaiming().map(|progress| json!({
-            "traces_finished": progress.finished,
-            "traces_failed": progress.failed,
-            "last_trace_ms": progress.took_ms,
+            "collections_finished": progress.finished,
+            "collections_failed": progress.failed,
+            "last_collection_ms": progress.took_ms,
             "absent_hosts": progress.absent_hosts,
             "unheard_workers": progress.unheard.iter().map(holder_json).collect::<Value>(),
         })),

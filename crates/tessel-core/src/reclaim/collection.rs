@@ -91,8 +91,8 @@ pub struct Collection {
     /// The most variables that may be in scope, and how many are.
     budget: usize,
     pub scope: usize,
-    /// How many of those are garbage, or gone already.
-    pub dead: usize,
+    /// How many of those have been found to be garbage, or cleared of suspicion.
+    pub settled: usize,
     /// Whether it does the largest slices from the start.
     pub is_hurried: bool,
     /// Whether the budget left out a suspect, or something that a suspect leads to.
@@ -139,7 +139,7 @@ impl Collection {
             peers,
             budget,
             scope: 0,
-            dead: 0,
+            settled: 0,
             is_hurried: false,
             is_partial: false,
             is_closed: true,
@@ -210,7 +210,7 @@ impl Collection {
             self.stage,
             Stage::Discount | Stage::MarkStored | Stage::MarkRoots | Stage::Judge
         );
-        if is_pass && (self.cursor as usize) < self.graph.vertices.len() {
+        if is_pass && (self.cursor as usize) < self.graph.len() {
             self.cursor += 1;
             return Some(self.visit(self.cursor - 1));
         }
@@ -425,11 +425,18 @@ impl Collection {
                 return self.graph.discount_edges(index);
             }
             Stage::Judge if vertex.is_in_scope => self.judge(index),
+            Stage::MarkRoots if self.is_unborn(vertex) => self.is_closed = false,
             _ if !vertex.is_candidate() || vertex.mark == Mark::Stored => {}
             Stage::MarkStored => self.graph.raise(index, vertex.outside_mark()),
             _ => self.graph.raise(index, self.root_mark(index)),
         }
         1
+    }
+
+    /// Whether the commit that creates it may have been undecided at its host's snapshot. What it will
+    /// refer to is unknown, and may close a cycle that makes no further suspect.
+    fn is_unborn(&self, vertex: &Vertex) -> bool {
+        vertex.residence == Some(Residence::Gone) && self.used.contains(vertex.var)
     }
 
     fn has_unread_page(&self, index: Index) -> bool {
@@ -440,7 +447,7 @@ impl Collection {
     /// Asks about the connections that are enrolled at any host that may refer to a doubtful variable.
     fn ask_gateways(&mut self, exchange: &mut Exchange) {
         let is_doubtful = |it: &Vertex| it.is_candidate() && it.mark < Mark::Stored;
-        if self.graph.vertices.iter().any(is_doubtful) {
+        if self.graph.vertices().any(is_doubtful) {
             let holders = self.peers.values().flat_map(|peer| &peer.enrolled).map(|it| &it.0);
             let hosts = Vec::from_iter(self.peers.keys().copied());
             let turn = Turn { host: self.id.0, period: self.id.1 as u32 as usize };
@@ -495,23 +502,24 @@ impl Collection {
 
     fn judge(&mut self, index: Index) {
         let vertex = &self.graph[index];
-        let (Some(residence), Some(peer)) =
-            (vertex.residence, self.peers.get_mut(&vertex.var.host))
-        else {
-            return;
-        };
-        // A reference from outside may come from the suspect's own cycle, unless the scope is closed.
+        let Some(residence) = vertex.residence else { return };
+        // What a lost host said may never have been committed.
+        let is_certain = self
+            .graph
+            .hosts(index)
+            .iter()
+            .all(|host| self.peers.get(host).is_none_or(|it| !it.is_lost));
         let is_cleared = match (residence, vertex.mark) {
-            // A leader that had been deposed may not have heard of the variable.
-            (Residence::Gone, _) => !peer.is_lost,
-            _ if vertex.is_harmless() => !self.is_interrupted,
-            (Residence::Live, Mark::Stored) => {
-                (self.is_closed || vertex.is_named) && !self.is_interrupted
-            }
+            (Residence::Gone, _) => is_certain && !self.is_unborn(vertex),
+            _ if vertex.is_harmless() => is_certain,
+            (Residence::Live, _) if vertex.is_named => is_certain,
+            // A reference from outside may come from the suspect's own cycle, unless the scope is closed.
+            (Residence::Live, Mark::Stored) => self.is_closed && !self.is_interrupted,
             _ => false,
-        };
-        self.cleared.extend((is_cleared && vertex.is_suspect).then_some(vertex.var));
-        self.dead += usize::from(vertex.mark == Mark::Garbage);
+        } && vertex.is_suspect;
+        self.cleared.extend(is_cleared.then_some(vertex.var));
+        self.settled += usize::from(is_cleared || vertex.mark == Mark::Garbage);
+        let peer = self.peers.entry(vertex.var.host).or_default();
         match (residence, vertex.mark) {
             (Residence::Live | Residence::Dormant, Mark::Garbage) => {
                 let is_open = |&to: &Index| {

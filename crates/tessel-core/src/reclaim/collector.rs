@@ -175,7 +175,7 @@ impl Collector {
                     (step.speculative.state(), std::mem::take(&mut self.condemned));
                 let gateways = self.choose_gateways(state, &condemned);
                 let holders = state.holders().values().filter(|it| gateways.contains(&it.node));
-                let suspects = state.heap().references().examined().clone();
+                let suspects = state.heap().references().suspects().clone();
                 let (hosts, turn) =
                     (suspects.hosts(), Turn { host: self.host, period: self.periods as usize });
                 let roots =
@@ -194,8 +194,7 @@ impl Collector {
                 let ended = self.note_holders(&roots, &condemned, step.speculative.state());
                 leader.participant().retire(&ended, &mut step);
                 let heap = step.speculative.state().heap().clone();
-                let suspects = heap.references().examined().clone();
-                let RootSet { live, witnesses, .. } = *roots;
+                let RootSet { live, witnesses, suspects, .. } = *roots;
                 self.witnesses = witnesses;
                 let seed = move |var| {
                     let is_doubtful = !live.contains(var) || heap.is_dormant(var);
@@ -299,11 +298,11 @@ impl Collector {
         let took = now - self.began;
         self.witnesses.extend(&collection.roots.witnesses);
         self.was_interrupted = collection.is_interrupted;
-        let Collection { scope, dead, is_partial, is_interrupted, .. } = *collection;
+        let Collection { scope, settled, is_partial, is_interrupted, .. } = *collection;
         self.budget = match (is_interrupted, is_partial) {
             // A collection that is too large to fit between two failures gives way to smaller ones.
             (true, _) => MIN_BUDGET.max(scope / 2),
-            (_, true) if dead >= scope / 2 => USUAL_BUDGET.min(self.budget * 2),
+            (_, true) if settled >= scope / 2 => USUAL_BUDGET.min(self.budget * 2),
             _ => USUAL_BUDGET.max(scope * 4),
         };
         if is_partial || is_interrupted {

@@ -14,6 +14,8 @@ use tessel_wire::{HostId, Timestamp, VarId};
 
 use crate::rules::Rule;
 
+const CHUNK: usize = 4096;
+
 /// A vertex's place in its graph.
 pub type Index = u32;
 
@@ -56,9 +58,9 @@ pub struct Vertex {
 
 #[derive(Default)]
 pub struct Graph {
-    /// A hash table would stop the node each time that it grew.
+    /// A hash table, or one vector, would stop the node each time that it grew.
     indexes: BTreeMap<VarId, Index>,
-    pub vertices: Vec<Vertex>,
+    chunks: Vec<Vec<Vertex>>,
     host_lists: IndexSet<Vec<HostId>, FxBuildHasher>,
     /// The vertices whose marks have yet to be passed along, each with the next edge to follow.
     unscanned: Vec<(Index, usize)>,
@@ -96,10 +98,20 @@ impl Vertex {
 }
 
 impl Graph {
+    pub fn len(&self) -> usize {
+        self.indexes.len()
+    }
+
+    pub fn vertices(&self) -> impl Iterator<Item = &Vertex> {
+        self.chunks.iter().flatten()
+    }
+
     /// Adds a vertex for `var` if there is none.
     pub fn find_or_add(&mut self, var: VarId) -> Index {
+        let next = self.len();
         *self.indexes.entry(var).or_insert_with(|| {
-            self.vertices.push(Vertex {
+            self.chunks.resize_with(next / CHUNK + 1, Vec::new);
+            self.chunks[next / CHUNK].push(Vertex {
                 var,
                 residence: None,
                 born: Timestamp::NEVER,
@@ -115,7 +127,7 @@ impl Graph {
                 is_in_scope: false,
                 mark: Mark::Garbage,
             });
-            (self.vertices.len() - 1) as Index
+            next as Index
         })
     }
 
@@ -188,13 +200,13 @@ impl std::ops::Index<Index> for Graph {
     type Output = Vertex;
 
     fn index(&self, index: Index) -> &Vertex {
-        &self.vertices[index as usize]
+        &self.chunks[index as usize / CHUNK][index as usize % CHUNK]
     }
 }
 
 impl std::ops::IndexMut<Index> for Graph {
     fn index_mut(&mut self, index: Index) -> &mut Vertex {
-        &mut self.vertices[index as usize]
+        &mut self.chunks[index as usize / CHUNK][index as usize % CHUNK]
     }
 }
 

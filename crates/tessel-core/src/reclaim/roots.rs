@@ -55,7 +55,7 @@ pub struct RootSet {
     pub gateways: usize,
     statuses: BTreeMap<(SessionId, u32), Status>,
     ended: BTreeSet<SessionId>,
-    suspects: VarSet,
+    pub suspects: VarSet,
     map: Arc<ClusterMap>,
     turn: Turn,
 }

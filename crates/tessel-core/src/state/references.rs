@@ -55,11 +55,10 @@ struct Multiset {
 
 #[derive(Clone, Debug, Default)]
 struct Suspects {
-    /// Those that were suspects when the last collection began.
-    examined: VarSet,
-    /// Those that have become suspects since.
+    all: VarSet,
+    /// Those that have become suspects since the last collection began, perhaps for a second time.
     fresh: VarSet,
-    /// Those of either kind that are cycle suspects.
+    /// Those that are cycle suspects.
     cyclic: VarSet,
 }
 
@@ -83,9 +82,9 @@ impl References {
         listed.filter(move |(_, bitmap)| *bitmap & bit != 0).map(|((_, host), _)| *host)
     }
 
-    /// The variables that were suspects at the last [`Suspicion::Examine`], and still are.
-    pub(crate) fn examined(&self) -> &VarSet {
-        &self.suspects.examined
+    /// The variables that may be garbage, or lead to some.
+    pub(crate) fn suspects(&self) -> &VarSet {
+        &self.suspects.all
     }
 
     /// Whether all that a suspect leads to must be examined, even if something refers to the suspect.
@@ -93,7 +92,7 @@ impl References {
         self.suspects.cyclic.contains(var)
     }
 
-    /// Whether any variable has become a suspect since then.
+    /// Whether any variable has become a suspect since the last [`Suspicion::Examine`].
     pub fn has_fresh_suspects(&self) -> bool {
         self.suspects.fresh.len() > 0
     }
@@ -134,7 +133,9 @@ impl References {
     }
 
     pub(super) fn suspect(&mut self, var: VarId) {
-        self.suspects.fresh.insert(var);
+        if self.suspects.fresh.insert(var) {
+            self.suspects.all.insert(var);
+        }
     }
 
     pub(super) fn suspect_cycle(&mut self, var: VarId) {
@@ -158,25 +159,25 @@ impl References {
         let first = unlisted.len();
         unlisted.extend(self.referrers(var).map(|host| (var, host)));
         unlisted[first..].iter().for_each(|&(_, host)| _ = self.set_referrer(var, host, false));
-        self.suspects.examined.remove(var);
+        self.suspects.all.remove(var);
         self.suspects.fresh.remove(var);
         self.suspects.cyclic.remove(var);
     }
 
     /// Returns the change that takes this one back, if one is needed.
     pub(super) fn change_suspects(&mut self, change: Suspicion) -> Option<Suspicion> {
-        let Suspects { examined, fresh, cyclic } = &mut self.suspects;
+        let Suspects { all, fresh, cyclic } = &mut self.suspects;
         match change {
-            Suspicion::Examine => examined.append(std::mem::take(fresh)),
+            Suspicion::Examine => *fresh = VarSet::default(),
             Suspicion::Clear(vars) => {
-                vars.iter().for_each(|&var| examined.remove(var));
-                vars.iter()
-                    .filter(|&&var| !fresh.contains(var))
-                    .for_each(|&var| cyclic.remove(var));
+                for &var in vars.iter().filter(|&&var| !fresh.contains(var)) {
+                    all.remove(var);
+                    cyclic.remove(var);
+                }
                 return Some(Suspicion::AddCyclic(vars));
             }
             Suspicion::Reset => self.suspects = Suspects::default(),
-            Suspicion::Add(vars) => fresh.extend(vars),
+            Suspicion::Add(vars) => vars.into_iter().for_each(|var| self.suspect(var)),
             Suspicion::AddCyclic(vars) => vars.into_iter().for_each(|var| self.suspect_cycle(var)),
         }
         None
@@ -192,8 +193,8 @@ impl References {
         let referrers = self.referrers.into_iter();
         let referrers = referrers
             .map(|((block, host), bitmap)| Mutation::Referrer(host, block.vars(bitmap).collect()));
-        let Suspects { examined, fresh, cyclic } = self.suspects;
-        let suspects = chunks(examined).chain(chunks(fresh)).map(Suspicion::Add);
+        let Suspects { all, cyclic, .. } = self.suspects;
+        let suspects = chunks(all).map(Suspicion::Add);
         let suspects =
             once(Suspicion::Reset).chain(suspects).chain(chunks(cyclic).map(Suspicion::AddCyclic));
         referrers.chain(suspects.map(Mutation::Suspects))
