@@ -22,12 +22,11 @@ use tessel_wire::host::{FromHost, Reply, ToHost};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::status::NodeStatus;
 use tessel_wire::worker::{FromWorker, Request, Response};
-use tessel_wire::{ClusterMap, HostId, NodeId, Role, Term, Timestamp, backup, replica};
+use tessel_wire::{ClusterMap, HostId, NodeId, Role, Term, Timestamp, WallTime, backup, replica};
 
 use self::controller::PlacementController;
 pub(crate) use self::hosted::HostedReplica;
 use self::outbox::Outbox;
-use crate::Time;
 use crate::detector::Detector;
 use crate::disk::{DiskEvent, Stored, StoredReplica};
 use crate::gateway::{Gateway, Outgoing};
@@ -38,6 +37,7 @@ use crate::replica::Lead;
 pub use crate::replica::Seeds;
 use crate::rules::Rule;
 use crate::state::SpeculativeState;
+use crate::{Time, WallClock};
 
 /// See the [module](self).
 pub struct Node {
@@ -45,6 +45,7 @@ pub struct Node {
     seed: u64,
     seeds: Seeds,
     detector: Detector,
+    wall_clock: WallClock,
     gateway: Gateway,
     replicas: BTreeMap<HostId, HostedReplica>,
     reclaimer: Reclaimer,
@@ -90,6 +91,7 @@ impl Node {
             seed,
             seeds,
             detector: Detector::new(id),
+            wall_clock: WallClock::default(),
             gateway,
             replicas,
             reclaimer,
@@ -120,6 +122,11 @@ impl Node {
         self
     }
 
+    /// Takes a reading of the wall clock, by which timers fire. The driver gives one before each poll.
+    pub fn set_wall_clock(&mut self, reading: WallTime, now: Time) {
+        self.wall_clock = WallClock { reading, at: now };
+    }
+
     /// Takes in one input.
     pub fn handle(&mut self, input: Input, now: Time) {
         match input {
@@ -147,12 +154,8 @@ impl Node {
             }
             Input::Retire => self.retire(),
             Input::Disk(event) => self.handle_disk(event, now),
-            Input::Map(map) => {
-                self.adopt(map.clone(), now);
-                for &peer in map.members.keys().filter(|&&peer| peer != self.id) {
-                    self.outbox.send(peer, PeerMessage::Map(map.clone()));
-                }
-            }
+            Input::Map(map) if map == *self.map() => self.spread_map(),
+            Input::Map(map) => self.adopt(map, now),
         }
     }
 
@@ -161,6 +164,7 @@ impl Node {
         let first = effects.len();
         let timeout = self.timeout(now);
         self.replicas.values_mut().for_each(|hosted| hosted.replica.set_timeout(timeout));
+        self.replicas.values_mut().for_each(|hosted| hosted.set_wall_clock(self.wall_clock));
         self.serve_requests(now);
         self.poll_controller(now);
         self.ask_if_dropped(now);

@@ -22,7 +22,7 @@ use super::{Outbox, Site, outcomes};
 use crate::Time;
 use crate::host::{Leader, Step, wake_dormant};
 use crate::rules::Rule;
-use crate::state::{Heap, Position, State, VarSet};
+use crate::state::{ArmedTimers, Heap, Position, State, VarSet};
 
 /// A reply takes no more descriptions once it has this many references.
 const MAX_REFS: usize = 4096;
@@ -50,6 +50,7 @@ struct Snapshot {
     collection: CollectionId,
     heap: Heap,
     exports: OrdMap<VarId, u64>,
+    timers: ArmedTimers,
     expires: Time,
 }
 
@@ -153,7 +154,14 @@ impl Server {
             leader.participant().open_barrier(id);
             let state = step.speculative.state();
             let (heap, exports) = (state.heap().clone(), state.exports().clone());
-            Snapshot { id, collection, heap, exports, expires: Time::NEVER }
+            Snapshot {
+                id,
+                collection,
+                heap,
+                exports,
+                timers: state.timers().clone(),
+                expires: Time::NEVER,
+            }
         })
     }
 
@@ -218,7 +226,8 @@ impl Snapshot {
 
     fn counts(&self, var: VarId) -> Counts {
         let counts = self.heap.references().counts(var);
-        let is_root = var.is_inborn() || self.exports.contains_key(&var);
+        let is_armed = self.timers.get(var).is_some() && Rule::ArmedTimersAreRoots.kept();
+        let is_root = var.is_inborn() || self.exports.contains_key(&var) || is_armed;
         Counts { named: counts.named + u64::from(is_root), ..counts }
     }
 }

@@ -52,6 +52,9 @@
 //!    references, or had not yet read it, and so still had the worker's holds on them. A registration
 //!    that is given after the validation is for a commit that its program sends after `T`.
 //!
+//! Names, exports and armed timers count as references from outside. A timer's firing is a commit that
+//! moves references within one host, and a batch stores none, so neither adds a case.
+//!
 //! So no one can ever reach `G` again. The deletions need no coordination, and may be repeated, lost
 //! or overlap with those of other collections. Lists and enrolments are in the hosts' logs, and so are as
 //! durable as the references themselves. Everything else is in memory, and losing it only keeps more.

@@ -32,6 +32,8 @@ impl State {
             holders,
             exports,
             configuration,
+            // This is derived from the variables.
+            timers: _,
         } = self;
         let (holders, exports) = (Vec::from_iter(holders), Vec::from_iter(exports));
         let records = (
@@ -139,6 +141,7 @@ mod tests {
             Mutation::Subscriber(NodeId(2), true),
             Mutation::TimestampBound(Timestamp(9)),
             Mutation::Watermark(Timestamp(3)),
+            Mutation::Forgotten(Timestamp(3)),
             Mutation::Led(0, 6),
             fence(1),
             fence(2),

@@ -4,22 +4,27 @@
 //! hold of the lock, it finds that every span overlaps and admits them.
 
 use std::collections::BTreeMap;
+use std::mem;
 use std::sync::Arc;
 
 use futures_util::lock::Mutex as AsyncMutex;
-use tessel_wire::{Answer, Ask, Found, HostId, Key, Query, Taken, Timestamp, Want};
+use tessel_wire::{Answer, Ask, Found, HostId, Key, Lock, Query, Taken, Timestamp, Want};
 
 use super::pending::Running;
-use super::prefetch::Prefetch;
+use super::prefetch::{Pattern, Prefetch};
 use super::tx::State;
 use super::view::Sighting;
-use super::{Error, Stop, Tx, Worker};
+use super::{Error, Stop, Tx};
 
 /// Keeps a round of asks well within the size of a request.
 const ASKS_PER_ROUND: usize = 100_000;
 
 /// The asks of one round.
-pub struct Asks(BTreeMap<HostId, Vec<Ask>>);
+pub struct Asks {
+    by_host: BTreeMap<HostId, Vec<Ask>>,
+    /// Whether the one host that is asked is to confirm its answer as well.
+    is_confirmed: bool,
+}
 
 impl Asks {
     pub fn new(asks: Vec<Ask>) -> Self {
@@ -27,11 +32,30 @@ impl Asks {
         for ask in asks {
             by_host.entry(ask.key.host()).or_default().push(ask);
         }
-        Self(by_host)
+        Self { by_host, is_confirmed: false }
     }
 
     pub fn queries(&self, at: Timestamp) -> Vec<(HostId, Query)> {
-        self.0.iter().map(|(&host, asks)| (host, Query::Read { asks: asks.clone(), at })).collect()
+        let query = |asks| match self.is_confirmed {
+            true => Query::ConfirmedRead(asks),
+            false => Query::Read { asks, at },
+        };
+        self.by_host.iter().map(|(&host, asks)| (host, query(asks.clone()))).collect()
+    }
+
+    /// Adapts an attempt's first round to what the attempt is expected to do after it.
+    fn adapt(&mut self, expected: Pattern, wants_queue: bool) {
+        let is_one_host = self.by_host.len() == 1;
+        let Some(asks) = self.by_host.values_mut().next().filter(|_| is_one_host) else { return };
+        match (expected, &mut asks[..]) {
+            (Pattern::ReadOnly, asks) => {
+                self.is_confirmed = asks.iter().all(|ask| ask.want == Want::Exact)
+            }
+            (Pattern::OneRound, [Ask { want: Want::Item { .. }, lock, .. }, ..]) if wants_queue => {
+                *lock = Lock::Batch
+            }
+            _ => {}
+        }
     }
 }
 
@@ -45,11 +69,6 @@ struct Fetched {
 impl Tx {
     /// Brings the answers to at least some of these questions into the view.
     pub(super) async fn learn(&self, mut wants: Vec<(Key, Want)>) -> Result<(), Stop> {
-        if let [(key, Want::Exact)] = wants[..]
-            && self.with(|state| state.recall(key, self.worker()))?
-        {
-            return Ok(());
-        }
         self.finish_prefetch().await;
         wants.truncate(ASKS_PER_ROUND);
         let (mut new, mut asks) = (Vec::new(), Vec::new());
@@ -69,7 +88,10 @@ impl Tx {
         }
         new.append(&mut fetched.sightings);
         for sighting in &new {
-            if let Found::Value(value) | Found::Item { value, .. } = &sighting.seen.found {
+            if let Found::Value(value)
+            | Found::Item { value, .. }
+            | Found::SpeculativeItem { value, .. } = &sighting.seen.found
+            {
                 self.hold(value.refs());
             }
         }
@@ -147,7 +169,14 @@ impl Tx {
         if asks.is_empty() {
             return Ok(Fetched::default());
         }
-        let (asks, at) = (Asks::new(asks), self.with(|state| Ok(state.attempt.view.start()))?);
+        let mut asks = Asks::new(asks);
+        let at = self.with(|state| {
+            let expected = mem::replace(&mut state.expected, Pattern::Other);
+            if state.attempt.view.is_empty() {
+                asks.adapt(expected, state.wants_queue);
+            }
+            Ok(state.attempt.view.start())
+        })?;
         let answers = self.round(asks.queries(at)).await?;
         self.receive(asks, answers)
     }
@@ -156,8 +185,9 @@ impl Tx {
         self.with(|state| {
             let mut fetched = Fetched::default();
             state.rounds_done += 1;
-            for (asks, answer) in asks.0.into_values().zip(answers) {
-                state.receive(asks, answer, &mut fetched)?;
+            let Asks { by_host, is_confirmed } = asks;
+            for (asks, answer) in by_host.into_values().zip(answers) {
+                state.receive(asks, answer, is_confirmed, &mut fetched)?;
             }
             Ok(fetched)
         })
@@ -212,23 +242,19 @@ impl Drop for Waiting<'_> {
 }
 
 impl State {
-    /// Says whether a call's very first read could be [recalled](super::recall).
-    fn recall(&mut self, key: Key, worker: &Worker) -> Result<bool, Stop> {
-        let view = &mut self.attempt.view;
-        let is_first = self.attempt.may_presume && view.is_empty() && self.rounds_open == 0;
-        let recall = || worker.drive(|session, now| session.recall.read(key, now));
-        let Some(sighting) = is_first.then(recall).flatten() else { return Ok(false) };
-        self.asked.note(key, &Want::Exact);
-        view.begin_with(sighting).map(|()| true)
-    }
-
     /// Notes that the body wants this, and hands over the answer if it was fetched ahead.
     fn take_prefetched(&mut self, key: Key, want: &Want) -> Option<Sighting> {
         self.asked.note(key, want);
         self.prefetched.remove(&key).filter(|sighting| sighting.want == *want)
     }
 
-    fn receive(&mut self, asks: Vec<Ask>, answer: Answer, out: &mut Fetched) -> Result<(), Error> {
+    fn receive(
+        &mut self,
+        asks: Vec<Ask>,
+        answer: Answer,
+        is_confirmed: bool,
+        out: &mut Fetched,
+    ) -> Result<(), Error> {
         let inapt = || Error::Invalid("a host's answer does not fit the question".into());
         let (seen, until, term) = match answer {
             Answer::Read { seen, clock, term } => (seen, clock, term),
@@ -245,7 +271,7 @@ impl State {
             let want =
                 if is_speculative_take { Want::Item { taken: Taken::default() } } else { want };
             let sighting =
-                Sighting { key, want, seen, until, term: Some(term), round: self.rounds_done };
+                Sighting { key, want, seen, until, term, round: self.rounds_done, is_confirmed };
             match sighting.want {
                 Want::Lock(_) => {}
                 _ if !sighting.is_apt() => return Err(inapt()),

@@ -141,7 +141,9 @@ impl Coordinator {
         let hosts: Arc<[_]> = parts.iter().map(|(host, _)| *host).collect();
         let proposal =
             |(_, part)| Proposal { id, priority, hosts: hosts.to_vec(), part, members: Vec::new() };
-        let refs = parts.iter().flat_map(|(_, part)| part.refs()).collect();
+        // A timer that the commit arms becomes a root, so what it writes to counts as well.
+        let storing = parts.iter().filter(|(_, part)| part.refs().next().is_some());
+        let refs = storing.flat_map(|(_, part)| part.used()).collect();
         let proposals = parts.into_iter().map(proposal).collect();
         let round =
             Round::of_call(caller, call, hosts, Phase::Unsent { proposals, since: now }, now);
@@ -150,7 +152,7 @@ impl Coordinator {
         self.try_prepare(id, transport, now);
     }
 
-    /// The references that are stored by commits whose outcome is not known yet.
+    /// What is named by the commits that store references, and whose outcome is not known yet.
     pub fn undecided_refs(&self) -> impl Iterator<Item = VarId> {
         let undecided = self.rounds.values().filter(|round| round.phase.committed_at().is_none());
         undecided.flat_map(|round| &round.refs).copied()

@@ -15,7 +15,7 @@ pub struct Round {
     pub hosts: Arc<[HostId]>,
     pub phase: Phase,
     pub origin: Origin,
-    /// The variables that the commit creates or stores references to, if its worker sent it here.
+    /// The variables that are named by its parts that store references, if its worker sent it here.
     pub refs: Vec<VarId>,
     /// The workers' requests that are waiting for the outcome.
     pub callers: Vec<Caller>,

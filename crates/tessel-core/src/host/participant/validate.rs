@@ -11,9 +11,9 @@ use std::sync::Arc;
 use tessel_wire::host::{Proposal, Reply, Vote};
 use tessel_wire::{Access, Bounds, Refusal, TxId};
 
-use super::Participant;
 use super::access::{self, KeyAccess, Preview};
 use super::escrow::{self, Verdict};
+use super::{Participant, firing};
 use crate::host::Step;
 use crate::host::request::{Asker, Wait};
 use crate::rules::Rule;
@@ -95,7 +95,9 @@ impl Participant {
         }
         for access in &accesses {
             policy.check(access)?;
-            self.check_intents(access, &preview)?;
+            if proposal.id.session != firing::LEADER || Rule::FiringWaitsForIntents.kept() {
+                self.check_intents(access, &preview)?;
+            }
         }
         Ok(Valid { proposal, accesses })
     }
@@ -141,7 +143,11 @@ impl Participant {
         }
         match escrow::judge(access, preview.count(key)?, self.intents.on(key)) {
             Verdict::Fits => Ok(()),
-            // In the queue it would keep out every other change, even those that would make it fit.
+            // In the queue it keeps out the younger transactions that only rely on the count.
+            Verdict::Unsure if self.intents.writers(key).next().is_none() => {
+                Err(Obstacle::Wait(Wait::Queued(key, access.access)))
+            }
+            // There it would also hold up the changes that could make it fit.
             Verdict::Unsure => Err(Obstacle::Wait(Wait::Blocked(key))),
             Verdict::Outside => Err(Refusal::Conflict.into()),
             Verdict::Overflow => Err(Refusal::Overflow(key).into()),
