@@ -137,8 +137,9 @@ fn busy_cores_keep_their_rate_and_their_leaders() -> Verdict {
 fn garbage_is_collected_under_overload() -> Verdict {
     for costs in [SLOW_NETWORK, SLOW_CORES] {
         let mut warehouse = Warehouse::new(costs)?;
-        let (capacity, link) = (warehouse.capacity(), VarId::root(HostId(1)).at(0));
+        let link = VarId::root(HostId(1)).at(0);
         let garbage = warehouse.world.create(0, [Link(link, HostId(2))])?[0];
+        let capacity = warehouse.capacity();
         warehouse.world.complete(0, [Set(link)])?;
         warehouse.offer(2 * capacity, 45);
         assert_eq!(warehouse.world.residence(garbage), Residence::Gone);

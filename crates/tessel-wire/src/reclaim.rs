@@ -109,9 +109,6 @@ pub enum Sweep {
     Spill(Vec<VarId>),
     /// Brings spilled variables back into memory.
     Load(Vec<VarId>),
-    /// What has been freed led to more than this collection could examine. The host now suspects the
-    /// rest, and is to go on with it at once.
-    Resume,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -30,6 +30,8 @@ const PASS_SPEED: usize = 8;
 /// For this many steps from the suspects, a variable's references are followed only once it is known
 /// to have no name. That keeps a large named structure out of the scope of a suspect that refers to it.
 const CAUTIOUS_DEPTH: u32 = 3;
+/// The most variables that one collection hands on to the next. Their referrers' hosts suspect the rest.
+const MAX_FRONTIER: usize = 1024;
 /// How many times a host is asked about only a few variables before prefetching starts.
 const ROUNDS_BEFORE_PREFETCH: u32 = 4;
 
@@ -72,8 +74,6 @@ struct Peer {
     free: VecDeque<VarId>,
     spill: VecDeque<VarId>,
     load: VecDeque<VarId>,
-    /// Whether its garbage refers to something that may have been kept only for lack of examining.
-    is_to_resume: bool,
 }
 
 /// The suspects that a collection starts from, each with whether it is a cycle suspect.
@@ -116,6 +116,8 @@ pub struct Collection {
     clock: Timestamp,
     /// The suspects that are known to be no garbage, or to be gone.
     pub cleared: Vec<VarId>,
+    /// Some of what its garbage referred to, and was perhaps kept only for lack of examining.
+    pub frontier: Vec<VarId>,
 }
 
 impl Collection {
@@ -154,6 +156,7 @@ impl Collection {
             used: Union::default(),
             clock: Timestamp::NEVER,
             cleared: Vec::new(),
+            frontier: Vec::new(),
         }
     }
 
@@ -522,11 +525,14 @@ impl Collection {
         let peer = self.peers.entry(vertex.var.host).or_default();
         match (residence, vertex.mark) {
             (Residence::Live | Residence::Dormant, Mark::Garbage) => {
-                let is_open = |&to: &Index| {
-                    !self.graph[to].is_candidate() || self.graph[to].mark > Mark::Garbage
-                };
-                peer.is_to_resume |=
-                    (self.is_partial || self.is_interrupted) && vertex.edges.iter().any(is_open);
+                if self.is_partial || self.is_interrupted {
+                    let targets = vertex.edges.iter().map(|&to| &self.graph[to]);
+                    let kept = targets.filter(|it| {
+                        !it.is_in_scope || it.residence.is_none() || it.mark > Mark::Garbage
+                    });
+                    self.frontier
+                        .extend(kept.map(|it| it.var).take(MAX_FRONTIER - self.frontier.len()));
+                }
                 peer.free.push_back(vertex.var)
             }
             (Residence::Live, Mark::PossiblyLive) => peer.spill.push_back(vertex.var),
@@ -574,6 +580,5 @@ impl Peer {
         (next(&mut self.load).map(Sweep::Load))
             .or_else(|| next(&mut self.free).map(|vars| Sweep::Free(vars, clock)))
             .or_else(|| next(&mut self.spill).map(Sweep::Spill))
-            .or_else(|| std::mem::take(&mut self.is_to_resume).then_some(Sweep::Resume))
     }
 }

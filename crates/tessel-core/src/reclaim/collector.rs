@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use tessel_wire::log::{Mutation, Suspicion};
 use tessel_wire::reclaim::{Holder, Progress, Status};
-use tessel_wire::{HostId, NodeId, SessionId};
+use tessel_wire::{HostId, NodeId, SessionId, VarId};
 
 use super::collection::{Absentee, Collection};
 use super::exchange::Exchange;
@@ -29,7 +29,7 @@ const MIN_BUDGET: usize = 1 << 15;
 /// How many gateways are asked in each period, besides those that there is a reason to ask.
 const ROUTINE_GATEWAYS: usize = 16;
 /// A collection that asks more hosts and gateways than this puts off the next, in proportion.
-const PARTIES_PER_PERIOD: u32 = 128;
+const PARTIES_PER_PERIOD: usize = 128;
 /// The most machines that are waiting to be given up.
 const MAX_CONDEMNED: usize = 1024;
 /// How many suspects one mutation clears.
@@ -52,8 +52,6 @@ pub struct Collector {
     /// When this period began, and when to begin the next.
     began: Time,
     due: Time,
-    /// Whether the next is to begin as soon as this one ends.
-    is_resumed: bool,
     /// Whether there is work that needs no response. No work is done before `rests_until`.
     has_work: bool,
     rests_until: Time,
@@ -61,6 +59,8 @@ pub struct Collector {
     budget: usize,
     /// Until then it is behind: it works in large slices, and soon repeats a collection that lost a host.
     hurried_until: Time,
+    /// Where the last collection left off in some long piece of garbage. The next starts there.
+    frontier: Vec<VarId>,
     /// The gateways that held suspects last time, and the last that was asked as a matter of routine.
     witnesses: BTreeSet<NodeId>,
     last_routine: NodeId,
@@ -84,12 +84,12 @@ impl Collector {
             began: now,
             // Hosts that are elected together do not collect together.
             due: now + pace.0 * (2 + host.0 * 5 % 13) / 16,
-            is_resumed: false,
             has_work: false,
             rests_until: now,
             periods: 0,
             budget: USUAL_BUDGET,
             hurried_until: Time(0),
+            frontier: Vec::new(),
             witnesses,
             last_routine: NodeId(host.0),
             condemned,
@@ -105,11 +105,6 @@ impl Collector {
         if self.condemned.len() < MAX_CONDEMNED {
             self.condemned.insert(machine.into());
         }
-    }
-
-    /// Goes on with garbage that another collection could not finish.
-    pub fn resume(&mut self, pace: Pace, now: Time) {
-        (self.hurried_until, self.is_resumed) = (now + pace.0, true);
     }
 
     /// How the last period went, if one has ended.
@@ -147,7 +142,6 @@ impl Collector {
 
     fn next_work(&self) -> Time {
         match self.stage {
-            Stage::Resting if self.is_resumed => self.rests_until,
             Stage::Resting => self.due.max(self.rests_until),
             _ if self.has_work || self.exchange.is_ready() => self.rests_until,
             _ => Time::NEVER,
@@ -162,7 +156,9 @@ impl Collector {
             Stage::Resting => {
                 (self.began, self.due, self.periods) = (now, now + pace.0, self.periods + 1);
                 self.absentees.retain(|_, (_, period)| *period + 1 >= self.periods);
-                (self.exchange, self.is_resumed) = (Exchange::default(), false);
+                if now >= self.hurried_until {
+                    (self.exchange, self.frontier) = Default::default();
+                }
                 if !step.speculative.state().exports().is_empty() {
                     leader.participant().log_time(&mut step);
                     expired_exports(step.speculative.state())
@@ -200,7 +196,8 @@ impl Collector {
                     let is_doubtful = !live.contains(var) || heap.is_dormant(var);
                     is_doubtful.then(|| (var, heap.references().is_cycle_suspect(var)))
                 };
-                let seeds = Box::new(suspects.clone().into_vars().map(seed));
+                let frontier = self.frontier.clone().into_iter().map(|var| Some((var, true)));
+                let seeds = Box::new(frontier.chain(suspects.clone().into_vars().map(seed)));
                 // The number differs from that of any collection under an earlier leader.
                 let id =
                     (self.host, (out.next_id().0 << 32) + (self.periods & u64::from(u32::MAX)));
@@ -247,7 +244,9 @@ impl Collector {
                     if !leader.pause().stops_forgetting(now) {
                         self.orphans.forget(self.retention, pace, now, step.speculative);
                     }
-                    self.due = self.due.max(now + pace.retry());
+                    if now >= self.hurried_until {
+                        self.due = self.due.max(now + pace.retry());
+                    }
                     Stage::Resting
                 }
             }
@@ -308,12 +307,16 @@ impl Collector {
         if is_partial || is_interrupted {
             self.hurried_until = now + pace.0;
         }
-        let for_traffic = pace.0 * collection.parties() as u32 / PARTIES_PER_PERIOD;
-        let for_work = if scope > USUAL_BUDGET { took * 2 } else { Duration::ZERO };
         let is_spoilt = now < self.hurried_until && collection.lost_hosts().next().is_some();
-        self.due = match is_partial || is_spoilt {
-            true => now + for_traffic.min(pace.0),
-            false => self.due.max(now + for_traffic.max(for_work).min(pace.longest_rest())),
+        if !is_spoilt || !collection.frontier.is_empty() {
+            self.frontier.clone_from(&collection.frontier);
+        }
+        let for_traffic = pace.0 * (collection.parties() / PARTIES_PER_PERIOD) as u32;
+        let for_work = if scope > USUAL_BUDGET { took * 2 } else { Duration::ZERO };
+        self.due = match (is_partial, is_spoilt) {
+            (true, false) => now,
+            (_, true) => now + for_traffic.clamp(pace.retry() / 4, pace.longest_rest()),
+            _ => self.due.max(now + for_traffic.max(for_work).min(pace.longest_rest())),
         };
         let (took_ms, absent_hosts) = (took.as_millis() as u64, collection.lost_hosts().collect());
         self.progress = Some(Progress { took_ms, absent_hosts, ..Progress::default() });

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, VecDeque};
 use tessel_wire::reclaim::{Body, Party, Reply, Request};
 use tessel_wire::{ClusterMap, NodeId, RequestId};
 
-use super::{Outbox, Site};
+use super::{Outbox, Pace, Site};
 use crate::{Time, timing};
 
 /// The most requests that are outstanding.
@@ -91,11 +91,13 @@ impl Exchange {
     }
 
     pub fn poll(&mut self, site: &Site, out: &mut Outbox) {
-        if self.is_idle() {
-            return;
+        if !self.is_idle() {
+            let window = if site.gateway.has_spare_budget() { WINDOW } else { 1 };
+            self.send(window, site.gateway.map(), site.pace(), site.now, out);
         }
-        let (map, pace, now) = (site.gateway.map(), site.pace(), site.now);
-        let window = if site.gateway.has_spare_budget() { WINDOW } else { 1 };
+    }
+
+    fn send(&mut self, window: usize, map: &ClusterMap, pace: Pace, now: Time, out: &mut Outbox) {
         for call in self.sent.values_mut().filter(|_| window < WINDOW) {
             call.deadline = call.last_deadline.min(now + pace.reply_timeout());
         }
@@ -157,4 +159,17 @@ fn route(party: Party, map: &ClusterMap, me: NodeId) -> Vec<NodeId> {
     }
     route.retain(|&node| !map.has_dismissed(node));
     route
+}
+
+#[test]
+fn under_overload_one_request_is_out_and_is_not_soon_repeated() {
+    let mut out = Outbox { me: NodeId(1), last_id: 0, messages: Vec::new(), effects: Vec::new() };
+    let mut exchange = Exchange::default();
+    (2..6)
+        .for_each(|node| exchange.ask(Party::Gateway(NodeId(node)), Request::Sessions(Vec::new())));
+    let late = Time(0) + Pace::default().reply_timeout() * 2;
+    for (window, now, sent) in [(1, Time(0), 1), (1, late, 1), (WINDOW, late, 4)] {
+        exchange.send(window, &ClusterMap::default(), Pace::default(), now, &mut out);
+        assert_eq!(out.messages.len(), sent);
+    }
 }

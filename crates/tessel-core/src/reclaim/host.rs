@@ -240,8 +240,6 @@ fn carry_out(sweep: Sweep, leader: &mut Leader, step: &mut Step) {
         Sweep::Free(vars, clock) => leader.free(spare(vars), clock.min(Timestamp::LIMIT), step),
         Sweep::Spill(vars) => step.speculative.mutation(Mutation::Sleep(spare(vars))),
         Sweep::Load(vars) => _ = wake_dormant(vars.into_iter(), step),
-        // It is for the host's collector.
-        Sweep::Resume => {}
     }
 }
 

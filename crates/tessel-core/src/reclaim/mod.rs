@@ -85,7 +85,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tessel_wire::peer::PeerMessage;
-use tessel_wire::reclaim::{Body, Message, Party, Progress, Reply, Request, Status, Sweep};
+use tessel_wire::reclaim::{Body, Message, Party, Progress, Reply, Request, Status};
 use tessel_wire::{HostId, NodeId, RequestId, Term};
 
 use self::collector::Collector;
@@ -320,11 +320,7 @@ impl Reclaimer {
         let (caller, me) = (Caller { via, origin, id }, self.out.me);
         match body {
             Body::Request(Party::Host(host), request) if self.led.contains_key(&host) => {
-                let Led { server, collector, .. } =
-                    self.led.get_mut(&host).expect("it is led here");
-                if *request == Request::Sweep(Sweep::Resume) {
-                    collector.resume(site.pace(), site.now);
-                }
+                let server = &mut self.led.get_mut(&host).expect("it is led here").server;
                 server.handle(host, caller, *request, site, &mut self.out);
             }
             Body::Request(Party::Gateway(node), request) if node == me => {
