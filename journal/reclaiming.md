@@ -3,17 +3,59 @@
 **The problem.** A million remote references are made and dropped each minute, holders crash, and a
 paused one must find everything an hour later. Cycles cross hosts.
 
-## Tracing alone, not holder lists and a trace
+## Reference lists, not a trace
 
-Cycles need a trace whatever else is done. Holder lists would free most garbage sooner, but they are a
-second mechanism with races of its own, and a logged edit in every commit that first stores a reference.
-Five minutes are allowed, and a trace every 20 s takes half a minute. So only the trace was built; the
-lists were never tried.
+The first design traced the whole cluster every 20 s, from one node, and any failure abandoned the trace. We had chosen it because cycles
+need a trace anyway. It was safe, but did not scale. With a list of 4 million links and a restart every 30 s, ten traces in a row failed.
+From 8 million variables it burnt a core while idle. One absent host kept all older garbage, everywhere. So we built two successors.
 
-That has a price. Lists would say what an absent host or a lost gateway held. Without them, *all* garbage
-older than the silence is kept, dormant, until it ends. Garbage also stays in memory for longer.
+**An incremental trace that outlasts failures** (`e2dbfbb`). Bright marks are kept for a cycle of several traces, as in a generational
+collector. A trace that meets a restart goes on from where the last one stopped, and only the marks for a host with a new leader are sent again.
+Once the heap is marked, the cycle's other traces scan only what has been written. It took 300 lines, and passed 2,000 seeds.
 
-## What the first design got wrong
+**Reference lists, with trial deletion** (`reclaim/mod.rs`). Each host lists who refers to its variables, and examines only what its suspects lead to.
+
+The figures are still to be taken.
+
+We kept the lists. The trace still pays a round trip for each link of a list that crosses hosts, must mark everything again before it can
+free anything old, passes through one node, and keeps all older garbage while any host is away. No tuning removes those.
+
+The lists have a price:
+
+- A commit that first stores a reference at another host has one more participant, and a worker enrols at each host where it uses references.
+- A write that adds or removes a reference to the head of a large structure has that structure examined again, unless a name refers to the head.
+- A list only grows, so a variable that many hosts have referred to is examined at all of them. A restored variable has no list, and is examined at every host.
+- Garbage that is too large for one collection goes a stretch at a time. A single *cycle* that large needs one collection with no failover among its hosts.
+
+### Messages
+
+From the simulator (`tests/reclaiming_cost.rs`), with a worker on each node. These are the messages that a node sends and is sent, each second.
+
+| nodes | reclaiming, idle: mean, busiest | with each worker making garbage on any host every 2 s | all else, at 100 one-host calls a second a node |
+| ---: | --- | --- | ---: |
+| 80 | 2.8, 3.1 | 28, 30 | 3,199 |
+| 1,000 | 2.8, 3.1 | 73, 100 | 3,436 |
+
+So reclaiming is 0.1% of a node's messages when there is no garbage, and 2 to 3% among 1,000 nodes with that much. These are messages, not packets,
+and the garbage and the calls were measured one after the other. A collection that asks over 128 hosts and gateways puts the next one off, for up to a minute.
+
+### What was wrong at first
+
+- *A gateway that does not answer is covered by its connections' horizons.* A horizon covers what a connection got at that host. The reference in
+  a slow commit may have come from another host, which has since retired the connection. A connection may also enrol after the snapshot. We found both
+  by working through the proof, and stories then showed both. A validation now revokes those registrations (`SilentAreRevoked`, `LateEnrolmentsAreRevoked`).
+- *Every host can begin with the same gateways.* Then every host asks the same 16 nodes in the same period. Each now starts at its own.
+- *What is freed makes suspects, so a long list goes by itself.* Each stretch left its suspect at another host, behind the many suspects of the
+  links that had just gone. With restarts, 8 of 5 million links went in 300 s. A collector now carries on from its own frontier, in large slices.
+- *A node gives freed memory back.* It never had: the thread that did so had never allocated, and the allocator ignores such a thread.
+- Merging two sets of a million suspects was one step of every replica. We took it for the cause of stalls of 300 ms, and it is now no work at all.
+
+## The first design: a trace of the whole cluster
+
+The rest of this page is from that time. Its rules for forks, clones, imports and dormant variables still stand. Outcomes are now dropped by each
+host's own collector, under the same rules.
+
+### What its first draft got wrong
 
 These were found by working through the proof. Where a rule is named, a story fails without it.
 
@@ -30,7 +72,7 @@ These were found by working through the proof. Where a rule is named, a story fa
   its own holds, ahead of the request that confirms them, has no such race.
 - *Each host keeps a horizon in its own clock.* With births counted in traces, one number serves all.
 
-## What tests found
+### What tests found
 
 - The simulator: a node that had answered a step, and then restarted or gave the trace up, left another
   sending it marks for ever. In a long step every node is now asked again.
@@ -40,7 +82,7 @@ These were found by working through the proof. Where a rule is named, a story fa
 - Real processes: a blocking program that was idle when its node restarted never reconnected, so it
   counted as silent and older garbage stayed. The library's thread now reconnects for it.
 
-## Figures
+### Figures
 
 One 32-core machine that other work kept at a load of 80 to 120, so times are poor and counts are not.
 `tessel bench churn --nodes 8 --seconds 150`, with 21 holders killed, 6 paused and one node cut off:

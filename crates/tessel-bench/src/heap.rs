@@ -152,7 +152,7 @@ pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
 
 impl Run<'_> {
     fn is_calm(&self) -> bool {
-        self.survey.reclaiming().is_some_and(|progress| progress.took_ms < QUICK_MS)
+        self.survey.reclaiming_everywhere().is_some_and(|progress| progress.took_ms < QUICK_MS)
     }
 
     async fn pass_for(&mut self, span: Micros) -> Result<()> {

@@ -56,7 +56,7 @@ impl Gone {
     }
 
     fn unheard(&self, survey: &Survey) -> Option<u64> {
-        let unheard = survey.reclaiming()?.unheard;
+        let unheard = survey.reclaiming_everywhere()?.unheard;
         Some(unheard.iter().filter(|holder| holder.process.machine == self.machine).count() as u64)
     }
 

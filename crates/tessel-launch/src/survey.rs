@@ -118,13 +118,19 @@ impl Survey {
         self.map.hosts.keys().map(|&host| self.dormant(host)).sum()
     }
 
-    /// How reclaiming stands, if every host that has a leader has been through a collection under it.
+    /// How reclaiming stands, at the nodes whose hosts have all been through a collection there.
     pub fn reclaiming(&self) -> Option<Progress> {
-        let mut progress = Progress::default();
-        for report in self.nodes.values().flatten() {
-            progress.add(report.reclaiming.as_ref()?);
-        }
-        Some(progress)
+        let known = self.nodes.values().flatten().filter_map(|report| report.reclaiming.clone());
+        known.reduce(|mut sum, progress| {
+            sum.add(&progress);
+            sum
+        })
+    }
+
+    /// The same, if that is every node that answered.
+    pub fn reclaiming_everywhere(&self) -> Option<Progress> {
+        let is_whole = self.nodes.values().flatten().all(|report| report.reclaiming.is_some());
+        self.reclaiming().filter(|_| is_whole)
     }
 
     /// Asks every member why a variable is kept.

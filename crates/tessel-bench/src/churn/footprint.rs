@@ -14,7 +14,7 @@ struct Sample {
     disk_bytes: Option<u64>,
     live: u64,
     dormant: u64,
-    trace_ms: u64,
+    collection_ms: u64,
 }
 
 pub struct Footprint {
@@ -37,7 +37,7 @@ impl Footprint {
                 disk_bytes,
                 live: survey.live_variables(),
                 dormant: survey.dormant_variables(),
-                trace_ms: survey.reclaiming().map_or(0, |progress| progress.took_ms),
+                collection_ms: survey.reclaiming().map_or(0, |progress| progress.took_ms),
             });
         }
     }
@@ -55,7 +55,7 @@ impl Footprint {
         };
         report.set("live_max", peak(&self.samples, |sample| Some(sample.live)));
         report.set("dormant_max", peak(&self.samples, |sample| Some(sample.dormant)));
-        report.set("trace_max_ms", peak(&self.samples, |sample| Some(sample.trace_ms)));
+        report.set("collection_max_ms", peak(&self.samples, |sample| Some(sample.collection_ms)));
         let quarters = || self.samples.chunks(self.samples.len().div_ceil(4));
         let by_quarter = |of| Vec::from_iter(quarters().map(|quarter| peak(quarter, of)));
         report.set("rss_mib_by_quarter", by_quarter(|sample| Some(sample.rss_bytes >> 20)));
