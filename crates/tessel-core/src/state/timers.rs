@@ -66,11 +66,6 @@ impl ArmedTimers {
         self.by_time.range((Excluded(deadline), Unbounded)).next().copied()
     }
 
-    /// All the armed timers.
-    pub fn into_vars(self) -> impl Iterator<Item = VarId> + Send {
-        self.by_timer.into_iter().map(|(timer, _)| timer)
-    }
-
     /// Notes what a timer's cell holds now.
     pub(super) fn update(&mut self, timer: VarId, cell: &Value) {
         if let Some(Armed { time, .. }) = self.by_timer.remove(&timer) {

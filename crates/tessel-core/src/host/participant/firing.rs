@@ -106,7 +106,6 @@ impl Participant {
             priority,
             hosts: vec![self.host],
             part,
-            trace: state.trace(),
             members: Vec::new(),
         })
     }
