@@ -32,7 +32,12 @@ impl Prefetch {
     pub fn note(&mut self, key: Key, want: &Want) {
         if !matches!(want, Want::Item { .. }) {
             self.asks.entry(key).or_insert_with(|| want.clone());
-        } else if self.takes.len() < TAKES && !self.takes.contains(&key) {
+        } else if self.takes.len() < TAKES
+            && !self.takes.contains(&key)
+            && self.takes.first().is_none_or(|first| first.host() == key.host())
+        {
+            // A consumer that asked two hosts at once could keep an item on one while it waited at the
+            // other, for an item whose holder was waiting for its own.
             self.takes.push(key);
         }
     }
