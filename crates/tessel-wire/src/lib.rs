@@ -7,7 +7,7 @@
 //! - [`peer`]: between nodes. It wraps the next three.
 //! - [`host`]: between a gateway and the leader of a host.
 //! - [`replica`]: between the replicas of one host.
-//! - [`reclaim`]: between the nodes that trace what is reachable.
+//! - [`reclaim`]: between the nodes that look for garbage.
 //! - [`backup`]: between whoever takes a backup and a host's leader.
 //! - [`status`] and [`activity`]: what a node tells an operator.
 //! - [`log`]: what a replica keeps on disk.
@@ -22,6 +22,7 @@
 
 pub mod activity;
 pub mod backup;
+mod block;
 mod codec;
 pub mod consistency;
 pub mod frame;
@@ -42,6 +43,7 @@ mod txn;
 mod value;
 pub mod worker;
 
+pub use block::Block;
 pub use ids::*;
 pub use map::*;
 pub use role::Role;
