@@ -11,7 +11,9 @@ use std::time::Duration;
 
 use crate::{Error, retry_briefly};
 
+/// It ends where the kernel's range usually starts.
 const RANGE: Range<u16> = 10_000..32_768;
+const OUTGOING_RANGE_FILE: &str = "/proc/sys/net/ipv4/ip_local_port_range";
 
 /// A port that no other launcher will choose while this lives.
 #[derive(Debug)]
@@ -26,6 +28,8 @@ impl Claim {
         // A random start makes it unlikely that we take the ports of a cluster that is stopped.
         let start = RandomState::new().hash_one(()) as usize % RANGE.len();
         let candidates = RANGE.cycle().skip(start).take(RANGE.len());
+        let setting = std::fs::read_to_string(OUTGOING_RANGE_FILE).unwrap_or_default();
+        let candidates = outgoing_last(candidates, &setting);
         let claims: Vec<_> = candidates.filter_map(Self::try_new).take(count).collect();
         if claims.len() < count { Err(Error::NoPorts(count)) } else { Ok(claims) }
     }
@@ -56,6 +60,17 @@ impl Claim {
     }
 }
 
+/// Moves to the end the ports that the kernel uses for outgoing connections, according to its `setting`.
+fn outgoing_last(
+    ports: impl Iterator<Item = u16> + Clone,
+    setting: &str,
+) -> impl Iterator<Item = u16> {
+    let mut ends = setting.split_whitespace().map_while(|end| end.parse::<u16>().ok());
+    let ends = ends.next().zip(ends.next());
+    let is_outgoing = move |port: &u16| ends.is_some_and(|(low, high)| (low..=high).contains(port));
+    ports.clone().filter(move |port| !is_outgoing(port)).chain(ports.filter(is_outgoing))
+}
+
 fn loopback(port: u16) -> SocketAddr {
     (Ipv4Addr::LOCALHOST, port).into()
 }
@@ -72,6 +87,12 @@ mod tests {
         assert!(RANGE.contains(&claim.port));
         assert!(Claim::try_new(claim.port).is_none());
         TcpListener::bind(claim.address()).unwrap();
+    }
+
+    #[test]
+    fn the_kernels_ports_for_outgoing_connections_are_a_last_resort() {
+        assert!(outgoing_last(1..7, "2\t4\n").eq([1, 5, 6, 2, 3, 4]));
+        assert!(outgoing_last(1..7, "").eq(1..7));
     }
 
     #[test]
