@@ -38,6 +38,8 @@ pub struct History {
     pub members: BTreeMap<TxId, (TxId, u64)>,
     /// The pops in batches that left their queue's next item to another call.
     pub batched_pops: BTreeSet<TxId>,
+    /// The order in which commits first reached a gateway. A batch applies its members in that order.
+    pub arrivals: FxHashMap<TxId, usize>,
     /// When some host last had a new leader, or a node last started.
     pub elected: Time,
     /// What each attempt of the programs on timers did. The model knows nothing of those attempts.
@@ -269,6 +271,11 @@ impl History {
             }
             _ => {}
         }
+    }
+
+    pub(crate) fn arrived(&mut self, id: TxId) {
+        let place = self.arrivals.len();
+        self.arrivals.entry(id).or_insert(place);
     }
 
     pub(crate) fn got(&mut self, worker: usize, message: &ToWorker) {

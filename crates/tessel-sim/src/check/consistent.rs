@@ -33,7 +33,7 @@ fn after_speculative_values(history: &History, attempt: &Attempt) -> Vec<Op> {
     let (mut writers, mut next) = (BTreeSet::new(), attempt.speculative_values.clone());
     while let Some(id) = next.pop() {
         let commit = &history.commits[&id];
-        if writers.insert((commit.sent, commit.attempt)) {
+        if writers.insert((history.arrivals.get(&id), commit.attempt)) {
             next.extend(&history.attempt(commit.attempt).speculative_values);
         }
     }

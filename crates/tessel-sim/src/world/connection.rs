@@ -118,6 +118,9 @@ impl World {
         if let Input::Worker(_, FromWorker { request: Request::Release(receipt), .. }) = &input {
             self.releases.insert(receipt.id, (node, life));
         }
+        if let Input::Worker(_, FromWorker { request: Request::Commit { id, .. }, .. }) = &input {
+            self.history.borrow_mut().arrived(*id);
+        }
         self.feed(node, input);
     }
 
