@@ -13,7 +13,7 @@ use tessel_sim::check::residue::Fences;
 use tessel_sim::check::{Promise, Verdict};
 use tessel_sim::{Fault, Hardware, Patience, Step, World, ms};
 use tessel_wire::host::{Reply, Request};
-use tessel_wire::{HostId, Key, NodeId, TxId, VarId};
+use tessel_wire::{HostId, Key, NodeId, Query, TxId, VarId};
 
 const A: Key = VarId::root(HostId(1)).at(0);
 const B: Key = VarId::root(HostId(2)).at(0);
@@ -88,6 +88,26 @@ fn forgotten_is_not_refused() {
         assert!(!is_remembered(world, 1, id) && !is_remembered(world, 2, id));
         assert!(matches!(resolve(world, 1, id)?, Forgotten | NotApplied));
         Ok(())
+    });
+}
+
+#[test]
+fn late_enrolment_proves_nothing() {
+    needs(Rule::LateEnrolmentProvesNothing, |world| {
+        world.hold(|packet| match packet.request() {
+            Some(Request::Query(_, query)) => {
+                packet.to == TWO && matches!(**query, Query::Enrol(..))
+            }
+            _ => false,
+        });
+        world.call(0, [Link(B, B.host())]);
+        world.run_for(ms(20));
+        let id = commit_and_die(world, 0, &[Append(A)])?;
+        world.run_for(PROMISED);
+        assert!(!is_remembered(world, 1, id));
+        world.release();
+        world.run_for(ms(20));
+        resolve(world, 1, id).map(drop)
     });
 }
 

@@ -52,6 +52,8 @@ pub enum Mutation {
     /// Lists a host that stores references to these variables, for as long as they exist.
     Referrer(HostId, Vec<VarId>),
     Suspects(Suspicion),
+    /// The timestamp from which a `Holder`'s session has been enrolled here without a break.
+    EnrolledSince(SessionId, Option<Timestamp>),
 }
 
 /// A change to the set of variables that a host suspects of being garbage. A variable joins the set

@@ -77,7 +77,8 @@ pub enum Request {
     /// Does for a worker what [`Query::Enrol`] does. Gets `Done` once it is durable.
     Enrol(Vec<(Holder, Vec<VarId>)>),
     /// Asks which of these sessions are enrolled at the host, or have a transaction prepared there.
-    Sessions(Vec<SessionId>),
+    /// Before it says that one is not needed, the host raises its clock to the timestamp.
+    Sessions(Vec<SessionId>, Timestamp),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

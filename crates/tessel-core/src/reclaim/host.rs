@@ -90,11 +90,12 @@ impl Server {
                 }
                 Some(Reply::Done)
             }
-            Request::Sessions(sessions) => {
+            Request::Sessions(sessions, born) => {
                 let (asked, state) = (sessions.len(), step.speculative.state());
                 let (needed, epoch) = (outcomes::needed(sessions, state), epoch(host, state));
                 // Only the word that a session is not needed has to come from the true leader.
                 if needed.len() < asked {
+                    leader.participant().outdate_commits(born, step);
                     leader.participant().log_time(step);
                 }
                 Some(Reply::Sessions(needed, epoch))

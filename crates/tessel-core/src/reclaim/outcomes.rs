@@ -13,13 +13,15 @@
 //!   needs the records, or does not answer, is asked alone until that changes.
 //! - The worker may have left the id of a commit with another process. So a host logs how far it has
 //!   forgotten, and `resolve` then says "forgotten" where it would have said "not applied".
+//! - A session's enrolment may arrive after all this, and must not show that its records were kept. So
+//!   a host that is asked first raises its clock past those commits, and logs when each enrolment began.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashSet;
 use tessel_wire::log::{Mutation, Outcome};
 use tessel_wire::reclaim::{Party, Reply, Request};
-use tessel_wire::{ClusterMap, HostId, SessionId, TxId};
+use tessel_wire::{ClusterMap, HostId, SessionId, Timestamp, TxId};
 
 use super::Pace;
 use super::exchange::{Exchange, Response};
@@ -81,7 +83,7 @@ impl Orphans {
         }
         self.seen = ids;
         for (host, sessions) in questions {
-            exchange.ask(Party::Host(host), Request::Sessions(sessions));
+            exchange.ask(Party::Host(host), Request::Sessions(sessions, self.last_born()));
         }
     }
 
@@ -89,13 +91,14 @@ impl Orphans {
     pub fn ask_every_host(&mut self, map: &ClusterMap, exchange: &mut Exchange) {
         self.epoch = map.epoch;
         let sessions: Vec<_> = self.unsettled().map(|(&session, _)| session).collect();
+        let born = self.last_born();
         for &host in map.hosts.keys().filter(|_| !sessions.is_empty()) {
-            exchange.ask(Party::Host(host), Request::Sessions(sessions.clone()));
+            exchange.ask(Party::Host(host), Request::Sessions(sessions.clone(), born));
         }
     }
 
     pub fn handle(&mut self, response: Response) {
-        let (Party::Host(host), Request::Sessions(asked), reply) = response else { return };
+        let (Party::Host(host), Request::Sessions(asked, _), reply) = response else { return };
         let needed = match reply {
             // A newer map may have a host that has not been asked.
             Some(Reply::Sessions(needed, epoch)) if epoch <= self.epoch => needed,
@@ -122,6 +125,11 @@ impl Orphans {
                 host.mutation(Mutation::Outcome(id, None));
             }
         }
+    }
+
+    fn last_born(&self) -> Timestamp {
+        let commits = self.sessions.values().flat_map(|orphan| &orphan.commits);
+        commits.map(|id| id.born).max().unwrap_or_default()
     }
 
     fn unsettled(&mut self) -> impl Iterator<Item = (&SessionId, &mut Orphan)> {

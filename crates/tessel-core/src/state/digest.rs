@@ -30,6 +30,7 @@ impl State {
             forgotten,
             led_ms,
             holders,
+            enrolled_since,
             exports,
             configuration,
             // This is derived from the variables.
@@ -43,6 +44,7 @@ impl State {
             forgotten,
             led_ms,
             holders,
+            Vec::from_iter(enrolled_since),
             exports,
             configuration,
         );
@@ -143,6 +145,7 @@ mod tests {
             Mutation::Watermark(Timestamp(3)),
             Mutation::Forgotten(Timestamp(3)),
             Mutation::Led(0, 6),
+            Mutation::EnrolledSince(SessionId(1), Some(Timestamp(3))),
             fence(1),
             fence(2),
         ]

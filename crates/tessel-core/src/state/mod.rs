@@ -29,6 +29,7 @@ use tessel_wire::{
     Value, VarId,
 };
 
+use crate::rules::Rule;
 pub use dormant::{Bundle, Spilled};
 pub use fetch::{Fetch, Fetched};
 pub use heap::{Chores, Heap};
@@ -54,6 +55,7 @@ pub struct State {
     forgotten: Timestamp,
     led_ms: u64,
     holders: OrdMap<SessionId, Holder>,
+    enrolled_since: OrdMap<SessionId, Timestamp>,
     exports: OrdMap<VarId, u64>,
     configuration: Box<Configuration>,
 }
@@ -156,10 +158,18 @@ impl State {
     pub fn recollect(&self, id: TxId) -> Recollection {
         match self.outcome(id) {
             Some(&Outcome::Committed(timestamp)) => Recollection::Committed(timestamp),
-            _ if self.holders.contains_key(&id.session) => Recollection::SessionLasts,
+            _ if self.was_enrolled_before(id) => Recollection::SessionLasts,
             _ if id.born >= self.forgotten => Recollection::NoneForgotten,
             _ => Recollection::PerhapsForgotten,
         }
+    }
+
+    /// Whether the commit's session is enrolled, and has been since before the commit. A later enrolment
+    /// proves nothing: it may have been delayed until after the session had ended and been forgotten.
+    fn was_enrolled_before(&self, id: TxId) -> bool {
+        let is_late = self.enrolled_since.get(&id.session).is_some_and(|&since| since > id.born);
+        self.holders.contains_key(&id.session)
+            && !(is_late && Rule::LateEnrolmentProvesNothing.kept())
     }
 
     /// See [`Mutation::Led`].
@@ -225,6 +235,9 @@ impl State {
         .into_iter()
         .chain([Mutation::Led(0, self.led_ms)])
         .chain(self.holders.into_iter().map(|(id, holder)| Mutation::Holder(id, Some(holder))))
+        .chain(
+            self.enrolled_since.into_iter().map(|(id, at)| Mutation::EnrolledSince(id, Some(at))),
+        )
         .chain(self.exports.into_iter().map(|(var, until)| Mutation::Export(var, Some(until))))
         .chain(self.subscribers.into_iter().map(|node| Mutation::Subscriber(node, true)))
         .chain(outcomes)
@@ -283,6 +296,12 @@ impl State {
                 Some(Mutation::Holder(id, self.holders.insert(id, new)))
             }
             Mutation::Holder(id, None) => Some(Mutation::Holder(id, self.holders.remove(&id))),
+            Mutation::EnrolledSince(id, Some(new)) => {
+                Some(Mutation::EnrolledSince(id, self.enrolled_since.insert(id, new)))
+            }
+            Mutation::EnrolledSince(id, None) => {
+                Some(Mutation::EnrolledSince(id, self.enrolled_since.remove(&id)))
+            }
             Mutation::Export(var, Some(new)) => {
                 Some(Mutation::Export(var, self.exports.insert(var, new)))
             }

@@ -104,6 +104,11 @@ impl Participant {
         self.clock.last()
     }
 
+    /// Makes every later enrolment count as later than the commits that were born by `born`.
+    pub fn outdate_commits(&mut self, born: Timestamp, step: &mut Step) {
+        self.clock.raise(born, step);
+    }
+
     /// The variables that undecided transactions use.
     pub fn in_doubt(&self) -> FxHashSet<VarId> {
         self.intents.transactions().flat_map(|prepared| prepared.proposal.part.used()).collect()
@@ -118,9 +123,13 @@ impl Participant {
     /// Enrols a connection that has come to hold `adopted`. The answer has the clock to register with.
     pub fn enrol(&mut self, holder: &Holder, adopted: &[VarId], step: &mut Step) -> Answer {
         let known = step.state().holders().get(&holder.session);
+        let is_first = known.is_none();
         if known.is_none_or(|known| known.connection < holder.connection) {
             step.speculative.mutation(Mutation::Holder(holder.session, Some(holder.clone())));
             let (snapshots_before, since) = (self.barrier.taken, self.next_registration(step));
+            if is_first {
+                step.speculative.mutation(Mutation::EnrolledSince(holder.session, Some(since)));
+            }
             self.enrolments
                 .insert(holder.session, Enrolment { snapshots_before, since, horizon: since });
         }
@@ -140,6 +149,7 @@ impl Participant {
             self.enrolments.remove(&session);
             if step.state().holders().contains_key(&session) {
                 step.speculative.mutation(Mutation::Holder(session, None));
+                step.speculative.mutation(Mutation::EnrolledSince(session, None));
             }
         }
     }
