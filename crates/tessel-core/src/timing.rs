@@ -13,7 +13,7 @@ use crate::Time;
 
 /// Promise P4: a parked transaction reruns within this long of a change to what it read.
 pub const WAKE_DEADLINE: Duration = Duration::from_secs(1);
-/// A leader's heartbeat, and the tick that elections count.
+/// The shortest time between a leader's heartbeats, and the tick that elections count.
 pub const HEARTBEAT: Duration = Duration::from_millis(50);
 /// How often a worker speaks while a body that holds locks is running.
 pub const KEEPALIVE: Duration = Duration::from_millis(20);
@@ -96,12 +96,20 @@ pub const MAX_CLAIMED_AGE: Duration = part(WAKE_DEADLINE, 1, 4);
 pub const FAILOVER_WINDOW: Duration = times(UNREACHABLE_AFTER, 2);
 /// A priority that has aged at a gateway is remembered for this long, or up to twice as long.
 pub const AGE_MEMORY: Duration = WAKE_DEADLINE;
+/// A timer's delay starts again if it started by a wall clock more than this far ahead of the leader's.
+pub const WALL_CLOCK_TOLERANCE: Duration = WAKE_DEADLINE;
+/// How often a leader looks for emptied elements of tables that are old enough to purge.
+pub const PURGE_INTERVAL: Duration = times(WAKE_DEADLINE, 10);
 /// How long a one-host commit waits before it is refused, so that it retries with locks.
 pub const COMMIT_WAIT_TIMEOUT: Duration = times(MIN_TIMEOUT, 2);
 /// A read without a lock that still meets new intents after this long is refused, to retry with one.
 pub const UNLOCKED_READ_TIMEOUT: Duration = part(STUCK_AFTER, 4, 5);
 /// A host drops a query that is blocked on an intent for this long, in case it has been abandoned.
 pub const BLOCKED_QUERY_TIMEOUT: Duration = STUCK_AFTER;
+/// How long a rerun's first read keeps its locks on some hosts while it waits at another.
+pub const YIELD_TIMEOUT: Duration = part(KEEPALIVE, 1, 5);
+/// The first pause before the rerun of a call that keeps losing its locks. Each is twice the last.
+pub const FIRST_RESPITE: Duration = times(YIELD_TIMEOUT, 2);
 /// How long a query with speculative takes waits for a free item.
 pub const SPECULATIVE_TAKE_TIMEOUT: Duration = part(WAVE_TIMEOUT, 9, 10);
 /// The longest that a push is delayed for the consumers that wait in a queue's line.
@@ -137,6 +145,8 @@ pub const BLOCKED_RETRY_INTERVAL_EACH: Duration = part(MAX_BLOCKED_RETRY_INTERVA
 
 /// A small log entry does not follow an unsettled one more closely than this.
 pub const SMALL_ENTRY_SPACING: Duration = part(HEARTBEAT, 1, 25);
+/// A leader waits at least this long for its quickest followers before it turns to the others.
+pub const MIN_HEDGE_DELAY: Duration = part(HEARTBEAT, 1, 50);
 /// A log that has had entries to apply for this long, and has applied none, is reported as stalled.
 pub const STALL_TIMEOUT: Duration = UNREACHABLE_AFTER;
 /// How often each host is sent the commits that it may forget.
@@ -157,6 +167,17 @@ pub const COMMIT_PAUSE_TIMEOUT: Duration = part(WAKE_DEADLINE, 1, 4);
 pub const SHRINK_DELAY: Duration = times(WAKE_DEADLINE, 5);
 /// How much later each next node does so.
 pub const SHRINK_STAGGER: Duration = times(WAKE_DEADLINE, 4);
+
+// Slow machines.
+
+/// The span over which a node averages its machine's delays.
+pub const SLOWNESS_WINDOW: Duration = times(HEARTBEAT, 10);
+/// A machine whose delays add up to less than this is not slow, however quick the others are.
+pub const MIN_SLOW_DELAY: Duration = part(HEARTBEAT, 2, 25);
+/// A leader gives the lead away once its machine has been slow for this long.
+pub const SLOW_LEADER_TIMEOUT: Duration = times(SLOWNESS_WINDOW, 4);
+/// It gets the lead back once its machine has been quick for this long, the first time.
+pub const PROBATION: Duration = times(SLOW_LEADER_TIMEOUT, 5);
 
 // Membership and reports.
 
@@ -196,6 +217,8 @@ pub const DROP_INTERVAL: Duration = part(KEEPALIVE, 1, 10);
 
 /// The ticks for which a follower waits for its leader, on an idle cluster.
 pub const ELECTION_TICKS: u32 = 6;
+/// The ticks between a leader's messages to a follower that answers, when there is nothing to log.
+pub const IDLE_HEARTBEAT_TICKS: u32 = ELECTION_TICKS / 3;
 /// The ticks for which a worker waits for the answer to a ping, at first.
 pub const PING_TICKS: u32 = 5;
 

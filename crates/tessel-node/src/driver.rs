@@ -19,7 +19,7 @@ use crate::mailbox::Mail;
 use crate::network::Network;
 use crate::process::{Machine, ProcessChecker};
 use crate::reactor::Reactor;
-use crate::stalls::{Stall, Stalls};
+use crate::stalls::Stalls;
 use crate::{NodeError, Pace, Retention, system};
 
 /// The longest that a node spends on handing over before it stops anyway.
@@ -81,8 +81,14 @@ impl Driver {
         let (mut stalls, mut wake_at) = (Stalls::new(started), None);
         loop {
             let now = Instant::now();
-            if let Some(Stall { length, cpu }) = stalls.check(now, wake_at) {
-                tracing::warn!(?length, ?cpu, "the node stood still");
+            if let Some(stall) = stalls.check(now, wake_at) {
+                self.core.note_stall(stall.slept, stall.imposed());
+                if stall.is_long() {
+                    tracing::warn!(length = ?stall.length, cpu = ?stall.cpu, "the node stood still");
+                }
+            }
+            if let Some(took) = self.store.take_flush_time() {
+                self.core.note_flush(took);
             }
             self.core.set_wall_clock(SystemTime::now().into(), time(now));
             self.core.poll(time(now), &mut self.effects);
@@ -90,7 +96,7 @@ impl Driver {
             self.carry_out(now);
             let timer = started.checked_add(self.core.next_timer() - Time(0));
             let deadline = self.check_ending(now)?;
-            wake_at = timer.into_iter().chain(deadline).min();
+            wake_at = timer.into_iter().chain(deadline).chain(stalls.next_timer()).min();
             self.network.wait(wake_at)?;
             self.network.receive(|input, now| self.core.handle(input, time(now)))?;
         }

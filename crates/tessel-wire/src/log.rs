@@ -44,6 +44,8 @@ pub enum Mutation {
     Configuration(Box<Configuration>),
     /// The record of a commit born before this may have been dropped because its session is gone.
     Forgotten(Timestamp),
+    /// A value of this table that takes no room may have been emptied as late as this version.
+    Purged(VarId, Timestamp),
     /// A timestamp from before a variable was created. It also says that every host which stores a
     /// reference to the variable is a `Referrer`. Without it, any host may store one unlisted.
     Birth(VarId, Timestamp),

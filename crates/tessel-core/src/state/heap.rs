@@ -65,6 +65,11 @@ impl Heap {
         self.live.get(&var).map(|live| &live.variable)
     }
 
+    /// The arrays, bags, queues and tables that are in memory, in no order.
+    pub fn collections(&self) -> impl Iterator<Item = (VarId, &Variable)> {
+        self.live.collections()
+    }
+
     /// Reads a dormant variable, and leaves it dormant.
     pub fn dormant(&self, var: VarId) -> Option<Variable> {
         self.dormant.get(&var).map(Sleeper::read)
@@ -193,6 +198,11 @@ impl Heap {
         let [was, is] = [&old, &counted].map(|item| item.as_ref().map_or(&[][..], Value::refs));
         self.references.replace(key.var, was, is);
         Some(old)
+    }
+
+    /// Returns what it was, if `var` is a table.
+    pub(super) fn set_purged(&mut self, var: VarId, version: Timestamp) -> Option<Timestamp> {
+        self.live.get_mut(&var)?.variable.set_purged(version)
     }
 
     /// Returns the birth that it had.

@@ -68,6 +68,10 @@ impl Living {
         self.collections.remove(var).or_else(|| self.remove_lone(*var))
     }
 
+    pub fn collections(&self) -> impl Iterator<Item = (VarId, &Variable)> {
+        self.collections.iter().map(|(&var, live)| (var, &live.variable))
+    }
+
     pub fn into_entries(self) -> impl Iterator<Item = (VarId, Live)> + Send {
         let unpack = |(block, packed): (Block, Packed)| {
             block.vars(packed.bitmap).zip(Arc::unwrap_or_clone(packed.variables))

@@ -6,6 +6,7 @@ mod faults;
 mod large;
 mod lines;
 mod locks;
+mod slow_machines;
 
 use std::cell::Cell;
 use std::rc::Rc;

@@ -24,6 +24,7 @@ mod intents;
 mod outbox;
 mod outcome;
 mod pause;
+mod purge;
 mod read;
 mod reclaim;
 mod recovery;
@@ -46,6 +47,7 @@ pub use self::intents::{Intents, Prepared};
 pub use self::outbox::Outbox;
 pub use self::outcome::Resolved;
 pub use self::pause::Pause;
+use self::purge::Purger;
 pub use self::read::{ReadPolicy, passes_unvoted};
 use self::reclaim::{Barrier, Enrolment};
 pub use self::reclaim::{wake_dormant, wake_dormant_for};
@@ -79,6 +81,7 @@ pub struct Participant {
     pause: Pause,
     barrier: Barrier,
     enrolments: FxHashMap<SessionId, Enrolment>,
+    purger: Purger,
     /// No later than the earliest time at which an undecided transaction is due for recovery.
     recover_at: Time,
     /// When to look for old fences and batch records.
@@ -102,6 +105,7 @@ impl Participant {
             pause: Pause::default(),
             barrier: Barrier::default(),
             enrolments: FxHashMap::default(),
+            purger: Purger::new(step.state()),
             recover_at: Time::NEVER,
             sweep_at: step.now,
             led_logged_at: step.now,
@@ -184,6 +188,7 @@ impl Participant {
     pub fn settle(&mut self, confirmed: u64, step: &Step) {
         let durable = step.speculative.durable();
         self.clock.settle(durable);
+        self.purger.settle(durable);
         self.outbox.release(durable, confirmed);
     }
 
@@ -215,6 +220,6 @@ impl Participant {
     }
 
     pub fn next_timer(&self) -> Time {
-        self.recover_at.min(self.sweep_at)
+        self.recover_at.min(self.sweep_at).min(self.purger.next_timer())
     }
 }

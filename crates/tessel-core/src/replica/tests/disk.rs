@@ -29,6 +29,10 @@ impl Image {
 pub struct Disk {
     pub image: Image,
     pub stalled: bool,
+    /// How much longer each flush takes than on the other disks.
+    pub extra_ms: u64,
+    /// How many more appends it finishes, if there is a limit.
+    pub trickle: Option<usize>,
     /// How long a snapshot takes to save, if not ten times as long as a flush.
     pub save_ms: Option<u64>,
     /// Each is due at its millisecond. The two queues overtake each other.
@@ -40,7 +44,7 @@ impl Disk {
     pub fn start(&mut self, job: DiskJob, now: u64, takes: u64) {
         match job {
             DiskJob::Append { number, records, .. } => {
-                self.appends.push_back((now + takes, number, records))
+                self.appends.push_back((now + takes + self.extra_ms, number, records))
             }
             DiskJob::Snapshot(_, snapshot) => {
                 self.snapshots.push_back((now + self.save_ms.unwrap_or(10 * takes), *snapshot))
@@ -57,10 +61,11 @@ impl Disk {
     }
 
     pub fn finish(&mut self, now: u64) -> Option<DiskEvent> {
-        if self.stalled {
+        if self.stalled || self.trickle == Some(0) {
             return None;
         }
         if let Some((_, number, records)) = self.appends.pop_front_if(|job| job.0 <= now) {
+            self.trickle = self.trickle.map(|left| left - 1);
             self.image.records.extend(records);
             return Some(DiskEvent::Flushed(HOST, number));
         }

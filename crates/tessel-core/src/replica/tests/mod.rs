@@ -1,7 +1,9 @@
 //! Three replicas on a made-up clock, network and disk, checked after every millisecond.
 
+mod any_two_disks;
 mod coming_back;
 mod disk;
+mod fanning_out;
 mod garbled;
 mod group;
 mod history;
@@ -9,6 +11,7 @@ mod lagging;
 mod leading;
 mod moving;
 mod seeded;
+mod slow_machines;
 
 /// The home, and its two followers.
 const A: usize = 0;
