@@ -200,7 +200,7 @@ impl Heap {
         Some(old)
     }
 
-    /// Returns the version that the table was purged up to, if `var` is a table.
+    /// Returns what it was, if `var` is a table.
     pub(super) fn set_purged(&mut self, var: VarId, version: Timestamp) -> Option<Timestamp> {
         self.live.get_mut(&var)?.variable.set_purged(version)
     }
