@@ -30,12 +30,14 @@ of 30 ms would put off the hedges of the next ten entries.
 Leaving out heartbeats made no measurable difference to a loaded host ("never" above). An idle host sends 40 messages a
 second where it sent 80. Fewer would need a longer election timeout, and promise P4 has no room for one.
 
-Two things went wrong.
+Three things went wrong.
 
 - A spare that lacked several appends took up to 100 ms to catch up after a failover, when they arrived out of order.
   A batch is now sent before it outgrows one append.
 - A spare's silence begins up to 100 ms before its leader stalls, and Raft's lease for the other follower is fixed at
   250 ms. Under load the two together deposed leaders that the raised timeout was meant to spare. The lease now rises with it.
+- The failure detector had relied on the next heartbeat to echo a follower's answer within 50 ms, so a gateway with a waiting
+  request pinged its neighbours. A follower's answer now expects no echo.
 
 ## Any two disks
 

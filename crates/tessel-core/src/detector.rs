@@ -183,10 +183,16 @@ impl Detector {
     /// A packet is leaving for `to`. Returns what it should carry besides, if anything.
     pub fn stamp(&mut self, to: NodeId, now: Time) -> Option<Timing> {
         let peer = self.peers.entry(to).or_default();
-        let is_urgent = peer.owes_ping || peer.owes_pong;
-        if !is_urgent {
+        if !peer.owes_ping && !peer.owes_pong {
             peer.unconfirmed_since.get_or_insert(now);
         }
+        self.stamp_last_word(to, now)
+    }
+
+    /// As [`Self::stamp`], for a packet after which the peer's silence means nothing.
+    pub fn stamp_last_word(&mut self, to: NodeId, now: Time) -> Option<Timing> {
+        let peer = self.peers.entry(to).or_default();
+        let is_urgent = peer.owes_ping || peer.owes_pong;
         // Over a long hold, a difference in the two clocks' rates would show in the sample.
         let fresh = peer.to_echo.take().filter(|&(_, arrived)| now - arrived < timing::MAX_TIMEOUT);
         let echo = fresh.map(|(sent_us, arrived)| Echo { sent_us, held_us: now.0 - arrived.0 });

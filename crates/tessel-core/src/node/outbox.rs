@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tessel_wire::peer::PeerMessage;
+use tessel_wire::replica::{Body, Message};
 use tessel_wire::{ClusterMap, HostId, NodeId};
 
 use super::Effect;
@@ -55,27 +56,41 @@ impl Outbox {
             effects.insert(first, Effect::Disk(DiskJob::Map(map)));
         }
         effects.append(&mut self.ready);
-        let mut packets = detector.take_due();
+        // Each packet's receiver, and whether the packet holds only a follower's answers.
+        let mut packets: Vec<_> = detector.take_due().into_iter().map(|to| (to, false)).collect();
         for effect in &effects[first..] {
-            if let Effect::Peer(to, _) = effect {
-                packets.push(*to);
+            if let Effect::Peer(to, message) = effect {
+                packets.push((*to, is_followers_answer(message)));
             }
         }
         if self.due.is_some_and(|due| due <= now) {
             let dues = self.lingering.iter().map(|(&to, &(due, _))| (to, due));
-            packets.extend(dues.clone().filter(|&(_, due)| due <= now).map(|(to, _)| to));
+            packets.extend(dues.clone().filter(|&(_, due)| due <= now).map(|(to, _)| (to, false)));
             self.due = dues.map(|(_, due)| due).filter(|&due| now < due).min();
         }
         packets.sort_unstable();
-        packets.dedup();
-        for to in packets {
-            let lingering = self.lingering.remove(&to).into_iter().flat_map(|(_, all)| all);
-            let timing = detector.stamp(to, now).map(PeerMessage::Timing);
-            effects.extend(lingering.chain(timing).map(|message| Effect::Peer(to, message)));
+        packets.dedup_by_key(|&mut (to, _)| to);
+        for (to, only_answers) in packets {
+            let lingering = self.lingering.remove(&to).map(|(_, all)| all).unwrap_or_default();
+            let timing = match only_answers && lingering.is_empty() {
+                true => detector.stamp_last_word(to, now),
+                false => detector.stamp(to, now),
+            };
+            let messages = lingering.into_iter().chain(timing.map(PeerMessage::Timing));
+            effects.extend(messages.map(|message| Effect::Peer(to, message)));
         }
     }
 
     pub fn next_timer(&self) -> Time {
         self.due.unwrap_or(Time::NEVER)
     }
+}
+
+/// After such a message, an idle leader says nothing for longer than the failure detector waits.
+fn is_followers_answer(message: &PeerMessage) -> bool {
+    let PeerMessage::Replica(_, Message::Linked { body, .. }) = message else { return false };
+    matches!(
+        body,
+        Body::Alive | Body::Appended { .. } | Body::Checked { .. } | Body::Slowness { .. }
+    )
 }
