@@ -61,6 +61,8 @@ impl Reservations {
 
 /// Until when a query with speculative takes waits for a free item, rather than wound a holder or
 /// leave a take unanswered. It is a first attempt that holds nothing, so no one is waiting for it.
+/// The query is attempted again as a whole, so the consumer takes from an earlier branch if that has
+/// gained an item meanwhile.
 pub fn speculative_take_deadline(query: &Query, arrived: Time) -> Option<Time> {
     query
         .asks()
@@ -70,7 +72,7 @@ pub fn speculative_take_deadline(query: &Query, arrived: Time) -> Option<Time> {
 }
 
 /// Where a consumer waits for an item of a bag. It conflicts with no one there.
-pub fn wait_for_item(ask: &Ask) -> Wait {
+fn wait_for_item(ask: &Ask) -> Wait {
     Wait::Queued(ask.key, Access::empty())
 }
 
@@ -138,16 +140,27 @@ impl Scheduler {
         Ok(index)
     }
 
-    /// Whether `ask` is for an item of a bag whose every item is reserved for someone else.
-    pub(super) fn is_all_reserved(&mut self, priority: Priority, ask: &Ask, view: View) -> bool {
-        let (Want::Item { .. } | Want::SpeculativeTake, bag) = (&ask.want, ask.key.var) else {
-            return false;
+    /// Where to wait, if `ask` is for an item and every item that it could get is reserved for
+    /// someone else.
+    pub(super) fn wait_for_free_item(
+        &mut self,
+        priority: Priority,
+        ask: &Ask,
+        view: View,
+    ) -> Option<Wait> {
+        let (Want::Item { .. } | Want::SpeculativeTake, var) = (&ask.want, ask.key.var) else {
+            return None;
         };
-        let items = view.state.variable(bag).and_then(Variable::items);
-        items.filter(|items| !items.is_queue() && !items.items.is_empty()).is_some_and(|items| {
-            let own = self.already_reserved(priority, bag, items, Taken::NONE);
-            own.or(self.oldest_free(bag, items, Taken::NONE, view)).is_none()
-        })
+        let items = view.state.variable(var)?.items().filter(|it| !it.items.is_empty())?;
+        if items.is_queue() {
+            let is_free = self.locks.is_free(ask.key, Access::POP, priority)
+                && !view.intents.conflict_with(ask.key, Access::POP);
+            return (!is_free).then_some(Wait::Queued(ask.key, Access::POP));
+        }
+        let own = self.already_reserved(priority, var, items, Taken::NONE);
+        own.or(self.oldest_free(var, items, Taken::NONE, view))
+            .is_none()
+            .then(|| wait_for_item(ask))
     }
 
     /// When a consumer skips empty bag A and takes from B, it relies on A staying empty. A busy bag

@@ -17,7 +17,7 @@ const FAR_FROM_OVERFLOW: i64 = i64::MAX / 2;
 pub struct ReadAttempt<'a> {
     pub(super) scheduler: &'a mut Scheduler,
     priority: Priority,
-    /// Whether the query waits for a free item when all of a bag's items are reserved.
+    /// Whether the query waits for a free item when all that it could get are reserved.
     waits_for_item: bool,
 }
 
@@ -91,10 +91,10 @@ impl Scheduler {
 
 impl ReadPolicy for ReadAttempt<'_> {
     fn before(&mut self, ask: &Ask, view: View) -> Result<(), Wait> {
-        if self.waits_for_item && self.scheduler.is_all_reserved(self.priority, ask, view) {
-            return Err(items::wait_for_item(ask));
-        }
-        Ok(())
+        let wait = self
+            .waits_for_item
+            .then(|| self.scheduler.wait_for_free_item(self.priority, ask, view));
+        wait.flatten().map_or(Ok(()), Err)
     }
 
     fn acquire(&mut self, ask: &Ask, access: Access, view: View) -> Result<(), Wait> {
