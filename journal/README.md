@@ -8,6 +8,8 @@ the wrong guesses. Figures are of the commit and the machine that the entry name
 | --- | --- |
 | [commit](commit.md) | one round across hosts, edits in the log, clocks, and when a host may forget |
 | [host-split](host-split.md) | separating a host's commit kernel from its scheduler |
+| [overload](overload.md) | repeating on events, measured timeouts, one budget, and which mechanisms could go |
+| [jobs](jobs.md) | batches of pops, ordered queues, and a queue that everyone tries first |
 | [exact-reads](exact-reads.md) | reading a counter that is never at rest |
 | [progress](progress.md) | turns, convoys and queues, and the speed of hot data |
 | [plain](plain.md) | why plain variables collapsed on many machines, and their ceiling |
@@ -46,4 +48,5 @@ the wrong guesses. Figures are of the commit and the machine that the entry name
 | [cores](cores.md) | giving event loops and workers their cores, and a cheaper wake |
 | [cold start](cold-start.md) | slow handshakes, storms of probes, congestion and bare acknowledgements |
 | [scale](scale.md) | tens of machines and a thousand nodes: packets, stragglers and a collapse |
+| [tail](tail.md) | reading in one round trip, and what each change did to the p99 on 80 machines |
 | [node-cost](node-cost.md) | what a commit costs a node, and waiting less for memory |

@@ -52,7 +52,7 @@ conditional on the last, was not built: it changes what a logged yes means.
 
 ## Convoys, which were kept
 
-Since 5d3101b, in place of chains. A gateway reads [one snapshot](../docs/architecture.md#convoys) of all the keys that its
+Since 5d3101b, in place of chains. A gateway reads [one snapshot](../docs/architecture.md#batches) of all the keys that its
 waiting reruns want, runs them against it, and commits them as one ordinary transaction. A body sees a real state plus
 whole commits, on any number of keys and hosts. A busy key waits for a flush and a vote once a convoy, and a yes means what it did.
 

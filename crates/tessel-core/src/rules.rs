@@ -32,7 +32,7 @@ rules! {
     DecisionRaisesClock,
     /// A clock stays under a durable timestamp bound, and a new leader starts above it.
     ClockUnderBound,
-    /// Before a body sees an answer outside its span, the earlier reads are confirmed.
+    /// Before a body sees an answer outside its interval, the earlier reads are confirmed.
     IntervalsOverlap,
     /// An attempt that meets two terms of one host reruns.
     OneTermPerHost,

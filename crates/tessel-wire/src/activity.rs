@@ -64,11 +64,11 @@ impl Hot {
     }
 }
 
-/// A transaction that is committing, or has taken locks or loans.
+/// A transaction that is committing, or has taken locks or reservations.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Running {
     pub worker: Worker,
-    /// Since its first lock or loan, or else since its commit was sent.
+    /// Since its first lock or reservation, or else since its commit was sent.
     pub age_us: u64,
     pub attempt: u32,
     pub stage: Stage,

@@ -236,7 +236,7 @@ impl Replica {
     pub(super) fn append_batch(&mut self, now: Time) -> bool {
         let Some(leader_state) = &mut self.leader_state else { return false };
         let Some((data, position)) = self.speculative.take_batch() else { return false };
-        assert!(leader_state.serving, "only a serving leader edits");
+        assert!(leader_state.serving, "only a serving leader makes mutations");
         let bytes = data.len();
         leader_state.followers.values_mut().for_each(|it| it.flow.note_proposed(bytes));
         let entry = eraftpb::Entry { data: data.into(), ..Default::default() };

@@ -144,7 +144,7 @@ impl Tx {
         }
         let untaken = state.attempt.changes.roll_back(start);
         // The attempt still relies on those items being there. After a conflict it therefore keeps
-        // their loans, or other consumers could starve it.
+        // their reservations, or other consumers could starve it.
         if state.locks.attempt == 1 {
             for (bag, place) in untaken {
                 let (index, _) = state.attempt.stored_items(Items::Bag(bag))[place];

@@ -3,7 +3,7 @@
 //! - No result reaches the caller unless the state it came from is confirmed or committed.
 //! - An attempt that saw a speculative value, or presumed a count, is never confirmed or parked. It commits
 //!   or runs again.
-//! - However a call ends, it leaves no request, lock or loan behind.
+//! - However a call ends, it leaves no request, lock or reservation behind.
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
@@ -61,7 +61,7 @@ pub struct Call {
     /// The attempt that has begun. It has the locks meanwhile.
     tx: Option<Tx>,
     locks: Option<Locks>,
-    /// While it is parked, the locks of its rerun, for which the gateway may borrow an item.
+    /// While it is parked, the locks of its rerun, for which the gateway may reserve an item.
     next: Option<Locks>,
     prefetch: Prefetch,
     /// Whether the last attempt's body retried.
@@ -265,7 +265,7 @@ impl Call {
     }
 
     fn locks(&mut self) -> &mut Locks {
-        self.locks.as_mut().expect("the attempt has handed back its turns")
+        self.locks.as_mut().expect("the attempt has handed back its locks")
     }
 
     async fn commit(&mut self, attempt: &Attempt) -> Result<Finish, Error> {

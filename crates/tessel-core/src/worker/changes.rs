@@ -158,7 +158,7 @@ impl Changes {
     }
 
     /// The keys of existing variables that are changed, each with the lock that this calls for.
-    /// A take calls for none, since its loan is one.
+    /// A take calls for none, since its reservation is one.
     pub fn accesses(&self) -> impl Iterator<Item = (Key, Access)> {
         let cells = self.cells.iter().map(|(&key, change)| match change {
             Change::Set(_) => (key, Access::WRITE),

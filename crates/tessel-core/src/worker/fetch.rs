@@ -1,7 +1,7 @@
 //! Getting answers from hosts into an attempt's view.
 //!
 //! Joined operations fetch at the same time. Each keeps its answers to itself until, under one
-//! hold of the lock, it finds that every span overlaps and admits them.
+//! hold of the lock, it finds that every interval overlaps and admits them.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -219,7 +219,7 @@ impl Tx {
         Ok(self.worker().query(priority, attempt, queries, Vec::new()).await?)
     }
 
-    /// Tells the session if, with these rounds over, the body runs with locks or loans to keep.
+    /// Tells the session if, with these rounds over, the body runs with locks or reservations to keep.
     pub(super) fn resume(&self, rounds_over: u32) {
         // An attempt that has ended, or is about to, has nothing left to keep.
         let _ = self.with(|state| {

@@ -23,7 +23,7 @@ pub struct Locks {
     pub priority: Priority,
     /// Counts from 1.
     pub attempt: u32,
-    /// Whether some host may have a lock or a loan for this priority.
+    /// Whether some host may have a lock or a reservation for this priority.
     pub may_hold: bool,
     /// What earlier attempts changed.
     changed: FxHashSet<Key>,

@@ -99,7 +99,7 @@ impl Drop for Pending {
     }
 }
 
-/// A body that holds locks or loans and is waiting for no response. While there is one, the gateway
+/// A body that holds locks or reservations and is waiting for no response. While there is one, the gateway
 /// is told that this worker is not paused.
 pub struct Running {
     worker: Worker,

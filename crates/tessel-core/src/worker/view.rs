@@ -1,9 +1,9 @@
 //! What an attempt has seen.
 //!
-//! - An answer enters the view only when its span and those of all the conditions already there share a
+//! - An answer enters the view only when its interval and those of all the conditions already there share a
 //!   timestamp. So whatever the body has been shown was all true at once.
 //! - Everything from one host is from one term.
-//! - A speculative value has no span, so a view that has one has only what came with it, from its batch.
+//! - A speculative value has no interval, so a view that has one has only what came with it, from its batch.
 //! - Nothing leaves the view: what an abandoned branch saw still decided what the body did.
 
 use std::collections::BTreeMap;
@@ -24,7 +24,7 @@ pub struct Sighting {
     pub key: Key,
     pub want: Want,
     pub seen: Seen,
-    /// The end of its span.
+    /// The end of its interval.
     pub until: Timestamp,
     pub term: Term,
     /// Which of the attempt's rounds brought it.
@@ -90,13 +90,13 @@ pub struct Known {
 
 struct HostView {
     term: Term,
-    /// Each with the end of its span. Only ever appended to.
+    /// Each with the end of its interval. Only ever appended to.
     conditions: Vec<(ReadCondition, Timestamp)>,
     /// The lowest of those ends.
     until: Timestamp,
 }
 
-/// A request that some hosts stretch their spans to `at`.
+/// A request that some hosts stretch their intervals to `at`.
 pub struct Extension {
     at: Timestamp,
     /// Each host, and how many conditions it had.
@@ -107,7 +107,7 @@ pub struct Extension {
 pub struct View {
     keys: FxHashMap<Key, Known>,
     hosts: BTreeMap<HostId, HostView>,
-    /// No span starts after this.
+    /// No interval starts after this.
     start: Timestamp,
     first_round: Option<u32>,
     many_rounds: bool,
@@ -145,7 +145,7 @@ impl View {
 
     /// What must be extended before `new` may be admitted, if anything.
     pub fn extension_for(&mut self, new: &[Sighting]) -> Option<(Extension, Vec<(HostId, Query)>)> {
-        // A count may leave its bounds and come back, so an extended span starts anew at `at`.
+        // A count may leave its bounds and come back, so an extended interval starts anew at `at`.
         // Raising `start` now keeps that true even if `new` is never admitted.
         self.start = new.iter().map(|new| new.seen.since).fold(self.start, Timestamp::max);
         let at = self.start;
@@ -166,7 +166,7 @@ impl View {
         Some((Extension { at, hosts }, queries.collect()))
     }
 
-    /// Stretches the spans that were asked about, and no others: more may have come meanwhile.
+    /// Stretches the intervals that were asked about, and no others: more may have come meanwhile.
     pub fn extend(
         &mut self,
         Extension { at, hosts }: Extension,

@@ -15,7 +15,7 @@ const QUICK_RUN: u32 = 4;
 
 #[derive(Default)]
 pub struct Keeper {
-    /// The bodies now running that hold locks or loans.
+    /// The bodies now running that hold locks or reservations.
     bodies: usize,
     awake: bool,
     /// Whether a body has started since the last tick.

@@ -1,0 +1,82 @@
+# Slowing down under overload, and never stopping
+
+## The problem
+
+Past its capacity, `c7ac247` did not slow down: it stopped. 1,000 nodes that were offered 100,000 calls a second committed almost nothing. So did 100
+nodes on a network of 30,000 packets a second, which is test A of `scripts/overload`. Eight nodes that were offered three times their capacity fell
+from 228,000 a second to 48,000 after a kill. Each earlier collapse had been given its own patch, and there were 90 fixed timeouts in 42 files.
+
+There were three causes:
+
+1. **Slow was taken for lost.** A dozen timers answered delay with more traffic: repeats, probes, status queries, renewals and elections.
+2. **Nothing bounded the total in flight.** Each pair of nodes had a window, so delay could grow past every timer.
+3. **The backlog waited at the gateway,** as commits whose ids were growing old. After a kill the watermark refused them.
+
+The simulator could not see any of this, since packets and CPU cost it nothing. So first they were [given a cost](simulator.md), and the collapse was
+shown there from a seed. Before that, the [commit kernel was separated from the scheduler](host-split.md), so that this work could not touch a safety rule.
+
+| in the simulator, commits a second | at capacity | overloaded |
+| --- | ---: | ---: |
+| short of packets, before | 251 | 0 to 16 |
+| short of packets, after | 442 | 460 to 610 |
+| short of CPU, before | 1,404 | 17 |
+| short of CPU, after | 1,475 | about 1,880 |
+
+## The design
+
+[The architecture](../docs/architecture.md#failures-and-overload) describes it. These were the choices.
+
+**One failure detector for the node, fed by packets that leave anyway.** Each packet can carry a timestamp and an echo, as in TCP. A sample therefore has the
+queues of the network and of both event loops in it, and no wait for a disk or a lock. Only an echo counts as a sign of life, which is what finds a one-way cut. The
+alternative was to time each host's commits. That mixes load with lock waits, and a hot key would have raised every timeout.
+
+**Requests are repeated only on events.** A leader now answers every request, if only with `Dropped`, and the driver reports every message that it loses as a broken link.
+The risk is that a missed event is a hang. One was found afterwards, by reading: a dial that ended while it waited for a greeting dropped its messages in silence. So two backstops remain.
+A host reminds a gateway of a lock or an intent that it has kept for long, and the gateway releases what it does not know. Each reminder is one message, and they back off.
+
+**The budget follows delay, not Little's law.** The first proposal was `4 + 40 ms × recent commits a second`. That cannot tell a slow disk or a far host from congestion,
+and shrinks for both. So the budget is a congestion window on the detector's queueing delay, as in TCP Vegas and Swift. Little's law stays as a cap, at two seconds' work, for a saturated disk.
+
+**What is only waiting is not counted.** This one rule covers a dead host, a stalled disk and a hot key. Such requests still cost their session a credit beyond an allowance of 256,
+so that a lock's queue is bounded, unless that queue has stopped moving.
+
+**Stalled links are still ended by the kernel,** with `TCP_USER_TIMEOUT`, but that now follows the detector. Dialling a second link beside the first was the alternative.
+It needs a changeover that loses and reorders nothing, and the scaled timeout was enough in test A.
+
+## What went wrong on the way
+
+Test A, with 4,000 calls a second offered on four cores:
+
+| version | commits a second | why |
+| --- | ---: | --- |
+| the first | collapsed | The window was cut from its limit, which was far above what was in flight. The queue reached 10,000 packets and 330 ms, TCP began to retransmit, links were ended, and 295 leads moved. |
+| cut from what is in flight; no cap on the timeout | about 350 | A link that is seldom used had measured its shortest round trip during congestion, and so showed no queue. Timeouts stayed short, and there were 3,000 pings a second. |
+| a new link is assumed to have had the typical delay; acknowledgements may take a second | 1,190 to 1,510 | No lead moved. |
+
+- **A cap of 200 ms on the timeout** seemed necessary for P4's second. But when most links are slower than that, a cap only makes every node suspect every other. One slow link is still capped.
+- **Raising the base delay** whenever a gateway stayed at its least window started an arms race, in which each gateway's raise squeezed the others. It now rises only far enough to stop the cuts.
+- **A commit kept its place in the budget however long it took.** A host whose disk had stalled, and whose node still answered pings, then held a whole gateway's budget.
+- **Calls that waited through an outage kept their places in the fair queue.** When the host came back they all went before any other session's, and light workers stood still for up to 4 s.
+- **Calls behind an undecided commit** used up their worker's credits, if their own gateway knew of no outage.
+
+## What was deleted
+
+With the new layer went the probe ration, the windows for each host and their counting of crowds, lease renewals, glances, the timed repeats of requests, news and marks, and the dialler's own stretching.
+
+Five more mechanisms looked needless, and each was removed in a commit of its own. The table is cumulative. It is from one 32-core machine with 8 nodes, in three alternating runs of 5 s, and gives
+thousands of commits a second. Other tenants took much of that machine's CPU during the second and third runs of the lower six rows, so only the large differences mean anything.
+
+| removed | `transfer` | its median, ms | `hot --kind var` | `dispatch` | `--plain` | its attempts | `--skew global` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `c7ac247` | 18.4, 17.7, 16.5 | 18 to 20 | 8.8, 9.0, 7.9 | 170, 191, 156 | 33, 34, 33 | 2.8 | 163, 160, 155 |
+| nothing (`fa69c2c`) | 14.7, 16.7, 15.7 | 19 to 22 | 7.9, 8.2, 7.2 | 156, 129, 171 | 33, 30, 33 | 2.8 | 163, 129, 159 |
+| straddle (`39f187b`) | 14.7, 13.1, 13.5 | **57 to 65** | 8.2, 6.9, 7.3 | 164, 177, 151 | **19, 21, 20** | 3.7 | 148, 170, 158 |
+| respite (`5876d1a`) | 13.5, 13.3, 15.4 | 57 to 66 | 7.1, 7.8, 8.4 | 153, 162, 171 | 19, 20, 20 | 3.6 | 146, 128, 142 |
+| `stand_back`, `claim_ahead` (`70d3021`) | 14.9, 11.9, 13.7 | 60 to 72 | 8.3, 6.5, 7.9 | 165, 115, 138 | 18, 13, 15 | **4.4** | 160, 102, 122 |
+| `History` (`d36a6da`) | 14.1, 11.5, 11.3 | 62 to 79 | 6.9, 6.4, 5.3 | 164, 126, 123 | 18, 17, 16 | 4.3 | 158, 136, 137 |
+| recall (`7b26a4d`) | 14.5, 13.6, 11.5 | 62 to 77 | 8.5, 6.2, 6.1 | 160, 139, 117 | 18, 15, 15 | 4.4 | 159, 129, 117 |
+
+On 80 machines, with all five gone, `--plain` did 31,000 a second against 60,000 for `c7ac247`, and `--skew global` 126,000 against 160,000.
+
+So **straddle, `stand_back` and `claim_ahead` are back**, and respite with them, since it repairs a harm that straddle does. The guess had been that batches made them needless. They are
+really one rule, which batches need too: a first read holds no quiet key while it waits for a busy one. `History` and recall stay deleted. No run could tell that they were gone, and without recall, "every read sees the latest value" has no exception.

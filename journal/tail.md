@@ -1,0 +1,27 @@
+# The tail on 80 machines
+
+## The problem
+
+At 200,000 a second on 80 machines of 4 cores, the worst kind's p99 was seven times that of a *bare commit*: a transfer's packets and flushes, with no other work. `look` was the slowest kind.
+
+## A read-only transaction in one round trip
+
+A `look` read its bins, ran its body, and then asked the host to confirm the answer. The host could confirm as it reads, but that delays the answer by a round of replication, which a transaction that goes on to write should not pay.
+The worker cannot know which it has until the body has run. So it remembers, for each type of body, whether the last call only read. Sending the answer and the confirmation separately needs no guess, but costs a packet on every first read.
+
+A reader of a busy counter still waits for the transfers that have voted on it. Asking their coordinators whether they have decided would be quicker, but it is not safe: of two undecided transfers, the reader could then
+see the later and miss the earlier.
+
+## What each change gave
+
+One set of 80 machines, with TLS, 24,000 unrelated worker processes and 200,000 a second for 20 s. Each row is one run. The new build also has [a spare follower and commits on any two disks](quorum.md), and nodes that do not spin.
+
+| | bare commit's p99, ms | worst kind's p99 | `look`'s p50 and p99 | claims' p99 | packets a commit |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| `c7ac247` | | 43.5 | 10.5, 43.5 | 35.9 | 18.0 |
+| the new build | 9.2 | 27.8 | 6.7, 26.0 | 29.7 | 14.1 |
+| with no spare follower | 10.4 | 33.7 | 6.5, 31.5 | 37.2 | 15.2 |
+| with TCP's acknowledgements not delayed | 10.4 | 31.0 | 6.8, 28.8 | 34.3 | 16.5 |
+
+The packets are TCP segments by the kernel's counters, and include those of the tunnel that is these machines' network. In a closed loop for 12 s, `c7ac247` did 368,000 a second and the new build 446,000.
+The tunnel then took about 1.3 of each machine's 4 cores, and the node 0.6.
