@@ -5,6 +5,7 @@ import gc
 import inspect
 import json
 import sys
+from datetime import datetime, timezone
 
 import tessel
 import tessel.aio
@@ -114,6 +115,11 @@ async def found(operation):
     return [] if (value := await operation) is None else [value]
 
 
+async def claim(tx, queue, seconds):
+    claimed = await queue.claim(tx, seconds)
+    return [claimed.lease, claimed.tries, claimed.job]
+
+
 def frozen(key):
     return tuple(map(frozen, key)) if isinstance(key, list) else key
 
@@ -151,6 +157,11 @@ FUNCTIONS = {
     "length": lambda _, array: len(array),
     "capacity": lambda _, queue: queue.capacity,
     "delay": lambda _, seconds: tessel.Delay(seconds),
+    "seconds": lambda _, seconds: seconds,
+    "after": lambda _, seconds: seconds,
+    "at_time": lambda _, seconds: datetime.fromtimestamp(seconds, timezone.utc),
+    "max_tries": lambda _, queue: queue.max_tries,
+    "dead_letters": lambda _, queue: queue.dead_letters,
     "fail": fail,
     "retry": lambda tx: tx.retry(),
     "check": lambda tx, condition: tx.check(condition),
@@ -163,6 +174,9 @@ FUNCTIONS = {
     "read_counters": lambda tx, *cells: tx.read_many(cells),
     "new.bounded_queue": lambda tx, capacity: tx.queue(capacity),
     "new.broadcast_chan": lambda tx: tx.chan(broadcast=True),
+    "timer.due": lambda tx, timer: found(timer.due(tx)),
+    "lease.expires": lambda tx, lease: found(lease.expires(tx)),
+    "work-queue.claim": claim,
     "map.entries": lambda tx, map: map.items(tx),
     "map.get": lambda tx, map, key: found(map.get(tx, key)),
     "map.insert": lambda tx, map, key, value: found(map.insert(tx, key, value)),
@@ -187,6 +201,8 @@ def render(value):
             return ["bytes", value.hex()]
         case tessel.Handle():
             return ["handle", value.id]
+        case datetime():
+            return value.timestamp()
         case tessel.Delay():
             return None
     return value

@@ -119,6 +119,42 @@ func (a CounterArray) At(index int) (element Counter, err error) {
 	return element, err
 }
 
+// A SpreadVarArray is like a [VarArray], but its elements are dealt in turn to several hosts.
+type SpreadVarArray[T any] struct{ Handle }
+
+func (SpreadVarArray[T]) kind() string { return "spread-var-array" }
+
+// NewSpreadVarArray makes length variables that each hold fill, spread over hosts.
+func NewSpreadVarArray[T any](tx *Tx, hosts []Host, length int, fill T) (SpreadVarArray[T], error) {
+	return create[SpreadVarArray[T]](tx, "spread_array", hosts, length, fill)
+}
+
+// Len returns its length, which never changes.
+func (a SpreadVarArray[T]) Len() int { return a.describe().size }
+
+// At returns a handle on one element. Only a client's first use of the array sends a message.
+func (a SpreadVarArray[T]) At(tx *Tx, index int) (Var[T], error) {
+	return get[Var[T]](tx, "spread-array.at", a.Handle, index)
+}
+
+// A SpreadCounterArray is like a [CounterArray], but its elements are dealt in turn to several hosts.
+type SpreadCounterArray struct{ Handle }
+
+func (SpreadCounterArray) kind() string { return "spread-counter-array" }
+
+// NewSpreadCounterArray makes length counters that each start at fill, spread over hosts.
+func NewSpreadCounterArray(tx *Tx, hosts []Host, length int, fill int64) (SpreadCounterArray, error) {
+	return create[SpreadCounterArray](tx, "spread_counters", hosts, length, fill)
+}
+
+// Len returns its length, which never changes.
+func (a SpreadCounterArray) Len() int { return a.describe().size }
+
+// At returns a handle on one element. Only a client's first use of the array sends a message.
+func (a SpreadCounterArray) At(tx *Tx, index int) (Counter, error) {
+	return get[Counter](tx, "spread-array.at", a.Handle, index)
+}
+
 // A Bag holds items that many transactions can put and take at once.
 type Bag[T any] struct{ Handle }
 
@@ -134,6 +170,11 @@ func (b Bag[T]) Put(tx *Tx, item T) error {
 	return tx.do(nil, "bag.put", b.Handle, item)
 }
 
+// PutLater adds an item when it is due, by a new timer.
+func (b Bag[T]) PutLater(tx *Tx, item T, due Due) (Timer, error) {
+	return get[Timer](tx, "bag.put_later", b.Handle, item, due.argument())
+}
+
 // Take removes the oldest free item, or retries if there is none.
 func (b Bag[T]) Take(tx *Tx) (T, error) {
 	return get[T](tx, "bag.take", b.Handle)
@@ -143,6 +184,39 @@ func (b Bag[T]) Take(tx *Tx) (T, error) {
 func (b Bag[T]) Len(tx *Tx) (int, error) {
 	return get[int](tx, "bag.len", b.Handle)
 }
+
+// A BoundedBag is a [Bag] that makes producers wait while it is full.
+type BoundedBag[T any] struct{ Handle }
+
+func (BoundedBag[T]) kind() string { return "bounded-bag" }
+
+// NewBoundedBag makes a bag with room for capacity items.
+func NewBoundedBag[T any](tx *Tx, capacity int) (BoundedBag[T], error) {
+	return create[BoundedBag[T]](tx, "bounded_bag", capacity)
+}
+
+// Put adds an item, or retries if the bag is full.
+func (b BoundedBag[T]) Put(tx *Tx, item T) error {
+	return tx.do(nil, "bounded-bag.put", b.Handle, item)
+}
+
+// PutLater adds an item when it is due and there is room, by a new timer.
+func (b BoundedBag[T]) PutLater(tx *Tx, item T, due Due) (Timer, error) {
+	return get[Timer](tx, "bounded-bag.put_later", b.Handle, item, due.argument())
+}
+
+// Take removes the oldest free item, or retries if there is none.
+func (b BoundedBag[T]) Take(tx *Tx) (T, error) {
+	return get[T](tx, "bounded-bag.take", b.Handle)
+}
+
+// Len returns how many items it holds. This conflicts with every put and take.
+func (b BoundedBag[T]) Len(tx *Tx) (int, error) {
+	return get[int](tx, "bounded-bag.len", b.Handle)
+}
+
+// Capacity returns the most items that it can hold.
+func (b BoundedBag[T]) Capacity() int { return b.describe().size }
 
 // A Queue holds items in a strict order. Two transactions that both pop conflict.
 type Queue[T any] struct{ Handle }
@@ -162,6 +236,11 @@ func NewBoundedQueue[T any](tx *Tx, capacity int) (Queue[T], error) {
 // Push adds an item at the back, or retries if the queue is full.
 func (q Queue[T]) Push(tx *Tx, item T) error {
 	return tx.do(nil, "queue.push", q.Handle, item)
+}
+
+// PutLater adds an item at the back when it is due and there is room, by a new timer.
+func (q Queue[T]) PutLater(tx *Tx, item T, due Due) (Timer, error) {
+	return get[Timer](tx, "queue.put_later", q.Handle, item, due.argument())
 }
 
 // Pop removes the item at the front, or retries if there is none.
@@ -190,6 +269,12 @@ func (Map[K, V]) kind() string { return "map" }
 // NewMap makes an empty map.
 func NewMap[K, V any](tx *Tx) (Map[K, V], error) {
 	return create[Map[K, V]](tx, "map")
+}
+
+// NewSpreadMap makes an empty map whose entries are spread evenly over hosts. A transaction that
+// uses one key involves one host.
+func NewSpreadMap[K, V any](tx *Tx, hosts []Host) (Map[K, V], error) {
+	return create[Map[K, V]](tx, "spread_map", hosts)
 }
 
 // Get returns the value for key, and whether there is one.
@@ -223,7 +308,8 @@ func (m Map[K, V]) Entries(tx *Tx) ([]Entry[K, V], error) {
 }
 
 // Page returns up to about a thousand entries, and the cursor of the next page, which is nil after
-// the last. Start from nil. Each page may be read in a transaction of its own.
+// the last. Start from nil. Each page may be read in a transaction of its own. A page of a spread
+// map may be empty though it is not the last.
 func (m Map[K, V]) Page(tx *Tx, from *Cursor) (entries []Entry[K, V], next *Cursor, err error) {
 	err = tx.do(tuple{&entries, &next}, "map.page", m.Handle, from)
 	return entries, next, err

@@ -130,6 +130,13 @@ func (e *exchange) read(reply []byte, result any) error {
 	return e.decode(result)
 }
 
+// readReply decodes a reply that came inside another.
+func readReply(reply []byte, result any) error {
+	e := exchanges.Get().(*exchange)
+	defer exchanges.Put(e)
+	return e.read(reply, result)
+}
+
 // askProcess makes a request that needs no connection.
 func askProcess(result any, verb string, arguments ...any) error {
 	if err := load(); err != nil {

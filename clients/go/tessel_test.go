@@ -172,3 +172,20 @@ func TestABranchThatUsesTheOuterTxCannotCommit(t *testing.T) {
 	}), ErrMisuse)
 	expectUnchanged(t, c, counter)
 }
+
+func TestAJobOfAnotherTypeIsClaimedAndBlocksNoOther(t *testing.T) {
+	c := connect(t)
+	jobs := must(Atomically(t.Context(), c, func(tx *Tx) (WorkQueue[int], error) {
+		jobs := must(NewWorkQueue[any](tx, 1))
+		must(0, errors.Join(jobs.Put(tx, []any{"bad"}), jobs.Put(tx, 7)))
+		return As[WorkQueue[int]](jobs)
+	}))
+	claim := func(duration time.Duration) Claim[int] {
+		return must(Atomically(t.Context(), c, func(tx *Tx) (Claim[int], error) { return jobs.Claim(tx, duration) }))
+	}
+	expectError(t, errorOf(claim(0).Job()), ErrWrongType)
+	job, dead := must(claim(time.Hour).Job()), must(Atomically(t.Context(), c, must(jobs.DeadLetters()).Pop))
+	if job != 7 || !reflect.DeepEqual(dead, []any{"bad"}) {
+		t.Errorf("claimed %v, and the dead letter was %v", job, dead)
+	}
+}

@@ -42,7 +42,7 @@ impl Reference {
         self.handle.host().0
     }
 
-    /// An array's length or a queue's capacity.
+    /// See [`operations::size`].
     #[getter]
     fn size(&self) -> PyResult<Option<u64>> {
         operations::size(&self.handle).map_err(exception)
@@ -52,6 +52,11 @@ impl Reference {
     fn element<'py>(&self, py: Python<'py>, index: u64) -> PyResult<Bound<'py, PyAny>> {
         let handle = operations::element(&self.handle, index).map_err(exception)?;
         Self { handle, hold: self.hold.clone() }.into_handle(py)
+    }
+
+    /// The Python handle on the dead letters of this work queue.
+    fn dead_letters<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        Self::new(operations::dead_letters(&self.handle).map_err(exception)?).into_handle(py)
     }
 }
 

@@ -6,8 +6,9 @@ use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple};
 use tessel::{Dynamic, binding};
+use tessel_ffi::reply;
 
-use crate::errors::raise;
+use crate::errors::{exception, raise};
 use crate::reference::Reference;
 
 /// Both are past the library's limits, which it checks exactly. They only stop a value that holds
@@ -23,6 +24,12 @@ pub fn from_python(object: &Bound<PyAny>) -> PyResult<Dynamic> {
 #[pyfunction]
 pub fn as_stored<'py>(object: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
     to_python(object.py(), from_python(object)?)
+}
+
+/// The job of a claim. Its attempt must not have ended, since that holds the handles in the job.
+#[pyfunction]
+pub fn decode_job<'py>(py: Python<'py>, encoded: &[u8]) -> PyResult<Bound<'py, PyAny>> {
+    to_python(py, reply::decode_job(encoded).map_err(exception)?)
 }
 
 struct Encoder {

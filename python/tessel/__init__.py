@@ -29,6 +29,7 @@ from ._errors import (
     Error,
     Forgotten,
     InDoubt,
+    LeaseLost,
     Misuse,
     NameTaken,
     NotFound,
@@ -40,10 +41,31 @@ from ._errors import (
     WrongType,
 )
 from ._handle import Handle
-from ._kinds import Delay, TArray, TBag, TChan, TCounter, TMap, TMVar, TQueue, TSem, TVar
+from ._jobs import Claim, Lease, TTimer, TWorkQueue
+from ._kinds import (
+    Delay,
+    TArray,
+    TBag,
+    TBoundedBag,
+    TChan,
+    TCounter,
+    TMap,
+    TMVar,
+    TQueue,
+    TSem,
+    TSpreadArray,
+    TVar,
+)
 
 __all__ = [
     "BadValue",
+    "Claim",
+    "Lease",
+    "LeaseLost",
+    "TBoundedBag",
+    "TSpreadArray",
+    "TTimer",
+    "TWorkQueue",
     "Closed",
     "Delay",
     "Error",

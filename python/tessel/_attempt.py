@@ -126,6 +126,11 @@ class Attempt(Variables):
         self._native.apply(handle._reference, verb, args).now()
         return self._DONE
 
+    def _make(self, handle: Handle, verb: str, *args: Any) -> Any:
+        """An operation that sends no message, and whose result is a new handle."""
+        self._admit()
+        return self._native.apply(handle._reference, verb, args).now()
+
     def _ask(self, handle: Handle, verb: str, *args: Any, then: Then = None) -> Any:
         """An operation that may have to wait."""
         return self._wait(self._native.apply(handle._reference, verb, args), verb, then)

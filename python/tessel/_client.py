@@ -109,7 +109,7 @@ class Client(Variables):
         """Reached by one who gives an operation a connection in place of a `tx`."""
         raise Misuse(f"`{verb}` needs a transaction's `tx`; run it with `atomically`")
 
-    _do = _ask
+    _do = _make = _ask
 
     def _adopt(self, connection: _native.Connection) -> _native.Connection:
         """Readies a new connection for use."""

@@ -41,6 +41,10 @@ class Overflow(Error, OverflowError):
     """A counter would pass 2**63 - 1."""
 
 
+class LeaseLost(Error):
+    """A lease has run out or been ended, so its job may be another worker's by now."""
+
+
 class Misuse(Error, ValueError):
     """A mistake in the program, such as a nested `atomically` or a retry that read nothing."""
 

@@ -9,6 +9,7 @@ from functools import partial
 from . import _native
 from ._errors import Misuse
 from ._handle import Handle
+from ._jobs import Lease, Target, TTimer, TWorkQueue
 from ._running import in_body
 from ._typing import TYPE_CHECKING, Any, Generic, TypeVar
 from ._unknown import class_of, layout_of
@@ -97,7 +98,7 @@ class TCounter(Handle):
     read = get
 
 
-class TBag(_Holder, Generic[T]):
+class TBag(_Holder, Target[T]):
     """Items that many transactions can put and take at once: the job queue to reach for."""
 
     __slots__ = ()
@@ -115,7 +116,30 @@ class TBag(_Holder, Generic[T]):
         return tx._ask(self, "len")
 
 
-class TQueue(_Holder, Generic[T]):
+class TBoundedBag(_Holder, Target[T]):
+    """A bag that makes producers wait while it is full."""
+
+    __slots__ = ()
+
+    @property
+    def capacity(self) -> int:
+        """The most items that it can hold."""
+        return self._reference.size or 0
+
+    def put(self, tx: Attempt, item: T) -> Any:
+        """Adds an item, or retries if the bag is full."""
+        return tx._ask(self, "put", self._checked(item))
+
+    def take(self, tx: Attempt) -> Any:
+        """Removes the oldest free item, or retries if there is none."""
+        return self._fetch(tx, "take")
+
+    def len(self, tx: Attempt) -> Any:
+        """How many items it holds. This conflicts with every put and take."""
+        return tx._ask(self, "len")
+
+
+class TQueue(_Holder, Target[T]):
     """Items in a strict order, first in and first out. Two that both pop conflict."""
 
     __slots__ = ()
@@ -159,6 +183,19 @@ class TArray(Handle, Generic[E]):
 
     def __iter__(self) -> Iterator[E]:
         return map(self.__getitem__, range(len(self)))
+
+
+class TSpreadArray(Handle, Generic[E]):
+    """Like a `TArray`, but its elements are dealt in turn to several hosts."""
+
+    __slots__ = ()
+
+    def __len__(self) -> int:
+        return self._reference.size or 0
+
+    def at(self, tx: Attempt, index: int) -> Any:
+        """A handle on one element. Only a connection's first use of the array sends a message."""
+        return tx._ask(self, "at", index, then=lambda element: revive(element, self._type()))
 
 
 class TMap(Handle, Generic[K, T]):
@@ -207,7 +244,7 @@ class TMap(Handle, Generic[K, T]):
         """Up to about a thousand items, and the cursor of the next page, or None after the last.
 
         Each page may be read in a transaction of its own. A key that is there throughout is then
-        seen exactly once.
+        seen exactly once. A page of a spread map may be empty though it is not the last.
         """
         return tx._ask(self, "page", cursor, then=lambda page: (self._pairs(page[0]), page[1]))
 
@@ -322,4 +359,22 @@ class Delay:
 
 
 #: By the number that a stored handle has for its kind.
-CLASSES = (TVar, TCounter, TBag, TQueue, TArray, TArray, TMap, TMVar, TChan, TSem)
+CLASSES = (
+    TVar,
+    TCounter,
+    TBag,
+    TQueue,
+    TArray,
+    TArray,
+    TMap,
+    TMVar,
+    TChan,
+    TSem,
+    TBoundedBag,
+    TTimer,
+    TWorkQueue,
+    Lease,
+    TMap,
+    TSpreadArray,
+    TSpreadArray,
+)

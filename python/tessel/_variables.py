@@ -3,10 +3,23 @@
 from __future__ import annotations
 
 from abc import ABC, abstractmethod
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from ._handle import Handle
-from ._kinds import TArray, TBag, TChan, TCounter, TMap, TMVar, TQueue, TSem, TVar
+from ._jobs import TTimer, TWorkQueue
+from ._kinds import (
+    TArray,
+    TBag,
+    TBoundedBag,
+    TChan,
+    TCounter,
+    TMap,
+    TMVar,
+    TQueue,
+    TSem,
+    TSpreadArray,
+    TVar,
+)
 from ._typing import Any, TypeVar
 from ._values import check_unions, type_of
 
@@ -67,6 +80,40 @@ class Variables(ABC):
     ) -> TChan[Any]:
         """Makes a channel. It is also its own first reader, unless it is for `broadcast`."""
         return self._create("broadcast_chan" if broadcast else "chan", host, [], of)
+
+    def bounded_bag(
+        self, capacity: int, *, of: Any = None, host: int | None = None
+    ) -> TBoundedBag[Any]:
+        """Makes an empty bag with room for `capacity` items."""
+        return self._create("bounded_bag", host, [capacity], of)
+
+    def work_queue(
+        self, max_tries: int, *, of: Any = None, host: int | None = None
+    ) -> TWorkQueue[Any]:
+        """Makes an empty work queue. A job goes to its dead letters after `max_tries` claims."""
+        return self._create("work_queue", host, [max_tries], of)
+
+    def timer(self, *, host: int | None = None) -> TTimer:
+        """Makes a timer that is not armed. A bag's or queue's `put_later` makes one that is."""
+        return self._create("timer", host, [])
+
+    def spread_map(self, hosts: Iterable[int], *, of: tuple[Any, ...] = ()) -> TMap[Any, Any]:
+        """As `map`, but its entries are spread evenly over `hosts`, such as `t.hosts()`."""
+        return self._create("spread_map", None, [list(hosts)], *of)
+
+    def spread_array(
+        self, hosts: Iterable[int], length: int, fill: Any = None, *, of: Any = None
+    ) -> TSpreadArray[TVar[Any]]:
+        """As `array`, but spread over `hosts`."""
+        of = of or type_of(fill)
+        check_unions(fill, of)
+        return self._create("spread_array", None, [list(hosts), length, fill], of and TVar[of])
+
+    def spread_counters(
+        self, hosts: Iterable[int], length: int, fill: int = 0
+    ) -> TSpreadArray[TCounter]:
+        """As `counters`, but spread over `hosts`."""
+        return self._create("spread_counters", None, [list(hosts), length, fill])
 
     def sem(self, units: int = 1, *, host: int | None = None) -> TSem:
         """Makes a semaphore."""

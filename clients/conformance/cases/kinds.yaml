@@ -21,6 +21,18 @@
     - { tx: [together, [bag.take, $b], [bag.take, $b]], gives: [a, null], in_any_order: true }
     - { tx: [bag.len, $b], gives: 0 }
 
+- case: bounded bag
+  steps:
+    - tx: [let, b, [new.bounded_bag, 1]]
+    - { do: [capacity, $b], gives: 1 }
+    - tx: [bounded-bag.put, $b, a]
+    - { tx: [or_else, [bounded-bag.put, $b, b], waits], gives: waits }
+    - { tx: [bounded-bag.put, $b, b], start: putter }
+    - { tx: [bounded-bag.take, $b], gives: a }
+    - finish: putter
+    - { tx: [list, [bounded-bag.len, $b], [bounded-bag.take, $b]], gives: [1, b] }
+    - { tx: [new.bounded_bag, 0], fails: Misuse }
+
 - case: queue
   steps:
     - tx: [let, q, [new.queue]]
@@ -67,6 +79,29 @@
     - tx: [do, [let, first, [map.page, $m, null]], [let, second, [map.page, $m, [item, $first, 1]]], null]
     - { do: [plus, [count, [item, $first, 0]], [count, [item, $second, 0]]], gives: 1500 }
     - { do: [item, $second, 1], gives: null }
+
+- case: a spread map is shared with another language
+  steps:
+    - do: [let, hosts, [hosts]]
+    - tx: [name.register, ~/m, [let, m, [new.spread_map, $hosts]]]
+    - tx: [repeat, 30, [map.insert, $m, $i, [list, $i]]]
+    - { tx: [map.len, [let, m, [name.lookup, ~/m]]], by: second, gives: 30 }
+    - { tx: [list, [map.get, $m, 7], [map.remove, $m, 8], [map.wait_for, $m, 9], [count, [map.entries, $m]]], by: second, gives: [[[7]], [[8]], [9], 29] }
+    # Each of the three hosts has a page of its own.
+    - tx: [do, [let, a, [map.page, $m, null]], [let, b, [map.page, $m, [item, $a, 1]]], [let, c, [map.page, $m, [item, $b, 1]]], null]
+    - { do: [list, [plus, [plus, [count, [item, $a, 0]], [count, [item, $b, 0]]], [count, [item, $c, 0]]], [item, $c, 1]], gives: [29, null] }
+    - { tx: [new.spread_map, [list]], fails: Misuse }
+
+- case: spread arrays are shared with another language
+  steps:
+    - do: [let, hosts, [hosts]]
+    - tx: [name.register, ~/both, [new.var, [list, [let, vars, [new.spread_array, $hosts, 30000000, empty]], [let, counters, [new.spread_counters, $hosts, 4, 7]]]]]
+    - { tx: [equal, [list, [host_of, [spread-array.at, $vars, 3]], [host_of, [spread-array.at, $vars, 4]]], [list, [item, $hosts, 0], [item, $hosts, 1]]], gives: true }
+    - { tx: [do, [let, both, [var.read, [name.lookup, ~/both]]], [list, [length, [item, $both, 0]], [length, [item, $both, 1]]]], by: second, gives: [30000000, 4] }
+    - { tx: [do, [var.write, [spread-array.at, [item, $both, 0], 29999999], last], [counter.take, [spread-array.at, [item, $both, 1], 3], 2]], by: second }
+    - { tx: [read_vars, [spread-array.at, $vars, 0], [spread-array.at, $vars, 29999999]], gives: [empty, last] }
+    - { tx: [read_counters, [spread-array.at, $counters, 0], [spread-array.at, $counters, 3]], gives: [7, 5] }
+    - { tx: [spread-array.at, $counters, 4], fails: Misuse }
 
 - case: box
   steps:

@@ -14,7 +14,7 @@ use tessel::{
     Abort, AnyHandle, Attempt, Delay, Dynamic, Error, Failure, HostId, TBag, TCounter, Tessel, Tx,
     binding,
 };
-use tessel_ffi::{Arguments, Fault, operations};
+use tessel_ffi::{Arguments, Fault, operations, reply};
 use tokio::sync::mpsc;
 use tokio::task::{LocalSet, spawn_local};
 use tokio::time::sleep;
@@ -183,12 +183,23 @@ impl<'a> Place<'a> {
             "import" => tessel().import::<AnyHandle>(&args.text()?).await?.to_dynamic(),
             "host_of" => args.handle()?.host().0.into(),
             "at" => operations::element(&args.handle()?, args.number()?)?.to_dynamic(),
-            "length" | "capacity" => operations::size(&args.handle()?)?.unwrap().into(),
+            "length" | "capacity" | "max_tries" => {
+                operations::size(&args.handle()?)?.unwrap().into()
+            }
             "delay" => {
                 let delay = Delay::new(args.seconds()?);
                 driver(|it| (it.delays.len().into(), it.delays.push(delay)).0)
             }
+            "seconds" => args.value(),
+            "after" => Dynamic::Array(vec!["after".into(), args.value()]),
+            "at_time" => Dynamic::Array(vec!["at".into(), args.value()]),
+            "dead_letters" => operations::dead_letters(&args.handle()?)?.to_dynamic(),
 
+            "work-queue.claim" => {
+                let claim = operations::apply(self.tx(), &args.handle()?, "claim", args).await?;
+                let job = reply::decode_job(claim[2].as_slice().unwrap())?;
+                Dynamic::Array(vec![claim[0].clone(), claim[1].clone(), job])
+            }
             "fail" => Err(Thrown)?,
             "retry" => self.tx().retry()?,
             "check" => nil(self.tx().check(values[0].as_bool().unwrap())?),

@@ -106,6 +106,11 @@ const functions: Table = {
   length: (_, array) => array.length,
   capacity: (_, queue) => queue.capacity,
   delay: (_, seconds) => new Delay(1000 * seconds),
+  seconds: (_, seconds) => 1000 * seconds,
+  after: (_, seconds) => 1000 * seconds,
+  at_time: (_, seconds) => new Date(1000 * seconds),
+  max_tries: (_, queue) => queue.maxTries,
+  dead_letters: (_, queue) => queue.deadLetters(),
 
   fail: () => Promise.reject(new Thrown()),
   retry: ({ tx }) => tx.retry(),
@@ -123,6 +128,12 @@ const functions: Table = {
   "counter.get": async ({ tx }, counter) => {
     const count = await counter.getBigInt(tx);
     return count <= Number.MAX_SAFE_INTEGER ? Number(count) : count;
+  },
+  "timer.due": ({ tx }, timer) => found(timer.due(tx)),
+  "lease.expires": ({ tx }, lease) => found(lease.expires(tx)),
+  "work-queue.claim": async ({ tx }, queue, duration) => {
+    const { lease, tries, job } = await queue.claim(tx, duration);
+    return [lease, tries, job];
   },
   "map.get": ({ tx }, map, key) => found(map.get(tx, key)),
   "map.insert": ({ tx }, map, key, value) => found(map.insert(tx, key, value)),
@@ -147,6 +158,7 @@ function render(value: any): unknown {
   if (typeof value === "bigint") return ["int", String(value)];
   if (typeof value !== "object" || value === null) return value ?? null;
   if (value instanceof Handle) return ["handle", value.id];
+  if (value instanceof Date) return value.getTime() / 1000;
   if (value instanceof Uint8Array) return ["bytes", Buffer.from(value).toString("hex")];
   if (Array.isArray(value)) return ["list", ...value.map(render)];
   return ["map", ...(value instanceof Map ? [...value] : Object.entries(value)).flat().map(render)];

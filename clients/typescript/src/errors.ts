@@ -10,6 +10,7 @@ export type ErrorCode =
   | "BadValue"
   | "WrongType"
   | "Overflow"
+  | "LeaseLost"
   | "Misuse"
   | "Folder";
 

@@ -4,7 +4,7 @@
 
 import { TesselError } from "./errors.js";
 import { packed } from "./msgpack.js";
-import { askProcess, decoding } from "./native.js";
+import { askProcess, decoding, readReply } from "./native.js";
 import { scopeOf } from "./scope.js";
 import type { Tx } from "./tx.js";
 
@@ -132,6 +132,11 @@ export class TBag<T> extends Handle {
     scopeOf(tx).now("bag.put", this, item);
   }
 
+  /** Adds an item when it is due, by a new timer. */
+  putLater(tx: Tx, item: T, due: Due): TTimer {
+    return scopeOf(tx).now("bag.put_later", this, item, dueArgument(due));
+  }
+
   /** Removes the oldest free item, or retries if there is none. */
   take(tx: Tx): Promise<T> {
     return scopeOf(tx).ask("bag.take", [this]);
@@ -143,6 +148,36 @@ export class TBag<T> extends Handle {
   }
 }
 
+/** A bag that makes producers wait while it is full. */
+export class TBoundedBag<T> extends Handle {
+  readonly kind = "bounded-bag";
+
+  /** Adds an item, or retries if the bag is full. */
+  put(tx: Tx, item: T): Promise<void> {
+    return scopeOf(tx).ask("bounded-bag.put", [this, item]);
+  }
+
+  /** Adds an item when it is due and there is room, by a new timer. */
+  putLater(tx: Tx, item: T, due: Due): TTimer {
+    return scopeOf(tx).now("bounded-bag.put_later", this, item, dueArgument(due));
+  }
+
+  /** Removes the oldest free item, or retries if there is none. */
+  take(tx: Tx): Promise<T> {
+    return scopeOf(tx).ask("bounded-bag.take", [this]);
+  }
+
+  /** How many items it holds. This conflicts with every put and take. */
+  size(tx: Tx): Promise<number> {
+    return scopeOf(tx).ask("bounded-bag.len", [this]);
+  }
+
+  /** The most items that it can hold. */
+  get capacity(): number {
+    return this.describe()[3];
+  }
+}
+
 /** Items in a strict order, first in and first out. Two transactions that both pop conflict. */
 export class TQueue<T> extends Handle {
   readonly kind = "queue";
@@ -150,6 +185,11 @@ export class TQueue<T> extends Handle {
   /** Adds an item at the back, or retries if the queue is full. */
   push(tx: Tx, item: T): Promise<void> {
     return scopeOf(tx).ask("queue.push", [this, item]);
+  }
+
+  /** Adds an item when it is due and there is room, by a new timer. */
+  putLater(tx: Tx, item: T, due: Due): TTimer {
+    return scopeOf(tx).now("queue.put_later", this, item, dueArgument(due));
   }
 
   /** Removes the item at the front, or retries if there is none. */
@@ -192,6 +232,21 @@ export class TArray<E extends TVar<any> | TCounter> extends Handle {
   }
 }
 
+/** Like a `TArray`, but its elements are dealt in turn to several hosts. */
+export class TSpreadArray<E extends TVar<any> | TCounter> extends Handle {
+  readonly kind = "spread-array";
+
+  /** How many elements it has, which never changes. */
+  get length(): number {
+    return this.describe()[3];
+  }
+
+  /** A handle on one element. Only a connection's first use of the array sends a message. */
+  at(tx: Tx, index: number): Promise<E> {
+    return scopeOf(tx).ask("spread-array.at", [this, index]);
+  }
+}
+
 /** Where a page of a map starts. */
 export type Cursor = number | bigint;
 
@@ -231,7 +286,8 @@ export class TMap<K, V> extends Handle {
 
   /**
    * Up to about a thousand entries, and where the next page starts unless this is the last. Each
-   * page may be read in a transaction of its own.
+   * page may be read in a transaction of its own. A page of a spread map may be empty though it is
+   * not the last.
    */
   page(tx: Tx, from: Cursor | null = null): Promise<[entries: [K, V][], next: Cursor | null]> {
     return scopeOf(tx).ask("map.page", [this, from]);
@@ -326,6 +382,154 @@ export class TSem extends Handle {
   }
 }
 
+/**
+ * When a timer fires: some milliseconds after the commit, or at a date. The wall clock of the host's
+ * leader decides when that has come, so a clock that is wrong moves it.
+ */
+export type Due = number | Date;
+
+/** What a timer can put an item in. */
+export type Target<T> = TBag<T> | TBoundedBag<T> | TQueue<T>;
+
+/**
+ * Puts an item in a bag or queue at a later time, exactly once, whatever has been restarted by then.
+ *
+ * Arming, moving and cancelling a timer are writes like any others. A timer whose target is full
+ * waits for room. An armed timer is kept even if no one refers to it.
+ */
+export class TTimer extends Handle {
+  readonly kind = "timer";
+
+  /**
+   * Has the timer put `item` in `target` when it is due, in place of whatever it was armed to do.
+   * The two must be on one host.
+   */
+  arm<T>(tx: Tx, target: Target<T>, item: NoInfer<T>, due: Due): void {
+    scopeOf(tx).now("timer.arm", this, target, item, dueArgument(due));
+  }
+
+  /** Disarms it. Returns whether it was still armed, in which case its item is never delivered. */
+  cancel(tx: Tx): Promise<boolean> {
+    return scopeOf(tx).ask("timer.cancel", [this]);
+  }
+
+  /** Changes when it is due, if it is still armed. Returns whether it was. */
+  reschedule(tx: Tx, due: Due): Promise<boolean> {
+    return scopeOf(tx).ask("timer.reschedule", [this, dueArgument(due)]);
+  }
+
+  /** When it is due, if it is still armed. */
+  due(tx: Tx): Promise<Date | undefined> {
+    return scopeOf(tx).ask("timer.due", [this], firstDate);
+  }
+}
+
+/**
+ * Jobs that outlive their workers.
+ *
+ * A worker claims a job in one transaction, works on it outside any, and finishes it in another,
+ * together with the job's effects. If the claim's lease runs out first, the job comes again and the
+ * late worker's `finish` fails, so the effects apply once.
+ */
+export class TWorkQueue<T> extends Handle {
+  readonly kind = "work-queue";
+
+  /** Adds a job. */
+  put(tx: Tx, job: T): void {
+    scopeOf(tx).now("work-queue.put", this, job);
+  }
+
+  /** Adds a job when it is due, by a new timer. */
+  putLater(tx: Tx, job: T, due: Due): TTimer {
+    return scopeOf(tx).now("work-queue.put_later", this, job, dueArgument(due));
+  }
+
+  /** Claims the oldest free job until `milliseconds` after the commit, or retries if there is none. */
+  claim(tx: Tx, milliseconds: number): Promise<Claim<T>> {
+    const claimOf = (reply: [Lease, number, Uint8Array]) => new Claim<T>(...reply);
+    return scopeOf(tx).ask("work-queue.claim", [this, milliseconds / 1000], claimOf);
+  }
+
+  /** How many jobs can be claimed now. This conflicts with every put and claim. */
+  size(tx: Tx): Promise<number> {
+    return scopeOf(tx).ask("work-queue.len", [this]);
+  }
+
+  /** How many times a job may be claimed. */
+  get maxTries(): number {
+    return this.describe()[3];
+  }
+
+  /** The jobs that have had all their tries, oldest first. This sends no message. */
+  deadLetters(): TQueue<unknown> {
+    return askProcess("dead_letters", this);
+  }
+}
+
+/** A job that has been claimed. */
+export class Claim<T> {
+  /** The right to finish it. */
+  readonly lease: Lease;
+  /** How many times the job has been claimed, this time included. */
+  readonly tries: number;
+  /**
+   * Why the job could not be decoded, if it could not. It is claimed all the same: leave its lease
+   * to run out, and it goes to another worker or the dead letters.
+   */
+  readonly error?: TesselError;
+  readonly #job?: T;
+
+  /** @internal */
+  constructor(lease: Lease, tries: number, job: Uint8Array) {
+    this.lease = lease;
+    this.tries = tries;
+    try {
+      this.#job = readReply(Buffer.from(job), 0) as T;
+    } catch (error) {
+      this.error = error as TesselError;
+    }
+  }
+
+  /**
+   * The job, or else this throws `error`. In the claiming body, test `error` first: to throw there
+   * would undo the claim, and leave the job at the front for every worker to fail on.
+   */
+  get job(): T {
+    if (this.error) throw this.error;
+    return this.#job as T;
+  }
+}
+
+/**
+ * The right to finish one claim of a job. Like any handle, it can be stored and passed on.
+ *
+ * Each operation that changes it fails with `LeaseLost` once it has run out or been ended. Closing
+ * it does not end it: the job comes again when the lease runs out.
+ */
+export class Lease extends Handle {
+  readonly kind = "lease";
+
+  /** Ends the job. Make its effects in the same transaction, and they apply exactly once. */
+  finish(tx: Tx): Promise<void> {
+    return scopeOf(tx).ask("lease.finish", [this]);
+  }
+
+  /** Has the lease run out `milliseconds` after the commit. */
+  extend(tx: Tx, milliseconds: number): Promise<void> {
+    return scopeOf(tx).ask("lease.extend", [this, milliseconds / 1000]);
+  }
+
+  /** Ends the lease, and has the job come again after `milliseconds`. It still counts as a try. */
+  putBack(tx: Tx, milliseconds = 0): Promise<void> {
+    return scopeOf(tx).ask("lease.put_back", [this, milliseconds / 1000]);
+  }
+
+  /** When it runs out, if it is still held. */
+  expires(tx: Tx): Promise<Date | undefined> {
+    return scopeOf(tx).ask("lease.expires", [this], firstDate);
+  }
+}
+
 /** By the number that a stored handle starts with. */
 const CLASSES: (new (bytes: Uint8Array) => Handle)[] = [
   TVar,
@@ -338,6 +542,13 @@ const CLASSES: (new (bytes: Uint8Array) => Handle)[] = [
   TMVar,
   TChan,
   TSem,
+  TBoundedBag,
+  TTimer,
+  TWorkQueue,
+  Lease,
+  TMap,
+  TSpreadArray,
+  TSpreadArray,
 ];
 
 decoding.handle = (bytes) => new CLASSES[bytes[0]!]!(bytes);
@@ -359,4 +570,12 @@ export function safeCount(count: number | bigint): number {
 
 function first<V>(found: V[]): V | undefined {
   return found[0];
+}
+
+function firstDate([seconds]: number[]): Date | undefined {
+  return seconds === undefined ? undefined : new Date(Math.round(1000 * seconds));
+}
+
+function dueArgument(due: Due): [base: string, seconds: number] {
+  return due instanceof Date ? ["at", due.getTime() / 1000] : ["after", due / 1000];
 }

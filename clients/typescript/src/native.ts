@@ -57,7 +57,8 @@ function submit(client: number, token: number, request: readonly unknown[]): unk
   }
 }
 
-function readReply(bytes: Buffer, offset: number): unknown {
+/** Returns the value of the reply at `offset`, or throws its error. */
+export function readReply(bytes: Buffer, offset: number): unknown {
   const reader = new Reader(bytes, offset + 1, decoding.handle);
   const kind = reader.value();
   if (kind === null) return reader.value();

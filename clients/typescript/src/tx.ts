@@ -1,7 +1,7 @@
 import { Retry, TesselError } from "./errors.js";
 import { TCounter, ofKind, safeCount } from "./kinds.js";
 import type { Handle, Kind, TArray, TBag, TChan, TMVar, TMap, TQueue, TSem } from "./kinds.js";
-import type { TVar } from "./kinds.js";
+import type { TBoundedBag, TSpreadArray, TTimer, TVar, TWorkQueue } from "./kinds.js";
 import { askProcess } from "./native.js";
 import { type Ending, Scope, scopeOf } from "./scope.js";
 
@@ -120,6 +120,24 @@ export class Tx {
     return this.#create("bag");
   }
 
+  /** Makes a bag with room for `capacity` items. */
+  boundedBag<T>(capacity: number): TBoundedBag<T> {
+    return this.#create("bounded_bag", capacity);
+  }
+
+  /**
+   * Makes an empty work queue. A job that has been claimed `maxTries` times without being finished
+   * goes to its dead letters.
+   */
+  workQueue<T>(maxTries: number): TWorkQueue<T> {
+    return this.#create("work_queue", maxTries);
+  }
+
+  /** Makes a timer that is not armed. A bag's or queue's `putLater` makes one that is. */
+  timer(): TTimer {
+    return this.#create("timer");
+  }
+
   /** Makes an empty queue. */
   queue<T>(capacity = Infinity): TQueue<T> {
     return this.#create(capacity === Infinity ? "queue" : "bounded_queue", capacity);
@@ -138,6 +156,25 @@ export class Tx {
   /** Makes an empty map. */
   map<K, V>(): TMap<K, V> {
     return this.#create("map");
+  }
+
+  /** As `map`, but its entries are spread evenly over `hosts`. */
+  spreadMap<K, V>(hosts: number[]): TMap<K, V> {
+    return this.#create("spread_map", hosts);
+  }
+
+  /** As `array`, but spread over `hosts`. */
+  spreadArray<T>(hosts: number[], length: number, fill: T): TSpreadArray<TVar<T>> {
+    return this.#create("spread_array", hosts, length, fill);
+  }
+
+  /** As `counters`, but spread over `hosts`. */
+  spreadCounters(
+    hosts: number[],
+    length: number,
+    fill: number | bigint = 0,
+  ): TSpreadArray<TCounter> {
+    return this.#create("spread_counters", hosts, length, fill);
   }
 
   /** Makes a box, which is empty unless it is given a value. */

@@ -65,6 +65,18 @@ test("a program without types gets errors for its mistakes", async () => {
   await appliesNothing((tx) => tx.counter(2n ** 53n).get(tx), "Overflow");
 });
 
+test("a job that cannot be decoded is claimed, and blocks no other", async () => {
+  const jobs = await tessel.atomically((tx) => tx.workQueue<unknown>(1));
+  const equalKeys = new Map<unknown, number>([
+    [1, 1],
+    [1n, 2],
+  ]);
+  await tessel.atomically((tx) => (jobs.put(tx, equalKeys), jobs.put(tx, 7)));
+  const bad = await tessel.atomically((tx) => jobs.claim(tx, 3_600_000));
+  assert.throws(() => bad.job, { code: "WrongType" });
+  assert.equal((await tessel.atomically((tx) => jobs.claim(tx, 3_600_000))).job, 7);
+});
+
 test("an idle connection does not keep the process alive", () => {
   const index = new URL("../src/index.js", import.meta.url);
   const program = `const t = await (await import("${index}")).Tessel.connect();

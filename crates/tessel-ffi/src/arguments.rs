@@ -1,9 +1,9 @@
 //! An operation's arguments, checked as they are taken.
 
 use std::collections::VecDeque;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use tessel::{AnyHandle, Dynamic, Error, binding};
+use tessel::{AnyHandle, Due, Dynamic, Error, HostId, binding};
 
 /// The arguments that an operation has not taken yet. A missing argument is nil.
 pub struct Arguments(VecDeque<Dynamic>);
@@ -52,6 +52,33 @@ impl Arguments {
     /// The next argument, which must be a number of seconds.
     pub fn seconds(&mut self) -> Result<Duration, Error> {
         crate::span(self.value().as_f64().unwrap_or(f64::NAN))
+    }
+
+    /// The next argument, which must be `["after", seconds]` or `["at", seconds since 1970]`.
+    pub fn due(&mut self) -> Result<Due, Error> {
+        let mut parts = self.list()?;
+        match (parts.text()?.as_str(), parts.seconds()?) {
+            ("after", delay) => Ok(delay.into()),
+            ("at", since_1970) => {
+                // Hosts keep whole microseconds, and a float may fall just short of one.
+                let rounded = since_1970.saturating_add(Duration::from_nanos(500));
+                let time = SystemTime::UNIX_EPOCH.checked_add(rounded);
+                Ok(time.map_or(Duration::MAX.into(), Due::from))
+            }
+            _ => Err(Error::Invalid("a timer needs a delay or a time".into())),
+        }
+    }
+
+    /// The next argument, which must be a list of hosts.
+    pub fn hosts(&mut self) -> Result<Vec<HostId>, Error> {
+        self.list()?.rest(|hosts| hosts.number().map(HostId))
+    }
+
+    fn list(&mut self) -> Result<Self, Error> {
+        match self.value() {
+            Dynamic::Array(items) => Ok(items.into()),
+            other => Err(expected("a list", &other)),
+        }
     }
 
     /// The next argument, which must be a string.

@@ -42,6 +42,8 @@ pub enum ErrorKind {
     WrongType,
     /// A counter would pass its maximum.
     Overflow,
+    /// A lease has run out or been ended.
+    LeaseLost,
     /// The program made a mistake.
     Misuse,
     /// A folder of data or of certificates cannot be used.
@@ -96,6 +98,7 @@ impl From<Error> for Fault {
             Unencodable(_) => ErrorKind::BadValue,
             WrongKind { .. } | WrongType { .. } => ErrorKind::WrongType,
             Overflow(_) => ErrorKind::Overflow,
+            LeaseLost => ErrorKind::LeaseLost,
             Open { .. } => ErrorKind::Folder,
             _ => ErrorKind::Misuse,
         };

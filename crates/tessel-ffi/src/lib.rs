@@ -21,6 +21,7 @@ mod fault;
 pub mod holds;
 mod limit;
 pub mod operations;
+pub mod reply;
 
 #[cfg(feature = "c-abi")]
 pub mod abi;

@@ -3,16 +3,17 @@
 //! The names are those of the library's methods. A new kind of variable needs a line in [`create`],
 //! a line in [`apply`] and a function for its verbs. Nothing else in this crate changes.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use futures_util::future::join;
 use rmpv::ext::{from_value, to_value};
 use tessel::{
-    AnyHandle, Attempt, DoubtId, Dynamic, Error, Handle, Kind, Outcome, TArray, TBag, TChan,
-    TCounter, TMVar, TMap, TQueue, TSem, TVar, Tessel, Tx,
+    AnyHandle, Attempt, Claim, DoubtId, Dynamic, Error, Handle, Kind, Lease, Outcome, TArray, TBag,
+    TBoundedBag, TChan, TCounter, TMVar, TMap, TQueue, TSem, TSpreadArray, TSpreadMap, TTimer,
+    TVar, TWorkQueue, Tessel, Tx,
 };
 
-use crate::{Arguments, ErrorKind, Fault};
+use crate::{Arguments, ErrorKind, Fault, reply};
 
 /// Makes a variable.
 pub fn create(tx: &Tx, kind: &str, mut args: Arguments) -> Attempt<AnyHandle> {
@@ -29,13 +30,41 @@ pub fn create(tx: &Tx, kind: &str, mut args: Arguments) -> Attempt<AnyHandle> {
         "chan" => tx.chan::<Dynamic>()?.erase(),
         "broadcast_chan" => tx.broadcast_chan::<Dynamic>()?.erase(),
         "sem" => tx.sem(args.number()?)?.erase(),
+        "bounded_bag" => tx.bounded_bag::<Dynamic>(args.number()?)?.erase(),
+        "timer" => tx.timer()?.erase(),
+        "work_queue" => tx.work_queue::<Dynamic>(args.number()?)?.erase(),
+        "spread_map" => tx.spread_map::<Dynamic, Dynamic>(&args.hosts()?)?.erase(),
+        "spread_array" => tx.spread_array(&args.hosts()?, args.number()?, args.value())?.erase(),
+        "spread_counters" => {
+            tx.spread_counters(&args.hosts()?, args.number()?, args.number()?)?.erase()
+        }
         _ => return unknown(kind),
     })
 }
 
 /// The operations that finish when they are first polled, so a client need not await them.
-pub const NEVER_WAIT: [&str; 5] =
-    ["var.write", "counter.add", "bag.put", "mvar.write", "sem.signal"];
+pub const NEVER_WAIT: [&str; 11] = [
+    "var.write",
+    "counter.add",
+    "bag.put",
+    "mvar.write",
+    "sem.signal",
+    "timer.arm",
+    "work-queue.put",
+    "bag.put_later",
+    "bounded-bag.put_later",
+    "queue.put_later",
+    "work-queue.put_later",
+];
+
+/// The word that the requests on this kind start with. Kinds that have the same verbs share one.
+pub fn prefix(kind: Kind) -> &'static str {
+    match kind {
+        Kind::SpreadMap => Kind::Map.word(),
+        Kind::SpreadVarArray | Kind::SpreadCounterArray => "spread-array",
+        other => other.word(),
+    }
+}
 
 /// Acts on a variable.
 pub async fn apply(tx: &Tx, target: &AnyHandle, verb: &str, args: Arguments) -> Attempt<Dynamic> {
@@ -48,6 +77,14 @@ pub async fn apply(tx: &Tx, target: &AnyHandle, verb: &str, args: Arguments) -> 
         Kind::Sem => sem(tx, target.cast()?, verb, args).await,
         // These futures are large, and would make every task so.
         Kind::Map => Box::pin(map(tx, target.cast()?, verb, args)).await,
+        Kind::SpreadMap => Box::pin(spread_map(tx, target.cast()?, verb, args)).await,
+        Kind::SpreadVarArray | Kind::SpreadCounterArray => {
+            Box::pin(spread_array(tx, target, verb, args)).await
+        }
+        Kind::BoundedBag => Box::pin(bounded_bag(tx, target.cast()?, verb, args)).await,
+        Kind::Timer => Box::pin(timer(tx, target.cast()?, verb, args)).await,
+        Kind::WorkQueue => Box::pin(work_queue(tx, target.cast()?, verb, args)).await,
+        Kind::Lease => Box::pin(lease(tx, target.cast()?, verb, args)).await,
         Kind::Chan => Box::pin(chan(tx, target.cast()?, verb, args)).await,
         _ => unknown(verb),
     }
@@ -74,8 +111,76 @@ async fn counter(tx: &Tx, it: TCounter, verb: &str, mut args: Arguments) -> Atte
 async fn bag(tx: &Tx, bag: TBag<Dynamic>, verb: &str, mut args: Arguments) -> Attempt<Dynamic> {
     match verb {
         "put" => bag.put(tx, args.value()).map(nil),
+        "put_later" => bag.put_later(tx, args.value(), args.due()?).map(handle),
         "take" => bag.take(tx).await,
         "len" => bag.len(tx).await.map(Into::into),
+        _ => unknown(verb),
+    }
+}
+
+async fn bounded_bag(
+    tx: &Tx,
+    bag: TBoundedBag<Dynamic>,
+    verb: &str,
+    mut args: Arguments,
+) -> Attempt<Dynamic> {
+    match verb {
+        "put" => bag.put(tx, args.value()).await.map(nil),
+        "put_later" => bag.put_later(tx, args.value(), args.due()?).map(handle),
+        "take" => bag.take(tx).await,
+        "len" => bag.len(tx).await.map(Into::into),
+        _ => unknown(verb),
+    }
+}
+
+async fn timer(tx: &Tx, timer: TTimer, verb: &str, mut args: Arguments) -> Attempt<Dynamic> {
+    match verb {
+        "arm" => {
+            let (target, item, due) = (args.handle()?, args.value(), args.due()?);
+            let armed = match target.kind() {
+                Kind::Queue => timer.arm(tx, &target.cast::<TQueue<Dynamic>>()?, item, due),
+                Kind::BoundedBag => {
+                    timer.arm(tx, &target.cast::<TBoundedBag<Dynamic>>()?, item, due)
+                }
+                _ => timer.arm(tx, &target.cast::<TBag<Dynamic>>()?, item, due),
+            };
+            armed.map(nil)
+        }
+        "cancel" => timer.cancel(tx).await.map(Into::into),
+        "reschedule" => timer.reschedule(tx, args.due()?).await.map(Into::into),
+        "due" => timer.due(tx).await.map(time),
+        _ => unknown(verb),
+    }
+}
+
+async fn work_queue(
+    tx: &Tx,
+    queue: TWorkQueue<Dynamic>,
+    verb: &str,
+    mut args: Arguments,
+) -> Attempt<Dynamic> {
+    match verb {
+        "put" => queue.put(tx, args.value()).map(nil),
+        "put_later" => queue.put_later(tx, args.value(), args.due()?).map(handle),
+        "claim" => queue.claim(tx, args.seconds()?).await.map(claim),
+        "len" => queue.len(tx).await.map(Into::into),
+        _ => unknown(verb),
+    }
+}
+
+/// A claim is `[lease, tries, job]`. The job is an encoded reply of its own, so that a client that
+/// cannot decode it still gets the claim. To fail would leave the job at the front of its queue.
+fn claim(Claim { job, tries, lease }: Claim<Dynamic>) -> Dynamic {
+    let job = reply::encode(job.map_err(|why| Fault::new(ErrorKind::WrongType, why)));
+    Dynamic::Array(vec![handle(lease), tries.into(), job.into()])
+}
+
+async fn lease(tx: &Tx, lease: Lease, verb: &str, mut args: Arguments) -> Attempt<Dynamic> {
+    match verb {
+        "finish" => lease.finish(tx).await.map(nil),
+        "extend" => lease.extend(tx, args.seconds()?).await.map(nil),
+        "put_back" => lease.put_back(tx, args.seconds()?).await.map(nil),
+        "expires" => lease.expires(tx).await.map(time),
         _ => unknown(verb),
     }
 }
@@ -83,6 +188,7 @@ async fn bag(tx: &Tx, bag: TBag<Dynamic>, verb: &str, mut args: Arguments) -> At
 async fn queue(tx: &Tx, it: TQueue<Dynamic>, verb: &str, mut args: Arguments) -> Attempt<Dynamic> {
     match verb {
         "push" => it.push(tx, args.value()).await.map(nil),
+        "put_later" => it.put_later(tx, args.value(), args.due()?).map(handle),
         "pop" => it.pop(tx).await,
         "peek" => it.peek(tx).await,
         "len" => it.len(tx).await.map(Into::into),
@@ -116,34 +222,59 @@ async fn chan(tx: &Tx, chan: TChan<Dynamic>, verb: &str, mut args: Arguments) ->
         "read" => chan.read(tx).await,
         "peek" => chan.peek(tx).await,
         "is_empty" => chan.is_empty(tx).await.map(Into::into),
-        "dup" => Ok(chan.dup(tx).await?.erase().to_dynamic()),
-        "fork" => Ok(chan.fork(tx).await?.erase().to_dynamic()),
+        "dup" => chan.dup(tx).await.map(handle),
+        "fork" => chan.fork(tx).await.map(handle),
         _ => unknown(verb),
     }
 }
 
-/// A value that may be absent comes back as a list of one or none, since it may itself be nil.
-async fn map(
+/// Defines the verbs of a kind of map. A value that may be absent comes back as a list of one or
+/// none, since it may itself be nil.
+macro_rules! map_verbs {
+    ($name:ident, $kind:ident) => {
+        async fn $name(
+            tx: &Tx,
+            map: $kind<Dynamic, Dynamic>,
+            verb: &str,
+            mut args: Arguments,
+        ) -> Attempt<Dynamic> {
+            Ok(match verb {
+                "get" => map.get(tx, args.value()).await?.into_iter().collect(),
+                "wait_for" => map.wait_for(tx, args.value()).await?,
+                "insert" => map.insert(tx, args.value(), args.value()).await?.into_iter().collect(),
+                "remove" => map.remove(tx, args.value()).await?.into_iter().collect(),
+                "len" => map.len(tx).await?.into(),
+                "entries" => pairs(map.entries(tx).await?),
+                "page" => {
+                    let from: Option<_> = from_value(args.value()).map_err(|_| {
+                        Error::Invalid("that is not a cursor that `page` returned".into())
+                    })?;
+                    let (entries, next) = map.page(tx, from.unwrap_or_default()).await?;
+                    Dynamic::Array(vec![pairs(entries), to_value(next)?])
+                }
+                _ => return unknown(verb),
+            })
+        }
+    };
+}
+
+map_verbs!(map, TMap);
+map_verbs!(spread_map, TSpreadMap);
+
+async fn spread_array(
     tx: &Tx,
-    map: TMap<Dynamic, Dynamic>,
+    array: &AnyHandle,
     verb: &str,
     mut args: Arguments,
 ) -> Attempt<Dynamic> {
-    Ok(match verb {
-        "get" => map.get(tx, args.value()).await?.into_iter().collect(),
-        "wait_for" => map.wait_for(tx, args.value()).await?,
-        "insert" => map.insert(tx, args.value(), args.value()).await?.into_iter().collect(),
-        "remove" => map.remove(tx, args.value()).await?.into_iter().collect(),
-        "len" => map.len(tx).await?.into(),
-        "entries" => pairs(map.entries(tx).await?),
-        "page" => {
-            let from: Option<_> = from_value(args.value())
-                .map_err(|_| Error::Invalid("that is not a cursor that `page` returned".into()))?;
-            let (entries, next) = map.page(tx, from.unwrap_or_default()).await?;
-            Dynamic::Array(vec![pairs(entries), to_value(next)?])
+    match (verb, array.cast::<TSpreadArray<TCounter>>()) {
+        ("at", Ok(counters)) => counters.at(tx, args.number()?).await.map(handle),
+        ("at", Err(_)) => {
+            let vars: TSpreadArray<TVar<Dynamic>> = array.cast()?;
+            vars.at(tx, args.number()?).await.map(handle)
         }
-        _ => return unknown(verb),
-    })
+        _ => unknown(verb),
+    }
 }
 
 /// Acts on a name.
@@ -210,12 +341,16 @@ pub async fn export(tessel: &Tessel, handle: &AnyHandle, life: Duration) -> Resu
     tessel.export(handle, life).await
 }
 
-/// An array's length, or a bounded queue's capacity.
+/// An array's length, a bounded bag's or queue's capacity, or a work queue's number of tries.
 pub fn size(handle: &AnyHandle) -> Result<Option<u64>, Error> {
     Ok(match handle.kind() {
         Kind::Queue => handle.cast::<TQueue<Dynamic>>()?.capacity(),
         Kind::CounterArray => Some(handle.cast::<TArray<TCounter>>()?.len()),
         Kind::VarArray => Some(handle.cast::<TArray<TVar<Dynamic>>>()?.len()),
+        Kind::SpreadCounterArray => Some(handle.cast::<TSpreadArray<TCounter>>()?.len()),
+        Kind::SpreadVarArray => Some(handle.cast::<TSpreadArray<TVar<Dynamic>>>()?.len()),
+        Kind::BoundedBag => Some(handle.cast::<TBoundedBag<Dynamic>>()?.capacity()),
+        Kind::WorkQueue => Some(handle.cast::<TWorkQueue<Dynamic>>()?.max_tries().into()),
         _ => None,
     })
 }
@@ -228,12 +363,27 @@ pub fn element(array: &AnyHandle, index: u64) -> Result<AnyHandle, Error> {
     })
 }
 
+/// A handle on the dead letters of a work queue.
+pub fn dead_letters(queue: &AnyHandle) -> Result<AnyHandle, Error> {
+    Ok(queue.cast::<TWorkQueue<Dynamic>>()?.dead_letters::<Dynamic>().erase())
+}
+
 fn cast_all<'a, H: Handle>(handles: impl Iterator<Item = &'a AnyHandle>) -> Result<Vec<H>, Error> {
     handles.map(AnyHandle::cast).collect()
 }
 
 fn pairs(entries: Vec<(Dynamic, Dynamic)>) -> Dynamic {
     entries.into_iter().map(|(key, value)| Dynamic::Array(vec![key, value])).collect()
+}
+
+fn handle(typed: impl Handle) -> Dynamic {
+    typed.any().to_dynamic()
+}
+
+/// A time that may be absent is a list of one or none, in seconds since 1970.
+fn time(time: Option<SystemTime>) -> Dynamic {
+    let since_1970 = |time: SystemTime| time.duration_since(SystemTime::UNIX_EPOCH);
+    time.map(|time| since_1970(time).unwrap_or_default().as_secs_f64()).into_iter().collect()
 }
 
 fn nil((): ()) -> Dynamic {

@@ -231,17 +231,23 @@ fn closing_answers_every_request_and_then_frees_the_client() {
 #[test]
 fn no_sequence_of_requests_causes_a_panic_or_goes_unanswered() {
     let client = Client::connect();
-    let kinds = ["var", "counter", "bag", "map", "chan", "mvar"];
+    let kinds =
+        ["var", "counter", "bag", "map", "chan", "mvar", "bounded_bag", "timer", "work_queue"];
     let handles = kinds.map(|kind| client.make(kind, 2.into())).to_vec();
     let verbs = "end leave branch retry is_over new read_many cancel var.read var.write bag.put \
         bag.take counter.take map.insert map.page chan.fork mvar.put name.register name.lookup \
-        hold element describe delay export import resolve";
-    let words = "returned failed unawaited abandoned if_retried if_failed array counters queue";
+        hold element describe delay export import resolve bag.put_later bounded-bag.put \
+        timer.arm timer.reschedule timer.due work-queue.put work-queue.claim dead_letters";
+    let words = "returned failed unawaited abandoned if_retried if_failed array counters queue \
+        spread_map spread_array";
     let argument = prop_oneof![
         prop::sample::select(handles),
         prop::sample::select(words.split(' ').collect::<Vec<_>>()).prop_map(Dynamic::from),
         prop::sample::select(vec![0, 1, -1, i64::MAX, i64::MIN]).prop_map(Dynamic::from),
         any::<f64>().prop_map(Dynamic::from),
+        (prop::sample::select(vec!["at", "after"]), any::<f64>())
+            .prop_map(|(base, seconds)| request![base, seconds]),
+        prop::collection::vec(0..3_u32, 0..3).prop_map(Dynamic::from_iter),
         Just(NIL),
     ];
     let verb = prop::sample::select(verbs.split_whitespace().collect::<Vec<_>>());

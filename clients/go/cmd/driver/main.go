@@ -181,6 +181,22 @@ func (p place) functions() map[string]any {
 		"capacity": func(queue any) (any, error) { return property(queue, "Capacity") },
 		"delay":    func(span any) tessel.Delay { return tessel.NewDelay(seconds(span)) },
 
+		"seconds":         seconds,
+		"after":           func(span any) tessel.Due { return tessel.After(seconds(span)) },
+		"at_time":         func(since any) tessel.Due { return tessel.At(time.Unix(0, 0).Add(seconds(since))) },
+		"max_tries":       func(queue any) (any, error) { return property(queue, "MaxTries") },
+		"dead_letters":    func(queue any) (any, error) { return property(queue, "DeadLetters") },
+		"spread-array.at": func(array any, index int) (any, error) { return property(array, "At", p.tx, index) },
+		"timer.arm": func(timer tessel.Timer, target, item any, due tessel.Due) error {
+			target, _ = typed(untyped(target).Kind(), target)
+			return tessel.Arm(p.tx, timer, target.(tessel.Target[any]), item, due)
+		},
+		"work-queue.claim": func(queue tessel.WorkQueue[any], duration time.Duration) (any, error) {
+			claim, err := queue.Claim(p.tx, duration)
+			job, _ := claim.Job()
+			return []any{claim.Lease, claim.Tries, job}, err
+		},
+
 		"fail":          func() error { return thrown{} },
 		"retry":         p.tx.Retry,
 		"check":         p.tx.Check,
@@ -206,6 +222,9 @@ var makers = map[string]any{
 	"new.array": tessel.NewVarArray[any], "new.counters": tessel.NewCounterArray,
 	"new.map": tessel.NewMap[any, any], "new.mvar": tessel.NewMVar[any], "new.sem": tessel.NewSem,
 	"new.chan": tessel.NewChan[any], "new.broadcast_chan": tessel.NewBroadcastChan[any],
+	"new.bounded_bag": tessel.NewBoundedBag[any], "new.timer": tessel.NewTimer,
+	"new.work_queue": tessel.NewWorkQueue[any], "new.spread_map": tessel.NewSpreadMap[any, any],
+	"new.spread_array": tessel.NewSpreadVarArray[any], "new.spread_counters": tessel.NewSpreadCounterArray,
 	"name.lookup": tessel.Lookup[tessel.Handle], "name.wait_for": tessel.WaitFor[tessel.Handle],
 	"lookup_bag": tessel.Lookup[tessel.Bag[any]],
 	"read_vars":  tessel.ReadVars[any], "read_counters": tessel.ReadCounters,
@@ -217,6 +236,10 @@ var casts = map[string]any{
 	"var-array": tessel.As[tessel.VarArray[any]], "counter-array": tessel.As[tessel.CounterArray],
 	"map": tessel.As[tessel.Map[any, any]], "mvar": tessel.As[tessel.MVar[any]],
 	"chan": tessel.As[tessel.Chan[any]], "sem": tessel.As[tessel.Sem],
+	"bounded-bag": tessel.As[tessel.BoundedBag[any]], "timer": tessel.As[tessel.Timer],
+	"work-queue": tessel.As[tessel.WorkQueue[any]], "lease": tessel.As[tessel.Lease],
+	"spread-var-array":     tessel.As[tessel.SpreadVarArray[any]],
+	"spread-counter-array": tessel.As[tessel.SpreadCounterArray],
 }
 
 func untyped(v any) tessel.Handle { return v.(tessel.Variable).Untyped() }
@@ -271,6 +294,9 @@ func convert(value any, to reflect.Type) reflect.Value {
 	if value == nil {
 		return reflect.Zero(to)
 	}
+	if items, ok := value.([]any); ok && len(items) == 0 && to.Kind() == reflect.Slice {
+		return reflect.Zero(to)
+	}
 	if v, ok := value.(tessel.Variable); ok && to.Kind() == reflect.Struct {
 		value, _ = typed(v.Untyped().Kind(), v)
 	}
@@ -305,7 +331,7 @@ func readNotes() []any {
 }
 
 func seconds(value any) time.Duration {
-	return time.Duration(convert(value, reflect.TypeFor[float64]()).Float() * float64(time.Second))
+	return time.Duration(convert(value, reflect.TypeFor[float64]()).Float()*1000) * time.Millisecond
 }
 
 func render(value any) any {
@@ -317,6 +343,8 @@ func render(value any) any {
 		return nil
 	case tessel.Entry[any, any]:
 		return render([]any{value.Key, value.Value})
+	case time.Time:
+		return float64(value.UnixMilli()) / 1000
 	case [1]byte:
 		return render(value[:])
 	case []byte:
@@ -346,7 +374,7 @@ var errorKinds = map[error]string{
 	context.DeadlineExceeded: "Timeout", context.Canceled: "Cancelled", tessel.ErrClosed: "Closed",
 	tessel.ErrNotFound: "NotFound", tessel.ErrNameTaken: "NameTaken", tessel.ErrTooLarge: "TooLarge",
 	tessel.ErrBadValue: "BadValue", tessel.ErrWrongType: "WrongType", tessel.ErrOverflow: "Overflow",
-	tessel.ErrMisuse: "Misuse", tessel.ErrForgotten: "Forgotten",
+	tessel.ErrMisuse: "Misuse", tessel.ErrForgotten: "Forgotten", tessel.ErrLeaseLost: "LeaseLost",
 }
 
 func describe(err error) (kind, message string) {

@@ -27,6 +27,7 @@ use parking_lot::RwLock;
 use tessel::Dynamic;
 
 use self::client::Client;
+use crate::reply::{Reply, encode};
 use crate::{Arguments, ErrorKind, Fault};
 
 /// The version of the ABI. It changes only if an existing request or reply changes.
@@ -39,9 +40,6 @@ pub const TESSEL_BAD_BUFFER: i64 = -2;
 pub const TESSEL_FAILED: i64 = -3;
 /// The least room that a buffer for replies may have.
 pub const TESSEL_MIN_BUFFER: usize = 512;
-
-/// What a request comes to.
-type Reply = Result<Dynamic, Fault>;
 
 /// Memory is often freed by another thread than the one that allocated it, which glibc does slowly.
 /// This serves only the library, and does not replace the program's `malloc`.
@@ -202,21 +200,6 @@ fn parse(mut bytes: &[u8]) -> Result<(String, Arguments), Fault> {
         }
         _ => Err(Fault::misuse("a request must be one MessagePack array")),
     }
-}
-
-/// A reply is `[nil, value]` or `[kind of error, message]`.
-fn encode(reply: Reply) -> Vec<u8> {
-    const ARRAY_OF_TWO: u8 = 0x92;
-    let items = match reply {
-        Ok(value) => [Dynamic::Nil, value],
-        Err(fault) => [fault.kind.name().into(), fault.message.into()],
-    };
-    let mut bytes = Vec::with_capacity(64);
-    bytes.push(ARRAY_OF_TWO);
-    for item in &items {
-        rmpv::encode::write_value(&mut bytes, item).expect("a vector takes any number of bytes");
-    }
-    bytes
 }
 
 /// Cuts a message that quotes a long argument, so that a request that never waits fails at once.

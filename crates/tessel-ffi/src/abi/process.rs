@@ -6,7 +6,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tessel::{AnyHandle, Delay, Dynamic};
+use tessel::{AnyHandle, Delay, Dynamic, Kind};
 
 use super::{Reply, unknown};
 use crate::holds::Hold;
@@ -29,6 +29,7 @@ pub fn submit(verb: &str, mut arguments: Arguments) -> Reply {
         }
         "describe" => describe(&arguments.handle()?)?,
         "element" => operations::element(&arguments.handle()?, arguments.number()?)?.to_dynamic(),
+        "dead_letters" => operations::dead_letters(&arguments.handle()?)?.to_dynamic(),
         "delay" => {
             let end = EPOCH.elapsed().saturating_add(arguments.seconds()?).as_micros();
             u64::try_from(end).unwrap_or(NEVER).min(NEVER).into()
@@ -55,6 +56,8 @@ pub fn delay(end: u64) -> Delay {
 
 fn describe(handle: &AnyHandle) -> Reply {
     let size = operations::size(handle)?.unwrap_or(0);
-    let (kind, id, host) = (handle.kind().word(), handle.id().to_string(), handle.host().0);
+    // A client has one class for both kinds of map.
+    let kind = if handle.kind() == Kind::SpreadMap { Kind::Map } else { handle.kind() };
+    let (kind, id, host) = (kind.word(), handle.id().to_string(), handle.host().0);
     Ok(Dynamic::Array(vec![kind.into(), id.into(), host.into(), size.into()]))
 }

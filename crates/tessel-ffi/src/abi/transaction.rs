@@ -207,7 +207,7 @@ fn operation(tx: Arc<Tx>, request: &str, mut args: Arguments) -> Result<Step, Fa
         return Ok(wait(async move { operations::name(&tx, &verb, &name, target).await }));
     }
     let target: AnyHandle = args.handle()?;
-    if target.kind().word() != kind {
+    if operations::prefix(target.kind()) != kind {
         let message = format!("{} is not a handle of the kind `{kind}`", target.id());
         return Err(Fault::new(ErrorKind::WrongType, message));
     }

@@ -13,7 +13,20 @@ import java.util.function.BiFunction;
  * The variable is kept until this object is garbage collected or closed.
  */
 public abstract sealed class Handle implements AutoCloseable
-    permits TVar, TCounter, TBag, TQueue, TArray, TMap, TMVar, TChan, TSem {
+    permits TVar,
+        TCounter,
+        TBag,
+        TQueue,
+        TArray,
+        TMap,
+        TMVar,
+        TChan,
+        TSem,
+        TBoundedBag,
+        TTimer,
+        TWorkQueue,
+        Lease,
+        TSpreadArray {
   private static final Cleaner CLEANER = Cleaner.create();
 
   /** By the number that a stored handle starts with. */
@@ -28,7 +41,14 @@ public abstract sealed class Handle implements AutoCloseable
           TMap::new,
           TMVar::new,
           TChan::new,
-          TSem::new);
+          TSem::new,
+          TBoundedBag::new,
+          TTimer::new,
+          TWorkQueue::new,
+          Lease::new,
+          TMap::new,
+          TSpreadArray::new,
+          TSpreadArray::new);
 
   private final Encoder.Packed packed;
   private final Type type;
@@ -106,7 +126,7 @@ public abstract sealed class Handle implements AutoCloseable
     return Decoder.argument(type, index);
   }
 
-  /** An array's length, or a bounded queue's capacity, or else 0. */
+  /** An array's length, a capacity, a work queue's number of tries, or else 0. */
   long extent() {
     return (Long) describe().get(3);
   }

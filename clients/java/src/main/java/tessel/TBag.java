@@ -3,7 +3,7 @@ package tessel;
 import java.lang.reflect.Type;
 
 /** Items that many transactions can put and take at once. */
-public final class TBag<T> extends Handle {
+public final class TBag<T> extends Handle implements Target<T> {
   TBag(byte[] bytes, Type type) {
     super(bytes, type);
   }
@@ -11,6 +11,11 @@ public final class TBag<T> extends Handle {
   /** Adds an item. */
   public void put(Tx tx, T item) {
     tx.ask(Object.class, "bag.put", this, item);
+  }
+
+  @Override
+  public TTimer putLater(Tx tx, T item, Due due) {
+    return tx.ask(TTimer.class, "bag.put_later", this, item, due.argument);
   }
 
   /** Removes the oldest free item, or retries if there is none. */

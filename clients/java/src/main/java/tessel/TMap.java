@@ -52,7 +52,7 @@ public final class TMap<K, V> extends Handle {
 
   /**
    * Up to about a thousand entries. Start from null. Each page may be read in a transaction of its
-   * own.
+   * own. A page of a spread map may be empty though it is not the last.
    */
   public Page<K, V> page(Tx tx, BigInteger from) {
     Type pair = TypeOf.generic(Map.Entry.class, entryList(), BigInteger.class);

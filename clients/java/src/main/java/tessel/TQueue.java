@@ -4,7 +4,7 @@ import java.lang.reflect.Type;
 import java.util.OptionalLong;
 
 /** Items in a strict order, first in and first out. Two transactions that both pop conflict. */
-public final class TQueue<T> extends Handle {
+public final class TQueue<T> extends Handle implements Target<T> {
   TQueue(byte[] bytes, Type type) {
     super(bytes, type);
   }
@@ -12,6 +12,11 @@ public final class TQueue<T> extends Handle {
   /** Adds an item at the back, or retries if the queue is full. */
   public void push(Tx tx, T item) {
     tx.ask(Object.class, "queue.push", this, item);
+  }
+
+  @Override
+  public TTimer putLater(Tx tx, T item, Due due) {
+    return tx.ask(TTimer.class, "queue.put_later", this, item, due.argument);
   }
 
   /** Removes the item at the front, or retries if there is none. */

@@ -26,6 +26,8 @@ public final class TesselException extends RuntimeException {
     WRONG_TYPE,
     /** A counter would pass {@link Long#MAX_VALUE}. */
     OVERFLOW,
+    /** A lease has run out or been ended, so its job may be another worker's by now. */
+    LEASE_LOST,
     /** The program made a mistake, such as a nested transaction or a retry that read nothing. */
     MISUSE,
     /** A folder of certificates cannot be used. */

@@ -135,6 +135,24 @@ public final class Tx {
     return create(TypeOf.generic(TBag.class, items), "bag");
   }
 
+  /** Makes a bag with room for {@code capacity} items. */
+  public <T> TBoundedBag<T> boundedBag(Class<T> items, long capacity) {
+    return create(TypeOf.generic(TBoundedBag.class, items), "bounded_bag", capacity);
+  }
+
+  /**
+   * Makes an empty work queue. A job that has been claimed {@code maxTries} times without being
+   * finished goes to its dead letters.
+   */
+  public <T> TWorkQueue<T> workQueue(Class<T> jobs, int maxTries) {
+    return create(TypeOf.generic(TWorkQueue.class, jobs), "work_queue", maxTries);
+  }
+
+  /** Makes a timer that is not armed. {@link Target#putLater} makes one that is. */
+  public TTimer timer() {
+    return create(TTimer.class, "timer");
+  }
+
   /** Makes an unbounded queue. */
   public <T> TQueue<T> queue(Class<T> items) {
     return create(TypeOf.generic(TQueue.class, items), "queue");
@@ -159,6 +177,22 @@ public final class Tx {
   /** Makes an empty map. */
   public <K, V> TMap<K, V> map(Class<K> keys, Class<V> values) {
     return create(TypeOf.generic(TMap.class, keys, values), "map");
+  }
+
+  /** As {@link #map}, but its entries are spread evenly over {@code hosts}. */
+  public <K, V> TMap<K, V> spreadMap(List<Integer> hosts, Class<K> keys, Class<V> values) {
+    return create(TypeOf.generic(TMap.class, keys, values), "spread_map", hosts);
+  }
+
+  /** As {@link #array}, but spread over {@code hosts}. */
+  public <T> TSpreadArray<TVar<T>> spreadArray(List<Integer> hosts, long length, T fill) {
+    Type element = TypeOf.generic(TVar.class, classOf(fill));
+    return create(TypeOf.generic(TSpreadArray.class, element), "spread_array", hosts, length, fill);
+  }
+
+  /** As {@link #counters}, but spread over {@code hosts}. */
+  public TSpreadArray<TCounter> spreadCounters(List<Integer> hosts, long length, long fill) {
+    return create(TSpreadArray.class, "spread_counters", hosts, length, fill);
   }
 
   /** Makes a full box. */

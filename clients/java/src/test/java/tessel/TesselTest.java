@@ -1,6 +1,7 @@
 package tessel;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -13,6 +14,7 @@ import static tessel.TesselException.Kind.WRONG_TYPE;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.time.DayOfWeek;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -124,6 +126,18 @@ class TesselTest {
         };
     assertFails(CANCELLED, () -> tessel.run(body));
     assertTrue(Thread.interrupted());
+  }
+
+  @Test
+  void aJobOfAnotherTypeIsClaimedAndBlocksNoOther() {
+    TWorkQueue<Object> untyped = tessel.atomically(tx -> tx.workQueue(Object.class, 1));
+    tessel.run(tx -> List.of("bad", 7).forEach(job -> untyped.put(tx, job)));
+    TWorkQueue<Integer> jobs = untyped.as(new TypeOf<>() {});
+    Claim<Integer> bad = tessel.atomically(tx -> jobs.claim(tx, Duration.ZERO));
+    assertFalse(bad.isDecoded());
+    assertFails(WRONG_TYPE, bad::job);
+    assertEquals(7, tessel.atomically(tx -> jobs.claim(tx, Duration.ofHours(1))).job());
+    assertEquals("bad", tessel.atomically(jobs.deadLetters()::pop));
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.lang.reflect.Method;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -28,13 +29,18 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tessel.Body;
+import tessel.Claim;
 import tessel.Delay;
+import tessel.Due;
 import tessel.Handle;
 import tessel.InDoubtException;
 import tessel.TArray;
 import tessel.TBag;
+import tessel.TBoundedBag;
 import tessel.TMap;
 import tessel.TQueue;
+import tessel.TSpreadArray;
+import tessel.TWorkQueue;
 import tessel.Tessel;
 import tessel.TesselException;
 import tessel.Tx;
@@ -138,8 +144,16 @@ public final class Driver {
       case "import" -> tessel.importHandle((String) first, ANY);
       case "host_of" -> ((Handle) first).host();
       case "at" -> ((TArray) first).at((Long) args[1]);
-      case "length" -> ((TArray) first).length();
-      case "capacity" -> ((TQueue) first).capacity().orElseThrow();
+      case "length" -> first instanceof TSpreadArray it ? it.length() : ((TArray) first).length();
+      case "capacity" ->
+          first instanceof TBoundedBag it
+              ? it.capacity()
+              : ((TQueue) first).capacity().orElseThrow();
+      case "max_tries" -> ((TWorkQueue) first).maxTries();
+      case "dead_letters" -> ((TWorkQueue) first).deadLetters();
+      case "seconds" -> seconds(first);
+      case "after" -> Due.after(seconds(first));
+      case "at_time" -> Due.at(Instant.EPOCH.plus(seconds(first)));
       case "delay" -> new Delay(seconds(first));
 
       case "fail" -> throw new Thrown();
@@ -159,6 +173,10 @@ public final class Driver {
       case "new.queue" -> tx.queue(Object.class);
       case "new.bounded_queue" -> tx.queue(Object.class, (Long) first);
       case "new.map" -> tx.map(Object.class, Object.class);
+      case "new.bounded_bag" -> tx.boundedBag(Object.class, (Long) first);
+      case "new.work_queue" -> tx.workQueue(Object.class, ((Long) first).intValue());
+      case "new.spread_map" -> tx.spreadMap((List) first, Object.class, Object.class);
+      case "new.spread_array" -> tx.spreadArray((List) first, (Long) args[1], args[2]).as(ANY);
       case "new.chan" -> tx.chan(Object.class);
       case "new.broadcast_chan" -> tx.broadcastChan(Object.class);
       default -> name.contains(".") ? operation(tx, name, args) : statement(tx, name, first, args);
@@ -213,6 +231,7 @@ public final class Driver {
       return switch (method.invoke(target, args)) {
         case Optional<?> found -> found.stream().toList();
         case TMap.Page<?, ?> page -> Arrays.asList(page.entries(), page.next());
+        case Claim<?> claim -> Arrays.asList(claim.lease(), claim.tries(), claim.job());
         case null -> null;
         case Object other -> other;
       };
@@ -227,7 +246,7 @@ public final class Driver {
   }
 
   static Duration seconds(Object seconds) {
-    return Duration.ofNanos((long) (((Number) seconds).doubleValue() * 1e9));
+    return Duration.ofMillis((long) (((Number) seconds).doubleValue() * 1000));
   }
 
   static Object render(Object value) {
@@ -239,6 +258,7 @@ public final class Driver {
       case Map<?, ?> map ->
           call("map", map.entrySet().stream().flatMap(e -> Stream.of(e.getKey(), e.getValue())));
       case BigInteger number -> List.of("int", number.toString());
+      case Instant time -> time.toEpochMilli() / 1000.0;
       case Delay _ -> null;
       case null, default -> value;
     };

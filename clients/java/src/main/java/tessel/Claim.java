@@ -1,0 +1,56 @@
+package tessel;
+
+import java.lang.reflect.Type;
+import java.util.List;
+
+/**
+ * A job that has been claimed from a {@link TWorkQueue}.
+ *
+ * @param <T> the type of the job
+ */
+public final class Claim<T> {
+  private final Lease lease;
+  private final int tries;
+  private T job;
+  private TesselException undecodable;
+
+  /** {@code reply} is the native library's {@code [lease, tries, job]}. */
+  Claim(List<Object> reply, Type type) {
+    lease = (Lease) reply.get(0);
+    tries = (int) Math.min((Long) reply.get(1), Integer.MAX_VALUE);
+    try {
+      job = Decoder.reply((byte[]) reply.get(2), type);
+    } catch (TesselException e) {
+      undecodable = e;
+    }
+  }
+
+  /**
+   * The job. If it is not a {@code T} this fails with {@code WRONG_TYPE}, but it is claimed all the
+   * same: leave its lease to run out, and it goes to another worker or the dead letters.
+   *
+   * <p>In the claiming body, ask {@link #isDecoded} first. An exception there would undo the claim,
+   * and leave the job at the front for every worker to fail on.
+   */
+  public T job() {
+    if (undecodable != null) {
+      throw undecodable;
+    }
+    return job;
+  }
+
+  /** Whether the job is a {@code T}. */
+  public boolean isDecoded() {
+    return undecodable == null;
+  }
+
+  /** How many times the job has been claimed, this time included. */
+  public int tries() {
+    return tries;
+  }
+
+  /** The right to finish it. */
+  public Lease lease() {
+    return lease;
+  }
+}
