@@ -48,6 +48,22 @@ We meant to use each language's usual MessagePack package, and none would do as 
 
 The writers are short because they need not choose the shortest form: the library encodes each value again, and makes keys canonical.
 
+## Fair queueing
+
+Under overload the worker lets kinds of call take turns, and in Rust the kind is the body's type. All of a binding's
+bodies have one Rust type, so each client passes a number for its body's code: the code object in Python, the function's
+address in Go, the lambda's class in Java, and the source text in TypeScript. In the conformance case, one call joins a
+backlog of 3,000. With one kind for all it ran after more than 2,990 of them in every language.
+
+## Jobs that cannot be decoded
+
+A claim that failed on a bad job would be undone, and the job would stay at the front for every worker. Only the client knows
+whether a job fits its type, and a decoder that stops in the middle of a reply loses the rest. So the job is a reply of its own inside
+the claim's reply. The client decodes it at once, while the attempt holds its handles, and raises any error only when the program
+asks for the job.
+
+A spread map has the verbs of a map, so the clients give both one class. A spread array does not, since `at` may read its directory.
+
 ## The conformance suite
 
 The cases are data, and each language has a driver that evaluates small expressions. All sequencing, faults and comparison

@@ -24,6 +24,7 @@ class Driver:
             command(language, "driver"), stdin=pipe, stdout=pipe, env=environment, encoding="utf-8"
         )
         self._ids, self._replies, self._has_exited = itertools.count(), {}, False
+        self._writing = threading.Lock()
         threading.Thread(target=self._listen, daemon=True).start()
 
     def start(self, expression):
@@ -31,7 +32,8 @@ class Driver:
         id = next(self._ids)
         reply = self._replies[id] = Future()
         assert not self._has_exited, "the driver has exited"
-        print(json.dumps([id, expression]), file=self.process.stdin, flush=True)
+        with self._writing:
+            print(json.dumps([id, expression]), file=self.process.stdin, flush=True)
         return id, reply
 
     def ask(self, *expression):

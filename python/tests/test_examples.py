@@ -64,10 +64,9 @@ def test_the_guide_runs_and_runs_again(cluster):
 
 
 def test_the_readme_claims_a_job_and_moves_its_stock(t, cluster):
-    source, target, routine = t.counter(10), t.counter(), t.bag()
-    t.register("dock-8/rush", t.bag())
-    t.register("dock-8/short", t.bag())
-    t.register("dock-8/routine", routine)
+    source, target, routine = t.counter(10), t.counter(), t.work_queue(3)
+    t.register("dock-7/rush", t.work_queue(3))
+    t.register("dock-7/routine", routine)
     t.atomically(routine.put, {"from": source, "to": target, "count": 3})
     run("-c", "import tessel\n" + python_in("README.md").replace("127.0.0.1:7400", cluster.address))
     assert t.atomically(lambda tx: tx.read_many([source, target])) == [7, 3]
