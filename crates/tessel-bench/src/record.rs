@@ -51,6 +51,8 @@ pub enum Record {
     },
     /// The round trip by which a relay is correcting its clock.
     RoundTrip(Micros),
+    /// How long each of a machine's bare commits took, or why it could not make them.
+    BareCommits(Result<Vec<Micros>, String>),
 }
 
 /// One call to `atomically`, with as many more as it took to get past unreachable hosts.
@@ -196,7 +198,8 @@ impl Record {
             | Self::Lead(Lead { at, .. })
             | Self::Lost { noticed: at, .. } => shift(&mut [at]),
             Self::Ready | Self::Quiet | Self::Stopped | Self::Failed(_) => {}
-            Self::Offered(_) | Self::RoundTrip(_) | Self::Lapsed(_) | Self::Dying(_) => {}
+            Self::Offered(_) | Self::RoundTrip(_) | Self::BareCommits(_) => {}
+            Self::Lapsed(_) | Self::Dying(_) => {}
         }
     }
 }

@@ -48,9 +48,6 @@ pub trait ReadPolicy {
         view: View,
     ) -> Result<Option<u64>, Wait>;
 
-    /// Called when the query has to wait at the first of `unread`.
-    fn on_wait(&mut self, unread: &[Ask], wait: Wait, view: View);
-
     /// Called with the whole answer, if it includes an item.
     fn on_item(&mut self, asks: &[Ask], seen: &[Seen], view: View);
 }
@@ -69,9 +66,10 @@ impl Participant {
         let reply = Reply::Answer(answer);
         match query {
             _ if is_conflict => self.outbox.now(asker, reply),
-            Query::Confirm { .. } | Query::Import(_) | Query::Recollect(_) => {
-                self.confirm(asker, reply, step)
-            }
+            Query::Confirm { .. }
+            | Query::ConfirmedRead(_)
+            | Query::Import(_)
+            | Query::Recollect(_) => self.confirm(asker, reply, step),
             Query::Read { .. } | Query::Extend { .. } if self.clock.is_under_bound() => {
                 self.outbox.now(asker, reply)
             }
@@ -99,9 +97,9 @@ impl Participant {
     ) -> Result<Answer, Wait> {
         let term = self.term;
         match *query {
-            Query::Read { ref asks, at } => {
+            Query::Read { ref asks, .. } | Query::ConfirmedRead(ref asks) => {
                 let seen = self.read_all(asks, policy, self.view(step))?;
-                self.clock.raise(at, step);
+                self.clock.raise(query.at(), step);
                 let clock = self.clock.show(step);
                 debug_assert!(
                     seen.iter().all(|seen| seen.since <= clock)
@@ -150,7 +148,7 @@ impl Participant {
     /// Since when the count is known to be within `bounds`, whichever way undecided transactions go.
     fn within_since(&self, key: Key, bounds: Bounds, view: View) -> Option<Timestamp> {
         let (version, range) = escrow::range(key, view)?;
-        bounds.covers(range).then(|| self.history.within_since(key, bounds).unwrap_or(version))
+        bounds.covers(range).then_some(version)
     }
 
     fn read_all(
@@ -169,11 +167,7 @@ impl Participant {
             policy.before(ask, view)?;
             let seen = match self.read_one(ask, policy, view) {
                 Err(_) if is_speculative_take => break,
-                Err(wait) => {
-                    policy.on_wait(&asks[all.len()..], wait, view);
-                    return Err(wait);
-                }
-                Ok(seen) => seen,
+                seen => seen?,
             };
             has_item |= matches!(seen.found, Found::Item { .. });
             weight += seen.weight();
@@ -236,10 +230,13 @@ impl Participant {
                 policy.acquire(ask, Access::CHANGE, view)?;
                 Ok(Some((Found::Within, since)))
             }
-            (Want::Item { .. } | Want::SpeculativeTake, _) => {
-                match view.state.variable(ask.key.var).and_then(Variable::items) {
-                    Some(items) => read_item(ask, items, policy, view),
-                    None => wrong_kind,
+            (Want::Item { .. } | Want::SpeculativeTake | Want::Front(_), _) => {
+                match (view.state.variable(ask.key.var).and_then(Variable::items), &ask.want) {
+                    (Some(queue), &Want::Front(count)) if queue.is_queue() => {
+                        read_front(ask, queue, count, policy, view)
+                    }
+                    (None, _) | (_, Want::Front(_)) => wrong_kind,
+                    (Some(items), _) => read_item(ask, items, policy, view),
                 }
             }
         }
@@ -296,10 +293,35 @@ fn read_item(
         (index, Timestamp(index))
     };
     debug_assert!(!taken.has(index), "an attempt is given an item at most once");
-    // An undecided transaction that takes the item may commit inside the answer's validity interval.
-    let item = ask.key.var.at(index);
-    block_if(view.intents.any_on(item) && Rule::ItemReadWaitsForIntents.kept(), item)?;
+    block_if_taken(ask.key.var.at(index), view)?;
     Ok(Some((Found::Item { index, value: items.items[&index].clone() }, since)))
+}
+
+/// As [`read_item`], for the first `count` items of a queue, or as many as a batch could take.
+fn read_front(
+    ask: &Ask,
+    queue: &Items,
+    count: u32,
+    policy: &mut impl ReadPolicy,
+    view: View,
+) -> Result<Option<(Found, Timestamp)>, Wait> {
+    let Some(&(first, _)) = queue.items.get_min() else { return Ok(None) };
+    policy.reserve_front(ask, first, view)?;
+    let (mut front, mut weight) = (Vec::new(), 0);
+    for (&index, value) in queue.items.iter().take(count as usize) {
+        block_if_taken(ask.key.var.at(index), view)?;
+        front.push((index, value.clone()));
+        weight += value.weight();
+        if weight >= limits::VALUE_BYTES {
+            break;
+        }
+    }
+    Ok(Some((Found::Front(front), queue.head.version)))
+}
+
+/// An undecided transaction that takes an item may commit inside the answer's validity interval.
+fn block_if_taken(item: Key, view: View) -> Result<(), Wait> {
+    block_if(view.intents.any_on(item) && Rule::ItemReadWaitsForIntents.kept(), item)
 }
 
 /// Whether an exact read passes the intents of transactions that have not voted. Any read safely
