@@ -5,12 +5,13 @@
 
 use std::time::Duration;
 
+use tessel_core::reclaim::Pace;
 use tessel_core::rules::Rule;
 use tessel_core::worker::Resolution::{self, Committed, Forgotten, NotApplied};
 use tessel_sim::Step::*;
 use tessel_sim::check::residue::Fences;
 use tessel_sim::check::{Promise, Verdict};
-use tessel_sim::{Fault, Patience, Step, World, ms};
+use tessel_sim::{Fault, Hardware, Patience, Step, World, ms};
 use tessel_wire::host::{Reply, Request};
 use tessel_wire::{HostId, Key, NodeId, TxId, VarId};
 
@@ -88,6 +89,20 @@ fn forgotten_is_not_refused() {
         assert!(matches!(resolve(world, 1, id)?, Forgotten | NotApplied));
         Ok(())
     });
+}
+
+/// The host restarts from a snapshot, which must say how far it has forgotten.
+#[test]
+fn what_was_forgotten_is_still_called_so_after_a_snapshot() {
+    let mut world = World::new(Hardware { log_limit: 4, ..Hardware::plain(2, 3) }, 0);
+    world.settle().unwrap();
+    let id = commit_and_die(&mut world, 0, &[Append(B)]).unwrap();
+    world.run_for(PROMISED);
+    (0..20).for_each(|_| _ = world.complete(1, [Append(B)]).unwrap());
+    world.run_for(ms(1000));
+    world.inflict(Fault::Kill(TWO));
+    world.settle().unwrap();
+    assert_eq!(resolve(&mut world, 1, id), Ok(Forgotten));
 }
 
 #[test]
@@ -173,4 +188,32 @@ fn a_live_workers_doubt_is_never_called_forgotten() {
         assert_eq!(resolve(world, 1, later)?, Forgotten);
         Ok(())
     });
+}
+
+/// A backup takes a missing record to mean that its commit is out. Traces are frequent here, so the
+/// record falls due while the backup has forgetting paused.
+#[test]
+fn nothing_is_forgotten_during_a_backup() {
+    let is_kept = |seed| -> Verdict<bool> {
+        let mut world = World::new(Hardware { pace: Pace(ms(100)), ..Hardware::plain(2, 3) }, seed);
+        world.settle()?;
+        let id = commit_and_die(&mut world, 0, &[Append(A), Append(B)])?;
+        let (mut requests, mut is_kept) = (0, false);
+        let backup = world.back_up(|world| {
+            // The first two requests pause forgetting at the two hosts.
+            if requests == 2 {
+                world.run_for(ms(4000));
+                is_kept = is_remembered(world, 1, id) && is_remembered(world, 2, id);
+            }
+            requests += 1;
+        });
+        backup.expect("nothing spoils it");
+        world.run_for(ms(4000));
+        assert!(!is_remembered(&world, 1, id) && !is_remembered(&world, 2, id));
+        world.judge(Fences::MustGo).map(|()| is_kept)
+    };
+    for seed in 0..3 {
+        assert_eq!(is_kept(seed), Ok(true), "seed {seed}");
+        assert_eq!(Rule::BackupKeepsRecords.broken_in(|| is_kept(seed)), Ok(false), "seed {seed}");
+    }
 }

@@ -75,9 +75,15 @@ impl Changes {
         cells.filter_map(|(key, change)| Some((key.index, change.value()?)))
     }
 
-    /// The values that it writes.
-    pub fn sets(&self) -> impl Iterator<Item = (Key, &Value)> {
-        self.cells.iter().filter_map(|(&key, change)| Some((key, change.value()?)))
+    pub fn is_empty(&self) -> bool {
+        self.cells.is_empty() && self.created.is_empty() && self.traffic.is_empty()
+    }
+
+    /// Whether it creates a variable, or stores a reference to one.
+    pub fn has_refs(&self) -> bool {
+        let sets = self.cells.values().filter_map(Change::value);
+        let mut values = sets.chain(self.traffic.values().flat_map(Traffic::kept));
+        !self.created.is_empty() || values.any(|value| !value.refs().is_empty())
     }
 
     pub fn traffic(&self, items: Items) -> &Traffic {

@@ -26,10 +26,11 @@ pub struct Sighting {
     pub seen: Seen,
     /// The end of its span.
     pub until: Timestamp,
-    /// Nothing if it was [recalled](super::recall), and so is true whoever leads.
-    pub term: Option<Term>,
+    pub term: Term,
     /// Which of the attempt's rounds brought it.
     pub round: u32,
+    /// Whether the host confirmed the answer before it sent it.
+    pub is_confirmed: bool,
 }
 
 impl Sighting {
@@ -44,7 +45,7 @@ impl Sighting {
                 | (Want::Exact, Found::Value(_) | Found::SpeculativeValue { .. })
                 | (Want::Listing(_), Found::Listing(_))
                 | (Want::Within(_), Found::Within)
-                | (Want::Item { .. }, Found::Item { .. })
+                | (Want::Item { .. }, Found::Item { .. } | Found::SpeculativeItem { .. })
                 | (_, Found::WrongKind)
         )
     }
@@ -54,7 +55,9 @@ impl Sighting {
             (Found::Value(_) | Found::Count(_) | Found::Listing(_), _) => {
                 Some(ReadCondition::Version(self.key, self.seen.version))
             }
-            (&Found::SpeculativeValue { by, .. }, _) => Some(ReadCondition::LeftBy(self.key, by)),
+            (&Found::SpeculativeValue { by, .. } | &Found::SpeculativeItem { by, .. }, _) => {
+                Some(ReadCondition::LeftBy(self.key, by))
+            }
             (Found::Missing, _) => Some(ReadCondition::Version(self.key, Timestamp::NEVER)),
             (Found::Within, &Want::Within(bounds)) => Some(ReadCondition::Within(self.key, bounds)),
             (&Found::Item { index, .. }, _) => {
@@ -86,7 +89,7 @@ pub struct Known {
 }
 
 struct HostView {
-    term: Option<Term>,
+    term: Term,
     /// Each with the end of its span. Only ever appended to.
     conditions: Vec<(ReadCondition, Timestamp)>,
     /// The lowest of those ends.
@@ -109,7 +112,8 @@ pub struct View {
     first_round: Option<u32>,
     many_rounds: bool,
     has_speculative_value: bool,
-    has_recalled: bool,
+    /// Whether some answer was not confirmed when it was sent.
+    has_unconfirmed: bool,
 }
 
 impl View {
@@ -124,11 +128,6 @@ impl View {
     /// Whether what it has seen may never come true, so that only a commit can settle it.
     pub fn has_speculative_value(&self) -> bool {
         self.has_speculative_value
-    }
-
-    /// Whether some of it came from no host, and so may have been out of date from the start.
-    pub fn has_recalled(&self) -> bool {
-        self.has_recalled
     }
 
     pub fn is_empty(&self) -> bool {
@@ -182,11 +181,11 @@ impl View {
                 }
             };
             for new in new.iter_mut().filter(|new| new.key.host() == id) {
-                same_term(new.term, Some(term))?;
+                same_term(new.term, term)?;
                 stretch(&mut new.until);
             }
             if let Some(host) = self.hosts.get_mut(&id) {
-                host.term = same_term(host.term, Some(term))?;
+                same_term(host.term, term)?;
                 host.conditions[..count].iter_mut().for_each(|(_, until)| stretch(until));
                 host.until = host
                     .conditions
@@ -198,23 +197,17 @@ impl View {
         Ok(())
     }
 
-    /// Takes in the first answer, which has nothing to agree with.
-    pub fn begin_with(&mut self, first: Sighting) -> Result<(), Stop> {
-        self.start = first.seen.since;
-        self.admit(first)
-    }
-
     /// Takes in an answer that needs no extension.
     pub fn admit(&mut self, new: Sighting) -> Result<(), Stop> {
-        self.has_speculative_value |= matches!(new.seen.found, Found::SpeculativeValue { .. });
+        self.has_speculative_value |= new.seen.found.left_by().is_some();
+        self.has_unconfirmed |= !new.is_confirmed;
         self.many_rounds |= *self.first_round.get_or_insert(new.round) != new.round;
-        self.has_recalled |= new.term.is_none();
-        if self.many_rounds || self.has_recalled {
+        if self.many_rounds {
             self.is_open()?;
         }
         let empty = || HostView { term: new.term, conditions: Vec::new(), until: Timestamp::LIMIT };
         let host = self.hosts.entry(new.key.host()).or_insert_with(empty);
-        host.term = same_term(host.term, new.term)?;
+        same_term(host.term, new.term)?;
         let (condition, version) = (new.condition(), new.seen.version);
         let durable = new.seen.durable;
         let blank = || Known {
@@ -260,13 +253,22 @@ impl View {
 
     /// Whether a host gave it all in one answer, and so from one state.
     pub fn is_one_answer(&self) -> bool {
-        self.hosts.len() == 1 && !self.many_rounds && !self.has_recalled
+        self.hosts.len() == 1 && !self.many_rounds
+    }
+
+    pub fn is_one_round(&self) -> bool {
+        !self.many_rounds
+    }
+
+    /// Whether each answer was confirmed when it was sent.
+    pub fn came_confirmed(&self) -> bool {
+        !self.has_unconfirmed
     }
 
     /// Whether these answers, one from each host read, all confirm it.
     pub fn is_confirmed_by(&self, answers: &[Answer]) -> bool {
         self.hosts.values().zip(answers).all(|(host, answer)| {
-            matches!(*answer, Answer::Holds { term, .. } if same_term(host.term, Some(term)).is_ok())
+            matches!(*answer, Answer::Holds { term, .. } if same_term(host.term, term).is_ok())
         })
     }
 
@@ -274,7 +276,7 @@ impl View {
         let parked = |(&key, known): (&Key, &Known)| Parked {
             key,
             version: known.version.max(known.since),
-            unsure_in: self.hosts[&key.host()].term.filter(|_| !known.durable),
+            unsure_in: (!known.durable).then(|| self.hosts[&key.host()].term),
             wants_item: known.had_no_item,
             was_empty: matches!(&known.exact, Some(Some(content)) if content.weight() == 0),
         };
@@ -301,7 +303,7 @@ impl Known {
                 self.bounds = before.and(bounds);
                 return Ok(self.bounds != before);
             }
-            (Found::Item { index, value }, _) => {
+            (Found::Item { index, value } | Found::SpeculativeItem { index, value, .. }, _) => {
                 self.items.push((index, value));
                 self.taken.insert(index);
                 return Ok(true);
@@ -327,7 +329,6 @@ impl Known {
 }
 
 /// A leader shows mutations before they are durable, and the next may not have them.
-fn same_term(earlier: Option<Term>, later: Option<Term>) -> Result<Option<Term>, Stop> {
-    let differ = earlier.zip(later).is_some_and(|(earlier, later)| earlier != later);
-    if differ && Rule::OneTermPerHost.kept() { Err(Stop::Conflict) } else { Ok(earlier.or(later)) }
+fn same_term(earlier: Term, later: Term) -> Result<(), Stop> {
+    if earlier != later && Rule::OneTermPerHost.kept() { Err(Stop::Conflict) } else { Ok(()) }
 }

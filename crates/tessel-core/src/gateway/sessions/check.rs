@@ -101,7 +101,9 @@ impl Demand {
             queries.iter().map(|(_, it)| it.at()).fold(priority.drawn, Timestamp::max);
         for (_, query) in queries {
             match query {
-                Query::Read { asks, .. } => asks.iter().try_for_each(|ask| self.add_ask(ask))?,
+                Query::Read { asks, .. } | Query::ConfirmedRead(asks) => {
+                    asks.iter().try_for_each(|ask| self.add_ask(ask))?
+                }
                 Query::Extend { conditions, .. } | Query::Confirm { conditions, .. } => {
                     self.keys += conditions.len();
                 }
@@ -117,7 +119,7 @@ impl Demand {
         if let Want::Item { taken } = &ask.want {
             self.bytes += size_of_val(&taken[..]);
         }
-        require(ask.want != Want::IfFree, "only a convoy asks whether a key is free")
+        require(!matches!(ask.want, Want::IfFree | Want::Front(_)), "only a batch may ask that")
     }
 
     fn add_park(&mut self, Park { reads, next, prefetch, .. }: &Park) -> Verdict {

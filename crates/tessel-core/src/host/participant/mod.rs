@@ -20,7 +20,6 @@ mod clock;
 mod commit;
 mod escrow;
 mod firing;
-mod history;
 mod intents;
 mod outbox;
 mod outcome;
@@ -43,7 +42,6 @@ use self::access::Preview;
 use self::batch::BatchMembers;
 use self::clock::HostClock;
 pub use self::firing::Unfired;
-use self::history::History;
 pub use self::intents::{Intents, Prepared};
 pub use self::outbox::Outbox;
 pub use self::outcome::Resolved;
@@ -75,7 +73,6 @@ pub struct Participant {
     wall_clock: WallClock,
     intents: Intents,
     members: BatchMembers,
-    history: History,
     /// The votes whose prepares are not yet durable, in log order.
     unflushed_votes: VecDeque<(Position, TxId, Asker)>,
     outbox: Outbox,
@@ -99,7 +96,6 @@ impl Participant {
             wall_clock: WallClock::default(),
             intents: Intents::default(),
             members: BatchMembers::default(),
-            history: History::default(),
             unflushed_votes: VecDeque::new(),
             outbox: Outbox::new(round),
             pause: Pause::default(),
