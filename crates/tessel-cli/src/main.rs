@@ -9,13 +9,17 @@ mod client;
 mod console;
 mod gone;
 mod handover;
+mod health;
 mod init;
+mod inspector;
 mod json;
 mod logging;
 mod membership;
 mod memory;
 mod node;
 mod overrule;
+mod path;
+mod place;
 mod settings;
 mod status;
 mod up;
@@ -56,6 +60,8 @@ enum Command {
     Init(init::Init),
     /// Show each node and host, and what is wrong
     Status(status::Status),
+    /// Ask one node whether it is running, or ready, and fail if not
+    Health(health::Health),
     /// Print a variable's value
     Get(variables::Get),
     /// Change a variable's value, creating it if the name is new
@@ -106,6 +112,7 @@ fn run(Cli { command, tls }: Cli) -> anyhow::Result<()> {
         Command::Node(node) => node.run(tls),
         Command::Certs(certs) => certs.run(),
         Command::Init(init) => init.run(),
+        Command::Health(health) => health.run(),
         Command::Status(status) => status.run(),
         Command::Get(get) => get.run(),
         Command::Set(set) => set.run(),

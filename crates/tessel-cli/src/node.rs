@@ -98,8 +98,8 @@ fn start(settings: Settings) -> Result<(tessel_node::Node, Option<Arc<Console>>)
         listener = listener.advertise(address);
     }
     check_address(&folder, listener.address())?;
-    let serve =
-        |http: String| Console::start(&http, settings.insecure, listener.local_addr().to_string());
+    let address = listener.local_addr().to_string();
+    let serve = |http: String| Console::start(&http, settings.insecure, address, dir);
     let console = settings.http.map(serve).transpose()?;
     let seeds = settings.peers.into_iter().chain(settings.join).flatten().collect();
     let zone = settings.zone.unwrap_or_default();

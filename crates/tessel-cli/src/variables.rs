@@ -5,44 +5,81 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use serde_json::{Value, json};
 use tessel::{
-    Abort, AnyHandle, Attempt, DoubtId, Dynamic, Error, Id, Kind, Outcome, TArray, TBag, TCounter,
-    TMVar, TMap, TQueue, TSem, TVar, Tessel, Tx,
+    Abort, AnyHandle, Attempt, DoubtId, Dynamic, Error, Id, Kind, Outcome, TCounter, TVar, Tessel,
+    Tx,
 };
 
 use crate::client::Client;
-use crate::json::{from_json, to_json};
+use crate::inspector::{self, Inspector, id_from_outline};
+use crate::json::from_json;
 use crate::output::{note, say, table};
-
-/// How many of an array's elements stand for the whole.
-const SHOWN_ELEMENTS: usize = 10;
+use crate::path::{Path, Root, Step};
+use crate::place::Place;
 
 #[derive(clap::Args)]
 struct Target {
-    /// A registered name, or an id such as var:1.9f3a61c0.7
-    #[arg(value_name = "NAME|ID")]
+    /// A registered name, an id such as var:1.9f3a61c0.7, or a path from either, such as
+    /// 'stock[7]' or 'users[ann][email]'
+    #[arg(value_name = "NAME|ID|PATH")]
     name: String,
     /// One element of an array
     #[arg(long, short)]
     index: Option<u64>,
+    /// The variable that the path starts with, if it starts with an id that has no kind.
+    #[arg(skip)]
+    completed: Option<Id>,
 }
 
 impl Target {
-    async fn find(&self, tessel: &Tessel, tx: &Tx) -> Attempt<AnyHandle> {
-        let whole = match self.name.parse::<Id>() {
-            Ok(id) => tessel.handle(id)?,
-            Err(_) => tx.lookup(&self.name).await?,
-        };
-        Ok(match (self.index, whole.kind()) {
-            (None, _) => whole,
-            (Some(at), Kind::CounterArray) => whole.cast::<TArray<TCounter>>()?.at(at)?.erase(),
-            (Some(at), Kind::VarArray) => whole.cast::<TArray<TVar<Dynamic>>>()?.at(at)?.erase(),
-            (Some(_), kind) => return Err(Abort::new(format!("a {kind} has no --index"))),
-        })
+    fn path(&self) -> Result<Path, String> {
+        let mut path: Path = self.name.parse()?;
+        path.steps.extend(self.index.map(|index| Step::Key(index.into())));
+        Ok(path)
     }
 
-    async fn look(&self, tessel: &Tessel, tx: &Tx) -> Attempt<Sight> {
-        let handle = self.find(tessel, tx).await?;
-        Ok(Sight { id: handle.id(), value: content(tx, &handle).await? })
+    /// Asks the host for the kind of an id that is given without one.
+    fn complete(&mut self, client: &Client) -> Option<()> {
+        let Root::Name(text) = self.path().ok()?.root else { return None };
+        let var = format!("var:{text}").parse::<Id>().ok()?.variable();
+        let mut inspector = Inspector::of(&client.survey().ok()?, client.probe_timeout())?;
+        let inspection = inspector.inspect(&[(var.head(), inspector::OUTLINE)]).pop()??;
+        self.completed = Some(id_from_outline(var, inspection.outline));
+        Some(())
+    }
+
+    async fn find(&self, tessel: &Tessel, tx: &Tx) -> Attempt<Place> {
+        let (start, steps) = match self.start(tessel, tx).await? {
+            Some(start) => (start, self.path()?.steps),
+            // A name that looks like a path, or like a broken one, needs no quotes.
+            None => (
+                tx.lookup(&self.name).await?,
+                self.index.map(|at| Step::Key(at.into())).into_iter().collect(),
+            ),
+        };
+        let mut place = Place::Variable(start);
+        for step in &steps {
+            place = place.step(step, tessel, tx).await?;
+        }
+        Ok(place)
+    }
+
+    /// The variable that the path starts with, if there is one.
+    async fn start(&self, tessel: &Tessel, tx: &Tx) -> Attempt<Option<AnyHandle>> {
+        let id = match self.path().map(|path| path.root) {
+            Ok(Root::Id(id)) => Some(id),
+            Ok(Root::Name(name)) => match tx.catch(async |tx| tx.lookup(&name).await).await? {
+                Ok(handle) => return Ok(Some(handle)),
+                Err(Error::NotFound(_)) => self.completed,
+                Err(error) => return Err(error.into()),
+            },
+            Err(_) => None,
+        };
+        Ok(id.map(|id| tessel.handle(id)).transpose()?)
+    }
+
+    async fn look(&self, tessel: &Tessel, tx: &Tx, limit: Option<usize>) -> Attempt<Sight> {
+        let place = self.find(tessel, tx).await?;
+        Ok(Sight { id: place.id(), value: place.content(tx, limit).await? })
     }
 
     fn print(&self, sight: &Sight, json: bool) -> Result<()> {
@@ -60,54 +97,23 @@ struct Sight {
     value: Value,
 }
 
-async fn content(tx: &Tx, handle: &AnyHandle) -> Attempt<Value> {
-    Ok(match handle.kind() {
-        Kind::Counter => json!(handle.cast::<TCounter>()?.get(tx).await?),
-        Kind::Bag => json!({ "length": handle.cast::<TBag<Dynamic>>()?.len(tx).await? }),
-        Kind::Queue => {
-            let queue = handle.cast::<TQueue<Dynamic>>()?;
-            match queue.len(tx).await? {
-                0 => json!({ "length": 0 }),
-                length => json!({ "length": length, "front": to_json(&queue.peek(tx).await?) }),
-            }
-        }
-        Kind::VarArray => {
-            let array = handle.cast::<TArray<TVar<Dynamic>>>()?;
-            let first =
-                tx.read_many(&array.iter().take(SHOWN_ELEMENTS).collect::<Vec<_>>()).await?;
-            json!({ "length": array.len(), "first": first.iter().map(to_json).collect::<Value>() })
-        }
-        Kind::CounterArray => {
-            let array = handle.cast::<TArray<TCounter>>()?;
-            let first =
-                tx.read_many(&array.iter().take(SHOWN_ELEMENTS).collect::<Vec<_>>()).await?;
-            json!({ "length": array.len(), "first": first })
-        }
-        Kind::Map => json!({ "length": handle.cast::<TMap<Dynamic, Dynamic>>()?.len(tx).await? }),
-        Kind::MVar => {
-            let mvar = handle.cast::<TMVar<Dynamic>>()?;
-            match mvar.is_empty(tx).await? {
-                true => json!({ "full": false }),
-                false => json!({ "full": true, "value": to_json(&mvar.read(tx).await?) }),
-            }
-        }
-        Kind::Chan => json!({}),
-        Kind::Sem => json!(handle.cast::<TSem>()?.available(tx).await?),
-        _ => to_json(&handle.cast::<TVar<Dynamic>>()?.read(tx).await?),
-    })
-}
-
 #[derive(clap::Args)]
 pub struct Get {
     #[command(flatten)]
     target: Target,
+    /// Show at most this many members of a collection [default: 100, or 10 of an array]
+    #[arg(long, short)]
+    limit: Option<usize>,
     #[command(flatten)]
     client: Client,
 }
 
 impl Get {
-    pub fn run(self) -> Result<()> {
-        let sight = self.client.transact(async |tessel, tx| self.target.look(tessel, tx).await)?;
+    pub fn run(mut self) -> Result<()> {
+        self.target.complete(&self.client);
+        let sight = self
+            .client
+            .transact(async |tessel, tx| self.target.look(tessel, tx, self.limit).await)?;
         self.target.print(&sight, self.client.json)
     }
 }
@@ -124,20 +130,28 @@ pub struct Set {
 }
 
 impl Set {
-    pub fn run(self) -> Result<()> {
+    pub fn run(mut self) -> Result<()> {
+        self.target.complete(&self.client);
         let id = self.client.transact(async |tessel, tx| self.apply(tessel, tx).await)?;
         self.target.print(&Sight { id, value: self.value }, self.client.json)
     }
 
     async fn apply(&self, tessel: &Tessel, tx: &Tx) -> Attempt<Id> {
         let value = from_json(tessel, &self.value)?;
-        match tx.catch(async |tx| self.target.find(tessel, tx).await).await? {
-            Ok(handle) => assign(tx, &handle, value).await.map(|()| handle.id()),
-            Err(Error::NotFound(name)) if self.target.index.is_none() => {
+        match (tx.catch(async |tx| self.target.find(tessel, tx).await).await?, self.target.path()) {
+            (Ok(Place::Variable(handle)), _) => {
+                assign(tx, &handle, value).await.map(|()| handle.id())
+            }
+            (Ok(Place::Part(id, _)), _) => {
+                Err(Abort::new(format!("only a variable can be set, and this is a part of {id}")))
+            }
+            (Err(Error::NotFound(_)), Ok(Path { root: Root::Name(name), steps }))
+                if steps.is_empty() =>
+            {
                 let var = tx.var(value)?;
                 tx.register(&name, &var).await.map(|()| var.id())
             }
-            Err(error) => Err(error.into()),
+            (Err(error), _) => Err(error.into()),
         }
     }
 }
@@ -152,7 +166,7 @@ async fn assign(tx: &Tx, handle: &AnyHandle, value: Dynamic) -> Attempt<()> {
         }
         (Kind::Counter, _) => Err(Abort::new("a counter holds a whole number, zero or more")),
         (Kind::VarArray | Kind::CounterArray, _) => {
-            Err(Abort::new("an array is set one element at a time; choose one with --index"))
+            Err(Abort::new("an array is set one element at a time; choose one, as in stock[7]"))
         }
         (kind, _) => Err(Abort::new(format!("a {kind} cannot be set, only a variable or counter"))),
     }
@@ -170,15 +184,22 @@ pub struct Watch {
     /// Stop after printing this many values, the first of which is the present one
     #[arg(long, short = 'n')]
     count: Option<u64>,
+    /// Show at most this many members of a collection [default: 100, or 10 of an array]
+    #[arg(long, short)]
+    limit: Option<usize>,
     #[command(flatten)]
     client: Client,
 }
 
 impl Watch {
-    pub fn run(self) -> Result<()> {
+    pub fn run(mut self) -> Result<()> {
+        self.target.complete(&self.client);
         self.client.with_cluster(async |tessel| {
-            let _held = self.target.name.parse().ok().map(|id| tessel.handle(id));
-            let look = async |tx: &Tx| self.target.look(tessel, tx).await;
+            let _held = match self.target.path() {
+                Ok(Path { root: Root::Id(id), .. }) => Some(tessel.handle(id)),
+                _ => self.target.completed.map(|id| tessel.handle(id)),
+            };
+            let look = async |tx: &Tx| self.target.look(tessel, tx, self.limit).await;
             let mut last = tessel.atomically_within(self.client.timeout, look).await?;
             self.target.print(&last, self.client.json)?;
             for _ in 1..self.count.unwrap_or(u64::MAX) {
@@ -193,7 +214,7 @@ impl Watch {
     async fn next_change(&self, tessel: &Tessel, last: &Sight) -> Result<Sight> {
         loop {
             let change = tessel.atomically(async |tx| {
-                let sight = self.target.look(tessel, tx).await?;
+                let sight = self.target.look(tessel, tx, self.limit).await?;
                 tx.check(sight != *last).map(|()| sight)
             });
             match change.await {

@@ -9,12 +9,12 @@ use tessel_wire::reclaim::{self, Holder, Presence, Residence};
 use tessel_wire::{NodeId, VarId};
 
 use crate::client::Client;
+use crate::inspector::names_in;
 use crate::output::{listed, say};
-use crate::status::names_in;
 
 #[derive(clap::Args)]
 pub struct Why {
-    /// An id, such as var:1.9f3a61c0.7. Its kind may be left out, as `tessel status` does
+    /// An id, such as var:1.9f3a61c0.7. Its kind may be left out
     id: String,
     #[command(flatten)]
     client: Client,
@@ -26,7 +26,9 @@ fn variable(id: &str) -> Result<VarId> {
     let id = id.split_once('[').map_or(id, |(array, _)| array);
     match id.parse::<Id>().or_else(|error| format!("var:{id}").parse().or(Err(error))) {
         Ok(id) => Ok(id.variable()),
-        Err(error) => bail!("{error}; `tessel names` gives the id for each name"),
+        Err(error) => bail!(
+            "{error}; `tessel names` gives the id for each name, and `tessel get --json` for a path"
+        ),
     }
 }
 

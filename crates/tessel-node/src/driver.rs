@@ -118,6 +118,7 @@ impl Driver {
                 Effect::Worker(id, mut message) => {
                     if let Response::Status(status) = &mut message.response {
                         status.process = system::process_status();
+                        status.flushes = self.store.flush_times();
                     }
                     self.network.send_to_worker(id, &message);
                 }

@@ -11,10 +11,11 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::sync::{Arc, Mutex, Weak};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tessel_core::disk::{CheckId, DiskEvent, DiskJob, Litter, Snapshot};
 use tessel_core::state::{Bundle, Fetch, State};
+use tessel_wire::activity::Histogram;
 use tessel_wire::log::{Point, Record};
 use tessel_wire::{ClusterMap, HostId};
 
@@ -47,6 +48,7 @@ pub struct Store {
     chores: Sender<Chore>,
     fetches: Sender<(HostId, Fetch)>,
     ledger: SharedLedger,
+    flushes: Arc<Mutex<Histogram>>,
     _threads: [Joined; 4],
     _lock: Lock,
 }
@@ -78,8 +80,9 @@ impl Store {
     ) -> Result<Self> {
         let ledger = log.ledger().clone();
         let maintainer = Maintainer::new(dir.clone(), ledger.clone(), limit);
+        let (flushes, notify) = (Arc::<Mutex<_>>::default(), Mutex::new(Some(notify)));
         let shared =
-            Arc::new(Shared { dir, ledger: ledger.clone(), notify: Mutex::new(Some(notify)) });
+            Arc::new(Shared { dir, ledger: ledger.clone(), flushes: flushes.clone(), notify });
         // Declared first so that, if a thread cannot be started, the queues close before the wait.
         let (appending, saving, keeping, fetching);
         let (appends, append_queue) = channel();
@@ -98,7 +101,21 @@ impl Store {
             shared.spawn("tessel-keeper", |shared| shared.keep(maintainer, chore_queue, to_log))?;
         fetching = shared.spawn("tessel-fetch", |shared| shared.fetch(fetch_queue))?;
         let threads = [appending, saving, keeping, fetching];
-        Ok(Self { appends, snapshots, chores, fetches, ledger, _threads: threads, _lock: lock })
+        Ok(Self {
+            appends,
+            snapshots,
+            chores,
+            fetches,
+            ledger,
+            flushes,
+            _threads: threads,
+            _lock: lock,
+        })
+    }
+
+    /// How long each batch of the log has taken to write and flush.
+    pub fn flush_times(&self) -> Histogram {
+        self.flushes.lock().expect("recording does not panic").clone()
     }
 
     /// Hands over jobs, without waiting for the disk. The appends among them share one flush.
@@ -135,6 +152,7 @@ impl Store {
 struct Shared {
     dir: OwnedDir,
     ledger: SharedLedger,
+    flushes: Arc<Mutex<Histogram>>,
     /// Taken by the first failure.
     notify: Mutex<Option<Notify>>,
 }
@@ -193,8 +211,11 @@ impl Shared {
                     }
                 }
             }
+            let began = Instant::now();
             let needs_maintenance = log.append(&batch)?;
+            let took_us = began.elapsed().as_micros() as u64;
             self.report(numbers.drain(..).map(|(host, number)| DiskEvent::Flushed(host, number)));
+            self.flushes.lock().expect("recording does not panic").record(took_us);
             batch.clear();
             discarded.drain(..).for_each(|host| _ = bulk.send(Bulk::Discard(host)));
             if needs_maintenance {

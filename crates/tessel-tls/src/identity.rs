@@ -64,6 +64,7 @@ impl FolderError {
 pub struct Identity {
     folder: PathBuf,
     chain: Vec<CertificateDer<'static>>,
+    authorities: Vec<CertificateDer<'static>>,
     verifier: Arc<dyn ClientCertVerifier>,
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
@@ -77,7 +78,7 @@ impl Identity {
             let key = read_pem(folder, KEY_FILE, PrivateKeyDer::from_pem_file)?;
             let mut roots = RootCertStore::empty();
             let authorities = read_pem(folder, AUTHORITY_FILE, certificates)?;
-            authorities.into_iter().try_for_each(|authority| roots.add(authority))?;
+            authorities.iter().try_for_each(|authority| roots.add(authority.clone()))?;
             let (roots, provider) = (Arc::new(roots), Arc::new(provider()));
 
             let mut client = ClientConfig::builder_with_provider(provider.clone())
@@ -93,13 +94,30 @@ impl Identity {
             // A resumed session would outlive its certificate.
             (client.resumption, server.send_tls13_tickets) = (Resumption::disabled(), 0);
             let (client, server) = (Arc::new(client), Arc::new(server));
-            Ok(Self { folder: path::absolute(folder)?, chain, verifier, client, server })
+            Ok(Self {
+                folder: path::absolute(folder)?,
+                chain,
+                authorities,
+                verifier,
+                client,
+                server,
+            })
         })
     }
 
     /// Where it was read from, in full.
     pub fn folder(&self) -> &Path {
         &self.folder
+    }
+
+    /// Its own certificate, followed by any that link it to an authority.
+    pub fn chain(&self) -> &[CertificateDer<'static>] {
+        &self.chain
+    }
+
+    /// The authorities that it trusts.
+    pub fn authorities(&self) -> &[CertificateDer<'static>] {
+        &self.authorities
     }
 
     /// Makes sure that others will accept it as a node's, which they could not tell the node.

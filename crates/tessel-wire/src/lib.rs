@@ -28,6 +28,7 @@ pub mod frame;
 pub mod handshake;
 pub mod host;
 mod ids;
+pub mod inspect;
 pub mod limits;
 pub mod log;
 mod map;

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::activity::Activity;
+use crate::activity::{Activity, Histogram};
 use crate::reclaim::Progress;
 use crate::{HostId, NodeId, Term};
 
@@ -16,6 +16,8 @@ pub struct NodeStatus {
     pub reclaiming: Option<Progress>,
     /// The core leaves this at zero, for whoever runs it to fill in.
     pub process: ProcessStatus,
+    /// How long each write and flush of the log has taken. The core leaves this empty too.
+    pub flushes: Histogram,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -30,6 +32,10 @@ pub struct GatewayStatus {
     pub workers: u64,
     pub parked: u64,
     pub watches: u64,
+    /// Reads and commits that wait here to be started.
+    pub queued: u64,
+    /// Reads and commits that have been started, and wait for a host's answer.
+    pub in_flight: u64,
     /// Commits that are undecided, or not yet released.
     pub rounds: u64,
     /// Since the node started.

@@ -4,6 +4,7 @@ use std::ops::{Deref, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
+use crate::inspect::{Inspect, Inspection};
 use crate::reclaim::Holder;
 use crate::{Key, Shape, Term, Timestamp, TxId, Value, VarId};
 
@@ -81,11 +82,14 @@ pub enum Want {
     SpeculativeTake,
     /// Only a lock, with this access, for a key that the attempt changes without reading it.
     Lock(Access),
-    /// Which values are not empty in the table whose head this is, from this index on.
+    /// Which values are not empty in the table whose head this is, from this index on. For a bag or
+    /// queue, its items from this index on, none of which is reserved.
     Listing(u64),
     /// As `Exact`, or else [`Found::Busy`] if it would have to wait, or wound a lock's holder. Only a
     /// gateway may ask this, for a batch.
     IfFree,
+    /// A [look](crate::inspect) at the variable, which is no part of any transaction.
+    Inspect(Inspect),
 }
 
 /// The items of a bag or queue that an attempt has been given already. It derefs to their indexes.
@@ -152,7 +156,14 @@ impl Seen {
     pub fn weight(&self) -> usize {
         let on_heap = match &self.found {
             Found::Value(value) | Found::Item { value, .. } => value.weight(),
-            Found::Listing(listing) => size_of_val(&listing.indexes[..]),
+            Found::Listing(listing) => {
+                size_of_val(&listing.indexes[..])
+                    + listing.items.iter().map(Value::weight).sum::<usize>()
+            }
+            Found::Inspection(inspection) => {
+                let weights = inspection.values.iter().map(|it| size_of_val(it) + it.1.weight());
+                size_of::<Inspection>() + weights.sum::<usize>()
+            }
             _ => 0,
         };
         size_of::<Self>() + on_heap
@@ -184,12 +195,16 @@ pub enum Found {
     /// Others are using the key, or a bag has no free item in a [`Taken::window`]. This says
     /// nothing about its content.
     Busy,
+    Inspection(Box<Inspection>),
 }
 
-/// The indexes of a table's values that are not empty, in order, up to but not including `next`.
+/// The indexes of a table's values that are not empty, or of a bag's or queue's items. They are in
+/// order, up to but not including `next`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Listing {
     pub indexes: Vec<u64>,
+    /// The item at each of those indexes. A table's values change without its head, so it has none.
+    pub items: Vec<Value>,
     /// The index to continue from, unless the listing is complete.
     pub next: Option<u64>,
 }

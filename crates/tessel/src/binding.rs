@@ -1,4 +1,4 @@
-//! What a binding for another language needs, and a Rust program does not.
+//! What a binding for another language needs, or a tool such as `tessel get`, and a Rust program does not.
 //!
 //! Such a language runs bodies and branches on its own stack, and its values are [`Dynamic`].
 
@@ -6,10 +6,11 @@ use std::sync::Arc;
 
 use tessel_core::worker::{self, Forking, Stop};
 pub use tessel_node::LivenessLock;
+use tessel_wire::{Key, Value};
 
 use crate::handle::EXTENSION;
 use crate::link::{Link, random};
-use crate::{Abort, AnyHandle, ClusterId, Dynamic, Error, Tessel, Tx};
+use crate::{Abort, AnyHandle, Attempt, ClusterId, Dynamic, Error, Tessel, Tx, value};
 
 /// A part of a body that may be abandoned. Dropping it keeps its writes.
 ///
@@ -55,6 +56,32 @@ pub fn error_of(abort: Abort) -> Option<Error> {
 pub fn unheld(value: &Dynamic) -> Option<AnyHandle> {
     let (_, data) = value.as_ext().filter(|&(tag, _)| tag == EXTENSION)?;
     AnyHandle::unpack(data)
+}
+
+/// A stored value, unless it is not MessagePack or is nested too deeply.
+pub fn decode(value: &Value) -> Option<Dynamic> {
+    value::parse(value).ok()
+}
+
+/// The bytes in any cell that is not a count.
+pub async fn read(tx: &Tx, cell: Key) -> Attempt<Value> {
+    Ok(tx.core.read(cell).await?)
+}
+
+/// The oldest items of a bag or queue, at most `limit` of them, for showing to a person.
+///
+/// This conflicts with every put and take, but reserves no item and waits for no taker. It leaves
+/// out the attempt's own changes.
+pub async fn items(tx: &Tx, handle: &AnyHandle, limit: usize) -> Attempt<Vec<Dynamic>> {
+    let (id, mut items, mut next) = (tx.admit(handle)?, Vec::new(), Some(0));
+    while let Some(from) = next.filter(|_| items.len() < limit) {
+        let listing = tx.core.list_items(id.var, from).await?;
+        for item in listing.items.iter().take(limit - items.len()) {
+            items.push(value::decode(item, id)?);
+        }
+        next = listing.next;
+    }
+    Ok(items)
 }
 
 /// A connection's means of holding variables. Unlike a clone of it, this does not keep it open.

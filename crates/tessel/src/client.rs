@@ -18,6 +18,7 @@ use tessel_wire::worker::{Reason, Request, Response, Welcome};
 use tessel_wire::{ClusterId, ClusterMap, HostId, NodeId};
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{Instant, sleep, timeout};
+use tracing::Instrument;
 
 use crate::delay::Alarm;
 use crate::handle::holding::Listed;
@@ -25,6 +26,7 @@ use crate::link::{self, Link, Routes};
 use crate::tx::Notes;
 use crate::{
     Addresses, AnyHandle, Attempt, DoubtId, Error, Failure, Id, NodeOptions, Outcome, Result, Tx,
+    spans,
 };
 
 /// How long [`Tessel::close`] waits for the node to read its last words.
@@ -216,7 +218,7 @@ impl Tessel {
         stopped: fn() -> Error,
     ) -> Result<T, Failure> {
         let (attempts, notes) = (&AtomicU32::new(1), &Arc::<Mutex<Notes>>::default());
-        let alarm = &Alarm::default();
+        let (alarm, call_span) = (&Alarm::default(), &spans::transaction());
         let typed_body = async move |core: &worker::Tx| {
             let attempt = attempts.fetch_add(1, Ordering::Relaxed);
             let reason = if alarm.reset() { Reason::Woken } else { core.reason() };
@@ -232,7 +234,9 @@ impl Tessel {
                 deadline,
                 _in_use: None,
             };
-            let result = body(&tx).await;
+            let span = spans::attempt(call_span, &tx);
+            let result = body(&tx).instrument(span.clone()).await;
+            spans::end_attempt(span, &result);
             alarm.set_by(&tx);
             result
         };
@@ -260,12 +264,14 @@ impl Tessel {
             // This error comes at once, so a loop that retries would never let its runtime stop.
             tokio::task::coop::consume_budget().await;
         }
-        result.map_err(|failure| match failure {
+        let result = result.map_err(|failure| match failure {
             worker::Failure::Body(abort) => abort.into_error().into(),
             worker::Failure::Error(worker::Error::Timeout) => stopped().into(),
             worker::Failure::Error(error) => Error::from_core(error).into(),
             worker::Failure::InDoubt(doubt) => Failure::InDoubt(DoubtId(doubt)),
-        })
+        });
+        spans::end_transaction(call_span, attempts.load(Ordering::Relaxed) - 1, &result);
+        result
     }
 }
 

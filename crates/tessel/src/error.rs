@@ -1,5 +1,6 @@
 //! How calls fail. An [`Error`] always means that nothing was applied and nothing will be.
 
+use std::any::Any;
 use std::error::Error as StdError;
 use std::fmt;
 use std::str::FromStr;
@@ -129,13 +130,29 @@ impl Error {
 
 /// Why a body stops short: it retries, it has met a conflict, or it has failed.
 ///
-/// `?` makes one from any error. The transaction then applies nothing, and its caller gets that
-/// error back as [`Error::Aborted`], unless [`Tx::catch`](crate::Tx::catch) takes it first.
+/// `?` makes one from any error that is `Send` and `Sync`: a type of your own, an `anyhow::Error`, a
+/// boxed error or a message. The transaction then applies nothing, and its caller gets that error
+/// back as [`Error::Aborted`], unless [`Tx::catch`](crate::Tx::catch) takes it first.
+///
+/// ```
+/// fn quantity(text: &str) -> anyhow::Result<i64> {
+///     Ok(text.parse()?)
+/// }
+///
+/// # #[tokio::main(flavor = "current_thread")]
+/// # async fn main() -> Result<(), Box<dyn std::error::Error>> {
+/// # let folder = tempfile::tempdir()?;
+/// # let tessel = tessel::Tessel::open(folder.path()).await?;
+/// let stock = tessel.counter(0).await?;
+/// let error = tessel.atomically(async |tx| stock.add(tx, quantity("many")?)).await.unwrap_err();
+/// assert!(error.downcast_ref::<std::num::ParseIntError>().is_some());
+/// # Ok(()) }
+/// ```
 #[derive(Debug)]
 pub struct Abort(Cause);
 
 impl Abort {
-    /// Fails with a message, or with an error that `?` cannot convert, such as `anyhow`'s.
+    /// Fails with a message, or with any error.
     pub fn new(error: impl Into<Cause>) -> Self {
         let cause: Cause = match error.into().downcast::<Stop>().map(|stop| *stop) {
             Ok(Stop::Error(error)) => Box::new(Error::from_core(error)),
@@ -149,6 +166,11 @@ impl Abort {
         self.0.is::<E>()
     }
 
+    /// The retry or the conflict that this is, if it is not a failure.
+    pub(crate) fn stop(&self) -> Option<&Stop> {
+        self.0.downcast_ref()
+    }
+
     pub(crate) fn downcast<E: StdError + 'static>(self) -> Attempt<E> {
         self.0.downcast().map(|error| *error).map_err(Self)
     }
@@ -158,9 +180,14 @@ impl Abort {
     }
 }
 
-impl<E: StdError + Send + Sync + 'static> From<E> for Abort {
+impl<E: Into<Cause> + 'static> From<E> for Abort {
     fn from(error: E) -> Self {
-        Self::new(error)
+        // `anyhow`'s ordinary conversion would hide the type of the error that it wraps.
+        let mut error = Some(error);
+        match (&mut error as &mut dyn Any).downcast_mut().and_then(Option::<anyhow::Error>::take) {
+            Some(wrapped) => Self::new(wrapped.reallocate_into_boxed_dyn_error_without_backtrace()),
+            None => Self::new(error.expect("only an `anyhow::Error` is taken")),
+        }
     }
 }
 

@@ -92,8 +92,23 @@
 //! A fault may cost time, but never a right answer. An [`Error`] always means that nothing was
 //! applied. While a commit's outcome is unknown the call waits, unless its caller set a deadline:
 //! see [`Tessel::atomically_within`].
+//!
+//! # Tracing
+//!
+//! Each call is a [`tracing`] span named `transaction`, inside whichever span made the call. Each run
+//! of its body is a span named `attempt` inside that. Both have the level `DEBUG` and the target
+//! `tessel::transaction`.
+//!
+//! | span | field | is |
+//! | --- | --- | --- |
+//! | `transaction` | `attempts` | how many times the body ran |
+//! | | `outcome` | `committed`, `in doubt`, or `failed: ` and the error |
+//! | `attempt` | `number` | [`Tx::attempt`] |
+//! | | `reason` | [`Tx::reason`]: `First`, `Conflict` or `Woken` |
+//! | | `outcome` | how the body ended: `returned`, `retried`, `conflict` or `failed` |
 
 pub mod binding;
+mod bloat;
 pub mod blocking;
 mod client;
 mod delay;
@@ -105,6 +120,7 @@ mod link;
 mod names;
 mod open;
 mod operation;
+mod spans;
 mod tx;
 mod value;
 
@@ -112,12 +128,17 @@ pub use client::Tessel;
 pub use delay::Delay;
 pub use error::{Abort, Attempt, DoubtId, Error, Failure, Outcome, Result};
 pub use handle::{AnyHandle, Handle, Id, Kind};
-pub use kinds::{Cursor, Element, TArray, TBag, TChan, TCounter, TMVar, TMap, TQueue, TSem, TVar};
+pub use kinds::{
+    AsKey, Cursor, Element, TArray, TBag, TChan, TCounter, TMVar, TMap, TQueue, TSem, TVar,
+};
 pub use link::Addresses;
 pub use open::NodeOptions;
 /// Any value at all: a `TVar<Dynamic>` can read whatever a variable holds. For the handles inside
 /// one, see [`AnyHandle::from_dynamic`].
 pub use rmpv::Value as Dynamic;
+/// A `Vec<u8>` that is stored as bytes, which is what other languages expect. A plain `Vec<u8>` is
+/// stored as a list of numbers, at up to twice the size, and a large one draws a warning.
+pub use serde_bytes::ByteBuf as Bytes;
 pub use tessel_tls::{FolderError, use_identity};
 pub use tessel_wire::worker::Reason;
 pub use tessel_wire::{ClusterId, ClusterMap, HostId, NodeId, Standing, status};

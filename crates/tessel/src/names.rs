@@ -32,14 +32,14 @@ impl Tx {
         handle: &impl Handle,
     ) -> impl Future<Output = Attempt<Option<AnyHandle>>> {
         self.operation("`Tx::replace`", async move {
-            self.map_of(name)?.insert(self, name.to_owned(), handle.any()).await
+            self.map_of(name)?.insert(self, name, handle.any()).await
         })
     }
 
     /// Frees a name and returns what had it, or fails with [`Error::NotFound`].
     pub fn unregister(&self, name: &str) -> impl Future<Output = Attempt<AnyHandle>> {
         self.operation("`Tx::unregister`", async move {
-            let holder = self.map_of(name)?.remove(self, name.to_owned()).await?;
+            let holder = self.map_of(name)?.remove(self, name).await?;
             Ok(holder.ok_or_else(|| Error::NotFound(name.into()))?)
         })
     }
@@ -77,7 +77,7 @@ impl Tx {
     }
 
     async fn find(&self, name: &str) -> Attempt<Option<AnyHandle>> {
-        self.map_of(name)?.get(self, name.to_owned()).await
+        self.map_of(name)?.get(self, name).await
     }
 
     fn map_of(&self, name: &str) -> Result<Names> {

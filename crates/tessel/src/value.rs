@@ -13,7 +13,7 @@ use tessel_wire::limits::VALUE_BYTES;
 use tessel_wire::{ClusterId, HostId, Value, VarId};
 
 use crate::handle::EXTENSION;
-use crate::{AnyHandle, Error, Id, Result};
+use crate::{AnyHandle, Error, Id, Result, bloat};
 
 /// How many arrays and maps may enclose any part of a value.
 const DEPTH: usize = 128;
@@ -31,8 +31,10 @@ enum Flaw {
 pub(crate) fn encode<T: Serialize + ?Sized>(value: &T, cluster: ClusterId) -> Result<Value> {
     let bytes =
         rmp_serde::to_vec_named(value).map_err(|error| Error::Unencodable(error.to_string()))?;
-    let handles = handles_in(&bytes).map_err(|flaw| Error::Unencodable(flaw.to_string()))?;
-    let refs = handles.iter().map(|handle| Ok(handle.id_in(cluster)?.var));
+    let mut walk = Walk::over(&bytes);
+    walk.item(0).map_err(|flaw| Error::Unencodable(flaw.to_string()))?;
+    bloat::check(value, bytes.len(), walk.wide_bytes);
+    let refs = walk.handles.iter().map(|handle| Ok(handle.id_in(cluster)?.var));
     let mut refs = refs.collect::<Result<Vec<_>>>()?;
     refs.sort_unstable();
     refs.dedup();
@@ -45,12 +47,15 @@ pub(crate) fn encode<T: Serialize + ?Sized>(value: &T, cluster: ClusterId) -> Re
 
 /// Decodes a value that was found in `id`.
 pub(crate) fn decode<T: DeserializeOwned>(value: &Value, id: Id) -> Result<T> {
-    let wrong_type = |reason: String| Error::WrongType { id, expected: type_name::<T>(), reason };
+    parse(value).map_err(|reason| Error::WrongType { id, expected: type_name::<T>(), reason })
+}
+
+pub(crate) fn parse<T: DeserializeOwned>(value: &Value) -> Result<T, String> {
     // Each level takes a byte, so a short value cannot be too deep.
     if value.bytes().len() > DEPTH {
-        handles_in(value.bytes()).map_err(|flaw| wrong_type(flaw.to_string()))?;
+        handles_in(value.bytes()).map_err(|flaw| flaw.to_string())?;
     }
-    rmp_serde::from_slice(value.bytes()).map_err(|error| wrong_type(error.to_string()))
+    rmp_serde::from_slice(value.bytes()).map_err(|error| error.to_string())
 }
 
 /// The same value, as a cluster that is restored from a backup stores it: each handle in it belongs
@@ -86,6 +91,8 @@ struct Walk<'a> {
     handles: Vec<AnyHandle>,
     /// How many bytes follow each of them.
     rests: Vec<usize>,
+    /// How many numbers from 128 to 255 it has passed. Each takes two bytes.
+    wide_bytes: usize,
 }
 
 /// What follows a marker and its length.
@@ -97,7 +104,7 @@ enum Body {
 
 impl<'a> Walk<'a> {
     fn over(bytes: &'a [u8]) -> Self {
-        Self { rest: bytes, handles: Vec::new(), rests: Vec::new() }
+        Self { rest: bytes, handles: Vec::new(), rests: Vec::new(), wide_bytes: 0 }
     }
 
     fn item(&mut self, depth: usize) -> Result<(), Flaw> {
@@ -120,7 +127,11 @@ impl<'a> Walk<'a> {
         use Marker::*;
         Ok(match Marker::from_u8(self.take(1)?[0]) {
             FixPos(_) | FixNeg(_) | Null | True | False => Body::Bytes(0),
-            U8 | I8 => Body::Bytes(1),
+            U8 => {
+                self.wide_bytes += 1;
+                Body::Bytes(1)
+            }
+            I8 => Body::Bytes(1),
             U16 | I16 => Body::Bytes(2),
             U32 | I32 | F32 => Body::Bytes(4),
             U64 | I64 | F64 => Body::Bytes(8),

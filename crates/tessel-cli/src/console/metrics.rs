@@ -3,11 +3,13 @@
 use std::fmt;
 
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
+use prometheus_client::encoding::{DescriptorEncoder, EncodeLabelSet, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 use tessel_wire::activity::Histogram;
 use tessel_wire::status::{CopyStatus, NodeStatus, Role};
+
+use super::gauges::{Disk, Queue};
 
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -19,11 +21,13 @@ const COUNTERS: [Metric<NodeStatus>; 2] = [
     ("tessel_conflicts", "Commits that a host refused", |it| it.gateway.conflicts),
 ];
 
-const GAUGES: [Metric<NodeStatus>; 6] = [
+const GAUGES: [Metric<NodeStatus>; 8] = [
     ("tessel_node", "This node's number", |it| it.node.0.into()),
     ("tessel_ready", "Whether /ready succeeds", |it| super::check_ready(it).is_ok().into()),
     ("tessel_workers", "Connected workers", |it| it.gateway.workers),
     ("tessel_parked", "Parked transactions", |it| it.gateway.parked),
+    ("tessel_calls_queued", "Reads and commits that wait for admission", |it| it.gateway.queued),
+    ("tessel_calls_in_flight", "Reads and commits that wait for a host", |it| it.gateway.in_flight),
     ("tessel_watches", "Keys that transactions here are parked on", |it| it.gateway.watches),
     ("process_resident_memory_bytes", "Resident memory", |it| it.process.rss_bytes),
 ];
@@ -51,19 +55,43 @@ const REPLICA_GAUGES: [Metric<CopyStatus>; 12] = [
     }),
 ];
 
-pub fn encode(status: NodeStatus) -> String {
-    let (mut registry, mut out) = (Registry::default(), String::new());
-    registry.register_collector(Box::new(Report(status)));
-    text::encode(&mut out, &registry).expect("a string takes every write");
-    out
+/// All that one scrape reports.
+#[derive(Debug)]
+pub struct Report {
+    pub status: NodeStatus,
+    pub queues: Vec<Queue>,
+    pub disk: Option<Disk>,
+    pub expiries: Vec<(&'static str, u64)>,
 }
 
-#[derive(Debug)]
-struct Report(NodeStatus);
+impl Report {
+    pub fn into_text(self) -> String {
+        let (mut registry, mut out) = (Registry::default(), String::new());
+        registry.register_collector(Box::new(self));
+        text::encode(&mut out, &registry).expect("a string takes every write");
+        out
+    }
+
+    fn encode_surroundings(&self, out: &mut DescriptorEncoder) -> fmt::Result {
+        let build = [("version", env!("CARGO_PKG_VERSION")), ("commit", tessel_cli::COMMIT)];
+        family(out, "tessel_build_info", "The release that this node runs", [(build, 1)])?;
+        let queues = self.queues.iter().map(|Queue { path, kind, depth }| {
+            ([("queue", escaped(path)), ("kind", kind.to_string())], *depth)
+        });
+        family(out, "tessel_queue_depth", "Items in a bag or queue that a name leads to", queues)?;
+        let expiries = self.expiries.iter().map(|&(which, at)| ([("certificate", which)], at));
+        let name = "tessel_certificate_expiry_timestamp_seconds";
+        family(out, name, "When the certificate that this node has read expires", expiries)?;
+        let Some(disk) = &self.disk else { return Ok(()) };
+        gauge(out, "tessel_disk_used_bytes", "What the data folder takes up", disk.used_bytes)?;
+        gauge(out, "tessel_disk_free_bytes", "What is left on its file system", disk.free_bytes)?;
+        gauge(out, "tessel_disk_size_bytes", "The size of its file system", disk.size_bytes)
+    }
+}
 
 impl Collector for Report {
     fn encode(&self, mut out: DescriptorEncoder) -> fmt::Result {
-        let Self(status) = self;
+        let status = &self.status;
         for (name, help, value) in COUNTERS {
             count(&mut out, name, help, value(status) as f64)?;
         }
@@ -75,22 +103,42 @@ impl Collector for Report {
             count(&mut out, "tessel_traces_failed", "Traces that were given up", failed)?;
         }
         for (name, help, value) in GAUGES {
-            let mut gauge = out.encode_descriptor(name, help, None, MetricType::Gauge)?;
-            gauge.encode_gauge(&(value(status) as i64))?;
+            gauge(&mut out, name, help, value(status))?;
         }
         for (name, help, value) in REPLICA_GAUGES {
-            let mut family = out.encode_descriptor(name, help, None, MetricType::Gauge)?;
-            for replica in &status.copies {
-                let labels = [("host", replica.host.0)];
-                family.encode_family(&labels)?.encode_gauge(&(value(replica) as i64))?;
-            }
+            let replicas = status.copies.iter().map(|it| ([("host", it.host.0)], value(it)));
+            family(&mut out, name, help, replicas)?;
         }
         let oldest = status.activity.oldest.first().map_or(0.0, |it| it.age_us as f64 / 1e6);
         let help = "The age of the oldest transaction that is committing or has turns";
         out.encode_descriptor("tessel_oldest_transaction_seconds", help, None, MetricType::Gauge)?
             .encode_gauge(&oldest)?;
-        latency(&mut out, &status.activity.latency)
+        let help = "From a commit's arrival at this node to its success";
+        histogram(&mut out, "tessel_commit_seconds", help, &status.activity.latency)?;
+        let help = "The time to write and flush one batch of the log";
+        histogram(&mut out, "tessel_flush_seconds", help, &status.flushes)?;
+        self.encode_surroundings(&mut out)
     }
+}
+
+fn gauge(out: &mut DescriptorEncoder, name: &str, help: &str, value: u64) -> fmt::Result {
+    out.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&(value as i64))
+}
+
+fn family(
+    out: &mut DescriptorEncoder,
+    name: &str,
+    help: &str,
+    series: impl IntoIterator<Item = (impl EncodeLabelSet, u64)>,
+) -> fmt::Result {
+    let mut family = out.encode_descriptor(name, help, None, MetricType::Gauge)?;
+    let mut encode = |(labels, value)| family.encode_family(&labels)?.encode_gauge(&(value as i64));
+    series.into_iter().try_for_each(&mut encode)
+}
+
+/// The encoder writes a label's value as it is given. A path has no line breaks.
+fn escaped(label: &str) -> String {
+    label.replace('\\', "\\\\").replace('"', "\\\"")
 }
 
 fn count(out: &mut DescriptorEncoder, name: &str, help: &str, value: f64) -> fmt::Result {
@@ -98,11 +146,20 @@ fn count(out: &mut DescriptorEncoder, name: &str, help: &str, value: f64) -> fmt
         .encode_counter::<NoLabelSet, _, f64>(&value, None)
 }
 
-fn latency(out: &mut DescriptorEncoder, Histogram { counts, sum_us }: &Histogram) -> fmt::Result {
+fn histogram(
+    out: &mut DescriptorEncoder,
+    name: &str,
+    help: &str,
+    times: &Histogram,
+) -> fmt::Result {
+    let Histogram { counts, sum_us } = times;
     let bounds = (0..Histogram::BOUNDS).map(|bucket| Histogram::bound_us(bucket) as f64 / 1e6);
     let padded = counts.iter().copied().chain(std::iter::repeat(0));
     let buckets: Vec<_> = bounds.chain([f64::MAX]).zip(padded).collect();
-    let help = "From a commit's arrival at this node to its success";
-    out.encode_descriptor("tessel_commit_seconds", help, None, MetricType::Histogram)?
-        .encode_histogram::<NoLabelSet>(*sum_us as f64 / 1e6, counts.iter().sum(), &buckets, None)
+    out.encode_descriptor(name, help, None, MetricType::Histogram)?.encode_histogram::<NoLabelSet>(
+        *sum_us as f64 / 1e6,
+        counts.iter().sum(),
+        &buckets,
+        None,
+    )
 }

@@ -5,8 +5,10 @@
 //! does nothing. It changes nothing, either.
 
 mod door;
+mod gauges;
 mod metrics;
 
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -28,6 +30,8 @@ const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
 /// However many pages are open, the cluster is surveyed and its names are read this seldom.
 const SURVEY_EVERY: Duration = Duration::from_millis(500);
 const NAMES_EVERY: Duration = Duration::from_secs(5);
+/// The names are read again sooner if a variable is listed that has none yet.
+const NEW_NAMES_EVERY: Duration = Duration::from_secs(1);
 
 const TEXT: &str = "text/plain; charset=utf-8";
 const FILES: [(&str, &str, &str); 3] = [
@@ -42,6 +46,7 @@ type Answer = (StatusCode, &'static str, String);
 pub struct Console {
     /// Where the node listens.
     address: String,
+    folder: PathBuf,
     member: OnceLock<(ClusterId, NodeId)>,
     started: Instant,
     cache: Mutex<Cache>,
@@ -55,9 +60,14 @@ struct Cache {
 
 impl Console {
     /// Serves at `http`, for the node that listens at `address`, until the process ends.
-    pub fn start(http: &str, insecure: bool, address: String) -> Result<Arc<Self>> {
+    pub fn start(
+        http: &str,
+        insecure: bool,
+        address: String,
+        folder: PathBuf,
+    ) -> Result<Arc<Self>> {
         let (member, cache) = Default::default();
-        let console = Arc::new(Self { address, member, started: Instant::now(), cache });
+        let console = Arc::new(Self { address, folder, member, started: Instant::now(), cache });
         door::open(http, insecure, console.clone())?;
         Ok(console)
     }
@@ -75,7 +85,7 @@ impl Console {
             "/health" if self.member.get().is_none() => Ok((TEXT, "starting\n".to_owned())),
             "/health" => self.own_status().map(drop).map(ok),
             "/ready" => self.own_status().and_then(|status| check_ready(&status)).map(ok),
-            "/metrics" => self.own_status().map(|it| (metrics::CONTENT_TYPE, metrics::encode(it))),
+            "/metrics" => self.metrics().map(|text| (metrics::CONTENT_TYPE, text)),
             "/state" => self.state().map(|state| ("application/json", state)),
             _ => match FILES.iter().find(|(name, ..)| *name == path) {
                 Some(&(_, kind, text)) => Ok((kind, text.to_owned())),
@@ -99,6 +109,13 @@ impl Console {
         probe.status().map_err(|why| format!("the node does not report: {why}"))
     }
 
+    fn metrics(&self) -> Result<String, String> {
+        let (status, (cluster, node)) = (self.own_status()?, self.member()?);
+        let probe = Probe { address: &self.address, cluster, node, timeout: SURVEY_TIMEOUT };
+        let (queues, disk) = (gauges::queues(probe, &status), gauges::Disk::of(&self.folder));
+        Ok(metrics::Report { status, queues, disk, expiries: gauges::expiries() }.into_text())
+    }
+
     /// What `tessel status --json` prints, and the counters that the page draws its plots from.
     fn state(&self) -> Result<String, String> {
         let (_, node) = self.member()?;
@@ -110,13 +127,16 @@ impl Console {
         let survey = Survey::take(std::slice::from_ref(&self.address), SURVEY_TIMEOUT)
             .map_err(|error| error.to_string())?;
         let activity = Activity::of(&survey);
-        cache.names.take_if(|(read, _)| read.elapsed() > NAMES_EVERY);
-        if cache.names.is_none() && activity.needs_names() {
-            cache.names = Some((Instant::now(), Names::read(&survey, SURVEY_TIMEOUT)));
-        }
+        let keys = activity.keys();
+        cache.names.take_if(|(read, names)| match keys.iter().all(|&key| names.has(key)) {
+            true => read.elapsed() > NAMES_EVERY,
+            false => read.elapsed() > NEW_NAMES_EVERY,
+        });
+        let read = || (Instant::now(), Names::read(&survey, &keys, SURVEY_TIMEOUT));
+        let (_, names) = cache.names.get_or_insert_with(read);
 
         let mut state = status::to_json(&survey);
-        activity.add_to(&mut state, cache.names.as_ref().map_or(&Names::default(), |it| &it.1));
+        activity.add_to(&mut state, names);
         state["seen_from"] = json!(node);
         state["at_ms"] = json!(at.as_millis());
         state["bounds_us"] = (0..Histogram::BOUNDS).map(Histogram::bound_us).collect();

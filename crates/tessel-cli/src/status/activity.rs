@@ -1,15 +1,16 @@
 //! The whole cluster's hottest variables, oldest transactions and most crowded parks.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use serde_json::{Value, json};
 use tessel_launch::Survey;
-use tessel_wire::NodeId;
 use tessel_wire::activity::{Hot, LINES, Parking, Running, Stage, Worker};
+use tessel_wire::{Key, NodeId};
 
 use super::Names;
+use super::names::Label;
 use crate::output::{listed, say, table};
 
 /// A terminal has less room than a page.
@@ -48,32 +49,39 @@ impl Activity {
         Self { hot, oldest, parked }
     }
 
-    /// Whether there is any variable to name.
-    pub fn needs_names(&self) -> bool {
-        !(self.hot.is_empty() && self.parked.is_empty())
+    /// The keys that it lists, each once.
+    pub fn keys(&self) -> Vec<Key> {
+        let parked = self.parked.iter().map(|(_, parking)| parking.key);
+        let keys: BTreeSet<_> = self.hot.iter().map(|hot| hot.key).chain(parked).collect();
+        keys.into_iter().collect()
     }
 
     pub fn print(&self, names: &Names) -> io::Result<()> {
         let hot = self.hot.iter().map(|Hot { key, writes_per_s, conflicts_per_s }| {
-            format!("{}\t{}\t{writes_per_s:.0}\t{conflicts_per_s:.0}", names.of(*key), key.host())
+            let Label { path, kind } = names.of(*key);
+            format!("{path}\t{kind}\t{}\t{writes_per_s:.0}\t{conflicts_per_s:.0}", key.host())
         });
         let oldest = self.oldest.iter().map(|(node, it)| {
             let (who, age, hosts) = (who(*node, &it.worker), span(it.age_us), &it.hosts);
             format!("{who}\t{age}\t{}\t{}\t{}", it.attempt, doing(it.stage), listed("host", hosts))
         });
         let parked = self.parked.iter().map(|(node, Parking { key, count, first, longest_us })| {
-            format!("{}\t{count}\t{}\t{}", names.of(*key), span(*longest_us), who(*node, first))
+            let Label { path, kind } = names.of(*key);
+            format!("{path}\t{kind}\t{count}\t{}\t{}", span(*longest_us), who(*node, first))
         });
-        section("hottest variable\thost\twrites/s\tconflicts/s", hot)?;
+        section("hottest variable\tkind\thost\twrites/s\tconflicts/s", hot)?;
         section("oldest transaction\tage\tattempt\tdoing\ton", oldest)?;
-        section("parked on\ttransactions\tlongest\twhose", parked)
+        section("parked on\tkind\ttransactions\tlongest\twhose", parked)
     }
 
     /// Adds its lists to a status.
     pub fn add_to(&self, status: &mut Value, names: &Names) {
         let hot = self.hot.iter().map(|hot| {
+            let Label { path, kind } = names.of(hot.key);
             json!({
-                "variable": names.of(hot.key),
+                "variable": path,
+                "kind": kind,
+                "id": hot.key.var.to_string(),
                 "host": hot.key.host(),
                 "writes_per_s": hot.writes_per_s,
                 "conflicts_per_s": hot.conflicts_per_s,
@@ -89,8 +97,11 @@ impl Activity {
             })
         });
         let parked = self.parked.iter().map(|(node, parking)| {
+            let Label { path, kind } = names.of(parking.key);
             json!({
-                "variable": names.of(parking.key),
+                "variable": path,
+                "kind": kind,
+                "id": parking.key.var.to_string(),
                 "host": parking.key.host(),
                 "transactions": parking.count,
                 "longest_ms": parking.longest_us as f64 / 1e3,

@@ -17,7 +17,7 @@ use tessel_wire::status::Role;
 use tessel_wire::{HostId, NodeId, Standing};
 
 pub use self::activity::Activity;
-pub use self::names::{Names, names_in};
+pub use self::names::Names;
 use crate::client::Client;
 use crate::output::{counted, listed, say, table};
 use crate::why::holder_json;
@@ -32,8 +32,7 @@ impl Status {
     pub fn run(self) -> Result<()> {
         let survey = self.client.survey()?;
         let activity = Activity::of(&survey);
-        let read_names = || Names::read(&survey, self.client.probe_timeout());
-        let names = activity.needs_names().then(read_names).unwrap_or_default();
+        let names = Names::read(&survey, &activity.keys(), self.client.probe_timeout());
         if !self.client.json {
             return Ok(print_words(&survey, &activity, &names)?);
         }

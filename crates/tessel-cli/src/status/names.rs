@@ -1,103 +1,113 @@
-//! What to call a key. The names are read with a bare query, which takes no lock and holds nothing,
-//! so looking disturbs no one.
+//! What to call the keys that a status lists: a [path](crate::path) from a name if one is found, and
+//! otherwise an id. `tessel get` takes either.
 
 use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 use std::time::Duration;
 
-use tessel::{AnyHandle, Kind};
-use tessel_launch::{Line, Probe, Survey};
-use tessel_wire::worker::{Request, Response};
-use tessel_wire::{
-    Answer, Ask, ClusterMap, Found, Key, Lock, Priority, Query, Timestamp, Value, VarId, Want,
-};
+use tessel::{Id, Kind};
+use tessel_launch::Survey;
+use tessel_wire::inspect::Inspection;
+use tessel_wire::{ClusterMap, Key, Shape, Value, VarId};
+
+use crate::inspector::{self, Inspector, entries_in, entry_step, id_from_outline, names_in};
+use crate::path::{Path, Root, Step};
+
+#[derive(Clone)]
+pub struct Label {
+    pub path: String,
+    pub kind: String,
+}
 
 #[derive(Default)]
-pub struct Names {
-    cells: BTreeMap<Key, String>,
-    arrays: BTreeMap<VarId, String>,
-}
+pub struct Names(BTreeMap<Key, Label>);
 
 impl Names {
-    /// Those that the served hosts have. It stops if they are slow to answer: ids will then do.
-    pub fn read(survey: &Survey, timeout: Duration) -> Self {
-        let mut names = Self::default();
-        names.read_from(survey, timeout);
-        names
-    }
-
-    /// A name where there is one, or else an id.
-    pub fn of(&self, key: Key) -> String {
-        let Key { var, index } = key;
-        match (self.cells.get(&key), self.arrays.get(&var)) {
-            (Some(name), _) => name.clone(),
-            (None, Some(array)) => format!("{array}[{index}]"),
-            _ if key == ClusterMap::KEY => "(the cluster's map)".into(),
-            _ if var == VarId::names(var.host) && index == 0 => "(the list of names)".into(),
-            _ if var == VarId::names(var.host) => "(a name that nothing has)".into(),
-            _ if index == 0 => var.to_string(),
-            _ => format!("{var}[{index}]"),
-        }
-    }
-
-    /// Takes a page from every host at once, until they have no more.
-    fn read_from(&mut self, survey: &Survey, timeout: Duration) -> Option<()> {
-        let hosts = survey.map.name_hosts.iter().copied();
-        let served = hosts.filter(|&host| survey.leader(host).is_some());
-        let mut pages: Vec<_> = served.map(|host| VarId::names(host).head()).collect();
-        let (cluster, node) = (survey.map.cluster, survey.leader(pages.first()?.host())?);
-        let address = &survey.map.members[&node].address;
-        let mut line = Probe { address, cluster, node, timeout }.open().ok()?;
-        while !pages.is_empty() {
-            let asks = pages.drain(..).map(|page| (page.var.head(), Want::Listing(page.index)));
-            let mut cells = Vec::new();
-            for (head, found) in read(&mut line, asks.collect())? {
-                let Found::Listing(listing) = found else { continue };
-                cells.extend(listing.indexes.iter().map(|&it| (head.var.at(it), Want::Exact)));
-                pages.extend(listing.next.map(|index| head.var.at(index)));
-            }
-            for (cell, found) in read(&mut line, cells)? {
-                let Found::Value(entry) = found else { continue };
-                names_in(&entry).for_each(|(name, handle)| self.add(cell, &name, &handle));
-            }
-        }
-        Some(())
-    }
-
-    fn add(&mut self, cell: Key, name: &str, handle: &AnyHandle) {
-        let (id, name) = (handle.id(), name.escape_debug().to_string());
-        self.cells.insert(cell, format!("(the name {name})"));
-        match id.kind() {
-            Kind::Var | Kind::Counter => self.cells.insert(id.key(), name),
-            Kind::VarArray | Kind::CounterArray | Kind::Map => {
-                self.arrays.insert(id.variable(), name)
-            }
-            _ => self.cells.insert(id.variable().head(), name),
+    /// Labels `keys`, as far as their hosts answer within `timeout`.
+    pub fn read(survey: &Survey, keys: &[Key], timeout: Duration) -> Self {
+        let open = || Inspector::of(survey, timeout);
+        let Some(mut inspector) = (!keys.is_empty()).then(open).flatten() else {
+            return Self::default();
         };
+        let asks: Vec<_> = keys.iter().map(|&key| (key, inspector::VALUE)).collect();
+        let inspections = inspector.inspect(&asks);
+        let mut paths = find_paths(&mut inspector, survey, keys);
+        let label = |(&key, inspection): (&Key, Option<Inspection>)| {
+            Some((key, label(key, &inspection?, paths.remove(&key))))
+        };
+        Self(keys.iter().zip(inspections).filter_map(label).collect())
+    }
+
+    pub fn has(&self, key: Key) -> bool {
+        self.0.contains_key(&key)
+    }
+
+    pub fn of(&self, key: Key) -> Label {
+        self.0.get(&key).cloned().unwrap_or_else(|| Label {
+            path: match key.index {
+                0 => key.var.to_string(),
+                index => format!("{}[{index}]", key.var),
+            },
+            kind: "unknown".to_owned(),
+        })
     }
 }
 
-/// What one element of a table of names holds.
-pub fn names_in(entry: &Value) -> impl Iterator<Item = (String, AnyHandle)> + use<> {
-    rmp_serde::from_slice::<Vec<_>>(entry.bytes()).unwrap_or_default().into_iter()
+/// For each key, the nearest handle on it or on the whole of its variable.
+fn find_paths(
+    inspector: &mut Inspector,
+    survey: &Survey,
+    keys: &[Key],
+) -> BTreeMap<Key, (Path, Id)> {
+    let mut paths = BTreeMap::new();
+    let mut wanted: Vec<_> = keys.iter().copied().filter(|key| !key.var.is_inborn()).collect();
+    let hosts = if wanted.is_empty() { &[][..] } else { &survey.map.name_hosts };
+    inspector.search(hosts.iter().copied(), |path, id| {
+        let is_covered = |key: &mut Key| match id.kind() {
+            Kind::Var | Kind::Counter => *key == id.key(),
+            _ => key.var == id.variable(),
+        };
+        paths.extend(wanted.extract_if(.., is_covered).map(|key| (key, (path.clone(), id))));
+        if wanted.is_empty() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    });
+    paths
 }
 
-/// Each host's keys must be together.
-fn read(line: &mut Line, wants: Vec<(Key, Want)>) -> Option<Vec<(Key, Found)>> {
-    if wants.is_empty() {
-        return Some(Vec::new());
+fn label(key: Key, inspection: &Inspection, found: Option<(Path, Id)>) -> Label {
+    let label = |path: &Path, kind: &str| Label { path: path.to_string(), kind: kind.to_owned() };
+    let cell = inspection.values.iter().find(|(index, _)| *index == key.index);
+    let cell = cell.map_or_else(Value::default, |(_, value)| value.clone());
+    let (path, id) = found.unwrap_or_else(|| {
+        let id = element(id_from_outline(key.var, inspection.outline), key.index);
+        (Path::of(Root::Id(id)), id)
+    });
+    let is_names = key.var == VarId::names(key.host());
+    match id.kind() {
+        _ if key == ClusterMap::KEY => label(&path, "cluster map"),
+        Kind::VarArray | Kind::CounterArray => {
+            let kind = element(id, key.index).kind();
+            label(&path.then(Step::Key(key.index.into())), &kind.to_string())
+        }
+        Kind::Map if key.index < Shape::TABLE_COUNTERS => {
+            label(&path, if is_names { "list of names" } else { "map" })
+        }
+        Kind::Map if is_names => match names_in(&cell).next() {
+            Some((name, _)) => label(&Path::of(Root::Name(name)), "name"),
+            None => label(&path.then(Step::Hash(key.index)), "free name"),
+        },
+        Kind::Map => match entries_in(&cell).first() {
+            Some((name, _)) => label(&path.then(entry_step(name, key.index)), "map entry"),
+            None => label(&path.then(Step::Hash(key.index)), "missing entry"),
+        },
+        kind => label(&path, &kind.to_string()),
     }
-    let parts = || wants.chunk_by(|(a, _), (b, _)| a.host() == b.host());
-    let queries = parts().map(|part| {
-        let asks =
-            part.iter().map(|(key, want)| Ask { key: *key, want: want.clone(), lock: Lock::None });
-        (part[0].0.host(), Query::Read { asks: asks.collect(), at: Timestamp::NEVER })
-    });
-    let request =
-        Request::Query { priority: Priority::default(), attempt: 1, queries: queries.collect() };
-    let Response::Answers(answers) = line.ask(request).ok()? else { return None };
-    let found = parts().zip(answers).flat_map(|(part, answer)| {
-        let seen = if let Answer::Read { seen, .. } = answer { seen } else { Vec::new() };
-        part.iter().zip(seen).map(|((key, _), seen)| (*key, seen.found))
-    });
-    Some(found.collect())
+}
+
+/// The id of the element at `index` if `whole` is an array, and otherwise `whole`.
+fn element(whole: Id, index: u64) -> Id {
+    match whole.kind() {
+        Kind::VarArray => inspector::id(Kind::Var, whole.variable(), index),
+        Kind::CounterArray => inspector::id(Kind::Counter, whole.variable(), index),
+        _ => whole,
+    }
 }

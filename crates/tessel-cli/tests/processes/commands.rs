@@ -52,9 +52,9 @@ async fn every_kind_of_variable_is_shown() {
         assert_eq!(get("count").to_string(), value);
     }
     rig.tessel(&["set", "count", "-1"]).fails_with("zero or more");
-    assert_eq!(get("bag"), json!({ "length": 1 }));
+    assert_eq!(get("bag"), json!({ "length": 1, "first": [1] }));
     rig.tessel(&["set", "bag", "1"]).fails_with("cannot be set");
-    assert_eq!(get("queue"), json!({ "length": 2, "front": "first" }));
+    assert_eq!(get("queue"), json!({ "length": 2, "first": ["first", "second"] }));
     rig.tessel(&["set", "bins", "4", "--index", "1"]).ok();
     assert_eq!(get("bins"), json!({ "length": 3, "first": [9, 4, 9] }));
     rig.tessel(&["get", "bins", "--index", "3"]).fails_with("no element 3");

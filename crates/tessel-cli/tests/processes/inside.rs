@@ -2,7 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 use std::{env, fs};
 
 use serde_json::Value;
@@ -12,10 +12,11 @@ use tessel_tls::{Identity, Stream};
 use tokio::task::JoinSet;
 
 use crate::browser::Browser;
-use crate::rig::{BINARY, PATIENCE, Rig, eventually, tessel, text};
+use crate::rig::{BINARY, PATIENCE, Rig, eventually, freeze, tessel, text};
 
 /// Markup in a name must reach the page as text.
 const QUEUE: &str = "<b>jobs</b>";
+const VERSION: &str = env!("CARGO_PKG_VERSION");
 
 fn http_address(node: &Node) -> String {
     node.page().unwrap().trim_start_matches("http://").trim_end_matches('/').to_owned()
@@ -116,6 +117,8 @@ fn health_readiness_metrics_and_logs_follow_a_node() {
         "tessel_commit_seconds_bucket{le=\"+Inf\"} 3",
         "tessel_copy_takes_part{host=\"1\"} 1",
         "tessel_copy_live_variables{host=\"1\"} 1",
+        "tessel_calls_queued 0",
+        &format!("tessel_build_info{{version=\"{VERSION}\",commit=\"{}\"}} 1", tessel_cli::COMMIT),
         "# EOF",
     ] {
         assert!(metrics.lines().any(|it| it == line), "no {line:?} in:\n{metrics}");
@@ -127,10 +130,64 @@ fn health_readiness_metrics_and_logs_follow_a_node() {
     eventually("it serves", || (get(cluster.node(0), "/health").1 == "ok\n").then_some(()));
     let (status, why) = get(cluster.node(0), "/ready");
     assert!(status == 503 && why.contains("hosts 0, 1, 2 and 3"), "{status} {why}");
+    let health = ["health", "--http", &http_address(cluster.node(0))];
+    assert_eq!(tessel(&health).ok(), "ok");
+    tessel(&[&health[..], &["--ready"]].concat()).fails_with("hosts 0, 1, 2 and 3");
+    tessel(&["health", "--http", &http_address(cluster.node(1))]).fails_with("nothing listens");
 
     let log = fs::read_to_string(cluster.node(1).log()).unwrap();
     let events: Vec<Value> = log.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
     assert!(events.iter().any(|event| event["message"] == "serving" && event["node"] == "2"));
+}
+
+/// The value of the series that is written as `series`.
+fn metric(metrics: &str, series: &str) -> Option<f64> {
+    metrics.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' ')?.parse().ok())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn metrics_show_queues_flushes_the_disk_and_calls_that_wait() {
+    let dir = tempfile::tempdir().unwrap();
+    let plan = Plan { pages: true, timeout: PATIENCE, ..Plan::new(BINARY, dir.path(), 3) };
+    let cluster = plan.start().unwrap();
+    let worker = Tessel::connect(cluster.node(0).address()).await.unwrap();
+    let create = worker.atomically(async |tx| {
+        let (rush, routine) = (tx.queue::<u8>()?, tx.on(HostId(2)).bag::<u8>()?);
+        rush.push(tx, 1).await?;
+        (0..3).try_for_each(|job| routine.put(tx, job))?;
+        tx.register("rush \"jobs\"", &rush).await?;
+        tx.register("dock", &tx.var([routine])?).await?;
+        Ok(rush)
+    });
+    let rush = create.await.unwrap();
+    let all = || cluster.nodes().iter().map(|node| get(node, "/metrics").1).collect::<String>();
+    let metrics = eventually("each queue is reported once", || {
+        Some(all()).filter(|it| it.matches("tessel_queue_depth{").count() == 2)
+    });
+    let depth = |labels| metric(&metrics, &format!("tessel_queue_depth{{{labels}}}"));
+    assert_eq!(depth(r#"queue="\"rush \\\"jobs\\\"\"",kind="queue""#), Some(1.0));
+    assert_eq!(depth(r#"queue="dock[0]",kind="bag""#), Some(3.0));
+    for series in ["flush_seconds_count", "flush_seconds_sum", "disk_used_bytes", "disk_free_bytes"]
+    {
+        assert!(metric(&metrics, &format!("tessel_{series}")) > Some(0.0), "{series}");
+    }
+
+    // With no majority, a commit can only wait.
+    [1, 2].into_iter().for_each(|node| freeze(cluster.node(node).pid().unwrap()));
+    let _calls: JoinSet<_> = (0..20)
+        .map(|_| (worker.clone(), rush.clone()))
+        .map(
+            async |(worker, rush)| {
+                while worker.atomically(async |tx| rush.push(tx, 2).await).await.is_err() {}
+            },
+        )
+        .collect();
+    eventually("the calls are counted", || {
+        let (_, metrics) = get(cluster.node(0), "/metrics");
+        let [queued, sent] =
+            ["tessel_calls_queued", "tessel_calls_in_flight"].map(|it| metric(&metrics, it));
+        (queued? + sent? >= 20.0).then_some(())
+    });
 }
 
 #[test]
@@ -173,6 +230,18 @@ fn beyond_loopback_the_page_needs_an_operators_certificate_or_a_flag() {
     tessel(&["init", &listen, "--tls", text(&ours.join("operator"))]).ok();
     let state = || status("GET /state HTTP/1.1", Some(&operator));
     eventually("it surveys over TLS", || (state() == Some(200)).then_some(()));
+
+    tessel(&["health", "--http", &everywhere, "--tls", text(&ours.join("node"))]).ok();
+    let (_, metrics) = fetch(&page, "GET /metrics HTTP/1.1", Some(&operator)).unwrap();
+    let days_left = |which| {
+        let series =
+            format!("tessel_certificate_expiry_timestamp_seconds{{certificate=\"{which}\"}}");
+        let seconds =
+            metric(&metrics, &series).unwrap() - UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
+        (seconds / 86_400.0).round()
+    };
+    assert_eq!(days_left("node"), 825.0);
+    assert!(days_left("authority") > 825.0);
 }
 
 #[track_caller]
@@ -197,7 +266,7 @@ async fn the_page_shows_the_whole_cluster_in_a_real_browser() {
     expect_text(page, "#nodes tr:nth-child(3) .leader", "host 2");
     expect_text(page, "#hottest code", "stock[7]");
     expect_text(page, "#oldest", "running its body");
-    expect_text(page, "#parked", &format!("{QUEUE}5"));
+    expect_text(page, "#parked", &format!("{QUEUE}queue5"));
     expect_text(page, "#hosts tr:nth-child(4)", "host 2node 210");
     for plot in ["#throughput", "#latency"] {
         expect_text(page, &format!("{plot} .line.first[d*='L']:not([d*='NaN'])"), "");

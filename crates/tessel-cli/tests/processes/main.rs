@@ -13,6 +13,7 @@ mod membership;
 mod nonsense;
 mod outcomes;
 mod parking;
+mod paths;
 mod programs;
 mod raw;
 mod reclaiming;

@@ -271,7 +271,10 @@ impl Gateway {
 
     /// Counts for an operator.
     pub fn status(&self) -> GatewayStatus {
+        let (queued, in_flight) = self.sessions.count_waiting();
         GatewayStatus {
+            queued,
+            in_flight,
             workers: self.sessions.len() as u64,
             parked: self.parking.len() as u64,
             watches: self.parking.watch_count() as u64,

@@ -8,6 +8,7 @@ mod digest;
 mod dormant;
 mod fetch;
 mod heap;
+mod inspect;
 mod living;
 mod pages;
 mod speculative;

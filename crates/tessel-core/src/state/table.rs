@@ -34,7 +34,7 @@ impl Table {
         let covered = rest.by_ref().take(LISTING_CELLS);
         let filled = covered.filter(|(_, cell)| cell.content != self.empty.content);
         let indexes = filled.map(|(&index, _)| index).collect();
-        Listing { indexes, next: rest.next().map(|(&index, _)| index) }
+        Listing { indexes, items: Vec::new(), next: rest.next().map(|(&index, _)| index) }
     }
 
     /// Every value that has been written, empty or not.

@@ -25,9 +25,9 @@ pub enum Variable {
 
 #[derive(Clone, Debug)]
 pub struct Array {
-    len: u64,
+    pub(super) len: u64,
     /// What an element holds until it is written.
-    fill: Cell,
+    pub(super) fill: Cell,
     pages: Pages,
     refers: Refers,
 }
@@ -155,6 +155,16 @@ impl Variable {
                 .items
                 .get_min()
                 .map_or(0, |(_, first)| items.items.len() * (size_of::<Cell>() + first.weight())),
+        }
+    }
+
+    /// Whether any value in it may refer to a variable.
+    pub(super) fn may_refer(&self) -> bool {
+        match self {
+            Self::One(cell) => !cell.content.refs().is_empty(),
+            Self::Array(array) => array.refers.0 || !array.fill.content.refs().is_empty(),
+            Self::Items(items) => items.refers.0,
+            Self::Table(_, refers) => refers.0,
         }
     }
 

@@ -253,15 +253,7 @@ impl Attempt {
 /// Tables.
 impl Attempt {
     pub fn list(&self, table: VarId, from: u64) -> Result<Listing, Halt> {
-        let head = table.head();
-        self.stored_count(head)?;
-        let Listing { indexes, next } = match self.changes.created(table) {
-            Some(_) => Listing::default(),
-            None => match self.view.known(head).and_then(|known| known.listings.get(&from)) {
-                Some(stored) => stored.clone(),
-                None => return ask(head, Want::Listing(from)),
-            },
-        };
+        let Listing { indexes, next, .. } = self.stored_listing(table, from)?;
         let mut indexes = BTreeSet::from_iter(indexes);
         let is_covered = |(index, _): &(u64, _)| next.is_none_or(|next| *index < next);
         for (index, value) in self.changes.sets_from(table.at(from)).take_while(is_covered) {
@@ -270,7 +262,20 @@ impl Attempt {
                 _ => indexes.insert(index),
             };
         }
-        Ok(Listing { indexes: indexes.into_iter().collect(), next })
+        Ok(Listing { indexes: indexes.into_iter().collect(), items: Vec::new(), next })
+    }
+
+    /// A page of a table, bag or queue, without this attempt's own changes.
+    pub fn stored_listing(&self, var: VarId, from: u64) -> Result<Listing, Halt> {
+        let head = var.head();
+        self.stored_count(head)?;
+        if self.changes.created(var).is_some() {
+            return Ok(Listing::default());
+        }
+        match self.view.known(head).and_then(|known| known.listings.get(&from)) {
+            Some(stored) => Ok(stored.clone()),
+            None => ask(head, Want::Listing(from)),
+        }
     }
 }
 

@@ -120,7 +120,9 @@ fn access_of(ask: &Ask) -> Access {
     match (&ask.want, ask.lock) {
         (&Want::Lock(access), _) => access,
         (_, Lock::Exclusive | Lock::Batch) => Access::WRITE,
-        (Want::Item { .. } | Want::SpeculativeTake, _) | (_, Lock::None) => Access::empty(),
+        (Want::Item { .. } | Want::SpeculativeTake | Want::Inspect(_), _) | (_, Lock::None) => {
+            Access::empty()
+        }
         (Want::Exact | Want::IfFree | Want::Listing(_), Lock::Shared) => Access::READ,
         (Want::Within(_), Lock::Shared) => Access::CHANGE,
     }

@@ -186,6 +186,12 @@ impl Tx {
     pub async fn list(&self, table: VarId, from: u64) -> Result<Listing, Stop> {
         self.run(|attempt| attempt.list(table, from)).await
     }
+
+    /// The items of a bag or queue, for some way from the index `from` on, without this attempt's own
+    /// puts and takes. It reserves no item, and holds none of the variables that they refer to.
+    pub async fn list_items(&self, var: VarId, from: u64) -> Result<Listing, Stop> {
+        self.run(|attempt| attempt.stored_listing(var, from)).await
+    }
 }
 
 impl Tx {

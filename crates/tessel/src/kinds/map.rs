@@ -7,6 +7,8 @@
 
 use std::borrow::Borrow;
 use std::marker::PhantomData;
+use std::rc::Rc;
+use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -48,6 +50,18 @@ pub struct TMap<K, V> {
 
 typed_handle!([K, V] TMap<K, V>, Kind::Map);
 
+/// What a [`TMap`] takes as a key of the type `K`: anything that is stored exactly as a `K` is.
+pub trait AsKey<K>: Serialize {}
+
+impl<K: Serialize> AsKey<K> for K {}
+impl<K: Serialize> AsKey<K> for &K {}
+impl<K: Serialize> AsKey<K> for &mut K {}
+impl<K: Serialize> AsKey<K> for Box<K> {}
+impl<K: Serialize> AsKey<K> for Rc<K> {}
+impl<K: Serialize> AsKey<K> for Arc<K> {}
+impl AsKey<String> for &str {}
+impl<T: Serialize> AsKey<Vec<T>> for &[T] {}
+
 /// Where a [page](TMap::page) of a map starts. The default is the first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cursor(u64);
@@ -63,14 +77,15 @@ struct Slot<V> {
     others: Vec<(Dynamic, V)>,
 }
 
-impl<K: Serialize, V: DeserializeOwned> TMap<K, V> {
-    /// The value for `key`, if there is one. Takes a `K` or a `&K`, as the others do.
-    pub fn get(&self, tx: &Tx, key: impl Borrow<K>) -> impl Future<Output = Attempt<Option<V>>> {
-        tx.operation("`TMap::get`", async move { Ok(self.slot(tx, key.borrow()).await?.value) })
+impl<K, V: DeserializeOwned> TMap<K, V> {
+    /// The value for `key`, if there is one. Like the others, it takes a `K`, a `&K`, or a
+    /// `&str` for a `String`.
+    pub fn get(&self, tx: &Tx, key: impl AsKey<K>) -> impl Future<Output = Attempt<Option<V>>> {
+        tx.operation("`TMap::get`", async move { Ok(self.slot(tx, &key).await?.value) })
     }
 
     /// As [`get`](Self::get), but [retries](Tx::retry) while there is none.
-    pub fn wait_for(&self, tx: &Tx, key: impl Borrow<K>) -> impl Future<Output = Attempt<V>> {
+    pub fn wait_for(&self, tx: &Tx, key: impl AsKey<K>) -> impl Future<Output = Attempt<V>> {
         tx.operation("`TMap::wait_for`", async move {
             self.get(tx, key).await?.map_or_else(|| tx.retry(), Ok)
         })
@@ -80,14 +95,14 @@ impl<K: Serialize, V: DeserializeOwned> TMap<K, V> {
     pub fn insert(
         &self,
         tx: &Tx,
-        key: impl Borrow<K>,
+        key: impl AsKey<K>,
         value: impl Borrow<V>,
     ) -> impl Future<Output = Attempt<Option<V>>>
     where
         V: Serialize,
     {
         tx.operation("`TMap::insert`", async move {
-            let slot = self.slot(tx, key.borrow()).await?;
+            let slot = self.slot(tx, &key).await?;
             slot.store(tx, Some(value.borrow()))?;
             if slot.value.is_none() {
                 tx.core.add(slot.cell.var.at(TURNOVER), 1)?;
@@ -97,12 +112,12 @@ impl<K: Serialize, V: DeserializeOwned> TMap<K, V> {
     }
 
     /// Removes `key`, and returns the value that it had.
-    pub fn remove(&self, tx: &Tx, key: impl Borrow<K>) -> impl Future<Output = Attempt<Option<V>>>
+    pub fn remove(&self, tx: &Tx, key: impl AsKey<K>) -> impl Future<Output = Attempt<Option<V>>>
     where
         V: Serialize,
     {
         tx.operation("`TMap::remove`", async move {
-            let slot = self.slot(tx, key.borrow()).await?;
+            let slot = self.slot(tx, &key).await?;
             if slot.value.is_some() {
                 slot.store(tx, None)?;
                 tx.core.add(slot.cell.var.at(TURNOVER), 1)?;
@@ -112,7 +127,7 @@ impl<K: Serialize, V: DeserializeOwned> TMap<K, V> {
         })
     }
 
-    async fn slot(&self, tx: &Tx, key: &K) -> Attempt<Slot<V>> {
+    async fn slot(&self, tx: &Tx, key: &impl Serialize) -> Attempt<Slot<V>> {
         let (id, given) = (tx.admit(self)?, tx.encode(key)?);
         let mut key: Dynamic = tx.decode(&given, id)?;
         make_canonical(tx, &mut key)?;

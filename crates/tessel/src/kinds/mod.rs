@@ -15,7 +15,7 @@ pub use bag::TBag;
 pub use chan::TChan;
 pub use counter::TCounter;
 pub(crate) use map::index_of;
-pub use map::{Cursor, TMap};
+pub use map::{AsKey, Cursor, TMap};
 pub use mvar::TMVar;
 pub use queue::TQueue;
 pub use sem::TSem;

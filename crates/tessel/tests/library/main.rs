@@ -2,6 +2,7 @@
 
 mod blocking;
 mod contention;
+mod conveniences;
 mod errors;
 mod faults;
 mod kinds;

@@ -189,6 +189,7 @@ function drawActivity(state) {
   const heat = (it) => it.writes_per_s + it.conflicts_per_s;
   table("hottest", state.hottest, "Nothing has been written often in the last few seconds.", [
     ["variable", variable],
+    ["kind", (it) => it.kind],
     ["host", (it) => it.host],
     ["", (it) => bar(heat(it) / heat(state.hottest[0]))],
     ["writes/s", (it) => whole(it.writes_per_s), "number"],
@@ -203,6 +204,7 @@ function drawActivity(state) {
   ]);
   table("parked", state.parked, "No transaction is parked.", [
     ["variable", variable],
+    ["kind", (it) => it.kind],
     ["parked", (it) => whole(it.transactions), "number"],
     ["longest", (it) => span(it.longest_ms), "number"],
     ["whose", (it) => it.worker],

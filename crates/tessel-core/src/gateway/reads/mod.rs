@@ -224,7 +224,8 @@ fn fit_in_frame(answers: &mut [Answer]) {
 #[test]
 fn listings_from_many_hosts_are_cut_to_fit_a_frame() {
     use tessel_wire::{Found, Listing, Term, Timestamp, frame};
-    let found = Found::Listing(Listing { indexes: vec![u64::MAX; 1024], next: None }.into());
+    let found =
+        Found::Listing(Listing { indexes: vec![u64::MAX; 1024], ..Listing::default() }.into());
     let seen = Seen { found, version: Timestamp(1), since: Timestamp(1), durable: true };
     // Each host's answer is within its own limit.
     let answer = Answer::Read { seen: vec![seen; 1000], clock: Timestamp(1), term: Term(1) };

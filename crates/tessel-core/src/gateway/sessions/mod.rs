@@ -167,6 +167,17 @@ impl Sessions {
         self.conns.get(&conn).is_some_and(|conn| conn.open.len() > conn.parked)
     }
 
+    /// How many requests are queued, and how many others are open and are not parks.
+    pub fn count_waiting(&self) -> (u64, u64) {
+        let waiting = self.conns.values().filter(|conn| conn.open.len() > conn.parked);
+        let open = waiting.flat_map(|conn| conn.open.values());
+        open.fold((0, 0), |(queued, started), open| match open {
+            Open::Queued => (queued + 1, started),
+            Open::Park(_) | Open::Waking { .. } => (queued, started),
+            _ => (queued, started + 1),
+        })
+    }
+
     pub fn has_open_commit(&self) -> bool {
         let mut open = self.conns.values().flat_map(|conn| conn.open.values());
         open.any(|open| matches!(open, Open::Commit { .. }))

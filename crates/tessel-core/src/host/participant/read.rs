@@ -224,6 +224,11 @@ impl Participant {
             (Want::IfFree, _) => {
                 Ok((!policy.is_free(ask, view)).then_some((Found::Busy, Timestamp::NEVER)))
             }
+            (&Want::Inspect(inspect), _) => {
+                let variable = view.state.variable(ask.key.var);
+                let found = variable.map(|it| it.inspect(ask.key.index, inspect).into());
+                Ok(Some((found.map_or(Found::Missing, Found::Inspection), Timestamp::NEVER)))
+            }
             (Want::Exact | Want::Listing(_), _) => Ok(None),
             (_, Content::Value(_)) => wrong_kind,
             (&Want::Within(bounds), _) => {
@@ -257,6 +262,7 @@ impl Participant {
         Ok(match (&ask.want, &cell.content) {
             (&Want::Listing(from), _) => match view.state.variable(ask.key.var) {
                 Some(Variable::Table(table, _)) => Found::Listing(table.list(from).into()),
+                Some(Variable::Items(items)) => Found::Listing(items.list(from).into()),
                 _ => Found::WrongKind,
             },
             (_, Content::Value(value)) => Found::Value(value.clone()),

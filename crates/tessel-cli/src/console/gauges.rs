@@ -1,0 +1,101 @@
+//! What a scrape reports besides the node's status. It is found out on the visitor's thread, so it
+//! costs the event loop little or nothing.
+
+use std::ops::ControlFlow;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::{cmp::Reverse, fs};
+
+use tessel::Kind;
+use tessel_launch::Probe;
+use tessel_wire::inspect::Outline;
+use tessel_wire::status::NodeStatus;
+use x509_cert::Certificate;
+use x509_cert::der::Decode;
+
+use crate::inspector::{self, Inspector};
+
+/// How many bags and queues a node reports, since each is a series that Prometheus must keep.
+const MAX_QUEUES: usize = 1000;
+
+#[derive(Debug)]
+pub struct Disk {
+    /// What the data folder takes up.
+    pub used_bytes: u64,
+    /// What is left on its file system, and that file system's size.
+    pub free_bytes: u64,
+    pub size_bytes: u64,
+}
+
+impl Disk {
+    pub fn of(folder: &Path) -> Option<Self> {
+        let system = rustix::fs::statvfs(folder).ok()?;
+        Some(Self {
+            used_bytes: space_taken(folder),
+            free_bytes: system.f_bavail * system.f_frsize,
+            size_bytes: system.f_blocks * system.f_frsize,
+        })
+    }
+}
+
+/// Files come and go meanwhile, so one that cannot be examined counts for nothing.
+fn space_taken(folder: &Path) -> u64 {
+    let size = |entry: fs::DirEntry| match entry.metadata() {
+        Ok(inner) if inner.is_dir() => space_taken(&entry.path()),
+        Ok(file) => file.blocks() * 512,
+        Err(_) => 0,
+    };
+    fs::read_dir(folder).into_iter().flatten().flatten().map(size).sum()
+}
+
+/// When the certificates that this process has read expire, in seconds since 1970: the first of its
+/// own chain to do so, and the last of the authorities that it trusts.
+pub fn expiries() -> Vec<(&'static str, u64)> {
+    fn expiry(der: &impl AsRef<[u8]>) -> Option<u64> {
+        let certificate = Certificate::from_der(der.as_ref()).ok()?;
+        Some(certificate.tbs_certificate().validity().not_after.to_unix_duration().as_secs())
+    }
+    let Ok(Some(identity)) = tessel_tls::identity() else { return Vec::new() };
+    let own = identity.chain().iter().filter_map(expiry).min();
+    let authority = identity.authorities().iter().filter_map(expiry).max();
+    [("node", own), ("authority", authority)]
+        .into_iter()
+        .filter_map(|(which, at)| Some((which, at?)))
+        .collect()
+}
+
+#[derive(Debug)]
+pub struct Queue {
+    pub path: String,
+    pub kind: Kind,
+    pub depth: u64,
+}
+
+/// The deepest bags and queues that can be reached from the names that this node's leaders keep.
+/// Each name is kept by one host, so the nodes share the work.
+pub fn queues(probe: Probe, status: &NodeStatus) -> Vec<Queue> {
+    let Some(mut inspector) = Inspector::open(probe) else { return Vec::new() };
+    let led = status.copies.iter().filter(|it| it.leader.is_some()).map(|it| it.host);
+    let mut found = Vec::new();
+    inspector.search(led, |path, id| {
+        if matches!(id.kind(), Kind::Bag | Kind::Queue) {
+            found.push((path.to_string(), id));
+        }
+        ControlFlow::Continue(())
+    });
+    // The search may have used up its time.
+    let Some(mut inspector) = Inspector::open(probe) else { return Vec::new() };
+    let asks: Vec<_> =
+        found.iter().map(|it| (it.1.variable().head(), inspector::OUTLINE)).collect();
+    let mut queues = Vec::new();
+    for ((path, id), inspection) in found.into_iter().zip(inspector.inspect(&asks)) {
+        if let Some(Outline::Bag { len } | Outline::Queue { len, .. }) =
+            inspection.map(|it| it.outline)
+        {
+            queues.push(Queue { path, kind: id.kind(), depth: len });
+        }
+    }
+    queues.sort_by_key(|queue| Reverse(queue.depth));
+    queues.truncate(MAX_QUEUES);
+    queues
+}

@@ -1,0 +1,260 @@
+//! Finds what variables are, and the paths that lead to them from names.
+//!
+//! It only [inspects](tessel_wire::inspect), so it holds nothing and delays no transaction. A path
+//! is therefore a hint, which was true a moment ago.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::ControlFlow;
+use std::time::Instant;
+
+use tessel::{AnyHandle, Dynamic, Id, Kind, binding};
+use tessel_launch::{Line, Probe, Survey};
+use tessel_wire::inspect::{Inspect, Inspection, Outline};
+use tessel_wire::worker::{Request, Response};
+use tessel_wire::{
+    Answer, Ask, Found, HostId, Key, Lock, Priority, Query, Timestamp, Value, VarId, Want,
+};
+
+use crate::json::to_json;
+use crate::path::{Path, Root, Step};
+
+/// Asks for no values.
+pub const OUTLINE: Inspect = Inspect { cells: 0, only_referring: false };
+/// Asks for the value at the key.
+pub const VALUE: Inspect = Inspect { cells: 1, only_referring: false };
+
+/// How many handles a search follows before it gives up.
+const MAX_HANDLES: usize = 100_000;
+/// How many variables one request asks about. A host commits nothing while it answers.
+const BATCH: usize = 128;
+
+/// A connection to one node, which passes each question on to the host that it is for.
+pub struct Inspector {
+    line: Line,
+    /// The hosts not to ask, since they would not answer.
+    unserved: BTreeSet<HostId>,
+    deadline: Instant,
+}
+
+impl Inspector {
+    /// Goes through the node that `probe` names, and asks nothing more once its timeout has passed.
+    pub fn open(probe: Probe) -> Option<Self> {
+        let deadline = Instant::now() + probe.timeout;
+        Some(Self { line: probe.open().ok()?, unserved: BTreeSet::new(), deadline })
+    }
+
+    /// Goes through any node that leads a host.
+    pub fn of(survey: &Survey, timeout: std::time::Duration) -> Option<Self> {
+        let hosts = || survey.map.hosts.keys().copied();
+        let node = hosts().find_map(|host| survey.leader(host))?;
+        let (address, cluster) = (&survey.map.members[&node].address, survey.map.cluster);
+        let unserved = hosts().filter(|&host| survey.leader(host).is_none()).collect();
+        Some(Self { unserved, ..Self::open(Probe { address, cluster, node, timeout })? })
+    }
+
+    /// The answer to each question, in order. There is none for a variable that is gone, or whose
+    /// host does not answer in time.
+    pub fn inspect(&mut self, asks: &[(Key, Inspect)]) -> Vec<Option<Inspection>> {
+        let mut answers = vec![None; asks.len()];
+        let is_served = |at: &usize| !self.unserved.contains(&asks[*at].0.host());
+        let mut order: Vec<_> = (0..asks.len()).filter(is_served).collect();
+        order.sort_by_key(|&at| asks[at].0.host());
+        for batch in order.chunks(BATCH) {
+            let parts = || batch.chunk_by(|&a, &b| asks[a].0.host() == asks[b].0.host());
+            let ask = |&at: &usize| Ask {
+                key: asks[at].0,
+                want: Want::Inspect(asks[at].1),
+                lock: Lock::None,
+            };
+            let query = |part: &[usize]| {
+                let read =
+                    Query::Read { asks: part.iter().map(ask).collect(), at: Timestamp::NEVER };
+                (asks[part[0]].0.host(), read)
+            };
+            for (part, answer) in parts().zip(self.query(parts().map(query).collect())) {
+                let Answer::Read { seen, .. } = answer else { continue };
+                for (&at, seen) in part.iter().zip(seen) {
+                    if let Found::Inspection(inspection) = seen.found {
+                        answers[at] = Some(*inspection);
+                    }
+                }
+            }
+        }
+        answers
+    }
+
+    fn query(&mut self, queries: Vec<(HostId, Query)>) -> Vec<Answer> {
+        if Instant::now() >= self.deadline {
+            return Vec::new();
+        }
+        match self.line.ask(Request::Query { priority: Priority::default(), attempt: 1, queries }) {
+            Ok(Response::Answers(answers)) => answers,
+            Ok(_) => Vec::new(),
+            Err(_) => {
+                // A late answer would be taken for the next question's.
+                self.deadline = Instant::now();
+                Vec::new()
+            }
+        }
+    }
+
+    /// Shows `visit` the handles that can be reached from the names that `hosts` keep, nearest first.
+    ///
+    /// It does not look at the items of bags and queues, which no path leads to. The variables that
+    /// a channel is made of are shown as channels, with that channel's path.
+    pub fn search(
+        &mut self,
+        hosts: impl IntoIterator<Item = HostId>,
+        mut visit: impl FnMut(&Path, Id) -> ControlFlow<()>,
+    ) {
+        let mut pages: VecDeque<_> = hosts.into_iter().map(Page::of_names).collect();
+        let mut seen = BTreeSet::new();
+        while !pages.is_empty() && Instant::now() < self.deadline {
+            let batch: Vec<_> = pages.drain(..pages.len().min(BATCH)).collect();
+            let answers = self.inspect(&batch.iter().map(Page::ask).collect::<Vec<_>>());
+            for (page, answer) in batch.into_iter().zip(answers) {
+                let Some(Inspection { values, next, .. }) = answer else { continue };
+                for (path, id) in page.handles(&values) {
+                    if !seen.insert(id) {
+                        continue;
+                    }
+                    if visit(&path, id).is_break() || seen.len() >= MAX_HANDLES {
+                        return;
+                    }
+                    pages.extend(Page::first(path, id).filter(|_| page.kind != Kind::Chan));
+                }
+                pages.extend(page.continued(next));
+            }
+        }
+    }
+}
+
+/// A part of a variable that a search has yet to look at.
+struct Page {
+    /// There is none for a table of names.
+    path: Option<Path>,
+    kind: Kind,
+    start: Key,
+}
+
+impl Page {
+    fn of_names(host: HostId) -> Self {
+        Self { path: None, kind: Kind::Map, start: VarId::names(host).head() }
+    }
+
+    fn first(path: Path, id: Id) -> Option<Self> {
+        let start = match id.kind() {
+            Kind::Var | Kind::MVar => id.key(),
+            Kind::VarArray | Kind::Map | Kind::Chan => id.variable().head(),
+            _ => return None,
+        };
+        Some(Self { path: Some(path), kind: id.kind(), start })
+    }
+
+    fn is_one_cell(&self) -> bool {
+        matches!(self.kind, Kind::Var | Kind::MVar)
+    }
+
+    fn ask(&self) -> (Key, Inspect) {
+        let cells = if self.is_one_cell() { 1 } else { u16::MAX };
+        (self.start, Inspect { cells, only_referring: true })
+    }
+
+    fn continued(self, next: Option<u64>) -> Option<Self> {
+        let start = self.start.var.at(next.filter(|_| !self.is_one_cell())?);
+        Some(Self { start, ..self })
+    }
+
+    fn handles(&self, values: &[(u64, Value)]) -> Vec<(Path, Id)> {
+        let mut found = Vec::new();
+        for (index, value) in values {
+            let Some(path) = &self.path else {
+                let named = names_in(value).map(|(name, it)| (Path::of(Root::Name(name)), it.id()));
+                found.extend(named);
+                continue;
+            };
+            match self.kind {
+                Kind::Map => entries_in(value).iter().for_each(|(key, value)| {
+                    find_handles(&path.then(entry_step(key, *index)), value, &mut found)
+                }),
+                Kind::VarArray => {
+                    find_in_variable(&path.then(Step::Key((*index).into())), value, &mut found)
+                }
+                Kind::Chan => found
+                    .extend(value.refs().iter().map(|&var| (path.clone(), id(Kind::Chan, var, 0)))),
+                _ => find_in_variable(path, value, &mut found),
+            }
+        }
+        found
+    }
+}
+
+fn find_in_variable(path: &Path, value: &Value, found: &mut Vec<(Path, Id)>) {
+    let Some(value) = binding::decode(value) else { return };
+    match binding::unheld(&value) {
+        Some(handle) => found.push((path.then(Step::Follow), handle.id())),
+        None => find_handles(path, &value, found),
+    }
+}
+
+fn find_handles(path: &Path, value: &Dynamic, found: &mut Vec<(Path, Id)>) {
+    let mut descend = |key, inner: &Dynamic| {
+        if matches!(inner, Dynamic::Array(_) | Dynamic::Map(_) | Dynamic::Ext(..)) {
+            find_handles(&path.then(Step::Key(key)), inner, found)
+        }
+    };
+    match value {
+        Dynamic::Array(items) => (0u64..).zip(items).for_each(|(at, it)| descend(at.into(), it)),
+        Dynamic::Map(fields) => fields.iter().for_each(|(key, it)| descend(to_json(key), it)),
+        _ => found.extend(binding::unheld(value).map(|handle| (path.clone(), handle.id()))),
+    }
+}
+
+/// The step to the entry of a map that has `key`, and is stored at `hash`.
+pub fn entry_step(key: &Dynamic, hash: u64) -> Step {
+    /// Whether JSON can say it exactly, and so give back the same hash.
+    fn is_exact(key: &Dynamic) -> bool {
+        match key {
+            Dynamic::Array(items) => items.iter().all(is_exact),
+            Dynamic::Map(fields) => fields.iter().all(|(name, it)| name.is_str() && is_exact(it)),
+            Dynamic::F32(_) | Dynamic::F64(_) | Dynamic::Ext(..) => false,
+            _ => true,
+        }
+    }
+    if is_exact(key) { Step::Key(to_json(key)) } else { Step::Hash(hash) }
+}
+
+/// The keys and values in one cell of a map. There is one pair, unless hashes collide.
+pub fn entries_in(cell: &Value) -> Vec<(Dynamic, Dynamic)> {
+    let pairs = binding::decode(cell).and_then(|pairs| Vec::try_from(pairs).ok());
+    let pair = |pair: Dynamic| <[_; 2]>::try_from(Vec::try_from(pair).ok()?).ok().map(Into::into);
+    pairs.into_iter().flatten().filter_map(pair).collect()
+}
+
+/// What one cell of a table of names holds.
+pub fn names_in(cell: &Value) -> impl Iterator<Item = (String, AnyHandle)> + use<> {
+    let named = |(name, handle): (Dynamic, Dynamic)| {
+        Some((name.try_into().ok()?, binding::unheld(&handle)?))
+    };
+    entries_in(cell).into_iter().filter_map(named)
+}
+
+/// The id of a whole variable. Its host cannot tell a box, a semaphore or a channel from the
+/// variables and counters that they are made of.
+pub fn id_from_outline(var: VarId, outline: Outline) -> Id {
+    match outline {
+        Outline::Var => id(Kind::Var, var, 0),
+        Outline::Counter => id(Kind::Counter, var, 0),
+        Outline::VarArray { len } => id(Kind::VarArray, var, len),
+        Outline::CounterArray { len } => id(Kind::CounterArray, var, len),
+        Outline::Bag { .. } => id(Kind::Bag, var, 0),
+        Outline::Queue { capacity, .. } => {
+            id(Kind::Queue, var, capacity.unwrap_or(0).unsigned_abs())
+        }
+        Outline::Table => id(Kind::Map, var, 0),
+    }
+}
+
+pub fn id(kind: Kind, var: VarId, extent: u64) -> Id {
+    format!("{kind}:{var}:{extent}").parse().expect("this is how an id is written")
+}

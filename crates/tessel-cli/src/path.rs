@@ -1,0 +1,140 @@
+//! Paths, which say how to reach a variable: `hall[shelves][3]`.
+//!
+//! `tessel status` prints them, and `get`, `set` and `watch` take them. A path is a name or an id,
+//! followed by any number of [steps](Step). A name that could be misread is written as a JSON string.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde_json::Value;
+use tessel::Id;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Path {
+    pub root: Root,
+    pub steps: Vec<Step>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Root {
+    Name(String),
+    Id(Id),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Step {
+    /// `[7]`, `[field]` or `[JSON]`: an array's element, a map's entry, or a part of a value. If a
+    /// handle is stored there, the step leads on to its variable.
+    Key(Value),
+    /// `[]`: the variable that this one refers to, when its whole value is a handle.
+    Follow,
+    /// `[#HEX]`: a map's entry, by the hash of its key. A host knows no more of a missing key.
+    Hash(u64),
+}
+
+impl Path {
+    pub fn of(root: Root) -> Self {
+        Self { root, steps: Vec::new() }
+    }
+
+    pub fn then(&self, step: Step) -> Self {
+        let mut path = self.clone();
+        path.steps.push(step);
+        path
+    }
+}
+
+/// Whether a key that is text can be written without quotes.
+fn is_word(text: &str) -> bool {
+    text.starts_with(char::is_alphabetic)
+        && text.chars().all(|it| it.is_alphanumeric() || "_-./:@".contains(it))
+        && !matches!(text, "true" | "false" | "null")
+}
+
+fn is_plain_name(name: &str) -> bool {
+    let is_plain = |it: char| !it.is_control() && !it.is_whitespace() && !"[\"".contains(it);
+    name.chars().all(is_plain) && name.parse::<Id>().is_err()
+}
+
+impl fmt::Display for Path {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match &self.root {
+            Root::Id(id) => write!(f, "{id}"),
+            Root::Name(name) if is_plain_name(name) => f.write_str(name),
+            Root::Name(name) => write!(f, "{}", Value::from(name.as_str())),
+        }?;
+        self.steps.iter().try_for_each(|step| write!(f, "{step}"))
+    }
+}
+
+impl fmt::Display for Step {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Key(Value::String(word)) if is_word(word) => write!(f, "[{word}]"),
+            Self::Key(key) => write!(f, "[{key}]"),
+            Self::Follow => f.write_str("[]"),
+            Self::Hash(hash) => write!(f, "[#{hash:x}]"),
+        }
+    }
+}
+
+impl FromStr for Path {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        parse(text).ok_or_else(|| format!("{text:?} is not a path, such as stock[7] or users[ann]"))
+    }
+}
+
+fn parse(text: &str) -> Option<Path> {
+    let (root, mut rest) = if text.starts_with('"') {
+        let (name, rest) = split_json(text)?;
+        (Root::Name(name.as_str()?.into()), rest)
+    } else {
+        let (root, rest) = text.split_at(text.find('[').unwrap_or(text.len()));
+        (root.parse().map_or_else(|_| Root::Name(root.into()), Root::Id), rest)
+    };
+    let mut path = Path::of(root);
+    while !rest.is_empty() {
+        let step;
+        (step, rest) = split_step(rest.strip_prefix('[')?)?;
+        path.steps.push(step);
+    }
+    Some(path)
+}
+
+/// Takes a step, and its closing bracket, off the front of `text`.
+fn split_step(text: &str) -> Option<(Step, &str)> {
+    Some(match text.split_once(']')? {
+        ("", rest) => (Step::Follow, rest),
+        (word, rest) if is_word(word) => (Step::Key(word.into()), rest),
+        (hash, rest) if hash.starts_with('#') => {
+            (Step::Hash(u64::from_str_radix(&hash[1..], 16).ok()?), rest)
+        }
+        _ => {
+            let (key, rest) = split_json(text)?;
+            (Step::Key(key), rest.strip_prefix(']')?)
+        }
+    })
+}
+
+fn split_json(text: &str) -> Option<(Value, &str)> {
+    let mut values = serde_json::Deserializer::from_str(text).into_iter();
+    Some((values.next()?.ok()?, &text[values.byte_offset()..]))
+}
+
+#[test]
+fn a_path_is_read_back_as_it_was_printed() {
+    use serde_json::json;
+    let keys = json!([7, -1, "7", "ann", "null", null, "a]b", "#f", "", [1, [2]], { "x": "]" }]);
+    let keys = keys.as_array().unwrap().iter().cloned().map(Step::Key);
+    let steps: Vec<_> = keys.chain([Step::Follow, Step::Hash(0xfe)]).collect();
+    let names = ["dock/7", "a[1]", "\"quoted\"", "two words", "line\nbreak", "var:1.2.3"];
+    let roots = names.map(|name| Root::Name(name.into()));
+    for root in roots.into_iter().chain([Root::Id("map:1.2.3".parse().unwrap())]) {
+        let path = Path { root, steps: steps.clone() };
+        assert_eq!(path.to_string().parse(), Ok(path));
+    }
+    assert_eq!("hall[shelves][3]".parse::<Path>().unwrap().to_string(), "hall[shelves][3]");
+    assert!(["a[1", "a[1]b", "\"a", "a[#g]"].iter().all(|text| text.parse::<Path>().is_err()));
+}
