@@ -9,7 +9,7 @@ from types import CoroutineType, FunctionType, MethodType
 from . import _native
 from ._errors import Misuse, WrongType
 from ._handle import Handle, reference_of
-from ._typing import Any, Literal, NoReturn
+from ._typing import TYPE_CHECKING, Any, Literal, NoReturn
 from ._values import check_unions
 from ._variables import Variables
 
@@ -93,22 +93,23 @@ class Attempt(Variables):
         return self._DONE
 
     write = _forward("write")
-    modify = _forward("modify")
     add = _forward("add")
-    take = _forward("take")
     deduct = _forward("deduct")
-    get = _forward("get")
     put = _forward("put")
     push = _forward("push")
-    pop = _forward("pop")
-    peek = _forward("peek")
-    len = _forward("len")
-    insert = _forward("insert")
-    remove = _forward("remove")
-    items = _forward("items")
     wait = _forward("wait")
     signal = _forward("signal")
     _read = _forward("read")
+    if not TYPE_CHECKING:  # Each subclass declares what these return.
+        modify = _forward("modify")
+        take = _forward("take")
+        get = _forward("get")
+        pop = _forward("pop")
+        peek = _forward("peek")
+        len = _forward("len")
+        insert = _forward("insert")
+        remove = _forward("remove")
+        items = _forward("items")
 
     def _read_many(self, cells: Iterable[Handle]) -> Any:
         cells = list(cells)

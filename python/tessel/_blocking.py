@@ -9,11 +9,14 @@ from . import _native
 from ._attempt import Attempt, Then
 from ._client import COMMITTED, Addresses, Client, Folder, raise_doubt, routes, was_applied
 from ._errors import Misuse
-from ._kinds import TChan, TCounter, TMVar, TVar
+from ._kinds import TBag, TChan, TCounter, TMap, TMVar, TQueue, TVar
 from ._running import running
-from ._typing import Any, TypeVar, overload
+from ._tracing import Trace
+from ._typing import TYPE_CHECKING, Any, TypeVar, overload
 
 T = TypeVar("T")
+K = TypeVar("K")
+D = TypeVar("D")
 
 
 def use_identity(folder: Folder) -> None:
@@ -67,6 +70,32 @@ class Tx(Attempt):
 
     __slots__ = ()
 
+    if TYPE_CHECKING:
+
+        def modify(self, var: TVar[T], /, change: Callable[[T], T]) -> T: ...
+        @overload
+        def take(self, source: TBag[T] | TMVar[T], /) -> T: ...
+        @overload
+        def take(self, counter: TCounter, /, amount: int = 1) -> None: ...
+        def take(self, *args: Any, **options: Any) -> Any: ...
+        @overload
+        def get(self, counter: TCounter, /) -> int: ...
+        @overload
+        def get(self, map: TMap[K, T], /, key: K) -> T | None: ...
+        @overload
+        def get(self, map: TMap[K, T], /, key: K, default: D) -> T | D: ...
+        def get(self, *args: Any, **options: Any) -> Any: ...
+        def pop(self, queue: TQueue[T], /) -> T: ...
+        def peek(self, source: TQueue[T] | TChan[T], /) -> T: ...
+        def len(self, of: TBag[Any] | TQueue[Any] | TMap[Any, Any], /) -> int: ...
+        def insert(self, map: TMap[K, T], /, key: K, value: T) -> T | None: ...
+        @overload
+        def remove(self, map: TMap[K, T], /, key: K) -> T | None: ...
+        @overload
+        def remove(self, map: TMap[K, T], /, key: K, default: D) -> T | D: ...
+        def remove(self, *args: Any, **options: Any) -> Any: ...
+        def items(self, map: TMap[K, T], /) -> list[tuple[K, T]]: ...
+
     @overload
     def read(self, cell: TVar[T] | TMVar[T] | TChan[T]) -> T: ...
     @overload
@@ -75,6 +104,12 @@ class Tx(Attempt):
         """The same as `cell.read(tx)`."""
         return self._read(cell)
 
+    @overload
+    def read_many(self, cells: Iterable[TVar[T]]) -> list[T]: ...
+    @overload
+    def read_many(self, cells: Iterable[TCounter]) -> list[int]: ...
+    @overload
+    def read_many(self, cells: Iterable[TVar[Any] | TCounter]) -> list[Any]: ...
     def read_many(self, cells: Iterable[TVar[Any] | TCounter]) -> list[Any]:
         """Reads variables and counters in one round, whichever hosts they are on."""
         return self._read_many(cells)
@@ -126,6 +161,12 @@ class Tx(Attempt):
 class Tessel(Client):
     """A connection to a cluster, which any number of threads may use at once."""
 
+    @overload
+    def atomically(self, body: Callable[[Tx], T], /, *, timeout: float | None = None) -> T: ...
+    @overload
+    def atomically(
+        self, body: Callable[..., T], /, *args: Any, timeout: float | None = None, **kwargs: Any
+    ) -> T: ...
     def atomically(
         self, body: Callable[..., T], /, *args: Any, timeout: float | None = None, **kwargs: Any
     ) -> T:
@@ -137,21 +178,24 @@ class Tessel(Client):
         timeout this waits for as long as the outcome is unknown.
         """
         call = self._call(timeout)
-        try:
-            attempt = _block(call.advance(None))
-            while attempt is not None:
-                tx = Tx(attempt)
-                result, error = _run(body, tx, args, kwargs)
-                attempt = _block(call.advance(error is None))
-        except BaseException as stop:
-            doubt, committed = call.give_up()
-            raise_doubt(COMMITTED if committed else doubt, stop)
-            raise
-        if error is not None:
+        with Trace(body) as trace:
             try:
-                raise error
-            finally:
-                del error  # Its traceback holds this frame, and so the handles in it.
+                attempt = _block(call.advance(None))
+                while attempt is not None:
+                    tx = Tx(attempt)
+                    trace.start_attempt(tx)
+                    result, error = _run(body, tx, args, kwargs)
+                    trace.end_attempt(error)
+                    attempt = _block(call.advance(error is None))
+            except BaseException as stop:
+                doubt, committed = call.give_up()
+                raise_doubt(COMMITTED if committed else doubt, stop)
+                raise
+            if error is not None:
+                try:
+                    raise error
+                finally:
+                    del error  # Its traceback holds this frame, and so the handles in it.
         for action in tx._actions:
             try:
                 action()

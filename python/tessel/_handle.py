@@ -64,6 +64,11 @@ class Handle:
     def __deepcopy__(self: H, memo: object) -> H:
         return self
 
+    @classmethod
+    def __get_pydantic_core_schema__(cls, source: Any, handler: Any) -> Any:
+        """Lets a field of a pydantic model hold a handle."""
+        return {"type": "is-instance", "cls": cls}
+
     def __await__(self: H) -> Generator[Any, None, H]:
         """`tx.var` and the like never wait, but under `tessel.aio` they may be awaited."""
         yield from ()

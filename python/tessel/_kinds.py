@@ -10,7 +10,8 @@ from . import _native
 from ._errors import Misuse
 from ._handle import Handle
 from ._running import in_body
-from ._typing import TYPE_CHECKING, Any, Generic, TypeVar
+from ._signatures import operation, operation_with_default
+from ._typing import TYPE_CHECKING, Any, Generic, TypeVar, overload
 from ._unknown import class_of, layout_of
 from ._values import check_unions, frozen, revive
 
@@ -19,6 +20,8 @@ if TYPE_CHECKING:
 
 T = TypeVar("T")
 K = TypeVar("K")
+U = TypeVar("U")
+L = TypeVar("L")
 E = TypeVar("E", bound=Handle)
 
 
@@ -40,7 +43,16 @@ class TVar(_Holder, Generic[T]):
 
     __slots__ = ()
 
-    def read(self, tx: Attempt) -> Any:
+    if TYPE_CHECKING:
+
+        @overload
+        def of(self, kind: type[U], /) -> TVar[U]: ...
+        @overload
+        def of(self, *types: Any) -> TVar[Any]: ...
+        def of(self, *types: Any) -> Any: ...
+
+    @operation
+    def read(self, tx: Attempt) -> T:
         """A copy of its value: to change the variable, write it."""
         return self._fetch(tx, "read")
 
@@ -53,7 +65,8 @@ class TVar(_Holder, Generic[T]):
             )
         return tx._do(self, "write", self._checked(value))
 
-    def modify(self, tx: Attempt, change: Callable[[T], T]) -> Any:
+    @operation
+    def modify(self, tx: Attempt, change: Callable[[T], T]) -> T:
         """Writes what `change` makes of its value, and returns that."""
 
         def write(stored: Any) -> T:
@@ -78,11 +91,13 @@ class TCounter(Handle):
         """Raises the count."""
         return tx._do(self, "add", amount)
 
-    def take(self, tx: Attempt, amount: int = 1) -> Any:
+    @operation
+    def take(self, tx: Attempt, amount: int = 1) -> None:
         """Lowers the count, or retries if it is less than `amount`."""
         return tx._ask(self, "take", amount)
 
-    def deduct(self, tx: Attempt, amount: int = 1) -> Any:
+    @operation
+    def deduct(self, tx: Attempt, amount: int = 1) -> None:
         """As `take`, but saves a round trip by leaving it to the commit to see if there is enough.
 
         If there is not, the body runs again and retries here. So that this returns says nothing
@@ -90,7 +105,8 @@ class TCounter(Handle):
         """
         return tx._ask(self, "deduct", amount)
 
-    def get(self, tx: Attempt) -> Any:
+    @operation
+    def get(self, tx: Attempt) -> int:
         """The exact count. This conflicts with every change to it."""
         return tx._ask(self, "get")
 
@@ -102,15 +118,25 @@ class TBag(_Holder, Generic[T]):
 
     __slots__ = ()
 
+    if TYPE_CHECKING:
+
+        @overload
+        def of(self, kind: type[U], /) -> TBag[U]: ...
+        @overload
+        def of(self, *types: Any) -> TBag[Any]: ...
+        def of(self, *types: Any) -> Any: ...
+
     def put(self, tx: Attempt, item: T) -> Any:
         """Adds an item."""
         return tx._do(self, "put", self._checked(item))
 
-    def take(self, tx: Attempt) -> Any:
+    @operation
+    def take(self, tx: Attempt) -> T:
         """Removes the oldest free item, or retries if there is none."""
         return self._fetch(tx, "take")
 
-    def len(self, tx: Attempt) -> Any:
+    @operation
+    def len(self, tx: Attempt) -> int:
         """How many items it holds. This conflicts with every put and take."""
         return tx._ask(self, "len")
 
@@ -119,6 +145,14 @@ class TQueue(_Holder, Generic[T]):
     """Items in a strict order, first in and first out. Two that both pop conflict."""
 
     __slots__ = ()
+
+    if TYPE_CHECKING:
+
+        @overload
+        def of(self, kind: type[U], /) -> TQueue[U]: ...
+        @overload
+        def of(self, *types: Any) -> TQueue[Any]: ...
+        def of(self, *types: Any) -> Any: ...
 
     @property
     def capacity(self) -> int | None:
@@ -129,15 +163,18 @@ class TQueue(_Holder, Generic[T]):
         """Adds an item at the back, or retries if it is full."""
         return (tx._ask if self.capacity else tx._do)(self, "push", self._checked(item))
 
-    def pop(self, tx: Attempt) -> Any:
+    @operation
+    def pop(self, tx: Attempt) -> T:
         """Removes the item at the front, or retries if there is none."""
         return self._fetch(tx, "pop")
 
-    def peek(self, tx: Attempt) -> Any:
+    @operation
+    def peek(self, tx: Attempt) -> T:
         """As `pop`, but leaves the item there."""
         return self._fetch(tx, "peek")
 
-    def len(self, tx: Attempt) -> Any:
+    @operation
+    def len(self, tx: Attempt) -> int:
         """How many items it holds. This conflicts with every push and pop."""
         return tx._ask(self, "len")
 
@@ -170,40 +207,56 @@ class TMap(Handle, Generic[K, T]):
 
     __slots__ = ()
 
-    def get(self, tx: Attempt, key: K, default: Any = None) -> Any:
+    if TYPE_CHECKING:
+
+        @overload
+        def of(self, keys: type[L], values: type[U], /) -> TMap[L, U]: ...
+        @overload
+        def of(self, *types: Any) -> TMap[Any, Any]: ...
+        def of(self, *types: Any) -> Any: ...
+
+    @operation_with_default
+    def get(self, tx: Attempt, key: K, default: Any = None) -> T:
         """The value for `key`, or else `default`."""
         return tx._ask(self, "get", key, then=self._or(default))
 
-    def contains(self, tx: Attempt, key: K) -> Any:
+    @operation
+    def contains(self, tx: Attempt, key: K) -> bool:
         """Whether it has `key`."""
         return tx._ask(self, "get", key, then=bool)
 
-    def wait_for(self, tx: Attempt, key: K) -> Any:
+    @operation
+    def wait_for(self, tx: Attempt, key: K) -> T:
         """The value for `key`, or retries if there is none."""
         return tx._ask(self, "wait_for", key, then=lambda value: revive(value, self._type(1)))
 
-    def insert(self, tx: Attempt, key: K, value: T) -> Any:
+    @operation
+    def insert(self, tx: Attempt, key: K, value: T) -> T | None:
         """Sets the value for `key`, and returns the one that it replaces, or None."""
         check_unions(key, self._type(0))
         check_unions(value, self._type(1))
         return tx._ask(self, "insert", key, value, then=self._or(None))
 
-    def remove(self, tx: Attempt, key: K, default: Any = None) -> Any:
+    @operation_with_default
+    def remove(self, tx: Attempt, key: K, default: Any = None) -> T:
         """Removes `key`, and returns the value that it had, or else `default`."""
         return tx._ask(self, "remove", key, then=self._or(default))
 
-    def len(self, tx: Attempt) -> Any:
+    @operation
+    def len(self, tx: Attempt) -> int:
         """How many entries it has. This conflicts with the adding and removing of any key."""
         return tx._ask(self, "len")
 
-    def items(self, tx: Attempt) -> Any:
+    @operation
+    def items(self, tx: Attempt) -> list[tuple[K, T]]:
         """A list of each key with its value, in no order. This conflicts with every change.
 
         One transaction can read about 200,000 entries. Go through more by `page`.
         """
         return tx._ask(self, "entries", then=self._pairs)
 
-    def page(self, tx: Attempt, cursor: Any = None) -> Any:
+    @operation
+    def page(self, tx: Attempt, cursor: Any = None) -> tuple[list[tuple[K, T]], Any]:
         """Up to about a thousand items, and the cursor of the next page, or None after the last.
 
         Each page may be read in a transaction of its own. A key that is there throughout is then
@@ -224,15 +277,26 @@ class TMVar(_Holder, Generic[T]):
 
     __slots__ = ()
 
-    def put(self, tx: Attempt, value: T) -> Any:
+    if TYPE_CHECKING:
+
+        @overload
+        def of(self, kind: type[U], /) -> TMVar[U]: ...
+        @overload
+        def of(self, *types: Any) -> TMVar[Any]: ...
+        def of(self, *types: Any) -> Any: ...
+
+    @operation
+    def put(self, tx: Attempt, value: T) -> None:
         """Fills it, or retries if it is full."""
         return tx._ask(self, "put", self._checked(value))
 
-    def take(self, tx: Attempt) -> Any:
+    @operation
+    def take(self, tx: Attempt) -> T:
         """Empties it and returns what it held, or retries if it is empty."""
         return self._fetch(tx, "take")
 
-    def read(self, tx: Attempt) -> Any:
+    @operation
+    def read(self, tx: Attempt) -> T:
         """As `take`, but leaves it full."""
         return self._fetch(tx, "read")
 
@@ -240,7 +304,8 @@ class TMVar(_Holder, Generic[T]):
         """Fills it, in place of whatever it holds."""
         return tx._do(self, "write", self._checked(value))
 
-    def is_empty(self, tx: Attempt) -> Any:
+    @operation
+    def is_empty(self, tx: Attempt) -> bool:
         """Whether it holds nothing."""
         return tx._ask(self, "is_empty")
 
@@ -253,27 +318,41 @@ class TChan(_Holder, Generic[T]):
 
     __slots__ = ()
 
-    def write(self, tx: Attempt, item: T) -> Any:
+    if TYPE_CHECKING:
+
+        @overload
+        def of(self, kind: type[U], /) -> TChan[U]: ...
+        @overload
+        def of(self, *types: Any) -> TChan[Any]: ...
+        def of(self, *types: Any) -> Any: ...
+
+    @operation
+    def write(self, tx: Attempt, item: T) -> None:
         """Adds an item for every reader."""
         return tx._ask(self, "write", self._checked(item))
 
-    def read(self, tx: Attempt) -> Any:
+    @operation
+    def read(self, tx: Attempt) -> T:
         """This reader's next item, or retries if it has read them all."""
         return self._fetch(tx, "read")
 
-    def peek(self, tx: Attempt) -> Any:
+    @operation
+    def peek(self, tx: Attempt) -> T:
         """As `read`, but leaves the item to be read again."""
         return self._fetch(tx, "peek")
 
-    def is_empty(self, tx: Attempt) -> Any:
+    @operation
+    def is_empty(self, tx: Attempt) -> bool:
         """Whether this reader has nothing to read."""
         return tx._ask(self, "is_empty")
 
-    def dup(self, tx: Attempt) -> Any:
+    @operation
+    def dup(self, tx: Attempt) -> TChan[T]:
         """A new reader, which gets what is written from now on."""
         return tx._ask(self, "dup", then=lambda reader: reader.of(*self._types))
 
-    def fork(self, tx: Attempt) -> Any:
+    @operation
+    def fork(self, tx: Attempt) -> TChan[T]:
         """As `dup`, but the new reader also gets what this one has yet to read."""
         return tx._ask(self, "fork", then=lambda reader: reader.of(*self._types))
 
@@ -283,7 +362,8 @@ class TSem(Handle):
 
     __slots__ = ()
 
-    def wait(self, tx: Attempt, units: int = 1) -> Any:
+    @operation
+    def wait(self, tx: Attempt, units: int = 1) -> None:
         """Takes `units`, or retries if fewer are free."""
         return tx._ask(self, "wait", units)
 
@@ -291,7 +371,8 @@ class TSem(Handle):
         """Frees `units`."""
         return tx._do(self, "signal", units)
 
-    def available(self, tx: Attempt) -> Any:
+    @operation
+    def available(self, tx: Attempt) -> int:
         """How many units are free. This conflicts with every wait and signal."""
         return tx._ask(self, "available")
 

@@ -13,6 +13,7 @@ import types
 from collections import abc
 
 from . import _native
+from ._codecs import Codec, codec_for
 from ._errors import BadValue, WrongType
 from ._handle import Handle
 from ._typing import Any
@@ -34,6 +35,10 @@ def simplify(value: Any) -> Any:
     kind = class_of(value)
     if isinstance(value, Handle):
         return value._reference
+    if codec := codec_for(kind):
+        return codec.encode(value)
+    if _is_model(kind):
+        return value.model_dump(by_alias=False, round_trip=True)
     if _is_dataclass(kind):
         return layout_of(value) | {name: getattr(value, name) for name in _fields(kind)}
     if _is_enum(kind):
@@ -47,7 +52,8 @@ def simplify(value: Any) -> Any:
         return bytes(value)
     raise BadValue(
         f"type {kind.__qualname__} cannot be stored; use None, bool, int, float, str, bytes, "
-        "list, tuple, set, dict, an enum, a dataclass or a handle"
+        "list, tuple, set, dict, an enum, a dataclass, a pydantic model, a handle, a datetime, "
+        "Decimal or UUID, or see `tessel.register_codec`"
     )
 
 
@@ -55,7 +61,7 @@ def type_of(value: Any) -> Any:
     """The type that reading `value` back would otherwise lose, if any."""
     kind = class_of(value)
     is_lost = _is_dataclass(kind) or _is_enum(kind) or issubclass(kind, (tuple, set, frozenset))
-    return kind if is_lost else None
+    return kind if is_lost or _is_model(kind) or codec_for(kind) else None
 
 
 def revive(value: Any, hint: Any) -> Any:
@@ -69,6 +75,10 @@ def revive(value: Any, hint: Any) -> Any:
         return value
     if issubclass(kind, Handle):
         return _expect(value, kind).of(*parts)
+    if codec := codec_for(kind):
+        return _decode(value, kind, codec)
+    if _is_model(kind):
+        return _revive_model(value, kind)
     if _is_dataclass(kind):
         return _revive_dataclass(value, kind)
     if _is_enum(kind):
@@ -124,12 +134,11 @@ def _misfit(value: Any, hint: Any) -> float:
         fits = any(type(it) is type(value) and it == value for it in map(_native.as_stored, parts))
     elif not isinstance(kind, type) or kind in (object, _loaded("typing", "Any")):
         fits = True
-    elif _is_dataclass(kind):
-        return _dataclass_misfit(value, kind)
-    elif _is_enum(kind):
+    elif _is_record(kind) and not codec_for(kind):
+        return _record_misfit(value, kind)
+    elif _is_enum(kind) or _is_model(kind) or codec_for(kind):
         with contextlib.suppress(WrongType):
-            _revive_enum(value, kind)
-            return 0
+            return _NO_FIT if revive(value, kind) is None else 0
         fits = False
     elif issubclass(kind, dict) and isinstance(value, dict):
         pairs = value.items() if len(parts) == 2 else ()
@@ -142,7 +151,7 @@ def _misfit(value: Any, hint: Any) -> float:
     return 0 if fits else _NO_FIT
 
 
-def _dataclass_misfit(value: Any, kind: Any) -> float:
+def _record_misfit(value: Any, kind: Any) -> float:
     """The names of the fields count for more than their types, which Python does not enforce."""
     stored, hints, fields = _as_dict(value), _hints(kind), _fields(kind)
     if stored is None:
@@ -152,7 +161,7 @@ def _dataclass_misfit(value: Any, kind: Any) -> float:
     # With no tag, unknown fields could as well mean a member that a newer program has added.
     is_other = any(misfits[name] for name in tags) if tags else len(stored) > len(misfits)
     missing = [field for name, field in fields.items() if name not in stored]
-    if is_other or any(it.init and it.default is it.default_factory for it in missing):
+    if is_other or any(map(_is_required, missing)):
         return _NO_FIT
     return len(missing) + sum(min(it, 1) for it in misfits.values()) / (len(misfits) + 1)
 
@@ -198,6 +207,8 @@ def _in_order(item: Any) -> Any:
     """A stand-in for sorting a set's item. Equal items have stand-ins with the same `repr`."""
     if isinstance(item, (set, frozenset)):
         return tuple(sorted(map(_in_order, item), key=repr))
+    if codec_for(type(item)) or _is_model(type(item)):
+        return _native.as_stored(item)
     if _is_dataclass(type(item)):
         item = tuple(simplify(item).values())
     return tuple(map(_in_order, item)) if isinstance(item, tuple) else item
@@ -217,6 +228,33 @@ def _revive_dataclass(value: Any, kind: Any) -> Any:
     if len(found) == len(stored):
         return made
     return with_unknown(made, {name: None if name in fields else it for name, it in stored.items()})
+
+
+def _revive_model(value: Any, kind: Any) -> Any:
+    """Pydantic has the last word, but it knows neither codecs, handles nor how enums are stored."""
+
+    def prepared(stored: Any, name: str) -> Any:
+        try:
+            return revive(stored, _hints(kind).get(name))
+        except WrongType:
+            return stored  # The model may have a serializer and a validator of its own.
+
+    if kind.__pydantic_root_model__:
+        value = prepared(value, "root")
+    elif (stored := _as_dict(value)) is not None:
+        value = {name: prepared(it, name) for name, it in stored.items()}
+    try:
+        return kind.model_validate(value, by_alias=False, by_name=True)
+    except ValueError as error:
+        raise WrongType(f"the value is not a {kind.__qualname__}: {error}") from error
+
+
+def _decode(value: Any, kind: Any, codec: Codec) -> Any:
+    stored = revive(value, codec.stored_as)
+    try:
+        return codec.decode(kind, stored)
+    except Exception as error:
+        raise WrongType(f"{value!r} is not a {kind.__qualname__}: {error}") from error
 
 
 def _revive_enum(value: Any, kind: Any) -> Any:
@@ -257,6 +295,22 @@ def _is_dataclass(kind: type) -> bool:
     return hasattr(kind, "__dataclass_fields__")
 
 
+def _is_model(kind: type) -> bool:
+    """Whether it is a pydantic model."""
+    return hasattr(kind, "__pydantic_root_model__")
+
+
+def _is_record(kind: Any) -> bool:
+    """Whether it is stored as a map from the names of its fields."""
+    return _is_dataclass(kind) or (_is_model(kind) and not kind.__pydantic_root_model__)
+
+
+def _is_required(field: Any) -> bool:
+    if hasattr(field, "is_required"):
+        return field.is_required()
+    return field.init and field.default is field.default_factory
+
+
 def _is_enum(kind: type) -> bool:
     return isinstance(kind, _loaded("enum", "EnumMeta"))
 
@@ -268,13 +322,18 @@ def _loaded(module: str, name: str) -> Any:
 
 @functools.lru_cache(maxsize=1024)
 def _fields(kind: Any) -> dict[str, Any]:
+    if _is_model(kind):
+        return dict(kind.model_fields)
     import dataclasses
 
     return {field.name: field for field in dataclasses.fields(kind)}
 
 
 @functools.lru_cache(maxsize=1024)
-def _hints(kind: type) -> dict[str, Any]:
+def _hints(kind: Any) -> dict[str, Any]:
+    if _is_model(kind):
+        kind.model_rebuild(raise_errors=False)  # It may refer to classes that were defined later.
+        return {name: field.annotation for name, field in kind.model_fields.items()}
     import typing
 
     try:

@@ -7,10 +7,12 @@ from collections.abc import Callable
 
 from ._handle import Handle
 from ._kinds import TArray, TBag, TChan, TCounter, TMap, TMVar, TQueue, TSem, TVar
-from ._typing import Any, TypeVar
-from ._values import check_unions, type_of
+from ._typing import Any, TypeVar, overload
+from ._values import check_unions, revive, type_of
 
 T = TypeVar("T")
+K = TypeVar("K")
+H = TypeVar("H", bound=Handle)
 
 _EMPTY: Any = object()
 
@@ -24,24 +26,56 @@ class Variables(ABC):
 
     __slots__ = ()
 
-    def var(self, value: T, *, of: Any = None, host: int | None = None) -> TVar[T]:
-        """Makes a variable. One made from a dataclass, enum, tuple or set reads as that type."""
+    @overload
+    def var(self, value: Any, *, of: type[T], host: int | None = None) -> TVar[T]: ...
+    @overload
+    def var(self, value: T, *, host: int | None = None) -> TVar[T]: ...
+    @overload
+    def var(self, value: Any, *, of: Any, host: int | None = None) -> TVar[Any]: ...
+    def var(self, value: Any, *, of: Any = None, host: int | None = None) -> TVar[Any]:
+        """Makes a variable. It reads as the class of `value`, such as a dataclass or a datetime."""
         return self._create("var", host, [value], of or type_of(value))
 
     def counter(self, count: int = 0, *, host: int | None = None) -> TCounter:
         """Makes a counter."""
         return self._create("counter", host, [count])
 
+    @overload
+    def bag(self, *, of: type[T], host: int | None = None) -> TBag[T]: ...
+    @overload
+    def bag(self, *, of: Any = None, host: int | None = None) -> TBag[Any]: ...
     def bag(self, *, of: Any = None, host: int | None = None) -> TBag[Any]:
         """Makes an empty bag."""
         return self._create("bag", host, [], of)
 
+    @overload
+    def queue(
+        self, capacity: int | None = None, *, of: type[T], host: int | None = None
+    ) -> TQueue[T]: ...
+    @overload
+    def queue(
+        self, capacity: int | None = None, *, of: Any = None, host: int | None = None
+    ) -> TQueue[Any]: ...
     def queue(
         self, capacity: int | None = None, *, of: Any = None, host: int | None = None
     ) -> TQueue[Any]:
         """Makes an empty queue, which is bounded if it is given a capacity."""
         return self._create("queue" if capacity is None else "bounded_queue", host, [capacity], of)
 
+    @overload
+    def array(
+        self, length: int, fill: Any = None, *, of: type[T], host: int | None = None
+    ) -> TArray[TVar[T]]: ...
+    @overload
+    def array(
+        self, length: int, fill: None = None, *, host: int | None = None
+    ) -> TArray[TVar[Any]]: ...
+    @overload
+    def array(self, length: int, fill: T, *, host: int | None = None) -> TArray[TVar[T]]: ...
+    @overload
+    def array(
+        self, length: int, fill: Any = None, *, of: Any, host: int | None = None
+    ) -> TArray[TVar[Any]]: ...
     def array(
         self, length: int, fill: Any = None, *, of: Any = None, host: int | None = None
     ) -> TArray[TVar[Any]]:
@@ -54,14 +88,32 @@ class Variables(ABC):
         """As `array`, but of counters."""
         return self._create("counters", host, [length, fill])
 
+    @overload
+    def map(self, *, of: tuple[type[K], type[T]], host: int | None = None) -> TMap[K, T]: ...
+    @overload
+    def map(self, *, of: tuple[Any, ...] = (), host: int | None = None) -> TMap[Any, Any]: ...
     def map(self, *, of: tuple[Any, ...] = (), host: int | None = None) -> TMap[Any, Any]:
         """Makes an empty map. `of` is the type of its keys and that of its values."""
         return self._create("map", host, [], *of)
 
+    @overload
+    def mvar(self, value: Any = ..., *, of: type[T], host: int | None = None) -> TMVar[T]: ...
+    @overload
+    def mvar(self, value: T, *, host: int | None = None) -> TMVar[T]: ...
+    @overload
+    def mvar(self, value: Any = ..., *, of: Any = None, host: int | None = None) -> TMVar[Any]: ...
     def mvar(self, value: Any = _EMPTY, *, of: Any = None, host: int | None = None) -> TMVar[Any]:
         """Makes a box, which is empty unless it is given a value."""
         return self._create("mvar", host, [] if value is _EMPTY else [value], of or type_of(value))
 
+    @overload
+    def chan(
+        self, *, broadcast: bool = False, of: type[T], host: int | None = None
+    ) -> TChan[T]: ...
+    @overload
+    def chan(
+        self, *, broadcast: bool = False, of: Any = None, host: int | None = None
+    ) -> TChan[Any]: ...
     def chan(
         self, *, broadcast: bool = False, of: Any = None, host: int | None = None
     ) -> TChan[Any]:
@@ -84,13 +136,25 @@ class Variables(ABC):
         """Frees a name and returns what had it, or raises `NotFound`."""
         return self._name("unregister", name)
 
+    @overload
+    def lookup(self, name: str, kind: type[H], /) -> H: ...
+    @overload
+    def lookup(self, name: str, *of: Any) -> Any: ...
     def lookup(self, name: str, *of: Any) -> Any:
-        """What has this name, reading its values as the type `of`. Raises `NotFound`."""
-        return self._name("lookup", name, then=lambda handle: handle.of(*of))
+        """What has this name. Raises `NotFound`.
 
+        Given the handle's type, as in `lookup(name, TBag[Job])`, it raises `WrongType` for a
+        variable of another kind. Given only the type of the values, it takes any kind.
+        """
+        return self._name("lookup", name, then=lambda handle: _typed(handle, of))
+
+    @overload
+    def wait_for(self, name: str, kind: type[H], /) -> H: ...
+    @overload
+    def wait_for(self, name: str, *of: Any) -> Any: ...
     def wait_for(self, name: str, *of: Any) -> Any:
         """As `lookup`, but parks until something has the name."""
-        return self._name("wait_for", name, then=lambda handle: handle.of(*of))
+        return self._name("wait_for", name, then=lambda handle: _typed(handle, of))
 
     def names(self, prefix: str = "") -> Any:
         """A dict of the names that start with `prefix`. This conflicts with all naming."""
@@ -107,3 +171,9 @@ class Variables(ABC):
         handle: Handle | None = None,
         then: Callable[[Any], Any] | None = None,
     ) -> Any: ...
+
+
+def _typed(handle: Handle, of: tuple[Any, ...]) -> Any:
+    kind = getattr(of[0], "__origin__", of[0]) if len(of) == 1 else None
+    is_of_handle = isinstance(kind, type) and issubclass(kind, Handle)
+    return revive(handle, of[0]) if is_of_handle else handle.of(*of)

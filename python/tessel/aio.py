@@ -22,7 +22,7 @@ import inspect
 import weakref
 from collections.abc import Awaitable, Callable, Coroutine, Generator, Iterable
 from contextvars import Context
-from typing import Any, TypeVar, overload
+from typing import TYPE_CHECKING, Any, TypeVar, overload
 
 import tessel
 
@@ -41,13 +41,17 @@ from ._client import (
 )
 from ._errors import InDoubt
 from ._forgotten import holds, on_dropped_coroutine, other_tasks
-from ._kinds import TChan, TCounter, TMVar, TVar
+from ._kinds import TBag, TChan, TCounter, TMap, TMVar, TQueue, TVar
 from ._running import running
 from ._scope import Scope, Scopes
+from ._tracing import Trace
 
 __all__ = ["Cancelled", "Tessel", "Tx", "connect", "open", "transactional"]
 
 T = TypeVar("T")
+K = TypeVar("K")
+D = TypeVar("D")
+Later = Coroutine[Any, Any, T]
 Branch = Callable[["Tx"], Awaitable[T] | T]
 
 
@@ -100,19 +104,57 @@ class Tx(Attempt):
         if twin:
             self._actions = twin._actions
 
+    if TYPE_CHECKING:
+
+        def modify(self, var: TVar[T], /, change: Callable[[T], T]) -> Later[T]: ...
+        @overload
+        def take(self, source: TBag[T] | TMVar[T], /) -> Later[T]: ...
+        @overload
+        def take(self, counter: TCounter, /, amount: int = 1) -> Later[None]: ...
+        def take(self, *args: Any, **options: Any) -> Any: ...
+        @overload
+        def get(self, counter: TCounter, /) -> Later[int]: ...
+        @overload
+        def get(self, map: TMap[K, T], /, key: K) -> Later[T | None]: ...
+        @overload
+        def get(self, map: TMap[K, T], /, key: K, default: D) -> Later[T | D]: ...
+        def get(self, *args: Any, **options: Any) -> Any: ...
+        def pop(self, queue: TQueue[T], /) -> Later[T]: ...
+        def peek(self, source: TQueue[T] | TChan[T], /) -> Later[T]: ...
+        def len(self, of: TBag[Any] | TQueue[Any] | TMap[Any, Any], /) -> Later[int]: ...
+        def insert(self, map: TMap[K, T], /, key: K, value: T) -> Later[T | None]: ...
+        @overload
+        def remove(self, map: TMap[K, T], /, key: K) -> Later[T | None]: ...
+        @overload
+        def remove(self, map: TMap[K, T], /, key: K, default: D) -> Later[T | D]: ...
+        def remove(self, *args: Any, **options: Any) -> Any: ...
+        def items(self, map: TMap[K, T], /) -> Later[list[tuple[K, T]]]: ...
+
     @overload
-    def read(self, cell: TVar[T] | TMVar[T] | TChan[T]) -> Coroutine[Any, Any, T]: ...
+    def read(self, cell: TVar[T] | TMVar[T] | TChan[T]) -> Later[T]: ...
     @overload
-    def read(self, cell: TCounter) -> Coroutine[Any, Any, int]: ...
+    def read(self, cell: TCounter) -> Later[int]: ...
     def read(self, cell: Any) -> Any:
         """The same as `cell.read(tx)`."""
         return self._read(cell)
 
-    def read_many(self, cells: Iterable[TVar[Any] | TCounter]) -> Coroutine[Any, Any, list[Any]]:
+    @overload
+    def read_many(self, cells: Iterable[TVar[T]]) -> Later[list[T]]: ...
+    @overload
+    def read_many(self, cells: Iterable[TCounter]) -> Later[list[int]]: ...
+    @overload
+    def read_many(self, cells: Iterable[TVar[Any] | TCounter]) -> Later[list[Any]]: ...
+    def read_many(self, cells: Iterable[TVar[Any] | TCounter]) -> Later[list[Any]]:
         """See `tessel.Tx.read_many`."""
         return self._read_many(cells)
 
-    def or_else(self, first: Branch[T], *others: Branch[T]) -> Coroutine[Any, Any, T]:
+    @overload
+    def or_else(
+        self, first: Callable[[Tx], Awaitable[T]], *others: Callable[[Tx], Awaitable[T]]
+    ) -> Later[T]: ...
+    @overload
+    def or_else(self, first: Branch[Any], *others: Branch[Any]) -> Later[Any]: ...
+    def or_else(self, first: Branch[Any], *others: Branch[Any]) -> Later[Any]:
         """See `tessel.Tx.or_else`."""
         return self._finish(self._scopes.start("`or_else`"), self._or_else, first, *others)
 
@@ -121,7 +163,7 @@ class Tx(Attempt):
         body: Branch[T],
         handler: Callable[[Tx, Any], Awaitable[T] | T],
         errors: type[Exception] | tuple[type[Exception], ...] = Exception,
-    ) -> Coroutine[Any, Any, T]:
+    ) -> Later[T]:
         """See `tessel.Tx.catch`."""
         return self._finish(self._scopes.start("`catch`"), self._catch, body, handler, errors)
 
@@ -183,38 +225,53 @@ class Tx(Attempt):
 class Tessel(Client):
     """A connection to a cluster, which any number of tasks may use at once."""
 
+    @overload
+    async def atomically(
+        self, body: Callable[[Tx], Awaitable[T]], /, *, timeout: float | None = None
+    ) -> T: ...
+    @overload
     async def atomically(
         self,
-        body: Callable[..., Awaitable[T] | T],
+        body: Callable[..., Awaitable[T]],
         /,
         *args: Any,
         timeout: float | None = None,
         **kwargs: Any,
-    ) -> T:
+    ) -> T: ...
+    @overload
+    async def atomically(
+        self, body: Callable[..., T], /, *args: Any, timeout: float | None = None, **kwargs: Any
+    ) -> T: ...
+    async def atomically(
+        self, body: Callable[..., Any], /, *args: Any, timeout: float | None = None, **kwargs: Any
+    ) -> Any:
         """See `tessel.Tessel.atomically`. Actions for after the commit may be async too.
 
         If it is cancelled nothing is applied, unless it raises `Cancelled`, which is an `InDoubt`.
         `asyncio.wait_for` hides that, so prefer `timeout=`.
         """
         call = self._call(timeout)
-        try:
-            attempt = await complete(call.advance(None))
-            while attempt is not None:
-                tx = Tx(attempt)
-                result, error = await _run(body, tx, args, kwargs)
-                attempt = await complete(call.advance(error is None))
-        except BaseException as stop:
-            doubt, committed = call.give_up()
-            doubt = COMMITTED if committed else doubt
-            if doubt is not None and isinstance(stop, asyncio.CancelledError):
-                raise Cancelled(doubt) from None
-            raise_doubt(doubt, stop)
-            raise
-        if error is not None:
+        with Trace(body) as trace:
             try:
-                raise error
-            finally:
-                del error  # Its traceback holds this frame, and so the handles in it.
+                attempt = await complete(call.advance(None))
+                while attempt is not None:
+                    tx = Tx(attempt)
+                    trace.start_attempt(tx)
+                    result, error = await _run(body, tx, args, kwargs)
+                    trace.end_attempt(error)
+                    attempt = await complete(call.advance(error is None))
+            except BaseException as stop:
+                doubt, committed = call.give_up()
+                doubt = COMMITTED if committed else doubt
+                if doubt is not None and isinstance(stop, asyncio.CancelledError):
+                    raise Cancelled(doubt) from None
+                raise_doubt(doubt, stop)
+                raise
+            if error is not None:
+                try:
+                    raise error
+                finally:
+                    del error  # Its traceback holds this frame, and so the handles in it.
         for action in tx._actions:
             try:
                 await _settle(action())

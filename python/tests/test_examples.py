@@ -63,6 +63,14 @@ def test_the_guide_runs_and_runs_again(cluster):
         assert "nothing was moved" in run("-c", python_in("docs/guide.md"))
 
 
+def test_the_guides_own_tests_pass_with_no_cluster(tmp_path):
+    blocks = python_in("docs/guide.md")
+    move = re.search(r"^def move.*?\n\n", blocks, re.DOTALL | re.MULTILINE)[0]
+    tests = re.search(r"^import pytest.*?shelf.read\) == 0\n", blocks, re.DOTALL | re.MULTILINE)[0]
+    (tmp_path / "test_shop.py").write_text(f"import tessel\n{move}{tests}")
+    assert "2 passed" in run("-m", "pytest", tmp_path, TESSEL_ADDRESS="")
+
+
 def test_the_readme_claims_a_job_and_moves_its_stock(t, cluster):
     source, target, routine = t.counter(10), t.counter(), t.bag()
     t.register("dock-7/rush", t.bag())

@@ -1,0 +1,172 @@
+"""Dates, decimals, UUIDs, pydantic models and a program's own codecs."""
+
+import enum
+from dataclasses import dataclass
+from datetime import date, datetime, time, timedelta, timezone
+from decimal import Decimal
+from typing import Literal
+from uuid import UUID
+
+import pydantic
+import pytest
+
+import tessel
+
+NOON = datetime(2031, 2, 3, 12, 4, 5, 60, timezone(timedelta(hours=1)))
+ID = UUID("00112233-4455-6677-8899-aabbccddeeff")
+
+
+def stored(t, var):
+    return t.atomically(var.of().read)
+
+
+def read_as(t, value, kind):
+    return t.atomically(t.var(value).of(kind).read)
+
+
+@pytest.mark.parametrize(
+    ("value", "form"),
+    [
+        (NOON, "2031-02-03T12:04:05.000060+01:00"),
+        (datetime(2031, 2, 3), "2031-02-03T00:00:00"),
+        (date(2031, 2, 3), "2031-02-03"),
+        (time(12, 4), "12:04:00"),
+        (timedelta(days=1, microseconds=5), {"secs": 86_400, "nanos": 5000}),
+        (-timedelta(seconds=0.25), {"secs": -1, "nanos": 750_000_000}),
+        (Decimal("19.90"), "19.90"),
+        (ID, bytes.fromhex("00112233445566778899aabbccddeeff")),
+    ],
+)
+def test_a_standard_type_is_stored_as_documented_and_read_back_exactly(t, value, form):
+    var = t.var(value)
+    assert stored(t, var) == form
+    assert repr(t.atomically(var.read)) == repr(value)
+
+
+def test_what_other_languages_write_is_read_and_nonsense_is_not(t):
+    utc = datetime(2031, 2, 3, 12, 4, 5, tzinfo=timezone.utc)
+    assert read_as(t, "2031-02-03T12:04:05Z", datetime) == utc
+    assert read_as(t, "2031-02-03T12:04:05.5Z", datetime).microsecond == 500_000
+    assert read_as(t, "2031-02-03T12:04:05.123456789Z", datetime).microsecond == 123_456
+    assert read_as(t, str(ID), UUID) == ID
+    assert read_as(t, 7, Decimal) == 7
+    for value, kind in [("soon", datetime), (3, date), (0.1, Decimal), ("x", Decimal), (b"", UUID)]:
+        with pytest.raises(tessel.WrongType):
+            read_as(t, value, kind)
+
+
+def test_they_serve_as_fields_keys_and_members_of_unions(t):
+    @dataclass
+    class Invoice:
+        due: dict[date, Decimal]
+        ids: set[UUID]
+        paid: datetime | int | None
+
+    invoice = Invoice({NOON.date(): Decimal("0.10")}, {ID, UUID(int=1)}, NOON)
+    assert t.atomically(t.var(invoice).read) == invoice
+
+    owners = t.map(of=(UUID, datetime))
+    t.atomically(owners.insert, ID, NOON)
+    assert t.atomically(owners.get, UUID(str(ID))) == NOON
+    assert t.atomically(owners.items) == [(ID, NOON)]
+    with pytest.raises(tessel.BadValue):
+        t.var(NOON, of=datetime | str)
+
+
+class Money:
+    def __init__(self, amount, currency):
+        self.amount, self.currency = amount, currency
+
+    def __eq__(self, other):
+        return vars(self) == vars(other)
+
+    def __hash__(self):
+        return 0
+
+
+tessel.register_codec(
+    Money,
+    lambda money: (money.amount, money.currency),
+    lambda pair: Money(*pair),
+    stored_as=tuple[Decimal, str],
+)
+
+
+def test_a_codec_stores_a_class_of_the_programs_own(t):
+    price = Money(Decimal("2.50"), "EUR")
+    var = t.var(price)
+    assert (stored(t, var), t.atomically(var.read)) == (["2.50", "EUR"], price)
+    assert read_as(t, [price, 3], list[Money | int]) == [price, 3]
+    with pytest.raises(tessel.WrongType):
+        read_as(t, "free", Money)
+
+    # A set is stored in the same order wherever its items happen to be in memory.
+    prices = [Money(Decimal(amount), "EUR") for amount in (5, 3, 9, 1, 7, 2)]
+    assert [amount for amount, _ in stored(t, t.var(set(prices)))] == list("123579")
+
+
+def test_a_class_is_refused_until_it_has_a_codec_and_some_cannot_have_one(t):
+    class Colour:
+        pass
+
+    with pytest.raises(tessel.BadValue, match="register_codec"):
+        t.var(Colour())
+    tessel.register_codec(Colour, lambda _: "red", lambda _: Colour())
+    assert isinstance(t.atomically(t.var(Colour()).read), Colour)
+    with pytest.raises(tessel.Misuse):
+        tessel.register_codec(type("Name", (str,), {}), str, str)
+
+
+class Speed(enum.Enum):
+    RUSH = 1
+
+
+class Line(pydantic.BaseModel, strict=True):
+    sku: UUID
+    price: Decimal
+    count: int = pydantic.Field(gt=0, alias="Count")
+
+
+class Pick(pydantic.BaseModel, arbitrary_types_allowed=True):
+    kind: Literal["pick"] = "pick"
+    lines: list[Line]
+    at: datetime
+    speed: Speed
+    total: Money
+    reply: tessel.TMVar[Line]
+    follows: "Pick | None" = None
+
+    @pydantic.field_serializer("at")
+    def as_seconds(self, at):
+        return at.timestamp()
+
+
+class Refund(pydantic.BaseModel, extra="allow"):
+    kind: Literal["refund"] = "refund"
+
+
+def test_a_pydantic_model_is_stored_by_its_fields_and_validated_when_read(t):
+    line = Line(sku=ID, price=Decimal("0.5"), Count=2)
+    assert stored(t, t.var(line)) == {"sku": ID.bytes, "price": "0.5", "count": 2}
+    with pytest.raises(tessel.WrongType, match="greater than 0"):
+        read_as(t, {"sku": ID, "price": "1", "count": 0}, Line)
+
+    fields = {"lines": [line], "at": NOON, "speed": Speed.RUSH, "total": Money(Decimal(1), "EUR")}
+    pick = Pick(**fields, reply=t.mvar(line), follows=Pick(**fields, reply=t.mvar()))
+    jobs = t.bag(of=Pick | Refund)
+    for job in (pick, Refund(reason="late")):
+        t.atomically(jobs.put, job)
+        assert t.atomically(jobs.take) == job
+    assert t.atomically(t.atomically(t.var(pick).read).reply.take) == line
+
+    days = pydantic.RootModel[list[date]]([NOON.date()])
+    assert t.atomically(t.var(days).read) == days
+
+
+def test_lookup_takes_the_type_of_the_handle_or_of_its_values(t):
+    t.replace("dates", t.bag())
+    for kind in (datetime, tessel.TBag[datetime]):
+        t.atomically(t.lookup("dates").put, NOON)
+        assert t.atomically(t.lookup("dates", kind).take) == NOON
+    with pytest.raises(tessel.WrongType):
+        t.lookup("dates", tessel.TQueue[datetime])
