@@ -28,6 +28,7 @@ the wrong guesses. Figures are of the commit and the machine that the entry name
 | [library](library.md) | what a round trip costs |
 | [python](python.md) | the package, and the kinds of variable that came with it |
 | [mistakes](mistakes.md) | forgotten awaits, unions, unknown fields, equal keys and dangling handles |
+| [installing](installing.md) | the wheel and the second program, paths to variables, and the stored forms of dates and bytes |
 | [local-clusters](local-clusters.md) | ports, orphans and readiness |
 
 | checking and measuring | |

@@ -21,9 +21,13 @@ def traced():
 
 
 def pick(tx, cluster, door):
-    if not tx.read(door):
-        cluster.ask("set", door.id, "true")
-        tx.retry()
+    def enter(is_open):
+        if not is_open:
+            cluster.ask("set", door.id, "true")
+            tx.retry()
+        return False
+
+    return door.modify(tx, enter)
 
 
 def call_blocking(address, *args):

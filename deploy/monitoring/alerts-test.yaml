@@ -1,0 +1,245 @@
+# For `promtool test rules`. Each alert has a case in which it must fire, and then one in which none may.
+
+rule_files: [alerts.yaml]
+
+tests:
+  - name: TesselNodeDown fires
+    interval: 1m
+    input_series:
+      - { series: 'up{job="tessel",instance="a"}', values: 0x90 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{ labels: '{alertname="TesselNodeDown"}', value: 1 }]
+  - name: TesselNodeDown is quiet
+    interval: 1m
+    input_series:
+      - { series: 'up{job="tessel",instance="a"}', values: 1x90 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 80m }
+
+  - name: TesselHostNotServed fires
+    interval: 1m
+    input_series:
+      - { series: 'tessel_copy_leads{job="tessel",instance="a",host="2"}', values: 0x90 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{ labels: '{alertname="TesselHostNotServed"}', value: 1 }]
+  - name: TesselHostNotServed is quiet
+    interval: 1m
+    input_series:
+      - { series: 'tessel_copy_leads{job="tessel",instance="a",host="2"}', values: 1x90 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 80m }
+
+  - name: TesselHostShortOfReplicas fires
+    interval: 1m
+    input_series:
+      - { series: 'tessel_copy_takes_part{job="tessel",instance="a",host="2"}', values: 2x90 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{ labels: '{alertname="TesselHostShortOfReplicas"}', value: 1 }]
+  - name: TesselHostShortOfReplicas is quiet
+    interval: 1m
+    input_series:
+      - { series: 'tessel_copy_takes_part{job="tessel",instance="a",host="2"}', values: 3x90 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 80m }
+
+  - name: TesselReplicasDiverged fires
+    interval: 1m
+    input_series:
+      - { series: 'tessel_copy_divergent{job="tessel",instance="a",host="2"}', values: 1x90 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{ labels: '{alertname="TesselReplicasDiverged"}', value: 1 }]
+  - name: TesselReplicasDiverged is quiet
+    interval: 1m
+    input_series:
+      - { series: 'tessel_copy_divergent{job="tessel",instance="a",host="2"}', values: 0x90 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 80m }
+
+  - name: TesselLogStalled fires
+    interval: 1m
+    input_series:
+      - { series: 'tessel_copy_stalled{job="tessel",instance="a",host="2"}', values: 1x90 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{ labels: '{alertname="TesselLogStalled"}', value: 1 }]
+  - name: TesselLogStalled is quiet
+    interval: 1m
+    input_series:
+      - { series: 'tessel_copy_stalled{job="tessel",instance="a",host="2"}', values: 0x90 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 80m }
+
+  - name: TesselTransactionStuck fires
+    interval: 1m
+    input_series:
+      - { series: 'tessel_oldest_transaction_seconds{job="tessel",instance="a"}', values: 9x90 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{ labels: '{alertname="TesselTransactionStuck"}', value: 1 }]
+  - name: TesselTransactionStuck is quiet
+    interval: 1m
+    input_series:
+      - { series: 'tessel_oldest_transaction_seconds{job="tessel",instance="a"}', values: 1x90 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 80m }
+
+  - name: TesselCallsQueued fires
+    interval: 1m
+    input_series:
+      - { series: 'tessel_calls_queued{job="tessel",instance="a"}', values: 50x90 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{ labels: '{alertname="TesselCallsQueued"}', value: 1 }]
+  - name: TesselCallsQueued is quiet
+    interval: 1m
+    input_series:
+      - { series: 'tessel_calls_queued{job="tessel",instance="a"}', values: 0x90 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 80m }
+
+  - name: TesselCommitsSlow fires
+    interval: 1m
+    input_series:
+      - { series: 'tessel_commit_seconds_bucket{job="tessel",instance="a",le="0.1"}', values: 0+50x90 }
+      - { series: 'tessel_commit_seconds_bucket{job="tessel",instance="a",le="1"}', values: 0+100x90 }
+      - { series: 'tessel_commit_seconds_bucket{job="tessel",instance="a",le="+Inf"}', values: 0+100x90 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{ labels: '{alertname="TesselCommitsSlow"}', value: 1 }]
+  - name: TesselCommitsSlow is quiet
+    interval: 1m
+    input_series:
+      - { series: 'tessel_commit_seconds_bucket{job="tessel",instance="a",le="0.1"}', values: 0+100x90 }
+      - { series: 'tessel_commit_seconds_bucket{job="tessel",instance="a",le="1"}', values: 0+100x90 }
+      - { series: 'tessel_commit_seconds_bucket{job="tessel",instance="a",le="+Inf"}', values: 0+100x90 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 80m }
+
+  - name: TesselFlushesSlow fires
+    interval: 1m
+    input_series:
+      - { series: 'tessel_flush_seconds_bucket{job="tessel",instance="a",le="0.01"}', values: 0+50x90 }
+      - { series: 'tessel_flush_seconds_bucket{job="tessel",instance="a",le="1"}', values: 0+100x90 }
+      - { series: 'tessel_flush_seconds_bucket{job="tessel",instance="a",le="+Inf"}', values: 0+100x90 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{ labels: '{alertname="TesselFlushesSlow"}', value: 1 }]
+  - name: TesselFlushesSlow is quiet
+    interval: 1m
+    input_series:
+      - { series: 'tessel_flush_seconds_bucket{job="tessel",instance="a",le="0.01"}', values: 0+100x90 }
+      - { series: 'tessel_flush_seconds_bucket{job="tessel",instance="a",le="1"}', values: 0+100x90 }
+      - { series: 'tessel_flush_seconds_bucket{job="tessel",instance="a",le="+Inf"}', values: 0+100x90 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 80m }
+
+  - name: TesselManyConflicts fires
+    interval: 1m
+    input_series:
+      - { series: 'tessel_conflicts_total{job="tessel",instance="a"}', values: 0+9000x90 }
+      - { series: 'tessel_commits_total{job="tessel",instance="a"}', values: 0+6000x90 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{ labels: '{alertname="TesselManyConflicts"}', value: 1 }]
+  - name: TesselManyConflicts is quiet
+    interval: 1m
+    input_series:
+      - { series: 'tessel_conflicts_total{job="tessel",instance="a"}', values: 0+600x90 }
+      - { series: 'tessel_commits_total{job="tessel",instance="a"}', values: 0+6000x90 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 80m }
+
+  - name: TesselQueueNotDraining fires
+    interval: 1m
+    input_series:
+      - { series: 'tessel_queue_depth{job="tessel",instance="a",queue="jobs"}', values: 2000+10x90 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{ labels: '{alertname="TesselQueueNotDraining"}', value: 1 }]
+  - name: TesselQueueNotDraining is quiet
+    interval: 1m
+    input_series:
+      - { series: 'tessel_queue_depth{job="tessel",instance="a",queue="jobs"}', values: 9000-10x90 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 80m }
+
+  - name: TesselNotReclaiming fires
+    interval: 1m
+    input_series:
+      - { series: 'tessel_traces_finished_total{job="tessel",instance="a"}', values: 7x90 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{ labels: '{alertname="TesselNotReclaiming"}', value: 1 }]
+  - name: TesselNotReclaiming is quiet
+    interval: 1m
+    input_series:
+      - { series: 'tessel_traces_finished_total{job="tessel",instance="a"}', values: 0+3x90 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 80m }
+
+  - name: TesselDiskFilling fires
+    interval: 1m
+    input_series:
+      - { series: 'tessel_disk_free_bytes{job="tessel",instance="a"}', values: 5x90 }
+      - { series: 'tessel_disk_used_bytes{job="tessel",instance="a"}', values: 1x90 }
+      - { series: 'tessel_disk_size_bytes{job="tessel",instance="a"}', values: 100x90 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{ labels: '{alertname="TesselDiskFilling"}', value: 1 }]
+  - name: TesselDiskFilling is quiet
+    interval: 1m
+    input_series:
+      - { series: 'tessel_disk_free_bytes{job="tessel",instance="a"}', values: 50x90 }
+      - { series: 'tessel_disk_used_bytes{job="tessel",instance="a"}', values: 1x90 }
+      - { series: 'tessel_disk_size_bytes{job="tessel",instance="a"}', values: 100x90 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 80m }
+
+  - name: TesselCertificateExpiring fires
+    interval: 1m
+    input_series:
+      - { series: 'tessel_certificate_expiry_timestamp_seconds{job="tessel",instance="a",certificate="node"}', values: 86400x90 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{ labels: '{alertname="TesselCertificateExpiring"}', value: 1 }]
+  - name: TesselCertificateExpiring is quiet
+    interval: 1m
+    input_series:
+      - { series: 'tessel_certificate_expiry_timestamp_seconds{job="tessel",instance="a",certificate="node"}', values: 9000000x90 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 80m }
+
+  - name: TesselVersionsDiffer fires
+    interval: 1m
+    input_series:
+      - { series: 'tessel_build_info{job="tessel",instance="a",version="1",commit="c"}', values: 1x90 }
+      - { series: 'tessel_build_info{job="tessel",instance="b",version="2",commit="d"}', values: 1x90 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{ labels: '{alertname="TesselVersionsDiffer"}', value: 1 }]
+  - name: TesselVersionsDiffer is quiet
+    interval: 1m
+    input_series:
+      - { series: 'tessel_build_info{job="tessel",instance="a",version="1",commit="c"}', values: 1x90 }
+      - { series: 'tessel_build_info{job="tessel",instance="b",version="2",commit="d"}', values: _x90 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 80m }
