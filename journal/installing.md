@@ -27,6 +27,9 @@ A host knows neither a variable's name nor what refers to it. Three ways were co
 An inspection takes no lock and waits for no intent. A host already notes whether a collection has ever held a reference, so a map of
 a million numbers costs one step. The same walk gives the metrics their queues, where each node starts only from the names that it keeps.
 
+At first an inspection woke a dormant variable, as any read does. A test of reclaiming caught that: `tessel status` brought back into memory
+whatever a paused worker was parked on. An inspection now leaves it on disk, and its kind is shown as unknown.
+
 Paths use only brackets. With dots, `orders.pending` could be a name or a field, and such names are common.
 
 To list a queue by popping it in a branch that is then abandoned would have needed no change to the protocol. But it waits for whoever holds

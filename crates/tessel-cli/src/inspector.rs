@@ -52,8 +52,8 @@ impl Inspector {
         Some(Self { unserved, ..Self::open(Probe { address, cluster, node, timeout })? })
     }
 
-    /// The answer to each question, in order. There is none for a variable that is gone, or whose
-    /// host does not answer in time.
+    /// The answer to each question, in order. There is none for a variable that is gone or dormant,
+    /// or whose host does not answer in time.
     pub fn inspect(&mut self, asks: &[(Key, Inspect)]) -> Vec<Option<Inspection>> {
         let mut answers = vec![None; asks.len()];
         let is_served = |at: &usize| !self.unserved.contains(&asks[*at].0.host());
@@ -81,6 +81,16 @@ impl Inspector {
             }
         }
         answers
+    }
+
+    /// The outline of one variable. If that is dormant, an ordinary read first brings it back.
+    pub fn outline_waking(&mut self, var: VarId) -> Option<Outline> {
+        let outline = |it: &mut Self| Some(it.inspect(&[(var.head(), OUTLINE)]).pop()??.outline);
+        outline(self).or_else(|| {
+            let asks = vec![Ask { key: var.head(), want: Want::Exact, lock: Lock::None }];
+            self.query(vec![(var.host, Query::Read { asks, at: Timestamp::NEVER })]);
+            outline(self)
+        })
     }
 
     fn query(&mut self, queries: Vec<(HostId, Query)>) -> Vec<Answer> {

@@ -10,7 +10,7 @@ use tessel::{
 };
 
 use crate::client::Client;
-use crate::inspector::{self, Inspector, id_from_outline};
+use crate::inspector::{Inspector, id_from_outline};
 use crate::json::from_json;
 use crate::output::{note, say, table};
 use crate::path::{Path, Root, Step};
@@ -42,8 +42,7 @@ impl Target {
         let Root::Name(text) = self.path().ok()?.root else { return None };
         let var = format!("var:{text}").parse::<Id>().ok()?.variable();
         let mut inspector = Inspector::of(&client.survey().ok()?, client.probe_timeout())?;
-        let inspection = inspector.inspect(&[(var.head(), inspector::OUTLINE)]).pop()??;
-        self.completed = Some(id_from_outline(var, inspection.outline));
+        self.completed = Some(id_from_outline(var, inspector.outline_waking(var)?));
         Some(())
     }
 

@@ -2,7 +2,7 @@
 //!
 //! The host answers at once, from whatever it holds. An inspection takes no lock and waits for no
 //! intent, so it delays no transaction. It is not part of a transaction either: what it shows may be
-//! out of date, or not yet durable.
+//! out of date, or not yet durable. A dormant variable is left on disk, and reported as missing.
 
 use serde::{Deserialize, Serialize};
 

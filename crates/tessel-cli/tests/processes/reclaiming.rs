@@ -144,6 +144,19 @@ fn a_holder_that_dies_while_its_node_is_down_is_proven_gone() {
 }
 
 #[test]
+fn status_leaves_a_dormant_variable_on_disk_and_get_takes_what_it_prints() {
+    let (rig, tessel) = start(1);
+    let (holder, id) = sole_holder(&rig, &tessel, 0, "held");
+    let parked = || rig.tessel(&["status", "--json"]).json()["parked"][0].clone();
+    eventually("it parks", || (parked()["kind"] == "var").then_some(()));
+    freeze(holder.pid());
+    becomes(&rig, id, Dormant);
+    let row = parked();
+    assert_eq!((&row["kind"], &why(&rig, id)["state"]), (&json!("unknown"), &json!("dormant")));
+    assert_eq!(rig.tessel(&["get", row["variable"].as_str().unwrap()]).json(), "held");
+}
+
+#[test]
 fn an_operator_can_give_up_a_silent_machine() {
     let (rig, tessel) = start(1);
     let (holder, id) = sole_holder(&rig, &tessel, 0, "held");

@@ -1,7 +1,7 @@
 //! A participant's part in garbage collection: what it logs for a trace, and what a sweep may delete.
 //!
 //! - Every variable that a request names is in memory before the request is attempted. Until then
-//!   the request is answered `Busy`.
+//!   the request is answered `Busy`. An inspection is the exception: no transaction relies on it.
 //! - Whatever an undecided transaction touches is live, and stays so.
 //! - Once the host has joined a trace, it stores no reference that the trace may not have counted.
 
@@ -9,7 +9,7 @@ use rustc_hash::FxHashSet;
 use tessel_wire::host::Proposal;
 use tessel_wire::log::Mutation;
 use tessel_wire::reclaim::{Holder, TraceId};
-use tessel_wire::{Answer, Query, Timestamp, VarId};
+use tessel_wire::{Answer, Query, Timestamp, VarId, Want};
 
 use super::Participant;
 use crate::host::Step;
@@ -84,7 +84,11 @@ pub fn wake_dormant_for(work: &Work, step: &mut Step) -> bool {
             wake_dormant(proposal.part.touched().chain(created), step)
         }
         Work::Query(_, query) => match &**query {
-            Query::Read { asks, .. } => wake_dormant(asks.iter().map(|ask| ask.key.var), step),
+            Query::Read { asks, .. } => {
+                // An operator's open page must not keep a variable in memory.
+                let uses = asks.iter().filter(|ask| !matches!(ask.want, Want::Inspect(_)));
+                wake_dormant(uses.map(|ask| ask.key.var), step)
+            }
             Query::Extend { conditions, .. } | Query::Confirm { conditions, .. } => {
                 wake_dormant(conditions.iter().map(|condition| condition.key().var), step)
             }
