@@ -8,6 +8,7 @@ use std::ops::ControlFlow;
 use std::time::Instant;
 
 use tessel::{AnyHandle, Dynamic, Id, Kind, binding};
+use tessel_core::worker::WorkQueue;
 use tessel_launch::{Line, Probe, Survey};
 use tessel_wire::inspect::{Inspect, Inspection, Outline};
 use tessel_wire::worker::{Request, Response};
@@ -16,7 +17,7 @@ use tessel_wire::{
 };
 
 use crate::json::to_json;
-use crate::path::{Path, Root, Step};
+use crate::path::{DEAD_LETTERS, Path, Root, Step};
 
 /// Asks for no values.
 pub const OUTLINE: Inspect = Inspect { cells: 0, only_referring: false };
@@ -108,14 +109,12 @@ impl Inspector {
         }
     }
 
-    /// Shows `visit` the handles that can be reached from the names that `hosts` keep, nearest first.
-    ///
-    /// It does not look at the items of bags and queues, which no path leads to. The variables that
-    /// a channel is made of are shown as channels, with that channel's path.
+    /// Shows `visit` the variables that can be reached from the names that `hosts` keep, nearest
+    /// first. It does not look at the items of bags, queues and timers, which no path leads to.
     pub fn search(
         &mut self,
         hosts: impl IntoIterator<Item = HostId>,
-        mut visit: impl FnMut(&Path, Id) -> ControlFlow<()>,
+        mut visit: impl FnMut(&Reached) -> ControlFlow<()>,
     ) {
         let mut pages: VecDeque<_> = hosts.into_iter().map(Page::of_names).collect();
         let mut seen = BTreeSet::new();
@@ -124,14 +123,15 @@ impl Inspector {
             let answers = self.inspect(&batch.iter().map(Page::ask).collect::<Vec<_>>());
             for (page, answer) in batch.into_iter().zip(answers) {
                 let Some(Inspection { values, next, .. }) = answer else { continue };
-                for (path, id) in page.handles(&values) {
-                    if !seen.insert(id) {
+                for reached in values.iter().flat_map(|(index, value)| page.leads_to(*index, value))
+                {
+                    if !seen.insert(reached.id) {
                         continue;
                     }
-                    if visit(&path, id).is_break() || seen.len() >= MAX_HANDLES {
+                    if visit(&reached).is_break() || seen.len() >= MAX_HANDLES {
                         return;
                     }
-                    pages.extend(Page::first(path, id).filter(|_| page.kind != Kind::Chan));
+                    pages.extend(Page::first(reached));
                 }
                 pages.extend(page.continued(next));
             }
@@ -139,75 +139,125 @@ impl Inspector {
     }
 }
 
-/// A part of a variable that a search has yet to look at.
+/// A variable that a path leads to, or one of those that it is made of.
+#[derive(Clone)]
+pub struct Reached {
+    pub path: Path,
+    /// The kind of what the path leads to.
+    pub kind: Kind,
+    pub id: Id,
+    /// For a part of a spread array, its place and the number of parts.
+    spread: (u64, u64),
+}
+
+impl Reached {
+    pub fn whole(path: Path, id: Id) -> Self {
+        Self { path, kind: id.kind(), id, spread: (0, 1) }
+    }
+
+    fn part(&self, id: Id) -> Self {
+        Self { id, ..self.clone() }
+    }
+
+    /// The path to this array's element at `index`.
+    pub fn element(&self, index: u64) -> Path {
+        let (place, parts) = self.spread;
+        self.path.then(Step::Key(index.saturating_mul(parts).saturating_add(place).into()))
+    }
+}
+
+/// Some cells of a variable that a search has yet to look at.
 struct Page {
     /// There is none for a table of names.
-    path: Option<Path>,
-    kind: Kind,
+    of: Option<Reached>,
     start: Key,
+    is_one_cell: bool,
 }
 
 impl Page {
     fn of_names(host: HostId) -> Self {
-        Self { path: None, kind: Kind::Map, start: VarId::names(host).head() }
+        Self { of: None, start: VarId::names(host).head(), is_one_cell: false }
     }
 
-    fn first(path: Path, id: Id) -> Option<Self> {
-        let start = match id.kind() {
-            Kind::Var | Kind::MVar => id.key(),
-            Kind::VarArray | Kind::Map | Kind::Chan => id.variable().head(),
+    fn first(of: Reached) -> Option<Self> {
+        let head = of.id.variable().head();
+        let (start, is_one_cell) = match of.id.kind() {
+            // A channel's links could go on for as long as its items do.
+            Kind::Var if of.kind == Kind::Chan => return None,
+            Kind::Var | Kind::MVar => (of.id.key(), true),
+            Kind::WorkQueue | Kind::SpreadMap | Kind::SpreadVarArray | Kind::SpreadCounterArray => {
+                (head, true)
+            }
+            Kind::VarArray | Kind::Map | Kind::Chan => (head, false),
             _ => return None,
         };
-        Some(Self { path: Some(path), kind: id.kind(), start })
-    }
-
-    fn is_one_cell(&self) -> bool {
-        matches!(self.kind, Kind::Var | Kind::MVar)
+        Some(Self { of: Some(of), start, is_one_cell })
     }
 
     fn ask(&self) -> (Key, Inspect) {
-        let cells = if self.is_one_cell() { 1 } else { u16::MAX };
+        let cells = if self.is_one_cell { 1 } else { u16::MAX };
         (self.start, Inspect { cells, only_referring: true })
     }
 
     fn continued(self, next: Option<u64>) -> Option<Self> {
-        let start = self.start.var.at(next.filter(|_| !self.is_one_cell())?);
+        let start = self.start.var.at(next.filter(|_| !self.is_one_cell)?);
         Some(Self { start, ..self })
     }
 
-    fn handles(&self, values: &[(u64, Value)]) -> Vec<(Path, Id)> {
+    /// What the value at `index` refers to.
+    fn leads_to(&self, index: u64, value: &Value) -> Vec<Reached> {
+        let Some(of) = &self.of else {
+            let named =
+                |(name, it): (_, AnyHandle)| Reached::whole(Path::of(Root::Name(name)), it.id());
+            return names_in(value).map(named).collect();
+        };
         let mut found = Vec::new();
-        for (index, value) in values {
-            let Some(path) = &self.path else {
-                let named = names_in(value).map(|(name, it)| (Path::of(Root::Name(name)), it.id()));
-                found.extend(named);
-                continue;
-            };
-            match self.kind {
-                Kind::Map => entries_in(value).iter().for_each(|(key, value)| {
-                    find_handles(&path.then(entry_step(key, *index)), value, &mut found)
-                }),
-                Kind::VarArray => {
-                    find_in_variable(&path.then(Step::Key((*index).into())), value, &mut found)
-                }
-                Kind::Chan => found
-                    .extend(value.refs().iter().map(|&var| (path.clone(), id(Kind::Chan, var, 0)))),
-                _ => find_in_variable(path, value, &mut found),
+        match of.id.kind() {
+            Kind::Map => entries_in(value).iter().for_each(|(key, value)| {
+                find_handles(&of.path.then(entry_step(key, index)), value, &mut found)
+            }),
+            Kind::VarArray => find_in_variable(&of.element(index), value, &mut found),
+            Kind::Chan => {
+                found.extend(value.refs().iter().map(|&var| of.part(id(Kind::Var, var, 0))))
             }
+            Kind::WorkQueue => {
+                let (ready, dead) = parts_of_work_queue(of.id);
+                let path = of.path.then(Step::Key(DEAD_LETTERS.into()));
+                found.extend([of.part(ready), Reached::whole(path, dead)]);
+            }
+            Kind::SpreadMap | Kind::SpreadVarArray | Kind::SpreadCounterArray => {
+                let parts = parts_in(value);
+                let part =
+                    |(place, &id)| Reached { spread: (place, parts.len() as u64), ..of.part(id) };
+                found.extend((0..).zip(&parts).map(part));
+            }
+            _ => find_in_variable(&of.path, value, &mut found),
         }
         found
     }
 }
 
-fn find_in_variable(path: &Path, value: &Value, found: &mut Vec<(Path, Id)>) {
+/// A work queue's bag of ready jobs, and its queue of dead letters.
+pub fn parts_of_work_queue(whole: Id) -> (Id, Id) {
+    let queue = WorkQueue { root: whole.variable(), max_tries: 1 };
+    (id(Kind::Bag, queue.ready(), 0), id(Kind::Queue, queue.dead_letters(), 0))
+}
+
+/// The parts that the directory of a spread map or array lists.
+pub fn parts_in(directory: &Value) -> Vec<Id> {
+    let parts = binding::decode(directory).and_then(|parts| Vec::<Dynamic>::try_from(parts).ok());
+    parts.iter().flatten().filter_map(binding::unheld).map(|part| part.id()).collect()
+}
+
+fn find_in_variable(path: &Path, value: &Value, found: &mut Vec<Reached>) {
     let Some(value) = binding::decode(value) else { return };
     match binding::unheld(&value) {
-        Some(handle) => found.push((path.then(Step::Follow), handle.id())),
+        Some(handle) => found.push(Reached::whole(path.then(Step::Follow), handle.id())),
         None => find_handles(path, &value, found),
     }
 }
 
-fn find_handles(path: &Path, value: &Dynamic, found: &mut Vec<(Path, Id)>) {
+fn find_handles(path: &Path, value: &Dynamic, found: &mut Vec<Reached>) {
     let mut descend = |key, inner: &Dynamic| {
         if matches!(inner, Dynamic::Array(_) | Dynamic::Map(_) | Dynamic::Ext(..)) {
             find_handles(&path.then(Step::Key(key)), inner, found)
@@ -216,7 +266,8 @@ fn find_handles(path: &Path, value: &Dynamic, found: &mut Vec<(Path, Id)>) {
     match value {
         Dynamic::Array(items) => (0u64..).zip(items).for_each(|(at, it)| descend(at.into(), it)),
         Dynamic::Map(fields) => fields.iter().for_each(|(key, it)| descend(to_json(key), it)),
-        _ => found.extend(binding::unheld(value).map(|handle| (path.clone(), handle.id()))),
+        _ => found
+            .extend(binding::unheld(value).map(|handle| Reached::whole(path.clone(), handle.id()))),
     }
 }
 
@@ -257,7 +308,9 @@ pub fn id_from_outline(var: VarId, outline: Outline) -> Id {
         Outline::Counter => id(Kind::Counter, var, 0),
         Outline::VarArray { len } => id(Kind::VarArray, var, len),
         Outline::CounterArray { len } => id(Kind::CounterArray, var, len),
-        Outline::Bag { .. } => id(Kind::Bag, var, 0),
+        Outline::Bag { capacity: None, .. } => id(Kind::Bag, var, 0),
+        Outline::Bag { capacity: Some(most), .. } => id(Kind::BoundedBag, var, most.unsigned_abs()),
+        Outline::Timer => id(Kind::Timer, var, 0),
         Outline::Queue { capacity, .. } => {
             id(Kind::Queue, var, capacity.unwrap_or(0).unsigned_abs())
         }

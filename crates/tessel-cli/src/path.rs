@@ -9,6 +9,9 @@ use std::str::FromStr;
 use serde_json::Value;
 use tessel::Id;
 
+/// The key that leads from a work queue to its dead letters.
+pub const DEAD_LETTERS: &str = "dead_letters";
+
 #[derive(Clone, Debug, PartialEq)]
 pub struct Path {
     pub root: Root,

@@ -1,15 +1,19 @@
 //! Following a [path](crate::path) inside a transaction, and reading what it leads to as JSON.
 
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use futures_util::future::try_join_all;
 use serde_json::{Value, json};
 use tessel::{
-    Abort, AnyHandle, Attempt, Cursor, Dynamic, Id, Kind, TArray, TBag, TCounter, TMap, TQueue,
-    TSem, TVar, Tessel, Tx, binding,
+    Abort, AnyHandle, Attempt, Cursor, Dynamic, Id, Kind, Lease, TArray, TBag, TBoundedBag,
+    TCounter, TMap, TQueue, TSem, TSpreadArray, TSpreadMap, TTimer, TVar, TWorkQueue, Tessel, Tx,
+    binding,
 };
 use tessel_wire::{ClusterMap, Shape, frame};
 
-use crate::inspector::entries_in;
+use crate::inspector::{entries_in, parts_in, parts_of_work_queue};
 use crate::json::{from_json, to_json};
-use crate::path::Step;
+use crate::path::{DEAD_LETTERS, Step};
 
 /// How many of an array's elements stand for the whole, unless more are asked for.
 const SHOWN_ELEMENTS: usize = 10;
@@ -17,6 +21,7 @@ const SHOWN_ELEMENTS: usize = 10;
 const SHOWN_ITEMS: usize = 100;
 
 type AnyMap = TMap<Dynamic, Dynamic>;
+type AnySpreadMap = TSpreadMap<Dynamic, Dynamic>;
 
 /// Where a path has led.
 pub enum Place {
@@ -38,16 +43,21 @@ impl Place {
         let value = match self {
             Self::Part(_, value) => part(value, step),
             Self::Variable(handle) => match (handle.kind(), step) {
-                (Kind::VarArray | Kind::CounterArray, Step::Key(Value::Number(index))) => {
-                    return element(&handle, index.as_u64().ok_or_else(absent)?)
-                        .map(Self::Variable);
+                (kind, Step::Key(Value::Number(index))) if is_array(kind) => {
+                    let index = index.as_u64().ok_or_else(absent)?;
+                    return element(tx, &handle, index).await.map(Self::Variable);
+                }
+                (Kind::WorkQueue, Step::Key(key)) if key == DEAD_LETTERS => {
+                    return Ok(Self::Variable(tessel.handle(parts_of_work_queue(id).1)?));
                 }
                 (Kind::Map, Step::Key(key)) => {
                     handle.cast::<AnyMap>()?.get(tx, from_json(tessel, key)?).await?
                 }
-                (Kind::Map, &Step::Hash(hash @ Shape::TABLE_COUNTERS..)) => {
-                    let cell = binding::read(tx, id.variable().at(hash)).await?;
-                    Some(entries_in(&cell).pop().map_or(Dynamic::Nil, |(_, value)| value))
+                (Kind::SpreadMap, Step::Key(key)) => {
+                    handle.cast::<AnySpreadMap>()?.get(tx, from_json(tessel, key)?).await?
+                }
+                (Kind::Map | Kind::SpreadMap, &Step::Hash(hash @ Shape::TABLE_COUNTERS..)) => {
+                    Some(entry_at(tx, id, hash).await?)
                 }
                 (Kind::Var | Kind::MVar, Step::Follow) => {
                     stored(tx, id).await?.filter(|value| binding::unheld(value).is_some())
@@ -64,39 +74,66 @@ impl Place {
     }
 
     /// What is there. Of a collection it shows the length, and at most `limit` of the first members.
-    pub async fn content(&self, tx: &Tx, limit: Option<usize>) -> Attempt<Value> {
+    pub async fn content(&self, tessel: &Tessel, tx: &Tx, limit: Option<usize>) -> Attempt<Value> {
         let handle = match self {
             Self::Variable(handle) => handle,
             Self::Part(_, value) => return Ok(to_json(value)),
         };
-        let (elements, items) = (limit.unwrap_or(SHOWN_ELEMENTS), limit.unwrap_or(SHOWN_ITEMS));
-        let (length, first) = match handle.kind() {
-            Kind::VarArray => {
-                let array = handle.cast::<TArray<TVar<Dynamic>>>()?;
-                let first = tx.read_many(&array.iter().take(elements).collect::<Vec<_>>()).await?;
-                (array.len(), first.iter().map(to_json).collect())
+        let most =
+            limit.unwrap_or(if is_array(handle.kind()) { SHOWN_ELEMENTS } else { SHOWN_ITEMS });
+        if handle.kind() == Kind::WorkQueue {
+            return work_queue(tessel, tx, handle, most).await;
+        }
+        let Some(length) = length(tx, handle).await? else { return single(tx, handle).await };
+        let first = match handle.kind() {
+            Kind::Map | Kind::SpreadMap => entries(tx, handle, most).await?,
+            kind if is_array(kind) => {
+                let read = async |index| single(tx, &element(tx, handle, index).await?).await;
+                try_join_all((0..length).take(most).map(read)).await?.into()
             }
-            Kind::CounterArray => {
-                let array = handle.cast::<TArray<TCounter>>()?;
-                let first = tx.read_many(&array.iter().take(elements).collect::<Vec<_>>()).await?;
-                (array.len(), json!(first))
-            }
-            Kind::Bag | Kind::Queue => {
-                let first = binding::items(tx, handle, items).await?;
-                let length = match handle.cast::<TBag<Dynamic>>() {
-                    Ok(bag) => bag.len(tx).await?,
-                    Err(_) => handle.cast::<TQueue<Dynamic>>()?.len(tx).await?,
-                };
-                (length, first.iter().map(to_json).collect())
-            }
-            Kind::Map => {
-                let map = handle.cast::<AnyMap>()?;
-                (map.len(tx).await?, entries(tx, &map, items).await?)
-            }
-            _ => return single(tx, handle).await,
+            _ => items(tx, handle, most).await?,
         };
         Ok(json!({ "length": length, "first": first }))
     }
+}
+
+pub fn is_array(kind: Kind) -> bool {
+    matches!(
+        kind,
+        Kind::VarArray | Kind::CounterArray | Kind::SpreadVarArray | Kind::SpreadCounterArray
+    )
+}
+
+/// How many members it has, if it is a collection.
+async fn length(tx: &Tx, handle: &AnyHandle) -> Attempt<Option<u64>> {
+    Ok(Some(match handle.kind() {
+        Kind::VarArray => handle.cast::<TArray<TVar<Dynamic>>>()?.len(),
+        Kind::CounterArray => handle.cast::<TArray<TCounter>>()?.len(),
+        Kind::SpreadVarArray => handle.cast::<TSpreadArray<TVar<Dynamic>>>()?.len(),
+        Kind::SpreadCounterArray => handle.cast::<TSpreadArray<TCounter>>()?.len(),
+        Kind::Bag => handle.cast::<TBag<Dynamic>>()?.len(tx).await?,
+        Kind::BoundedBag => handle.cast::<TBoundedBag<Dynamic>>()?.len(tx).await?,
+        Kind::Queue => handle.cast::<TQueue<Dynamic>>()?.len(tx).await?,
+        Kind::Map => handle.cast::<AnyMap>()?.len(tx).await?,
+        Kind::SpreadMap => handle.cast::<AnySpreadMap>()?.len(tx).await?,
+        _ => return Ok(None),
+    }))
+}
+
+async fn items(tx: &Tx, handle: &AnyHandle, limit: usize) -> Attempt<Value> {
+    Ok(binding::items(tx, handle, limit).await?.iter().map(to_json).collect())
+}
+
+async fn work_queue(tessel: &Tessel, tx: &Tx, handle: &AnyHandle, limit: usize) -> Attempt<Value> {
+    let jobs = handle.cast::<TWorkQueue<Dynamic>>()?;
+    let (ready, dead) =
+        (tessel.handle(parts_of_work_queue(handle.id()).0)?, jobs.dead_letters::<Dynamic>());
+    Ok(json!({
+        "ready": jobs.len(tx).await?,
+        "first": items(tx, &ready, limit).await?,
+        DEAD_LETTERS: dead.len(tx).await?,
+        "dead_letters_id": dead.id().to_string(),
+    }))
 }
 
 /// What a variable that is no collection holds.
@@ -106,6 +143,10 @@ async fn single(tx: &Tx, handle: &AnyHandle) -> Attempt<Value> {
         Kind::Counter => json!(handle.cast::<TCounter>()?.get(tx).await?),
         Kind::Sem => json!(handle.cast::<TSem>()?.available(tx).await?),
         Kind::Chan => json!({}),
+        Kind::Timer => json!({ "due_unix_ms": unix_ms(handle.cast::<TTimer>()?.due(tx).await?) }),
+        Kind::Lease => {
+            json!({ "expires_unix_ms": unix_ms(handle.cast::<Lease>()?.expires(tx).await?) })
+        }
         _ if id.key() == ClusterMap::KEY => match binding::read(tx, id.key()).await?.bytes() {
             // The map that the cluster was founded with is kept elsewhere.
             [] => Value::Null,
@@ -127,21 +168,46 @@ async fn stored(tx: &Tx, id: Id) -> Attempt<Option<Dynamic>> {
     Ok((!value.bytes().is_empty()).then(decode).transpose()?)
 }
 
-async fn entries(tx: &Tx, map: &AnyMap, limit: usize) -> Attempt<Value> {
+fn unix_ms(time: Option<SystemTime>) -> Option<u64> {
+    Some(time?.duration_since(UNIX_EPOCH).ok()?.as_millis() as u64)
+}
+
+async fn entries(tx: &Tx, map: &AnyHandle, limit: usize) -> Attempt<Value> {
     let (mut entries, mut next) = (Vec::new(), Some(Cursor::default()));
     while let Some(cursor) = next.filter(|_| entries.len() < limit) {
         let page;
-        (page, next) = map.page(tx, cursor).await?;
+        (page, next) = match map.cast::<AnyMap>() {
+            Ok(map) => map.page(tx, cursor).await?,
+            Err(_) => map.cast::<AnySpreadMap>()?.page(tx, cursor).await?,
+        };
         entries.extend(page.iter().map(|(key, value)| json!([to_json(key), to_json(value)])));
     }
     entries.truncate(limit);
     Ok(entries.into())
 }
 
-fn element(array: &AnyHandle, index: u64) -> Attempt<AnyHandle> {
-    Ok(match array.cast::<TArray<TCounter>>() {
-        Ok(counters) => counters.at(index)?.erase(),
-        Err(_) => array.cast::<TArray<TVar<Dynamic>>>()?.at(index)?.erase(),
+/// The value of the entry that is stored at `hash`, or nil.
+async fn entry_at(tx: &Tx, map: Id, hash: u64) -> Attempt<Dynamic> {
+    let table = match map.kind() {
+        Kind::SpreadMap => {
+            let parts = parts_in(&binding::read(tx, map.variable().head()).await?);
+            let place = (u128::from(hash) * parts.len() as u128) >> u64::BITS;
+            *parts.get(place as usize).ok_or("the map has no parts")?
+        }
+        _ => map,
+    };
+    let cell = binding::read(tx, table.variable().at(hash)).await?;
+    Ok(entries_in(&cell).pop().map_or(Dynamic::Nil, |(_, value)| value))
+}
+
+async fn element(tx: &Tx, array: &AnyHandle, index: u64) -> Attempt<AnyHandle> {
+    Ok(match array.kind() {
+        Kind::CounterArray => array.cast::<TArray<TCounter>>()?.at(index)?.erase(),
+        Kind::VarArray => array.cast::<TArray<TVar<Dynamic>>>()?.at(index)?.erase(),
+        Kind::SpreadCounterArray => {
+            array.cast::<TSpreadArray<TCounter>>()?.at(tx, index).await?.erase()
+        }
+        _ => array.cast::<TSpreadArray<TVar<Dynamic>>>()?.at(tx, index).await?.erase(),
     })
 }
 

@@ -14,7 +14,7 @@ use crate::inspector::{Inspector, id_from_outline};
 use crate::json::from_json;
 use crate::output::{note, say, table};
 use crate::path::{Path, Root, Step};
-use crate::place::Place;
+use crate::place::{Place, is_array};
 
 #[derive(clap::Args)]
 struct Target {
@@ -78,7 +78,7 @@ impl Target {
 
     async fn look(&self, tessel: &Tessel, tx: &Tx, limit: Option<usize>) -> Attempt<Sight> {
         let place = self.find(tessel, tx).await?;
-        Ok(Sight { id: place.id(), value: place.content(tx, limit).await? })
+        Ok(Sight { id: place.id(), value: place.content(tessel, tx, limit).await? })
     }
 
     fn print(&self, sight: &Sight, json: bool) -> Result<()> {
@@ -164,7 +164,7 @@ async fn assign(tx: &Tx, handle: &AnyHandle, value: Dynamic) -> Attempt<()> {
             if change < 0 { counter.take(tx, -change).await } else { counter.add(tx, change) }
         }
         (Kind::Counter, _) => Err(Abort::new("a counter holds a whole number, zero or more")),
-        (Kind::VarArray | Kind::CounterArray, _) => {
+        (kind, _) if is_array(kind) => {
             Err(Abort::new("an array is set one element at a time; choose one, as in stock[7]"))
         }
         (kind, _) => Err(Abort::new(format!("a {kind} cannot be set, only a variable or counter"))),

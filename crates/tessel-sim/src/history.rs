@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tessel_core::Time;
 use tessel_core::worker::{Error, Resolution};
 use tessel_wire::log::Outcome;
@@ -47,6 +47,8 @@ pub struct History {
     asked: FxHashMap<(usize, RequestId), TxId>,
     /// The priority of each worker's unanswered query.
     queried: FxHashMap<(usize, RequestId), Priority>,
+    /// Those of the queries whose answers come confirmed.
+    confirmed_reads: FxHashSet<(usize, RequestId)>,
     /// The speculative values that were fetched ahead, for attempts that have not yet begun.
     speculative_values: FxHashMap<Priority, Vec<TxId>>,
 }
@@ -236,8 +238,14 @@ impl History {
             }
             Request::Query { priority, queries, .. } => {
                 self.queried.insert((worker, message.id), *priority);
-                if let Some((_, Query::Confirm { at, .. })) = queries.first() {
-                    self.attempt_mut(self.priorities[priority]).confirmed = Some(*at);
+                match queries.first() {
+                    Some((_, Query::Confirm { at, .. })) => {
+                        self.attempt_mut(self.priorities[priority]).confirmed = Some(*at)
+                    }
+                    Some((_, Query::ConfirmedRead(_))) => {
+                        self.confirmed_reads.insert((worker, message.id));
+                    }
+                    _ => {}
                 }
             }
             Request::Park(Park { priority, reads, .. }) => {
@@ -252,7 +260,19 @@ impl History {
         if let Some(priority) = self.queried.remove(&(worker, message.id))
             && let Response::Answers(answers) = &message.response
         {
-            self.speculative_values.insert(priority, speculative_values_in(answers));
+            // A pop is answered while its attempt runs. A rerun's reads are fetched before it begins.
+            let (writers, is_pop) = speculative_values_in(answers);
+            if is_pop {
+                self.attempt_mut(self.priorities[&priority]).speculative_values = writers;
+            } else {
+                self.speculative_values.insert(priority, writers);
+            }
+            if self.confirmed_reads.remove(&(worker, message.id))
+                && let [Answer::Read { seen, .. }] = &answers[..]
+            {
+                let start = seen.iter().map(|seen| seen.since).max();
+                self.attempt_mut(self.priorities[&priority]).confirmed = start;
+            }
         }
         let verdict = match &message.response {
             Response::Committed(timestamp) => Some(*timestamp),
@@ -332,15 +352,14 @@ impl History {
     }
 }
 
-fn speculative_values_in(answers: &[Answer]) -> Vec<TxId> {
+/// The commits that these answers follow from, and whether one of the answers is an item.
+fn speculative_values_in(answers: &[Answer]) -> (Vec<TxId>, bool) {
     let seen = answers.iter().flat_map(|answer| match answer {
         Answer::Read { seen, .. } => &seen[..],
         _ => &[],
     });
-    let writer = |seen: &Seen| {
-        if let Found::SpeculativeValue { by, .. } = seen.found { Some(by) } else { None }
-    };
-    seen.filter_map(writer).collect()
+    let is_pop = seen.clone().any(|seen| matches!(seen.found, Found::SpeculativeItem { .. }));
+    (seen.filter_map(|seen| seen.found.left_by()).collect(), is_pop)
 }
 
 /// For the whole cluster (`None`) and for each worker, the spans of time in which it was in trouble.

@@ -33,7 +33,8 @@ pub enum Outline {
     Counter,
     VarArray { len: u64 },
     CounterArray { len: u64 },
-    Bag { len: u64 },
+    Bag { len: u64, capacity: Option<i64> },
     Queue { len: u64, capacity: Option<i64> },
     Table,
+    Timer,
 }

@@ -22,6 +22,7 @@ use tracing::Instrument;
 
 use crate::delay::Alarm;
 use crate::handle::holding::Listed;
+use crate::kinds::Directories;
 use crate::link::{self, Link, Routes};
 use crate::tx::Notes;
 use crate::{
@@ -48,6 +49,7 @@ pub struct Tessel {
 struct Session {
     link: Arc<Link>,
     welcome: Arc<Welcome>,
+    directories: Arc<Directories>,
     task: JoinHandle<()>,
     node: Option<Arc<Node>>,
     _listed: Listed,
@@ -110,7 +112,14 @@ impl Tessel {
         let _listed = Listed::new(welcome.cluster, &link.worker);
         Ok(Self {
             home: welcome.home,
-            session: Arc::new(Session { link, welcome, task, node, _listed }),
+            session: Arc::new(Session {
+                link,
+                directories: Arc::default(),
+                welcome,
+                task,
+                node,
+                _listed,
+            }),
         })
     }
 
@@ -231,6 +240,7 @@ impl Tessel {
             let tx = Tx {
                 core: core.clone(),
                 welcome,
+                directories: self.session.directories.clone(),
                 home: self.home,
                 attempt,
                 reason,

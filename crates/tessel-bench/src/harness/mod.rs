@@ -16,7 +16,7 @@ use self::outage::Outage;
 pub use self::tally::Tally;
 use self::usage::Meter;
 use crate::clock::{MILLISECOND, Micros, SECOND, in_ms, now, until};
-use crate::crew::{Crew, Order, Round};
+use crate::crew::{Crew, Order, Round, relay_period};
 use crate::record::{Call, HostIndex, Kind, Outcome, Park, Record};
 use crate::site::{Site, median};
 use crate::worker::Work;
@@ -213,7 +213,8 @@ impl<'a, L: Ledger> Harness<'a, L> {
 
     fn cues(&self, start: Micros, load: Load) -> Vec<(Micros, Cue)> {
         let moment = |seconds: f64| start + (seconds * SECOND as f64) as Micros;
-        let lag = self.crew.configuration.report_period() + DELIVERY;
+        let relaying = relay_period(self.common.machines).as_micros() as Micros;
+        let lag = self.crew.configuration.report_period() + relaying + DELIVERY;
         let show = |second| (moment(f64::from(second + 1)) + lag, Cue::Show(second as usize));
         let mut cues: Vec<_> = (0..load.seconds).map(show).collect();
         cues.extend(load.kill_at.map(|seconds| (moment(seconds), Cue::Kill)));
@@ -284,7 +285,7 @@ impl<'a, L: Ledger> Harness<'a, L> {
             Record::Failed(failure) => bail!(failure),
             Record::Usage(usage) => self.meter.enter(usage),
             Record::RoundTrip(took) if self.rounds > 0 => self.round_trips.push(took),
-            Record::RoundTrip(_) => {}
+            Record::RoundTrip(_) | Record::BareCommits(_) => {}
             Record::Lost { node, noticed } => {
                 if let Some(host) = self.site.hosts.iter().position(|host| host.home.node == node) {
                     self.outage.lost(host as HostIndex, noticed);
@@ -340,6 +341,11 @@ impl<'a, L: Ledger> Harness<'a, L> {
         report.set("forked", !self.common.unrelated);
         if self.common.machines > 1 {
             report.set("round_trip_ms", in_ms(median(self.round_trips.clone())));
+        }
+        if !self.crew.bare_commits.is_empty() {
+            let bare: Latency = self.crew.bare_commits.iter().copied().collect();
+            report.set("bare_commit_p50_ms", bare.quantile_ms(0.5));
+            report.set("bare_commit_p99_ms", bare.quantile_ms(0.99));
         }
         report.set("clock_error_ms", in_ms(self.clock_error()));
         tally.report(&mut report);

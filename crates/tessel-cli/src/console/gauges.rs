@@ -77,22 +77,22 @@ pub fn queues(probe: Probe, status: &NodeStatus) -> Vec<Queue> {
     let Some(mut inspector) = Inspector::open(probe) else { return Vec::new() };
     let led = status.copies.iter().filter(|it| it.leader.is_some()).map(|it| it.host);
     let mut found = Vec::new();
-    inspector.search(led, |path, id| {
-        if matches!(id.kind(), Kind::Bag | Kind::Queue) {
-            found.push((path.to_string(), id));
+    inspector.search(led, |reached| {
+        if matches!(reached.id.kind(), Kind::Bag | Kind::BoundedBag | Kind::Queue) {
+            found.push(reached.clone());
         }
         ControlFlow::Continue(())
     });
     // The search may have used up its time.
     let Some(mut inspector) = Inspector::open(probe) else { return Vec::new() };
     let asks: Vec<_> =
-        found.iter().map(|it| (it.1.variable().head(), inspector::OUTLINE)).collect();
+        found.iter().map(|it| (it.id.variable().head(), inspector::OUTLINE)).collect();
     let mut queues = Vec::new();
-    for ((path, id), inspection) in found.into_iter().zip(inspector.inspect(&asks)) {
-        if let Some(Outline::Bag { len } | Outline::Queue { len, .. }) =
+    for (reached, inspection) in found.into_iter().zip(inspector.inspect(&asks)) {
+        if let Some(Outline::Bag { len, .. } | Outline::Queue { len, .. }) =
             inspection.map(|it| it.outline)
         {
-            queues.push(Queue { path, kind: id.kind(), depth: len });
+            queues.push(Queue { path: reached.path.to_string(), kind: reached.kind, depth: len });
         }
     }
     queues.sort_by_key(|queue| Reverse(queue.depth));

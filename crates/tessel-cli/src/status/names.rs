@@ -10,7 +10,9 @@ use tessel_launch::Survey;
 use tessel_wire::inspect::Inspection;
 use tessel_wire::{ClusterMap, Key, Shape, Value, VarId};
 
-use crate::inspector::{self, Inspector, entries_in, entry_step, id_from_outline, names_in};
+use crate::inspector::{
+    self, Inspector, Reached, entries_in, entry_step, id_from_outline, names_in,
+};
 use crate::path::{Path, Root, Step};
 
 #[derive(Clone)]
@@ -54,43 +56,42 @@ impl Names {
 }
 
 /// For each key, the nearest handle on it or on the whole of its variable.
-fn find_paths(
-    inspector: &mut Inspector,
-    survey: &Survey,
-    keys: &[Key],
-) -> BTreeMap<Key, (Path, Id)> {
+fn find_paths(inspector: &mut Inspector, survey: &Survey, keys: &[Key]) -> BTreeMap<Key, Reached> {
     let mut paths = BTreeMap::new();
     let mut wanted: Vec<_> = keys.iter().copied().filter(|key| !key.var.is_inborn()).collect();
     let hosts = if wanted.is_empty() { &[][..] } else { &survey.map.name_hosts };
-    inspector.search(hosts.iter().copied(), |path, id| {
+    inspector.search(hosts.iter().copied(), |reached| {
+        let id = reached.id;
         let is_covered = |key: &mut Key| match id.kind() {
             Kind::Var | Kind::Counter => *key == id.key(),
             _ => key.var == id.variable(),
         };
-        paths.extend(wanted.extract_if(.., is_covered).map(|key| (key, (path.clone(), id))));
+        paths.extend(wanted.extract_if(.., is_covered).map(|key| (key, reached.clone())));
         if wanted.is_empty() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     });
     paths
 }
 
-fn label(key: Key, inspection: &Inspection, found: Option<(Path, Id)>) -> Label {
+fn label(key: Key, inspection: &Inspection, found: Option<Reached>) -> Label {
     let label = |path: &Path, kind: &str| Label { path: path.to_string(), kind: kind.to_owned() };
     let cell = inspection.values.iter().find(|(index, _)| *index == key.index);
     let cell = cell.map_or_else(Value::default, |(_, value)| value.clone());
-    let (path, id) = found.unwrap_or_else(|| {
+    let reached = found.unwrap_or_else(|| {
         let id = element(id_from_outline(key.var, inspection.outline), key.index);
-        (Path::of(Root::Id(id)), id)
+        Reached::whole(Path::of(Root::Id(id)), id)
     });
+    let Reached { path, kind, id, .. } = reached.clone();
     let is_names = key.var == VarId::names(key.host());
     match id.kind() {
         _ if key == ClusterMap::KEY => label(&path, "cluster map"),
         Kind::VarArray | Kind::CounterArray => {
             let kind = element(id, key.index).kind();
-            label(&path.then(Step::Key(key.index.into())), &kind.to_string())
+            label(&reached.element(key.index), &kind.to_string())
         }
-        Kind::Map if key.index < Shape::TABLE_COUNTERS => {
-            label(&path, if is_names { "list of names" } else { "map" })
-        }
+        Kind::Map if key.index < Shape::TABLE_COUNTERS => match is_names {
+            true => label(&path, "list of names"),
+            false => label(&path, &kind.to_string()),
+        },
         Kind::Map if is_names => match names_in(&cell).next() {
             Some((name, _)) => label(&Path::of(Root::Name(name)), "name"),
             None => label(&path.then(Step::Hash(key.index)), "free name"),
@@ -99,7 +100,7 @@ fn label(key: Key, inspection: &Inspection, found: Option<(Path, Id)>) -> Label 
             Some((name, _)) => label(&path.then(entry_step(name, key.index)), "map entry"),
             None => label(&path.then(Step::Hash(key.index)), "missing entry"),
         },
-        kind => label(&path, &kind.to_string()),
+        _ => label(&path, &kind.to_string()),
     }
 }
 

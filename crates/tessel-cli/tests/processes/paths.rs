@@ -1,11 +1,14 @@
 //! Paths: `tessel status` prints them, and `tessel get` takes whatever it prints.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use serde_json::{Value, json};
 use tessel::{Attempt, HostId, Tx};
 use tokio::sync::Notify;
+use tokio::task::JoinSet;
 
 use crate::rig::{Rig, eventually};
 
@@ -117,6 +120,42 @@ async fn whatever_is_parked_on_can_be_got() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_part_of_a_spread_collection_or_a_work_queue_goes_by_the_path_of_the_whole() {
+    let rig = Rig::new(3);
+    let worker = rig.worker(0).await;
+    let stock = worker.spread_counters(100, 0).await.unwrap();
+    let users = worker.spread_map::<String, u8>().await.unwrap();
+    let jobs = worker.work_queue::<String>(3).await.unwrap();
+    for (name, handle) in
+        [("stock", stock.erase()), ("users", users.erase()), ("jobs", jobs.erase())]
+    {
+        worker.register(name, &handle).await.unwrap();
+    }
+
+    let restock = async |tx: &Tx| stock.at(tx, 41).await?.add(tx, 1);
+    let row = row_for(&rig, ("hottest", "counter"), restock).await;
+    assert_eq!(row["variable"], "stock[41]");
+    assert!(get(&rig, &row).as_u64() > Some(0));
+
+    let row = row_for(&rig, ("parked", "missing entry"), async |tx| {
+        users.wait_for(tx, "ann").await.map(drop)
+    })
+    .await;
+    worker.atomically(async |tx| users.insert(tx, "ann", 9).await).await.unwrap();
+    assert!(row["variable"].as_str().unwrap().starts_with("users[#"), "{row}");
+    assert_eq!([get(&rig, &row), rig.tessel(&["get", "users[ann]"]).json()], [9, 9]);
+
+    let claim = async |tx: &Tx| jobs.claim(tx, Duration::from_secs(60)).await.map(drop);
+    let row = row_for(&rig, ("parked", "work-queue"), claim).await;
+    worker.atomically(async |tx| jobs.put(tx, "x".repeat(200))).await.unwrap();
+    assert_eq!(
+        (&row["variable"], &get(&rig, &row)["first"]),
+        (&json!("jobs"), &json!(["x".repeat(200)]))
+    );
+    assert_eq!(rig.tessel(&["get", "jobs[dead_letters]"]).json()["length"], 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn maps_and_queues_are_listed_even_while_a_taker_holds_the_front() {
     let rig = Rig::new(1);
     let worker = rig.worker(0).await;
@@ -152,4 +191,46 @@ async fn maps_and_queues_are_listed_even_while_a_taker_holds_the_front() {
     rig.tessel(&["get", "squares[1500]"]).fails_with("nothing at [1500]");
     rig.tessel(&["set", "squares[12]", "0"]).fails_with("only a variable");
     rig.tessel(&["set", "cubes[12]", "0"]).fails_with("nothing is registered");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_listing_of_several_pages_is_one_recent_state_under_load_and_across_a_kill() {
+    const LENGTH: u64 = 1500;
+    let mut rig = Rig::new(3);
+    let worker = rig.worker(0).await;
+    let create = worker.atomically(async |tx| {
+        let belt = tx.on(HostId(2)).queue::<u64>()?;
+        for number in 0..LENGTH {
+            belt.push(tx, number).await?;
+        }
+        tx.register("belt", &belt).await.map(|()| belt)
+    });
+    let (belt, acknowledged) = (create.await.unwrap(), Arc::new(AtomicU64::new(0)));
+    let mut load = JoinSet::new();
+    for _ in 0..4 {
+        let (worker, belt, acknowledged) = (worker.clone(), belt.clone(), acknowledged.clone());
+        load.spawn(async move {
+            let turn = async |tx: &Tx| belt.push(tx, belt.pop(tx).await? + LENGTH).await;
+            loop {
+                let has_turned = worker.atomically(turn).await.is_ok();
+                acknowledged.fetch_add(has_turned.into(), Ordering::SeqCst);
+            }
+        });
+    }
+    let mut front = 0;
+    for round in 0..20 {
+        if round == 10 {
+            rig.node_mut(1).kill();
+        }
+        let least = eventually("the belt turns", || {
+            Some(acknowledged.load(Ordering::SeqCst)).filter(|&it| it > front)
+        });
+        let listing = rig.tessel(&["get", "belt", "--limit", "9999", "--timeout", "90"]).json();
+        front = listing["first"][0].as_u64().unwrap();
+        assert!(front >= least, "{front} is older than {least}");
+        assert_eq!(
+            listing,
+            json!({ "length": LENGTH, "first": Vec::from_iter(front..front + LENGTH) })
+        );
+    }
 }

@@ -43,7 +43,7 @@ use self::coordinator::{Commit, Coordinator, Outcome};
 use self::ids::Caller;
 use self::parking::{Ending, Parking, Rerun};
 use self::reads::{Gathered, Reads};
-use self::scheduler::{Eviction, Occasion, Scheduler, Submitted};
+use self::scheduler::{Eviction, Occasion, Scheduler};
 use self::sessions::{Open, Sessions};
 pub use self::transport::Outgoing;
 use self::transport::{CutOffCheck, Purpose, Transport};
@@ -217,12 +217,8 @@ impl Gateway {
         self.transport.poll(detector, now);
         self.drain_transport(now);
         self.poll_leases(now);
-        while let Some((caller, request)) = self.scheduler.next_rested(now) {
-            self.start(caller, request, now);
-        }
         self.combiner.poll(now);
         self.drain_combiner(now);
-        self.reads.poll_straddles(now);
         self.drain_reads(now);
         self.coordinator.poll(&mut self.transport, now);
         self.drain_coordinator(now);
@@ -230,7 +226,7 @@ impl Gateway {
         self.drain_parking(now);
         self.parking.update_watches(&mut self.transport, now);
         self.poll_cut_off(now);
-        self.poll_admission(now);
+        self.poll_admission(detector.timeout(now), now);
     }
 
     /// When to poll again.
@@ -339,12 +335,8 @@ impl Gateway {
 impl Gateway {
     fn submit(&mut self, caller: Caller, request: Request, bytes: usize, now: Time) {
         match self.scheduler.submit(caller, request, bytes, &mut self.transport, now) {
-            Submitted::Start(request) => self.start(caller, request, now),
-            Submitted::Queued => self.sessions.open(caller, Open::Queued),
-            Submitted::Resting(priority) => {
-                self.revoke_locks(priority);
-                self.sessions.open(caller, Open::Queued);
-            }
+            Some(request) => self.start(caller, request, now),
+            None => self.sessions.open(caller, Open::Queued),
         }
     }
 
@@ -453,8 +445,7 @@ impl Gateway {
                 self.drain_coordinator(now);
             }
             Some(Open::Park(id)) => self.parking.cancel(id),
-            Some(Open::Queued) => self.scheduler.withdraw(caller),
-            None => {}
+            Some(Open::Queued) | None => {}
         }
     }
 
@@ -568,16 +559,9 @@ impl Gateway {
 
     fn drain_reads(&mut self, now: Time) {
         while let Some(event) = self.reads.next_event() {
-            let Self { transport, reads, scheduler, .. } = self;
             match event {
                 reads::Event::Gathered(gathered) => self.on_gathered(gathered, now),
                 reads::Event::Unreachable(caller, host) => self.deliver(caller, Err(host), now),
-                reads::Event::Unlock(priority, key) => scheduler.unlock(priority, key, transport),
-                reads::Event::Refetch(priority, refetch) => {
-                    let clock = &mut transport.clock;
-                    let at_hosts = scheduler.priority(priority, Occasion::Read, clock, now);
-                    reads.refetch(refetch, at_hosts, transport, now);
-                }
             }
         }
     }
@@ -674,9 +658,9 @@ impl Gateway {
         }
     }
 
-    fn poll_admission(&mut self, now: Time) {
+    fn poll_admission(&mut self, timeout: Duration, now: Time) {
         let background = self.coordinator.recovery_load(&mut self.transport, now);
-        self.scheduler.admission.poll(background, &mut self.transport, now);
+        self.scheduler.admission.poll(background, timeout, &mut self.transport, now);
         while let Some((caller, request)) =
             self.scheduler.admission.next_admitted(&mut self.transport, now)
         {

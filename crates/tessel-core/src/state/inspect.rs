@@ -2,7 +2,7 @@
 //! items of a bag or queue.
 
 use tessel_wire::inspect::{Inspect, Inspection, Outline};
-use tessel_wire::{Cell, Content, Listing, Shape, Value, limits};
+use tessel_wire::{Cell, Content, Listing, Value, limits};
 
 use super::{Items, Variable};
 
@@ -31,13 +31,14 @@ impl Variable {
                 Content::Count(_) => Outline::CounterArray { len: array.len },
             },
             Self::Items(items) => {
-                let len = items.items.len() as u64;
-                match items.shape {
-                    Shape::Queue { capacity } => Outline::Queue { len, capacity },
-                    _ => Outline::Bag { len },
+                let (len, capacity) = (items.items.len() as u64, items.shape.capacity());
+                match items.is_queue() {
+                    true => Outline::Queue { len, capacity },
+                    false => Outline::Bag { len, capacity },
                 }
             }
             Self::Table(..) => Outline::Table,
+            Self::Timer(_) => Outline::Timer,
         }
     }
 
@@ -85,7 +86,7 @@ fn page<'a>(
 
 #[cfg(test)]
 mod tests {
-    use tessel_wire::{HostId, Timestamp, VarId};
+    use tessel_wire::{HostId, Shape, Timestamp, VarId};
 
     use super::*;
 

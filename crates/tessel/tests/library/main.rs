@@ -1,6 +1,7 @@
 //! The library against real nodes, with real sockets and logs, inside the test's process.
 
 mod blocking;
+mod collections;
 mod contention;
 mod conveniences;
 mod errors;
@@ -12,4 +13,5 @@ mod names;
 mod nodes;
 mod semantics;
 mod support;
+mod timers;
 mod toolbox;

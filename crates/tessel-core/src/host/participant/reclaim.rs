@@ -83,8 +83,10 @@ pub fn wake_dormant_for(work: &Work, step: &mut Step) -> bool {
             let created = proposal.part.creates.iter().map(|(var, _)| *var);
             wake_dormant(proposal.part.touched().chain(created), step)
         }
+        // A firing loads its own variables.
+        Work::Fire(_) => true,
         Work::Query(_, query) => match &**query {
-            Query::Read { asks, .. } => {
+            Query::Read { asks, .. } | Query::ConfirmedRead(asks) => {
                 // An operator's open page must not keep a variable in memory.
                 let uses = asks.iter().filter(|ask| !matches!(ask.want, Want::Inspect(_)));
                 wake_dormant(uses.map(|ask| ask.key.var), step)
