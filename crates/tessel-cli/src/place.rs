@@ -1,0 +1,223 @@
+//! Following a [path](crate::path) inside a transaction, and reading what it leads to as JSON.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use futures_util::future::try_join_all;
+use serde_json::{Value, json};
+use tessel::{
+    Abort, AnyHandle, Attempt, Cursor, Dynamic, Id, Kind, Lease, TArray, TBag, TBoundedBag,
+    TCounter, TMap, TQueue, TSem, TSpreadArray, TSpreadMap, TTimer, TVar, TWorkQueue, Tessel, Tx,
+    binding,
+};
+use tessel_wire::{ClusterMap, Shape, frame};
+
+use crate::inspector::{entries_in, parts_in, parts_of_work_queue};
+use crate::json::{from_json, to_json};
+use crate::path::{DEAD_LETTERS, Step};
+
+/// How many of an array's elements stand for the whole, unless more are asked for.
+const SHOWN_ELEMENTS: usize = 10;
+/// The same for the entries of a map, and the items of a bag or queue.
+const SHOWN_ITEMS: usize = 100;
+
+type AnyMap = TMap<Dynamic, Dynamic>;
+type AnySpreadMap = TSpreadMap<Dynamic, Dynamic>;
+
+/// Where a path has led.
+pub enum Place {
+    Variable(AnyHandle),
+    /// A map's entry or a part of a value, with the id of the variable that it is in.
+    Part(Id, Dynamic),
+}
+
+impl Place {
+    pub fn id(&self) -> Id {
+        match self {
+            Self::Variable(handle) => handle.id(),
+            Self::Part(id, _) => *id,
+        }
+    }
+
+    pub async fn step(self, step: &Step, tessel: &Tessel, tx: &Tx) -> Attempt<Self> {
+        let (id, absent) = (self.id(), || Abort::new(format!("there is nothing at {step}")));
+        let value = match self {
+            Self::Part(_, value) => part(value, step),
+            Self::Variable(handle) => match (handle.kind(), step) {
+                (kind, Step::Key(Value::Number(index))) if is_array(kind) => {
+                    let index = index.as_u64().ok_or_else(absent)?;
+                    return element(tx, &handle, index).await.map(Self::Variable);
+                }
+                (Kind::WorkQueue, Step::Key(key)) if key == DEAD_LETTERS => {
+                    return Ok(Self::Variable(tessel.handle(parts_of_work_queue(id).1)?));
+                }
+                (Kind::Map, Step::Key(key)) => {
+                    handle.cast::<AnyMap>()?.get(tx, from_json(tessel, key)?).await?
+                }
+                (Kind::SpreadMap, Step::Key(key)) => {
+                    handle.cast::<AnySpreadMap>()?.get(tx, from_json(tessel, key)?).await?
+                }
+                (Kind::Map | Kind::SpreadMap, &Step::Hash(hash @ Shape::TABLE_COUNTERS..)) => {
+                    Some(entry_at(tx, id, hash).await?)
+                }
+                (Kind::Var | Kind::MVar, Step::Follow) => {
+                    stored(tx, id).await?.filter(|value| binding::unheld(value).is_some())
+                }
+                (Kind::Var | Kind::MVar, _) => stored(tx, id).await?.and_then(|it| part(it, step)),
+                (kind, _) => return Err(Abort::new(format!("a {kind} has no {step}"))),
+            },
+        };
+        let value = value.ok_or_else(absent)?;
+        Ok(match binding::unheld(&value) {
+            Some(handle) => Self::Variable(tessel.handle(handle.id())?),
+            None => Self::Part(id, value),
+        })
+    }
+
+    /// What is there. Of a collection it shows the length, and at most `limit` of the first members.
+    pub async fn content(&self, tessel: &Tessel, tx: &Tx, limit: Option<usize>) -> Attempt<Value> {
+        let handle = match self {
+            Self::Variable(handle) => handle,
+            Self::Part(_, value) => return Ok(to_json(value)),
+        };
+        let most =
+            limit.unwrap_or(if is_array(handle.kind()) { SHOWN_ELEMENTS } else { SHOWN_ITEMS });
+        if handle.kind() == Kind::WorkQueue {
+            return work_queue(tessel, tx, handle, most).await;
+        }
+        let Some(length) = length(tx, handle).await? else { return single(tx, handle).await };
+        let first = match handle.kind() {
+            Kind::Map | Kind::SpreadMap => entries(tx, handle, most).await?,
+            kind if is_array(kind) => {
+                let read = async |index| single(tx, &element(tx, handle, index).await?).await;
+                try_join_all((0..length).take(most).map(read)).await?.into()
+            }
+            _ => items(tx, handle, most).await?,
+        };
+        Ok(json!({ "length": length, "first": first }))
+    }
+}
+
+pub fn is_array(kind: Kind) -> bool {
+    matches!(
+        kind,
+        Kind::VarArray | Kind::CounterArray | Kind::SpreadVarArray | Kind::SpreadCounterArray
+    )
+}
+
+/// How many members it has, if it is a collection.
+async fn length(tx: &Tx, handle: &AnyHandle) -> Attempt<Option<u64>> {
+    Ok(Some(match handle.kind() {
+        Kind::VarArray => handle.cast::<TArray<TVar<Dynamic>>>()?.len(),
+        Kind::CounterArray => handle.cast::<TArray<TCounter>>()?.len(),
+        Kind::SpreadVarArray => handle.cast::<TSpreadArray<TVar<Dynamic>>>()?.len(),
+        Kind::SpreadCounterArray => handle.cast::<TSpreadArray<TCounter>>()?.len(),
+        Kind::Bag => handle.cast::<TBag<Dynamic>>()?.len(tx).await?,
+        Kind::BoundedBag => handle.cast::<TBoundedBag<Dynamic>>()?.len(tx).await?,
+        Kind::Queue => handle.cast::<TQueue<Dynamic>>()?.len(tx).await?,
+        Kind::Map => handle.cast::<AnyMap>()?.len(tx).await?,
+        Kind::SpreadMap => handle.cast::<AnySpreadMap>()?.len(tx).await?,
+        _ => return Ok(None),
+    }))
+}
+
+async fn items(tx: &Tx, handle: &AnyHandle, limit: usize) -> Attempt<Value> {
+    Ok(binding::items(tx, handle, limit).await?.iter().map(to_json).collect())
+}
+
+async fn work_queue(tessel: &Tessel, tx: &Tx, handle: &AnyHandle, limit: usize) -> Attempt<Value> {
+    let jobs = handle.cast::<TWorkQueue<Dynamic>>()?;
+    let (ready, dead) =
+        (tessel.handle(parts_of_work_queue(handle.id()).0)?, jobs.dead_letters::<Dynamic>());
+    Ok(json!({
+        "ready": jobs.len(tx).await?,
+        "first": items(tx, &ready, limit).await?,
+        DEAD_LETTERS: dead.len(tx).await?,
+        "dead_letters_id": dead.id().to_string(),
+    }))
+}
+
+/// What a variable that is no collection holds.
+async fn single(tx: &Tx, handle: &AnyHandle) -> Attempt<Value> {
+    let id = handle.id();
+    Ok(match handle.kind() {
+        Kind::Counter => json!(handle.cast::<TCounter>()?.get(tx).await?),
+        Kind::Sem => json!(handle.cast::<TSem>()?.available(tx).await?),
+        Kind::Chan => json!({}),
+        Kind::Timer => json!({ "due_unix_ms": unix_ms(handle.cast::<TTimer>()?.due(tx).await?) }),
+        Kind::Lease => {
+            json!({ "expires_unix_ms": unix_ms(handle.cast::<Lease>()?.expires(tx).await?) })
+        }
+        _ if id.key() == ClusterMap::KEY => match binding::read(tx, id.key()).await?.bytes() {
+            // The map that the cluster was founded with is kept elsewhere.
+            [] => Value::Null,
+            bytes => json!(frame::decode::<ClusterMap>(bytes)?),
+        },
+        kind => match stored(tx, id).await? {
+            // An id that was made from an outline calls a box a variable.
+            None => json!({ "full": false }),
+            Some(value) if kind == Kind::MVar => json!({ "full": true, "value": to_json(&value) }),
+            Some(value) => to_json(&value),
+        },
+    })
+}
+
+/// The value of a variable or a box, unless it holds no bytes.
+async fn stored(tx: &Tx, id: Id) -> Attempt<Option<Dynamic>> {
+    let value = binding::read(tx, id.key()).await?;
+    let decode = || binding::decode(&value).ok_or(format!("{id} does not hold MessagePack"));
+    Ok((!value.bytes().is_empty()).then(decode).transpose()?)
+}
+
+fn unix_ms(time: Option<SystemTime>) -> Option<u64> {
+    Some(time?.duration_since(UNIX_EPOCH).ok()?.as_millis() as u64)
+}
+
+async fn entries(tx: &Tx, map: &AnyHandle, limit: usize) -> Attempt<Value> {
+    let (mut entries, mut next) = (Vec::new(), Some(Cursor::default()));
+    while let Some(cursor) = next.filter(|_| entries.len() < limit) {
+        let page;
+        (page, next) = match map.cast::<AnyMap>() {
+            Ok(map) => map.page(tx, cursor).await?,
+            Err(_) => map.cast::<AnySpreadMap>()?.page(tx, cursor).await?,
+        };
+        entries.extend(page.iter().map(|(key, value)| json!([to_json(key), to_json(value)])));
+    }
+    entries.truncate(limit);
+    Ok(entries.into())
+}
+
+/// The value of the entry that is stored at `hash`, or nil.
+async fn entry_at(tx: &Tx, map: Id, hash: u64) -> Attempt<Dynamic> {
+    let table = match map.kind() {
+        Kind::SpreadMap => {
+            let parts = parts_in(&binding::read(tx, map.variable().head()).await?);
+            let place = (u128::from(hash) * parts.len() as u128) >> u64::BITS;
+            *parts.get(place as usize).ok_or("the map has no parts")?
+        }
+        _ => map,
+    };
+    let cell = binding::read(tx, table.variable().at(hash)).await?;
+    Ok(entries_in(&cell).pop().map_or(Dynamic::Nil, |(_, value)| value))
+}
+
+async fn element(tx: &Tx, array: &AnyHandle, index: u64) -> Attempt<AnyHandle> {
+    Ok(match array.kind() {
+        Kind::CounterArray => array.cast::<TArray<TCounter>>()?.at(index)?.erase(),
+        Kind::VarArray => array.cast::<TArray<TVar<Dynamic>>>()?.at(index)?.erase(),
+        Kind::SpreadCounterArray => {
+            array.cast::<TSpreadArray<TCounter>>()?.at(tx, index).await?.erase()
+        }
+        _ => array.cast::<TSpreadArray<TVar<Dynamic>>>()?.at(tx, index).await?.erase(),
+    })
+}
+
+fn part(value: Dynamic, step: &Step) -> Option<Dynamic> {
+    let Step::Key(key) = step else { return None };
+    match value {
+        Dynamic::Array(items) => items.into_iter().nth(key.as_u64()?.try_into().ok()?),
+        Dynamic::Map(fields) => {
+            fields.into_iter().find(|(name, _)| to_json(name) == *key).map(|(_, value)| value)
+        }
+        _ => None,
+    }
+}
