@@ -5,7 +5,8 @@ from __future__ import annotations
 from . import _native
 from ._errors import WrongType
 from ._handle import Handle, reference_of
-from ._typing import TYPE_CHECKING, Any, Generic, TypeVar
+from ._signatures import operation
+from ._typing import TYPE_CHECKING, Any, Generic, TypeVar, overload
 from ._values import check_unions, revive
 
 if TYPE_CHECKING:
@@ -20,10 +21,11 @@ if TYPE_CHECKING:
     Due = Span | datetime
 
 T = TypeVar("T")
+U = TypeVar("U")
 
 
 class Target(Handle, Generic[T]):
-    """What a timer can put an item in."""
+    """A bag, queue or work queue: what `put_later` can put an item in."""
 
     __slots__ = ()
 
@@ -53,15 +55,18 @@ class TTimer(Handle):
         check_unions(item, target._type())
         return tx._do(self, "arm", reference, item, _due_argument(due))
 
-    def cancel(self, tx: Attempt) -> Any:
+    @operation
+    def cancel(self, tx: Attempt) -> bool:
         """Disarms it. Returns whether it was still armed, in which case its item never comes."""
         return tx._ask(self, "cancel")
 
-    def reschedule(self, tx: Attempt, due: Due) -> Any:
+    @operation
+    def reschedule(self, tx: Attempt, due: Due) -> bool:
         """Changes when it is due, if it is still armed. Returns whether it was."""
         return tx._ask(self, "reschedule", _due_argument(due))
 
-    def due(self, tx: Attempt) -> Any:
+    @operation
+    def due(self, tx: Attempt) -> datetime | None:
         """When it is due, in UTC, or None if it is not armed."""
         return tx._ask(self, "due", then=_time)
 
@@ -75,6 +80,14 @@ class TWorkQueue(Target[T]):
     """
 
     __slots__ = ()
+
+    if TYPE_CHECKING:
+
+        @overload
+        def of(self, kind: type[U], /) -> TWorkQueue[U]: ...
+        @overload
+        def of(self, *types: Any) -> TWorkQueue[Any]: ...
+        def of(self, *types: Any) -> Any: ...
 
     @property
     def max_tries(self) -> int:
@@ -90,11 +103,13 @@ class TWorkQueue(Target[T]):
         """Adds a job."""
         return tx._do(self, "put", check_unions(job, self._type()))
 
-    def claim(self, tx: Attempt, seconds: Span) -> Any:
+    @operation
+    def claim(self, tx: Attempt, seconds: Span) -> Claim[T]:
         """Claims the oldest free job until `seconds` after the commit, or retries if none is."""
         return tx._ask(self, "claim", _seconds(seconds), then=lambda it: Claim(self._type(), *it))
 
-    def len(self, tx: Attempt) -> Any:
+    @operation
+    def len(self, tx: Attempt) -> int:
         """How many jobs can be claimed now. This conflicts with every put and claim."""
         return tx._ask(self, "len")
 
@@ -138,19 +153,23 @@ class Lease(Handle):
 
     __slots__ = ()
 
-    def finish(self, tx: Attempt) -> Any:
+    @operation
+    def finish(self, tx: Attempt) -> None:
         """Ends the job. Make its effects in the same transaction, and they apply exactly once."""
         return tx._ask(self, "finish")
 
-    def extend(self, tx: Attempt, seconds: Span) -> Any:
+    @operation
+    def extend(self, tx: Attempt, seconds: Span) -> None:
         """Has the lease run out `seconds` after the commit."""
         return tx._ask(self, "extend", _seconds(seconds))
 
-    def put_back(self, tx: Attempt, delay: Span = 0) -> Any:
+    @operation
+    def put_back(self, tx: Attempt, delay: Span = 0) -> None:
         """Ends the lease, and has the job come again after `delay`. It still counts as a try."""
         return tx._ask(self, "put_back", _seconds(delay))
 
-    def expires(self, tx: Attempt) -> Any:
+    @operation
+    def expires(self, tx: Attempt) -> datetime | None:
         """When it runs out, in UTC, or None if it is no longer held."""
         return tx._ask(self, "expires", then=_time)
 

@@ -147,20 +147,31 @@ class TBoundedBag(_Holder, Target[T]):
 
     __slots__ = ()
 
+    if TYPE_CHECKING:
+
+        @overload
+        def of(self, kind: type[U], /) -> TBoundedBag[U]: ...
+        @overload
+        def of(self, *types: Any) -> TBoundedBag[Any]: ...
+        def of(self, *types: Any) -> Any: ...
+
     @property
     def capacity(self) -> int:
         """The most items that it can hold."""
         return self._reference.size or 0
 
-    def put(self, tx: Attempt, item: T) -> Any:
+    @operation
+    def put(self, tx: Attempt, item: T) -> None:
         """Adds an item, or retries if the bag is full."""
         return tx._ask(self, "put", self._checked(item))
 
-    def take(self, tx: Attempt) -> Any:
+    @operation
+    def take(self, tx: Attempt) -> T:
         """Removes the oldest free item, or retries if there is none."""
         return self._fetch(tx, "take")
 
-    def len(self, tx: Attempt) -> Any:
+    @operation
+    def len(self, tx: Attempt) -> int:
         """How many items it holds. This conflicts with every put and take."""
         return tx._ask(self, "len")
 
@@ -230,7 +241,8 @@ class TSpreadArray(Handle, Generic[E]):
     def __len__(self) -> int:
         return self._reference.size or 0
 
-    def at(self, tx: Attempt, index: int) -> Any:
+    @operation
+    def at(self, tx: Attempt, index: int) -> E:
         """A handle on one element. Only a connection's first use of the array sends a message."""
         return tx._ask(self, "at", index, then=lambda element: revive(element, self._type()))
 

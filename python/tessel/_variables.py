@@ -133,12 +133,20 @@ class Variables(ABC):
         """Makes a channel. It is also its own first reader, unless it is for `broadcast`."""
         return self._create("broadcast_chan" if broadcast else "chan", host, [], of)
 
+    @overload
+    def bounded_bag(self, capacity: int, *, of: type[T], host: int | None = None) -> TBoundedBag[T]: ...
+    @overload
+    def bounded_bag(self, capacity: int, *, of: Any = None, host: int | None = None) -> TBoundedBag[Any]: ...
     def bounded_bag(
         self, capacity: int, *, of: Any = None, host: int | None = None
     ) -> TBoundedBag[Any]:
         """Makes an empty bag with room for `capacity` items."""
         return self._create("bounded_bag", host, [capacity], of)
 
+    @overload
+    def work_queue(self, max_tries: int, *, of: type[T], host: int | None = None) -> TWorkQueue[T]: ...
+    @overload
+    def work_queue(self, max_tries: int, *, of: Any = None, host: int | None = None) -> TWorkQueue[Any]: ...
     def work_queue(
         self, max_tries: int, *, of: Any = None, host: int | None = None
     ) -> TWorkQueue[Any]:
@@ -149,6 +157,10 @@ class Variables(ABC):
         """Makes a timer that is not armed. A bag's or queue's `put_later` makes one that is."""
         return self._create("timer", host, [])
 
+    @overload
+    def spread_map(self, hosts: Iterable[int], *, of: tuple[type[K], type[T]]) -> TMap[K, T]: ...
+    @overload
+    def spread_map(self, hosts: Iterable[int], *, of: tuple[Any, ...] = ()) -> TMap[Any, Any]: ...
     def spread_map(self, hosts: Iterable[int], *, of: tuple[Any, ...] = ()) -> TMap[Any, Any]:
         """As `map`, but its entries are spread evenly over `hosts`, such as `t.hosts()`."""
         return self._create("spread_map", None, [list(hosts)], *of)

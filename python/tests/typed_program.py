@@ -88,3 +88,13 @@ async def with_asyncio(
     assert_type(await t.atomically(table.wait_for, "a"), Job)
     if not MYPY:
         assert_type(await t.atomically(lambda tx: tx.read(var)), Job)
+
+
+async def with_jobs(t: tessel.Tessel, tx: tessel.Tx, later: tessel.aio.Tx) -> None:
+    jobs, bag = t.work_queue(3, of=Job), t.bounded_bag(1, of=Job)
+    assert_type(jobs.claim(tx, 60).job, Job)
+    assert_type((await jobs.claim(later, 60)).lease, tessel.Lease)
+    assert_type(await jobs.put_later(tx, Job(1), 5).cancel(later), bool)
+    assert_type(tx.take(bag), Job)
+    assert_type(t.spread_counters(t.hosts(), 9).at(tx, 1), TCounter)
+    bag.put_later(tx, "not a job", 5)  # type: ignore
