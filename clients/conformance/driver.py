@@ -170,6 +170,7 @@ FUNCTIONS = {
     "keep_tx": lambda tx: setattr(Driver, "kept_tx", tx),
     "after_commit": lambda tx, note: tx.after_commit(Driver.notes.append, note),
     "wait_out": lambda tx, delay: delay.wait(tx),
+    "lookup_bag": lambda tx, name: tx.lookup(name, tessel.TBag),
     "read_vars": lambda tx, *cells: tx.read_many(cells),
     "read_counters": lambda tx, *cells: tx.read_many(cells),
     "new.bounded_queue": lambda tx, capacity: tx.queue(capacity),

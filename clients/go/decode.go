@@ -7,6 +7,7 @@ import (
 	"math"
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/vmihailenco/msgpack/v5/msgpcode"
 )
@@ -51,6 +52,13 @@ func (e *exchange) decodeValue(v reflect.Value) error {
 		return e.decodeValue(v.Elem())
 	case kind == reflect.Interface:
 		return e.decodeAny(v, code)
+	case v.Type() == reflect.TypeFor[time.Duration]():
+		stored, err := decodeAs[span](e)
+		v.SetInt(stored.Secs*1e9 + stored.Nanos)
+		if err == nil && spanOf(time.Duration(v.Int())) != stored {
+			return errors.New("found a span that a time.Duration cannot hold")
+		}
+		return err
 	case msgpcode.IsExt(code) && isHandle(v.Type()):
 		return e.decodeHandle(v)
 	case isArray(code) && (kind == reflect.Slice || kind == reflect.Array || kind == reflect.Struct):

@@ -8,6 +8,7 @@ import (
 	"reflect"
 	"slices"
 	"sync"
+	"time"
 	"unicode/utf8"
 )
 
@@ -28,6 +29,20 @@ const (
 type field struct {
 	name  string
 	index []int
+}
+
+// A span is a [time.Duration] as every language stores it. Nanos is never negative.
+type span struct {
+	Secs  int64 `tessel:"secs"`
+	Nanos int64 `tessel:"nanos"`
+}
+
+func spanOf(d time.Duration) span {
+	secs, nanos := int64(d/time.Second), int64(d%time.Second)
+	if nanos < 0 {
+		return span{secs - 1, nanos + 1e9}
+	}
+	return span{secs, nanos}
 }
 
 var fieldsByType sync.Map
@@ -98,6 +113,8 @@ func (e *exchange) encodeValue(v reflect.Value, depth int) error {
 		return e.encodeValue(v.Elem(), depth+1)
 	case kind == reflect.Bool:
 		return e.encoder.EncodeBool(v.Bool())
+	case v.Type() == reflect.TypeFor[time.Duration]():
+		return e.encodeStruct(reflect.ValueOf(spanOf(time.Duration(v.Int()))), depth+1)
 	case v.CanInt():
 		return e.encoder.EncodeInt(v.Int())
 	case v.CanUint():

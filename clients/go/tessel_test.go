@@ -80,6 +80,28 @@ func TestStructsRoundTrip(t *testing.T) {
 	}
 }
 
+func TestTimesAndUUIDsHaveTheFormsThatEveryLanguageUses(t *testing.T) {
+	type UUID [2]byte
+	c, instant := connect(t), time.Date(2031, 2, 3, 12, 4, 5, 60000, time.FixedZone("", 3600))
+	type Values struct {
+		Time time.Time
+		Span time.Duration
+		ID   UUID
+	}
+	values := Values{instant, -1500 * time.Millisecond, UUID{1, 2}}
+	stored := map[string]any{
+		"Time": "2031-02-03T12:04:05.00006+01:00", "ID": []byte{1, 2},
+		"Span": map[string]any{"secs": int64(-2), "nanos": int64(5e8)},
+	}
+	if got := must(readAs[any](t, c, values)); !reflect.DeepEqual(got, stored) {
+		t.Errorf("other languages would see %v", got)
+	}
+	if got := must(readAs[Values](t, c, stored)); !got.Time.Equal(instant) || got.Span != values.Span || got.ID != values.ID {
+		t.Errorf("got %v, want %v", got, values)
+	}
+	expectError(t, errorOf(readAs[time.Duration](t, c, span{Secs: 1e10})), ErrWrongType)
+}
+
 func TestAStructCanKeepTheFieldsThatItDoesNotKnow(t *testing.T) {
 	type Old struct {
 		Count   int            `tessel:"count"`

@@ -134,9 +134,13 @@ class Variables(ABC):
         return self._create("broadcast_chan" if broadcast else "chan", host, [], of)
 
     @overload
-    def bounded_bag(self, capacity: int, *, of: type[T], host: int | None = None) -> TBoundedBag[T]: ...
+    def bounded_bag(
+        self, capacity: int, *, of: type[T], host: int | None = None
+    ) -> TBoundedBag[T]: ...
     @overload
-    def bounded_bag(self, capacity: int, *, of: Any = None, host: int | None = None) -> TBoundedBag[Any]: ...
+    def bounded_bag(
+        self, capacity: int, *, of: Any = None, host: int | None = None
+    ) -> TBoundedBag[Any]: ...
     def bounded_bag(
         self, capacity: int, *, of: Any = None, host: int | None = None
     ) -> TBoundedBag[Any]:
@@ -144,9 +148,13 @@ class Variables(ABC):
         return self._create("bounded_bag", host, [capacity], of)
 
     @overload
-    def work_queue(self, max_tries: int, *, of: type[T], host: int | None = None) -> TWorkQueue[T]: ...
+    def work_queue(
+        self, max_tries: int, *, of: type[T], host: int | None = None
+    ) -> TWorkQueue[T]: ...
     @overload
-    def work_queue(self, max_tries: int, *, of: Any = None, host: int | None = None) -> TWorkQueue[Any]: ...
+    def work_queue(
+        self, max_tries: int, *, of: Any = None, host: int | None = None
+    ) -> TWorkQueue[Any]: ...
     def work_queue(
         self, max_tries: int, *, of: Any = None, host: int | None = None
     ) -> TWorkQueue[Any]:

@@ -150,7 +150,6 @@
     - { tx: [name.lookup, ""], fails: Misuse }
 
 - case: a name is looked up as a kind
-  except: { python: its lookup takes no kind }
   steps:
     - tx: [do, [name.register, ~/bag, [let, b, [new.bag]]], [name.register, ~/counter, [new.counter, 1]]]
     - { tx: [lookup_bag, ~/bag], gives: $b }

@@ -79,6 +79,9 @@ final class Decoder {
     if (raw == Optional.class) {
       return Optional.ofNullable(found == null ? null : convert(found, argument(type, 0)));
     }
+    if (found != null && Codec.of(raw) instanceof Codec<?, ?> codec) {
+      return codec.fromStored(convert(found, codec.stored()));
+    }
     Class<?> boxed = raw.isPrimitive() ? BOXES.getOrDefault(raw, raw) : raw;
     Object value =
         switch (found) {

@@ -60,11 +60,13 @@ final class Encoder {
       case Collection<?> items -> items(items, depth + 1);
       case Map<?, ?> map -> entries(map, depth + 1);
       case Record fields -> fields(fields, depth + 1);
+      case Object _ when Codec.of(value.getClass()) instanceof Codec<?, ?> codec ->
+          value(codec.toStored(value), depth);
       default ->
           throw new TesselException(
               BAD_VALUE,
               ("this %s cannot be stored; use null, a boolean, number of 64 bits, string, byte[],"
-                      + " enum, Optional, collection, map, record or handle")
+                      + " enum, Optional, collection, map, record, handle, time, BigDecimal or UUID")
                   .formatted(value.getClass().getName()));
     }
   }

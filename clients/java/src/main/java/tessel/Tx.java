@@ -267,6 +267,7 @@ public final class Tx {
       case Enum<?> constant -> constant.getDeclaringClass();
       case Set<?> _ -> Set.class;
       case Record _, Number _, String _, Boolean _, Optional<?> _ -> value.getClass();
+      case Object _ when Codec.of(value.getClass()) != null -> value.getClass();
       case null, default -> Object.class;
     };
   }

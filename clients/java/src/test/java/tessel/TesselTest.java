@@ -12,13 +12,21 @@ import static tessel.TesselException.Kind.MISUSE;
 import static tessel.TesselException.Kind.WRONG_TYPE;
 
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.DayOfWeek;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.OffsetDateTime;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -72,6 +80,38 @@ class TesselTest {
     assertEquals(part, tessel.atomically(read.parts()::take));
     Map<String, Object> stored = readAs(order, new TypeOf<>() {});
     assertEquals(List.of(7L, "FRIDAY"), List.of(stored.get("order_id"), stored.get("day")));
+  }
+
+  @Test
+  void timesDecimalsAndUuidsHaveTheFormsThatEveryLanguageUses() {
+    Map<Object, Object> forms =
+        Map.of(
+            Instant.ofEpochSecond(60),
+            "1970-01-01T00:01:00Z",
+            OffsetDateTime.parse("2031-02-03T12:04+01:00"),
+            "2031-02-03T12:04:00+01:00",
+            LocalDateTime.of(2031, 2, 3, 12, 4),
+            "2031-02-03T12:04:00",
+            LocalDate.of(2031, 2, 3),
+            "2031-02-03",
+            LocalTime.NOON,
+            "12:00:00",
+            new BigDecimal("19.90"),
+            "19.90",
+            Duration.ofMillis(-1500),
+            Map.of("secs", -2L, "nanos", 500_000_000L));
+    forms.forEach(
+        (value, stored) -> {
+          assertEquals(stored, readAs(value, new TypeOf<TVar<Object>>() {}));
+          assertEquals(value, tessel.atomically(tx -> tx.var(value).read(tx)));
+        });
+    UUID id = new UUID(1, 2);
+    byte[] bytes = readAs(id, new TypeOf<>() {});
+    assertEquals("00000000000000010000000000000002", HexFormat.of().formatHex(bytes));
+    assertEquals(id, readAs(bytes, new TypeOf<TVar<UUID>>() {}));
+    var instant = new TypeOf<TVar<Instant>>() {};
+    assertEquals(Instant.EPOCH, readAs("1970-01-01T01:00:00.000000+01:00", instant));
+    assertFails(WRONG_TYPE, () -> readAs("yesterday", instant));
   }
 
   @Test
