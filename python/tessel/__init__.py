@@ -23,12 +23,14 @@ from __future__ import annotations
 
 from ._blocking import Tessel, Tx, connect, open, use_identity
 from ._client import transactional
+from ._codecs import register_codec
 from ._errors import (
     BadValue,
     Closed,
     Error,
     Forgotten,
     InDoubt,
+    LeaseLost,
     Misuse,
     NameTaken,
     NotFound,
@@ -40,10 +42,32 @@ from ._errors import (
     WrongType,
 )
 from ._handle import Handle
-from ._kinds import Delay, TArray, TBag, TChan, TCounter, TMap, TMVar, TQueue, TSem, TVar
+from ._jobs import Claim, Lease, TTimer, TWorkQueue
+from ._kinds import (
+    Delay,
+    TArray,
+    TBag,
+    TBoundedBag,
+    TChan,
+    TCounter,
+    TMap,
+    TMVar,
+    TQueue,
+    TSem,
+    TSpreadArray,
+    TVar,
+)
+from ._tracing import use_tracer
 
 __all__ = [
     "BadValue",
+    "Claim",
+    "Lease",
+    "LeaseLost",
+    "TBoundedBag",
+    "TSpreadArray",
+    "TTimer",
+    "TWorkQueue",
     "Closed",
     "Delay",
     "Error",
@@ -72,8 +96,10 @@ __all__ = [
     "WrongType",
     "connect",
     "open",
+    "register_codec",
     "transactional",
     "use_identity",
+    "use_tracer",
 ]
 
 
@@ -83,4 +109,8 @@ def __getattr__(name: str) -> object:
         import importlib
 
         return importlib.import_module("tessel.aio")
+    if name == "__version__":
+        from importlib import metadata
+
+        return metadata.version("tessel")
     raise AttributeError(f"module 'tessel' has no attribute {name!r}")

@@ -30,9 +30,9 @@ pub enum Variable {
 
 #[derive(Clone, Debug)]
 pub struct Array {
-    len: u64,
+    pub(super) len: u64,
     /// What an element holds until it is written.
-    fill: Cell,
+    pub(super) fill: Cell,
     pages: Pages,
     refers: Refers,
 }
@@ -196,6 +196,17 @@ impl Variable {
                 .items
                 .get_min()
                 .map_or(0, |(_, first)| items.items.len() * (size_of::<Cell>() + first.weight())),
+        }
+    }
+
+    /// Whether any value in it may refer to a variable.
+    pub(super) fn may_refer(&self) -> bool {
+        match self {
+            Self::One(cell) => !cell.content.refs().is_empty(),
+            Self::Timer(cell) => !cell.content.refs().is_empty(),
+            Self::Array(array) => array.refers.0 || !array.fill.content.refs().is_empty(),
+            Self::Items(items) => items.refers.0,
+            Self::Table(_, refers) => refers.0,
         }
     }
 

@@ -3,6 +3,7 @@
 mod blocking;
 mod collections;
 mod contention;
+mod conveniences;
 mod errors;
 mod faults;
 mod kinds;
