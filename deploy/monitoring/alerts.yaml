@@ -95,7 +95,7 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: 'No trace has finished for ten minutes'
+          summary: 'No collection has finished for ten minutes'
           description: 'Variables that no one can reach are not being deleted. See `tessel status`.'
 
       - alert: TesselDiskFilling
