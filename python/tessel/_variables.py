@@ -3,14 +3,29 @@
 from __future__ import annotations
 
 from abc import ABC, abstractmethod
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from ._handle import Handle
-from ._kinds import TArray, TBag, TChan, TCounter, TMap, TMVar, TQueue, TSem, TVar
-from ._typing import Any, TypeVar
-from ._values import check_unions, type_of
+from ._jobs import TTimer, TWorkQueue
+from ._kinds import (
+    TArray,
+    TBag,
+    TBoundedBag,
+    TChan,
+    TCounter,
+    TMap,
+    TMVar,
+    TQueue,
+    TSem,
+    TSpreadArray,
+    TVar,
+)
+from ._typing import Any, TypeVar, overload
+from ._values import check_unions, revive, type_of
 
 T = TypeVar("T")
+K = TypeVar("K")
+H = TypeVar("H", bound=Handle)
 
 _EMPTY: Any = object()
 
@@ -24,24 +39,56 @@ class Variables(ABC):
 
     __slots__ = ()
 
-    def var(self, value: T, *, of: Any = None, host: int | None = None) -> TVar[T]:
-        """Makes a variable. One made from a dataclass, enum, tuple or set reads as that type."""
+    @overload
+    def var(self, value: Any, *, of: type[T], host: int | None = None) -> TVar[T]: ...
+    @overload
+    def var(self, value: T, *, host: int | None = None) -> TVar[T]: ...
+    @overload
+    def var(self, value: Any, *, of: Any, host: int | None = None) -> TVar[Any]: ...
+    def var(self, value: Any, *, of: Any = None, host: int | None = None) -> TVar[Any]:
+        """Makes a variable. It reads as the class of `value`, such as a dataclass or a datetime."""
         return self._create("var", host, [value], of or type_of(value))
 
     def counter(self, count: int = 0, *, host: int | None = None) -> TCounter:
         """Makes a counter."""
         return self._create("counter", host, [count])
 
+    @overload
+    def bag(self, *, of: type[T], host: int | None = None) -> TBag[T]: ...
+    @overload
+    def bag(self, *, of: Any = None, host: int | None = None) -> TBag[Any]: ...
     def bag(self, *, of: Any = None, host: int | None = None) -> TBag[Any]:
         """Makes an empty bag."""
         return self._create("bag", host, [], of)
 
+    @overload
+    def queue(
+        self, capacity: int | None = None, *, of: type[T], host: int | None = None
+    ) -> TQueue[T]: ...
+    @overload
+    def queue(
+        self, capacity: int | None = None, *, of: Any = None, host: int | None = None
+    ) -> TQueue[Any]: ...
     def queue(
         self, capacity: int | None = None, *, of: Any = None, host: int | None = None
     ) -> TQueue[Any]:
         """Makes an empty queue, which is bounded if it is given a capacity."""
         return self._create("queue" if capacity is None else "bounded_queue", host, [capacity], of)
 
+    @overload
+    def array(
+        self, length: int, fill: Any = None, *, of: type[T], host: int | None = None
+    ) -> TArray[TVar[T]]: ...
+    @overload
+    def array(
+        self, length: int, fill: None = None, *, host: int | None = None
+    ) -> TArray[TVar[Any]]: ...
+    @overload
+    def array(self, length: int, fill: T, *, host: int | None = None) -> TArray[TVar[T]]: ...
+    @overload
+    def array(
+        self, length: int, fill: Any = None, *, of: Any, host: int | None = None
+    ) -> TArray[TVar[Any]]: ...
     def array(
         self, length: int, fill: Any = None, *, of: Any = None, host: int | None = None
     ) -> TArray[TVar[Any]]:
@@ -54,19 +101,91 @@ class Variables(ABC):
         """As `array`, but of counters."""
         return self._create("counters", host, [length, fill])
 
+    @overload
+    def map(self, *, of: tuple[type[K], type[T]], host: int | None = None) -> TMap[K, T]: ...
+    @overload
+    def map(self, *, of: tuple[Any, ...] = (), host: int | None = None) -> TMap[Any, Any]: ...
     def map(self, *, of: tuple[Any, ...] = (), host: int | None = None) -> TMap[Any, Any]:
         """Makes an empty map. `of` is the type of its keys and that of its values."""
         return self._create("map", host, [], *of)
 
+    @overload
+    def mvar(self, value: Any = ..., *, of: type[T], host: int | None = None) -> TMVar[T]: ...
+    @overload
+    def mvar(self, value: T, *, host: int | None = None) -> TMVar[T]: ...
+    @overload
+    def mvar(self, value: Any = ..., *, of: Any = None, host: int | None = None) -> TMVar[Any]: ...
     def mvar(self, value: Any = _EMPTY, *, of: Any = None, host: int | None = None) -> TMVar[Any]:
         """Makes a box, which is empty unless it is given a value."""
         return self._create("mvar", host, [] if value is _EMPTY else [value], of or type_of(value))
 
+    @overload
+    def chan(
+        self, *, broadcast: bool = False, of: type[T], host: int | None = None
+    ) -> TChan[T]: ...
+    @overload
+    def chan(
+        self, *, broadcast: bool = False, of: Any = None, host: int | None = None
+    ) -> TChan[Any]: ...
     def chan(
         self, *, broadcast: bool = False, of: Any = None, host: int | None = None
     ) -> TChan[Any]:
         """Makes a channel. It is also its own first reader, unless it is for `broadcast`."""
         return self._create("broadcast_chan" if broadcast else "chan", host, [], of)
+
+    @overload
+    def bounded_bag(
+        self, capacity: int, *, of: type[T], host: int | None = None
+    ) -> TBoundedBag[T]: ...
+    @overload
+    def bounded_bag(
+        self, capacity: int, *, of: Any = None, host: int | None = None
+    ) -> TBoundedBag[Any]: ...
+    def bounded_bag(
+        self, capacity: int, *, of: Any = None, host: int | None = None
+    ) -> TBoundedBag[Any]:
+        """Makes an empty bag with room for `capacity` items."""
+        return self._create("bounded_bag", host, [capacity], of)
+
+    @overload
+    def work_queue(
+        self, max_tries: int, *, of: type[T], host: int | None = None
+    ) -> TWorkQueue[T]: ...
+    @overload
+    def work_queue(
+        self, max_tries: int, *, of: Any = None, host: int | None = None
+    ) -> TWorkQueue[Any]: ...
+    def work_queue(
+        self, max_tries: int, *, of: Any = None, host: int | None = None
+    ) -> TWorkQueue[Any]:
+        """Makes an empty work queue. A job goes to its dead letters after `max_tries` claims."""
+        return self._create("work_queue", host, [max_tries], of)
+
+    def timer(self, *, host: int | None = None) -> TTimer:
+        """Makes a timer that is not armed. A bag's or queue's `put_later` makes one that is."""
+        return self._create("timer", host, [])
+
+    @overload
+    def spread_map(self, hosts: Iterable[int], *, of: tuple[type[K], type[T]]) -> TMap[K, T]: ...
+    @overload
+    def spread_map(self, hosts: Iterable[int], *, of: tuple[Any, ...] = ()) -> TMap[Any, Any]: ...
+    def spread_map(self, hosts: Iterable[int], *, of: tuple[Any, ...] = ()) -> TMap[Any, Any]:
+        """As `map`, but its entries are spread evenly over `hosts`, such as `t.hosts()`."""
+        return self._create("spread_map", None, [list(hosts)], *of)
+
+    def spread_array(
+        self, hosts: Iterable[int], length: int, fill: Any = None, *, of: Any = None
+    ) -> TSpreadArray[TVar[Any]]:
+        """As `array`, but spread over `hosts`."""
+        of = of or type_of(fill)
+        check_unions(fill, of)
+        return self._create("spread_array", None, [list(hosts), length, fill], of and TVar[of])
+
+    def spread_counters(
+        self, hosts: Iterable[int], length: int, fill: int = 0
+    ) -> TSpreadArray[TCounter]:
+        """As `counters`, but spread over `hosts`."""
+        return self._create("spread_counters", None, [list(hosts), length, fill])
 
     def sem(self, units: int = 1, *, host: int | None = None) -> TSem:
         """Makes a semaphore."""
@@ -84,13 +203,25 @@ class Variables(ABC):
         """Frees a name and returns what had it, or raises `NotFound`."""
         return self._name("unregister", name)
 
+    @overload
+    def lookup(self, name: str, kind: type[H], /) -> H: ...
+    @overload
+    def lookup(self, name: str, *of: Any) -> Any: ...
     def lookup(self, name: str, *of: Any) -> Any:
-        """What has this name, reading its values as the type `of`. Raises `NotFound`."""
-        return self._name("lookup", name, then=lambda handle: handle.of(*of))
+        """What has this name. Raises `NotFound`.
 
+        Given the handle's type, as in `lookup(name, TBag[Job])`, it raises `WrongType` for a
+        variable of another kind. Given only the type of the values, it takes any kind.
+        """
+        return self._name("lookup", name, then=lambda handle: _typed(handle, of))
+
+    @overload
+    def wait_for(self, name: str, kind: type[H], /) -> H: ...
+    @overload
+    def wait_for(self, name: str, *of: Any) -> Any: ...
     def wait_for(self, name: str, *of: Any) -> Any:
         """As `lookup`, but parks until something has the name."""
-        return self._name("wait_for", name, then=lambda handle: handle.of(*of))
+        return self._name("wait_for", name, then=lambda handle: _typed(handle, of))
 
     def names(self, prefix: str = "") -> Any:
         """A dict of the names that start with `prefix`. This conflicts with all naming."""
@@ -107,3 +238,9 @@ class Variables(ABC):
         handle: Handle | None = None,
         then: Callable[[Any], Any] | None = None,
     ) -> Any: ...
+
+
+def _typed(handle: Handle, of: tuple[Any, ...]) -> Any:
+    kind = getattr(of[0], "__origin__", of[0]) if len(of) == 1 else None
+    is_of_handle = isinstance(kind, type) and issubclass(kind, Handle)
+    return revive(handle, of[0]) if is_of_handle else handle.of(*of)

@@ -107,8 +107,8 @@ fn start(
         listener = listener.advertise(address);
     }
     check_address(&folder, listener.address())?;
-    let serve =
-        |http: String| Console::start(&http, settings.insecure, listener.local_addr().to_string());
+    let address = listener.local_addr().to_string();
+    let serve = |http: String| Console::start(&http, settings.insecure, address, dir);
     let console = settings.http.map(serve).transpose()?;
     let mut seeds = settings.peers.into_iter().chain(settings.join).flatten().collect();
     if let Some(sibling) = sibling {

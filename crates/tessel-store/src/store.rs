@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 
 use tessel_core::disk::{CheckId, DiskEvent, DiskJob, Litter, Snapshot};
 use tessel_core::state::{Bundle, Fetch, State};
+use tessel_wire::activity::Histogram;
 use tessel_wire::log::{Point, Record};
 use tessel_wire::{ClusterMap, HostId};
 
@@ -49,6 +50,7 @@ pub struct Store {
     fetches: Sender<(HostId, Fetch)>,
     ledger: SharedLedger,
     flush_ns: Arc<AtomicU64>,
+    flushes: Arc<Mutex<Histogram>>,
     _threads: [Joined; 4],
     _lock: Lock,
 }
@@ -80,9 +82,14 @@ impl Store {
     ) -> Result<Self> {
         let ledger = log.ledger().clone();
         let maintainer = Maintainer::new(dir.clone(), ledger.clone(), limit);
-        let (flush_ns, notify) = (Arc::<AtomicU64>::default(), Mutex::new(Some(notify)));
-        let shared =
-            Arc::new(Shared { dir, ledger: ledger.clone(), flush_ns: flush_ns.clone(), notify });
+        let (flush_ns, flushes) = (Arc::<AtomicU64>::default(), Arc::<Mutex<_>>::default());
+        let shared = Arc::new(Shared {
+            dir,
+            ledger: ledger.clone(),
+            flush_ns: flush_ns.clone(),
+            flushes: flushes.clone(),
+            notify: Mutex::new(Some(notify)),
+        });
         // Declared first so that, if a thread cannot be started, the queues close before the wait.
         let (appending, saving, keeping, fetching);
         let (appends, append_queue) = channel();
@@ -108,6 +115,7 @@ impl Store {
             fetches,
             ledger,
             flush_ns,
+            flushes,
             _threads: threads,
             _lock: lock,
         })
@@ -117,6 +125,11 @@ impl Store {
     pub fn take_flush_time(&self) -> Option<Duration> {
         Some(Duration::from_nanos(self.flush_ns.swap(0, Ordering::Relaxed)))
             .filter(|it| !it.is_zero())
+    }
+
+    /// How long each batch of the log has taken to write and flush.
+    pub fn flush_times(&self) -> Histogram {
+        self.flushes.lock().expect("recording does not panic").clone()
     }
 
     /// Hands over jobs, without waiting for the disk. The appends among them share one flush.
@@ -155,6 +168,7 @@ struct Shared {
     ledger: SharedLedger,
     /// See [`Store::take_flush_time`].
     flush_ns: Arc<AtomicU64>,
+    flushes: Arc<Mutex<Histogram>>,
     /// Taken by the first failure.
     notify: Mutex<Option<Notify>>,
 }
@@ -215,8 +229,10 @@ impl Shared {
             }
             let began = Instant::now();
             let needs_maintenance = log.append(&batch)?;
-            self.flush_ns.store(began.elapsed().as_nanos() as u64, Ordering::Relaxed);
+            let took = began.elapsed();
+            self.flush_ns.store(took.as_nanos() as u64, Ordering::Relaxed);
             self.report(numbers.drain(..).map(|(host, number)| DiskEvent::Flushed(host, number)));
+            self.flushes.lock().expect("recording does not panic").record(took.as_micros() as u64);
             batch.clear();
             discarded.drain(..).for_each(|host| _ = bulk.send(Bulk::Discard(host)));
             if needs_maintenance {

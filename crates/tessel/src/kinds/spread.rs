@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 use tessel_wire::{Content, HostId, Shape, VarId};
 
 use super::counter::starting_at;
-use super::map::{Cursor, Page, canonical_key, index_of};
+use super::map::{AsKey, Cursor, Page, canonical_key, index_of};
 use crate::handle::typed_handle;
 use crate::{
     AnyHandle, Attempt, Element, Error, Handle, Id, Kind, Result, TArray, TCounter, TMap, TVar,
@@ -52,18 +52,18 @@ pub struct TSpreadMap<K, V> {
 
 typed_handle!([K, V] TSpreadMap<K, V>, Kind::SpreadMap);
 
-impl<K: Serialize, V: DeserializeOwned> TSpreadMap<K, V> {
+impl<K, V: DeserializeOwned> TSpreadMap<K, V> {
     /// See [`TMap::get`].
-    pub fn get(&self, tx: &Tx, key: impl Borrow<K>) -> impl Future<Output = Attempt<Option<V>>> {
+    pub fn get(&self, tx: &Tx, key: impl AsKey<K>) -> impl Future<Output = Attempt<Option<V>>> {
         tx.operation("`TSpreadMap::get`", async move {
-            self.part_for(tx, key.borrow()).await?.get(tx, key).await
+            self.part_for(tx, &key).await?.get(tx, key).await
         })
     }
 
     /// See [`TMap::wait_for`].
-    pub fn wait_for(&self, tx: &Tx, key: impl Borrow<K>) -> impl Future<Output = Attempt<V>> {
+    pub fn wait_for(&self, tx: &Tx, key: impl AsKey<K>) -> impl Future<Output = Attempt<V>> {
         tx.operation("`TSpreadMap::wait_for`", async move {
-            self.part_for(tx, key.borrow()).await?.wait_for(tx, key).await
+            self.part_for(tx, &key).await?.wait_for(tx, key).await
         })
     }
 
@@ -71,28 +71,28 @@ impl<K: Serialize, V: DeserializeOwned> TSpreadMap<K, V> {
     pub fn insert(
         &self,
         tx: &Tx,
-        key: impl Borrow<K>,
+        key: impl AsKey<K>,
         value: impl Borrow<V>,
     ) -> impl Future<Output = Attempt<Option<V>>>
     where
         V: Serialize,
     {
         tx.operation("`TSpreadMap::insert`", async move {
-            self.part_for(tx, key.borrow()).await?.insert(tx, key, value).await
+            self.part_for(tx, &key).await?.insert(tx, key, value).await
         })
     }
 
     /// See [`TMap::remove`].
-    pub fn remove(&self, tx: &Tx, key: impl Borrow<K>) -> impl Future<Output = Attempt<Option<V>>>
+    pub fn remove(&self, tx: &Tx, key: impl AsKey<K>) -> impl Future<Output = Attempt<Option<V>>>
     where
         V: Serialize,
     {
         tx.operation("`TSpreadMap::remove`", async move {
-            self.part_for(tx, key.borrow()).await?.remove(tx, key).await
+            self.part_for(tx, &key).await?.remove(tx, key).await
         })
     }
 
-    async fn part_for(&self, tx: &Tx, key: &K) -> Attempt<TMap<K, V>> {
+    async fn part_for(&self, tx: &Tx, key: &impl Serialize) -> Attempt<TMap<K, V>> {
         let index = index_of(canonical_key(tx, &tx.encode(key)?, self.id())?);
         let parts = tx.parts_of(&self.any).await?;
         Ok(self.any.part(parts[place_of(index, parts.len())]).cast()?)

@@ -79,9 +79,9 @@ pub struct Participant {
     unflushed_votes: VecDeque<(Position, TxId, Asker)>,
     outbox: Outbox,
     pause: Pause,
-    purger: Purger,
     barrier: Barrier,
     enrolments: FxHashMap<SessionId, Enrolment>,
+    purger: Purger,
     /// No later than the earliest time at which an undecided transaction is due for recovery.
     recover_at: Time,
     /// When to look for old fences and batch records.
@@ -103,9 +103,9 @@ impl Participant {
             unflushed_votes: VecDeque::new(),
             outbox: Outbox::new(round),
             pause: Pause::default(),
-            purger: Purger::new(step.state()),
             barrier: Barrier::default(),
             enrolments: FxHashMap::default(),
+            purger: Purger::new(step.state()),
             recover_at: Time::NEVER,
             sweep_at: step.now,
             led_logged_at: step.now,

@@ -2,7 +2,7 @@
 //! what it may delete.
 //!
 //! - Every variable that a request names is in memory before the request is attempted. Until then
-//!   the request is answered `Busy`.
+//!   the request is answered `Busy`. An inspection is the exception: no transaction relies on it.
 //! - Whatever an undecided transaction uses is live, and stays so.
 //! - An open barrier misses no use of a variable by a commit, a confirmation or an export.
 //! - A registration is accepted only if this leader issued it, under the enrolment that now stands,
@@ -12,7 +12,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tessel_wire::host::Proposal;
 use tessel_wire::log::Mutation;
 use tessel_wire::reclaim::Holder;
-use tessel_wire::{Answer, Query, ReadCondition, RequestId, SessionId, Timestamp, VarId};
+use tessel_wire::{Answer, Query, ReadCondition, RequestId, SessionId, Timestamp, VarId, Want};
 
 use super::Participant;
 use crate::host::Step;
@@ -241,7 +241,9 @@ pub fn wake_dormant_for(work: &Work, step: &mut Step) -> bool {
         Work::Fire(_) => true,
         Work::Query(_, query) => match &**query {
             Query::Read { asks, .. } | Query::ConfirmedRead(asks) => {
-                wake_dormant(asks.iter().map(|ask| ask.key.var), step)
+                // An operator's open page must not keep a variable in memory.
+                let uses = asks.iter().filter(|ask| !matches!(ask.want, Want::Inspect(_)));
+                wake_dormant(uses.map(|ask| ask.key.var), step)
             }
             Query::Extend { conditions, .. } | Query::Confirm { conditions, .. } => {
                 wake_dormant(conditions.iter().map(|condition| condition.key().var), step)
