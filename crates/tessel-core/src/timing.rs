@@ -48,12 +48,13 @@ pub const LAST_CHANCE: Duration = WAKE_DEADLINE;
 
 // Controlling overload.
 
-/// The queueing delay, in a round trip, at which a gateway stops admitting more work.
-pub const TARGET_DELAY: Duration = part(MIN_TIMEOUT, 1, 2);
+/// The queueing delay, in a round trip, at which a gateway stops admitting more work. A call that waits
+/// for a lock pays it several times for each call ahead of it.
+pub const TARGET_DELAY: Duration = part(MIN_TIMEOUT, 1, 5);
 /// The same for the work that it sends to one node. That node's own gateway gives way first.
 pub const TARGET_NODE_DELAY: Duration = times(TARGET_DELAY, 3);
-/// How often a congestion window is adjusted. It covers the two round trips of a commit.
-pub const CONTROL_INTERVAL: Duration = times(TARGET_DELAY, 4);
+/// How often a congestion window is adjusted. It covers the two round trips of a slow commit.
+pub const CONTROL_INTERVAL: Duration = times(MIN_TIMEOUT, 2);
 /// How much of a link's time the pieces of large messages may take up ahead of a small message.
 pub const PIECE_QUEUE_DELAY: Duration = HEARTBEAT;
 /// Whatever the round trips say, a gateway has no more in flight than it finishes in this long.
