@@ -8,6 +8,7 @@
 //! - Work that is under way never waits: reruns, later reads, commits that rely on reads, and woken
 //!   calls. It is counted all the same, and so is recovery.
 //! - The sessions are served in turn, by start-time fair queueing. One that floods delays only itself.
+//!   That holds at each gate, though some gates move more slowly than others.
 //! - A request that is only waiting causes no load, and uses none of the budget. So a dead host or a
 //!   hot key does not hold up the calls that do not need it.
 //! - Each node has a window of its own, so one that is swamped is spared while the rest are not
@@ -113,6 +114,8 @@ pub struct Admission {
     large_bytes: FxHashMap<HostId, usize>,
     /// Only open requests wait, so the limits on connections bound these. No queue is empty.
     queues: BTreeMap<Gate, BTreeMap<Place, Waiting>>,
+    /// For each queue at a node or for large commits, the last tag that each session has had there.
+    gate_tags: BTreeMap<Gate, FxHashMap<ConnId, u64>>,
     /// The start tag of the request that was admitted last.
     virtual_time: u64,
     arrivals: u64,
@@ -125,7 +128,7 @@ pub struct Admission {
 
 impl Default for Admission {
     fn default() -> Self {
-        let (background, nodes, large_bytes, queues) = Default::default();
+        let (background, nodes, large_bytes, queues, gate_tags) = Default::default();
         let (virtual_time, arrivals, entries, accounts, moved_at, swept_at) = Default::default();
         Self {
             budget: Window::new(BUDGET),
@@ -133,6 +136,7 @@ impl Default for Admission {
             nodes,
             large_bytes,
             queues,
+            gate_tags,
             virtual_time,
             arrivals,
             entries,
@@ -218,6 +222,7 @@ impl Admission {
 
     pub fn on_left(&mut self, conn: ConnId) {
         self.accounts.close(conn);
+        self.gate_tags.values_mut().for_each(|tags| _ = tags.remove(&conn));
     }
 
     /// Takes in the queueing delay of a round trip to `node`.
@@ -355,8 +360,22 @@ impl Admission {
             Gate::Node(_) | Gate::Large(_) => Use::Blocked,
             Gate::Leader(_) => Use::Stuck,
         };
+        let place = match gate {
+            Gate::Node(_) | Gate::Large(_) => self.place_at(gate, waiting.caller.conn, place),
+            Gate::Budget | Gate::Leader(_) => place,
+        };
         self.record(waiting.caller, State::Waiting(gate, place), usage);
         self.queues.entry(gate).or_default().insert(place, waiting);
+    }
+
+    /// A request's place at a gate that may have fallen behind the virtual time. With its own tag it
+    /// would wait for all that any session has left there, so the sessions take turns from the front.
+    fn place_at(&mut self, gate: Gate, conn: ConnId, (tag, arrival): Place) -> Place {
+        let front = self.queues.get(&gate).and_then(|queue| queue.keys().next());
+        let front = front.map_or(tag, |&(front, _)| front);
+        let last = self.gate_tags.entry(gate).or_default().entry(conn).or_default();
+        *last = front.max(*last + 1);
+        (tag.min(*last), arrival)
     }
 
     fn dequeue(&mut self, gate: Gate, place: Place) -> Waiting {
@@ -364,6 +383,7 @@ impl Admission {
         let waiting = queue.remove(&place).expect("a waiting request has a place");
         if queue.is_empty() {
             self.queues.remove(&gate);
+            self.gate_tags.remove(&gate);
         }
         waiting
     }

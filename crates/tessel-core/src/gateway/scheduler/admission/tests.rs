@@ -205,6 +205,35 @@ fn what_piled_up_in_an_outage_takes_its_turn_with_other_sessions() {
 }
 
 #[test]
+fn a_light_session_goes_ahead_of_a_flood_at_a_node_that_has_fallen_behind() {
+    let (mut rig, sent) = Rig::swamped();
+    rig.now = rig.now + 3000 * MS;
+    (0..200).for_each(|_| _ = rig.commit(FLOOD, &[B]));
+    for _ in 0..20 {
+        rig.sent().iter().for_each(|commit| rig.answer(commit));
+    }
+    rig.commit(LIGHT, &[A]);
+    sent[..2].iter().for_each(|commit| rig.answer(commit));
+    assert!(rig.sent()[..2].iter().any(|commit| born(commit).0 == LIGHT.0));
+}
+
+#[test]
+fn large_commits_that_are_cancelled_still_count_against_their_link() {
+    let (mut rig, value) = (Rig::new(), Value::from(&vec![0; limits::VALUE_BYTES][..]));
+    let mut sent = Vec::new();
+    for _ in 0..100 {
+        rig.write(FLOOD, &[A], |key| Write::Set(key, value.clone()));
+        sent.extend(rig.sent());
+        rig.send(FLOOD, Request::Cancel);
+    }
+    assert_eq!(sent.len() * limits::VALUE_BYTES, 2 * limits::TRANSACTION_BYTES);
+    rig.commit(LIGHT, &[A]);
+    assert_eq!(rig.sent().len(), 1);
+    rig.answer(&sent[0]);
+    assert_eq!(rig.sent().len(), 1);
+}
+
+#[test]
 fn the_budget_grows_while_round_trips_are_quick_and_shrinks_once_most_are_slow() {
     let mut rig = Rig::new();
     let in_flight = |history: Vec<Vec<ToHost>>| history.last().map_or(0, Vec::len);
