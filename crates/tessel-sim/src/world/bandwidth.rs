@@ -19,6 +19,8 @@ pub struct Ends {
     ends: BTreeMap<(NodeId, NodeId), End>,
     /// How many times each node has started.
     starts: BTreeMap<NodeId, u32>,
+    /// How many times the link between each pair of nodes has broken, by the lower node first.
+    breaks: BTreeMap<(NodeId, NodeId), u32>,
 }
 
 #[derive(Default)]
@@ -43,13 +45,21 @@ impl Ends {
         self.ends.retain(|&(from, to), _| from != node && to != node);
     }
 
+    /// Ends a link that has broken, with whatever was waiting on it, as a driver does.
+    pub fn break_link(&mut self, a: NodeId, b: NodeId) {
+        *self.breaks.entry((a.min(b), a.max(b))).or_default() += 1;
+        self.ends.remove(&(a, b));
+        self.ends.remove(&(b, a));
+    }
+
     fn of(&mut self, from: NodeId, to: NodeId) -> &mut End {
         self.ends.entry((from, to)).or_default()
     }
 
-    /// Numbers the links between two nodes. A restart of either makes a new one.
+    /// Numbers the links between two nodes. A break, or a restart of either, makes a new one.
     fn link(&self, from: NodeId, to: NodeId) -> u32 {
-        [from, to].iter().filter_map(|node| self.starts.get(node)).sum()
+        let breaks = self.breaks.get(&(from.min(to), from.max(to)));
+        [from, to].iter().filter_map(|node| self.starts.get(node)).chain(breaks).sum()
     }
 }
 

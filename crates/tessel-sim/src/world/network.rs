@@ -200,6 +200,9 @@ impl World {
             return;
         }
         let has_gap = self.network.gaps.remove(&(from, to));
+        if has_gap {
+            self.ends.break_link(from, to);
+        }
         if has_gap | self.network.hang_ups.remove(&(to, from)) {
             self.probes.hit("link broken");
             self.feed(to, Input::LinkBroken(from));
