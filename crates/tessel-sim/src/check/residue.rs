@@ -1,7 +1,8 @@
 //! Once all is quiet, a host's replicas are equal and nothing is left behind.
 
+use tessel_core::state::State;
 use tessel_wire::TxId;
-use tessel_wire::log::Outcome;
+use tessel_wire::log::{Mutation, Outcome};
 use tessel_wire::status::NodeStatus;
 
 use super::{Promise, Verdict};
@@ -14,6 +15,23 @@ use crate::world::World;
 pub enum Fences {
     MayStay,
     MustGo,
+}
+
+/// How far one replica's count of the time that its host has been led may trail another's.
+const MAX_LED_LAG_MS: u64 = 500;
+
+/// Whether two replicas are equal, but for the newest entries that only log the time. Collections may
+/// log those so often that a follower always lacks one. The replicas' digests compare them exactly.
+fn are_alike((one, other): (&State, &State)) -> bool {
+    let caught_up = || {
+        let mut other = other.clone();
+        other.apply(Mutation::Led(0, one.led_ms()));
+        other
+    };
+    match one.led_ms().abs_diff(other.led_ms()) {
+        0 => one == other,
+        lag => lag <= MAX_LED_LAG_MS && *one == caught_up(),
+    }
 }
 
 /// See the [module](self). Every node must be up.
@@ -36,8 +54,8 @@ pub fn check(world: &World, fences: Fences) -> Verdict {
     for (&host, replicas) in &world.map().hosts {
         let states: Vec<_> =
             replicas.iter().map(|&id| Some(node(id).state(host)?.state())).collect();
-        let Some(state) = states[0].filter(|_| states.iter().all(|state| *state == states[0]))
-        else {
+        let is_alike = |other: &Option<&State>| states[0].zip(*other).is_some_and(are_alike);
+        let Some(state) = states[0].filter(|_| states.iter().all(is_alike)) else {
             return Promise::Tidy.broken(format!("the copies of host {host} differ"));
         };
         let may_stay = |(id, outcome): &(TxId, &Outcome)| match outcome {
