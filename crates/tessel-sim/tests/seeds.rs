@@ -11,6 +11,8 @@ const SEEDS: u64 = 5_000;
 const RARE_PATHS: &[&str] = &[
     "attempt: after a conflict",
     "attempt: woken",
+    "batched pop: committed",
+    "batched pop: refused",
     "call: in doubt, and applied",
     "call: in doubt, and not applied",
     "call: overflowed",

@@ -99,6 +99,29 @@ fn a_batch_commits_whole_or_not_at_all_and_is_forgotten() {
     }
 }
 
+/// The same for consumers of one queue, which also push, write blindly and change a counter.
+#[test]
+fn a_batch_of_pops_takes_each_item_once_whatever_fails() {
+    let faults = |node| [Fault::PowerOff(node), Fault::Pause(node), Fault::Isolate(node)];
+    for fault in [ONE, NodeId(3)].into_iter().flat_map(faults) {
+        for delay in (0..8).map(|step| ms(step) / 4) {
+            tell(|world| {
+                let shapes = [Shape::Queue { capacity: None }, Shape::One(Content::Count(0))];
+                let vars = world.create(0, shapes.map(|shape| Create(A.host(), shape)))?;
+                let (queue, tally) = (Items::Queue(vars[0]), vars[1].head());
+                world.complete(0, vec![Put(queue); 12])?;
+                for rest in [Add(tally, 1), Set(B), Put(queue)].iter().cycle().take(12) {
+                    world.call(2, [Pop(queue), rest.clone()]);
+                }
+                world.run_until("a batch", |world| !world.history().batched_pops.is_empty())?;
+                world.inflict_after(delay, fault.clone());
+                world.run_for(ms(12_000));
+                Ok(())
+            });
+        }
+    }
+}
+
 #[test]
 fn a_call_whose_other_host_has_gone_silent_holds_up_few_batches() {
     tell(|world| {

@@ -70,6 +70,25 @@ fn the_largest_transactions_may_all_be_decided_at_once() {
 }
 
 #[test]
+fn a_wakeup_does_not_wait_behind_the_large_commits_of_many_gateways() {
+    let (mbit_per_second, flag) = (Some(200), A.var.at(100));
+    let mut world = World::new(Hardware { mbit_per_second, ..Hardware::plain(6, 6) }, 1);
+    world.run_for(ms(1000));
+    let parked = world.call(0, [AwaitChange(flag)]);
+    world.run_for(ms(100));
+    // The decision is logged only once the large commits have reached the host.
+    world.hold(|it| matches!(it.request(), Some(Request::Decide(..) | Request::QueryAndFence(_))));
+    (1..6).for_each(|worker| _ = world.call(worker, largest(A, worker as u64)));
+    world.run_for(ms(250));
+    let writer = world.complete(1, [Set(flag), Set(B)]).unwrap();
+    world.run_for(ms(150));
+    world.release();
+    world.run_for(ms(4000));
+    let took = the_call(&world, parked).ended() - the_call(&world, writer).ended();
+    assert!(took < ms(1000), "{took:?}");
+}
+
+#[test]
 fn a_commit_with_a_reference_may_take_longer_to_arrive_than_the_time_between_traces() {
     tell_at(50, |world| {
         let call = world.complete(1, [largest(A, 0), vec![Link(A, A.host())]].concat())?;
