@@ -42,6 +42,7 @@ the wrong guesses. Figures are of the commit and the machine that the entry name
 | [simulator](simulator.md) | judging a seeded run in milliseconds |
 | [model-check](model-check.md) | every order of a commit, on the shipped code |
 | [torture](torture.md) | checking the promises from outside |
+| [fault-runs](fault-runs.md) | lines for locks under overload, large commits, and a late enrolment |
 | [benchmark-harness](benchmark-harness.md) | how the benchmarks keep their books |
 | [baseline](baseline.md) | the first version that ran, and its figures |
 | [dispatch](dispatch.md) | making the main benchmark fast |

@@ -201,9 +201,12 @@ No test of a leader noticed if a resting crowd set no timer, since they polled i
 | `dispatch --nodes 8 --bins 16000 --skew global --workers 1024 --workers-per-process 32 --rate 200000 --seconds 15 --kill-at 5 --restart-at 10` left about 300,000 calls unended a minute after the load, twice, at `f9f24f2` (P6). Every bin was right. | **Open.** It looks like a backlog and not a hang, but those two runs were not watched. In two that were, the cluster did 100,000 to 130,000 a second until the kill and about half that afterwards, even with the node back; one node's commits never stopped, and the backlog drained in time. The rate stays low because transfers that have lost eight times take a hot bin alone, which has others refused until they do the same ([exact-reads.md](exact-reads.md#one-bin-that-everyone-uses)). Before bars it sank to 1,000. At 60,000 a second the same run passes. At `31999dd` it failed in one run of two, and fell to 29,000 and 60,000 a second. |
 | On 80 machines, `dispatch --plain` in a closed loop had 2, 4, 8 and 1 wakes of 1,007 to 1,454 ms in four runs (P4). | **Open.** Three were of workers that had been woken and had no core. The last two runs woke parks [100 ms sooner](parking.md), so the deadline is not the cause. One suspect, from reading: a call whose read proves stale as it is about to park reruns with turns, and stands in its queue's line before its body starts, which the benchmark counts as parked. The hundreds that every run once had came from [slow handshakes](cold-start.md) and [a storm of recoveries](scale.md#a-storm-of-recoveries). |
 | On one machine, one run of three at 200,000 a second, which is past its capacity, had 14 late wakes at `31999dd` (P4). | **Open.** It was not traced. |
-| `tessel torture --overload` fails P6: after a fault, the usual workers stand still for up to 4 s. One run also evicted garbage late (P5). No answer was wrong. | **Open.** See [the runs](torture.md#holding-the-cluster-overloaded). |
-| At `7b86353`, `tessel-sim --large` woke a call after 1.1 s in seeds 809 and 1477 (P4), of 2,000. | **Open.** Both have links of 200 Mbit/s. In seed 809 the news of a commit across hosts waited for its decision to be logged, behind several entries of 8 MB. |
-| In seed 1022 of those, a gateway had more than 64 MiB of requests waiting for one link, which would break it. | **Open.** Large commits that hold locks are not admitted by their bytes. |
+| `tessel torture --overload` fails P6: after a fault, the usual workers stand still for up to 4 s. One run also evicted garbage late (P5). No answer was wrong. | P6 is kept with [a shorter queue](fault-runs.md#lines-for-locks-under-overload). **Open:** P5 still fails in one run of three. See also [the first runs](torture.md#holding-the-cluster-overloaded). |
+| At `7b86353`, `tessel-sim --large` woke a call after 1.1 s in seeds 809 and 1477 (P4), of 2,000. | Both have links of 200 Mbit/s. In seed 809 the news of a commit across hosts waited for its decision to be logged, behind several entries of 8 MB. A leader now admits large commits [one at a time](fault-runs.md#large-commits). |
+| In seed 1022 of those, a gateway had more than 64 MiB of requests waiting for one link, which would break it. | Large commits that held locks, or had been cancelled, were not counted. The transport now counts them for each link. |
+| In two seeds of 90,000, `resolve` said that a committed transaction was not applied (P3). | Its worker was dead and its record dropped. Then an old enrolment of that worker arrived, which seemed to prove that nothing had been dropped. Hosts now log [when each enrolment began](fault-runs.md#a-late-enrolment). |
+| Three seeds failed `Consistent` on a batch's speculative values. | The checker was wrong, twice. It gave a value that was fetched at a body's first read to the next attempt. And it replayed members in the order in which they were sent, not that in which they arrived. |
+| On machines whose outgoing ports start at 16384, five of eight torture runs could not start a node. | The launcher assumed the usual 32768. It now reads the kernel's range. |
 | 1,000 nodes that are offered more than their machines can carry commit almost nothing, and do not catch up. | **Open.** See [a thousand nodes](scale.md#a-thousand-nodes). |
 | Past capacity on 80 machines, with `--skew global`, a busy node's loop still takes up to 0.6 s over a turn, and may lose its lead. | **Open.** Those turns were not profiled. |
 | Six tests of real processes, neighbours in their order, failed together once, at a load average of about 50. | **Open.** Their messages were not kept. They passed in the next two runs. |

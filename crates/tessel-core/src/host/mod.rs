@@ -271,9 +271,7 @@ impl Leader {
             {
                 self.reply(asker, Reply::Busy)
             }
-            Request::Watch(keys) => {
-                self.watches.watch(asker, keys, step, self.participant.outbox())
-            }
+            Request::Watch(keys) => self.watches.watch(asker, keys, step, &mut self.participant),
             Request::StandBy(keys) => {
                 self.watches.subscribe_to_items(asker, keys, step, self.participant.outbox())
             }

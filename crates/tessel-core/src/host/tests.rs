@@ -405,3 +405,21 @@ fn a_crowd_of_timers_fires_in_slices() {
     b.wait_ms(50);
     assert_eq!(items_in_bag(&b), 5000);
 }
+
+#[test]
+fn a_watch_waits_for_the_log_only_if_its_own_version_or_subscriber_is_not_durable() {
+    let mut b = Bench::new();
+    let is_answered_at_once = |b: &mut Bench, n, request| {
+        let message = ToHost { host: HOST, id: RequestId(n), clock: Timestamp::NEVER, request };
+        let step = &mut Step { speculative: &mut b.speculative, now: b.now };
+        b.leader.handle(GATEWAY, message, step);
+        b.leader.release(0, step, &mut b.out);
+        b.reply(n).is_some()
+    };
+    assert!(!is_answered_at_once(&mut b, 1, Request::Watch(vec![COUNT])));
+    b.poll();
+    b.prepare(2, Write::Set(VALUE, Value::from(&b"new"[..])));
+    is_answered_at_once(&mut b, 0, Request::Decide(id(2), Decision::Commit(Timestamp(2))));
+    assert!(is_answered_at_once(&mut b, 3, Request::Watch(vec![COUNT])));
+    assert!(!is_answered_at_once(&mut b, 4, Request::Watch(vec![COUNT, VALUE])));
+}

@@ -109,7 +109,11 @@ fn a_batch_of_pops_takes_each_item_once_whatever_fails() {
                 let shapes = [Shape::Queue { capacity: None }, Shape::One(Content::Count(0))];
                 let vars = world.create(0, shapes.map(|shape| Create(A.host(), shape)))?;
                 let (queue, tally) = (Items::Queue(vars[0]), vars[1].head());
-                world.complete(0, vec![Put(queue); 12])?;
+                world.complete(0, vec![Put(queue); 13])?;
+                // This teaches the worker that its calls need only one round of reads.
+                world.complete(2, [Set(C)])?;
+                world.call(0, [Pop(queue), Sleep(ms(10))]);
+                world.run_for(ms(3));
                 for rest in [Add(tally, 1), Set(B), Put(queue)].iter().cycle().take(12) {
                     world.call(2, [Pop(queue), rest.clone()]);
                 }

@@ -165,6 +165,11 @@ impl Participant {
         &mut self.outbox
     }
 
+    /// Whether a key's current version, which is this, is durable.
+    pub fn is_durable(&self, version: Timestamp) -> bool {
+        self.clock.is_durable(version)
+    }
+
     pub fn pause(&mut self) -> &mut Pause {
         &mut self.pause
     }

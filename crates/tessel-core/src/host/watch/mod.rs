@@ -19,11 +19,11 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use tessel_wire::host::{Change, News, Reply};
 use tessel_wire::log::Mutation;
-use tessel_wire::{Key, NodeId, RequestId, limits};
+use tessel_wire::{Key, NodeId, RequestId, Timestamp, limits};
 
 use self::offers::Offers;
 use super::Step;
-use super::participant::Outbox;
+use super::participant::{Outbox, Participant};
 use super::request::Asker;
 use crate::detector::Detector;
 use crate::rules::Rule;
@@ -42,6 +42,8 @@ type Fired = (Change, Option<Time>);
 struct Subscriber {
     watches: usize,
     last_used: Time,
+    /// The node is durably a subscriber once this position is durable.
+    logged_at: Position,
     /// Whether it has news to acknowledge, and the failure detector suspects it.
     unresponsive: bool,
     /// Whether its link has broken since its unacknowledged news was sent.
@@ -93,7 +95,14 @@ impl Watches {
     }
 
     /// Sets watches. The reply has the keys' versions, for the gateway to compare with what it has seen.
-    pub fn watch(&mut self, asker: Asker, keys: Vec<Key>, step: &mut Step, outbox: &mut Outbox) {
+    /// If those are durable already, it does not wait for the rest of the log, which may be large.
+    pub fn watch(
+        &mut self,
+        asker: Asker,
+        keys: Vec<Key>,
+        step: &mut Step,
+        participant: &mut Participant,
+    ) {
         self.add_subscriber(asker.node, step);
         for &key in &keys {
             let watchers = self.watchers.entry(key).or_default();
@@ -102,8 +111,18 @@ impl Watches {
                 self.subscriber(asker.node).watches += 1;
             }
         }
-        let versions = keys.into_iter().map(|key| current(key, asker, step));
-        reply_with_versions(asker, versions.collect(), step, outbox);
+        let versions: Vec<_> = keys.into_iter().map(|key| current(key, asker, step)).collect();
+        // A purge or a deletion leaves no version by which to tell whether it is durable.
+        let is_durable = |it: &Change| {
+            !it.is_purged && it.version != Timestamp::NEVER && participant.is_durable(it.version)
+        };
+        if self.subscriber(asker.node).logged_at <= step.speculative.durable()
+            && versions.iter().all(is_durable)
+        {
+            participant.outbox().now(asker, Reply::Versions(versions));
+        } else {
+            reply_with_versions(asker, versions, step, participant.outbox());
+        }
     }
 
     /// As [`Self::watch`], for a node that wants offers of these keys' items.
@@ -300,6 +319,7 @@ impl Watches {
     fn add_subscriber(&mut self, node: NodeId, step: &mut Step) {
         if !step.state().subscribers().contains(&node) {
             step.speculative.mutation(Mutation::Subscriber(node, true));
+            self.subscribers.entry(node).or_default().logged_at = step.speculative.head();
         }
         self.subscribers.entry(node).or_default().last_used = step.now;
     }
