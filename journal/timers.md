@@ -42,7 +42,8 @@ A jump ahead fires timers early. That is safe, since finishing checks the lease.
 A claim creates a timer, and that timer is the lease. Reusing one timer for each worker would make less garbage, but needs a token to tell
 one lease from the next. It was not built, since `dispatch --leases` already ran at 87% and 92% of `dispatch` in two alternating pairs of runs
 (16,085 and 16,082 against 18,556 and 17,561 a second, with 8 nodes and 600 workers on the same busy machine). A commit cost the nodes 87 to 89 µs against 81.
-Those runs were of 6 s, so they paid for little reclaiming.
+Those runs were of 6 s, so they paid for little reclaiming. Two more pairs, of 45 s with 2,400 workers, gave 89% and 82% (21,866 against 24,578, and
+14,846 against 18,212). No call took over 9 attempts, wakes apart. The load average was about 200, so none of these is a top rate.
 
 - **A job that cannot be decoded is claimed all the same.** The first idea was for `claim` to lease it and go on to the next job. But with no next job
   the claim retries, which undoes the lease, so the bad job would never use up a try. The failure is now a value, of a type that `?` cannot pass on.
