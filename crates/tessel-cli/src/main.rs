@@ -17,6 +17,7 @@ mod memory;
 mod node;
 mod overrule;
 mod settings;
+mod siblings;
 mod status;
 mod up;
 mod variables;

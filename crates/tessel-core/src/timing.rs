@@ -96,12 +96,20 @@ pub const MAX_CLAIMED_AGE: Duration = part(WAKE_DEADLINE, 1, 4);
 pub const FAILOVER_WINDOW: Duration = times(UNREACHABLE_AFTER, 2);
 /// A priority that has aged at a gateway is remembered for this long, or up to twice as long.
 pub const AGE_MEMORY: Duration = WAKE_DEADLINE;
+/// A timer's delay starts again if it started by a wall clock more than this far ahead of the leader's.
+pub const WALL_CLOCK_TOLERANCE: Duration = WAKE_DEADLINE;
+/// How often a leader looks for emptied elements of tables that are old enough to purge.
+pub const PURGE_INTERVAL: Duration = times(WAKE_DEADLINE, 10);
 /// How long a one-host commit waits before it is refused, so that it retries with locks.
 pub const COMMIT_WAIT_TIMEOUT: Duration = times(MIN_TIMEOUT, 2);
 /// A read without a lock that still meets new intents after this long is refused, to retry with one.
 pub const UNLOCKED_READ_TIMEOUT: Duration = part(STUCK_AFTER, 4, 5);
 /// A host drops a query that is blocked on an intent for this long, in case it has been abandoned.
 pub const BLOCKED_QUERY_TIMEOUT: Duration = STUCK_AFTER;
+/// How long a rerun's first read keeps its locks on some hosts while it waits at another.
+pub const YIELD_TIMEOUT: Duration = part(KEEPALIVE, 1, 5);
+/// The first pause before the rerun of a call that keeps losing its locks. Each is twice the last.
+pub const FIRST_RESPITE: Duration = times(YIELD_TIMEOUT, 2);
 /// How long a query with speculative takes waits for a free item.
 pub const SPECULATIVE_TAKE_TIMEOUT: Duration = part(WAVE_TIMEOUT, 9, 10);
 /// The longest that a push is delayed for the consumers that wait in a queue's line.

@@ -18,6 +18,7 @@ mod raw;
 mod reclaiming;
 mod recovery;
 mod rig;
+mod siblings;
 mod starting;
 mod stranded;
 mod tls;
