@@ -15,7 +15,24 @@ Once the heap is marked, the cycle's other traces scan only what has been writte
 
 **Reference lists, with trial deletion** (`reclaim/mod.rs`). Each host lists who refers to its variables, and examines only what its suspects lead to.
 
-The figures are still to be taken.
+These are single runs on 8 nodes, on 24 cores that other work kept at a load of 50 to 170. So counts can be trusted, but times and CPU are poor.
+
+| | incremental trace | reference lists |
+| --- | --- | --- |
+| `churn` for 120 s, with faults: freed in use, and leaked | 0 and 0 | 0 and 0 |
+| time to reclaim: median, longest | 131 s, 240 s | 62 s, 175 s |
+| node CPU for each commit | 265 µs | **668 µs** |
+| `dispatch` at 5,000 a second: node CPU for each commit, in two runs | 180 and 153 µs | 172 and 193 µs |
+| `heap` of a million, a restart every 20 s: small cycles | 48 s | 53 s |
+| the list, once it has lost its name | **still there after 300 s** | 40 s |
+| `heap` of ten million: small cycles | not run | 133 s |
+| the list | not run | **4.47 of its 5 million links had gone after 300 s** |
+| bytes for each variable and replica | not run | **205**, from 310 to 380; the aim was 160 |
+| cores, under the benchmark's light traffic | 0.44 (at a million) | **0.66** (0.45 at a million); the aim was 0.3 |
+
+A loaded machine is hardest on the trace, whose every link waits for another node to be scheduled. The tails of `dispatch`, alone or beside `churn`,
+were seconds with either design, and say nothing. The three misses at ten million are still to be measured on a quiet machine. Of the 205 bytes,
+80 are the link's value, 32 its cell and birth, and about 30 the trees, whose blocks are an eighth full when a worker spreads its variables over eight hosts.
 
 We kept the lists. The trace still pays a round trip for each link of a list that crosses hosts, must mark everything again before it can
 free anything old, passes through one node, and keeps all older garbage while any host is away. No tuning removes those.
@@ -44,6 +61,8 @@ and the garbage and the calls were measured one after the other. A collection th
 - *A gateway that does not answer is covered by its connections' horizons.* A horizon covers what a connection got at that host. The reference in
   a slow commit may have come from another host, which has since retired the connection. A connection may also enrol after the snapshot. We found both
   by working through the proof, and stories then showed both. A validation now revokes those registrations (`SilentAreRevoked`, `LateEnrolmentsAreRevoked`).
+- *A session that is enrolled anywhere has had no record dropped.* The simulator had `resolve` deny a commit: a slow request had enrolled a dead
+  session anew, after its record had gone. A host now logs when a session enrolled, and vouches only for later commits (`LateEnrolmentProvesNothing`).
 - *Every host can begin with the same gateways.* Then every host asks the same 16 nodes in the same period. Each now starts at its own.
 - *What is freed makes suspects, so a long list goes by itself.* Each stretch left its suspect at another host, behind the many suspects of the
   links that had just gone. With restarts, 8 of 5 million links went in 300 s. A collector now carries on from its own frontier, in large slices.
