@@ -227,6 +227,8 @@ rules! {
     ForgettingNeedsEveryHost,
     /// `resolve` says "not applied" only once a host has ruled out that the record was dropped.
     ForgottenIsNotRefused,
+    /// An enrolment rules that out only for the commits that were born after it.
+    LateEnrolmentProvesNothing,
 }
 
 impl Rule {

@@ -91,6 +91,24 @@ fn forgotten_is_not_refused() {
     });
 }
 
+/// A worker's request to enrol at host 2 arrives when host 1 has long dropped the record of its commit.
+#[test]
+fn late_enrolment_proves_nothing() {
+    needs(Rule::LateEnrolmentProvesNothing, |world| {
+        world.hold(|packet| matches!(packet.request(), Some(Request::Query(..))));
+        world.call_with(0, [Make(HostId(2))], Patience::Deadline(ms(10)));
+        world.run_for(ms(20));
+        let slow = world.held().remove(0);
+        world.release();
+        let id = commit_and_die(world, 0, &[Append(A)])?;
+        world.run_for(PROMISED);
+        assert!(!is_remembered(world, 1, id));
+        world.pass(slow);
+        world.run_for(ms(20));
+        resolve(world, 1, id).map(drop)
+    });
+}
+
 /// The host restarts from a snapshot, which must say how far it has forgotten.
 #[test]
 fn what_was_forgotten_is_still_called_so_after_a_snapshot() {

@@ -8,7 +8,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// The version of the wire format, and of the layout of a shared-memory channel's shared memory.
-pub const VERSION: u16 = 7;
+pub const VERSION: u16 = 8;
 
 const MAGIC: &[u8; 6] = b"TESSEL";
 pub const PREAMBLE_BYTES: usize = 8;

@@ -52,6 +52,8 @@ pub enum Mutation {
     /// Lists a host that stores references to these variables, for as long as they exist.
     Referrer(HostId, Vec<VarId>),
     Suspects(Suspicion),
+    /// The host's clock when a session enrolled, for as long as it stays enrolled on any connection.
+    EnrolledAt(SessionId, Option<Timestamp>),
 }
 
 /// A change to the set of variables that a host suspects of being garbage. A variable joins the set

@@ -77,7 +77,8 @@ pub enum Request {
     /// Does for a worker what [`Query::Enrol`] does. Gets `Done` once it is durable.
     Enrol(Vec<(Holder, Vec<VarId>)>),
     /// Asks which of these sessions are enrolled at the host, or have a transaction prepared there.
-    Sessions(Vec<SessionId>),
+    /// The host first moves its clock past the timestamp, by which their commits were born.
+    Sessions(Vec<SessionId>, Timestamp),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

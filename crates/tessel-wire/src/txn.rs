@@ -406,7 +406,8 @@ pub enum Answer {
 pub enum Recollection {
     /// This host still has the record.
     Committed(Timestamp),
-    /// The commit's session is enrolled here, so no host has dropped a record of it unreleased.
+    /// The commit's session has been enrolled here since before the commit was born, so no host has
+    /// dropped a record of it unreleased.
     SessionLasts,
     /// This host has dropped no unreleased record of a commit born as late as this one.
     NoneForgotten,

@@ -165,8 +165,7 @@ fn route(party: Party, map: &ClusterMap, me: NodeId) -> Vec<NodeId> {
 fn under_overload_one_request_is_out_and_is_not_soon_repeated() {
     let mut out = Outbox { me: NodeId(1), last_id: 0, messages: Vec::new(), effects: Vec::new() };
     let mut exchange = Exchange::default();
-    (2..6)
-        .for_each(|node| exchange.ask(Party::Gateway(NodeId(node)), Request::Sessions(Vec::new())));
+    (2..6).for_each(|node| exchange.ask(Party::Gateway(NodeId(node)), Request::Enrol(Vec::new())));
     let late = Time(0) + Pace::default().reply_timeout() * 2;
     for (window, now, sent) in [(1, Time(0), 1), (1, late, 1), (WINDOW, late, 4)] {
         exchange.send(window, &ClusterMap::default(), Pace::default(), now, &mut out);

@@ -90,7 +90,8 @@ impl Server {
                 }
                 Some(Reply::Done)
             }
-            Request::Sessions(sessions) => {
+            Request::Sessions(sessions, born) => {
+                leader.participant().enrol_after(born.min(Timestamp::LIMIT), step);
                 let (asked, state) = (sessions.len(), step.speculative.state());
                 let (needed, epoch) = (outcomes::needed(sessions, state), epoch(host, state));
                 // Only the word that a session is not needed has to come from the true leader.

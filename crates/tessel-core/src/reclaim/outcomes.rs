@@ -13,13 +13,16 @@
 //!   needs the records, or does not answer, is asked alone until that changes.
 //! - The worker may have left the id of a commit with another process. So a host logs how far it has
 //!   forgotten, and `resolve` then says "forgotten" where it would have said "not applied".
+//! - A slow message can enrol a session that is gone, at a host that has already been asked. But that host
+//!   moved its clock past the commits' births before it answered. So an enrolment from before a commit's birth
+//!   was there whenever the hosts were asked about the commit, and only such a one tells `resolve` anything.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashSet;
 use tessel_wire::log::{Mutation, Outcome};
 use tessel_wire::reclaim::{Party, Reply, Request};
-use tessel_wire::{ClusterMap, HostId, SessionId, TxId};
+use tessel_wire::{ClusterMap, HostId, SessionId, Timestamp, TxId};
 
 use super::Pace;
 use super::exchange::{Exchange, Response};
@@ -81,7 +84,7 @@ impl Orphans {
         }
         self.seen = ids;
         for (host, sessions) in questions {
-            exchange.ask(Party::Host(host), Request::Sessions(sessions));
+            exchange.ask(Party::Host(host), Request::Sessions(sessions, Timestamp::NEVER));
         }
     }
 
@@ -89,13 +92,15 @@ impl Orphans {
     pub fn ask_every_host(&mut self, map: &ClusterMap, exchange: &mut Exchange) {
         self.epoch = map.epoch;
         let sessions: Vec<_> = self.unsettled().map(|(&session, _)| session).collect();
+        let commits = self.unsettled().flat_map(|(_, orphan)| &orphan.commits);
+        let born = commits.map(|id| id.born).max().unwrap_or_default();
         for &host in map.hosts.keys().filter(|_| !sessions.is_empty()) {
-            exchange.ask(Party::Host(host), Request::Sessions(sessions.clone()));
+            exchange.ask(Party::Host(host), Request::Sessions(sessions.clone(), born));
         }
     }
 
     pub fn handle(&mut self, response: Response) {
-        let (Party::Host(host), Request::Sessions(asked), reply) = response else { return };
+        let (Party::Host(host), Request::Sessions(asked, _), reply) = response else { return };
         let needed = match reply {
             // A newer map may have a host that has not been asked.
             Some(Reply::Sessions(needed, epoch)) if epoch <= self.epoch => needed,

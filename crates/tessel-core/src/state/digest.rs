@@ -30,6 +30,7 @@ impl State {
             forgotten,
             led_ms,
             holders,
+            enrolled_at,
             exports,
             configuration,
             // This is derived from the variables.
@@ -43,6 +44,7 @@ impl State {
             forgotten,
             led_ms,
             holders,
+            Vec::from_iter(enrolled_at),
             exports,
             configuration,
         );

@@ -42,6 +42,8 @@ pub use table::Table;
 pub use timers::{Armed, ArmedTimers, Deadline};
 pub use variable::{Items, Variable};
 
+use crate::rules::Rule;
+
 /// See the [module](self). The default is what a snapshot's mutations are applied to.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct State {
@@ -55,6 +57,7 @@ pub struct State {
     forgotten: Timestamp,
     led_ms: u64,
     holders: OrdMap<SessionId, Holder>,
+    enrolled_at: OrdMap<SessionId, Timestamp>,
     exports: OrdMap<VarId, u64>,
     configuration: Box<Configuration>,
 }
@@ -155,9 +158,11 @@ impl State {
 
     /// The answer to [`Query::Recollect`](tessel_wire::Query::Recollect).
     pub fn recollect(&self, id: TxId) -> Recollection {
+        let is_late = self.enrolled_at.get(&id.session).is_some_and(|&at| at > id.born)
+            && Rule::LateEnrolmentProvesNothing.kept();
         match self.outcome(id) {
             Some(&Outcome::Committed(timestamp)) => Recollection::Committed(timestamp),
-            _ if self.holders.contains_key(&id.session) => Recollection::SessionLasts,
+            _ if self.holders.contains_key(&id.session) && !is_late => Recollection::SessionLasts,
             _ if id.born >= self.forgotten => Recollection::NoneForgotten,
             _ => Recollection::PerhapsForgotten,
         }
@@ -226,6 +231,7 @@ impl State {
         .into_iter()
         .chain([Mutation::Led(0, self.led_ms)])
         .chain(self.holders.into_iter().map(|(id, holder)| Mutation::Holder(id, Some(holder))))
+        .chain(self.enrolled_at.into_iter().map(|(id, at)| Mutation::EnrolledAt(id, Some(at))))
         .chain(self.exports.into_iter().map(|(var, until)| Mutation::Export(var, Some(until))))
         .chain(self.subscribers.into_iter().map(|node| Mutation::Subscriber(node, true)))
         .chain(outcomes)
@@ -284,6 +290,12 @@ impl State {
                 Some(Mutation::Holder(id, self.holders.insert(id, new)))
             }
             Mutation::Holder(id, None) => Some(Mutation::Holder(id, self.holders.remove(&id))),
+            Mutation::EnrolledAt(id, Some(new)) => {
+                Some(Mutation::EnrolledAt(id, self.enrolled_at.insert(id, new)))
+            }
+            Mutation::EnrolledAt(id, None) => {
+                Some(Mutation::EnrolledAt(id, self.enrolled_at.remove(&id)))
+            }
             Mutation::Export(var, Some(new)) => {
                 Some(Mutation::Export(var, self.exports.insert(var, new)))
             }

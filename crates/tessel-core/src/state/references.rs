@@ -133,14 +133,14 @@ impl References {
     }
 
     pub(super) fn suspect(&mut self, var: VarId) {
-        if self.suspects.fresh.insert(var) {
+        if !var.is_inborn() && self.suspects.fresh.insert(var) {
             self.suspects.all.insert(var);
         }
     }
 
     pub(super) fn suspect_cycle(&mut self, var: VarId) {
         self.suspect(var);
-        self.suspects.cyclic.insert(var);
+        self.suspects.cyclic.extend((!var.is_inborn()).then_some(var));
     }
 
     /// Lists `host` as a referrer of `var`, or unlists it. Returns whether that changed anything.

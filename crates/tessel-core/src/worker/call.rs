@@ -297,7 +297,8 @@ impl Call {
                 .conditions
                 .push(ReadCondition::Within(key, bounds));
         }
-        let (after, hosts) = (attempt.view.start(), parts.keys().copied());
+        let after = attempt.view.start().max(self.worker.session().holds.first_enrolled_at);
+        let hosts = parts.keys().copied();
         let id = self.worker.drive(|session, now| session.names.commit(after, hosts, now));
         let (priority, parts) = (self.locks().priority, parts.into_iter().collect());
         let pending =

@@ -104,6 +104,11 @@ impl Participant {
         self.clock.last()
     }
 
+    /// Makes sure that any session which enrols from now on does so after `born`.
+    pub fn enrol_after(&mut self, born: Timestamp, step: &mut Step) {
+        self.clock.raise(born, step);
+    }
+
     /// The variables that undecided transactions use.
     pub fn in_doubt(&self) -> FxHashSet<VarId> {
         self.intents.transactions().flat_map(|prepared| prepared.proposal.part.used()).collect()
@@ -119,8 +124,12 @@ impl Participant {
     pub fn enrol(&mut self, holder: &Holder, adopted: &[VarId], step: &mut Step) -> Answer {
         let known = step.state().holders().get(&holder.session);
         if known.is_none_or(|known| known.connection < holder.connection) {
+            let is_new = known.is_none();
             step.speculative.mutation(Mutation::Holder(holder.session, Some(holder.clone())));
             let (snapshots_before, since) = (self.barrier.taken, self.next_registration(step));
+            if is_new {
+                step.speculative.mutation(Mutation::EnrolledAt(holder.session, Some(since)));
+            }
             self.enrolments
                 .insert(holder.session, Enrolment { snapshots_before, since, horizon: since });
         }
@@ -140,6 +149,7 @@ impl Participant {
             self.enrolments.remove(&session);
             if step.state().holders().contains_key(&session) {
                 step.speculative.mutation(Mutation::Holder(session, None));
+                step.speculative.mutation(Mutation::EnrolledAt(session, None));
             }
         }
     }

@@ -47,6 +47,8 @@ pub struct Holds {
     pub holder: Holder,
     /// The last connection that any host is known to have logged.
     pub enrolled: u32,
+    /// The clock in the first answer to an enrolment. The session's commits are born after it.
+    pub first_enrolled_at: Timestamp,
     /// The hosts that may have the session enrolled. Those that are known to have logged the latest
     /// connection have the term in which they did, and the clock to register commits with.
     hosts: BTreeMap<HostId, Option<(Term, Timestamp)>>,
@@ -76,6 +78,7 @@ impl Holds {
                 process: process.into(),
             },
             enrolled: 0,
+            first_enrolled_at: Timestamp::NEVER,
             hosts: BTreeMap::new(),
             untold_hosts: BTreeMap::new(),
             held: FxHashMap::default(),
@@ -155,6 +158,9 @@ impl Holds {
 
     pub fn note_enrolled(&mut self, host: HostId, connection: u32, term: Term, clock: Timestamp) {
         self.enrolled = self.enrolled.max(connection);
+        if self.first_enrolled_at == Timestamp::NEVER {
+            self.first_enrolled_at = clock;
+        }
         if connection == self.holder.connection {
             self.hosts.insert(host, Some((term, clock)));
         }
