@@ -95,9 +95,12 @@ impl Log {
         &self.settled
     }
 
+    /// A snapshot from before the host's first move has no configuration, so `settled` is then the map's.
+    /// The entries may hold an earlier one, which names replicas that have since left.
     pub fn known_replicas(&self) -> KnownReplicas {
         let mut known_replicas = KnownReplicas::from(&self.settled);
-        known_replicas.nodes.extend(self.configuration().nodes());
+        let later = self.proposed.iter().filter(|proposed| proposed.at > self.settled.at);
+        known_replicas.nodes.extend(later.flat_map(Configuration::nodes));
         known_replicas
     }
 

@@ -193,3 +193,33 @@ fn a_sole_replica_does_not_wait_for_the_one_it_replaced() {
     group.restart(B);
     group.run_until(|group| group.serves(B));
 }
+
+/// Its snapshot has no configuration, so it starts from the map's, which is later than the one in its log.
+#[test]
+fn a_disk_from_the_middle_of_a_move_has_no_one_wait_for_the_replica_that_left() {
+    let mut group = Group::running(1);
+    let map = order(&mut group, &[A, B, D]);
+    group.block(|packet| packet.is_linked() && packet.touches(D));
+    group.run(500);
+    let old = group.image(B);
+    group.block(|_| false);
+    let map = finish(&mut group, map, A);
+    (0..group.machines.len()).for_each(|member| tell(&mut group, member, &map));
+    group.crash(C, 0);
+    group.restart_from(B, old);
+    [A, D].into_iter().for_each(|member| group.restart(member));
+    group.run_until(|group| group.serves(A) && group.role(B) == Some(Role::Follower));
+}
+
+/// The restarted replica has had the first answer of the one that dies, and never gets the second.
+#[test]
+fn a_replica_that_dies_between_its_two_answers_is_replaced() {
+    let mut group = Group::running(1);
+    group.block(|packet| packet.touches(A) && packet.touches(B));
+    group.restart(B);
+    group.run(20);
+    group.crash(C, 0);
+    group.block(|_| false);
+    move_to(&mut group, &[A, B, D]);
+    group.run_until(|group| group.role(B) == Some(Role::Follower));
+}
