@@ -12,16 +12,14 @@ use std::pin::{Pin, pin};
 use std::task::Poll;
 
 use tessel_wire::worker::{Park, Reason, Request, Response};
-use tessel_wire::{Access, Answer, HostId, Query, ReadCondition, Refusal, Timestamp};
+use tessel_wire::{Answer, HostId, Query, ReadCondition, Refusal, Timestamp};
 
 use super::attempt::Attempt;
 use super::fetch::Asks;
 use super::locks::Locks;
 use super::pending::Pending;
-use super::prefetch::Prefetch;
-use super::recall::NOTES;
+use super::prefetch::{Pattern, Prefetch};
 use super::tx::State;
-use super::view::View;
 use super::{Error, Failure, InDoubt, Kind, Stop, Tx, Worker};
 use crate::rules::Rule;
 
@@ -74,12 +72,22 @@ pub struct Call {
 
 impl Worker {
     /// Runs `body` as a transaction, as many times as it takes or until `cancel` is ready.
-    pub async fn atomically<T, E>(
+    pub fn atomically<T, E>(
         &self,
         body: impl AsyncFnOnce(&Tx) -> Result<T, E> + Clone,
         cancel: impl Future<Output = ()>,
+    ) -> impl Future<Output = Outcome<T, E>> {
+        self.atomically_as(Kind::of(&body), body, cancel)
+    }
+
+    /// As [`Self::atomically`], but the call waits for credit as one of this `kind`.
+    pub async fn atomically_as<T, E>(
+        &self,
+        kind: Kind,
+        body: impl AsyncFnOnce(&Tx) -> Result<T, E> + Clone,
+        cancel: impl Future<Output = ()>,
     ) -> Outcome<T, E> {
-        let mut call = self.call(Kind::of(&body));
+        let mut call = self.call(kind);
         let result = call.run(body, pin!(cancel)).await;
         let (attempts, timestamp) = (call.attempts, call.timestamp);
         let result = match result {
@@ -127,7 +135,13 @@ impl Call {
             self.worker.await_credit(self.kind).await;
         }
         let locks = self.locks.take().unwrap_or_else(|| self.draw_priority());
-        let tx = self.tx.insert(Tx::new(self.worker.clone(), self.reason, home, locks));
+        let expected = match self.worker.session().patterns.of(self.kind) {
+            Pattern::ReadOnly if self.attempts > 0 => Pattern::Other,
+            pattern if locks.attempt == 1 => pattern,
+            _ => Pattern::Other,
+        };
+        let tx = Tx::new(self.worker.clone(), self.reason, home, locks, expected);
+        let tx = self.tx.insert(tx);
         if self.attempts > 0 {
             // The body may no longer need what failed. If it does, it will ask for itself.
             let _ = match (self.handed.take(), mem::take(&mut self.prefetch)) {
@@ -158,13 +172,13 @@ impl Call {
         let State { attempt, locks, noted, asked, .. } = self.tx.take().expect("as above").end();
         self.locks = Some(locks);
         (self.prefetch, self.retried) = (asked, matches!(noted, Some(Stop::Retry)));
-        self.record_takes(&attempt.view);
+        self.learn_from(&attempt, succeeded, noted.as_ref());
         let presumed = !attempt.presumed.is_empty();
         let finish = match &noted {
             Some(Stop::Error(error)) => return Err(error.clone()),
             // Only a commit checks what was presumed. Any other ending must be reached without it.
             _ if presumed && (noted.is_some() || !succeeded) => Finish::Rerun,
-            Some(Stop::Retry) if self.may_park(&attempt).await? => {
+            Some(Stop::Retry) if !attempt.view.has_speculative_value() => {
                 return self.park(&attempt).await;
             }
             Some(Stop::Retry | Stop::Conflict) => Finish::Rerun,
@@ -213,11 +227,10 @@ impl Call {
         // One that presumed most likely met no rival, and locks would only hold up a busy count.
         if attempt.presumed.is_empty() {
             let changes: Vec<_> = attempt.changes.accesses().collect();
-            let only_sets = changes.iter().all(|&(_, access)| access == Access::WRITE);
             // Of one that was cut short, little is known. It gets one try.
             let is_likely =
                 if saw_the_end { !changes.is_empty() } else { self.locks().attempt == 1 };
-            self.prefetch.may_batch = is_likely && only_sets && !attempt.is_holding();
+            self.prefetch.may_batch = is_likely && !attempt.changes.has_refs();
             self.locks().advance(&changes, saw_the_end);
             self.prefetch.changes = changes;
         }
@@ -227,12 +240,21 @@ impl Call {
         Locks::new(self.worker.drive(|session, now| session.names.priority(now)))
     }
 
-    fn record_takes(&self, view: &View) {
-        if view.is_empty() {
-            return;
-        }
-        let session = &mut *self.worker.session();
-        session.recall.compare(view);
+    /// Tells the session what to expect of the calls that follow this one.
+    fn learn_from(&self, attempt: &Attempt, succeeded: bool, noted: Option<&Stop>) {
+        let (view, session) = (&attempt.view, &mut *self.worker.session());
+        let pattern = match (succeeded && noted.is_none(), attempt.changes.is_empty()) {
+            (true, true) if view.is_one_answer() && !attempt.is_holding() => {
+                Some(Pattern::ReadOnly)
+            }
+            (true, false) if view.is_one_round() && !attempt.changes.has_refs() => {
+                Some(Pattern::OneRound)
+            }
+            // A consumer that has found nothing to take has not shown what it does with an item.
+            (false, _) if noted == Some(&Stop::Retry) && !view.has_speculative_value() => None,
+            _ => Some(Pattern::Other),
+        };
+        pattern.inspect(|&pattern| session.patterns.learn(self.kind, pattern));
         if let [first, rest @ ..] = self.prefetch.takes()
             && view.known(*first).is_some_and(|known| known.had_no_item)
         {
@@ -266,8 +288,6 @@ impl Call {
         }
         let (after, hosts) = (attempt.view.start(), parts.keys().copied());
         let id = self.worker.drive(|session, now| session.names.commit(after, hosts, now));
-        // A rerun may be committed along with others, on their hosts too.
-        let is_on_one_host = parts.len() == 1 && self.locks().attempt == 1;
         let (priority, parts) = (self.locks().priority, parts.into_iter().collect());
         let pending =
             self.worker.submit(Request::Commit { id, priority, parts }, attempt.is_holding())?;
@@ -282,10 +302,6 @@ impl Call {
         match response? {
             Response::Committed(timestamp) => {
                 (self.timestamp, self.locks) = (Some(timestamp), None);
-                for (key, value) in attempt.changes.sets().take(NOTES).filter(|_| is_on_one_host) {
-                    self.worker
-                        .drive(|session, now| session.recall.wrote(key, value, timestamp, now));
-                }
                 Ok(Finish::Done)
             }
             Response::Refused(refusal) => self.refused(attempt, refusal).await,
@@ -314,7 +330,11 @@ impl Call {
         // One answer came from one state, so only that state's durability is open to question,
         // unless a reference in it may have been reclaimed on its way here.
         let has_refs = attempt.is_holding() && Rule::RefsAreConfirmed.kept();
-        self.confirm_conditions(attempt, has_refs || !attempt.view.is_one_answer()).await
+        let must_stand = has_refs || !attempt.view.is_one_answer();
+        if !must_stand && !attempt.is_holding() && attempt.view.came_confirmed() {
+            return Ok(Finish::Done);
+        }
+        self.confirm_conditions(attempt, must_stand).await
     }
 
     async fn enrol(&mut self, attempt: &Attempt, host: Option<HostId>) -> Result<(), Error> {
@@ -341,14 +361,6 @@ impl Call {
         let &mut Locks { priority, attempt, .. } = self.locks();
         let answers = self.worker.query(priority, attempt, queries, is_holding).await?;
         Ok(if view.is_confirmed_by(&answers) { Finish::Done } else { Finish::Rerun })
-    }
-
-    /// A call must not be woken by a change that was made before it began.
-    async fn may_park(&mut self, attempt: &Attempt) -> Result<bool, Error> {
-        if attempt.view.has_recalled() {
-            return Ok(self.confirm_conditions(attempt, true).await? == Finish::Done);
-        }
-        Ok(!attempt.view.has_speculative_value())
     }
 
     async fn park(&mut self, attempt: &Attempt) -> Result<Finish, Error> {

@@ -75,9 +75,15 @@ impl Changes {
         cells.filter_map(|(key, change)| Some((key.index, change.value()?)))
     }
 
-    /// The values that it writes.
-    pub fn sets(&self) -> impl Iterator<Item = (Key, &Value)> {
-        self.cells.iter().filter_map(|(&key, change)| Some((key, change.value()?)))
+    pub fn is_empty(&self) -> bool {
+        self.cells.is_empty() && self.created.is_empty() && self.traffic.is_empty()
+    }
+
+    /// Whether it creates a variable, or stores a reference to one.
+    pub fn has_refs(&self) -> bool {
+        let sets = self.cells.values().filter_map(Change::value);
+        let mut values = sets.chain(self.traffic.values().flat_map(Traffic::kept));
+        !self.created.is_empty() || values.any(|value| !value.refs().is_empty())
     }
 
     pub fn traffic(&self, items: Items) -> &Traffic {
@@ -172,6 +178,7 @@ impl Changes {
         for (&var, shape) in &self.created {
             let shape = match (shape, self.cell(var.head())) {
                 (Shape::One(first), Some(change)) => Shape::One(change.applied_to(first)),
+                (Shape::Timer(_), Some(Change::Set(cell))) => Shape::Timer(cell.clone()),
                 _ => shape.clone(),
             };
             parts.entry(var.host).or_default().creates.push((var, shape));
@@ -179,7 +186,7 @@ impl Changes {
         let mut write = |host, write| parts.entry(host).or_default().writes.push(write);
         for (&key, change) in &self.cells {
             match change {
-                _ if matches!(self.created(key.var), Some(Shape::One(_))) => {}
+                _ if matches!(self.created(key.var), Some(Shape::One(_) | Shape::Timer(_))) => {}
                 Change::Set(value) => write(key.host(), Write::Set(key, value.clone())),
                 Change::Add(amount) => write(key.host(), Write::Add(key, *amount)),
             }

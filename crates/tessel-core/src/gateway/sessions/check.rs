@@ -88,11 +88,7 @@ impl Demand {
 
     fn add_part(&mut self, part: &Part) {
         self.keys += part.conditions.len() + part.creates.len() + part.writes.len();
-        for (_, shape) in &part.creates {
-            if let Shape::One(content) | Shape::Array { fill: content, .. } = shape {
-                self.bytes += content.weight();
-            }
-        }
+        self.bytes += part.creates.iter().map(|(_, shape)| shape.weight()).sum::<usize>();
         for write in &part.writes {
             if let Write::Set(_, value) | Write::Put(_, value) = write {
                 self.bytes += value.weight();
@@ -105,7 +101,9 @@ impl Demand {
             queries.iter().map(|(_, it)| it.at()).fold(priority.drawn, Timestamp::max);
         for (_, query) in queries {
             match query {
-                Query::Read { asks, .. } => asks.iter().try_for_each(|ask| self.add_ask(ask))?,
+                Query::Read { asks, .. } | Query::ConfirmedRead(asks) => {
+                    asks.iter().try_for_each(|ask| self.add_ask(ask))?
+                }
                 Query::Extend { conditions, .. } | Query::Confirm { conditions, .. } => {
                     self.keys += conditions.len();
                 }
@@ -121,7 +119,7 @@ impl Demand {
         if let Want::Item { taken } = &ask.want {
             self.bytes += size_of_val(&taken[..]);
         }
-        require(ask.want != Want::IfFree, "only a convoy asks whether a key is free")
+        require(!matches!(ask.want, Want::IfFree | Want::Front(_)), "only a batch may ask that")
     }
 
     fn add_park(&mut self, Park { reads, next, prefetch, .. }: &Park) -> Verdict {
