@@ -6,6 +6,7 @@
 //! together thus shares one log entry, one flush and one packet.
 
 mod controller;
+mod delays;
 mod heat;
 mod hosted;
 mod membership;
@@ -25,6 +26,7 @@ use tessel_wire::worker::{FromWorker, Request, Response};
 use tessel_wire::{ClusterMap, HostId, NodeId, Role, Term, Timestamp, WallTime, backup, replica};
 
 use self::controller::PlacementController;
+use self::delays::DelayMeter;
 pub(crate) use self::hosted::HostedReplica;
 pub(crate) use self::hosted::HostedReplica as HostCopy;
 use self::outbox::Outbox;
@@ -46,6 +48,7 @@ pub struct Node {
     seed: u64,
     seeds: Seeds,
     detector: Detector,
+    delay_meter: DelayMeter,
     wall_clock: WallClock,
     gateway: Gateway,
     replicas: BTreeMap<HostId, HostedReplica>,
@@ -92,6 +95,7 @@ impl Node {
             seed,
             seeds,
             detector: Detector::new(id),
+            delay_meter: DelayMeter::default(),
             wall_clock: WallClock::default(),
             gateway,
             replicas,
@@ -163,11 +167,24 @@ impl Node {
         }
     }
 
+    /// Notes that the node had `slept` until work fell due, and then was not run for `length`.
+    pub fn note_stall(&mut self, slept: Duration, length: Duration) {
+        self.delay_meter.note_stall(slept, length);
+    }
+
+    /// Notes how long the disk took over one flush of the log.
+    pub fn note_flush(&mut self, took: Duration) {
+        self.delay_meter.note_flush(took);
+    }
+
     /// Runs the timers that are due, and appends all that there is to do to `effects`.
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) {
         let first = effects.len();
         let timeout = self.timeout(now);
         self.replicas.values_mut().for_each(|hosted| hosted.replica.set_timeout(timeout));
+        if let Some(delays) = self.delay_meter.poll(now) {
+            self.replicas.values_mut().for_each(|hosted| hosted.replica.set_delays(delays));
+        }
         self.replicas.values_mut().for_each(|hosted| hosted.set_wall_clock(self.wall_clock));
         self.serve_requests(now);
         self.poll_controller(now);

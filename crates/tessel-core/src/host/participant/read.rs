@@ -48,6 +48,9 @@ pub trait ReadPolicy {
         view: View,
     ) -> Result<Option<u64>, Wait>;
 
+    /// Called when the query has to wait at the first of `unread`.
+    fn on_wait(&mut self, unread: &[Ask], wait: Wait, view: View);
+
     /// Called with the whole answer, if it includes an item.
     fn on_item(&mut self, asks: &[Ask], seen: &[Seen], view: View);
 }
@@ -109,7 +112,9 @@ impl Participant {
                 Ok(Answer::Read { seen, clock, term })
             }
             Query::Extend { ref conditions, at } | Query::Confirm { ref conditions, at } => {
-                if !conditions.iter().all(|&it| self.holds_from(it, at, self.view(step))) {
+                if !conditions.iter().all(|&it| self.holds_from(it, at, self.view(step)))
+                    || self.is_overtaken_by_purge(conditions, at, step.state())
+                {
                     return Ok(Answer::Conflict);
                 }
                 for &condition in conditions.iter().filter(|_| Rule::ConfirmWaitsForIntents.kept())
@@ -165,7 +170,11 @@ impl Participant {
             policy.before(ask, view)?;
             let seen = match self.read_one(ask, policy, view) {
                 Err(_) if is_speculative_take => break,
-                seen => seen?,
+                Err(wait) => {
+                    policy.on_wait(&asks[all.len()..], wait, view);
+                    return Err(wait);
+                }
+                Ok(seen) => seen,
             };
             has_item |= matches!(seen.found, Found::Item { .. });
             weight += seen.weight();
@@ -184,7 +193,10 @@ impl Participant {
         let Some(cell) = view.state.cell(ask.key) else { return self.read_missing(ask.key) };
         let (found, since) = match self.read_inexactly(ask, cell, policy, view)? {
             Some(answer) => answer,
-            None => (self.read_exactly(ask, cell, policy, view)?, cell.version),
+            None => {
+                let found = self.read_exactly(ask, cell, policy, view)?;
+                (found, self.unchanged_since(ask.key, cell.version, view))
+            }
         };
         let durable = self.clock.is_durable(cell.version);
         Ok(Seen { found, version: cell.version, since, durable })
