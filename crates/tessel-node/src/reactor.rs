@@ -31,7 +31,6 @@ pub enum Owner {
     Stranger(u64),
     Worker(ConnId),
     Peer(NodeId),
-    Quic,
 }
 
 impl Owner {
@@ -45,7 +44,6 @@ impl Owner {
             Self::Stranger(number) => (3, number),
             Self::Worker(conn) => (4, conn.0),
             Self::Peer(node) => (5, node.0.into()),
-            Self::Quic => (6, 0),
         };
         Token((number << Self::KIND_BITS | kind) as usize)
     }
@@ -59,7 +57,6 @@ impl Owner {
             2 => Self::Founder,
             3 => Self::Stranger(number),
             4 => Self::Worker(ConnId(number)),
-            6 => Self::Quic,
             _ => Self::Peer(NodeId(number as u32)),
         }
     }

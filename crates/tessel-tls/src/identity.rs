@@ -126,11 +126,6 @@ impl Identity {
         self.server.clone()
     }
 
-    /// For a client of another protocol.
-    pub fn client_config(&self) -> Arc<ClientConfig> {
-        self.client.clone()
-    }
-
     /// The session of a connection that this process has accepted.
     pub fn accept(&self) -> Session {
         let connection = ServerConnection::new(self.server.clone());

@@ -24,8 +24,7 @@ const CERTIFICATE_FILE: &str = "cert.pem";
 const KEY_FILE: &str = "key.pem";
 
 /// The subject alternative name by which a certificate states its role.
-/// The name in the certificate of whoever has `role`.
-pub fn name_of(role: Role) -> &'static str {
+fn name_of(role: Role) -> &'static str {
     match role {
         Role::Worker => "worker.tessel.internal",
         Role::Operator => "operator.tessel.internal",

@@ -9,7 +9,6 @@ mod bulk;
 mod dial;
 mod framing;
 mod links;
-mod quic;
 mod shm_channels;
 #[cfg(test)]
 mod tests;
@@ -26,7 +25,6 @@ use tessel_wire::worker::ToWorker;
 use tessel_wire::{ClusterMap, NodeId, limits};
 
 use self::links::Links;
-use self::quic::QuicLinks;
 use self::workers::Workers;
 use crate::acceptor::{Acceptor, Caller};
 use crate::mailbox::Mail;
@@ -40,8 +38,6 @@ pub struct Network {
     reactor: Reactor,
     acceptor: Acceptor,
     links: Links,
-    /// If there are these, `links` is not used.
-    quic: Option<QuicLinks>,
     workers: Workers,
     inputs: Vec<Input>,
 }
@@ -53,17 +49,13 @@ impl Network {
         reactor: Reactor,
         acceptor: Acceptor,
     ) -> io::Result<Self> {
-        let identity = acceptor.identity().filter(|_| std::env::var_os("TESSEL_QUIC").is_some());
-        let quic = identity.map(|it| QuicLinks::new(me, map.clone(), &reactor.registry()?, it));
-        let quic = quic.transpose()?;
         let links =
             Links::new(me, map, reactor.registry()?, reactor.mailbox.clone(), acceptor.identity());
         let workers = Workers::new(&reactor.registry()?, system::has_cores_to_spare())?;
-        Ok(Self { reactor, acceptor, links, quic, workers, inputs: Vec::new() })
+        Ok(Self { reactor, acceptor, links, workers, inputs: Vec::new() })
     }
 
     pub fn set_map(&mut self, map: Arc<ClusterMap>) {
-        self.quic.iter_mut().for_each(|quic| quic.map = map.clone());
         self.links.set_map(map);
     }
 
@@ -82,7 +74,6 @@ impl Network {
                 Owner::Listener | Owner::Stranger(_) => {
                     callers.extend(self.acceptor.note(owner, event))
                 }
-                Owner::Quic => self.quic.iter_mut().for_each(|quic| quic.is_readable = true),
                 Owner::Mailbox | Owner::Founder => {}
             }
         }
@@ -98,7 +89,6 @@ impl Network {
         }
         let timers = [
             self.links.next_timer(now),
-            self.quic.as_ref().and_then(|quic| quic.next_timer(now)),
             self.acceptor.next_timer(),
             self.workers.shm_channels().next_timer(),
         ];
@@ -149,7 +139,6 @@ impl Network {
         }
         self.acceptor.poll(now);
         self.links.poll(now, &mut self.inputs);
-        self.quic.iter_mut().for_each(|quic| quic.poll(now, &mut self.inputs));
         hand_over(&mut self.inputs);
         let until = Instant::now() + WORKERS_SLICE;
         for _ in 0..self.workers.readers() {
@@ -162,17 +151,11 @@ impl Network {
     }
 
     pub fn send_to_peer(&mut self, peer: NodeId, message: &PeerMessage, now: Instant) {
-        match &mut self.quic {
-            Some(quic) => quic.send(peer, message, now),
-            None => self.links.send(peer, message, now),
-        }
+        self.links.send(peer, message, now);
     }
 
     pub fn expect_peer(&mut self, peer: NodeId) {
-        match &mut self.quic {
-            Some(quic) => quic.expect(peer, Instant::now()),
-            None => self.links.expect(peer),
-        }
+        self.links.expect(peer);
     }
 
     pub fn send_to_worker(&mut self, id: ConnId, message: &ToWorker) {
@@ -182,7 +165,6 @@ impl Network {
     /// Writes once to each connection that has something to send.
     pub fn flush(&mut self, now: Instant) {
         self.links.flush(now, &mut self.inputs);
-        self.quic.iter_mut().for_each(|quic| quic.flush(now, &mut self.inputs));
         self.workers.flush(WORKERS_SLICE, &mut self.inputs);
     }
 }
