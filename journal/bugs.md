@@ -100,6 +100,9 @@ seeds 1714031309, 829534432 and 192283011 had 335, 163 and 105 violations, all o
 
 At `6b9bb07` the third seed failed again, with 101 violations, all of takers in lines that moved.
 
+Once [pops could go in batches](jobs.md), and with the rest of that machine busy too, the third seed passed. The first failed with 234 violations, of takers that stood still for up to 3.2 s.
+The second was stopped before its verdict. These takers read more after their pop, or pop in a later branch, so they still go one at a time.
+
 ## Benchmarks
 
 | what was wrong | how it showed | the fix |

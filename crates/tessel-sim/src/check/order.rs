@@ -127,33 +127,47 @@ struct Search<'a> {
 }
 
 impl Search<'_> {
+    /// A depth-first search. It keeps its own stack, which is as deep as the history is long.
     fn run(&mut self) -> bool {
+        let (mut path, mut from) = (Vec::new(), 0);
+        while path.len() < self.transactions.len() {
+            if let Some((i, mut changed)) = self.choose(from) {
+                self.toggle(i, &mut changed);
+                path.push((i, changed));
+                from = 0;
+            } else if let Some((i, mut changed)) = path.pop() {
+                self.toggle(i, &mut changed);
+                from = i + 1;
+            } else {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// The first transaction from index `from` on that can come next, and what it would change.
+    fn choose(&mut self, from: usize) -> Option<(usize, Vec<(Key, Thing)>)> {
         let transactions = self.transactions;
         let left: Vec<_> = (0..transactions.len()).filter(|&i| !self.placed[i]).collect();
-        let Some(horizon) = left.iter().map(|&i| transactions[i].known).min() else { return true };
+        let horizon = left.iter().map(|&i| transactions[i].known).min()?;
         if self.dead_ends.len() > MOST_DEAD_ENDS || self.dead_ends.contains(&self.placed) {
-            return false;
+            return None;
         }
-        for (nth, &i) in left.iter().enumerate() {
+        for (nth, &i) in left.iter().enumerate().filter(|&(_, &i)| i >= from) {
             let next = &transactions[i];
-            if next.began > horizon
-                || left[..nth].iter().any(|&e| transactions[e].conflicts_with(next))
+            if next.began <= horizon
+                && !left[..nth].iter().any(|&e| transactions[e].conflicts_with(next))
+                && let Some(changed) = self.outcome(next)
             {
-                continue;
+                return Some((i, changed));
             }
-            let Some(mut changed) = self.outcome(next) else { continue };
-            self.toggle(i, &mut changed);
-            if self.run() {
-                return true;
-            }
-            self.toggle(i, &mut changed);
         }
         if self.dead_ends.is_empty() {
             self.first_stuck = left;
             self.first_stuck.retain(|&i| transactions[i].began <= horizon);
         }
         self.dead_ends.insert(self.placed.clone());
-        false
+        None
     }
 
     /// What `next` would change, if it can come next.
