@@ -13,8 +13,9 @@
 //!   needs the records, or does not answer, is asked alone until that changes.
 //! - The worker may have left the id of a commit with another process. So a host logs how far it has
 //!   forgotten, and `resolve` then says "forgotten" where it would have said "not applied".
-//! - A session's enrolment may arrive after all this, and must not show that its records were kept. So
-//!   a host that is asked first raises its clock past those commits, and logs when each enrolment began.
+//! - A slow message can enrol a session that is gone, at a host that has already been asked. But that host
+//!   moved its clock past the commits' births before it answered. So an enrolment from before a commit's birth
+//!   was there whenever the hosts were asked about the commit, and only such a one tells `resolve` anything.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -83,7 +84,7 @@ impl Orphans {
         }
         self.seen = ids;
         for (host, sessions) in questions {
-            exchange.ask(Party::Host(host), Request::Sessions(sessions, self.last_born()));
+            exchange.ask(Party::Host(host), Request::Sessions(sessions, Timestamp::NEVER));
         }
     }
 
@@ -91,7 +92,8 @@ impl Orphans {
     pub fn ask_every_host(&mut self, map: &ClusterMap, exchange: &mut Exchange) {
         self.epoch = map.epoch;
         let sessions: Vec<_> = self.unsettled().map(|(&session, _)| session).collect();
-        let born = self.last_born();
+        let commits = self.unsettled().flat_map(|(_, orphan)| &orphan.commits);
+        let born = commits.map(|id| id.born).max().unwrap_or_default();
         for &host in map.hosts.keys().filter(|_| !sessions.is_empty()) {
             exchange.ask(Party::Host(host), Request::Sessions(sessions.clone(), born));
         }
@@ -125,11 +127,6 @@ impl Orphans {
                 host.mutation(Mutation::Outcome(id, None));
             }
         }
-    }
-
-    fn last_born(&self) -> Timestamp {
-        let commits = self.sessions.values().flat_map(|orphan| &orphan.commits);
-        commits.map(|id| id.born).max().unwrap_or_default()
     }
 
     fn unsettled(&mut self) -> impl Iterator<Item = (&SessionId, &mut Orphan)> {

@@ -30,7 +30,7 @@ impl State {
             forgotten,
             led_ms,
             holders,
-            enrolled_since,
+            enrolled_at,
             exports,
             configuration,
             // This is derived from the variables.
@@ -44,7 +44,7 @@ impl State {
             forgotten,
             led_ms,
             holders,
-            Vec::from_iter(enrolled_since),
+            Vec::from_iter(enrolled_at),
             exports,
             configuration,
         );
@@ -145,7 +145,6 @@ mod tests {
             Mutation::Watermark(Timestamp(3)),
             Mutation::Forgotten(Timestamp(3)),
             Mutation::Led(0, 6),
-            Mutation::EnrolledSince(SessionId(1), Some(Timestamp(3))),
             fence(1),
             fence(2),
         ]

@@ -30,7 +30,6 @@ use tessel_wire::{
     Value, VarId,
 };
 
-use crate::rules::Rule;
 pub use dormant::{Bundle, Spilled};
 pub use fetch::{Fetch, Fetched};
 pub use heap::{Chores, Heap};
@@ -42,6 +41,8 @@ pub use speculative::{FULL_BATCH_BYTES, Position, SpeculativeState};
 pub use table::Table;
 pub use timers::{Armed, ArmedTimers, Deadline};
 pub use variable::{Items, Variable};
+
+use crate::rules::Rule;
 
 /// See the [module](self). The default is what a snapshot's mutations are applied to.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -56,7 +57,7 @@ pub struct State {
     forgotten: Timestamp,
     led_ms: u64,
     holders: OrdMap<SessionId, Holder>,
-    enrolled_since: OrdMap<SessionId, Timestamp>,
+    enrolled_at: OrdMap<SessionId, Timestamp>,
     exports: OrdMap<VarId, u64>,
     configuration: Box<Configuration>,
 }
@@ -157,20 +158,14 @@ impl State {
 
     /// The answer to [`Query::Recollect`](tessel_wire::Query::Recollect).
     pub fn recollect(&self, id: TxId) -> Recollection {
+        let is_late = self.enrolled_at.get(&id.session).is_some_and(|&at| at > id.born)
+            && Rule::LateEnrolmentProvesNothing.kept();
         match self.outcome(id) {
             Some(&Outcome::Committed(timestamp)) => Recollection::Committed(timestamp),
-            _ if self.was_enrolled_before(id) => Recollection::SessionLasts,
+            _ if self.holders.contains_key(&id.session) && !is_late => Recollection::SessionLasts,
             _ if id.born >= self.forgotten => Recollection::NoneForgotten,
             _ => Recollection::PerhapsForgotten,
         }
-    }
-
-    /// Whether the commit's session is enrolled, and has been since before the commit. A later enrolment
-    /// proves nothing: it may have been delayed until after the session had ended and been forgotten.
-    fn was_enrolled_before(&self, id: TxId) -> bool {
-        let is_late = self.enrolled_since.get(&id.session).is_some_and(|&since| since > id.born);
-        self.holders.contains_key(&id.session)
-            && !(is_late && Rule::LateEnrolmentProvesNothing.kept())
     }
 
     /// See [`Mutation::Led`].
@@ -236,9 +231,7 @@ impl State {
         .into_iter()
         .chain([Mutation::Led(0, self.led_ms)])
         .chain(self.holders.into_iter().map(|(id, holder)| Mutation::Holder(id, Some(holder))))
-        .chain(
-            self.enrolled_since.into_iter().map(|(id, at)| Mutation::EnrolledSince(id, Some(at))),
-        )
+        .chain(self.enrolled_at.into_iter().map(|(id, at)| Mutation::EnrolledAt(id, Some(at))))
         .chain(self.exports.into_iter().map(|(var, until)| Mutation::Export(var, Some(until))))
         .chain(self.subscribers.into_iter().map(|node| Mutation::Subscriber(node, true)))
         .chain(outcomes)
@@ -297,11 +290,11 @@ impl State {
                 Some(Mutation::Holder(id, self.holders.insert(id, new)))
             }
             Mutation::Holder(id, None) => Some(Mutation::Holder(id, self.holders.remove(&id))),
-            Mutation::EnrolledSince(id, Some(new)) => {
-                Some(Mutation::EnrolledSince(id, self.enrolled_since.insert(id, new)))
+            Mutation::EnrolledAt(id, Some(new)) => {
+                Some(Mutation::EnrolledAt(id, self.enrolled_at.insert(id, new)))
             }
-            Mutation::EnrolledSince(id, None) => {
-                Some(Mutation::EnrolledSince(id, self.enrolled_since.remove(&id)))
+            Mutation::EnrolledAt(id, None) => {
+                Some(Mutation::EnrolledAt(id, self.enrolled_at.remove(&id)))
             }
             Mutation::Export(var, Some(new)) => {
                 Some(Mutation::Export(var, self.exports.insert(var, new)))

@@ -104,8 +104,8 @@ impl Participant {
         self.clock.last()
     }
 
-    /// Makes every later enrolment count as later than the commits that were born by `born`.
-    pub fn outdate_commits(&mut self, born: Timestamp, step: &mut Step) {
+    /// Makes sure that any session which enrols from now on does so after `born`.
+    pub fn enrol_after(&mut self, born: Timestamp, step: &mut Step) {
         self.clock.raise(born, step);
     }
 
@@ -123,12 +123,12 @@ impl Participant {
     /// Enrols a connection that has come to hold `adopted`. The answer has the clock to register with.
     pub fn enrol(&mut self, holder: &Holder, adopted: &[VarId], step: &mut Step) -> Answer {
         let known = step.state().holders().get(&holder.session);
-        let is_first = known.is_none();
         if known.is_none_or(|known| known.connection < holder.connection) {
+            let is_new = known.is_none();
             step.speculative.mutation(Mutation::Holder(holder.session, Some(holder.clone())));
             let (snapshots_before, since) = (self.barrier.taken, self.next_registration(step));
-            if is_first {
-                step.speculative.mutation(Mutation::EnrolledSince(holder.session, Some(since)));
+            if is_new {
+                step.speculative.mutation(Mutation::EnrolledAt(holder.session, Some(since)));
             }
             self.enrolments
                 .insert(holder.session, Enrolment { snapshots_before, since, horizon: since });
@@ -149,7 +149,7 @@ impl Participant {
             self.enrolments.remove(&session);
             if step.state().holders().contains_key(&session) {
                 step.speculative.mutation(Mutation::Holder(session, None));
-                step.speculative.mutation(Mutation::EnrolledSince(session, None));
+                step.speculative.mutation(Mutation::EnrolledAt(session, None));
             }
         }
     }
