@@ -31,8 +31,7 @@ In the others it took at most 2.6 s, and without overload 0.4 s.
 
 News of a commit waits for the log, so it waits behind large entries. A leader now has a large commit wait while 3 MiB of
 earlier ones are not durable. One seed in 3,200 still woke late: after a broken link, the reply to a watch waited for three
-entries of 8 MB, though the version in it was durable. Such a reply now leaves at once. If it must wait
-for a new subscriber's record, the version goes ahead as news.
+entries of 8 MB, though the version in it was durable. Such a reply now leaves at once.
 
 **Open:** a decision logs its writes a second time, and cannot be made to wait. So P4 still needs a link that carries two of the
 largest entries in well under a second. To send news of a decision before it is durable would remove that need. But its

@@ -417,7 +417,6 @@ fn a_watch_waits_for_the_log_only_if_its_own_version_or_subscriber_is_not_durabl
         b.reply(n).is_some()
     };
     assert!(!is_answered_at_once(&mut b, 1, Request::Watch(vec![COUNT])));
-    assert!(matches!(b.reply(0), Some(Reply::News(news)) if news.changes[0].key == COUNT));
     b.poll();
     b.prepare(2, Write::Set(VALUE, Value::from(&b"new"[..])));
     is_answered_at_once(&mut b, 0, Request::Decide(id(2), Decision::Commit(Timestamp(2))));

@@ -116,16 +116,13 @@ impl Watches {
         let is_durable = |it: &Change| {
             !it.is_purged && it.version != Timestamp::NEVER && participant.is_durable(it.version)
         };
-        if versions.iter().all(is_durable) {
-            if self.subscriber(asker.node).logged_at <= step.speculative.durable() {
-                return participant.outbox().now(asker, Reply::Versions(versions));
-            }
-            // The reply must wait for the subscriber's record. News that names no watch need not.
-            let news =
-                versions.iter().map(|&it| (Change { watch: RequestId::default(), ..it }, None));
-            self.post(asker.node, news.collect(), step.now);
+        if self.subscriber(asker.node).logged_at <= step.speculative.durable()
+            && versions.iter().all(is_durable)
+        {
+            participant.outbox().now(asker, Reply::Versions(versions));
+        } else {
+            reply_with_versions(asker, versions, step, participant.outbox());
         }
-        reply_with_versions(asker, versions, step, participant.outbox());
     }
 
     /// As [`Self::watch`], for a node that wants offers of these keys' items.
