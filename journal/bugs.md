@@ -205,7 +205,7 @@ No test of a leader noticed if a resting crowd set no timer, since they polled i
 | On 80 machines, `dispatch --plain` in a closed loop had 2, 4, 8 and 1 wakes of 1,007 to 1,454 ms in four runs (P4). | **Open.** Three were of workers that had been woken and had no core. The last two runs woke parks [100 ms sooner](parking.md), so the deadline is not the cause. One suspect, from reading: a call whose read proves stale as it is about to park reruns with turns, and stands in its queue's line before its body starts, which the benchmark counts as parked. The hundreds that every run once had came from [slow handshakes](cold-start.md) and [a storm of recoveries](scale.md#a-storm-of-recoveries). |
 | On one machine, one run of three at 200,000 a second, which is past its capacity, had 14 late wakes at `31999dd` (P4). | **Open.** It was not traced. |
 | `tessel torture --overload` fails P6: after a fault, the usual workers stand still for up to 4 s. One run also evicted garbage late (P5). No answer was wrong. | P6 is kept with [a shorter queue](fault-runs.md#lines-for-locks-under-overload). **Open:** P5 still fails in one run of three. See also [the first runs](torture.md#holding-the-cluster-overloaded). |
-| At `7b86353`, `tessel-sim --large` woke a call after 1.1 s in seeds 809 and 1477 (P4), of 2,000. | Both have links of 200 Mbit/s. In seed 809 the news of a commit across hosts waited for its decision to be logged, behind several entries of 8 MB. A leader now admits large commits [one at a time](fault-runs.md#large-commits). |
+| At `7b86353`, `tessel-sim --large` woke a call after 1.1 s in seeds 809 and 1477 (P4), of 2,000. | Both have links of 200 Mbit/s. In seed 809 the news of a commit across hosts waited for its decision to be logged, behind several entries of 8 MB. A leader now admits large commits [one at a time](fault-runs.md#large-commits). **Open:** one seed in 3,200 is still late, after a broken link. |
 | In seed 1022 of those, a gateway had more than 64 MiB of requests waiting for one link, which would break it. | Large commits that held locks, or had been cancelled, were not counted. The transport now counts them for each link. |
 | In two seeds of 90,000, `resolve` said that a committed transaction was not applied (P3). | Its worker was dead and its record dropped. Then an old enrolment of that worker arrived, which seemed to prove that nothing had been dropped. Hosts now log [when each enrolment began](fault-runs.md#a-late-enrolment). |
 | Three seeds failed `Consistent` on a batch's speculative values. | The checker was wrong, twice. It gave a value that was fetched at a body's first read to the next attempt. And it replayed members in the order in which they were sent, not that in which they arrived. |

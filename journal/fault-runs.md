@@ -31,7 +31,11 @@ In the others it took at most 2.6 s, and without overload 0.4 s.
 
 News of a commit waits for the log, so it waits behind large entries. A leader now has a large commit wait while 3 MiB of
 earlier ones are not durable. One seed in 3,200 still woke late: after a broken link, the reply to a watch waited for three
-entries of 8 MB, though the version in it was durable. Such a reply now leaves at once.
+entries of 8 MB, though the version in it was durable. Such a reply now leaves at once, unless its node has only just
+become a subscriber.
+
+**Open:** that is the case in seed 1814, which still wakes 32 ms late. `beb7392` sent the version ahead as news. That cured this seed,
+but three others then never ended, for a reason that we did not find. We took it back.
 
 **Open:** a decision logs its writes a second time, and cannot be made to wait. So P4 still needs a link that carries two of the
 largest entries in well under a second. To send news of a decision before it is durable would remove that need. But its
