@@ -8,11 +8,13 @@ the wrong guesses. Figures are of the commit and the machine that the entry name
 | --- | --- |
 | [commit](commit.md) | one round across hosts, edits in the log, clocks, and when a host may forget |
 | [host-split](host-split.md) | separating a host's commit kernel from its scheduler |
+| [overload](overload.md) | repeating on events, measured timeouts, one budget, and which mechanisms could go |
+| [jobs](jobs.md) | batches of pops, ordered queues, and a queue that everyone tries first |
 | [exact-reads](exact-reads.md) | reading a counter that is never at rest |
 | [progress](progress.md) | turns, convoys and queues, and the speed of hot data |
 | [plain](plain.md) | why plain variables collapsed on many machines, and their ceiling |
 | [parking](parking.md) | waking thousands on time, without a herd |
-| [reclaiming](reclaiming.md) | tracing, why no list of holders is kept, and what churn costs its neighbours |
+| [reclaiming](reclaiming.md) | reference lists against tracing, and what churn costs its neighbours |
 | [replication](replication.md) | Raft when a disk may be old, and quick elections |
 | [quorum](quorum.md) | a spare follower, committing on any two disks, and leaving a slow machine |
 | [membership](membership.md) | moving copies while that is so |
@@ -30,6 +32,7 @@ the wrong guesses. Figures are of the commit and the machine that the entry name
 | [library](library.md) | what a round trip costs |
 | [python](python.md) | the package, and the kinds of variable that came with it |
 | [mistakes](mistakes.md) | forgotten awaits, unions, unknown fields, equal keys and dangling handles |
+| [installing](installing.md) | the wheel and the second program, paths to variables, and the stored forms of dates and bytes |
 | [clients](clients.md) | Go, Java and TypeScript on one C ABI, and one conformance suite |
 | [local-clusters](local-clusters.md) | ports, orphans and readiness |
 
@@ -48,4 +51,5 @@ the wrong guesses. Figures are of the commit and the machine that the entry name
 | [scale](scale.md) | tens of machines and a thousand nodes: packets, stragglers and a collapse |
 | [quiet nodes](quiet-nodes.md) | no spinning, idle work that grew with the cluster, and several nodes on a large machine |
 | [acknowledgements](acknowledgements.md) | fewer bare acknowledgements, and a trial of QUIC |
+| [tail](tail.md) | reading in one round trip, and what each change did to the p99 on 80 machines |
 | [node-cost](node-cost.md) | what a commit costs a node, and waiting less for memory |

@@ -1,7 +1,7 @@
 //! The outcome records of workers that are gone: each rule for dropping them, at the shipped pace.
 //!
 //! There are two nodes, so each host has one replica and is away whenever its node is. Workers 0 and 2
-//! start on node 1, which conducts the traces, and worker 1 on node 2.
+//! start on node 1, and worker 1 on node 2.
 
 use std::time::Duration;
 
@@ -18,7 +18,7 @@ use tessel_wire::{HostId, Key, NodeId, TxId, VarId};
 const A: Key = VarId::root(HostId(1)).at(0);
 const B: Key = VarId::root(HostId(2)).at(0);
 const TWO: NodeId = NodeId(2);
-/// Fifteen traces.
+/// Fifteen periods.
 const PROMISED: Duration = Duration::from_secs(300);
 
 type Story = fn(&mut World) -> Verdict;
@@ -88,6 +88,24 @@ fn forgotten_is_not_refused() {
         assert!(!is_remembered(world, 1, id) && !is_remembered(world, 2, id));
         assert!(matches!(resolve(world, 1, id)?, Forgotten | NotApplied));
         Ok(())
+    });
+}
+
+/// A worker's request to enrol at host 2 arrives when host 1 has long dropped the record of its commit.
+#[test]
+fn late_enrolment_proves_nothing() {
+    needs(Rule::LateEnrolmentProvesNothing, |world| {
+        world.hold(|packet| matches!(packet.request(), Some(Request::Query(..))));
+        world.call_with(0, [Make(HostId(2))], Patience::Deadline(ms(10)));
+        world.run_for(ms(20));
+        let slow = world.held().remove(0);
+        world.release();
+        let id = commit_and_die(world, 0, &[Append(A)])?;
+        world.run_for(PROMISED);
+        assert!(!is_remembered(world, 1, id));
+        world.pass(slow);
+        world.run_for(ms(20));
+        resolve(world, 1, id).map(drop)
     });
 }
 

@@ -4,8 +4,9 @@ use std::ops::{Deref, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
+use crate::inspect::{Inspect, Inspection};
 use crate::reclaim::Holder;
-use crate::{Key, Shape, Term, Timestamp, TxId, Value, VarId};
+use crate::{HostId, Key, Shape, Term, Timestamp, TxId, Value, VarId};
 
 bitflags::bitflags! {
     /// How a transaction uses a key. It decides which locks and which intents conflict.
@@ -105,7 +106,8 @@ pub enum Want {
     SpeculativeTake,
     /// Only a lock, with this access, for a key that the attempt changes without reading it.
     Lock(Access),
-    /// Which values are not empty in the table whose head this is, from this index on.
+    /// Which values are not empty in the table whose head this is, from this index on. For a bag or
+    /// queue, its items from this index on, none of which is reserved.
     Listing(u64),
     /// As `Exact`, or else [`Found::Busy`] if it would have to wait, or wound a lock's holder. Only a
     /// gateway may ask this, for a batch.
@@ -113,6 +115,8 @@ pub enum Want {
     /// Up to this many items from the front of a queue, or else its length of zero. Only a gateway
     /// may ask this, for a batch.
     Front(u32),
+    /// A [look](crate::inspect) at the variable, which is no part of any transaction.
+    Inspect(Inspect),
 }
 
 /// The items of a bag or queue that an attempt has been given already. It derefs to their indexes.
@@ -180,7 +184,14 @@ impl Seen {
         let on_heap = match &self.found {
             Found::Value(value) | Found::Item { value, .. } => value.weight(),
             Found::Front(items) => items.iter().map(|(_, value)| value.weight()).sum(),
-            Found::Listing(listing) => size_of_val(&listing.indexes[..]),
+            Found::Listing(listing) => {
+                size_of_val(&listing.indexes[..])
+                    + listing.items.iter().map(Value::weight).sum::<usize>()
+            }
+            Found::Inspection(inspection) => {
+                let weights = inspection.values.iter().map(|it| size_of_val(it) + it.1.weight());
+                size_of::<Inspection>() + weights.sum::<usize>()
+            }
             _ => 0,
         };
         size_of::<Self>() + on_heap
@@ -221,6 +232,7 @@ pub enum Found {
         value: Value,
         by: TxId,
     },
+    Inspection(Box<Inspection>),
 }
 
 impl Found {
@@ -233,10 +245,13 @@ impl Found {
     }
 }
 
-/// The indexes of a table's values that are not empty, in order, up to but not including `next`.
+/// The indexes of a table's values that are not empty, or of a bag's or queue's items. They are in
+/// order, up to but not including `next`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Listing {
     pub indexes: Vec<u64>,
+    /// The item at each of those indexes. A table's values change without its head, so it has none.
+    pub items: Vec<Value>,
     /// The index to continue from, unless the listing is complete.
     pub next: Option<u64>,
 }
@@ -286,6 +301,19 @@ pub struct Part {
     pub conditions: Vec<ReadCondition>,
     pub creates: Vec<(VarId, Shape)>,
     pub writes: Vec<Write>,
+    /// A correct worker sets this if the part creates a variable, stores a reference, or is at the
+    /// host of a variable that another part stores a reference to.
+    #[serde(with = "crate::codec::marked")]
+    pub registration: Option<Box<Registration>>,
+}
+
+/// What a host needs to know of a transaction for [garbage collection](crate::reclaim).
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Registration {
+    /// The clock in the host's answer to the worker's [`Query::Enrol`].
+    pub enrolled_at: Timestamp,
+    /// The other hosts that are to store references to this host's variables, and to which.
+    pub referrers: Vec<(HostId, Vec<VarId>)>,
 }
 
 impl Part {
@@ -298,6 +326,24 @@ impl Part {
             Write::Add(..) | Write::Take(_) => &[],
         });
         created.chain(stored).copied()
+    }
+
+    /// About how many bytes it takes in a message or in a log.
+    pub fn weight(&self) -> usize {
+        let created = self.creates.iter().map(|(_, shape)| shape.weight());
+        let stored = self.writes.iter().map(|write| match write {
+            Write::Set(_, value) | Write::Put(_, value) => value.weight(),
+            Write::Add(..) | Write::Take(_) => 0,
+        });
+        let keys = self.creates.len() + self.writes.len() + self.conditions.len();
+        created.chain(stored).sum::<usize>() + keys * size_of::<ReadCondition>()
+    }
+
+    /// Every variable that it names.
+    pub fn used(&self) -> impl Iterator<Item = VarId> {
+        let referrers = self.registration.iter().flat_map(|it| &it.referrers);
+        let listed = referrers.flat_map(|(_, vars)| vars).copied();
+        self.touched().chain(self.refs()).chain(listed)
     }
 
     /// The variables that it relies on or writes to.
@@ -317,8 +363,9 @@ pub enum Query {
     /// As `Extend`, but answers only once all that this leader has shown is durable and it is confirmed
     /// by a read index to be the leader still. It ends a transaction that writes nothing.
     Confirm { conditions: Vec<ReadCondition>, at: Timestamp },
-    /// Logs that this holder may have references. Gets `Holds` once that is durable.
-    Enrol(Holder),
+    /// Logs that this holder may have references that it got at the host. It has come to hold the
+    /// listed variables of the host outside any transaction. Gets `Holds` once that is durable.
+    Enrol(Holder, Vec<VarId>),
     /// Keeps a variable for at least this many milliseconds. Gets `Holds` once that is durable.
     Export(VarId, u64),
     /// Is this variable's export still in force? Gets `Holds` as `Confirm` does, or else `Conflict`.
@@ -370,7 +417,8 @@ pub enum Answer {
 pub enum Recollection {
     /// This host still has the record.
     Committed(Timestamp),
-    /// The commit's session is enrolled here, so no host has dropped a record of it unreleased.
+    /// The commit's session has been enrolled here since before the commit was born, so no host has
+    /// dropped a record of it unreleased.
     SessionLasts,
     /// This host has dropped no unreleased record of a commit born as late as this one.
     NoneForgotten,
@@ -390,4 +438,6 @@ pub enum Refusal {
     Overflow(Key),
     /// It breaks a limit or a rule of [`Part`]; no correct worker sends this.
     Malformed,
+    /// Its [`Registration`] has been revoked, or its enrolment has ended. A rerun should enrol again.
+    NotEnrolled,
 }

@@ -17,7 +17,7 @@ use tessel_wire::status::Role;
 use tessel_wire::{HostId, NodeId, Standing};
 
 pub use self::activity::Activity;
-pub use self::names::{Names, names_in};
+pub use self::names::Names;
 use crate::client::Client;
 use crate::output::{counted, listed, say, table};
 use crate::why::holder_json;
@@ -32,8 +32,7 @@ impl Status {
     pub fn run(self) -> Result<()> {
         let survey = self.client.survey()?;
         let activity = Activity::of(&survey);
-        let read_names = || Names::read(&survey, self.client.probe_timeout());
-        let names = activity.needs_names().then(read_names).unwrap_or_default();
+        let names = Names::read(&survey, &activity.keys(), self.client.probe_timeout());
         if !self.client.json {
             return Ok(print_words(&survey, &activity, &names)?);
         }
@@ -81,12 +80,13 @@ fn print_words(survey: &Survey, activity: &Activity, names: &Names) -> io::Resul
 /// A paused worker is no fault of the cluster's, so these are not problems.
 fn unheard(survey: &Survey) -> Vec<String> {
     let mut machines = BTreeMap::<_, u64>::new();
-    for holder in survey.reclaiming().iter().flat_map(|progress| &progress.unheard) {
+    let unheard = survey.reclaiming().unwrap_or_default().unheard;
+    for holder in &unheard {
         *machines.entry(&holder.process.machine).or_default() += 1;
     }
     let line = |(machine, count)| {
         format!(
-            "At the last trace, {machine} had {}. What they may hold is kept, on disk, until they \
+            "At the last collection, {machine} had {}. What they may hold is kept, on disk, until they \
              are back or proven gone. If the machine is gone for good, see `tessel gone {machine}`.",
             counted(count, "unheard worker")
         )
@@ -129,9 +129,9 @@ pub fn to_json(survey: &Survey) -> Value {
         "live_variables": survey.live_variables(),
         "dormant_variables": survey.dormant_variables(),
         "reclaiming": survey.reclaiming().map(|progress| json!({
-            "traces_finished": progress.finished,
-            "traces_failed": progress.failed,
-            "last_trace_ms": progress.took_ms,
+            "collections_finished": progress.finished,
+            "collections_failed": progress.failed,
+            "last_collection_ms": progress.took_ms,
             "absent_hosts": progress.absent_hosts,
             "unheard_workers": progress.unheard.iter().map(holder_json).collect::<Value>(),
         })),

@@ -27,10 +27,8 @@ mod watch;
 
 use std::sync::Arc;
 
-use rustc_hash::FxHashSet;
 use tessel_wire::host::{FromHost, Proposal, Reply, Request, ToHost};
 use tessel_wire::log::Arrival;
-use tessel_wire::reclaim::TraceId;
 use tessel_wire::status::LeaderStatus;
 use tessel_wire::{
     Answer, ClusterMap, HostId, Key, NodeId, Priority, Query, Term, Timestamp, TxId, VarId,
@@ -166,6 +164,7 @@ impl Leader {
             self.participant.outbox().now(asker, reply);
         }
         self.participant.settle(confirmed, step);
+        self.scheduler.large.on_durable(step.speculative.durable());
         self.timers.settle(step.speculative.durable());
         self.watches.send_news(step.speculative.durable(), step.now, self.participant.outbox());
         for (node, message) in self.participant.drain_replies(step.now) {
@@ -216,14 +215,9 @@ impl Leader {
         }
     }
 
-    /// Logs that the host takes part in `trace`. Returns the host's clock.
-    pub fn join_trace(&mut self, trace: TraceId, step: &mut Step) -> Timestamp {
-        self.participant.join_trace(trace, step)
-    }
-
-    /// The variables that undecided transactions touch, create or refer to.
-    pub fn in_doubt(&self) -> FxHashSet<VarId> {
-        self.participant.in_doubt()
+    /// The kernel, for the calls that garbage collection makes.
+    pub(crate) fn participant(&mut self) -> &mut Participant {
+        &mut self.participant
     }
 
     /// Deletes variables that were unreachable when every clock was at most `since`.
@@ -346,6 +340,9 @@ impl Leader {
         let mut policy = self.scheduler.start_read(asker, priority, query, arrived, step.now)?;
         #[cfg(feature = "sabotage")]
         let mut policy = scheduler::random::RandomRead::new(&mut policy, step.now);
+        if let Query::Confirm { conditions, .. } = query {
+            self.participant.record_reads(priority.session, conditions);
+        }
         if let Err(wait) = self.participant.read(asker, query, &mut policy, step) {
             let view = self.participant.view(step);
             if self.scheduler.read_may_wait(asker, query, wait, arrived, view) {
@@ -378,8 +375,12 @@ impl Leader {
                 self.scheduler.release(proposal.priority);
             }
             Err(Obstacle::Wait(wait)) if policy.may_wait(arrived, step.now) => return Err(wait),
-            Err(obstacle) => self.participant.refuse(asker, obstacle, step),
+            Err(obstacle) => {
+                self.participant.refuse(asker, obstacle, step);
+                return Ok(());
+            }
         }
+        self.scheduler.large.on_logged(proposal, step.speculative.head());
         Ok(())
     }
 
@@ -434,6 +435,7 @@ impl Leader {
     fn on_resolved(&mut self, Resolved { prepared, changed }: Resolved, step: &Step) {
         prepared.accesses.iter().for_each(|access| self.scheduler.notify(access.key));
         let Some(changed) = changed else { return };
+        self.scheduler.large.on_logged(&prepared.proposal, step.speculative.head());
         for key in changed {
             self.watches.fire(key, prepared.since, step);
             self.scheduler.notify(key);

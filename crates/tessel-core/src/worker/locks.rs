@@ -23,7 +23,7 @@ pub struct Locks {
     pub priority: Priority,
     /// Counts from 1.
     pub attempt: u32,
-    /// Whether some host may have a lock or a loan for this priority.
+    /// Whether some host may have a lock or a reservation for this priority.
     pub may_hold: bool,
     /// What earlier attempts changed.
     changed: FxHashSet<Key>,
@@ -120,9 +120,8 @@ fn access_of(ask: &Ask) -> Access {
     match (&ask.want, ask.lock) {
         (&Want::Lock(access), _) => access,
         (_, Lock::Exclusive) | (Want::Exact, Lock::Batch) => Access::WRITE,
-        (Want::Item { .. } | Want::SpeculativeTake | Want::Front(_), _) | (_, Lock::None) => {
-            Access::empty()
-        }
+        (Want::Item { .. } | Want::SpeculativeTake | Want::Front(_) | Want::Inspect(_), _)
+        | (_, Lock::None) => Access::empty(),
         (Want::Exact | Want::IfFree | Want::Listing(_), _) => Access::READ,
         (Want::Within(_), _) => Access::CHANGE,
     }

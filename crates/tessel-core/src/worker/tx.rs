@@ -194,6 +194,12 @@ impl Tx {
     pub async fn list(&self, table: VarId, from: u64) -> Result<Listing, Stop> {
         self.run(|attempt| attempt.list(table, from)).await
     }
+
+    /// The items of a bag or queue, for some way from the index `from` on, without this attempt's own
+    /// puts and takes. It reserves no item, and holds none of the variables that they refer to.
+    pub async fn list_items(&self, var: VarId, from: u64) -> Result<Listing, Stop> {
+        self.run(|attempt| attempt.stored_listing(var, from)).await
+    }
 }
 
 impl Tx {
@@ -227,7 +233,10 @@ impl Tx {
     /// Holds these until the attempt has finished.
     pub(super) fn hold(&self, vars: &[VarId]) {
         if !vars.is_empty() {
-            let holds: Vec<_> = vars.iter().map(|&var| self.worker().hold(var)).collect();
+            let holds: Vec<_> = vars
+                .iter()
+                .map(|&var| self.worker().update(|session, _| session.holds.take(var)))
+                .collect();
             // An attempt that is over has no need of them.
             _ = self.with(|state| {
                 state.attempt.holds.extend(holds);

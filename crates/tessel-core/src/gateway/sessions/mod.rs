@@ -9,7 +9,6 @@ mod clock_limiter;
 mod holds;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use tessel_wire::reclaim::TraceId;
 use tessel_wire::worker::{FromWorker, Reason, Request, Response, ToWorker, Welcome};
 use tessel_wire::{HostId, NodeId, Priority, RequestId, Role, TxId};
 
@@ -54,8 +53,6 @@ struct Conn {
     /// The size in bytes of each open request that is over [`check::SMALL_BYTES`], and their sum.
     large: FxHashMap<RequestId, usize>,
     large_bytes: usize,
-    /// The last roll call that the worker answered, or the last one before it connected.
-    roll_call: TraceId,
 }
 
 /// See the [module](self).
@@ -78,8 +75,7 @@ impl Sessions {
 
     /// Registers a new connection, and sends its worker a welcome.
     pub fn join(&mut self, conn: ConnId, role: Role, transport: &Transport, now: Time) {
-        let roll_call = self.holds.called();
-        self.conns.insert(conn, Conn { role, last_heard: now, roll_call, ..Conn::default() });
+        self.conns.insert(conn, Conn { role, last_heard: now, ..Conn::default() });
         let (node, map) = (transport.node, &transport.map);
         let welcome = Welcome {
             cluster: map.cluster,
@@ -160,6 +156,17 @@ impl Sessions {
     /// Whether the worker on `conn` is waiting for the response to anything other than a park.
     pub fn is_waiting(&self, conn: ConnId) -> bool {
         self.conns.get(&conn).is_some_and(|conn| conn.open.len() > conn.parked)
+    }
+
+    /// How many requests are queued, and how many others are open and are not parks.
+    pub fn count_waiting(&self) -> (u64, u64) {
+        let waiting = self.conns.values().filter(|conn| conn.open.len() > conn.parked);
+        let open = waiting.flat_map(|conn| conn.open.values());
+        open.fold((0, 0), |(queued, started), open| match open {
+            Open::Queued => (queued + 1, started),
+            Open::Park(_) | Open::Waking { .. } => (queued, started),
+            _ => (queued, started + 1),
+        })
     }
 
     pub fn has_open_commit(&self) -> bool {

@@ -48,6 +48,7 @@ impl Participant {
         debug_assert!(step.state().outcome(id).is_none(), "a part is accepted at most once");
         let timestamp = self.clock.next(id.born, step.now);
         self.clock.raise(timestamp, step);
+        self.record_commit(valid.proposal);
         timestamp
     }
 
@@ -85,9 +86,12 @@ impl Participant {
                 other => other.clone(),
             };
             step.speculative.mutation(Mutation::Create(*var, shape, version));
-            if proposal.trace < step.state().trace() {
-                step.speculative.mutation(Mutation::Born(*var, proposal.trace));
+            if proposal.part.registration.is_some() {
+                step.speculative.mutation(Mutation::Birth(*var, proposal.id.born));
             }
+        }
+        for (host, vars) in proposal.part.registration.iter().flat_map(|it| &it.referrers) {
+            step.speculative.mutation(Mutation::Referrer(*host, vars.clone()));
         }
         let mut changed = Vec::new();
         let mut writes = proposal.part.writes.iter();

@@ -33,9 +33,10 @@ mod vote;
 
 use std::collections::{BTreeMap, VecDeque};
 
+use rustc_hash::FxHashMap;
 use tessel_wire::host::{FromHost, Reply, Request};
 use tessel_wire::log::Outcome;
-use tessel_wire::{HostId, NodeId, Term, Timestamp, TxId, WallTime};
+use tessel_wire::{HostId, NodeId, SessionId, Term, Timestamp, TxId, WallTime};
 
 pub use self::access::KeyAccess;
 use self::access::Preview;
@@ -48,6 +49,7 @@ pub use self::outcome::Resolved;
 pub use self::pause::Pause;
 use self::purge::Purger;
 pub use self::read::{ReadPolicy, passes_unvoted};
+use self::reclaim::{Barrier, Enrolment};
 pub use self::reclaim::{wake_dormant, wake_dormant_for};
 pub use self::validate::{CommitPolicy, Objection, Obstacle};
 pub use self::vote::DurableVote;
@@ -77,6 +79,8 @@ pub struct Participant {
     unflushed_votes: VecDeque<(Position, TxId, Asker)>,
     outbox: Outbox,
     pause: Pause,
+    barrier: Barrier,
+    enrolments: FxHashMap<SessionId, Enrolment>,
     purger: Purger,
     /// No later than the earliest time at which an undecided transaction is due for recovery.
     recover_at: Time,
@@ -99,12 +103,15 @@ impl Participant {
             unflushed_votes: VecDeque::new(),
             outbox: Outbox::new(round),
             pause: Pause::default(),
+            barrier: Barrier::default(),
+            enrolments: FxHashMap::default(),
             purger: Purger::new(step.state()),
             recover_at: Time::NEVER,
             sweep_at: step.now,
             led_logged_at: step.now,
         };
         participant.inherit(step);
+        participant.inherit_enrolments(step);
         participant
     }
 
