@@ -68,6 +68,10 @@ impl Mailbox {
 }
 
 impl Callers for Mailbox {
+    fn have_called(&self) -> bool {
+        !self.lock().mail.is_empty()
+    }
+
     fn may_sleep(&self) -> bool {
         let mut inner = self.lock();
         inner.asleep = inner.mail.is_empty();

@@ -56,7 +56,8 @@ impl Node {
     pub fn start(folder: Folder, config: Config) -> Result<Self, NodeError> {
         system::raise_file_limit();
         let is_member = folder.membership().is_some();
-        let reactor = Reactor::new()?;
+        let mut reactor = Reactor::new()?;
+        reactor.has_cores_to_spare |= config.core.is_some();
         let (mailbox, lifecycle) = (reactor.mailbox.clone(), Arc::<Lifecycle>::default());
         thread::Builder::new().name("tessel-node".into()).spawn({
             let (mailbox, lifecycle) = (mailbox.clone(), lifecycle.clone());

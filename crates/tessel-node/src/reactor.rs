@@ -1,8 +1,6 @@
 //! Waiting for sockets, mail and time.
 //!
 //! Readiness is edge-triggered, so whoever is told of it remembers until it has used it up.
-//!
-//! The loop never spins. That would save a wakeup now and then, but take a core from its workers.
 
 use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd};
@@ -18,9 +16,39 @@ use tessel_core::node::ConnId;
 use tessel_wire::NodeId;
 
 use crate::mailbox::Mailbox;
+use crate::system;
 
 /// Enough that a peer's event never waits a turn behind those of thousands of workers.
 const EVENTS: usize = 8192;
+
+/// How long a busy loop keeps looking before it sleeps. Waking a thread on a virtual machine costs
+/// both sides about a third of this.
+const LINGER: Duration = Duration::from_micros(300);
+
+/// A loop is busy if it worked for over a third of the last span of this length. A quiet node's work
+/// comes in bursts too, and to linger after each would double its CPU time.
+const BUSY_SPAN: Duration = Duration::from_millis(50);
+
+/// How much of its time the loop has lately spent at work, and not in waiting or lingering.
+struct Workload {
+    span_began: Instant,
+    waited: Duration,
+    is_busy: bool,
+}
+
+impl Workload {
+    fn new(now: Instant) -> Self {
+        Self { span_began: now, waited: Duration::ZERO, is_busy: false }
+    }
+
+    fn note_wait(&mut self, began: Instant, now: Instant) {
+        self.waited += now - began;
+        let span = now - self.span_began;
+        if span >= BUSY_SPAN {
+            *self = Self { is_busy: 3 * self.waited < 2 * span, ..Self::new(now) };
+        }
+    }
+}
 
 /// Whom an event is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -87,6 +115,8 @@ impl Registry {
 
 /// Those who leave work in memory, and make a system call only if the loop is asleep.
 pub trait Callers {
+    fn have_called(&self) -> bool;
+
     /// Whether the loop may sleep. If so, the next call wakes it.
     fn may_sleep(&self) -> bool;
 
@@ -97,6 +127,11 @@ pub struct Reactor {
     poll: Poll,
     events: Events,
     pub mailbox: Arc<Mailbox>,
+    workload: Workload,
+    /// [`LINGER`] while sleeps turn out shorter than that, and fading to nothing otherwise.
+    linger: Duration,
+    /// Whether the node may spend CPU to save time.
+    pub has_cores_to_spare: bool,
 }
 
 impl Reactor {
@@ -104,7 +139,9 @@ impl Reactor {
         let poll = Poll::new()?;
         let mailbox = Arc::new(Mailbox::new(Waker::new(poll.registry(), Owner::Mailbox.token())?));
         let events = Events::with_capacity(EVENTS);
-        Ok(Self { poll, events, mailbox })
+        let has_cores_to_spare = system::has_cores_to_spare();
+        let workload = Workload::new(Instant::now());
+        Ok(Self { poll, events, mailbox, workload, linger: Duration::ZERO, has_cores_to_spare })
     }
 
     pub fn registry(&self) -> io::Result<Registry> {
@@ -117,14 +154,57 @@ impl Reactor {
         deadline: Option<Instant>,
         others: Option<&dyn Callers>,
     ) -> io::Result<impl Iterator<Item = (Owner, &'a Event)> + use<'a>> {
-        let callers = || others.into_iter().chain([&*self.mailbox as &dyn Callers]);
-        let timeout = deadline.map(|at| at.saturating_duration_since(Instant::now()));
-        let sleeps = timeout != Some(Duration::ZERO) && callers().all(Callers::may_sleep);
-        let timeout = if sleeps { timeout } else { Some(Duration::ZERO) };
-        match self.poll.poll(&mut self.events, timeout) {
-            Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
-            _ => callers().for_each(Callers::awake),
+        let (began, mailbox) = (Instant::now(), self.mailbox.clone());
+        let callers = || others.into_iter().chain([&*mailbox as &dyn Callers]);
+        let linger = if self.workload.is_busy { self.linger } else { Duration::ZERO };
+        let until = deadline.into_iter().fold(began + linger, Instant::min);
+        if !self.linger(until, || callers().any(Callers::have_called))? {
+            let timeout = deadline.map(|at| at.saturating_duration_since(Instant::now()));
+            let sleeps = timeout != Some(Duration::ZERO) && callers().all(Callers::may_sleep);
+            self.look(if sleeps { timeout } else { Some(Duration::ZERO) })?;
+            callers().for_each(Callers::awake);
+            if sleeps && self.has_cores_to_spare {
+                self.linger = if began.elapsed() < LINGER { LINGER } else { self.linger / 2 };
+            }
         }
+        self.workload.note_wait(began, Instant::now());
         Ok(self.events.iter().map(|event| (Owner::of(event), event)))
     }
+
+    /// Keeps looking without sleeping, and says whether it found something to do.
+    fn linger(&mut self, until: Instant, is_called: impl Fn() -> bool) -> io::Result<bool> {
+        while Instant::now() < until {
+            self.look(Some(Duration::ZERO))?;
+            if !self.events.is_empty() || is_called() {
+                return Ok(true);
+            }
+            std::thread::yield_now();
+        }
+        Ok(false)
+    }
+
+    fn look(&mut self, timeout: Option<Duration>) -> io::Result<()> {
+        match self.poll.poll(&mut self.events, timeout) {
+            Err(error) if error.kind() != io::ErrorKind::Interrupted => Err(error),
+            _ => Ok(()),
+        }
+    }
+}
+
+#[test]
+fn a_loop_is_busy_by_its_share_of_work_and_not_by_a_burst() {
+    let mut now = Instant::now();
+    let mut workload = Workload::new(now);
+    let mut is_busy_after = |turns, work_us, wait_us| {
+        for _ in 0..turns {
+            let began = now + Duration::from_micros(work_us);
+            now = began + Duration::from_micros(wait_us);
+            workload.note_wait(began, now);
+        }
+        workload.is_busy
+    };
+    assert!(!is_busy_after(1_000, 50, 200));
+    assert!(!is_busy_after(20, 50, 10));
+    assert!(is_busy_after(1_000, 60, 60));
+    assert!(!is_busy_after(1_000, 50, 200));
 }

@@ -133,10 +133,15 @@ impl Hub {
         self.board.take(seats)
     }
 
+    /// Whether there is any to list.
+    pub fn has_calls(&self, seats: usize) -> bool {
+        self.board.has_marks(seats)
+    }
+
     /// Whether the node may sleep. Until it is [`awake`](Self::awake) again, a call rings its bell.
     pub fn may_sleep(&self, seats: usize) -> bool {
         self.board.set_asleep(true);
-        !self.board.has_marks(seats)
+        !self.has_calls(seats)
     }
 
     /// Calls cost no system call from now on.

@@ -26,10 +26,10 @@ use tessel_wire::{ClusterMap, NodeId, limits};
 
 use self::links::Links;
 use self::workers::Workers;
+use crate::NodeError;
 use crate::acceptor::{Acceptor, Caller};
 use crate::mailbox::Mail;
 use crate::reactor::{Owner, Reactor};
-use crate::{NodeError, system};
 
 /// How long a turn may spend on reading from workers, and again on writing to them.
 const WORKERS_SLICE: Duration = Duration::from_millis(1);
@@ -51,7 +51,7 @@ impl Network {
     ) -> io::Result<Self> {
         let links =
             Links::new(me, map, reactor.registry()?, reactor.mailbox.clone(), acceptor.identity());
-        let workers = Workers::new(&reactor.registry()?, system::has_cores_to_spare())?;
+        let workers = Workers::new(&reactor.registry()?, reactor.has_cores_to_spare)?;
         Ok(Self { reactor, acceptor, links, workers, inputs: Vec::new() })
     }
 

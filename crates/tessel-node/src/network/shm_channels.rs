@@ -114,6 +114,10 @@ fn start_ringer() -> io::Result<SyncSender<Vec<Bell>>> {
 }
 
 impl Callers for ShmChannels {
+    fn have_called(&self) -> bool {
+        self.hub.has_calls(self.seats.len())
+    }
+
     fn may_sleep(&self) -> bool {
         self.hub.may_sleep(self.seats.len())
     }
