@@ -200,6 +200,8 @@ rules! {
     EnrolFirst,
     /// It enrols again when it meets a new term, in case an operator's override has cut the log short.
     EnrolInEachTerm,
+    /// A call that uses a host first has it log the holds that the session has adopted on its variables.
+    CallsEnrolAdoptions,
     /// A session keeps what it held at a fork until the child has enrolled or is gone.
     ForkKeepsHolds,
     /// A session that closes before then says no goodbye.

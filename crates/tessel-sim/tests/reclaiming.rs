@@ -175,6 +175,26 @@ fn barrier_records_adoptions() {
     });
 }
 
+/// Worker 2 gets a handle in a pickle, and uses it. Its gateway's word of that never reaches the
+/// variable's host, and the worker is paused before it can tell another gateway.
+fn use_pickled_handle(world: &mut World, steps: &[Step]) -> Verdict {
+    transact(world, 2, [Set(B)])?;
+    make(world, 0, 1)?;
+    world.hold(|packet| matches!(packet.collecting(), Some(reclaim::Request::Enrol(_))));
+    world.send_handles(0, 2);
+    transact(world, 2, steps)?;
+    transact(world, 0, [Discard(0)])?;
+    world.inflict(Fault::PauseWorker(2));
+    world.run_for(2 * MINUTE);
+    Ok(())
+}
+
+#[test]
+fn a_call_enrols_what_was_adopted() {
+    needs(Rule::CallsEnrolAdoptions, 3, |world| use_pickled_handle(world, &[Visit(0)]));
+    needs(Rule::CallsEnrolAdoptions, 3, |world| use_pickled_handle(world, &[Visit(0), Set(B)]));
+}
+
 /// The answer to a read is on its way for so long that what it refers to is deleted.
 fn slow_answer(world: &mut World, steps: Vec<Step>) -> Verdict {
     plant(world, 1, 2, B)?;

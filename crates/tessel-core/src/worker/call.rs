@@ -279,6 +279,7 @@ impl Call {
         let (first, mut enrolled_at) = (parts.keys().next().copied(), attempt.sources());
         attempt.register(&mut parts);
         enrolled_at.extend(parts.iter().filter(|it| it.1.registration.is_some()).map(|it| *it.0));
+        self.enrol_adopted(parts.keys().copied().chain(attempt.view.hosts())).await?;
         let enrolled_at = self.enrol(&attempt.view, enrolled_at, first).await?;
         for (&host, part) in &mut parts {
             if let Some(registration) = &mut part.registration {
@@ -342,7 +343,8 @@ impl Call {
     }
 
     async fn confirm(&mut self, attempt: &Attempt) -> Result<Finish, Error> {
-        self.enrol(&attempt.view, attempt.sources(), attempt.view.first_host()).await?;
+        self.enrol_adopted(attempt.view.hosts()).await?;
+        self.enrol(&attempt.view, attempt.sources(), attempt.view.hosts().next()).await?;
         // One answer came from one state, so only that state's durability is open to question,
         // unless a reference in it may have been reclaimed on its way here.
         let has_refs = attempt.is_holding() && Rule::RefsAreConfirmed.kept();
@@ -351,6 +353,17 @@ impl Call {
             return Ok(Finish::Done);
         }
         self.confirm_conditions(attempt, must_stand).await
+    }
+
+    /// Makes safe the handles on these hosts' variables that came from no attempt, as in a pickle.
+    async fn enrol_adopted(&mut self, hosts: impl Iterator<Item = HostId>) -> Result<(), Error> {
+        let &mut Locks { priority, attempt, .. } = self.locks();
+        for host in hosts.filter(|_| Rule::CallsEnrolAdoptions.kept()) {
+            if self.worker.session().holds.has_adopted_at(host) {
+                Box::pin(self.worker.enrol_adopted(host, priority, attempt)).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Enrols the connection at `hosts`, and returns them. If there are none, and no host has heard

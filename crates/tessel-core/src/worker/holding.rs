@@ -22,7 +22,8 @@ use crate::rules::Rule;
 
 impl Worker {
     /// Holds a variable. That is sure to be in time if an attempt or this session holds it already.
-    /// Otherwise something else must keep the variable until [`Self::enrol_holds`] returns.
+    /// Otherwise something else must keep the variable until [`Self::enrol_holds`] returns, or a
+    /// call that uses the variable does.
     pub fn hold(&self, var: VarId) -> Hold {
         self.update(|session, _| session.holds.adopt(var))
     }
@@ -51,12 +52,31 @@ impl Worker {
     /// they are kept whatever becomes of the gateway, or of the process that they came from.
     pub async fn enrol_holds(&self) -> Result<(), Error> {
         self.ready().await?;
-        let (priority, mut held) =
-            self.drive(|session, now| (session.names.priority(now), session.holds.by_host()));
-        while let Some((host, vars)) = held.pop_first() {
-            for adopted in vars.chunks(limits::BATCH) {
-                self.enrol_once(vec![(host, adopted.to_vec())], priority, 1).await?;
+        let (priority, hosts) =
+            self.drive(|session, now| (session.names.priority(now), session.holds.adopt_all()));
+        for host in hosts {
+            self.enrol_adopted(host, priority, 1).await?;
+        }
+        Ok(())
+    }
+
+    /// Has `host` log the latest connection, and note the holds that were adopted on its variables.
+    pub(super) async fn enrol_adopted(
+        &self,
+        host: HostId,
+        priority: Priority,
+        attempt: u32,
+    ) -> Result<(), Error> {
+        let adopted = self.session().holds.adopted_at(host);
+        for vars in adopted.chunks(limits::BATCH) {
+            // The request may name a connection that has ended, and that never declared these holds.
+            loop {
+                self.enrol_once(vec![(host, vars.to_vec())], priority, attempt).await?;
+                if self.session().holds.enrolled_at(host).is_some() {
+                    break;
+                }
             }
+            self.session().holds.settle_adoptions(vars);
         }
         Ok(())
     }

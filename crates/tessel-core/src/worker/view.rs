@@ -249,8 +249,8 @@ impl View {
         self.hosts.get(&host).map(|host| host.term)
     }
 
-    pub fn first_host(&self) -> Option<HostId> {
-        self.hosts.keys().next().copied()
+    pub fn hosts(&self) -> impl Iterator<Item = HostId> {
+        self.hosts.keys().copied()
     }
 
     /// What a commit needs of a condition. A bag or queue that was empty need only be empty again, however

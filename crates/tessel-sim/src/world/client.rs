@@ -154,6 +154,12 @@ impl World {
         child
     }
 
+    /// Gives a worker a copy of each of another's handles, as a pickle does.
+    pub fn send_handles(&mut self, from: usize, to: usize) {
+        self.clients[to].context.inherit(&self.clients[from].context, self.now());
+        self.run_worker_at(to, self.now());
+    }
+
     /// Ends a worker's process. If it `closes` its session first, its node reads its last words.
     pub(super) fn end_worker(&mut self, worker: usize, closes: bool) {
         let (now, client) = (self.now(), &mut self.clients[worker]);

@@ -3,12 +3,13 @@
 //! - A new hold is declared ahead of the next request, and so before a program can rely on it.
 //! - Each connection is told everything afresh, and then who the worker is. Its gateway then
 //!   enrols it wherever an earlier connection may be enrolled.
-//! - A hold that comes from no attempt is *adopted*. The gateway tells the variable's host of it.
+//! - A hold that comes from no attempt is *adopted*. The gateway tells the variable's host of it, but
+//!   may fail to. So the next call that uses that host tells it too, and waits for the answer.
 //! - Dropping a [`Hold`] does nothing but let a count fall. The next heartbeat notices.
 //! - A forked child has the program's handles before it has a session. Until it has enrolled one, or
 //!   is gone, this session keeps what it held at the fork, even after it has closed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -55,6 +56,8 @@ pub struct Holds {
     /// The hosts at which the gateway has yet to be told to enrol it, with the variables it adopted.
     untold_hosts: BTreeMap<HostId, Vec<VarId>>,
     held: FxHashMap<VarId, Arc<()>>,
+    /// Those of `held` that were adopted, and whose hosts have yet to acknowledge that.
+    adopted: BTreeMap<HostId, BTreeSet<VarId>>,
     /// Those of `held` that this session created, and that no commit can have brought to exist.
     uncommitted: FxHashSet<VarId>,
     untold: Vec<VarId>,
@@ -82,6 +85,7 @@ impl Holds {
             hosts: BTreeMap::new(),
             untold_hosts: BTreeMap::new(),
             held: FxHashMap::default(),
+            adopted: BTreeMap::new(),
             uncommitted: FxHashSet::default(),
             untold: Vec::new(),
             children: Vec::new(),
@@ -121,17 +125,33 @@ impl Holds {
         if !self.held.get(&var).is_some_and(is_used) && !var.is_inborn() {
             self.hosts.entry(var.host).or_default();
             self.untold_hosts.entry(var.host).or_default().push(var);
+            self.adopted.entry(var.host).or_default().insert(var);
         }
         self.take(var)
     }
 
-    /// Every variable that is in use, by host.
-    pub fn by_host(&self) -> BTreeMap<HostId, Vec<VarId>> {
-        let mut hosts = BTreeMap::<_, Vec<_>>::new();
+    /// Counts every variable that is in use as adopted. Returns their hosts.
+    pub fn adopt_all(&mut self) -> Vec<HostId> {
         for (&var, _) in self.held.iter().filter(|(_, count)| is_used(count)) {
-            hosts.entry(var.host).or_default().push(var);
+            self.adopted.entry(var.host).or_default().insert(var);
         }
-        hosts
+        self.adopted.keys().copied().collect()
+    }
+
+    pub fn has_adopted_at(&self, host: HostId) -> bool {
+        self.adopted.get(&host).is_some_and(|vars| !vars.is_empty())
+    }
+
+    /// The adoptions that `host` has yet to acknowledge.
+    pub fn adopted_at(&self, host: HostId) -> Vec<VarId> {
+        self.adopted.get(&host).into_iter().flatten().copied().collect()
+    }
+
+    /// Notes that these variables' hosts have acknowledged their adoption, or no longer need to.
+    pub fn settle_adoptions(&mut self, vars: &[VarId]) {
+        for var in vars {
+            self.adopted.entry(var.host).and_modify(|adopted| _ = adopted.remove(var));
+        }
     }
 
     /// The clock to register commits with at `host`, if the latest connection is enrolled there.
@@ -201,6 +221,7 @@ impl Holds {
             (false, Duration::from_millis(welcome.heartbeat_ms.max(1)));
         self.held.retain(|_, count| is_used(count));
         self.uncommitted.retain(|var| self.held.contains_key(var));
+        self.adopted.values_mut().for_each(|vars| vars.retain(|var| self.held.contains_key(var)));
         self.unused.clear();
         self.untold = self.held.keys().copied().collect();
         for (&host, clock) in &mut self.hosts {
@@ -263,6 +284,7 @@ impl Holds {
             self.held.remove(var);
             self.uncommitted.remove(var);
         }
+        self.settle_adoptions(&dropped);
         if self.held.capacity() > 8 * self.held.len() {
             self.held.shrink_to_fit();
             self.uncommitted.shrink_to_fit();
