@@ -328,15 +328,19 @@ fn a_consumer_that_has_long_been_parked_takes_no_item_out_of_the_hands_of_anothe
 fn a_worker_that_reads_back_its_own_writes_misses_no_one_elses() {
     tell(3, |world| {
         let endings = [vec![Read(A)], vec![Read(A), Read(B)], vec![Read(A), Fail], vec![Append(A)]];
+        let mut fewest = u64::MAX;
         for (ending, lag) in endings.iter().flat_map(|it| (0..12).map(move |lag| (it, lag))) {
             (0..4).try_for_each(|_| world.complete(1, [Append(A)]).map(drop))?;
+            let before = messages(world);
             world.complete(1, [Append(A)])?;
+            fewest = fewest.min(messages(world) - before);
             // For some lag, this lands just after the write that the ending reads back.
             world.call(0, [Sleep(ms(lag) / 4), Set(A), Set(B)]);
             world.complete(1, [Append(A)])?;
             world.call(1, ending.clone());
             world.run_for(ms(300));
         }
+        assert_eq!(fewest, 4, "a read, a commit and their answers");
         Ok(())
     });
 }

@@ -234,21 +234,24 @@ fn undecided_are_roots() {
 }
 
 /// A commit outlives its worker and its gateway, and arrives when its reference has been deleted.
+fn late_commit(world: &mut World, host: u32) -> Verdict {
+    make(world, 0, host)?;
+    world.hold(|packet| matches!(packet.request(), Some(Request::Commit(_))));
+    world.call(0, [Pass(0, B)]);
+    world.run_for(ms(20));
+    let slow = world.held().remove(0);
+    world.inflict(Fault::KillWorker(0));
+    world.inflict(Fault::Kill(ONE));
+    world.settle()?;
+    world.run_for(2 * MINUTE);
+    world.pass(slow);
+    Ok(())
+}
+
 #[test]
 fn late_refs_are_refused() {
-    needs(Rule::LateRefsAreRefused, 2, |world| {
-        make(world, 0, 2)?;
-        world.hold(|packet| matches!(packet.request(), Some(Request::Commit(_))));
-        world.call(0, [Pass(0, B)]);
-        world.run_for(ms(20));
-        let slow = world.held().remove(0);
-        world.inflict(Fault::KillWorker(0));
-        world.inflict(Fault::Kill(ONE));
-        world.settle()?;
-        world.run_for(2 * MINUTE);
-        world.pass(slow);
-        Ok(())
-    });
+    needs(Rule::LateRefsAreRefused, 2, |world| late_commit(world, 2));
+    holds(2, |world| late_commit(world, 1));
 }
 
 /// A worker gives up on a commit that is slow to reach a host, and drops the reference in it.

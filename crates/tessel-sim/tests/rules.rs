@@ -263,6 +263,12 @@ fn error_is_confirmed() {
         begin(world, 0, [Read(A), Fail]);
         Ok(())
     });
+    // Here the read comes confirmed, so the error rests on that instead.
+    story_needs(Rule::ConfirmUsesReadIndex, 3, |world| {
+        depose_unawares(world, &[Read(A)])?;
+        begin(world, 0, [Read(A), Fail]);
+        Ok(())
+    });
 }
 
 #[test]

@@ -63,10 +63,7 @@ fn a_call_behind_a_slow_link_keeps_its_lock_for_longer_each_time() {
 fn a_slow_call_whose_node_dies_before_its_decision_still_wakes_others_in_time() {
     tell(|world| {
         let parked = world.call(1, [AwaitChange(B)]);
-        world.hold(|it| {
-            it.from == NodeId(3)
-                && matches!(it.request(), Some(Request::Decide(_, Decision::Commit(_))))
-        });
+        world.hold(|it| it.from == NodeId(3) && matches!(it.request(), Some(Request::Decide(..))));
         world.repeat(0, [Set(A), Sleep(ms(10))], ms(8000));
         let slow = world.call(2, [Read(A), Sleep(ms(30)), Append(A), Append(B)]);
         for attempt in 2..=4 {

@@ -189,6 +189,19 @@ fn a_stalled_host_soon_holds_up_no_other_not_even_one_that_shares_its_commits() 
     assert_eq!(Vec::from_iter(rig.sent().iter().map(|it| it.host)), [B; 20]);
 }
 
+/// The commits for `A` have used the whole budget. They give it back after two timeouts, at the next sweep.
+#[test]
+fn a_busy_host_holds_up_no_other_for_more_than_three_timeouts() {
+    let (mut rig, _) = Rig::swamped();
+    rig.commit(FLOOD, &[B]);
+    let mut sent = Vec::new();
+    for _ in 0..3 {
+        rig.now = rig.now + timing::MIN_TIMEOUT;
+        sent.extend(rig.sent());
+    }
+    assert!(matches!(sent[..], [ToHost { host: B, .. }]));
+}
+
 #[test]
 fn what_piled_up_in_an_outage_takes_its_turn_with_other_sessions() {
     let mut rig = Rig::new();
