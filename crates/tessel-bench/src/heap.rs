@@ -182,12 +182,12 @@ impl Run<'_> {
         let (traffic, deadline) = (heap.traffic(rng, self.rate, litters), now() + PROMISED);
         let watch = async {
             loop {
+                self.restart_if_due()?;
                 sleep(LOOK_EVERY).await;
                 self.look().await?;
                 if is_done(self) || now() > deadline {
                     return Ok(());
                 }
-                self.restart_if_due()?;
             }
         };
         tokio::select! {
