@@ -49,7 +49,7 @@ the wrong guesses. Figures are of the commit and the machine that the entry name
 | [cores](cores.md) | giving event loops and workers their cores, and a cheaper wake |
 | [cold start](cold-start.md) | slow handshakes, storms of probes, congestion and bare acknowledgements |
 | [scale](scale.md) | tens of machines and a thousand nodes: packets, stragglers and a collapse |
-| [quiet nodes](quiet-nodes.md) | no spinning, idle work that grew with the cluster, and several nodes on a large machine |
+| [quiet nodes](quiet-nodes.md) | when to spin, idle work that grew with the cluster, and several nodes on a large machine |
 | [acknowledgements](acknowledgements.md) | fewer bare acknowledgements, and a trial of QUIC |
 | [tail](tail.md) | reading in one round trip, and what each change did to the p99 on 80 machines |
 | [node-cost](node-cost.md) | what a commit costs a node, and waiting less for memory |

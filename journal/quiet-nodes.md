@@ -14,15 +14,19 @@ Three nodes, 1,500 calls a second in all, two runs of 3 s each:
 | | cores a node | median, ms |
 | --- | --- | --- |
 | spinning for 300 µs | 0.60 and 0.34 | 1.1 and 2.8 |
-| **never spinning** (kept) | 0.35 and 0.28 | 1.5 and 3.5 |
+| never spinning | 0.35 and 0.28 | 1.5 and 3.5 |
 | never spinning, and turns at least 300 µs apart | 0.28 and 0.25 | 2.8 and 2.3, beside 1.8 and 1.2 without |
 
 With later changes to replication, a node took 0.32 and 0.30 of a core, where `c7ac247` took 0.70 and 0.59 in the same minute.
 **That still misses the target.** What is left is about 3,500 wakeups of the loop and 1,300 flushes a second. Two thirds of the loop's
 time is in the kernel, and the log's thread takes 0.12 of a core. Only fewer entries for each commit, or a later answer, would cut those.
 
-Spinning did shorten the median, by about half a millisecond. A rule that spins only at high rates was not built, because that is
-when workers need the cores, and [an earlier run near the top rate](dispatch.md#the-tail-was-the-scheduler) lost nothing without spinning.
+**Never spinning was a wrong guess.** With 6 nodes, 1,800 unrelated worker processes and 50,000 calls a second, one binary had a median of 57 and 83 ms
+without spinning, and of 3.3 and 2.6 with it, in alternating runs. Runs of that size varied tenfold on this machine: a later build that never
+spun had from 2.6 ms to seconds, and `c7ac247`, which spins, from 8.7 to 496. None had a p99 within 20 ms.
+
+**The choice** is that a loop spins only while it has worked for over a third of the last 50 ms. A quiet node's loop works for about a fifth.
+That rule has not been timed.
 
 ## Work that grew with the cluster
 
