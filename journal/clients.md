@@ -48,6 +48,29 @@ We meant to use each language's usual MessagePack package, and none would do as 
 
 The writers are short because they need not choose the shortest form: the library encodes each value again, and makes keys canonical.
 
+## Speed
+
+The target is half of the Rust client's transfers a second, from one process with 256 calls in flight. `scripts/bench-clients`
+runs the languages in turn. All these figures are from a machine that was busy with other work, so **the target has not been shown
+on a quiet one**. The table has the seven rounds of two seconds in which at least 6 of 24 cores were idle during Rust's run.
+A star marks a run in which fewer were. Rust was quickest on one thread.
+
+| thousands a second | 1 | 2 | 3 | 4 | 5 | 6 | 7 | median share of Rust's |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Rust | 86 | 107 | 56 | 59 | 61 | 64 | 52 | |
+| Go | 30* | 34* | 32 | 38 | 35 | 34 | 38 | 57% |
+| Java | 44 | 44 | 34 | 29 | 34 | 32 | 25 | 50% |
+| TypeScript | 58 | 47 | 36 | 26* | 43 | 29 | 22* | 45% |
+
+With no core idle the shares were 25 to 46% in most runs, since each transfer is handed between threads six times and waits for a core each time.
+
+The limit is the library's I/O thread. It spends 18 to 30 µs on a transfer, where the Rust client's one thread spends 11 to 16. Its profile is flat, apart from
+about 15% in the allocator. Two quick experiments gained too little to keep:
+
+- A pump that spins for 200 µs before it sleeps saved that thread 2 or 3 µs in one round, and nothing in the next. It cost a core.
+- Sending writes through the inbox too, so that an attempt stays in one core's cache, gained Go about 11% and cost TypeScript 12%.
+  It would also have delayed a write's error until the commit.
+
 ## Fair queueing
 
 Under overload the worker lets kinds of call take turns, and in Rust the kind is the body's type. All of a binding's
