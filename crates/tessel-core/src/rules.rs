@@ -202,6 +202,8 @@ rules! {
     EnrolInEachTerm,
     /// A call that uses a host first has it log the holds that the session has adopted on its variables.
     CallsEnrolAdoptions,
+    /// A call adopts a variable that it uses, if only unconfirmed attempts have given the session its hold.
+    UnconfirmedHoldsAreAdopted,
     /// A session keeps what it held at a fork until the child has enrolled or is gone.
     ForkKeepsHolds,
     /// A session that closes before then says no goodbye.

@@ -195,6 +195,24 @@ fn a_call_enrols_what_was_adopted() {
     needs(Rule::CallsEnrolAdoptions, 3, |world| use_pickled_handle(world, &[Visit(0), Set(B)]));
 }
 
+/// Worker 2 gets a handle in a pickle and uses it, while one of its calls is parked with the same
+/// reference. That call read it from `B` without enrolling there, and will never be confirmed.
+#[test]
+fn a_hold_of_a_discarded_attempt_does_not_stand_in_for_an_adoption() {
+    needs(Rule::UnconfirmedHoldsAreAdopted, 3, |world| {
+        transact(world, 2, [Set(VarId::root(HostId(3)).at(0))])?;
+        make(world, 0, 1)?;
+        transact(world, 0, [Pass(0, B)])?;
+        world.call(2, [AwaitChange(B)]);
+        world.run_for(ms(20));
+        world.send_handles(0, 2);
+        transact(world, 2, [Visit(0)])?;
+        transact(world, 0, [Set(B), Discard(0)])?;
+        world.run_for(2 * MINUTE);
+        Ok(())
+    });
+}
+
 /// The answer to a read is on its way for so long that what it refers to is deleted.
 fn slow_answer(world: &mut World, steps: Vec<Step>) -> Verdict {
     plant(world, 1, 2, B)?;

@@ -13,7 +13,7 @@ use std::pin::{Pin, pin};
 use std::task::Poll;
 
 use tessel_wire::worker::{Park, Reason, Request, Response};
-use tessel_wire::{Answer, HostId, Query, ReadCondition, Refusal, Timestamp};
+use tessel_wire::{Answer, HostId, Part, Query, ReadCondition, Refusal, Timestamp};
 
 use super::attempt::Attempt;
 use super::fetch::Asks;
@@ -190,6 +190,8 @@ impl Call {
         };
         if finish == Finish::Rerun {
             self.plan_rerun(&attempt, noted.is_none());
+        } else if finish == Finish::Done && attempt.is_holding() {
+            self.worker.session().holds.confirm(attempt.obtained());
         }
         Ok(finish)
     }
@@ -279,6 +281,8 @@ impl Call {
         let (first, mut enrolled_at) = (parts.keys().next().copied(), attempt.sources());
         attempt.register(&mut parts);
         enrolled_at.extend(parts.iter().filter(|it| it.1.registration.is_some()).map(|it| *it.0));
+        let used = parts.values().flat_map(Part::used).chain(attempt.view.vars());
+        self.worker.adopt_unconfirmed(attempt, used);
         self.enrol_adopted(parts.keys().copied().chain(attempt.view.hosts())).await?;
         let enrolled_at = self.enrol(&attempt.view, enrolled_at, first).await?;
         for (&host, part) in &mut parts {
@@ -343,6 +347,7 @@ impl Call {
     }
 
     async fn confirm(&mut self, attempt: &Attempt) -> Result<Finish, Error> {
+        self.worker.adopt_unconfirmed(attempt, attempt.view.vars());
         self.enrol_adopted(attempt.view.hosts()).await?;
         self.enrol(&attempt.view, attempt.sources(), attempt.view.hosts().next()).await?;
         // One answer came from one state, so only that state's durability is open to question,

@@ -99,6 +99,17 @@ impl Worker {
         dangling.map_or(Ok(()), |var| Err(Error::Dangling(var)))
     }
 
+    /// Adopts those of the `used` variables that have unconfirmed holds, unless this attempt has itself
+    /// read or created them. The program must have got them from outside.
+    pub(super) fn adopt_unconfirmed(&self, attempt: &Attempt, used: impl Iterator<Item = VarId>) {
+        let holds = &mut self.session().holds;
+        let mut vars = holds.unconfirmed(used);
+        if !vars.is_empty() && Rule::UnconfirmedHoldsAreAdopted.kept() {
+            attempt.obtained().for_each(|var| _ = vars.remove(&var));
+            vars.into_iter().for_each(|var| holds.adopt_held(var));
+        }
+    }
+
     /// Marks or unmarks the variables that `changes` creates.
     pub(super) fn set_uncommitted(&self, changes: &Changes, uncommitted: bool) {
         changes
@@ -149,6 +160,11 @@ impl Worker {
 }
 
 impl Attempt {
+    /// The variables that it has created, or read a reference to.
+    pub(super) fn obtained(&self) -> impl Iterator<Item = VarId> {
+        self.view.refs().map(|(_, var)| var).chain(self.changes.created_vars())
+    }
+
     /// The hosts from which it has read references.
     pub(super) fn sources(&self) -> BTreeSet<HostId> {
         let refs = self.is_holding().then(|| self.view.refs());

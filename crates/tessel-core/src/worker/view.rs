@@ -249,6 +249,11 @@ impl View {
         self.hosts.get(&host).map(|host| host.term)
     }
 
+    /// The variables that the attempt has asked about.
+    pub fn vars(&self) -> impl Iterator<Item = VarId> {
+        self.keys.keys().map(|key| key.var)
+    }
+
     pub fn hosts(&self) -> impl Iterator<Item = HostId> {
         self.hosts.keys().copied()
     }

@@ -5,6 +5,8 @@
 //!   enrols it wherever an earlier connection may be enrolled.
 //! - A hold that comes from no attempt is *adopted*. The gateway tells the variable's host of it, but
 //!   may fail to. So the next call that uses that host tells it too, and waits for the answer.
+//! - A hold that comes from an attempt is *unconfirmed* until the attempt commits or is confirmed. A
+//!   program may get the same reference elsewhere meanwhile, so any other call that uses it adopts it.
 //! - Dropping a [`Hold`] does nothing but let a count fall. The next heartbeat notices.
 //! - A forked child has the program's handles before it has a session. Until it has enrolled one, or
 //!   is gone, this session keeps what it held at the fork, even after it has closed.
@@ -58,6 +60,8 @@ pub struct Holds {
     held: FxHashMap<VarId, Arc<()>>,
     /// Those of `held` that were adopted, and whose hosts have yet to acknowledge that.
     adopted: BTreeMap<HostId, BTreeSet<VarId>>,
+    /// Those of `held` that came from attempts, none of which has committed or been confirmed.
+    unconfirmed: FxHashSet<VarId>,
     /// Those of `held` that this session created, and that no commit can have brought to exist.
     uncommitted: FxHashSet<VarId>,
     untold: Vec<VarId>,
@@ -86,6 +90,7 @@ impl Holds {
             untold_hosts: BTreeMap::new(),
             held: FxHashMap::default(),
             adopted: BTreeMap::new(),
+            unconfirmed: FxHashSet::default(),
             uncommitted: FxHashSet::default(),
             untold: Vec::new(),
             children: Vec::new(),
@@ -101,6 +106,7 @@ impl Holds {
         self.has_held = true;
         let count = self.held.entry(var).or_insert_with(|| {
             self.untold.push(var);
+            self.unconfirmed.extend((!var.is_inborn()).then_some(var));
             Arc::default()
         });
         for child in self.children.iter_mut().filter(|child| child.forking.strong_count() > 0) {
@@ -122,12 +128,32 @@ impl Holds {
 
     /// As `take`, for a variable that no attempt may be holding.
     pub fn adopt(&mut self, var: VarId) -> Hold {
-        if !self.held.get(&var).is_some_and(is_used) && !var.is_inborn() {
+        let is_new = !self.held.get(&var).is_some_and(is_used) && !var.is_inborn();
+        let hold = self.take(var);
+        if is_new {
             self.hosts.entry(var.host).or_default();
             self.untold_hosts.entry(var.host).or_default().push(var);
-            self.adopted.entry(var.host).or_default().insert(var);
+            self.adopt_held(var);
         }
-        self.take(var)
+        hold
+    }
+
+    /// Has the next call that uses the variable's host tell it of this hold.
+    pub fn adopt_held(&mut self, var: VarId) {
+        self.unconfirmed.remove(&var);
+        self.adopted.entry(var.host).or_default().insert(var);
+    }
+
+    /// Those of `vars` whose holds are unconfirmed.
+    pub fn unconfirmed(&self, vars: impl Iterator<Item = VarId>) -> BTreeSet<VarId> {
+        match self.unconfirmed.is_empty() {
+            true => BTreeSet::new(),
+            false => vars.filter(|var| self.unconfirmed.contains(var)).collect(),
+        }
+    }
+
+    pub fn confirm(&mut self, vars: impl Iterator<Item = VarId>) {
+        vars.for_each(|var| _ = self.unconfirmed.remove(&var));
     }
 
     /// Counts every variable that is in use as adopted. Returns their hosts.
@@ -221,6 +247,7 @@ impl Holds {
             (false, Duration::from_millis(welcome.heartbeat_ms.max(1)));
         self.held.retain(|_, count| is_used(count));
         self.uncommitted.retain(|var| self.held.contains_key(var));
+        self.unconfirmed.retain(|var| self.held.contains_key(var));
         self.adopted.values_mut().for_each(|vars| vars.retain(|var| self.held.contains_key(var)));
         self.unused.clear();
         self.untold = self.held.keys().copied().collect();
@@ -283,11 +310,13 @@ impl Holds {
         for var in &dropped {
             self.held.remove(var);
             self.uncommitted.remove(var);
+            self.unconfirmed.remove(var);
         }
         self.settle_adoptions(&dropped);
         if self.held.capacity() > 8 * self.held.len() {
             self.held.shrink_to_fit();
             self.uncommitted.shrink_to_fit();
+            self.unconfirmed.shrink_to_fit();
         }
         dropped
     }
