@@ -13,7 +13,7 @@ use tessel_sim::check::residue::Fences;
 use tessel_sim::check::{Promise, Verdict};
 use tessel_sim::{Fault, Hardware, Patience, Step, World, ms};
 use tessel_wire::host::{Reply, Request};
-use tessel_wire::{HostId, Key, NodeId, TxId, VarId};
+use tessel_wire::{HostId, Key, NodeId, Query, TxId, VarId};
 
 const A: Key = VarId::root(HostId(1)).at(0);
 const B: Key = VarId::root(HostId(2)).at(0);
@@ -104,6 +104,26 @@ fn late_enrolment_proves_nothing() {
         world.run_for(PROMISED);
         assert!(!is_remembered(world, 1, id));
         world.pass(slow);
+        world.run_for(ms(20));
+        resolve(world, 1, id).map(drop)
+    });
+}
+
+#[test]
+fn nor_does_one_that_its_own_worker_sent() {
+    needs(Rule::LateEnrolmentProvesNothing, |world| {
+        world.hold(|packet| match packet.request() {
+            Some(Request::Query(_, query)) => {
+                packet.to == TWO && matches!(**query, Query::Enrol(..))
+            }
+            _ => false,
+        });
+        world.call(0, [Link(B, B.host())]);
+        world.run_for(ms(20));
+        let id = commit_and_die(world, 0, &[Append(A)])?;
+        world.run_for(PROMISED);
+        assert!(!is_remembered(world, 1, id));
+        world.release();
         world.run_for(ms(20));
         resolve(world, 1, id).map(drop)
     });
