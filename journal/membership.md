@@ -81,6 +81,8 @@ aims faults at the messages that carry rosters. Each of these failed about one s
   it one. A node with no copy now answers as a blank one.
 - **A mark stayed for ever.** A stand-in's own gateway still sent decisions to the dead home. This needs
   no move, but a home had always come back before.
+- **Every replica waited for one that had left.** A disk from the middle of a host's first move had no configuration in its
+  snapshot, so it started from the map's. It then reported the older one in its log as if that came later.
 
 On real processes, a node that joined just after another died was given the dead one as a mirror, and
 its host never started. Joining now calls its mirrors first.

@@ -63,6 +63,9 @@ and the garbage and the calls were measured one after the other. A collection th
   by working through the proof, and stories then showed both. A validation now revokes those registrations (`SilentAreRevoked`, `LateEnrolmentsAreRevoked`).
 - *A session that is enrolled anywhere has had no record dropped.* The simulator had `resolve` deny a commit: a slow request had enrolled a dead
   session anew, after its record had gone. A host now logs when a session enrolled, and vouches only for later commits (`LateEnrolmentProvesNothing`).
+- *Any call makes a handle from a pickle safe.* It did under the trace, where an enrolment at any host counted everywhere. Now it must be at a host of
+  the variable, and only the gateway saw to that, with no one waiting. A parked call's hold on the same variable even kept the gateway from being told. A call that
+  uses such a handle now enrols it first (`CallsEnrolAdoptions`, `UnconfirmedHoldsAreAdopted`). Other calls do not, since they would wait for a host that they do not need.
 - *Every host can begin with the same gateways.* Then every host asks the same 16 nodes in the same period. Each now starts at its own.
 - *What is freed makes suspects, so a long list goes by itself.* Each stretch left its suspect at another host, behind the many suspects of the
   links that had just gone. With restarts, 8 of 5 million links went in 300 s. A collector now carries on from its own frontier, in large slices.

@@ -24,6 +24,7 @@
 //!   confirmation that relies on it, or an adoption (`worker/holding.rs`). By then the connection has
 //!   declared its hold to its gateway, and is enrolled in that host's log. An enrolment lasts until
 //!   the session ends, or a later connection, which has declared every hold again, replaces it.
+//!   Until an adoption has been accepted, whoever gave the reference must keep its own.
 //! - **Horizon.** A connection has got no reference at a host to a variable that was born after its
 //!   *horizon* there. The horizon follows the host's clock at each such acceptance.
 //! - **Barrier.** From a snapshot until its validation, the host records each variable that such an

@@ -18,7 +18,7 @@ use tessel_sim::check::Verdict;
 use tessel_sim::check::residue::Fences;
 use tessel_sim::history::{Call, End};
 use tessel_sim::{Comeback, Fault, Packet, Patience, Step, World, ms};
-use tessel_wire::host::{Decision, Reply, Request};
+use tessel_wire::host::{Reply, Request};
 use tessel_wire::peer::PeerMessage;
 use tessel_wire::worker::Reason;
 use tessel_wire::{Content, HostId, Key, NodeId, Shape, VarId};
