@@ -13,6 +13,8 @@
 //!   hot key does not hold up the calls that do not need it.
 //! - Each node has a window of its own, so one that is swamped is spared while the rest are not
 //!   slowed. Large commits have a limit in bytes for each host, and small ones pass them.
+//! - Each new call at a host whose lock queues are long makes them longer, if it conflicts. So while
+//!   many of this gateway's reruns wait at a node, only a few new requests at a time are sent there.
 //! - A request that waits here has had no effect. To drop it is as if it had never been sent.
 
 mod credits;
@@ -21,6 +23,7 @@ mod tests;
 mod window;
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -41,6 +44,12 @@ const BUDGET: Policy = Policy { target: timing::TARGET_DELAY, least: 4.0, initia
 /// sending fewer would not help a machine that is slow for some other reason.
 const MIN_FOR_A_CLUSTER: f64 = 128.0;
 const NODE_WINDOW: Policy = Policy { target: timing::TARGET_NODE_DELAY, least: 8.0, initial: 32.0 };
+/// A node is contended once this many reruns wait there: from the whole cluster, as far as each gateway
+/// can tell from its share. The share has limits, and a node's own gateway has the largest.
+const CONTENDED_RERUNS: usize = 1152;
+const CONTENDED_SHARE: RangeInclusive<usize> = 24..=128;
+/// What a gateway may have in flight at a contended node. Calls that need no hot key still get through.
+const CONTENDED_WINDOW: usize = 4;
 /// A commit of this size is large.
 const LARGE_BYTES: usize = 32 << 10;
 /// No more large commits go to a host while this much of them is on its way there.
@@ -102,6 +111,28 @@ struct Started {
     large: Option<Large>,
     /// The first few keys that it asks to lock.
     locks: SmallVec<[Key; 2]>,
+    /// If it is a rerun that asks for locks, the nodes at which it may be waiting.
+    queued_at: SmallVec<[NodeId; 4]>,
+}
+
+/// What the gateway has outstanding at one node.
+#[derive(Clone, Debug)]
+struct Destination {
+    window: Window,
+    /// The reruns that have asked the node for locks, and how many of them make it contended.
+    reruns: usize,
+    max_reruns: usize,
+}
+
+impl Destination {
+    fn is_contended(&self) -> bool {
+        self.reruns > self.max_reruns
+    }
+
+    fn has_room(&self) -> bool {
+        self.window.has_room(0)
+            && !(self.is_contended() && self.window.in_flight() >= CONTENDED_WINDOW)
+    }
 }
 
 /// See the [module](self).
@@ -110,7 +141,7 @@ pub struct Admission {
     budget: Window,
     /// The work in flight that is no worker's request.
     background: usize,
-    nodes: FxHashMap<NodeId, Window>,
+    nodes: FxHashMap<NodeId, Destination>,
     large_bytes: FxHashMap<HostId, usize>,
     /// Only open requests wait, so the limits on connections bound these. No queue is empty.
     queues: BTreeMap<Gate, BTreeMap<Place, Waiting>>,
@@ -212,6 +243,7 @@ impl Admission {
             State::Waiting(gate, place) => drop(self.dequeue(gate, place)),
             State::Started(mut started) => {
                 self.uncount(&mut started, |_| false, now);
+                started.queued_at.iter().for_each(|&node| self.node(node).reruns -= 1);
                 self.moved_at.extend(started.locks.iter().map(|&key| (key, now)));
                 started
                     .large
@@ -228,7 +260,7 @@ impl Admission {
     /// Takes in the queueing delay of a round trip to `node`.
     pub fn observe(&mut self, node: NodeId, delay: Duration, now: Time) {
         self.budget.observe(delay, now);
-        self.node(node).observe(delay, now);
+        self.node(node).window.observe(delay, now);
     }
 
     /// Whether background work that can wait may be sent now. It comes after every call.
@@ -262,8 +294,12 @@ impl Admission {
             return;
         }
         self.swept_at = now;
-        let share = MIN_FOR_A_CLUSTER / transport.map.members.len().max(1) as f64;
-        self.budget.set_least(share.max(BUDGET.least));
+        let gateways = transport.map.members.len().max(1);
+        self.budget.set_least((MIN_FOR_A_CLUSTER / gateways as f64).max(BUDGET.least));
+        let share =
+            (CONTENDED_RERUNS / gateways).clamp(*CONTENDED_SHARE.start(), *CONTENDED_SHARE.end());
+        let others = self.nodes.iter_mut().filter(|&(&node, _)| node != transport.node);
+        others.for_each(|(_, other)| other.max_reruns = share);
         self.moved_at.retain(|_, &mut at| now - at <= timing::STUCK_AFTER);
         let is_outage = transport.is_searching();
         let mut waiting = Vec::new();
@@ -314,7 +350,7 @@ impl Admission {
         let mut full = None;
         for host in hosts_of(&it.request) {
             match transport.sound_leader(host, now) {
-                Some(node) => full = full.or((!self.node(node).has_room(0)).then_some(node)),
+                Some(node) => full = full.or((!self.node(node).has_room()).then_some(node)),
                 // It goes on, to be told so.
                 None if transport.is_unreachable(host, now) => return None,
                 None => return Some(Gate::Leader(host)),
@@ -332,9 +368,11 @@ impl Admission {
             let is_open = match gate {
                 Gate::Budget => true,
                 Gate::Node(node) => {
-                    let window = self.nodes.get_mut(&node).expect("a full window exists");
-                    window.note_full();
-                    window.has_room(0)
+                    let node = self.nodes.get_mut(&node).expect("a full window exists");
+                    if !node.is_contended() {
+                        node.window.note_full();
+                    }
+                    node.has_room()
                 }
                 Gate::Large(host) => self.has_room_for_large(host),
                 Gate::Leader(_) => false,
@@ -401,10 +439,15 @@ impl Admission {
         let hosts: SmallVec<_> = hosts_of(&request).map(with_node).collect();
         let cost = if is_counted { hosts.len() } else { 0 };
         self.budget.add(cost);
-        hosts.iter().filter_map(|&(_, node)| node).for_each(|node| self.node(node).add(1));
+        hosts.iter().filter_map(|&(_, node)| node).for_each(|node| self.node(node).window.add(1));
         large.inspect(|it| *self.large_bytes.entry(it.host).or_default() += it.bytes);
         let is_query = matches!(request, Request::Query { .. });
-        let started = Started { at: now, is_query, cost, hosts, large, locks };
+        let is_rerun =
+            usage == Use::Blocked && matches!(request, Request::Query { attempt: 2.., .. });
+        let queued_at = hosts.iter().filter(|_| is_rerun).filter_map(|it| transport.leader(it.0));
+        let queued_at: SmallVec<_> = queued_at.collect();
+        queued_at.iter().for_each(|&node| self.node(node).reruns += 1);
+        let started = Started { at: now, is_query, cost, hosts, large, locks, queued_at };
         self.record(caller, State::Started(started), usage);
         request
     }
@@ -414,7 +457,7 @@ impl Admission {
         self.budget.remove(std::mem::take(&mut started.cost), now);
         for (host, node) in &mut started.hosts {
             if let Some(node) = node.take_if(|_| !keep(*host)) {
-                self.node(node).remove(1, now);
+                self.node(node).window.remove(1, now);
             }
         }
     }
@@ -427,8 +470,10 @@ impl Admission {
         }
     }
 
-    fn node(&mut self, node: NodeId) -> &mut Window {
-        self.nodes.entry(node).or_insert_with(|| Window::new(NODE_WINDOW))
+    fn node(&mut self, node: NodeId) -> &mut Destination {
+        let max_reruns = *CONTENDED_SHARE.end();
+        let new = || Destination { window: Window::new(NODE_WINDOW), reruns: 0, max_reruns };
+        self.nodes.entry(node).or_insert_with(new)
     }
 }
 

@@ -66,6 +66,10 @@ impl Window {
         self.limit as usize
     }
 
+    pub fn in_flight(&self) -> usize {
+        self.in_flight
+    }
+
     /// Whether more may be sent, given the `background` work that is in flight as well.
     pub fn has_room(&self, background: usize) -> bool {
         self.in_flight + background < self.limit()
