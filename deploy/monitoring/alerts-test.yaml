@@ -182,6 +182,7 @@ tests:
     interval: 1m
     input_series:
       - { series: 'tessel_collections_finished_total{job="tessel",instance="a"}', values: 7x90 }
+      - { series: 'tessel_collections_failed_total{job="tessel",instance="a"}', values: 0+3x90 }
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 80m
@@ -190,6 +191,7 @@ tests:
     interval: 1m
     input_series:
       - { series: 'tessel_collections_finished_total{job="tessel",instance="a"}', values: 0+3x90 }
+      - { series: 'tessel_collections_failed_total{job="tessel",instance="a"}', values: 0+3x90 }
     promql_expr_test:
       - { expr: ALERTS, eval_time: 80m }
 

@@ -91,7 +91,10 @@ groups:
           description: 'Its workers are too few, or have stopped.'
 
       - alert: TesselNotReclaiming
-        expr: sum by (job) (increase(tessel_collections_finished_total[10m])) == 0
+        # A cluster with nothing to reclaim makes no collections at all.
+        expr: >-
+          sum by (job) (increase(tessel_collections_finished_total[10m])) == 0
+          and sum by (job) (increase(tessel_collections_failed_total[10m])) > 0
         for: 5m
         labels: { severity: warning }
         annotations:

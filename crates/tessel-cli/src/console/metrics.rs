@@ -97,11 +97,15 @@ impl Collector for Report {
         }
         let cpu = status.process.cpu_us as f64 / 1e6;
         count(&mut out, "process_cpu_seconds", "User and system time", cpu)?;
-        if let Some(progress) = &status.reclaiming {
-            let (finished, failed) = (progress.finished as f64, progress.failed as f64);
-            count(&mut out, "tessel_collections_finished", "Garbage collections", finished)?;
-            count(&mut out, "tessel_collections_failed", "Collections that lost a host", failed)?;
-        }
+        let (finished, failed) =
+            status.reclaiming.as_ref().map_or((0, 0), |it| (it.finished, it.failed));
+        count(&mut out, "tessel_collections_finished", "Garbage collections", finished as f64)?;
+        count(
+            &mut out,
+            "tessel_collections_failed",
+            "Collections that lost a host",
+            failed as f64,
+        )?;
         for (name, help, value) in GAUGES {
             gauge(&mut out, name, help, value(status))?;
         }

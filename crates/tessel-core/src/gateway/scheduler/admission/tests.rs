@@ -288,6 +288,17 @@ fn calls_that_wait_for_a_hot_key_use_no_budget_and_only_so_many_credits() {
 }
 
 #[test]
+fn a_node_with_many_waiting_reruns_is_sent_few_new_calls_until_those_end() {
+    let mut rig = Rig::new();
+    (0..200).for_each(|_| rig.read(FLOOD, Lock::Exclusive));
+    (0..10).for_each(|_| [A, B].into_iter().for_each(|host| _ = rig.commit(LIGHT, &[host])));
+    let sent = rig.sent();
+    assert_eq!([A, B].map(|host| sent.iter().filter(|it| it.host == host).count()), [4, 10]);
+    rig.gateway.handle_left(FLOOD, rig.now);
+    assert_eq!(rig.sent().len(), 6);
+}
+
+#[test]
 fn requests_for_a_dead_host_use_neither_the_budget_nor_their_sessions_credits() {
     let mut rig = Rig::new();
     (0..1000).for_each(|_| _ = rig.commit(FLOOD, &[A, B]));
