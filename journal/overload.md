@@ -80,3 +80,37 @@ On 80 machines, with all five gone, `--plain` did 31,000 a second against 60,000
 
 So **straddle, `stand_back` and `claim_ahead` are back**, and respite with them, since it repairs a harm that straddle does. The guess had been that batches made them needless. They are
 really one rule, which batches need too: a first read holds no quiet key while it waits for a busy one. `History` and recall stay deleted. No run could tell that they were gone, and without recall, "every read sees the latest value" has no exception.
+
+### The counting of crowds came back too
+
+The old windows narrowed to four requests while many of a gateway's reruns waited at a host. The new layer left that out, on the guess that a bound on the waiting reruns would do. On 8 nodes it did.
+On 80 machines, with `--skew global` in a closed loop for 15 s, it did not. Each row is one run, on one set of machines:
+
+| | commits a second | the worst second | leads moved |
+| --- | ---: | ---: | ---: |
+| `c7ac247` | 107,000 | 10,000 | 0 |
+| no narrowing, a target of 25 ms | 40,000 | 2,000 | 4 |
+| narrowing, 25 ms | 85,000 | 37,000 | 0 |
+| narrowing, 10 ms, as shipped | 78,000 | 15,000 | 0 |
+
+So the rule is back. **It is not enough:** the rate still swings, and is about three quarters of `c7ac247`'s. A commit takes 1.55 attempts, where it took 1.3 to 1.4. The likely cause is that
+transfers on the hottest bin escalate to exclusive locks, and that is not shown.
+
+## What the target for queueing costs
+
+The target was 25 ms at first. [Overloaded torture runs](fault-runs.md#lines-for-locks-under-overload) broke P6 with that, and keep it at 10 ms. But these virtual machines add several milliseconds of delay of their own, which the window takes for a queue.
+On one set of 80, `dispatch` in a closed loop for 15 s did 349,000 a second at `c7ac247`, 354,000 with 25 ms, and 289,000 with 10 ms. The last build also had each worker wait for its first enrolment at each host, so the target may not be all of that difference.
+On a quieter set, a build with 25 ms did 446,000 against 368,000. A promise comes before a rate, so 10 ms stays until something else shortens the lines for locks.
+
+## Tests A and C, and the burst
+
+These are 60 s runs of 100 nodes on 4 cores, three of each, with the target at 25 ms. `c7ac247` commits nothing in A, and never recovers in the other two.
+
+| test | offered a second | first 5 s | last 5 s | late wakes |
+| --- | ---: | --- | --- | ---: |
+| A, with a kill in two runs | 2,000 | 1,217 to 1,296 | 1,129 to 1,166 | 0 |
+| A, the same | 4,000 | 776 to 831 | 1,199 to 1,308 | 0 |
+| C | 600 | 579 to 606 | 583 to 594 | 0 |
+
+At 4,000 the second second had only 116 to 170 commits: the network is throttled while the windows are still wide open. No lead moved in the runs with no kill. After a burst, latency was normal 1 s after the backlog's end in two runs.
+In the third it took 29 s by that measure, which asks that every later second's p99 be within twice the first.

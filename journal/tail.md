@@ -25,3 +25,18 @@ One set of 80 machines, with TLS, 24,000 unrelated worker processes and 200,000 
 
 The packets are TCP segments by the kernel's counters, and include those of the tunnel that is these machines' network. In a closed loop for 12 s, `c7ac247` did 368,000 a second and the new build 446,000.
 The tunnel then took about 1.3 of each machine's 4 cores, and the node 0.6.
+
+## A second set of machines, and reference lists
+
+The second set was noisier, with a bare commit's p99 of 13 to 15 ms. The builds there had [reference lists](reclaiming.md) in place of the trace.
+
+| 200,000 a second | seconds | worst kind's p99, ms | packets a commit |
+| --- | ---: | ---: | ---: |
+| `c7ac247` | 20 | 69 | 17.2 |
+| with reference lists | 30 | 79 | 13.4 |
+| and with a target of 10 ms, and a wait for each first enrolment | 40 | 157 | 14.5 |
+
+So **the gain of the first set did not hold.** The last run had two bursts about 22 s apart, with p99s of 1,244 and 542 ms, and one lead moved. That is the pace of collections, which is a suspicion and no more.
+Every worker of `dispatch` holds handles on every host, so it is enrolled at every host: 1.9 million enrolments, each of which every collection asks about. That grows as workers times hosts, and is the first thing to look at.
+
+Without the tunnel's own segments, one machine sent 49,000 packets in 5 s where `c7ac247` sent 69,000. That is 71%, against a target of two thirds.
