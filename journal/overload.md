@@ -114,3 +114,15 @@ These are 60 s runs of 100 nodes on 4 cores, three of each, with the target at 2
 
 At 4,000 the second second had only 116 to 170 commits: the network is throttled while the windows are still wide open. No lead moved in the runs with no kill. After a burst, latency was normal 1 s after the backlog's end in two runs.
 In the third it took 29 s by that measure, which asks that every later second's p99 be within twice the first.
+
+## Test B and the crowd: a failure that is not explained
+
+These runs were on one 32-core machine with 8 nodes, a few commits before the narrowing came back. The load generator was allowed its default backlog, which grew to about 30 GB.
+
+| test | offered a second | commits a second at first | later | drained | late wakes |
+| --- | ---: | --- | --- | --- | --- |
+| the crowd, with a kill | 380,000 and 760,000 | 105,000 to 124,000 | 12,000 to 38,000 | never | 319, 130 and 0 |
+| B | 160,000 and 320,000 | not recorded | 3,000 to 17,000 | never | not recorded |
+
+The light workers' p99 in the crowd was 6 to 17 s. This is a collapse, and the tests fail. A smaller copy of the run did not show it, and drained at 54,000 a second.
+One guess is that the cost of holding so large a backlog, in the load generator's processes, starved the nodes on the same machine. That is not shown.
