@@ -164,8 +164,6 @@ pub enum Response {
     Later,
     /// Unprompted, and says nothing but its [`ToWorker::credits`].
     Credits,
-    /// Unprompted: one of the worker's calls is next in a batch, so its answer is moments away.
-    Soon,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

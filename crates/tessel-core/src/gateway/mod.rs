@@ -605,7 +605,6 @@ impl Gateway {
                 combiner::Event::Answer(caller, answers) => {
                     self.answer_early(caller, Response::Answers(answers), now)
                 }
-                combiner::Event::Soon(caller) => self.sessions.notify(caller.conn, Response::Soon, &self.transport, now),
                 combiner::Event::CommitBatch(batch) => self.commit_batch(batch, now),
             }
         }

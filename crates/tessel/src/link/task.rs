@@ -27,9 +27,6 @@ use crate::Result;
 /// then hangs up is not dialled in a tight loop.
 const SETTLED: Duration = Duration::from_millis(200);
 
-/// How long a worker stays awake when it is told that its turn in a batch is next.
-const HANDOVER: Duration = Duration::from_micros(200);
-
 /// Makes the first connection, and starts the task. It ends once the link is closed.
 pub(crate) async fn start(link: Arc<Link>, routes: Routes) -> Result<JoinHandle<()>> {
     let first = routes.dial().await?;
@@ -142,10 +139,8 @@ async fn seldom<T>(work: impl Future<Output = T>) -> T {
 /// Returns why the connection ended.
 async fn listen(link: &Link, mut connection: Connection) -> io::Result<Infallible> {
     loop {
-        let mut is_next = false;
         link.then_flush(|| {
             while let Some(message) = connection.take::<ToWorker>()? {
-                is_next = message.response == Response::Soon;
                 if let Response::Unreachable(host) = message.response {
                     link.unreachable.send_replace(host);
                 }
@@ -153,25 +148,11 @@ async fn listen(link: &Link, mut connection: Connection) -> io::Result<Infallibl
             }
             io::Result::Ok(())
         })?;
-        let heard = select! {
-            biased;
-            heard = connection.read() => heard?,
-            never = stay_awake(), if is_next => match never {},
-        };
-        if heard == Heard::Stall {
+        if connection.read().await? == Heard::Stall {
             link.worker.stalled();
         }
         tokio::task::consume_budget().await;
     }
-}
-
-/// Keeps the runtime from sleeping for a moment.
-async fn stay_awake() -> Infallible {
-    let began = Instant::now();
-    while began.elapsed() < HANDOVER {
-        tokio::task::yield_now().await;
-    }
-    std::future::pending().await
 }
 
 async fn unclog(link: &Link, socket: &Socket) -> io::Result<Infallible> {

@@ -49,8 +49,6 @@ const MIN_CALLS: usize = 3;
 pub enum Event {
     /// A waiting query has been answered from a snapshot, and no longer needs its hosts.
     Answer(Caller, Vec<Answer>),
-    /// This waiting query is next in its batch. Its worker can wake up while the one before it runs.
-    Soon(Caller),
     /// A batch has ended, and is to be committed.
     CommitBatch(Finished),
 }
@@ -101,8 +99,6 @@ struct Running {
     /// The calls whose bodies are running, and the keys that each has read.
     bodies: BTreeMap<Priority, Vec<Ask>>,
     commit: BatchCommit,
-    /// The last call whose worker was told that it is next.
-    alerted: Option<Entry>,
 }
 
 impl Running {
@@ -212,7 +208,7 @@ impl Combiner {
     }
 
     pub fn next_timer(&self) -> Time {
-        let due = |batch: &Batch| if batch.is_notified || (*X_SPIN > 0 && matches!(batch.stage, Stage::Running(_))) { Time(0) } else { batch.deadline };
+        let due = |batch: &Batch| if batch.is_notified { Time(0) } else { batch.deadline };
         self.batches.values().map(due).min().unwrap_or(Time::NEVER)
     }
 
@@ -282,19 +278,13 @@ impl Combiner {
                 return true;
             }
             self.waiting.drop_unanswerable(&mut batch.calls, priority, |key| snapshot.has(key));
-            let (bodies, commit, alerted) = Default::default();
-            batch.stage = Stage::Running(Running { snapshot, bodies, commit, alerted });
+            let (bodies, commit) = Default::default();
+            batch.stage = Stage::Running(Running { snapshot, bodies, commit });
             batch.deadline = now + timing::BATCH_RUN_TIME + timing::BATCH_DRAIN_TIMEOUT;
         }
         let Stage::Running(running) = &mut batch.stage else { unreachable!("it has its snapshot") };
         if now + timing::BATCH_DRAIN_TIMEOUT < batch.deadline && !running.commit.is_full() {
             batch.calls.retain(|&entry| self.try_answer(entry, priority, running));
-            for &next in batch.calls.iter().take(*X_AHEAD) {
-                if running.alerted < Some(next) {
-                    running.alerted = Some(next);
-                    self.events.push_back(Event::Soon(next.caller));
-                }
-            }
         }
         !running.bodies.is_empty()
     }
@@ -362,6 +352,3 @@ impl Combiner {
         self.events.push_back(Event::CommitBatch(finished));
     }
 }
-
-static X_AHEAD: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("X_AHEAD").map_or(0, |it| it.parse().unwrap()));
-static X_SPIN: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("X_SPIN").map_or(0, |it| it.parse().unwrap()));
