@@ -27,6 +27,11 @@ The third was built. A batch's members may now also write blindly, add to counte
 What remains is the handover between two workers, which must wake one sleeping process and then the node: about 100 µs. `hot --kind var` has the same ceiling.
 On 80 machines with 24,000 workers, `hot --kind queue` now drains and passes its checks. Its takes were only 190 a second while 69,000 puts a second filled the host's loop, and about 1,000 afterwards.
 
+**With 5,000 workers the gain is much smaller.** On a 32-core machine with 8 nodes, in three runs of 5 s, `hot --kind queue` took 2,673 to 2,758 items a second, against 1,428 to 2,701 for `c7ac247`.
+With `--remote-hand` it took 662, 1,689 and 1,765, beside about 16,000 puts a second. Producers outrun consumers there, as they do on 80 machines.
+
+**Waking a batch's next worker early, and keeping the node awake meanwhile, gained nothing:** 777, 1,665 and 1,571 takes a second, run alternately with those three. It is commit `cd8b858`, and the next commit removes it.
+
 ## Ordered queues
 
 A consumer that found its own queue empty joined the line for the shared overflow queue, in a second round. While it stood there its own queue gained a job, so its commit failed when its turn came, and the turn was wasted.

@@ -115,6 +115,28 @@ These are 60 s runs of 100 nodes on 4 cores, three of each, with the target at 2
 At 4,000 the second second had only 116 to 170 commits: the network is throttled while the windows are still wide open. No lead moved in the runs with no kill. After a burst, latency was normal 1 s after the backlog's end in two runs.
 In the third it took 29 s by that measure, which asks that every later second's p99 be within twice the first.
 
+## Old and new on one machine
+
+These are three alternating runs of `c7ac247`'s product with today's load generator, and of `f764274`, on one 32-core machine with 8 nodes. Each lasts 5 to 10 s. The machine's cores often waited for their host,
+so every latency is far above a quiet machine's. Rates are in thousands of commits a second.
+
+| run | `c7ac247` | `f764274` |
+| --- | --- | --- |
+| `dispatch --unrelated`, closed loop | 128, 92, 146 | **106, 109, 104** |
+| the same at 100,000 a second: the worst p99, ms | 189, 368, 239 | **619, 381, 316**; the first run's backlog grew, which fails a check |
+| `dispatch --plain` | 25, 23, 32 | 29, 26, 29 |
+| `transfer` | 12.6, 13.5, 14.7 | 14.0, 13.5, 14.5 |
+| `hot --kind var`, 5,000 workers | 6.0, 6.4, 7.2 | **3.9, 3.9, 4.0** |
+| `hot --kind queue` | 5.8, 4.5, 5.4 | 19.2, 19.2, 19.2, most of them puts |
+| `hot --kind bag` | 119, 125, 140 | 115, 144, 136 |
+| `hot --kind counter` | 179, 183, 229 | 155, 245, 192 |
+| a kill at 90,000 a second: failover, ms | 85, 198, 40 | 1, 51, 4 |
+| the same: bystanders' p99, ms | 99, 252, 64 | **295, 80, 321** |
+| B, closed loop: the last 5 s | 26, 26, 42 | 27, 40, 28 |
+| the crowd, closed loop: the last 5 s | 129, 117, 131 | 116, 132, 136 |
+
+The rows in bold got worse. `hot --kind var` lost 40%, and its three runs agree so closely on a noisy machine that something is probably pacing it. The cause has not been looked for.
+
 ## Test B and the crowd: a failure that is not explained
 
 These runs were on one 32-core machine with 8 nodes, a few commits before the narrowing came back. The load generator was allowed its default backlog, which grew to about 30 GB.
