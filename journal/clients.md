@@ -51,8 +51,17 @@ The writers are short because they need not choose the shortest form: the librar
 ## Speed
 
 The target is half of the Rust client's transfers a second, from one process with 256 calls in flight. `scripts/bench-clients`
-runs the languages in turn. All these figures are from a machine that was busy with other work, so **the target has not been shown
-on a quiet one**. The table has the seven rounds of two seconds in which at least 6 of 24 cores were idle during Rust's run.
+runs the languages in turn. On a machine that ran nothing else, at `114c1e4`, all three meet it:
+
+| | a second: the median, and the range | share of Rust's | cores |
+| --- | --- | ---: | ---: |
+| Rust, one thread | 78,951 (74,331 to 101,658) | | 0.8 |
+| Go | 47,092 (43,949 to 49,628) | 60% | 3.3 |
+| Java | 43,108 (38,748 to 44,275) | 55% | 6.2 |
+| TypeScript | 47,806 (44,269 to 52,538) | 61% | 2.0 |
+
+They do worse on a busy machine. Under moderate load the shares were 55%, 54% and just under 50%. The next table is from a machine that was busier still.
+It has the seven rounds of two seconds in which at least 6 of 24 cores were idle during Rust's run.
 A star marks a run in which fewer were. Rust was quickest on one thread.
 
 | thousands a second | 1 | 2 | 3 | 4 | 5 | 6 | 7 | median share of Rust's |
