@@ -148,3 +148,15 @@ These runs were on one 32-core machine with 8 nodes, a few commits before the na
 
 The light workers' p99 in the crowd was 6 to 17 s. This is a collapse, and the tests fail. A smaller copy of the run did not show it, and drained at 54,000 a second.
 One guess is that the cost of holding so large a backlog, in the load generator's processes, starved the nodes on the same machine. That is not shown.
+
+The tests were then run once each on the code as shipped, for 60 s with a kill. The generator's backlog was bounded by `--backlog-memory 2048`, and the drain by 80 s. The rates are about two and four times capacity.
+
+| test | offered a second | first 5 s | last 5 s | the worst second | late wakes | drained | the light workers' p99 |
+| --- | ---: | ---: | ---: | ---: | ---: | --- | ---: |
+| the crowd | 260,000 | 119,000 | 105,000 | 77,000 | 0 | in 65 s | 8.5 s |
+| the crowd | 520,000 | 150,000 | 125,000 | 74,000 | 0 | **no** | 2.7 s |
+| B | 64,000 | 27,700 | 26,300 | 12,600 | 0 | in 64 s | |
+| B | 128,000 | 28,800 | 24,000 | 16,300 | 0 | **no** | |
+
+Nothing collapsed. But the code, the rates and the backlog all differ from the runs above, so this does not explain those. Both runs at four times capacity **failed their checks**: 3,966,294 and 542,630 calls had not ended
+when the 80 s were over, and jobs were left unclaimed, so their books were never shown to balance. Light workers still wait seconds behind the flood.
