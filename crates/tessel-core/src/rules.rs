@@ -112,8 +112,12 @@ rules! {
     EmptySincePurge,
     /// A park that saw an element filled is woken by news that it may have been purged.
     PurgeWakesWhoSawValue,
-    /// A park that saw it empty is not.
+    /// A park that saw it empty reruns if it may have been filled and emptied again since that read.
+    PurgeRerunsEarlierReaders,
+    /// A park on an empty element pins it, so that the purging of others does not make it rerun.
     PurgeSparesWhoSawNothing,
+    /// Purging an element drops the pins that were set before its last change.
+    PurgeDropsOlderPins,
 
     // Backing up.
 

@@ -104,18 +104,120 @@ fn purge_wakes_who_saw_value() {
     });
 }
 
+/// Parks a call of worker 2 on `slot`, and then cuts that worker off.
+fn park_and_cut_off(world: &mut World, slot: Key) -> usize {
+    let call = world.call(2, [AwaitChange(slot)]);
+    world.run_for(ms(200));
+    world.inflict(Fault::PauseWorker(2));
+    world.inflict(Fault::Disconnect(2));
+    call
+}
+
+/// A rerun that is told `conflict` passes the usual check of P4, so these stories count attempts.
+fn has_not_rerun(world: &World, call: usize) -> Verdict {
+    match &world.history().calls[call].attempts[..] {
+        [_] => Ok(()),
+        attempts => Promise::Woken.broken(format!("a call reran for nothing: {attempts:?}")),
+    }
+}
+
+fn pins(world: &World, host: HostId) -> usize {
+    let state = |node| world.node(node).unwrap().state(host).unwrap().state();
+    world.nodes().into_iter().map(|node| state(node).pins().len()).max().unwrap()
+}
+
+/// The slot is filled, emptied and purged while the call that is parked on it is cut off.
+fn come_and_go_unseen(world: &mut World, [slot, _]: [Key; 2]) -> Verdict {
+    park_and_cut_off(world, slot);
+    fill_and_empty(world, slot)?;
+    world.run_for(PURGED);
+    assert_eq!(keepers(world, slot), 0);
+    world.inflict(Fault::ResumeWorker(2));
+    world.run_for(ms(2000));
+    world.complete(0, [Insert(slot)]).map(drop)
+}
+
+#[test]
+fn purge_reruns_earlier_readers() {
+    story_needs(Rule::PurgeRerunsEarlierReaders, Promise::Woken, come_and_go_unseen);
+}
+
+#[test]
+fn purge_drops_older_pins() {
+    story_needs(Rule::PurgeDropsOlderPins, Promise::Woken, come_and_go_unseen);
+}
+
+/// Another slot is purged, by another leader, while the call is cut off.
+#[test]
+fn a_call_that_is_cut_off_does_not_rerun_for_another_key() {
+    story_needs(Rule::PurgeSparesWhoSawNothing, Promise::Woken, |world, [other, awaited]| {
+        let call = park_and_cut_off(world, awaited);
+        restart(world, NodeId(1))?;
+        fill_and_empty(world, other)?;
+        world.run_for(PURGED);
+        assert_eq!(keepers(world, other), 0);
+        world.inflict(Fault::ResumeWorker(2));
+        world.run_for(ms(2000));
+        has_not_rerun(world, call)?;
+        world.complete(0, [Insert(awaited)]).map(drop)
+    });
+}
+
+/// The pin of a call that has read a tombstone reaches the host only once that has been purged, along
+/// with a later one.
+#[test]
+fn a_call_that_parks_just_before_a_purge_does_not_rerun() {
+    let verdict = tell(0, |world, [awaited, other]| {
+        fill_and_empty(world, awaited)?;
+        fill_and_empty(world, other)?;
+        // This keeps the host's clock moving, as any traffic would.
+        world.repeat(0, [Sleep(ms(1000)), Set(VarId::root(HostId(1)).at(0))], PURGED);
+        world.run_for(ms(55_000));
+        world.hold(|packet| matches!(packet.request(), Some(Request::Pin(_))));
+        let call = world.call(2, [AwaitChange(awaited)]);
+        world.run_for(ms(200));
+        assert_eq!(keepers(world, awaited), 3);
+        world.run_for(ms(20_000));
+        assert_eq!(keepers(world, awaited) + keepers(world, other), 0);
+        world.release();
+        world.run_for(PURGED);
+        has_not_rerun(world, call)?;
+        world.complete(0, [Insert(awaited)]).map(drop)
+    });
+    verdict.unwrap();
+}
+
+#[test]
+fn a_pin_ends_with_its_park_or_its_session() {
+    let verdict = tell(0, |world, [woken, abandoned]| {
+        world.call(1, [AwaitChange(woken)]);
+        world.call(2, [AwaitChange(abandoned)]);
+        world.run_for(ms(500));
+        assert_eq!(pins(world, HostId(1)), 2);
+        world.complete(0, [Insert(woken)])?;
+        world.run_for(ms(500));
+        assert_eq!(pins(world, HostId(1)), 1);
+        world.inflict(Fault::KillWorker(2));
+        world.run_for(PURGED);
+        assert_eq!(pins(world, HostId(1)), 0);
+        Ok(())
+    });
+    verdict.unwrap();
+}
+
 /// One call parks on a slot that was never written, and another on one whose tombstone goes.
 #[test]
 fn purge_spares_who_saw_nothing() {
     story_needs(Rule::PurgeSparesWhoSawNothing, Promise::Woken, |world, [removed, unused]| {
-        world.call(2, [AwaitChange(unused)]);
+        let first = world.call(2, [AwaitChange(unused)]);
         fill_and_empty(world, removed)?;
-        world.call(2, [AwaitChange(removed)]);
+        let second = world.call(2, [AwaitChange(removed)]);
         world.run_for(PURGED);
         // This one's node still has a report of the tombstone's version.
-        world.call(2, [AwaitChange(removed)]);
+        let third = world.call(2, [AwaitChange(removed)]);
         restart(world, NodeId(1))?;
         world.run_for(ms(2000));
+        [first, second, third].into_iter().try_for_each(|call| has_not_rerun(world, call))?;
         world.complete(0, [Insert(removed), Insert(unused)]).map(drop)
     });
 }

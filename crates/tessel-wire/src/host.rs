@@ -47,6 +47,18 @@ pub enum Request {
     Return(Priority, Key),
     /// Looks for the leader, which answers `Serving`.
     Probe,
+    /// Sets and drops pins, in order. Gets `Done`.
+    Pin(Vec<Pin>),
+}
+
+/// Asks a host to remember for a parked call that an empty value of a table has not changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pin {
+    pub key: Key,
+    /// The priority of the call's rerun, which is the same on whichever node the call parks.
+    pub call: Priority,
+    /// False once the park has ended.
+    pub is_wanted: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -54,6 +54,9 @@ pub enum Mutation {
     Suspects(Suspicion),
     /// The host's clock when a session enrolled, for as long as it stays enrolled on any connection.
     EnrolledAt(SessionId, Option<Timestamp>),
+    /// Sets or drops a pin: the call with this priority is parked on an empty value of a table, which
+    /// had last changed no later than this version when the pin was set.
+    Pin(Key, Priority, Option<Timestamp>),
 }
 
 /// A change to the set of variables that a host suspects of being garbage. A variable joins the set

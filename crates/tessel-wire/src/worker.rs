@@ -111,6 +111,13 @@ pub struct Parked {
     pub was_empty: bool,
 }
 
+impl Parked {
+    /// Whether the key may be an empty value of a table, and so need a [`Pin`](crate::host::Pin).
+    pub fn needs_pin(&self) -> bool {
+        self.was_empty && self.key.index >= Shape::TABLE_COUNTERS
+    }
+}
+
 /// A session's record of a transaction that it has committed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {

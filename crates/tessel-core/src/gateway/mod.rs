@@ -96,7 +96,10 @@ impl Gateway {
 
     /// Drops a worker's requests, locks and parks. Its commits run to their end.
     pub fn handle_left(&mut self, conn: ConnId, now: Time) {
-        for (caller, _) in self.sessions.requests(conn).collect::<Vec<_>>() {
+        for (caller, open) in self.sessions.requests(conn).collect::<Vec<_>>() {
+            if let Open::Park(id) = open {
+                self.parking.keep_pins(id);
+            }
             self.cancel(caller, now);
         }
         for priority in self.scheduler.calls_of(conn) {

@@ -279,6 +279,7 @@ impl Leader {
                 self.watches.withdraw(asker.node, watches, now);
                 self.reply(asker, Reply::Done);
             }
+            Request::Pin(pins) => self.participant.pin(asker, &pins, step),
             Request::Heard(term, number) if term == self.term() => {
                 self.watches.on_acknowledged(asker.node, number)
             }

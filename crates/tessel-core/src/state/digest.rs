@@ -32,6 +32,7 @@ impl State {
             holders,
             enrolled_at,
             exports,
+            pins,
             configuration,
             // This is derived from the variables.
             timers: _,
@@ -52,6 +53,7 @@ impl State {
         let outcomes = outcomes.into_iter().map(|outcome| hash(frame::encode(&outcome)));
         let lists = variables.references().clone().into_lists();
         let outcomes = outcomes.chain(lists.map(|list| hash(frame::encode(&list))));
+        let outcomes = outcomes.chain(pins.into_iter().map(|pin| hash(frame::encode(&pin))));
         let mut buffer = Vec::new();
         let variables = variables.into_variables().map(|(var, born, residence, variable)| {
             frame::encode_into(&(var, born, residence), &mut buffer);
@@ -140,6 +142,7 @@ mod tests {
             Mutation::Referrer(HostId(2), vec![var(1)]),
             Mutation::Sleep(vec![var(1), var(4)]),
             Mutation::Export(var(1), Some(9)),
+            Mutation::Pin(var(3).at(8), Default::default(), Some(Timestamp(1))),
             Mutation::Subscriber(NodeId(2), true),
             Mutation::TimestampBound(Timestamp(9)),
             Mutation::Watermark(Timestamp(3)),

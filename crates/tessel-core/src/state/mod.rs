@@ -26,7 +26,7 @@ use rustc_hash::FxBuildHasher;
 use tessel_wire::log::{Configuration, Mutation, Outcome};
 use tessel_wire::reclaim::Holder;
 use tessel_wire::{
-    Cell, Content, HostId, Key, NodeId, Recollection, Schedule, SessionId, Shape, Timestamp, TxId,
+    Cell, Content, HostId, Key, NodeId, Priority, Recollection, Schedule, SessionId, Shape, Timestamp, TxId,
     Value, VarId,
 };
 
@@ -59,6 +59,7 @@ pub struct State {
     holders: OrdMap<SessionId, Holder>,
     enrolled_at: OrdMap<SessionId, Timestamp>,
     exports: OrdMap<VarId, u64>,
+    pins: OrdMap<(Key, Priority), Timestamp>,
     configuration: Box<Configuration>,
 }
 
@@ -183,6 +184,24 @@ impl State {
         &self.exports
     }
 
+    /// See [`Mutation::Pin`].
+    pub fn pins(&self) -> &OrdMap<(Key, Priority), Timestamp> {
+        &self.pins
+    }
+
+    /// The calls that have pinned `key`, each with the version in its pin.
+    pub fn pins_on(&self, key: Key) -> impl Iterator<Item = (Priority, Timestamp)> {
+        let from_key = self.pins.range((key, Priority::default())..);
+        from_key.take_while(move |(it, _)| it.0 == key).map(|(it, &version)| (it.1, version))
+    }
+
+    /// The latest version that `key` may have had, if it is a value of a table that takes no room, and
+    /// the table has purged any. A pin keeps this from rising as other values are purged.
+    pub fn purged(&self, key: Key) -> Option<Timestamp> {
+        let of_table = self.table(key.var)?.purged(key.index)?;
+        Some(self.pins_on(key).next().map_or(of_table, |(_, version)| version))
+    }
+
     /// Nothing if the host's replicas have never moved.
     pub fn configuration(&self) -> Option<&Configuration> {
         Some(&*self.configuration).filter(|configuration| !configuration.voters.is_empty())
@@ -233,6 +252,7 @@ impl State {
         .chain(self.holders.into_iter().map(|(id, holder)| Mutation::Holder(id, Some(holder))))
         .chain(self.enrolled_at.into_iter().map(|(id, at)| Mutation::EnrolledAt(id, Some(at))))
         .chain(self.exports.into_iter().map(|(var, until)| Mutation::Export(var, Some(until))))
+        .chain(self.pins.into_iter().map(|((key, call), at)| Mutation::Pin(key, call, Some(at))))
         .chain(self.subscribers.into_iter().map(|node| Mutation::Subscriber(node, true)))
         .chain(outcomes)
         .chain(self.variables.into_mutations())
@@ -302,6 +322,12 @@ impl State {
             Mutation::Export(var, None) => {
                 self.variables.references.suspect_cycle(var);
                 Some(Mutation::Export(var, self.exports.remove(&var)))
+            }
+            Mutation::Pin(key, call, Some(new)) => {
+                Some(Mutation::Pin(key, call, self.pins.insert((key, call), new)))
+            }
+            Mutation::Pin(key, call, None) => {
+                Some(Mutation::Pin(key, call, self.pins.remove(&(key, call))))
             }
             Mutation::Sleep(vars) => return Undo::Places(self.variables.sleep(vars), Vec::new()),
             Mutation::Wake(vars) => return Undo::Places(self.variables.wake(vars), Vec::new()),

@@ -60,6 +60,11 @@ impl Table {
         index >= Shape::TABLE_COUNTERS && !self.written.contains_key(&index)
     }
 
+    /// Whether this is the index of a value that is a tombstone or takes no room.
+    pub fn is_empty(&self, index: u64) -> bool {
+        self.get(index).content == self.empty.content
+    }
+
     /// The mutations that purge these tombstones of `var`, which is this table. The oldest comes first.
     pub fn purge(&self, var: VarId, tombstones: &[(Timestamp, u64)]) -> Vec<Mutation> {
         let purged =

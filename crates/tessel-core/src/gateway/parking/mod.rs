@@ -6,8 +6,9 @@
 //! reserved item, so a consumer that is woken for a job has only to commit.
 //!
 //! - A due park is woken by its deadline, whatever the other parks do.
-//! - However a park ends, it leaves every watch that it was in.
+//! - However a park ends, it leaves every watch that it was in. Its [pins] outlast a broken connection.
 
+mod pins;
 mod watches;
 mod waves;
 
@@ -19,6 +20,7 @@ use tessel_wire::host::Change;
 use tessel_wire::worker::{self, Reason};
 use tessel_wire::{HostId, Key, Part, Priority, Query, Term, VarId};
 
+use self::pins::Pins;
 use self::watches::{Due, Interest, Watches};
 pub use self::waves::Ending;
 use self::waves::{Cause, Waves};
@@ -54,6 +56,8 @@ pub enum Event {
 struct Park {
     rerun: Rerun,
     interests: Vec<Interest>,
+    /// The keys that it has pinned.
+    pinned: Vec<Key>,
     /// When the transaction parked. Unknown if it first parked on another connection.
     since: Option<Time>,
     /// Once the park is due: the latest time to wake it, and the interest that set that time.
@@ -67,6 +71,7 @@ pub struct Parking {
     deadlines: BTreeSet<(Time, ParkId)>,
     last_id: u64,
     watches: Watches,
+    pins: Pins,
     waves: Waves,
     events: VecDeque<Event>,
 }
@@ -108,7 +113,9 @@ impl Parking {
         let rerun = Rerun { caller, priority: next, prefetch, reason: Reason::Woken };
         let interests = reads.iter().map(Interest::of).collect();
         let since = (!repeated).then_some(now);
-        self.parks.insert(id, Park { rerun, interests, since, deadline: None });
+        let pinned: Vec<_> = reads.iter().filter(|it| it.needs_pin()).map(|it| it.key).collect();
+        self.pins.change(&pinned, next, true);
+        self.parks.insert(id, Park { rerun, interests, pinned, since, deadline: None });
 
         let stale: Vec<_> =
             reads.iter().flat_map(|read| self.watches.join(id, read, now)).collect();
@@ -120,6 +127,11 @@ impl Parking {
     /// Ends a park without waking it.
     pub fn cancel(&mut self, id: ParkId) {
         self.remove(id);
+    }
+
+    /// Notes that a park's connection has broken. Its call may yet park elsewhere, so its pins stay.
+    pub fn keep_pins(&mut self, id: ParkId) {
+        self.parks.entry(id).and_modify(|park| park.pinned.clear());
     }
 
     /// Takes in the changes that a host has reported without being asked.
@@ -173,9 +185,10 @@ impl Parking {
         }
     }
 
-    /// Tells the hosts which watches and subscriptions to set and to drop.
+    /// Tells the hosts which watches, subscriptions and pins to set and to drop.
     pub fn update_watches(&mut self, transport: &mut Transport, now: Time) {
         self.watches.poll(transport, now);
+        self.pins.send(transport, now);
     }
 
     pub fn next_timer(&self) -> Time {
@@ -243,6 +256,7 @@ impl Parking {
             self.deadlines.remove(&(at, id));
         }
         park.interests.iter().for_each(|&interest| self.watches.leave(id, interest));
+        self.pins.change(&park.pinned, park.rerun.priority, false);
         park.rerun
     }
 }

@@ -112,7 +112,14 @@ impl Report {
     /// Why the transaction that made this read should rerun, if it should.
     fn wake_reason(self, read: &mut Parked) -> Option<Reason> {
         let is_same = match self.is_purged {
-            true if read.was_empty => Rule::PurgeSparesWhoSawNothing.kept(),
+            // The value may have been filled and emptied again, though the host cannot be sure of it.
+            true if read.was_empty
+                && self.version > read.version
+                && Rule::PurgeRerunsEarlierReaders.kept() =>
+            {
+                return Some(Reason::Conflict);
+            }
+            true if read.was_empty => true,
             true => !Rule::PurgeWakesWhoSawValue.kept(),
             false => self.version == read.version,
         };

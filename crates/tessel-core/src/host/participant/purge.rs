@@ -5,14 +5,23 @@
 //! But a validity interval needs the value to have stayed empty, and that is known only since the
 //! table's last purge. Gateways are told the same, and [compare](crate::gateway) what parks saw.
 //!
+//! A call that is parked on an empty value must learn whether that very value has changed, however long
+//! the call is cut off. So its gateway has the host log a **pin**, which keeps that value's own version
+//! while others are purged. A pin is dropped when its park ends, when its session ends, or when a later
+//! change to its value is purged. Without a pin the call is told of the table's last purge, and reruns
+//! if that came after its read. So losing a pin can never lose a wakeup.
+//!
 //! Age is counted in rounds rather than by any clock, so that one jump cannot have a new tombstone purged.
 
 use std::collections::{BTreeSet, VecDeque};
 
-use tessel_wire::{Key, ReadCondition, Timestamp, VarId};
+use tessel_wire::host::{Pin, Reply};
+use tessel_wire::log::Mutation;
+use tessel_wire::{Key, ReadCondition, SessionId, Timestamp, VarId};
 
-use super::{Participant, View};
+use super::{Participant, View, wake_dormant};
 use crate::host::Step;
+use crate::host::request::Asker;
 use crate::rules::Rule;
 use crate::state::{Position, State, Table, Variable};
 use crate::{Time, timing};
@@ -89,7 +98,8 @@ impl Purger {
             let table = step.state().table(var);
             let tombstones = table.into_iter().flat_map(Table::tombstones);
             let old: Vec<_> = tombstones.take_while(|it| it.0 <= self.through).take(left).collect();
-            for mutation in table.map(|table| table.purge(var, &old)).unwrap_or_default() {
+            let purge = table.map(|table| table.purge(var, &old)).unwrap_or_default();
+            for mutation in outdated_pins(var, &old, step.state()).into_iter().chain(purge) {
                 step.speculative.mutation(mutation);
                 (self.last_slice, self.is_flushing) = (step.speculative.head(), true);
             }
@@ -104,7 +114,49 @@ impl Purger {
     }
 }
 
+/// The mutations that drop each pin whose value has changed since, to become one of these tombstones.
+fn outdated_pins(table: VarId, tombstones: &[(Timestamp, u64)], state: &State) -> Vec<Mutation> {
+    let outdated = |&(version, index): &(Timestamp, u64)| {
+        let pins = state.pins_on(table.at(index));
+        let older = pins.filter(move |it| it.1 < version && Rule::PurgeDropsOlderPins.kept());
+        older.map(move |(call, _)| Mutation::Pin(table.at(index), call, None))
+    };
+    tombstones.iter().flat_map(outdated).collect()
+}
+
+/// Drops the pins that these sessions have left behind, now that they have ended.
+pub(super) fn drop_pins_of(sessions: &[SessionId], step: &mut Step) {
+    if sessions.is_empty() {
+        return;
+    }
+    let sessions = BTreeSet::from_iter(sessions);
+    let pins = step.state().pins().clone();
+    for &(key, call) in pins.keys().filter(|(_, call)| sessions.contains(&call.session)) {
+        step.speculative.mutation(Mutation::Pin(key, call, None));
+    }
+}
+
 impl Participant {
+    /// Sets and drops pins. Only an enrolled session may have any, since only its end will be noticed.
+    pub fn pin(&mut self, asker: Asker, pins: &[Pin], step: &mut Step) {
+        if !wake_dormant(pins.iter().filter(|it| it.is_wanted).map(|it| it.key.var), step) {
+            return self.outbox.now(asker, Reply::Busy);
+        }
+        for &Pin { key, call, is_wanted } in pins {
+            let state = step.state();
+            let is_set = state.pins().contains_key(&(key, call));
+            let may_set =
+                state.table(key.var).is_some() && state.holders().contains_key(&call.session);
+            if is_wanted && !is_set && may_set && Rule::PurgeSparesWhoSawNothing.kept() {
+                let version = state.purged(key).unwrap_or_else(|| state.version(key));
+                step.speculative.mutation(Mutation::Pin(key, call, Some(version)));
+            } else if !is_wanted && is_set {
+                step.speculative.mutation(Mutation::Pin(key, call, None));
+            }
+        }
+        self.outbox.when_durable(asker, Reply::Done, step);
+    }
+
     /// Purges a slice of the tombstones that are old enough, if it is time to.
     pub fn purge(&mut self, step: &mut Step) {
         if step.now < self.purger.next_timer() {
@@ -120,10 +172,11 @@ impl Participant {
     pub(super) fn unchanged_since(&self, key: Key, version: Timestamp, view: View) -> Timestamp {
         let table = (key.index != 0).then(|| view.state.table(key.var)).flatten();
         let Some(table) = table.filter(|_| Rule::EmptySincePurge.kept()) else { return version };
-        // Starting later than need be leaves the reader time to finish before a purge gets that far.
+        // Starting later than need be leaves the reader time to finish, or to set a pin, before a purge
+        // gets that far.
         let margin = (timing::PURGE_INTERVAL * ROUNDS as u32 / 2).as_micros() as u64;
         let recent = Timestamp(self.clock.last().0.saturating_sub(margin));
-        let recent = (table.has_tombstones() && table.is_unwritten(key.index)).then_some(recent);
+        let recent = (table.has_tombstones() && table.is_empty(key.index)).then_some(recent);
         table.purged(key.index).into_iter().chain(recent).fold(version, Timestamp::max)
     }
 

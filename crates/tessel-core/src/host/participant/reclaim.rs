@@ -145,6 +145,7 @@ impl Participant {
 
     /// Ends the enrolments of sessions that have ended.
     pub fn retire(&mut self, sessions: &[SessionId], step: &mut Step) {
+        super::purge::drop_pins_of(sessions, step);
         for &session in sessions {
             self.enrolments.remove(&session);
             if step.state().holders().contains_key(&session) {

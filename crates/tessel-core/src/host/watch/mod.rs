@@ -395,7 +395,7 @@ fn reply_with_versions(asker: Asker, versions: Vec<Change>, step: &Step, outbox:
 }
 
 fn current(key: Key, asker: Asker, step: &Step) -> Change {
-    let purged = step.state().table(key.var).and_then(|table| table.purged(key.index));
+    let purged = step.state().purged(key);
     let (version, is_purged) =
         (purged.unwrap_or_else(|| step.state().version(key)), purged.is_some());
     Change { key, watch: asker.id, stands: false, version, is_purged, age_us: None, offer: 0 }
