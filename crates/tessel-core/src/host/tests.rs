@@ -397,6 +397,26 @@ fn one_firing_waits_at_a_full_target_however_many_timers_are_due() {
     assert!(b.leader.next_timer() > b.now);
 }
 
+/// The node has been paused, and its monotonic clock has leapt. It handles a request before it next
+/// reads the wall clock, and so takes that to have leapt too.
+#[test]
+fn a_delay_that_starts_by_a_stale_reading_of_the_wall_clock_starts_again() {
+    let (mut b, timers) = with_due_timers(Shape::Bag, 1);
+    b.wait_ms(20);
+    let schedule = Due::After(Duration::from_millis(5)).into();
+    let cell = Delivery { schedule, target: BAG.var, item: Value::default() }.to_cell();
+    b.prepare(2, Write::Set(timers[0].head(), cell));
+    let reading = b.leader.wall_time(b.now);
+    b.now = b.now + Duration::from_secs(3600);
+    let request = Request::Decide(id(2), Decision::Commit(Timestamp(2)));
+    let message = ToHost { host: HOST, id: RequestId(3), clock: Timestamp::NEVER, request };
+    b.leader.handle(GATEWAY, message, &mut Step { speculative: &mut b.speculative, now: b.now });
+    b.leader.set_wall_clock(WallClock { reading, at: b.now });
+    b.poll();
+    b.wait_ms(20);
+    assert_eq!(items_in_bag(&b), 2);
+}
+
 #[test]
 fn a_crowd_of_timers_fires_in_slices() {
     let (mut b, _) = with_due_timers(Shape::Bag, 5000);

@@ -190,6 +190,8 @@ impl Timers {
         now: WallTime,
         state: &State,
     ) -> Option<Asker> {
+        // A delay may just have started at this time, which the next reading could show to be wrong.
+        self.latest = self.latest.max(now);
         let void = self.forget(key.var);
         match state.timers().get(key.var) {
             // Moving the cursor back for this one would have the whole backlog read again.
