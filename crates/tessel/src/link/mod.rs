@@ -225,7 +225,10 @@ impl Outbox {
                 .map_or_else(|| Sender(socket).write(unsent), |mut it| it.write(unsent))
             {
                 Ok(count) => self.written += count,
-                Err(error) if error.kind() == ErrorKind::WouldBlock => return false,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    self.drop_written();
+                    return false;
+                }
                 Err(_) => {
                     self.shut_down(Shutdown::Both);
                     break;
@@ -234,6 +237,14 @@ impl Outbox {
         }
         self.clear();
         true
+    }
+
+    /// On a slow link the buffer may never be empty. Waiting until half of it has been written means
+    /// that no byte is moved more than once on average.
+    fn drop_written(&mut self) {
+        if 2 * self.written >= self.bytes.len() {
+            self.bytes.drain(..mem::take(&mut self.written));
+        }
     }
 
     /// The connection's end counts.
@@ -291,4 +302,28 @@ impl Driver for Hooks {
 /// A number that no other process or start will draw.
 pub(crate) fn random() -> u64 {
     getrandom::u64().expect("the operating system provides random numbers")
+}
+
+#[test]
+fn an_outbox_that_is_never_empty_frees_what_it_has_written() {
+    use std::io::Read;
+    const MESSAGE_BYTES: usize = 1 << 20;
+    let (ours, theirs) = Socket::pair(socket2::Domain::UNIX, socket2::Type::STREAM, None).unwrap();
+    ours.set_nonblocking(true).unwrap();
+    let mut outbox = Outbox { socket: Some(Arc::new(ours)), ..Outbox::default() };
+    let (mut sent, mut received) = (Vec::new(), Vec::new());
+    // The link is the bottleneck, so the next message is always ready before the last has left.
+    for number in 0..30 {
+        outbox.bytes.extend(vec![number; MESSAGE_BYTES]);
+        sent.extend(vec![number; MESSAGE_BYTES]);
+        while sent.len() - received.len() > 2 * MESSAGE_BYTES {
+            outbox.write();
+            (&theirs).take(4096).read_to_end(&mut received).unwrap();
+        }
+        assert!(
+            outbox.bytes.len() <= 7 * MESSAGE_BYTES,
+            "message {number} found the old ones kept"
+        );
+    }
+    assert!(sent.starts_with(&received));
 }
