@@ -226,6 +226,9 @@ func asKey(v reflect.Value) reflect.Value {
 // decodeStruct leaves zero the fields that are not stored. It skips the stored fields that the
 // struct lacks, unless the struct has a place for them.
 func (e *exchange) decodeStruct(v reflect.Value) error {
+	if err := checkFields(v.Type()); err != nil {
+		return err
+	}
 	count, err := e.decoder.DecodeMapLen()
 	fields := fieldsOf(v.Type())
 	unknown := unknownFields(v)

@@ -45,7 +45,7 @@ func spanOf(d time.Duration) span {
 	return span{secs, nanos}
 }
 
-var fieldsByType sync.Map
+var fieldsByType, flawsByType sync.Map
 
 // fieldsOf lists a struct's fields. Those of an embedded struct count as its own.
 func fieldsOf(t reflect.Type) []field {
@@ -70,6 +70,41 @@ func fieldsOf(t reflect.Type) []field {
 	}
 	fieldsByType.Store(t, fields)
 	return fields
+}
+
+// checkFields fails if storing a struct would lose one of its fields without a word.
+func checkFields(t reflect.Type) error {
+	if known, ok := flawsByType.Load(t); ok {
+		flaw, _ := known.(error)
+		return flaw
+	}
+	var flaw error
+	seen := map[string]bool{}
+	for _, f := range fieldsOf(t) {
+		if seen[f.name] {
+			flaw = fmt.Errorf("a %v has two fields named %s; give one a `tessel` tag", t, f.name)
+		}
+		seen[f.name] = true
+	}
+	flawsByType.Store(t, flaw)
+	return flaw
+}
+
+// checkText fails if a struct's text is only that of a field which it embeds, as when the method is
+// promoted from a time.Time, and so would leave out the struct's other fields.
+func checkText(v reflect.Value, text []byte) error {
+	for i := range v.NumField() {
+		if f := v.Type().Field(i); f.Anonymous && f.IsExported() {
+			inner, ok := v.Field(i).Addr().Interface().(encoding.TextMarshaler)
+			isOther := func(other field) bool { return other.index[0] != i }
+			if ok && slices.ContainsFunc(fieldsOf(v.Type()), isOther) {
+				if own, _ := inner.MarshalText(); bytes.Equal(own, text) {
+					return fmt.Errorf("a %v would be stored as its %s alone; give that field a name", v.Type(), f.Name)
+				}
+			}
+		}
+	}
+	return nil
 }
 
 // unknownFields returns the field of a struct that has the unknownTag, or the zero Value.
@@ -182,10 +217,16 @@ func (e *exchange) encodeStruct(v reflect.Value, depth int) error {
 	if marshaler, ok := pointer.Interface().(encoding.TextMarshaler); ok {
 		pointer.Elem().Set(v)
 		text, err := marshaler.MarshalText()
+		if err == nil {
+			err = checkText(pointer.Elem(), text)
+		}
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrBadValue, err)
 		}
 		return e.encodeText(string(text))
+	}
+	if err := checkFields(v.Type()); err != nil {
+		return fmt.Errorf("%w: %w", ErrBadValue, err)
 	}
 	fields := fieldsOf(v.Type())
 	if len(fields) == 0 && v.NumField() > 0 {

@@ -211,3 +211,23 @@ func TestAJobOfAnotherTypeIsClaimedAndBlocksNoOther(t *testing.T) {
 		t.Errorf("claimed %v, and the dead letter was %v", job, dead)
 	}
 }
+
+func TestAStructThatWouldLoseAFieldIsRefused(t *testing.T) {
+	type Base struct{ ID int }
+	type Shadowing struct {
+		Base
+		ID int
+	}
+	type Event struct {
+		time.Time
+		Name string
+	}
+	type Stamp struct{ time.Time }
+	c, now := connect(t), time.Date(2020, 1, 2, 3, 4, 5, 6, time.UTC)
+	expectError(t, errorOf(readAs[Shadowing](t, c, Shadowing{Base{1}, 2})), ErrBadValue)
+	expectError(t, errorOf(readAs[Shadowing](t, c, Base{1})), ErrWrongType)
+	expectError(t, errorOf(readAs[Event](t, c, Event{now, "launch"})), ErrBadValue)
+	if read := must(readAs[Stamp](t, c, Stamp{now})); !read.Equal(now) {
+		t.Errorf("got %v, want %v", read, now)
+	}
+}
