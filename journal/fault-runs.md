@@ -31,11 +31,15 @@ In the others it took at most 2.6 s, and without overload 0.4 s.
 
 News of a commit waits for the log, so it waits behind large entries. A leader now has a large commit wait while 3 MiB of
 earlier ones are not durable. One seed in 3,200 still woke late: after a broken link, the reply to a watch waited for three
-entries of 8 MB, though the version in it was durable. Such a reply now leaves at once, unless its node has only just
-become a subscriber.
+entries of 8 MB, though the version in it was durable. Such a reply now leaves at once.
 
-**Open:** that is the case in seed 1814, which still wakes 32 ms late. `beb7392` sent the version ahead as news. That cured this seed,
-but three others then never ended, for a reason that we did not find. We took it back.
+Seed 1814 was still late, because its node had only just become a subscriber, and the reply waited for that to be logged. A reply also waited if any other
+key in the request had a version that was not durable, and always if it was to a subscription. So the general rule is now that **a new watch is told of each
+durable version at once**, as news if the reply itself must wait (`DurableVersionsGoAhead`).
+
+`beb7392` had tried that for new subscribers, and three seeds then never ended. Seed 3046 shows why. It sent the news for every copy of a request, and kept each until it was acknowledged.
+With three packets in ten lost, each loss counted as a broken link. Each piece of news that arrived then had the gateway repeat its unanswered watches, and each repeat
+made more news, so the traffic grew without bound. Only a watch that is new to the leader now makes news.
 
 **Open:** a decision logs its writes a second time, and cannot be made to wait. So P4 still needs a link that carries two of the
 largest entries in well under a second. To send news of a decision before it is durable would remove that need. But its

@@ -47,6 +47,8 @@ rules! {
     ConfirmWaitsForDisk,
     /// So does a wakeup.
     WakeWaitsForDisk,
+    /// A new watch is told of a durable version at once, whatever else is waiting for the log.
+    DurableVersionsGoAhead,
     /// A confirmation waits until the leader knows that it still leads.
     ConfirmUsesReadIndex,
     /// A body's own error is confirmed like a read-only transaction.

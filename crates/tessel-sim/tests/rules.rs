@@ -245,6 +245,24 @@ fn wake_waits_for_disk() {
     });
 }
 
+/// The watch comes from a node that is not yet a subscriber, while the host's log is making no progress.
+#[test]
+fn durable_versions_go_ahead() {
+    story_needs(Rule::DurableVersionsGoAhead, 3, |world| {
+        world.hold(|packet| matches!(packet.request(), Some(Request::Watch(_))));
+        let call = world.call(1, [AwaitChange(A)]);
+        world.run_for(ms(50));
+        transact(world, 0, [Set(A)])?;
+        [ONE, TWO].into_iter().for_each(|node| world.inflict(Fault::StallDisk(node, ms(500))));
+        world.release();
+        world.run_for(ms(300));
+        match world.history().calls[call].attempts.len() {
+            1 => Promise::Woken.broken("a durable change waited for the log".into()),
+            _ => Ok(()),
+        }
+    });
+}
+
 #[test]
 fn confirm_uses_read_index() {
     for reads in [&[Read(A), Read(A2)][..], &[Read(A)]] {

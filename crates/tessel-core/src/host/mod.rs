@@ -273,7 +273,7 @@ impl Leader {
             }
             Request::Watch(keys) => self.watches.watch(asker, keys, step, &mut self.participant),
             Request::StandBy(keys) => {
-                self.watches.subscribe_to_items(asker, keys, step, self.participant.outbox())
+                self.watches.subscribe_to_items(asker, keys, step, &mut self.participant)
             }
             Request::Unwatch(watches) => {
                 self.watches.withdraw(asker.node, watches, now);

@@ -5,7 +5,7 @@
 //! subscribers, so that the next leader can announce itself to them and they can watch again.
 //!
 //! - A node is told that its watch is set only once it is durably a subscriber.
-//! - No version is reported before it is durable.
+//! - No version is reported before it is durable, and a new watch is told of a durable version at once.
 //! - A key's many watchers are notified one after another, so that neither the news nor the reads
 //!   that follow it come in a burst. The last is notified within [`timing::MAX_NOTIFY_SPREAD`] of the commit.
 //!
@@ -95,7 +95,6 @@ impl Watches {
     }
 
     /// Sets watches. The reply has the keys' versions, for the gateway to compare with what it has seen.
-    /// If those are durable already, it does not wait for the rest of the log, which may be large.
     pub fn watch(
         &mut self,
         asker: Asker,
@@ -104,25 +103,17 @@ impl Watches {
         participant: &mut Participant,
     ) {
         self.add_subscriber(asker.node, step);
+        let mut is_new = false;
         for &key in &keys {
             let watchers = self.watchers.entry(key).or_default();
             if !watchers.contains(&asker) {
                 watchers.push(asker);
+                is_new = true;
                 self.subscriber(asker.node).watches += 1;
             }
         }
-        let versions: Vec<_> = keys.into_iter().map(|key| current(key, asker, step)).collect();
-        // A purge or a deletion leaves no version by which to tell whether it is durable.
-        let is_durable = |it: &Change| {
-            !it.is_purged && it.version != Timestamp::NEVER && participant.is_durable(it.version)
-        };
-        if self.subscriber(asker.node).logged_at <= step.speculative.durable()
-            && versions.iter().all(is_durable)
-        {
-            participant.outbox().now(asker, Reply::Versions(versions));
-        } else {
-            reply_with_versions(asker, versions, step, participant.outbox());
-        }
+        let versions = keys.into_iter().map(|key| current(key, asker, step)).collect();
+        self.reply_with_versions(asker, versions, is_new, step, participant);
     }
 
     /// As [`Self::watch`], for a node that wants offers of these keys' items.
@@ -131,16 +122,51 @@ impl Watches {
         asker: Asker,
         keys: Vec<Key>,
         step: &mut Step,
-        outbox: &mut Outbox,
+        participant: &mut Participant,
     ) {
         self.add_subscriber(asker.node, step);
+        let mut is_new = false;
         for &key in &keys {
             if self.offers.subscribe(key, asker, length(key, step), step.now) {
+                is_new = true;
                 self.subscriber(asker.node).watches += 1;
             }
         }
         let version = |key| Change { stands: true, ..current(key, asker, step) };
-        reply_with_versions(asker, keys.into_iter().map(version).collect(), step, outbox);
+        let versions = keys.into_iter().map(version).collect();
+        self.reply_with_versions(asker, versions, is_new, step, participant);
+    }
+
+    /// Replies once these versions and the node's subscription to this host are durable. If that means
+    /// waiting for the log, which may hold large entries, the versions that are durable go ahead as news.
+    ///
+    /// Only a request that `is_new` makes news. News has the gateway repeat what a broken link lost, so
+    /// on a link that kept breaking, each repeat would otherwise cause more.
+    fn reply_with_versions(
+        &mut self,
+        asker: Asker,
+        versions: Vec<Change>,
+        is_new: bool,
+        step: &Step,
+        participant: &mut Participant,
+    ) {
+        // A deletion leaves no version by which to tell whether it is durable.
+        let is_durable = |it: &&Change| {
+            it.version != Timestamp::NEVER && participant.is_durable(it.version)
+                || !Rule::WakeWaitsForDisk.kept()
+        };
+        let durable = versions.iter().filter(is_durable);
+        let is_subscriber = self.subscriber(asker.node).logged_at <= step.speculative.durable();
+        if is_subscriber && durable.clone().count() == versions.len() {
+            return participant.outbox().now(asker, Reply::Versions(versions));
+        }
+        // This news names no watch, and so ends none.
+        let unnamed = |&it| (Change { watch: RequestId::default(), stands: false, ..it }, None);
+        let news: Vec<_> = durable.map(unnamed).collect();
+        if is_new && !news.is_empty() && Rule::DurableVersionsGoAhead.kept() {
+            self.post(asker.node, news, step.now);
+        }
+        participant.outbox().when_durable(asker, Reply::Versions(versions), step);
     }
 
     pub fn withdraw(&mut self, node: NodeId, watches: Vec<(Key, RequestId)>, now: Time) {
@@ -383,14 +409,6 @@ impl Watches {
 
     fn subscriber(&mut self, node: NodeId) -> &mut Subscriber {
         self.subscribers.get_mut(&node).expect("a watcher is a subscriber")
-    }
-}
-
-/// The versions may wake a worker, so they are sent only once they are durable.
-fn reply_with_versions(asker: Asker, versions: Vec<Change>, step: &Step, outbox: &mut Outbox) {
-    match Rule::WakeWaitsForDisk.kept() {
-        true => outbox.when_durable(asker, Reply::Versions(versions), step),
-        false => outbox.now(asker, Reply::Versions(versions)),
     }
 }
 
