@@ -63,5 +63,25 @@ A removed key kept its cell, because readers and parked calls compare versions, 
 
 Raising the version of every missing key at each purge would have been simpler, but it wakes every call that waits for a key, by nothing.
 
-One case is given up. If a call is parked on a missing key, and is cut off for over a minute while the key is added and removed again, it is not rerun.
-To know of that change would take memory for every removed key for as long as anyone is cut off. The rerun would have found what the call had already seen.
+### A key that comes and goes while its waiter is cut off
+
+At first one case was given up. A call was parked on a missing key, and was cut off for over a minute while the key was added, removed and purged. It
+was not rerun, which P4 does not allow. The story `purge_reruns_earlier_readers` shows it.
+
+No design keeps P4 exactly while a map's memory depends on its contents alone. Take a call that waits for a key which its host has not been told of, and two runs that
+add and remove different keys. If the host ends in one state after both, there is a key for which the call must rerun in one run and must not in the
+other. So a host must remember every removed key, or else every awaited one.
+
+| option | why not, or why |
+| --- | --- |
+| Keep every tombstone while any worker is silent | One machine that dies, and is never declared gone, stops every map from freeing anything. |
+| Rerun whoever read before the last purge | It misses nothing, but each failover or reconnect would wake every call that has waited a minute on a busy map. |
+| Remember the last so many awaited keys | It needs no owner and no message, but P4 would hold only until the list overflowed. |
+| **Log a pin for each call that is parked on a missing key** | The memory follows the parked calls. A pin costs two small mutations and two messages that no one waits for. |
+
+A pin says that its key has not changed, so losing one only falls back to the second option, and can never lose a wakeup. It is dropped when its park ends, when a later change
+to its key is purged, or when its session ends. For the last of these the session enrols at the host first, which costs a connection one round at each such host.
+The first version enrolled a session without telling its gateway, so the session counted as silent and 26 seeds in 4,000 kept garbage.
+
+One window is left, and by the argument above only logging every read of a missing key could close it. A call may be held up for over 30 s between its read and the logging of its pin,
+while the map purges a later tombstone. It is not parked yet, and reruns as a `conflict`.

@@ -170,8 +170,6 @@ fn a_call_that_parks_just_before_a_purge_does_not_rerun() {
     let verdict = tell(0, |world, [awaited, other]| {
         fill_and_empty(world, awaited)?;
         fill_and_empty(world, other)?;
-        // This keeps the host's clock moving, as any traffic would.
-        world.repeat(0, [Sleep(ms(1000)), Set(VarId::root(HostId(1)).at(0))], PURGED);
         world.run_for(ms(55_000));
         world.hold(|packet| matches!(packet.request(), Some(Request::Pin(_))));
         let call = world.call(2, [AwaitChange(awaited)]);

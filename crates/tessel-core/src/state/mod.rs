@@ -26,8 +26,8 @@ use rustc_hash::FxBuildHasher;
 use tessel_wire::log::{Configuration, Mutation, Outcome};
 use tessel_wire::reclaim::Holder;
 use tessel_wire::{
-    Cell, Content, HostId, Key, NodeId, Priority, Recollection, Schedule, SessionId, Shape, Timestamp, TxId,
-    Value, VarId,
+    Cell, Content, HostId, Key, NodeId, Priority, Recollection, Schedule, SessionId, Shape,
+    Timestamp, TxId, Value, VarId,
 };
 
 pub use dormant::{Bundle, Spilled};

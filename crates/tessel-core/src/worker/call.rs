@@ -416,10 +416,9 @@ impl Call {
         if reads.is_empty() {
             return Err(Error::EmptyRetry);
         }
-        // A host keeps a pin only for a session that is enrolled there.
         let pinned = reads.iter().filter(|read| read.needs_pin()).map(|read| read.key.host());
         let &mut Locks { priority, attempt: number, .. } = self.locks();
-        self.worker.enrol(&Vec::from_iter(BTreeSet::from_iter(pinned)), priority, number).await?;
+        self.worker.enrol_for_pins(pinned.collect(), priority, number).await?;
         let next = self.next.insert(self.draw_priority());
         let asks = (reads.len() <= HANDED_OVER).then(|| Asks::new(self.prefetch.asks(next)));
         let prefetch = asks.as_ref().map(|asks| asks.queries(Timestamp::NEVER)).unwrap_or_default();

@@ -135,6 +135,20 @@ impl Worker {
         Ok(())
     }
 
+    /// Enrols the connection at the hosts where a park is about to have pins.
+    pub(super) async fn enrol_for_pins(
+        &self,
+        hosts: BTreeSet<HostId>,
+        priority: Priority,
+        attempt: u32,
+    ) -> Result<(), Error> {
+        if hosts.is_empty() {
+            return Ok(());
+        }
+        self.session().holds.note_pin();
+        self.enrol(&Vec::from_iter(hosts), priority, attempt).await
+    }
+
     async fn enrol_once(
         &self,
         adopted: Vec<(HostId, Vec<VarId>)>,

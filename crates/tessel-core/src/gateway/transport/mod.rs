@@ -216,8 +216,10 @@ impl Transport {
     }
 
     fn post(&mut self, to: NodeId, host: HostId, id: RequestId, request: Request) {
-        let urgent =
-            !matches!(request, Request::Forget(_) | Request::Unwatch(_) | Request::Pin(_) | Request::Heard(..));
+        let urgent = !matches!(
+            request,
+            Request::Forget(_) | Request::Unwatch(_) | Request::Pin(_) | Request::Heard(..)
+        );
         let message = PeerMessage::ToHost(ToHost { host, id, clock: Timestamp::NEVER, request });
         self.out.push(Outgoing { to, message, urgent });
     }

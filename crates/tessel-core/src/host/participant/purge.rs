@@ -174,9 +174,8 @@ impl Participant {
         let Some(table) = table.filter(|_| Rule::EmptySincePurge.kept()) else { return version };
         // Starting later than need be leaves the reader time to finish, or to set a pin, before a purge
         // gets that far.
-        let margin = (timing::PURGE_INTERVAL * ROUNDS as u32 / 2).as_micros() as u64;
-        let recent = Timestamp(self.clock.last().0.saturating_sub(margin));
-        let recent = (table.has_tombstones() && table.is_empty(key.index)).then_some(recent);
+        let recent = self.purger.rounds.iter().nth_back(ROUNDS / 2).copied();
+        let recent = recent.filter(|_| table.has_tombstones() && table.is_empty(key.index));
         table.purged(key.index).into_iter().chain(recent).fold(version, Timestamp::max)
     }
 

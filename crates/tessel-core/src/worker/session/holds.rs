@@ -236,6 +236,11 @@ impl Holds {
         self.has_held |= self.enrolled == 0 && Rule::CommittersEnrol.kept();
     }
 
+    /// Hosts keep a session's pins only while it is enrolled, so a pin counts as a hold.
+    pub fn note_pin(&mut self) {
+        self.has_held = true;
+    }
+
     /// Whether it has holds that came of no attempt, and no host has yet heard of it.
     pub fn are_unlogged(&self) -> bool {
         self.has_held && self.enrolled == 0
