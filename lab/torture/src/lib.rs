@@ -85,7 +85,7 @@ struct Options {
     /// Write the list-append history here, one call a line
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
-    /// The program built from checkers/porcupine [default: the one that scripts/test built]
+    /// The program built from lab/checkers/porcupine [default: the one that scripts/test built]
     #[arg(long, env = "TESSEL_PORCUPINE", value_name = "FILE")]
     porcupine: Option<PathBuf>,
     /// Print the result as one JSON object

@@ -19,7 +19,7 @@ from pathlib import Path
 import pytest
 import yaml
 
-DEPLOY = Path(__file__).resolve().parents[2] / "deploy"
+DEPLOY = Path(__file__).resolve().parents[3] / "deploy"
 MONITORING = DEPLOY / "monitoring"
 TESSEL = Path(os.environ["TESSEL"]).resolve()
 ENVIRONMENT = {"PATH": f"{TESSEL.parent}:{os.environ['PATH']}"}

@@ -1,4 +1,4 @@
-module tessel/checkers/porcupine
+module tessel/lab/checkers/porcupine
 
 go 1.19
 

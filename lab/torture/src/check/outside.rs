@@ -54,7 +54,7 @@ fn translate(op: &Op, kind: OpType, names: &mut Interner) -> Mop {
     }
 }
 
-/// Has the program in `checkers/porcupine` search for an order that explains a history file.
+/// Has the program in `lab/checkers/porcupine` search for an order that explains a history file.
 pub fn porcupine(program: &Path, history: &Path, findings: &mut Findings) -> io::Result<()> {
     let output = Command::new(program).arg(history).output()?;
     let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
