@@ -8,12 +8,12 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use rand::rngs::SmallRng;
 use rand_distr::{Distribution, Exp};
-use serde::{Deserialize, Serialize};
 use tokio::task::coop::unconstrained;
 use tokio::task::yield_now;
 
 use crate::burst::Burst;
 use crate::clock::{Alarm, Micros, SECOND, now};
+use crate::record::Offered;
 
 /// Makes one call after another during `span`, telling each when it began.
 pub async fn closed_loop<F>(span: Range<Micros>, mut call: impl FnMut(Micros) -> F) -> Result<()>
@@ -64,16 +64,6 @@ pub struct Arrivals {
     /// While this many calls are open, later ones are held back. A call that is held back has not
     /// been drawn yet, so it takes no memory. It too is timed from when it was due.
     pub max_open: usize,
-}
-
-/// How faithfully an open loop made its calls.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Offered {
-    pub most_open: u64,
-    /// The calls that were made late because `max_open` others were open.
-    pub held_back: u64,
-    /// The longest from when any other call was due until it was made.
-    pub longest_lag: Micros,
 }
 
 impl Arrivals {

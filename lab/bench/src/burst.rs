@@ -7,7 +7,7 @@ use anyhow::{Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::{Micros, SECOND};
-use crate::{Report, Second};
+use crate::report::{Report, Second};
 
 /// The rate is multiplied by `factor` between two whole seconds.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -11,7 +11,7 @@ use tessel::{TVar, Tx};
 
 use crate::arrivals::Arrivals;
 use crate::clock::Micros;
-use crate::crew::Round;
+use crate::plan::Round;
 use crate::record::Record;
 use crate::worker::Worker;
 

@@ -22,9 +22,9 @@ use tokio::time::sleep;
 use crate::churn::ledger::gone;
 use crate::clock::{Micros, SECOND, now};
 use crate::harness::Latency;
-use crate::report::rounded;
+use crate::options::Common;
+use crate::report::{Check, Event, Observer, Report, rounded};
 use crate::site::{Site, survey};
-use crate::{Check, Common, Event, Observer, Report};
 
 /// P5's five minutes.
 const PROMISED: Micros = 300 * SECOND;

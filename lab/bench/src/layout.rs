@@ -9,7 +9,7 @@ use anyhow::Result;
 use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_getaffinity};
 
-use crate::{Common, Cores};
+use crate::options::{Common, Cores};
 
 /// With more worker processes than this for each core, being nice no longer leaves a node its core.
 const CROWD: usize = 16;

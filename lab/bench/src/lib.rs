@@ -23,24 +23,23 @@ mod kernel;
 mod layout;
 mod options;
 mod order;
+mod plan;
 mod record;
 mod report;
 mod site;
 mod warehouse;
 mod worker;
+mod workloads;
 
-use std::ffi::CStr;
 use std::process::ExitCode;
 
 use anyhow::{Result, anyhow, bail};
 use tokio::signal::unix::{SignalKind, signal};
 
 pub use crate::burst::Burst;
+pub use crate::crew::WORKER_VARIABLE;
 pub use crate::options::{Common, Cores};
 pub use crate::report::{Check, Event, Observer, Report, Second};
-
-/// It is set for worker processes. They use the system's allocator, as the library's users mostly do.
-pub const WORKER_VARIABLE: &CStr = c"TESSEL_BENCH_WORKER";
 
 /// The conductor mostly waits, and must not take the machine from what it measures.
 const CONDUCTOR_THREADS: usize = 8;
@@ -92,7 +91,7 @@ pub fn run(command: Command) -> Result<ExitCode> {
         Command::Heap(options) => conduct(&options.common, heap::run(options, show)),
         Command::Sleeper => storm::room_main().map(|()| ExitCode::SUCCESS),
         Command::Holder => churn::holder::main().map(|()| ExitCode::SUCCESS),
-        Command::Worker => worker::main().map(|()| ExitCode::SUCCESS),
+        Command::Worker => worker::main::<workloads::AnyWorkload>().map(|()| ExitCode::SUCCESS),
     }
 }
 

@@ -7,8 +7,8 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 use tessel::{HostId, NodeId};
+use tokio::sync::mpsc;
 
-use crate::arrivals::Offered;
 use crate::clock::Micros;
 
 /// A host's position in the run's list of hosts, which starts with the busiest.
@@ -254,6 +254,21 @@ impl fmt::Display for Serial {
         write!(f, "{} of worker {}", self.count, self.worker)
     }
 }
+
+/// How faithfully an open loop made its calls.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Offered {
+    pub most_open: u64,
+    /// The calls that were made late because `max_open` others were open.
+    pub held_back: u64,
+    /// The longest from when any other call was due until it was made.
+    pub longest_lag: Micros,
+}
+
+/// Batches of records that may wait for their reader. Beyond that, they wait in the workers.
+pub const WAITING_BATCHES: usize = 4096;
+
+pub type Post = mpsc::Sender<Vec<Record>>;
 
 #[cfg(test)]
 impl Call {

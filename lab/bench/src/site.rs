@@ -18,7 +18,8 @@ use tokio::time::sleep;
 
 use crate::clock::{Micros, in_ms, now};
 use crate::layout::Layout;
-use crate::{Common, Event, Observer, Report};
+use crate::options::Common;
+use crate::report::{Event, Observer, Report};
 
 const SETTLING: Duration = Duration::from_secs(120);
 const SURVEYING: Duration = Duration::from_secs(10);

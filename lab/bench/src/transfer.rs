@@ -5,11 +5,13 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use crate::harness::{Harness, Load};
+use crate::options::Common;
+use crate::plan::{EncodedWork, Scenario};
 use crate::record::Deed;
+use crate::report::{Observer, Report};
 use crate::site::Site;
 use crate::warehouse::{Bins, Picker, Shape, Skew, Stock, share_out};
-use crate::worker::{self, Worker};
-use crate::{Common, Observer, Report};
+use crate::worker::Worker;
 
 /// So many that no bin runs short.
 const START: i64 = 1_000_000;
@@ -42,8 +44,10 @@ pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
     let shape = Shape::new(options.bins, &site)?;
     let bins = Bins::create(&site, shape, !options.counters, START).await?;
     let picker = Picker { shape, skew: options.skew, seed: site.seed };
-    let work =
-        worker::Work::Transfer(Work { picker, bins: bins.ids(), ask_first: options.ask_first });
+    let work = EncodedWork::new(
+        Scenario::Transfer,
+        &Work { picker, bins: bins.ids(), ask_first: options.ask_first },
+    )?;
 
     let mut harness =
         Harness::start(common, site, work, Stock::new(shape, START), observer).await?;

@@ -13,7 +13,6 @@ use anyhow::{Context, Result, bail};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rustix::process::{Signal, getpid, kill_process};
-use serde::{Deserialize, Serialize};
 use tessel::{Attempt, Error, Failure, Reason, Tessel, Tx};
 use tessel_torture::RunQueue;
 use tokio::net::UnixStream;
@@ -26,12 +25,11 @@ use tokio_util::sync::CancellationToken;
 
 use crate::arrivals::{Arrivals, closed_loop};
 use crate::clock::{Micros, now, until};
-use crate::crew::{
-    Assignment, Configuration, Manner, Order, Plan, Round, fork_each, receive, send,
-};
+use crate::crew::{fork_each, receive, send};
+use crate::options::Cores;
+use crate::plan::{Assignment, Configuration, EncodedWork, Manner, Order, Plan, Round};
 use crate::record::{Call, Deed, Outcome, Record, Serial, Timing};
 use crate::site::Seat;
-use crate::{Cores, bystander, dispatch, hot, transfer};
 
 /// How long to wait before trying an unreachable host again.
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
@@ -43,26 +41,19 @@ const CALL_HEAP_BYTES: u64 = 3 << 10;
 const MIN_OPEN_CALLS: u64 = 64;
 const RESOLVING: Duration = Duration::from_secs(30);
 
-/// A scenario, and the ids of the variables that its conductor made.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Work {
-    Dispatch(dispatch::Work),
-    Transfer(transfer::Work),
-    Hot(hot::Work),
-}
+/// A scenario's part in a worker process.
+pub trait Workload: Sized + 'static {
+    /// Decodes what the scenario's conductor sent.
+    fn decode(work: &EncodedWork) -> Result<Self>;
 
-impl Work {
-    pub fn bystanders(&self) -> u32 {
-        match self {
-            Self::Dispatch(work) => work.bystanders,
-            Self::Transfer(_) | Self::Hot(_) => 0,
-        }
-    }
+    /// Makes one worker's calls until the run stops.
+    async fn run(&self, worker: &Rc<Worker>) -> Result<()>;
 }
 
 /// What the workers of one process share.
 struct Process {
-    plan: Plan,
+    seed: u64,
+    configuration: Configuration,
     records: RefCell<Vec<Record>>,
     /// There are records. A worker with none sets no timer, and so costs nothing while it waits.
     written: Notify,
@@ -81,7 +72,7 @@ struct Process {
 pub const NICENESS: i32 = 10;
 const NICEST: i32 = 19;
 
-pub fn main() -> Result<()> {
+pub fn main<W: Workload>() -> Result<()> {
     let Some(link) = fork_each()? else { return Ok(()) };
     rustix::process::nice(NICENESS)?;
     let runtime = Builder::new_current_thread().enable_all().build_local(LocalOptions::default())?;
@@ -93,10 +84,13 @@ pub fn main() -> Result<()> {
             Cores(cores).pin().context("--worker-cores")?;
         }
         give_way(assignment.manner).context("lowering a worker's priority")?;
-        let process = Rc::new(Process::new(receive(&mut from).await?, &assignment));
+        let (process, workload) = {
+            let Plan { work, seed, configuration } = receive(&mut from).await?;
+            (Rc::new(Process::new(seed, configuration, &assignment)), Rc::new(W::decode(&work)?))
+        };
         let first = assignment.workers.first().map_or(0, |(number, _)| *number);
         for (number, seat) in assignment.workers {
-            spawn_local(process.clone().work(number, seat));
+            spawn_local(process.clone().work(workload.clone(), number, seat));
         }
         // Either ends only when the conductor has gone, and then no one is left to tell.
         tokio::select! {
@@ -122,14 +116,16 @@ fn give_way(manner: Manner) -> std::io::Result<()> {
 
 impl Process {
     fn new(
-        plan: Plan,
+        seed: u64,
+        configuration: Configuration,
         &Assignment { manner, backlog_bytes, used_serials, .. }: &Assignment,
     ) -> Self {
         let (records, written, urgent, round, stop) = Default::default();
         let grain = if matches!(manner, Manner::InTurn) { CROWD_GRAIN } else { 1 };
         let run_queue = RunQueue::of_this_thread();
         Self {
-            plan,
+            seed,
+            configuration,
             records,
             written,
             urgent,
@@ -153,7 +149,7 @@ impl Process {
 
     /// Each process reports at its own point in the period, so that they do not all at once.
     async fn report(&self, mut to: OwnedWriteHalf, first_worker: u32) -> Result<()> {
-        let configuration = &self.plan.configuration;
+        let configuration = &self.configuration;
         let period = configuration.report_period();
         let phase = period * Micros::from(first_worker) / Micros::from(configuration.clients());
         loop {
@@ -168,15 +164,10 @@ impl Process {
         }
     }
 
-    async fn work(self: Rc<Self>, number: u32, seat: Seat) {
+    async fn work(self: Rc<Self>, workload: Rc<impl Workload>, number: u32, seat: Seat) {
         let work = async {
             let worker = Rc::new(Worker::connect(self.clone(), number, &seat).await?);
-            match &self.plan.work {
-                _ if number >= self.plan.configuration.workers => bystander::run(&worker).await?,
-                Work::Dispatch(work) => work.run(&worker).await?,
-                Work::Transfer(work) => work.run(&worker).await?,
-                Work::Hot(work) => work.run(&worker).await?,
-            }
+            workload.run(&worker).await?;
             Rc::into_inner(worker).context("a task outlived its worker")?.tessel.close().await;
             anyhow::Ok(())
         };
@@ -213,14 +204,13 @@ impl Worker {
     async fn connect(process: Rc<Process>, number: u32, seat: &Seat) -> Result<Self> {
         let tessel = seat.connect().await?;
         let serials = Cell::new(process.used_serials);
-        let seed =
-            (process.plan.seed ^ u64::from(serials.get())).rotate_left(32) ^ u64::from(number);
+        let seed = (process.seed ^ u64::from(serials.get())).rotate_left(32) ^ u64::from(number);
         let rng = RefCell::new(SmallRng::seed_from_u64(seed));
         Ok(Self { number, tessel, process, rng, serials })
     }
 
     pub fn configuration(&self) -> &Configuration {
-        &self.process.plan.configuration
+        &self.process.configuration
     }
 
     /// How long its process has waited for a core so far.

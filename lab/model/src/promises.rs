@@ -7,9 +7,11 @@ use tessel_wire::log::Outcome;
 use tessel_wire::{Content, Term, Timestamp};
 
 use crate::reign::{Input, Output};
-use crate::script::{self, FIRST};
+use crate::scenario::GATEWAYS;
+use crate::script;
+use crate::script::FIRST;
 use crate::worker::Worker;
-use crate::world::{Action, GATEWAYS, Setting, World};
+use crate::world::{Action, Setting, World};
 
 /// More steps than any run without faults needs. One that goes on has a livelock.
 const ENDLESS: usize = 1000;

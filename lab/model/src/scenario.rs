@@ -127,3 +127,5 @@ impl Scenario {
         (1..=last.map_or(0, |host| host.0)).map(HostId)
     }
 }
+
+pub const GATEWAYS: usize = 2;

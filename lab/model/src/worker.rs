@@ -7,8 +7,9 @@ use tessel_wire::{NodeId, Timestamp};
 
 use crate::known::{Known, Machine};
 use crate::message::Message;
-use crate::script::{self, Script, TRANSACTIONS};
-use crate::world::GATEWAYS;
+use crate::scenario::GATEWAYS;
+use crate::script;
+use crate::script::{Script, TRANSACTIONS};
 
 #[derive(Clone, Debug)]
 pub struct Worker {

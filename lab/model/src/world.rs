@@ -5,14 +5,13 @@
 
 use tessel_wire::{HostId, NodeId, Term};
 
-use crate::agent::{self, Agent};
+use crate::agent::Agent;
 use crate::known::{Known, Table};
 use crate::message::Message;
-use crate::reign::{self, Reign};
-use crate::scenario::{Budget, Fault, Scenario};
-use crate::worker::{self, Worker};
-
-pub const GATEWAYS: usize = 2;
+use crate::reign::Reign;
+use crate::scenario::{Budget, Fault, GATEWAYS, Scenario};
+use crate::worker::Worker;
+use crate::{agent, reign, worker};
 
 /// What all the states of one check share.
 pub struct Setting {

@@ -7,15 +7,16 @@ use tessel_core::worker::Error;
 use tessel_wire::worker::Reason;
 use tessel_wire::{Timestamp, VarId};
 
-use crate::check::residue::{self, Fences};
-use crate::check::timers::{self, Deed, Ticket};
-use crate::check::{self, Promise, Serial, Verdict, reclaimed, saved, woken};
+use crate::check::residue::Fences;
+use crate::check::{Serial, reclaimed, residue, saved, timers, woken};
 use crate::dice::ms;
 use crate::history::{Call, End};
-use crate::model::{self, Act};
-use crate::plan::Hardware;
+use crate::model::Act;
+use crate::timer_events::{Deed, Ticket};
+use crate::verdict::{Promise, Verdict};
 use crate::work::Step;
-use crate::world::World;
+use crate::world::{Hardware, World};
+use crate::{check, model};
 
 /// How long a cluster with no faults may take over anything.
 const AMPLE: Duration = Duration::from_secs(30);

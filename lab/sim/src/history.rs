@@ -10,8 +10,8 @@ use tessel_wire::log::Outcome;
 use tessel_wire::worker::{FromWorker, Park, Parked, Reason, Request, Response, ToWorker};
 use tessel_wire::*;
 
-use crate::check::timers::Deed;
 use crate::model::Op;
+use crate::timer_events::Deed;
 
 /// See the [module](self). Times are true times.
 #[derive(Clone, Debug, Default)]

@@ -9,31 +9,34 @@ mod dice;
 mod ending;
 mod hazard;
 pub mod history;
+mod mix;
 pub mod model;
 mod nemesis;
 mod plan;
+mod play;
 mod report;
 mod restore;
+mod timer_events;
+mod timer_load;
+mod verdict;
 mod work;
 mod world;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 
-use tessel_core::host::RandomScheduler;
 use tessel_core::rules::Rule;
 
-use self::check::residue::Fences;
-use self::check::{Promise, Verdict};
-use self::dice::Dice;
 pub use self::dice::{ms, us};
-use self::nemesis::Nemesis;
-pub use self::plan::Hardware;
-use self::plan::Plan;
 pub use self::report::{Probes, Report};
-use self::work::{Mix, Theme, Timetable};
 pub use self::work::{Patience, Step};
+pub use self::world::Hardware;
 pub use self::world::{Backup, Comeback, Costs, Fault, Order, Packet, Weather, World};
+use crate::dice::Dice;
+use crate::mix::Mix;
+use crate::plan::{Plan, Theme};
+use crate::play::play;
+use crate::verdict::{Promise, Verdict};
 
 /// How to run a seed.
 #[derive(Clone, Copy, Debug, Default)]
@@ -98,62 +101,4 @@ fn lay_out(world: &mut World, plan: &Plan, dice: &mut Dice) -> Verdict<Rc<Mix>> 
     world.settle()?;
     let hosts = dice.some_of(&[&world.map().name_hosts[..]; 2].concat());
     Mix::new(plan.clone(), hosts, dice, |steps| world.create(0, steps)).map(Rc::new)
-}
-
-/// Runs the load and the faults, and judges them. `interlude` is called before each fault.
-fn play(
-    world: &mut World,
-    plan: &Plan,
-    mix: &Rc<Mix>,
-    dice: &mut Dice,
-    mut interlude: impl FnMut(&mut World, &mut Nemesis),
-) -> Verdict {
-    let timetable = plan.has_timers.then(|| Timetable::create(world, dice)).transpose()?;
-    let wall_clocks_jump = plan.has_timers && dice.chance(0.5);
-    let end = world.now() + plan.length;
-    let employ = |world: &mut World, worker, dice: &mut Dice| {
-        for _ in 0..plan.tasks {
-            world.spawn(worker, |context| mix.clone().task(context, dice.fork(), end));
-        }
-        for timetable in [&timetable; 2].into_iter().flatten() {
-            world.spawn(worker, |context| timetable.clone().task(context, dice.fork(), end));
-        }
-    };
-    world.workers().into_iter().for_each(|worker| employ(world, worker, dice));
-
-    let scheduler = plan.random_scheduler.then(|| RandomScheduler::start(dice.seed()));
-    if scheduler.is_some() {
-        world.excuse_delays(true);
-    }
-    let mut nemesis = Nemesis::new(plan, dice.fork());
-    while world.now() < end {
-        interlude(world, &mut nemesis);
-        if wall_clocks_jump {
-            Timetable::set_a_clock(world, dice);
-        }
-        let newest = world.workers().pop();
-        nemesis.strike(world, end);
-        // A forked child goes to work with the handles that it inherited.
-        for child in world.workers().into_iter().filter(|&worker| Some(worker) > newest) {
-            employ(world, child, dice);
-        }
-        while world.workers().len() < plan.hardware.workers {
-            let worker = world.start_worker(dice.pick(&world.nodes()));
-            employ(world, worker, dice);
-        }
-    }
-    world.run_for(dice.span(plan.outage / 16, plan.outage));
-    if let Some(scheduler) = scheduler {
-        scheduler.stop().into_iter().for_each(|misdeed| world.probes.hit(misdeed));
-        world.settle()?;
-        world.excuse_delays(false);
-    }
-
-    world.settle()?;
-    world.complete(dice.pick(&world.workers()), mix.stir())?;
-    if let Some(timetable) = timetable {
-        let auditor = world.conclude()?;
-        timetable.drain(world, auditor)?;
-    }
-    world.judge(if plan.lingers { Fences::MustGo } else { Fences::MayStay })
 }

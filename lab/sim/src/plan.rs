@@ -9,55 +9,7 @@ use tessel_core::reclaim::{Pace, Retention};
 
 use crate::dice::{Dice, ms, us};
 use crate::hazard::Hazard;
-use crate::work::Theme;
-use crate::world::Costs;
-
-/// The machines of one run.
-#[derive(Clone, Debug)]
-pub struct Hardware {
-    /// Below three, each host has one replica.
-    pub nodes: usize,
-    /// Worker `i` first connects to node `i + 1`, counting round.
-    pub workers: usize,
-    /// The longest that a message takes between healthy nodes.
-    pub latency: Duration,
-    /// Whether they overtake each other even then. Over TCP only a broken link lets them, but the
-    /// protocols may lose nothing by it except time.
-    pub reorders: bool,
-    /// The speed of each link between nodes, each way. Without one, size costs a message no time.
-    pub mbit_per_second: Option<u64>,
-    /// The longest that a healthy disk takes to flush.
-    pub flush: Duration,
-    /// How many records a host logs before its disk asks for a snapshot.
-    pub log_limit: usize,
-    /// Whether messages and snapshots pass through their encoding.
-    pub encodes: bool,
-    /// How often each host collects garbage. A run of seconds needs it far quicker than it is shipped.
-    pub pace: Pace,
-    /// How long nodes and the network take over their work.
-    pub costs: Costs,
-    /// For how many periods a dead worker's outcomes are kept. With few, they go amid the faults.
-    pub retention: Retention,
-}
-
-impl Hardware {
-    /// Quick, ordinary machines, for a story to go wrong on.
-    pub fn plain(nodes: usize, workers: usize) -> Self {
-        Self {
-            nodes,
-            workers,
-            latency: us(400),
-            reorders: false,
-            mbit_per_second: None,
-            flush: us(400),
-            log_limit: 1000,
-            encodes: true,
-            pace: Pace::default(),
-            costs: Costs::default(),
-            retention: Retention::default(),
-        }
-    }
-}
+use crate::world::{Costs, Hardware};
 
 /// Everything that is drawn before a run starts.
 #[derive(Clone, Debug)]
@@ -159,4 +111,45 @@ impl Plan {
         let hazards = dice.some_of(Hazard::LASTING);
         Self { length: 2 * hour, calls: 600, hazards, lull: hour / 2, outage: hour, ..plan }
     }
+}
+
+/// A kind of thing for a transaction to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Theme {
+    Appends,
+    /// Reads one list and appends to another, which is how write skew begins.
+    Skew,
+    Transfers,
+    Reads,
+    BlindWrites,
+    DependentReads,
+    References,
+    /// Keeps handles, passes them on, ties them in cycles, and drops them.
+    Handles,
+    Watching,
+    Counters,
+    /// A counter close to overflowing.
+    Brim,
+    Bags,
+    Queues,
+    BoundedQueues,
+    Maps,
+    /// Operations of every kind side by side, so that their rounds cross.
+    Joins,
+    Branches,
+    Failures,
+    SlowBodies,
+    Long,
+}
+
+impl Theme {
+    #[rustfmt::skip]
+    pub const ALL: &[Self] = {
+        use Theme::*;
+        &[
+            Appends, Skew, Transfers, Reads, BlindWrites, DependentReads, References, Watching,
+            Counters, Brim, Bags, Queues, BoundedQueues, Joins, Branches, Failures, SlowBodies, Long,
+            Maps, Handles, Handles, Handles,
+        ]
+    };
 }

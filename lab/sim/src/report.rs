@@ -5,7 +5,7 @@ use std::fmt::{self, Write};
 
 use tessel_core::Time;
 
-use crate::check::Violation;
+use crate::verdict::Violation;
 
 /// How one run went.
 #[derive(Debug)]

@@ -4,10 +4,11 @@
 
 use std::rc::Rc;
 
-use crate::check::{self, Promise, Verdict};
+use crate::check;
 use crate::dice::{Dice, ms, us};
+use crate::mix::Mix;
 use crate::plan::Plan;
-use crate::work::Mix;
+use crate::verdict::{Promise, Verdict};
 use crate::world::{Backup, Comeback, Fault, World};
 
 pub(crate) fn play(world: &mut World, plan: &Plan, mix: &Rc<Mix>, dice: &mut Dice) -> Verdict {
@@ -24,7 +25,7 @@ pub(crate) fn play(world: &mut World, plan: &Plan, mix: &Rc<Mix>, dice: &mut Dic
     world.run_for(dice.span(us(100), ms(1000)));
     world.inflict(Fault::Kill(node));
     world.inflict(Fault::Restart(node, comeback));
-    crate::play(world, plan, mix, dice, |_, _| {})
+    crate::play::play(world, plan, mix, dice, |_, _| {})
 }
 
 fn back_up_amid_faults(
@@ -34,7 +35,7 @@ fn back_up_amid_faults(
     dice: &mut Dice,
 ) -> Verdict<Backup> {
     let (mut backups, mut own) = (Vec::new(), dice.fork());
-    crate::play(world, plan, mix, dice, |world, nemesis| {
+    crate::play::play(world, plan, mix, dice, |world, nemesis| {
         world.run_for(own.span(us(100), plan.lull.min(plan.length) / 8));
         let taken = world.back_up(|world| {
             world.run_for(own.span(us(1), plan.hardware.latency));

@@ -10,12 +10,14 @@ use tessel_wire::limits;
 use tokio::runtime::Runtime;
 use tokio::time::{sleep, timeout};
 
-use crate::PATIENCE;
-use crate::check::{Promise, Violation};
+use crate::clock::{PATIENCE, now};
 use crate::desk::Visit;
-use crate::journal::{Job, Journal, Step, now};
+use crate::findings::{Promise, Violation};
+use crate::journal::{Job, Journal, Step};
 use crate::record::Closing;
-use crate::worker::{Client, Worker, persist};
+use crate::retry::persist;
+use crate::worker::Client;
+use crate::worker::orders::Worker;
 use crate::world::{BELLS_PER_HOST, CHESTS, World};
 
 pub struct Conductor<'a> {

@@ -8,8 +8,8 @@ use std::{env, thread};
 
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
-use crate::check::{Promise, Violation};
-use crate::worker::{HALT, Worker};
+use crate::findings::{Promise, Violation};
+use crate::worker::orders::{HALT, Worker};
 
 pub struct Crew {
     /// What every worker is told. Its process number is the last one used.

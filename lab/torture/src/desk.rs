@@ -12,8 +12,8 @@ use tessel::{
 };
 use tokio::time::sleep;
 
-use crate::PATIENCE;
-use crate::worker::persist;
+use crate::clock::PATIENCE;
+use crate::retry::persist;
 
 pub const DESKS: usize = 3;
 pub const TIMERS: usize = 2;

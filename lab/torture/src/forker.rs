@@ -22,10 +22,10 @@ use tessel::Error;
 use tessel::binding::{self, Fork, Holder};
 use tessel::blocking::{Tessel, Wait};
 
-use crate::PATIENCE;
-use crate::journal::{Event, Journal, now};
-use crate::rig::TRACE_EVERY;
-use crate::wreath::{self, Deed, Wreath};
+use crate::clock::{PATIENCE, TRACE_EVERY, now};
+use crate::journal::{Event, Journal};
+use crate::wreath;
+use crate::wreath::{Deed, Wreath};
 
 /// The process number of the journal that a run's forkers and their children share.
 pub const FORKERS: usize = usize::MAX;

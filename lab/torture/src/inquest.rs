@@ -11,8 +11,7 @@ use tessel_launch::{Cluster, Probe};
 use tessel_wire::VarId;
 use tessel_wire::reclaim::Residence;
 
-use crate::PATIENCE;
-use crate::journal::{Nanos, now};
+use crate::clock::{Nanos, PATIENCE, now};
 
 const ASKED_AT_ONCE: usize = 1_000;
 

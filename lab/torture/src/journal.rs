@@ -8,23 +8,12 @@ use std::io::{self, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use tessel::{NodeId, Reason};
 
+use crate::clock::Nanos;
 use crate::desk::{Effect, Visit};
 use crate::wreath::Deed;
-
-/// Nanoseconds, on the clock of [`now`] if it is an instant.
-pub type Nanos = u64;
-pub const MILLISECOND: Nanos = 1_000_000;
-pub const SECOND: Nanos = 1_000 * MILLISECOND;
-
-/// The one clock that all processes share. No fault moves it.
-pub fn now() -> Nanos {
-    let time = clock_gettime(ClockId::Boottime);
-    time.tv_sec as Nanos * SECOND + time.tv_nsec as Nanos
-}
 
 /// What a call sets out to do. The numbers are places in the [`World`](crate::world::World).
 #[derive(Clone, Debug, Serialize, Deserialize)]

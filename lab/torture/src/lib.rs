@@ -5,17 +5,22 @@
 //! and judged. `docs/promises.md` says which check guards which promise.
 
 mod check;
+mod clock;
 mod conductor;
 mod crew;
 mod desk;
+mod disks;
 mod faults;
+mod findings;
 mod flood;
 mod forker;
 mod inquest;
 mod journal;
+mod options;
 mod record;
 mod report;
 mod restore;
+mod retry;
 mod rig;
 mod run;
 mod run_queue;
@@ -27,17 +32,12 @@ mod wreath;
 pub use self::faults::proxy;
 pub use self::run_queue::RunQueue;
 
-use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::Duration;
 
 use anyhow::Result;
-use clap::value_parser;
 
+use crate::options::Options;
 use crate::report::Report;
-
-/// How long a healed cluster gets for anything that has no limit of its own.
-const PATIENCE: Duration = Duration::from_secs(60);
 
 /// The arguments of `tessel torture`.
 #[derive(clap::Args, Debug)]
@@ -53,59 +53,13 @@ pub struct Torture {
 enum Part {
     /// One of a run's worker processes
     #[command(hide = true)]
-    Worker(worker::Worker),
+    Worker(worker::orders::Worker),
     /// One of the flooding clients of --overload
     #[command(hide = true)]
     Flood(flood::Client),
     /// One of a run's processes that fork
     #[command(hide = true)]
     Forker(forker::Forker),
-}
-
-#[derive(clap::Args, Debug)]
-struct Options {
-    /// How many nodes to start
-    #[arg(long, default_value_t = 5, value_parser = value_parser!(u8).range(1..=32))]
-    nodes: u8,
-    /// How many worker processes [default: two for each node]
-    #[arg(long, value_parser = value_parser!(u16).range(2..))]
-    workers: Option<u16>,
-    /// How long the load lasts. From 60 up, it goes on until every kind of fault has fired
-    #[arg(long, default_value_t = 60, value_parser = value_parser!(u64).range(1..=3600))]
-    seconds: u64,
-    /// What decides the faults and the jobs [default: a fresh one]
-    #[arg(long)]
-    seed: Option<u64>,
-    /// Keep the cluster overloaded throughout, with one flooding client for each node
-    #[arg(long)]
-    overload: bool,
-    /// Drive a running cluster instead, whose faults come from elsewhere. Nothing is judged as late
-    #[arg(long, value_name = "HOST:PORT,..", value_delimiter = ',', conflicts_with = "nodes")]
-    address: Vec<String>,
-    /// Write the list-append history here, one call a line
-    #[arg(long, value_name = "FILE")]
-    history: Option<PathBuf>,
-    /// The program built from lab/checkers/porcupine [default: the one that scripts/test built]
-    #[arg(long, env = "TESSEL_PORCUPINE", value_name = "FILE")]
-    porcupine: Option<PathBuf>,
-    /// Print the result as one JSON object
-    #[arg(long)]
-    json: bool,
-}
-
-impl Options {
-    fn workers(&self, nodes: usize) -> usize {
-        self.workers.map_or(2 * nodes, usize::from)
-    }
-
-    fn flooders(&self, nodes: usize) -> usize {
-        if self.overload { nodes } else { 0 }
-    }
-
-    /// How long the usual workers may be kept at work.
-    fn seconds_of_work(&self) -> u64 {
-        self.seconds + if self.overload { flood::EXTRA_SECONDS } else { 0 }
-    }
 }
 
 impl Torture {

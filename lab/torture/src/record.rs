@@ -6,9 +6,10 @@ use std::ops::Range;
 use serde::Serialize;
 use tessel::NodeId;
 
+use crate::clock::Nanos;
 use crate::flood::FloodRecord;
 use crate::inquest::Inquest;
-use crate::journal::{Attempt, Ending, Event, Job, Nanos, Saw};
+use crate::journal::{Attempt, Ending, Event, Job, Saw};
 use crate::restore::Restored;
 use crate::wreath::Deed;
 

@@ -5,9 +5,9 @@ use std::fmt;
 
 use serde::Serialize;
 
-use crate::check::{Findings, Promise, Violation};
+use crate::clock::MILLISECOND;
 use crate::faults::Fault;
-use crate::journal::MILLISECOND;
+use crate::findings::{Findings, Promise, Violation};
 use crate::record::{Fate, Record};
 
 /// One cause can break a promise thousands of times. This many of each are shown.

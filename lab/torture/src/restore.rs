@@ -17,11 +17,10 @@ use tessel::{TVar, Tessel};
 use tessel_launch::{Cluster, Plan};
 use tokio::runtime::Runtime;
 
-use crate::PATIENCE;
+use crate::clock::{Nanos, PATIENCE, now};
 use crate::desk::Visit;
-use crate::faults::disks;
-use crate::journal::{Nanos, now};
-use crate::worker::persist;
+use crate::disks;
+use crate::retry::persist;
 use crate::world::World;
 
 const BACK_UP_EVERY: Duration = Duration::from_secs(3);

@@ -8,15 +8,12 @@ use tessel_launch::{Cluster, Plan};
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 
+use crate::clock::{SECOND, TRACE_EVERY};
 use crate::faults::proxy::{Door, Guest, Network};
 use crate::faults::shim::Shim;
-use crate::journal::{MILLISECOND, Nanos, SECOND};
 
 /// Small enough that snapshots are taken, and sent to replicas that lag, all through a run.
 const LOG_LIMIT: &str = "1MiB";
-
-/// Short enough that collections finish between faults, and that a paused worker's variables go dormant.
-pub const TRACE_EVERY: Nanos = 250 * MILLISECOND;
 
 pub struct Rig {
     pub cluster: Cluster,

@@ -11,20 +11,23 @@ use rustix::process::Signal;
 use tessel_launch::Cluster;
 use tokio::runtime::Runtime;
 
-use crate::check::{self, Findings, Promise, fates, history, outside, wreaths};
+use crate::check::{fates, history, outside, wreaths};
+use crate::clock::{Nanos, PATIENCE, SECOND, now};
 use crate::conductor::Conductor;
 use crate::crew::Crew;
 use crate::faults::{Fault, NodeFaults, Stage, WorkerFaults};
+use crate::findings::{Findings, Promise};
 use crate::flood::{Flood, FloodRecord};
 use crate::forker::FORKERS;
 use crate::inquest::{Aim, Inquest};
-use crate::journal::{Journal, Nanos, SECOND, now};
+use crate::journal::Journal;
+use crate::options::Options;
 use crate::record::{Record, Scope};
 use crate::report::Report;
-use crate::restore::{self, Backup};
+use crate::restore::Backup;
 use crate::rig::{Rig, route};
 use crate::stalls::Meter;
-use crate::{Options, PATIENCE};
+use crate::{check, restore};
 
 /// How long hosts get to forget, once the load has ended.
 const FORGETTING: Duration = Duration::from_secs(20);

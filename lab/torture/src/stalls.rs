@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use crate::journal::{MILLISECOND, Nanos, now};
+use crate::clock::{MILLISECOND, Nanos, now};
 
 const REST: Nanos = 5 * MILLISECOND;
 /// A shorter delay is ordinary, and Tessel must absorb it.

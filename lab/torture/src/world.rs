@@ -5,9 +5,9 @@ use std::collections::HashMap;
 use serde::{Deserialize, Serialize};
 use tessel::{Attempt, HostId, TArray, TBag, TCounter, TQueue, TVar, Tessel, Tx};
 
+use crate::clock::{Nanos, SECOND};
 use crate::desk::{DESKS, Desk};
-use crate::journal::{Nanos, SECOND};
-use crate::worker::persist;
+use crate::retry::persist;
 use crate::wreath::Hook;
 
 /// Lists are used for one era and then left, which keeps them short and their history easy to judge.

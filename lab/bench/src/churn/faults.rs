@@ -19,7 +19,8 @@ use super::holder::{Brief, Note};
 use super::ledger::Ledger;
 use crate::clock::{Micros, SECOND, now};
 use crate::crew::{child, receive, send};
-use crate::{Common, Cores, Report};
+use crate::options::{Common, Cores};
+use crate::report::Report;
 
 /// In seconds: how often each comes, and for how long. The longer ones outlast a minute's silence.
 const KILL_EVERY: Micros = 7;

@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use tessel_launch::Survey;
 
-use crate::Report;
 use crate::clock::{Micros, now};
+use crate::report::Report;
 
 #[derive(Clone, Copy)]
 struct Sample {

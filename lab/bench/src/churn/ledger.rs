@@ -11,12 +11,10 @@ use tessel_wire::reclaim::Residence;
 use tessel_wire::{HostId, VarId};
 use tokio::task::spawn_blocking;
 
-use super::PROMISED;
 use super::holder::{Note, PARCEL};
 use crate::clock::{Micros, SECOND, now};
 use crate::harness::Latency;
-use crate::report::rounded;
-use crate::{Check, Report};
+use crate::report::{Check, Report, rounded};
 
 const PROBING: Duration = Duration::from_secs(5);
 /// Looking is work for the nodes. Doing it seldom can only make reclaiming seem slower.
@@ -172,6 +170,9 @@ pub fn gone(survey: &Survey, host: HostId, vars: Vec<VarId>) -> Vec<VarId> {
     let found = vars.into_iter().zip(residences.unwrap_or_default());
     found.filter(|(_, residence)| *residence == Some(Residence::Gone)).map(|(var, _)| var).collect()
 }
+
+/// P5's five minutes.
+pub const PROMISED: Micros = 300 * SECOND;
 
 #[cfg(test)]
 mod tests {

@@ -22,17 +22,16 @@ use tokio::time::timeout;
 use self::faults::{Faults, Holders};
 use self::footprint::Footprint;
 use self::holder::{Brief, Note, PARCEL, Parcel};
-use self::ledger::Ledger;
+use self::ledger::{Ledger, PROMISED};
 use self::neighbour::Neighbour;
 pub use self::neighbour::Options as NeighbourOptions;
 use crate::clock::{Micros, SECOND, now, until};
+use crate::options::Common;
+use crate::report::{Check, Event, Observer, Report, Second};
 use crate::site::{Site, survey};
-use crate::{Check, Common, Event, Observer, Report, Second};
 
 /// A fifth over a million a minute, since paused and cut-off holders make none.
 const RATE: f64 = 20_000.0;
-/// P5's five minutes.
-const PROMISED: Micros = 300 * SECOND;
 /// How long holders have to check what they still hold, once the load has ended.
 const PATIENCE: Micros = 120 * SECOND;
 

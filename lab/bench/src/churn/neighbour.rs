@@ -7,11 +7,12 @@ use anyhow::{Result, ensure};
 use tokio::time::sleep;
 
 use crate::clock::{Micros, SECOND, until};
-use crate::dispatch::{self, Dispatch};
+use crate::dispatch;
+use crate::dispatch::Dispatch;
 use crate::harness::{Load, Tally};
-use crate::report::rounded;
+use crate::options::Common;
+use crate::report::{Observer, Report, rounded};
 use crate::site::Site;
-use crate::{Common, Observer, Report};
 
 /// The longest that the first two rounds last, in seconds.
 const TOP: u32 = 10;

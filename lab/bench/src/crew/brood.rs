@@ -11,6 +11,8 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::process::Child;
 
+use std::ffi::CStr;
+
 use anyhow::{Context, Result, ensure};
 use rustix::io::retry_on_intr;
 use rustix::net::{
@@ -33,7 +35,7 @@ pub struct Brood {
 impl Brood {
     pub fn new() -> Result<Self> {
         set_child_subreaper(Some(getpid()))?;
-        let (parent, orders) = child::start("worker", &[(crate::WORKER_VARIABLE.to_str()?, "1")])?;
+        let (parent, orders) = child::start("worker", &[(WORKER_VARIABLE.to_str()?, "1")])?;
         Ok(Self { parent, orders: Some(orders) })
     }
 
@@ -94,3 +96,6 @@ fn next_link() -> io::Result<Option<OwnedFd>> {
         _ => None,
     })
 }
+
+/// It is set for worker processes. They use the system's allocator, as the library's users mostly do.
+pub const WORKER_VARIABLE: &CStr = c"TESSEL_BENCH_WORKER";

@@ -11,7 +11,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 
 use super::link::{receive, send};
-use crate::Common;
+use crate::options::Common;
 use crate::site::Seat;
 
 const DEFAULT_PORT: u16 = 7399;

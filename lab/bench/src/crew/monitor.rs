@@ -8,10 +8,9 @@ use tessel::Tessel;
 use tessel::status::NodeStatus;
 use tokio::time::{sleep, timeout};
 
-use super::Post;
 use crate::clock::now;
 use crate::kernel::packets_sent;
-use crate::record::{Lead, Packets, Record, Usage};
+use crate::record::{Lead, Packets, Post, Record, Usage};
 use crate::site::Seat;
 
 const PERIOD: Duration = Duration::from_millis(250);

@@ -22,12 +22,13 @@ use tokio::time::{sleep, timeout};
 
 use super::bare_commit::Probe;
 use super::link::{receive, send};
-use super::meeting::{self, Hello};
+use super::meeting;
+use super::meeting::Hello;
 use super::team::Team;
-use super::{Order, Plan, Post, WAITING_BATCHES};
-use crate::Common;
 use crate::clock::{Micros, Offset, now};
-use crate::record::Record;
+use crate::options::Common;
+use crate::plan::{Order, Plan};
+use crate::record::{Post, Record, WAITING_BATCHES};
 use crate::site::Seat;
 
 /// How often a relay compares clocks at first, and in a small fleet.

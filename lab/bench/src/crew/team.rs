@@ -13,11 +13,11 @@ use tokio::task::JoinSet;
 use super::brood::Brood;
 use super::link::{frame, receive, send};
 use super::monitor::{count_packets, monitor};
-use super::{Assignment, Manner, Order, Plan, Post};
-use crate::Common;
 use crate::clock::now;
 use crate::layout::{Layout, is_crowded};
-use crate::record::Record;
+use crate::options::Common;
+use crate::plan::{Assignment, Manner, Order, Plan};
+use crate::record::{Post, Record};
 use crate::site::Seat;
 
 /// Dropping it kills and reaps the processes.

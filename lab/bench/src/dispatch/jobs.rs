@@ -8,10 +8,12 @@ use rustc_hash::FxHashMap;
 use super::late::LateWake;
 use super::queue::{OVERFLOW, RUSH};
 use crate::clock::{Micros, SECOND};
-use crate::harness::{Latency, Ledger, Wait};
-use crate::order::{self, Commit, Stay};
+use crate::harness::Latency;
+use crate::harness::ledger::{Ledger, Wait};
+use crate::order;
+use crate::order::{Commit, Stay};
 use crate::record::{Call, Deed, Outcome, Park, QueueId, Serial};
-use crate::{Check, Second};
+use crate::report::{Check, Second};
 
 /// A backlog this small is chance.
 const SLACK: i64 = 100;

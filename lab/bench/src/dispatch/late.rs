@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::clock::{Micros, SECOND, in_ms};
 use crate::record::{Park, Serial};
-use crate::{Check, Report};
+use crate::report::{Check, Report};
 
 /// A park that went on for over a second beside a job.
 pub struct LateWake {

@@ -3,78 +3,29 @@
 
 mod jobs;
 mod late;
+pub(crate) mod long_call;
+mod options;
 mod queue;
 mod work;
 
 use anyhow::{Result, anyhow, ensure};
 
 use self::jobs::Jobs;
+pub use self::options::Options;
 use self::queue::Queue;
 pub(crate) use self::work::Work;
 use crate::clock::{Micros, in_ms, now};
-use crate::harness::{Harness, Ledger, Load, Tally, Wait};
+use crate::harness::ledger::{Ledger, Wait};
+use crate::harness::{Harness, Load, Tally};
+use crate::plan::{EncodedWork, Scenario};
 use crate::record::{Call, Kind, Park, Serial};
+use crate::report::{Check, Event, Observer, Report};
 use crate::site::Site;
 pub use crate::warehouse::Skew;
 use crate::warehouse::{Bins, Picker, Shape, Stock};
-use crate::{Burst, Check, Common, Event, Observer, Report, options, worker};
 
 /// The units in each bin at the start.
 pub const START: i64 = 1_000;
-
-/// The flags of `tessel bench dispatch`.
-#[derive(Clone, Debug, clap::Args)]
-#[group(id = "dispatch")]
-pub struct Options {
-    /// Bins, on all hosts together
-    #[arg(long, default_value_t = 1_000_000)]
-    pub bins: u64,
-    /// How unevenly bins are chosen
-    #[arg(long, value_enum, default_value_t = Skew::Host)]
-    pub skew: Skew,
-    /// Use only variables that are read and then written, not counters and bags
-    #[arg(long)]
-    pub plain: bool,
-    /// Take from counters with `take`, which asks first whether there is enough, not with `deduct`
-    #[arg(long, conflicts_with = "plain")]
-    pub ask_first: bool,
-    /// Use queues that keep their jobs in order and hold 256 at most. A submit waits for room
-    #[arg(long)]
-    pub ordered: bool,
-    /// Send one job in 200 to a single rush queue, which every worker tries first
-    #[arg(long)]
-    pub rush: bool,
-    /// Claim each job under a lease, and kill and replace workers while they hold one
-    #[arg(long, conflicts_with_all = ["ordered", "burst", "flood", "workers_per_process"])]
-    pub leases: bool,
-    /// With --leases, how many workers in 1,000 are killed each second
-    #[arg(long, default_value_t = 1, value_name = "N", requires = "leases")]
-    pub deaths: u32,
-    /// Kill the busiest node this far into the measured time
-    #[arg(long, value_name = "SECONDS", conflicts_with = "address")]
-    pub kill_at: Option<f64>,
-    /// Start the killed node again this far into the measured time
-    #[arg(long, value_name = "SECONDS", requires = "kill_at")]
-    pub restart_at: Option<f64>,
-    /// Multiply the rate by FACTOR between these two whole seconds of the measured time
-    #[arg(long, value_name = "FACTOR,FROM,UNTIL", requires = "rate")]
-    pub burst: Option<Burst>,
-    /// Have the first worker also keep this many moves, transfers and looks open at all times
-    #[arg(long, default_value_t = 0, value_name = "CALLS")]
-    pub flood: usize,
-    /// Add processes that each make ten calls a second on their own variables, to measure fairness
-    #[arg(long, default_value_t = 0, value_name = "N")]
-    pub bystanders: u32,
-    /// The flags that every scenario takes.
-    #[command(flatten)]
-    pub common: Common,
-}
-
-impl Default for Options {
-    fn default() -> Self {
-        options::defaults()
-    }
-}
 
 /// Runs the scenario. Dropping the future ends its processes.
 pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
@@ -139,7 +90,9 @@ impl<'a> Dispatch<'a> {
         }
 
         let picker = Picker { shape, skew: options.skew, seed: site.seed };
-        let work = worker::Work::Dispatch(Work::new(picker, &bins, &queues, options));
+        let mut work =
+            EncodedWork::new(Scenario::Dispatch, &Work::new(picker, &bins, &queues, options))?;
+        work.bystanders = options.bystanders;
         let books = Books { stock: Stock::new(shape, START), jobs: Jobs::default() };
         let harness = Harness::start(&options.common, site, work, books, observer).await?;
         Ok(Self { harness, options, bins, _queues: queues, loading })

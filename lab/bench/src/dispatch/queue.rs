@@ -8,7 +8,7 @@ use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tessel::{Abort, Attempt, Claim, Kind, Lease, TBag, TQueue, TVar, TWorkQueue, Tessel, Tx};
 
-use super::Options;
+use super::options::Options;
 use crate::record::{Bin, Change, HostIndex, QueueId, Serial};
 use crate::site::{Host, Site};
 use crate::warehouse::share_out;

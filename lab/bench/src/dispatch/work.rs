@@ -16,12 +16,12 @@ use tokio::sync::Semaphore;
 use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 
-use super::Options;
+use super::long_call;
+use super::options::Options;
 use super::queue::{Job, OVERFLOW, QUEUES, Queue, RUSH, Taken};
 use crate::arrivals::keep_open;
 use crate::clock::{Micros, SECOND, now, until};
-use crate::crew::{Configuration, Round};
-use crate::long;
+use crate::plan::{Configuration, Round};
 use crate::record::{Bin, Deed, HostIndex, Outcome, Park, QueueId, Record, Serial};
 use crate::warehouse::{Bins, Picker, share_out};
 use crate::worker::Worker;
@@ -43,7 +43,6 @@ pub struct Work {
     death_rate: f64,
     queues: Vec<Vec<String>>,
     flood: usize,
-    pub bystanders: u32,
 }
 
 enum Errand {
@@ -88,10 +87,10 @@ impl Work {
         queues: &[Vec<Queue>],
         options: &Options,
     ) -> Self {
-        let Options { ask_first, rush, flood, bystanders, .. } = *options;
+        let Options { ask_first, rush, flood, .. } = *options;
         let queues = queues.iter().map(|queues| queues.iter().map(Queue::id).collect()).collect();
         let death_rate = if options.leases { f64::from(options.deaths) / 1000.0 } else { 0.0 };
-        Self { picker, bins: bins.ids(), ask_first, rush, death_rate, queues, flood, bystanders }
+        Self { picker, bins: bins.ids(), ask_first, rush, death_rate, queues, flood }
     }
 
     pub async fn run(&self, worker: &Rc<Worker>) -> Result<()> {
@@ -224,7 +223,7 @@ impl Post {
             });
             self.run_errand(round, due, errand)
         });
-        let long = long::play(worker, round, &self.bins, picker);
+        let long = long_call::play(worker, round, &self.bins, picker);
         tokio::try_join!(errands, long, self.flood(round)).map(drop)
     }
 

@@ -2,8 +2,8 @@
 
 use hdrhistogram::Histogram;
 
-use crate::Report;
 use crate::clock::{Micros, in_ms};
+use crate::report::Report;
 
 /// Good to three figures, and never under.
 #[derive(Clone)]

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use tessel::HostId;
 
-use crate::Report;
 use crate::clock::{Micros, SECOND};
 use crate::record::Lead;
+use crate::report::Report;
 
 /// For each host, when each of its terms was first seen to have a leader.
 #[derive(Default)]

@@ -3,6 +3,7 @@
 
 mod latency;
 mod leads;
+pub mod ledger;
 mod outage;
 mod tally;
 mod usage;
@@ -12,15 +13,18 @@ use tokio::time::timeout;
 
 pub use self::latency::Latency;
 use self::leads::Leads;
+use self::ledger::Ledger;
 use self::outage::Outage;
 pub use self::tally::Tally;
 use self::usage::Meter;
+use crate::burst::Burst;
 use crate::clock::{MILLISECOND, Micros, SECOND, in_ms, now, until};
-use crate::crew::{Crew, Order, Round, relay_period};
-use crate::record::{Call, HostIndex, Kind, Outcome, Park, Record, Serial};
+use crate::crew::{Crew, relay_period};
+use crate::options::Common;
+use crate::plan::{EncodedWork, Order, Round};
+use crate::record::{Call, HostIndex, Kind, Outcome, Record};
+use crate::report::{Event, Observer, Report};
 use crate::site::{Site, median};
-use crate::worker::Work;
-use crate::{Burst, Common, Event, Observer, Report};
 
 /// How long calls and jobs have to end once the load has, unless a backlog is draining, and how long
 /// workers have to stop once told.
@@ -31,35 +35,6 @@ const MIN_DRAIN_SHARE: f64 = 0.01;
 const STARTING: Micros = 300 * SECOND;
 /// Long enough for an order to reach every worker, or a worker's report to reach the conductor.
 const DELIVERY: Micros = 300 * MILLISECOND;
-
-/// A scenario's account of what its workers did.
-pub trait Ledger {
-    /// Returns a claim's wait if `call` was the last of the two records that it takes to know it.
-    fn enter(&mut self, call: &Call) -> Option<Wait>;
-
-    fn enter_park(&mut self, _: Park) {}
-
-    fn enter_lapse(&mut self, _: Serial) {}
-
-    /// Whether the calls entered leave workers nothing more to do.
-    fn is_settled(&self) -> bool {
-        true
-    }
-
-    /// When each job that has not been claimed was committed.
-    fn unclaimed(&self) -> Vec<Micros> {
-        Vec::new()
-    }
-}
-
-/// The time from a job's commit to its claim's.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Wait {
-    pub from: Micros,
-    pub until: Micros,
-    pub submitter: u32,
-    pub host: HostIndex,
-}
 
 /// What a round is to be.
 #[derive(Clone, Copy, Debug, Default)]
@@ -125,7 +100,7 @@ impl<'a, L: Ledger> Harness<'a, L> {
     pub async fn start(
         common: &'a Common,
         site: Site,
-        work: Work,
+        work: EncodedWork,
         ledger: L,
         observer: Observer<'a>,
     ) -> Result<Self> {

@@ -8,7 +8,8 @@ use std::ops::Range;
 
 use smallvec::smallvec;
 
-use super::{Latency, Wait};
+use super::latency::Latency;
+use super::ledger::Wait;
 use crate::clock::{Micros, SECOND};
 use crate::record::{Call, HostIndex, Hosts, Outcome};
 

@@ -6,12 +6,10 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use super::Latency;
-use crate::arrivals::Offered;
+use super::latency::Latency;
 use crate::clock::{Micros, SECOND, in_ms};
-use crate::record::{Call, Kind, Outcome};
-use crate::report::{Row, rounded};
-use crate::{Check, Report, Second};
+use crate::record::{Call, Kind, Offered, Outcome};
+use crate::report::{Check, Report, Row, Second, rounded};
 
 #[derive(Default)]
 pub struct Tally {

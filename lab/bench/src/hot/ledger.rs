@@ -2,11 +2,12 @@
 
 use rustc_hash::FxHashMap;
 
-use crate::Check;
 use crate::clock::Micros;
-use crate::harness::{Ledger, Wait};
-use crate::order::{self, Commit, Stay};
+use crate::harness::ledger::{Ledger, Wait};
+use crate::order;
+use crate::order::{Commit, Stay};
 use crate::record::{Call, Deed, Outcome, Serial, Timing};
+use crate::report::Check;
 
 #[derive(Default)]
 pub struct Contents {

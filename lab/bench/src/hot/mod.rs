@@ -16,12 +16,14 @@ use tokio::time::sleep;
 use self::hand::Hand;
 use self::ledger::Contents;
 use crate::clock::{Micros, SECOND, now, until};
-use crate::crew::Round;
 use crate::harness::{Harness, Load};
-use crate::record::{self, Deed, Outcome, Serial};
+use crate::options::Common;
+use crate::plan::{EncodedWork, Round, Scenario};
+use crate::record;
+use crate::record::{Deed, Outcome, Serial};
+use crate::report::{Observer, Report};
 use crate::site::Site;
-use crate::worker::{self, Worker};
-use crate::{Common, Observer, Report};
+use crate::worker::Worker;
 
 /// The flags of `tessel bench hot`.
 #[derive(Clone, Debug, clap::Args)]
@@ -60,7 +62,8 @@ pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
     ensure!(kind == Kind::Var || common.workers >= 2, "it takes two workers to put and take");
     let site = Site::open(common, observer).await?;
     let handle = create(&site.tessel.on(site.hosts[0].id), kind).await?;
-    let work = worker::Work::Hot(Work { kind, remote_hand, id: handle.id().to_string() });
+    let work =
+        EncodedWork::new(Scenario::Hot, &Work { kind, remote_hand, id: handle.id().to_string() })?;
 
     let mut harness = Harness::start(common, site, work, Contents::default(), observer).await?;
     let tally = harness.round(Load::of(common)).await?;

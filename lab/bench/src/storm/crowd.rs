@@ -19,14 +19,15 @@ use tessel::NodeId;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use super::Options;
 use super::house::{House, Request};
+use super::options::Options;
 use super::room::{Guests, News, Room, Wish};
 use crate::clock::{Micros, Offset, Trip, in_ms, now};
-use crate::crew::meeting::{self, Hello};
-use crate::crew::{receive_reply, send};
+use crate::crew::meeting::Hello;
+use crate::crew::{meeting, receive_reply, send};
+use crate::options::Common;
+use crate::report::Report;
 use crate::site::{Seat, Site, median};
-use crate::{Common, Report};
 
 /// Longer than a room waits for its workers, so that it is the room that says what went wrong.
 const SILENCE: Duration = Duration::from_secs(120);

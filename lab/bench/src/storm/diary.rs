@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::clock::{Micros, SECOND, in_ms};
 use crate::harness::Latency;
-use crate::{Check, Report};
+use crate::report::{Check, Report};
 
 /// Names one value of the board.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,12 +10,12 @@ use serde::{Deserialize, Serialize};
 use tokio::net::UnixStream;
 use tokio::time::{sleep, timeout};
 
-use super::Options;
+use super::options::Options;
 use super::room::{Guests, News, Wish};
-use crate::Common;
 use crate::clock::now;
-use crate::crew::meeting::{self, GATHERING};
-use crate::crew::{child, raise_file_limit, receive, receive_reply, reply, send};
+use crate::crew::meeting::GATHERING;
+use crate::crew::{child, meeting, raise_file_limit, receive, receive_reply, reply, send};
+use crate::options::Common;
 
 /// Asking wakes every process, which must not get in the way of the wakes that are being timed.
 const RELEASE: Duration = Duration::from_millis(500);

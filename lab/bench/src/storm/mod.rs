@@ -8,6 +8,7 @@ mod bystander;
 mod crowd;
 mod diary;
 mod house;
+mod options;
 mod room;
 mod sleeper;
 
@@ -23,37 +24,19 @@ use self::crowd::Crowd;
 use self::diary::{Diary, Phase};
 use self::house::Request;
 pub(crate) use self::house::lend;
-use self::room::Wish;
+pub use self::options::Options;
 pub(crate) use self::room::main as room_main;
+use self::room::{PATIENCE, Wish};
 use self::sleeper::{Board, Calls, Job, Shared};
 use crate::clock::{Micros, SECOND, in_ms, now};
+use crate::options::Common;
+use crate::report::{Event, Observer, Report};
 use crate::site::{Site, survey};
-use crate::{Common, Event, Observer, Report};
 
 /// Jobs a second, unless there is a `--rate`.
 const JOB_RATE: f64 = 20.0;
 /// Longer than any wakeup may take, so that one that is missed cannot be hidden by the next change.
 const HUSH: Duration = Duration::from_millis(1500);
-const PATIENCE: Duration = Duration::from_secs(60);
-
-/// The flags of `tessel bench storm`.
-#[derive(Clone, Debug, clap::Args)]
-#[group(id = "storm")]
-pub struct Options {
-    /// Have each worker that is let go also commit a write on its own host
-    #[arg(long)]
-    pub commit: bool,
-    /// The process of the last node in --address, which the run may kill if it is the busiest
-    #[arg(long, value_name = "PID", requires_all = ["address", "restart_with"])]
-    #[arg(value_parser = clap::value_parser!(i32).range(2..), help_heading = "A running cluster")]
-    pub node_pid: Option<i32>,
-    /// A shell command that starts that node again, and returns
-    #[arg(long, value_name = "COMMAND", requires = "node_pid", help_heading = "A running cluster")]
-    pub restart_with: Option<String>,
-    /// The flags that every scenario takes. `seconds` and `rate` are those of each stream of jobs.
-    #[command(flatten)]
-    pub common: Common,
-}
 
 struct Storm<'a> {
     crowd: Crowd,

@@ -11,9 +11,9 @@ use tessel::{NodeId, TVar, Tessel};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::PATIENCE;
 use super::diary::Diary;
-use super::sleeper::{self, Board, Calls, Shared};
+use super::sleeper;
+use super::sleeper::{Board, Calls, Shared};
 use crate::crew::{child, receive, reply};
 use crate::site::Seat;
 use crate::worker::NICENESS;
@@ -146,3 +146,5 @@ pub fn main() -> Result<()> {
         Ok(())
     })
 }
+
+pub const PATIENCE: Duration = Duration::from_secs(60);

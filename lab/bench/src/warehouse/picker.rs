@@ -8,7 +8,7 @@ use rand::seq::SliceRandom;
 use rand_distr::{Distribution, Zipf};
 use serde::{Deserialize, Serialize};
 
-use super::Shape;
+use super::shape::Shape;
 use crate::record::{Bin, HostIndex};
 
 const EXPONENT: f64 = 0.99;

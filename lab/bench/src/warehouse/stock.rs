@@ -8,10 +8,11 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tessel::Tessel;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Bins, Shape};
-use crate::Check;
-use crate::harness::{Ledger, Wait};
+use super::bins::Bins;
+use super::shape::Shape;
+use crate::harness::ledger::{Ledger, Wait};
 use crate::record::{Bin, Call, HostIndex, Outcome};
+use crate::report::Check;
 use crate::site::{Host, Site};
 
 /// Bins in one transaction.

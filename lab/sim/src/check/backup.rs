@@ -10,9 +10,10 @@ use std::iter::once;
 
 use tessel_wire::{Key, Timestamp};
 
-use super::{Promise, Serial, Verdict};
+use super::serial::Serial;
 use crate::history::{AttemptId, Commit, History};
 use crate::model::Thing;
+use crate::verdict::{Promise, Verdict};
 use crate::world::Backup;
 
 /// See the [module](self). The outcome of each commit must be in `history`.

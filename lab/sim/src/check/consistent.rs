@@ -8,9 +8,11 @@ use std::collections::BTreeSet;
 
 use tessel_wire::{HostId, Key, Timestamp, TxId};
 
-use super::{Promise, Serial, Verdict};
+use super::serial::Serial;
 use crate::history::{Attempt, AttemptId, History};
-use crate::model::{self, Act, Op};
+use crate::model;
+use crate::model::{Act, Op};
+use crate::verdict::{Promise, Verdict};
 
 /// See the [module](self).
 pub fn check(history: &History, serial: &Serial) -> Verdict {

@@ -8,9 +8,11 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tessel_core::Time;
 use tessel_wire::{Access, Key, Timestamp};
 
-use super::{Promise, Serial, Verdict};
+use super::serial::Serial;
 use crate::history::{AttemptId, End, History};
-use crate::model::{self, Act, Op, Thing};
+use crate::model;
+use crate::model::{Act, Op, Thing};
+use crate::verdict::{Promise, Verdict};
 
 /// A sound history needs next to none. An unsound one could use any number.
 const MOST_DEAD_ENDS: usize = 20_000;

@@ -5,8 +5,8 @@
 use tessel_core::Time;
 use tessel_wire::worker::Reason;
 
-use super::{Promise, Verdict};
 use crate::history::{Attempt, Call, Draw, History};
+use crate::verdict::{Promise, Verdict};
 
 /// For the first, optimistic attempt, turns that expire under a slow body, and a failover.
 const SPARE_ATTEMPTS: usize = 8;

@@ -8,8 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use tessel_core::Time;
 use tessel_wire::{Timestamp, VarId};
 
-use super::{Promise, Serial, Verdict};
+use super::serial::Serial;
 use crate::history::History;
+use crate::verdict::{Promise, Verdict};
 use crate::world::World;
 
 /// What programs could reach at `time`, by the references that there were at `timestamp`.

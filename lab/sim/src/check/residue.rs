@@ -5,8 +5,8 @@ use tessel_wire::TxId;
 use tessel_wire::log::{Mutation, Outcome};
 use tessel_wire::status::NodeStatus;
 
-use super::{Promise, Verdict};
 use crate::history::End;
+use crate::verdict::{Promise, Verdict};
 use crate::world::World;
 
 /// Whether fences and dead workers' outcomes, which are swept only now and then, count as left behind.

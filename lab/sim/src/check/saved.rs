@@ -6,9 +6,12 @@ use tessel_core::Time;
 use tessel_core::worker::{Error, Items, Resolution};
 use tessel_wire::{Timestamp, VarId};
 
-use super::{Promise, Serial, Verdict, reclaimed};
+use super::reclaimed;
+use super::serial::Serial;
 use crate::history::{End, History};
-use crate::model::{self, Act, Thing};
+use crate::model;
+use crate::model::{Act, Thing};
+use crate::verdict::{Promise, Verdict};
 use crate::work::Step;
 
 /// No commit of a worker that is still `alive` was called forgotten.

@@ -6,9 +6,10 @@ use std::collections::BTreeMap;
 use tessel_core::Time;
 use tessel_wire::{Key, Timestamp, VarId};
 
-use super::{Promise, Verdict};
 use crate::history::{AttemptId, Commit, History};
-use crate::model::{self, Act, Op, Thing};
+use crate::model;
+use crate::model::{Act, Op, Thing};
+use crate::verdict::{Promise, Verdict};
 
 /// Every value that each key has held.
 pub struct Serial<'a> {

@@ -5,10 +5,11 @@ use std::time::Duration;
 use tessel_wire::Key;
 use tessel_wire::worker::Reason;
 
-use super::serial::Change;
-use super::{Promise, Serial, Verdict};
+use super::serial::{Change, Serial};
 use crate::history::{Attempt, AttemptId, History};
-use crate::model::{self, Act};
+use crate::model;
+use crate::model::Act;
+use crate::verdict::{Promise, Verdict};
 
 /// How long a rerun may take, while nothing is in trouble.
 pub const SECOND: Duration = Duration::from_secs(1);

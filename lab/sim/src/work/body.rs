@@ -9,10 +9,12 @@ use tessel_core::worker::{Error, Items, Stop, Tx};
 use tessel_wire::worker::Reason;
 use tessel_wire::{Content, HostId, Key, Shape, Value, VarId};
 
+use super::context::Context;
 use super::pocket::Hand;
-use super::{Context, Step};
+use super::step::Step;
 use crate::history::AttemptId;
-use crate::model::{self, Act, Op, Thing};
+use crate::model;
+use crate::model::{Act, Op, Thing};
 
 /// Why a body stopped short.
 #[derive(Debug)]

@@ -1,43 +1,26 @@
-//! What a worker's tasks can do: call, resolve and sleep.
+//! What the tasks of one simulated worker share: its session, its handles and its alarms.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
-use std::future::{pending, poll_fn};
-use std::pin::pin;
+use std::future::poll_fn;
 use std::rc::Rc;
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
-use futures_util::future::{Either, select};
 use tessel_core::Time;
-use tessel_core::worker::{Failure, InDoubt, Stop, Tx, Worker};
-use tessel_wire::VarId;
+use tessel_core::worker::Worker;
 
-use super::Step;
-use super::body::{Body, Halt};
 use super::pocket::{Hand, Pocket};
-use crate::check::timers::Deed;
-use crate::history::{End, History};
-
-/// How a caller waits.
-#[derive(Clone, Copy, Debug)]
-pub enum Patience {
-    /// Until the run ends.
-    Endless,
-    /// It cancels the call after this long, and learns what there is to learn.
-    Deadline(Duration),
-    /// It drops the call after this long, and learns nothing.
-    WalksAway(Duration),
-}
+use crate::history::History;
 
 #[derive(Clone)]
 pub struct Context {
     pub worker: Worker,
     pub(super) history: Rc<RefCell<History>>,
     pub(super) pocket: Rc<RefCell<Pocket>>,
-    number: usize,
+    pub(super) number: usize,
     alarms: Rc<RefCell<Alarms>>,
-    cancelled: Rc<Cell<bool>>,
+    pub(super) cancelled: Rc<Cell<bool>>,
 }
 
 #[derive(Default)]
@@ -101,7 +84,7 @@ impl Context {
         self.wait(self.now() + span, || false).await;
     }
 
-    async fn wait(&self, until: Time, over: impl Fn() -> bool) {
+    pub(super) async fn wait(&self, until: Time, over: impl Fn() -> bool) {
         self.alarms.borrow_mut().set += 1;
         let alarm = Alarm(&self.alarms, (until, self.alarms.borrow().set));
         poll_fn(|task| {
@@ -112,116 +95,5 @@ impl Context {
             Poll::Pending
         })
         .await;
-    }
-
-    /// Runs `steps` as one transaction. Returns the doubt that it ended in, if it did.
-    pub async fn call(&self, steps: &[Step], patience: Patience) -> Option<InDoubt> {
-        let call = self.history.borrow_mut().begin_call(self.number);
-        self.finish_call(call, steps, patience).await
-    }
-
-    /// The rest of [`Self::call`], for one that is already in the history.
-    pub async fn finish_call(
-        &self,
-        call: usize,
-        steps: &[Step],
-        patience: Patience,
-    ) -> Option<InDoubt> {
-        let awaited = RefCell::default();
-        let hand = Hand { known: self.history.borrow().handles.len(), ..Hand::default() };
-        let body = async |tx: &Tx| {
-            let id = self.history.borrow_mut().begin_attempt(call, tx.priority(), tx.reason());
-            _ = (hand.borrowed.take(), hand.kept.take(), hand.dropped.take());
-            let body =
-                Body { context: self, tx, id, awaited: &awaited, made: Cell::new(0), hand: &hand };
-            let result = body.run(steps).await;
-            self.history.borrow_mut().end_body(id);
-            if let Some(Stop::Retry) = tx.stopped() {
-                let now = self.now();
-                self.history.borrow_mut().attempt_mut(id).retried = Some(now);
-            }
-            result
-        };
-        let deadline = match patience {
-            Patience::Deadline(span) => self.now() + span,
-            _ => Time::NEVER,
-        };
-        let outcome =
-            pin!(self.worker.atomically(body, self.wait(deadline, || self.cancelled.get())));
-        let walks_away = pin!(async {
-            let Patience::WalksAway(span) = patience else { return pending().await };
-            self.sleep(span).await;
-        });
-        let (end, doubt) = match select(outcome, walks_away).await {
-            Either::Left((outcome, _)) => ending(outcome.result),
-            Either::Right(_) => (End::Abandoned, None),
-        };
-        if end == End::Done {
-            self.pocket.borrow_mut().settle(&hand, self.number, &mut self.history.borrow_mut());
-        }
-        self.history.borrow_mut().end_call(call, end);
-        doubt
-    }
-
-    /// Runs a transaction that writes down deeds instead of operations, for at most `limit`.
-    pub async fn call_with_deeds<T>(
-        &self,
-        body: impl AsyncFn(&Tx, &RefCell<Vec<Deed>>) -> Result<T, Stop>,
-        limit: Duration,
-    ) -> Option<T> {
-        let call = self.history.borrow_mut().begin_call(self.number);
-        self.history.borrow_mut().timer_calls.insert(call);
-        let (body, value) = (&body, &Cell::new(None));
-        let recorded = async move |tx: &Tx| {
-            let id = self.history.borrow_mut().begin_attempt(call, tx.priority(), tx.reason());
-            let deeds = RefCell::default();
-            let result = body(tx, &deeds).await;
-            let mut history = self.history.borrow_mut();
-            history.end_body(id);
-            history.timer_deeds.extend(deeds.take().into_iter().map(|deed| (id, deed)));
-            let retried = (tx.stopped() == Some(Stop::Retry)).then_some(history.now);
-            history.attempt_mut(id).retried = retried;
-            result.map(|result| value.set(Some(result))).map_err(Halt::Stop)
-        };
-        let deadline = self.wait(self.now() + limit, || self.cancelled.get());
-        let (end, _) = ending(self.worker.atomically(recorded, deadline).await.result);
-        let value = value.take().filter(|_| end == End::Done);
-        self.history.borrow_mut().end_call(call, end);
-        value
-    }
-
-    pub async fn import(&self, voucher: VarId) {
-        let call = self.history.borrow_mut().begin_call(self.number);
-        let read = async |tx: &Tx| {
-            self.history.borrow_mut().begin_attempt(call, tx.priority(), tx.reason());
-            let refs = tx.read(voucher.head()).await?.refs().to_vec();
-            Ok::<_, Stop>(refs.into_iter().map(|var| (var, self.worker.hold(var))).collect())
-        };
-        let result = self.worker.atomically(read, pending()).await.result;
-        self.history.borrow_mut().end_call(call, End::Abandoned);
-        let Ok(kept) = result else { return };
-        if self.worker.confirm_import(voucher).await == Ok(true) {
-            let hand = Hand { kept: RefCell::new(kept), ..Hand::default() };
-            self.pocket.borrow_mut().settle(&hand, self.number, &mut self.history.borrow_mut());
-        }
-    }
-
-    pub async fn resolve(&self, doubt: &InDoubt) {
-        // An error here is no outcome, and the end of the run asks again.
-        if let Ok(resolution) = self.worker.resolve(doubt).await {
-            self.history.borrow_mut().resolved(doubt.id, resolution);
-        }
-    }
-}
-
-fn ending(result: Result<(), Failure<Halt>>) -> (End, Option<InDoubt>) {
-    match result {
-        Ok(()) => (End::Done, None),
-        Err(Failure::Body(Halt::Own)) => (End::Failed, None),
-        Err(Failure::Error(error) | Failure::Body(Halt::Stop(Stop::Error(error)))) => {
-            (End::Error(error), None)
-        }
-        Err(Failure::Body(Halt::Stop(stop))) => panic!("{stop:?} reached the caller"),
-        Err(Failure::InDoubt(doubt)) => (End::InDoubt(doubt.id), Some(doubt)),
     }
 }

@@ -17,10 +17,10 @@ use tessel_wire::log::Mutation;
 use tessel_wire::worker::{FromWorker, Reason, Request, Response, ToWorker};
 use tessel_wire::*;
 
+use super::hardware::Hardware;
 use super::{World, membership};
 use crate::history::{Attempt, Call, Commit, End};
 use crate::model::{Act, Op, Thing};
-use crate::plan::Hardware;
 
 /// How long the operator waits for an answer before giving a backup up.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(300);

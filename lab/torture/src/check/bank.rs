@@ -1,6 +1,6 @@
 //! No attempt sees half a transfer (P2), and the books hold exactly the transfers that committed (P1).
 
-use super::{Findings, Promise};
+use crate::findings::{Findings, Promise};
 use crate::journal::Job;
 use crate::record::Record;
 use crate::world::{ACCOUNTS, BRANCH_ACCOUNTS, OPENING_BALANCE};

@@ -6,8 +6,9 @@
 
 use std::collections::BTreeMap;
 
-use super::{Findings, Promise};
-use crate::journal::{Job, Nanos};
+use crate::clock::Nanos;
+use crate::findings::{Findings, Promise};
+use crate::journal::Job;
 use crate::record::{Call, Record};
 use crate::world::{CAPACITY, CHESTS, is_bag, is_bounded};
 

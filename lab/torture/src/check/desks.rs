@@ -6,8 +6,8 @@
 
 use std::collections::BTreeMap;
 
-use super::{Findings, Promise};
 use crate::desk::{Effect, MAX_TRIES, Ticket};
+use crate::findings::{Findings, Promise};
 use crate::record::{Call, Record};
 
 type Life<'a> = Vec<(Effect, &'a Call)>;

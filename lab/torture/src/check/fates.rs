@@ -6,7 +6,7 @@
 
 use std::collections::HashMap;
 
-use super::{Findings, Promise};
+use crate::findings::{Findings, Promise};
 use crate::journal::{Ending, Job};
 use crate::record::{Fate, Record};
 

@@ -7,8 +7,8 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
-use super::{Findings, Promise, Violation};
-use crate::journal::{MILLISECOND, Nanos};
+use crate::clock::{MILLISECOND, Nanos};
+use crate::findings::{Findings, Promise, Violation};
 use crate::record::{Record, Scope, Trouble};
 
 /// Sorted, and not overlapping.

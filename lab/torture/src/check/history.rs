@@ -7,7 +7,8 @@ use std::path::Path;
 
 use serde::{Serialize, Serializer};
 
-use crate::journal::{Job, Nanos, Step};
+use crate::clock::Nanos;
+use crate::journal::{Job, Step};
 use crate::record::{Call, Fate, Record};
 
 #[derive(Clone, Debug, Serialize)]

@@ -1,6 +1,6 @@
 //! The hot variable counts its commits: each saw the one before, in the order of real time (P2).
 
-use super::{Findings, Promise};
+use crate::findings::{Findings, Promise};
 use crate::journal::Job;
 use crate::record::Record;
 

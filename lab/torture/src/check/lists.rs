@@ -4,8 +4,8 @@
 use std::collections::{BTreeMap, HashMap};
 
 use super::history::{Entry, Op};
-use super::{Findings, Promise};
-use crate::journal::Nanos;
+use crate::clock::Nanos;
+use crate::findings::{Findings, Promise};
 use crate::record::Fate;
 
 pub fn check(history: &[Entry], closing: Option<Nanos>, findings: &mut Findings) {

@@ -8,7 +8,7 @@ use adya::history::{self, Interner, Mop, OpType, ReadValue, Scalar};
 use adya::{History, Opts, Valid, Workload};
 
 use super::history::{Entry, Op};
-use super::{Findings, Promise};
+use crate::findings::{Findings, Promise};
 use crate::record::Fate;
 
 /// Looks for cycles among the calls' dependencies, real time included.

@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::health::{Health, Limit};
-use super::{Findings, Promise, Violation};
-use crate::flood::{CALM, FloodRecord, TICK};
-use crate::journal::{MILLISECOND, Nanos, SECOND};
+use crate::clock::{MILLISECOND, Nanos, SECOND};
+use crate::findings::{Findings, Promise, Violation};
+use crate::flood::output::TICK;
+use crate::flood::{CALM, FloodRecord};
 
 /// Between two commits of the flood, by any of its clients. It leaves room for one failover.
 const STANDSTILL: Limit =

@@ -4,8 +4,9 @@ use std::mem;
 use std::ops::Range;
 
 use super::health::{Health, Limit};
-use super::{Findings, Promise, Violation};
-use crate::journal::{Job, MILLISECOND, Nanos, SECOND};
+use crate::clock::{MILLISECOND, Nanos, SECOND};
+use crate::findings::{Findings, Promise, Violation};
+use crate::journal::Job;
 use crate::record::{Call, Record};
 
 /// From a call's start or wakeup until it returns or parks, or moves up in its [`Line`]. It leaves

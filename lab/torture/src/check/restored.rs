@@ -4,7 +4,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use super::{Findings, Promise};
+use crate::findings::{Findings, Promise};
 use crate::journal::Job;
 use crate::record::{Call, Fate, Record};
 use crate::restore::{Contents, Restored};

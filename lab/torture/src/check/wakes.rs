@@ -5,8 +5,9 @@ use std::collections::HashMap;
 use tessel::Reason;
 
 use super::health::{Health, Limit};
-use super::{Findings, Promise};
-use crate::journal::{Attempt, Job, Nanos, SECOND};
+use crate::clock::{Nanos, SECOND};
+use crate::findings::{Findings, Promise};
+use crate::journal::{Attempt, Job};
 use crate::record::{Call, Fate, Record};
 
 const WAKE: Limit = Limit { promise: Promise::P4, most: SECOND, figure: "slowest_wake_ms" };

@@ -3,11 +3,10 @@
 use std::collections::HashMap;
 
 use super::health::{Health, Limit};
-use super::{Findings, Promise, Violation};
+use crate::clock::{Nanos, TRACE_EVERY};
+use crate::findings::{Findings, Promise, Violation};
 use crate::inquest::Aim;
-use crate::journal::Nanos;
 use crate::record::{Done, Record};
-use crate::rig::TRACE_EVERY;
 use crate::wreath::Deed;
 
 /// As shipped, five minutes are this many periods.

@@ -11,8 +11,9 @@ use anyhow::{Result, ensure};
 use rand::Rng;
 use rand::rngs::StdRng;
 
-use super::{NodeFaults, nap};
-use crate::PATIENCE;
+use super::nodes::NodeFaults;
+use super::schedule::nap;
+use crate::clock::PATIENCE;
 
 impl NodeFaults<'_> {
     /// Drains `node` and brings it back. Some node dies while the replicas are moving.

@@ -17,10 +17,10 @@ use tessel::status::Role;
 use tessel_launch::Cluster;
 
 use super::proxy::End;
-use super::{Fault, Stage, disks, nap};
-use crate::PATIENCE;
-use crate::check::{Promise, Violation};
-use crate::journal::now;
+use super::schedule::{Fault, Stage, nap};
+use crate::clock::{PATIENCE, now};
+use crate::disks;
+use crate::findings::{Promise, Violation};
 use crate::record::Scope;
 
 use Fault::*;

@@ -8,9 +8,9 @@ use rand::rngs::StdRng;
 use rustix::process::Signal;
 
 use super::proxy::End;
-use super::{Fault, Stage, nap};
+use super::schedule::{Fault, Stage, nap};
+use crate::clock::{Nanos, now};
 use crate::crew::Crew;
-use crate::journal::{Nanos, now};
 use crate::record::{Scope, Trouble};
 
 const DECK: [Fault; 8] = [

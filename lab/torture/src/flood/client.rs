@@ -22,10 +22,10 @@ use tokio::task::{JoinSet, spawn_local, yield_now};
 use tokio::time::sleep;
 
 use super::ledger::{Ledger, Wrong};
-use super::{Entry, TICK, Tick};
-use crate::check::Promise;
-use crate::journal::{SECOND, now};
-use crate::worker::persist;
+use super::output::{Entry, TICK, Tick};
+use crate::clock::{SECOND, now};
+use crate::findings::Promise;
+use crate::retry::persist;
 use crate::world;
 
 /// The even groups are of variables that are read and then written, and the odd ones of counters.

@@ -1,7 +1,7 @@
 //! A flood client's account of one group: one to three variables, on different hosts, that every
 //! commit raises by one together. No other process uses them, so the client knows what each may hold.
 
-use crate::check::Promise;
+use crate::findings::Promise;
 
 /// A broken promise, and how it was broken.
 pub type Wrong = (Promise, String);
@@ -52,7 +52,7 @@ impl Ledger {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::check::Promise::*;
+    use crate::findings::Promise::*;
 
     const LEDGER: Ledger = Ledger { begun: 9, committed: 5, failed: 2 };
 

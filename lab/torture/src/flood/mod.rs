@@ -15,6 +15,7 @@
 
 mod client;
 mod ledger;
+pub mod output;
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -25,15 +26,12 @@ use std::time::Duration;
 use std::{env, thread};
 
 use anyhow::{Result, ensure};
-use serde::{Deserialize, Serialize};
 
 pub use self::client::Client;
-use crate::PATIENCE;
-use crate::check::{Findings, Promise};
-use crate::journal::{MILLISECOND, Nanos, SECOND, now};
+use self::output::{Entry, Tick};
+use crate::clock::{Nanos, PATIENCE, SECOND, now};
+use crate::findings::{Findings, Promise};
 
-/// Every client counts its calls over the same periods of this length.
-pub const TICK: Nanos = 100 * MILLISECOND;
 const WARM_UP: Duration = Duration::from_secs(1);
 const MEASURING: Duration = Duration::from_secs(3);
 /// The length of the third phase, and of the stretch over which the rate of commits is judged.
@@ -42,27 +40,6 @@ pub const CALM: Nanos = 10 * SECOND;
 const AFTERMATH: Duration = Duration::from_secs(2);
 /// About how much longer a run's load lasts for having a flood.
 pub const EXTRA_SECONDS: u64 = 30;
-
-/// What a client writes down, one to a line.
-#[derive(Debug, Serialize, Deserialize)]
-enum Entry {
-    Tick(Tick),
-    Wrong(Promise, String),
-    /// Its last call ended.
-    Drained(Nanos),
-}
-
-/// What one client did in the [`TICK`] that began at `start`.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Tick {
-    pub start: Nanos,
-    pub commits: u64,
-    pub doubts: u64,
-    /// The calls that were open at its end.
-    pub open: u64,
-    /// When the newest of the calls that failed with `Unreachable` or `Disconnected` had begun.
-    pub failed_since: Option<Nanos>,
-}
 
 /// All that a flood leaves for the checks.
 #[derive(Debug, Default)]

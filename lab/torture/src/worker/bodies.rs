@@ -8,10 +8,12 @@ use rustix::process::{Signal, getpid, kill_process};
 use tessel::{Abort, Attempt, Tx};
 use tokio::time::sleep;
 
-use super::Client;
+use super::client::Client;
+use crate::clock::now;
 use crate::desk::Visit;
-use crate::journal::{Event, Job, Saw, Step, now};
-use crate::world::{self, ACCOUNTS, BRANCH_ACCOUNTS};
+use crate::journal::{Event, Job, Saw, Step};
+use crate::world;
+use crate::world::{ACCOUNTS, BRANCH_ACCOUNTS};
 
 /// How many rings a waiter stays for.
 const RINGS: i64 = 3;

@@ -8,7 +8,8 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::sleep;
 
-use super::{Client, Finish, Worker};
+use super::client::Client;
+use super::orders::{Finish, Worker};
 use crate::desk::{Chore, DESKS, Effect, TIMERS, Ticket, Visit};
 use crate::journal::{Ending, Job};
 use crate::world::CLERK;

@@ -1,12 +1,11 @@
-//! Making a call, and writing down all that it sent and got.
+//! A process's connection to the cluster, with the journal in which it records its calls.
 
 use std::cell::{Cell, RefCell};
-use std::future::pending;
 
-use tessel::{DoubtId, Error, Failure, Lease, Outcome, Tessel, Tx};
+use tessel::{DoubtId, Error, Lease, Outcome, Tessel};
 
-use super::bodies::Body;
-use crate::journal::{Attempt, Ending, Event, Job, Journal, Nanos, Saw, now};
+use crate::clock::now;
+use crate::journal::{Event, Journal};
 use crate::world::World;
 
 pub struct Client {
@@ -20,25 +19,6 @@ pub struct Client {
     pub lease: RefCell<Option<Lease>>,
 }
 
-/// Writes an attempt down however it ends, even if a deadline drops it halfway.
-struct Witness<'a> {
-    client: &'a Client,
-    task: usize,
-    start: Nanos,
-    reason: tessel::Reason,
-    saw: RefCell<Saw>,
-    last: &'a RefCell<Saw>,
-}
-
-impl Drop for Witness<'_> {
-    fn drop(&mut self) {
-        let (start, reason, saw) = (self.start, self.reason, self.saw.take());
-        self.last.replace(saw.clone());
-        let attempt = Attempt { start, end: now(), reason, saw };
-        self.client.journal.write(&Event::Attempt { task: self.task, attempt });
-    }
-}
-
 impl Client {
     pub fn new(tessel: Tessel, world: World, journal: Journal, process: usize) -> Self {
         Self {
@@ -48,42 +28,6 @@ impl Client {
             process,
             must_halt: Cell::new(false),
             lease: RefCell::default(),
-        }
-    }
-
-    /// Runs `job` until it ends or `stop` does. Returns what its last attempt saw, too.
-    pub async fn call(
-        &self,
-        task: usize,
-        job: &Job,
-        stop: impl Future<Output = ()>,
-    ) -> (Ending, Saw) {
-        self.journal.write(&Event::Begin { task, at: now(), job: job.clone() });
-        let (last, goal) = (&RefCell::default(), &Cell::new(None));
-        let body = async |tx: &Tx| {
-            let (start, reason, saw) = (now(), tx.reason(), RefCell::default());
-            let witness = Witness { client: self, task, start, reason, saw, last };
-            Body { client: self, task, saw: &witness.saw, goal }.run(tx, job).await
-        };
-        let ending = match self.tessel.atomically_until(stop, body).await {
-            Ok(()) => Ending::Ok,
-            Err(Failure::InDoubt(doubt)) => Ending::InDoubt(doubt.to_string()),
-            Err(Failure::NotApplied(error)) if is_expected(&error, job) => {
-                Ending::Failed(error.to_string())
-            }
-            Err(Failure::NotApplied(error)) => Ending::Broken(error.to_string()),
-        };
-        self.journal.write(&Event::End { task, at: now(), ending: ending.clone() });
-        (ending, last.take())
-    }
-
-    /// Calls until it succeeds, or fails in a way that no fault explains.
-    pub async fn insist(&self, task: usize, job: &Job) -> Saw {
-        loop {
-            match self.call(task, job, pending()).await {
-                (Ending::Failed(_), _) => super::breathe().await,
-                (_, saw) => return saw,
-            }
         }
     }
 
@@ -99,13 +43,5 @@ impl Client {
         };
         self.journal.write(&Event::Resolved { doubt: doubt.into(), at: now(), committed });
         Ok(())
-    }
-}
-
-fn is_expected(error: &Error, job: &Job) -> bool {
-    match error {
-        Error::Unreachable(_) | Error::Disconnected | Error::Cancelled => true,
-        Error::Aborted(_) => matches!(job, Job::Feint { fails: true, .. }),
-        _ => false,
     }
 }

@@ -13,9 +13,13 @@ use rand::{Rng, SeedableRng};
 use tessel::{Error, Failure, Tx};
 use tokio::time::sleep;
 
-use super::{Client, Finish, Worker, persist};
-use crate::journal::{Event, now};
-use crate::wreath::{self, Deed, Hook, Wreath};
+use super::client::Client;
+use super::orders::{Finish, Worker};
+use crate::clock::now;
+use crate::journal::Event;
+use crate::retry::persist;
+use crate::wreath;
+use crate::wreath::{Deed, Hook, Wreath};
 
 const KEPT: usize = 8;
 
@@ -99,7 +103,7 @@ impl<'a> Florist<'a> {
             Failure::InDoubt(doubt) => self.worker.share_doubt(&doubt.to_string())?,
             Failure::NotApplied(Error::Cancelled) => {}
             Failure::NotApplied(Error::Unreachable(_) | Error::Disconnected) => {
-                super::breathe().await
+                crate::retry::breathe().await
             }
             Failure::NotApplied(error) => return Err(error.into()),
         }

@@ -4,44 +4,35 @@
 //! can park are then cancelled, and all others must end by themselves.
 
 mod bodies;
+mod call;
 mod clerk;
 mod client;
 mod florist;
+pub mod orders;
 mod roles;
 
-use std::fs::File;
 use std::future::pending;
-use std::io::{self, BufRead, BufReader, Write};
+use std::io::{self, BufRead, BufReader};
 use std::os::unix::process::parent_id;
-use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::future::{try_join_all, try_join3};
-use tessel::{Error, TVar, Tessel};
+use tessel::{TVar, Tessel};
 use tokio::select;
 use tokio::sync::{mpsc, watch};
 use tokio::time::sleep;
 
 pub use self::client::Client;
 use self::florist::Florist;
+use self::orders::{Finish, HALT, Worker, doubts};
 use self::roles::Script;
-use crate::RunQueue;
-use crate::journal::{Ending, Event, Job, Journal, MILLISECOND, Nanos, now};
+use crate::clock::{MILLISECOND, Nanos, now};
+use crate::journal::{Ending, Event, Job, Journal};
+use crate::retry::persist;
+use crate::run_queue::RunQueue;
 use crate::world::{TASKS, World};
-
-/// The order to stop itself while it holds a turn.
-pub const HALT: &str = "halt";
-
-#[derive(clap::Args, Clone, Debug)]
-pub struct Worker {
-    pub run: PathBuf,
-    pub world: String,
-    pub addresses: String,
-    pub process: usize,
-    pub seed: u64,
-}
 
 impl Worker {
     pub fn run(&self) -> Result<()> {
@@ -115,10 +106,6 @@ impl Worker {
         Ok(())
     }
 
-    fn share_doubt(&self, doubt: &str) -> io::Result<()> {
-        doubts(&self.run)?.write_all(format!("{} {doubt}\n", self.process).as_bytes())
-    }
-
     /// Follows the shared list of doubts, and resolves some of those that other processes left.
     async fn resolve_for_others(&self, client: &Client) -> Result<()> {
         let (mut list, mut line) = (BufReader::new(doubts(&self.run)?), String::new());
@@ -135,19 +122,6 @@ impl Worker {
             }
             line.clear();
         }
-    }
-}
-
-/// Closes when the worker is to finish.
-struct Finish(watch::Receiver<()>);
-
-impl Finish {
-    fn is_ordered(&self) -> bool {
-        self.0.has_changed().is_err()
-    }
-
-    async fn ordered(&self) {
-        _ = self.0.clone().changed().await;
     }
 }
 
@@ -171,24 +145,4 @@ async fn attend(client: &Client, mut halts: mpsc::Receiver<()>) {
         }
         sleep(Duration::from_millis(10)).await;
     }
-}
-
-fn doubts(run: &Path) -> io::Result<File> {
-    File::options().create(true).read(true).append(true).open(run.join("doubts"))
-}
-
-/// Repeats `step` for as long as a fault is why it fails.
-pub async fn persist<T>(step: impl AsyncFn() -> tessel::Result<T>) -> tessel::Result<T> {
-    loop {
-        match step().await {
-            Err(Error::Connect { .. } | Error::Unreachable(_) | Error::Disconnected) => {
-                breathe().await
-            }
-            result => return result,
-        }
-    }
-}
-
-async fn breathe() {
-    sleep(Duration::from_millis(50)).await;
 }

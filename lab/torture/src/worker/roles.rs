@@ -6,7 +6,8 @@ use rand::rngs::StdRng;
 use rand::seq::index::sample;
 use rand::{Rng, SeedableRng};
 
-use crate::journal::{Job, Step, now};
+use crate::clock::now;
+use crate::journal::{Job, Step};
 use crate::world::{BRANCH_ACCOUNTS, BRANCHES, CHESTS, ERA, TASKS, World, is_bag};
 
 #[derive(Clone, Copy, PartialEq, Eq)]

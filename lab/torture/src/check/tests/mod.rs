@@ -11,9 +11,10 @@ use std::ops::Range;
 
 use tessel::{NodeId, Reason};
 
-use super::Promise::*;
 use super::*;
-use crate::journal::{Attempt, Ending, Job, MILLISECOND, Saw, Step};
+use crate::clock::MILLISECOND;
+use crate::findings::Promise::{self, *};
+use crate::journal::{Attempt, Ending, Job, Saw, Step};
 use crate::record::{Call, Closing, Scope, Trouble};
 
 const CLOSING: u64 = 10_000;

@@ -2,7 +2,8 @@
 
 use super::timing::{ring, timed, waiter};
 use super::*;
-use crate::flood::{FloodRecord, Tick};
+use crate::flood::FloodRecord;
+use crate::flood::output::Tick;
 
 const OVERLOAD: Range<u64> = 3_000..40_000;
 

@@ -7,52 +7,11 @@ use tessel_core::Time;
 use tessel_core::worker::{InDoubt, Items};
 use tessel_wire::{Content, HostId, Key, Shape, Value, VarId, limits};
 
-use super::{Context, Patience, Step};
-use crate::check::Violation;
 use crate::dice::{Dice, ms, us};
 use crate::model::{SLOTS, Thing};
-use crate::plan::Plan;
-
-/// A kind of thing for a transaction to do.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Theme {
-    Appends,
-    /// Reads one list and appends to another, which is how write skew begins.
-    Skew,
-    Transfers,
-    Reads,
-    BlindWrites,
-    DependentReads,
-    References,
-    /// Keeps handles, passes them on, ties them in cycles, and drops them.
-    Handles,
-    Watching,
-    Counters,
-    /// A counter close to overflowing.
-    Brim,
-    Bags,
-    Queues,
-    BoundedQueues,
-    Maps,
-    /// Operations of every kind side by side, so that their rounds cross.
-    Joins,
-    Branches,
-    Failures,
-    SlowBodies,
-    Long,
-}
-
-impl Theme {
-    #[rustfmt::skip]
-    pub const ALL: &[Self] = {
-        use Theme::*;
-        &[
-            Appends, Skew, Transfers, Reads, BlindWrites, DependentReads, References, Watching,
-            Counters, Brim, Bags, Queues, BoundedQueues, Joins, Branches, Failures, SlowBodies, Long,
-            Maps, Handles, Handles, Handles,
-        ]
-    };
-}
+use crate::plan::{Plan, Theme};
+use crate::verdict::Violation;
+use crate::work::{Context, Patience, Step};
 
 const CAPACITY: i64 = 2;
 

@@ -9,10 +9,11 @@ use tessel_core::Time;
 use tessel_core::worker::{Error, Hold, Items, Lease, Stop, Tx, WorkQueue};
 use tessel_wire::{Content, Delivery, Due, HostId, Key, Shape, Value, VarId};
 
-use super::Context;
-use crate::check::timers::{self, Deed, MAX_TRIES, Ticket};
-use crate::check::{Promise, Verdict};
+use crate::check::timers;
 use crate::dice::{Dice, ms, us};
+use crate::timer_events::{Deed, MAX_TRIES, Ticket};
+use crate::verdict::{Promise, Verdict};
+use crate::work::Context;
 use crate::world::{Fault, World};
 
 const LONGEST_DELAY: Duration = ms(1500);

@@ -1,0 +1,123 @@
+//! The variables that hold the stock, and the transactions on them.
+
+use anyhow::Result;
+use futures_util::future::try_join_all;
+use tessel::{AnyHandle, Attempt, Kind, TArray, TCounter, TVar, Tessel, Tx};
+
+use super::shape::Shape;
+use crate::clock::Micros;
+use crate::record::{Bin, Change, Deed, Outcome};
+use crate::site::Site;
+use crate::worker::Worker;
+
+/// The handles of all the bins.
+#[derive(Clone)]
+pub enum Bins {
+    /// Read, and then written.
+    Plain(Vec<TArray<TVar<i64>>>),
+    Counters {
+        arrays: Vec<TArray<TCounter>>,
+        /// Whether a move asks if there is enough before it commits.
+        asks_first: bool,
+    },
+}
+
+impl Bins {
+    /// Makes bins that each hold `units`.
+    pub async fn create(site: &Site, shape: Shape, plain: bool, units: i64) -> Result<Self> {
+        let on = (0..)
+            .zip(&site.hosts)
+            .map(|(index, host)| (site.tessel.on(host.id), u64::from(shape.bins_on(index))));
+        Ok(if plain {
+            let arrays = on.map(async |(host, len)| host.array(len, units).await);
+            Self::Plain(try_join_all(arrays).await?)
+        } else {
+            let arrays = on.map(async |(host, len)| host.counters(len, units).await);
+            Self::Counters { arrays: try_join_all(arrays).await?, asks_first: false }
+        })
+    }
+
+    /// What another process needs to [`open`](Self::open) them.
+    pub fn ids(&self) -> Vec<String> {
+        match self {
+            Self::Plain(arrays) => arrays.iter().map(|array| array.id().to_string()).collect(),
+            Self::Counters { arrays, .. } => {
+                arrays.iter().map(|array| array.id().to_string()).collect()
+            }
+        }
+    }
+
+    pub fn open(tessel: &Tessel, ids: &[String]) -> Result<Self> {
+        let open = |id: &String| Ok(tessel.handle(id.parse()?)?);
+        let arrays: Vec<AnyHandle> = ids.iter().map(open).collect::<Result<_>>()?;
+        Ok(if arrays.iter().all(|array| array.kind() == Kind::VarArray) {
+            Self::Plain(arrays.iter().map(|array| array.cast()).collect::<Result<_, _>>()?)
+        } else {
+            let arrays = arrays.iter().map(|array| array.cast()).collect::<Result<_, _>>()?;
+            Self::Counters { arrays, asks_first: false }
+        })
+    }
+
+    /// Has moves use `take` rather than `deduct`, if `asks_first`.
+    pub fn asking_first(self, asks_first: bool) -> Self {
+        match self {
+            Self::Counters { arrays, .. } => Self::Counters { arrays, asks_first },
+            plain => plain,
+        }
+    }
+
+    /// The exact stock of `bins`, in one round.
+    pub async fn read(&self, tx: &Tx, bins: &[Bin]) -> Attempt<Vec<i64>> {
+        match self {
+            Self::Plain(arrays) => {
+                let at = |bin: &Bin| arrays[usize::from(bin.host)].at(bin.index.into());
+                tx.read_many(&bins.iter().map(at).collect::<Result<Vec<_>, _>>()?).await
+            }
+            Self::Counters { arrays, .. } => {
+                let at = |bin: &Bin| arrays[usize::from(bin.host)].at(bin.index.into());
+                tx.read_many(&bins.iter().map(at).collect::<Result<Vec<_>, _>>()?).await
+            }
+        }
+    }
+
+    /// Makes `changes`, each to a different bin. Retries if one would go below zero.
+    pub async fn change(&self, tx: &Tx, changes: &[Change]) -> Attempt<()> {
+        match self {
+            Self::Plain(arrays) => {
+                let bins: Vec<_> = changes.iter().map(|change| change.bin).collect();
+                let stocks = self.read(tx, &bins).await?;
+                for (&Change { bin, units }, stock) in changes.iter().zip(stocks) {
+                    let stock = stock + i64::from(units);
+                    tx.check(stock >= 0)?;
+                    arrays[usize::from(bin.host)].at(bin.index.into())?.write(tx, stock)?;
+                }
+            }
+            Self::Counters { arrays, asks_first } => {
+                for &Change { bin, units } in changes {
+                    let counter = arrays[usize::from(bin.host)].at(bin.index.into())?;
+                    match i64::from(units) {
+                        units @ ..0 if *asks_first => counter.take(tx, -units).await?,
+                        units @ ..0 => counter.deduct(tx, -units).await?,
+                        units => counter.add(tx, units)?,
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes `changes`, or else finds too little stock and makes none.
+    pub async fn try_change(&self, tx: &Tx, changes: &[Change]) -> Attempt<Outcome> {
+        let change = async |tx: &Tx| self.change(tx, changes).await.map(|()| Outcome::Done);
+        tx.or_else(change, async |_| Ok(Outcome::Short)).await
+    }
+
+    /// Makes and records a call that does nothing but `deed`'s changes.
+    pub async fn perform(&self, worker: &Worker, due: Micros, deed: Deed) -> Result<()> {
+        let changes = deed.changes();
+        let (outcome, timing) =
+            worker.call(due, async |tx| self.try_change(tx, changes).await).await?;
+        worker.record_call(deed, outcome, timing);
+        Ok(())
+    }
+}

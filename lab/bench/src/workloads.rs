@@ -1,0 +1,34 @@
+//! Chooses the scenario that a worker process runs.
+
+use std::rc::Rc;
+
+use anyhow::Result;
+
+use crate::plan::{EncodedWork, Scenario};
+use crate::worker::{Worker, Workload};
+use crate::{bystander, dispatch, hot, transfer};
+
+pub enum AnyWorkload {
+    Dispatch(dispatch::Work),
+    Transfer(transfer::Work),
+    Hot(hot::Work),
+}
+
+impl Workload for AnyWorkload {
+    fn decode(work: &EncodedWork) -> Result<Self> {
+        match work.scenario {
+            Scenario::Dispatch => work.decode().map(Self::Dispatch),
+            Scenario::Transfer => work.decode().map(Self::Transfer),
+            Scenario::Hot => work.decode().map(Self::Hot),
+        }
+    }
+
+    async fn run(&self, worker: &Rc<Worker>) -> Result<()> {
+        match self {
+            _ if worker.number >= worker.configuration().workers => bystander::run(worker).await,
+            Self::Dispatch(work) => work.run(worker).await,
+            Self::Transfer(work) => work.run(worker).await,
+            Self::Hot(work) => work.run(worker).await,
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! The main part of a seeded run: the load, the faults and the final checks.
+
+use std::rc::Rc;
+
+use tessel_core::host::RandomScheduler;
+
+use crate::check::residue::Fences;
+use crate::dice::Dice;
+use crate::mix::Mix;
+use crate::nemesis::Nemesis;
+use crate::plan::Plan;
+use crate::timer_load::Timetable;
+use crate::verdict::Verdict;
+use crate::world::World;
+
+/// Runs the load and the faults, and judges them. `interlude` is called before each fault.
+pub fn play(
+    world: &mut World,
+    plan: &Plan,
+    mix: &Rc<Mix>,
+    dice: &mut Dice,
+    mut interlude: impl FnMut(&mut World, &mut Nemesis),
+) -> Verdict {
+    let timetable = plan.has_timers.then(|| Timetable::create(world, dice)).transpose()?;
+    let wall_clocks_jump = plan.has_timers && dice.chance(0.5);
+    let end = world.now() + plan.length;
+    let employ = |world: &mut World, worker, dice: &mut Dice| {
+        for _ in 0..plan.tasks {
+            world.spawn(worker, |context| mix.clone().task(context, dice.fork(), end));
+        }
+        for timetable in [&timetable; 2].into_iter().flatten() {
+            world.spawn(worker, |context| timetable.clone().task(context, dice.fork(), end));
+        }
+    };
+    world.workers().into_iter().for_each(|worker| employ(world, worker, dice));
+
+    let scheduler = plan.random_scheduler.then(|| RandomScheduler::start(dice.seed()));
+    if scheduler.is_some() {
+        world.excuse_delays(true);
+    }
+    let mut nemesis = Nemesis::new(plan, dice.fork());
+    while world.now() < end {
+        interlude(world, &mut nemesis);
+        if wall_clocks_jump {
+            Timetable::set_a_clock(world, dice);
+        }
+        let newest = world.workers().pop();
+        nemesis.strike(world, end);
+        // A forked child goes to work with the handles that it inherited.
+        for child in world.workers().into_iter().filter(|&worker| Some(worker) > newest) {
+            employ(world, child, dice);
+        }
+        while world.workers().len() < plan.hardware.workers {
+            let worker = world.start_worker(dice.pick(&world.nodes()));
+            employ(world, worker, dice);
+        }
+    }
+    world.run_for(dice.span(plan.outage / 16, plan.outage));
+    if let Some(scheduler) = scheduler {
+        scheduler.stop().into_iter().for_each(|misdeed| world.probes.hit(misdeed));
+        world.settle()?;
+        world.excuse_delays(false);
+    }
+
+    world.settle()?;
+    world.complete(dice.pick(&world.workers()), mix.stir())?;
+    if let Some(timetable) = timetable {
+        let auditor = world.conclude()?;
+        timetable.drain(world, auditor)?;
+    }
+    world.judge(if plan.lingers { Fences::MustGo } else { Fences::MayStay })
+}

@@ -1,0 +1,35 @@
+//! What the programs on timers and leases record for their checker.
+
+use std::time::Duration;
+
+/// How many times a job may be claimed.
+pub const MAX_TRIES: u32 = 3;
+
+/// What one timer is armed with: an item, or a job that has been claimed `tries` times.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ticket {
+    /// Unique in the run.
+    pub number: u64,
+    /// Zero for an item.
+    pub tries: u32,
+}
+
+/// Something that an attempt did or saw.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Deed {
+    /// Put this job in the work queue.
+    Submitted(u64),
+    /// Armed a timer with this delay. If `may_wait`, its target is bounded.
+    #[allow(missing_docs)]
+    Armed { ticket: Ticket, delay: Duration, may_wait: bool },
+    /// Found the timer armed, and gave it a new delay.
+    Moved(Ticket, Duration),
+    /// Found the timer armed, and emptied or overwrote it. For a lease, this finishes the job.
+    Cancelled(Ticket),
+    /// Took what the timer had delivered.
+    Received(Ticket),
+    /// Was told that the lease was lost.
+    Lost(Ticket),
+    /// Took this job from the dead letters.
+    Buried(u64),
+}
