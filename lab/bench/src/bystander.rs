@@ -62,7 +62,7 @@ impl Count {
             check(seen, least..=self.begun.get() - 1)?;
             self.acknowledged.update(|count| count + 1);
         }
-        worker.record(Record::Light { due, ended: seen.map(|_| timing.ended) });
+        worker.record(Record::Bystander { due, ended: seen.map(|_| timing.ended) });
         Ok(())
     }
 }

@@ -24,7 +24,7 @@ use crate::clock::{Micros, SECOND, now};
 use crate::harness::Latency;
 use crate::options::Common;
 use crate::report::{Check, Event, Observer, Report, rounded};
-use crate::site::{Site, survey};
+use crate::testbed::{Testbed, survey};
 
 /// P5's five minutes.
 const PROMISED: Micros = 300 * SECOND;
@@ -75,7 +75,7 @@ struct Heap {
 }
 
 struct Run<'a> {
-    site: Site,
+    testbed: Testbed,
     heap: &'a Heap,
     rng: SmallRng,
     rate: f64,
@@ -90,19 +90,19 @@ struct Run<'a> {
 pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
     let common = &options.common;
     ensure!(common.machines == 1, "heap makes its calls from one machine");
-    let site = Site::open(common, observer).await?;
-    ensure!(site.hosts.len() >= 2, "it takes two nodes for a list to alternate between hosts");
+    let testbed = Testbed::open(common, observer).await?;
+    ensure!(testbed.hosts.len() >= 2, "it takes two nodes for a list to alternate between hosts");
     let mut stage = |stage: &str| observer(Event::Stage(stage.into()));
-    let (empty, began) = (survey(&site.addresses()).await?, now());
+    let (empty, began) = (survey(&testbed.addresses()).await?, now());
     stage(&format!("making {} variables", options.variables));
-    let heap = Heap::build(&site, options.variables).await?;
-    let mut report = site.describe("heap", common)?;
+    let heap = Heap::build(&testbed, options.variables).await?;
+    let mut report = testbed.describe("heap", common)?;
     report.set("variables", heap.len());
     report.set("build_s", in_seconds(now() - began));
-    let (rng, rate) = (SmallRng::seed_from_u64(site.seed), common.rate.unwrap_or(RATE));
+    let (rng, rate) = (SmallRng::seed_from_u64(testbed.seed), common.rate.unwrap_or(RATE));
     let (survey, window) = (empty.clone(), Micros::from(common.seconds) * SECOND);
     let mut run =
-        Run { site, heap: &heap, rng, rate, restarts: None, restarted: 0, slowest: 0, survey };
+        Run { testbed, heap: &heap, rng, rate, restarts: None, restarted: 0, slowest: 0, survey };
 
     stage("waiting for the hosts to have examined them");
     let built = now();
@@ -119,7 +119,7 @@ pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
     report.set_ratio("tps", latency.count() as f64, in_seconds(now() - start));
     report.set_ratio("attempts_per_commit", heap.attempts.get() as f64, latency.count() as f64);
     report.set_ratio("node_cpu_us_per_commit", cpu_us as f64, latency.count() as f64);
-    let replicas = heap.len() * run.site.hosts[0].copies as u64;
+    let replicas = heap.len() * run.testbed.hosts[0].copies as u64;
     let bytes = usage(&run.survey).1.saturating_sub(usage(&empty).1);
     report.set_ratio("bytes_per_variable", bytes as f64, replicas as f64);
 
@@ -172,7 +172,7 @@ impl Run<'_> {
         };
         self.pass_until(false, is_done).await?;
         let left = variables(&self.survey);
-        let is_right = is_done(self) && (left == count || !self.site.is_local());
+        let is_right = is_done(self) && (left == count || !self.testbed.is_local());
         Ok((!is_right).then(|| format!("there were {left} variables, and not {count}")))
     }
 
@@ -197,7 +197,7 @@ impl Run<'_> {
     }
 
     async fn look(&mut self) -> Result<()> {
-        self.survey = survey(&self.site.addresses()).await?;
+        self.survey = survey(&self.testbed.addresses()).await?;
         let mut watched = BTreeMap::<_, Vec<_>>::new();
         self.heap
             .garbage
@@ -218,8 +218,8 @@ impl Run<'_> {
     fn restart_if_due(&mut self) -> Result<()> {
         if let Some((every, due)) = self.restarts.as_mut().filter(|(_, due)| *due <= now()) {
             (*due, self.restarted) = (*due + *every, self.restarted + 1);
-            let node = self.rng.random_range(0..self.site.hosts.len());
-            block_in_place(|| self.site.kill_and_restart(node))?;
+            let node = self.rng.random_range(0..self.testbed.hosts.len());
+            block_in_place(|| self.testbed.kill_and_restart(node))?;
         }
         Ok(())
     }
@@ -227,21 +227,21 @@ impl Run<'_> {
 
 impl Heap {
     /// Each node's worker builds one map and one stretch of the list.
-    async fn build(site: &Site, variables: u64) -> Result<Self> {
+    async fn build(testbed: &Testbed, variables: u64) -> Result<Self> {
         let (hosts, parts) =
-            (site.hosts.iter().map(|host| host.id).collect(), site.hosts.len() as u64);
-        let (tessel, name) = (site.tessel.clone(), format!("heap-{}", site.seed));
+            (testbed.hosts.iter().map(|host| host.id).collect(), testbed.hosts.len() as u64);
+        let (tessel, name) = (testbed.tessel.clone(), format!("heap-{}", testbed.seed));
         let (list_len, chains) =
             ((variables / 2 / parts).max(1) * parts, (variables / 2 / parts / CHAIN).max(1));
         let (garbage, damage, latency, attempts) = Default::default();
         let heap =
             Self { tessel, hosts, name, list_len, chains, garbage, damage, latency, attempts };
-        let build_part = async |(nth, host): (usize, &crate::site::Host)| {
+        let build_part = async |(nth, host): (usize, &crate::testbed::Host)| {
             let tessel = host.home.connect().await?;
             let (ends, ()) = tokio::try_join!(heap.stretch(&tessel), heap.fill_map(&tessel, nth))?;
             anyhow::Ok((tessel, ends))
         };
-        let built = try_join_all(site.hosts.iter().enumerate().map(build_part)).await?;
+        let built = try_join_all(testbed.hosts.iter().enumerate().map(build_part)).await?;
         let join = async |tx: &Tx| {
             for pair in built.windows(2) {
                 let ([_, last], [next, _]) = (&pair[0].1, &pair[1].1);

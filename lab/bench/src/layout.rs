@@ -26,7 +26,7 @@ pub fn is_crowded(processes: usize, nodes: usize) -> Result<bool> {
 pub struct Layout {
     /// One for each node.
     pub loops: Vec<usize>,
-    /// For the workers, the nodes' other threads and the conductor.
+    /// For the workers, the nodes' other threads and the controller.
     pub rest: Cores,
 }
 

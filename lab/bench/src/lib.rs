@@ -1,7 +1,7 @@
 //! Tessel's benchmarks: workloads that check their own answers.
 //!
 //! A scenario has two halves. Its **workers** are processes that make calls through the public
-//! library and write down what each call did. Its **conductor** starts them at one moment, folds
+//! library and write down what each call did. Its **controller** starts them at one moment, folds
 //! their records into figures and a ledger, and at the end holds the ledger against what the cluster
 //! says. `docs/benchmarks.md` describes each scenario.
 
@@ -17,16 +17,16 @@ mod arrivals;
 mod burst;
 mod bystander;
 mod clock;
-mod crew;
 mod harness;
 mod kernel;
 mod layout;
 mod options;
 mod order;
 mod plan;
+mod pool;
 mod record;
 mod report;
-mod site;
+mod testbed;
 mod warehouse;
 mod worker;
 mod workloads;
@@ -37,12 +37,12 @@ use anyhow::{Result, anyhow, bail};
 use tokio::signal::unix::{SignalKind, signal};
 
 pub use crate::burst::Burst;
-pub use crate::crew::WORKER_VARIABLE;
 pub use crate::options::{Common, Cores};
+pub use crate::pool::WORKER_VARIABLE;
 pub use crate::report::{Check, Event, Observer, Report, Second};
 
-/// The conductor mostly waits, and must not take the machine from what it measures.
-const CONDUCTOR_THREADS: usize = 8;
+/// The controller mostly waits, and must not take the machine from what it measures.
+const CONTROLLER_THREADS: usize = 8;
 
 /// The scenarios of `tessel bench`.
 #[derive(Clone, Debug, clap::Subcommand)]
@@ -61,13 +61,13 @@ pub enum Command {
     Churn(churn::Options),
     /// Keeps very many small variables, and a little garbage beside them
     Heap(heap::Options),
-    /// One of churn's processes. Its conductor is on its standard input
+    /// One of churn's processes. Its controller is on its standard input
     #[command(hide = true)]
     Holder,
-    /// One of storm's processes on a fleet. Its conductor is on its standard input
+    /// One of storm's processes on a fleet. Its controller is on its standard input
     #[command(hide = true)]
-    Sleeper,
-    /// Forks worker processes. Its conductor is on its standard input
+    Waiter,
+    /// Forks worker processes. Its controller is on its standard input
     #[command(hide = true)]
     Worker,
 }
@@ -78,28 +78,28 @@ pub enum Command {
 pub fn run(command: Command) -> Result<ExitCode> {
     let show = &mut |event| eprintln!("{event}");
     match &command {
-        Command::Dispatch(options) => conduct(&options.common, dispatch::run(options, show)),
-        Command::Transfer(options) => conduct(&options.common, transfer::run(options, show)),
-        Command::Hot(options) => conduct(&options.common, hot::run(options, show)),
-        Command::Long(options) => conduct(&options.common, long::run(options, show)),
+        Command::Dispatch(options) => control(&options.common, dispatch::run(options, show)),
+        Command::Transfer(options) => control(&options.common, transfer::run(options, show)),
+        Command::Hot(options) => control(&options.common, hot::run(options, show)),
+        Command::Long(options) => control(&options.common, long::run(options, show)),
         Command::Storm(options) if options.common.place != 0 => {
             options.common.validate()?;
             interruptible(storm::lend(options)).map(|()| ExitCode::SUCCESS)
         }
-        Command::Storm(options) => conduct(&options.common, storm::run(options, show)),
-        Command::Churn(options) => conduct(&options.common, churn::run(options, show)),
-        Command::Heap(options) => conduct(&options.common, heap::run(options, show)),
-        Command::Sleeper => storm::room_main().map(|()| ExitCode::SUCCESS),
+        Command::Storm(options) => control(&options.common, storm::run(options, show)),
+        Command::Churn(options) => control(&options.common, churn::run(options, show)),
+        Command::Heap(options) => control(&options.common, heap::run(options, show)),
+        Command::Waiter => storm::process_main().map(|()| ExitCode::SUCCESS),
         Command::Holder => churn::holder::main().map(|()| ExitCode::SUCCESS),
         Command::Worker => worker::main::<workloads::AnyWorkload>().map(|()| ExitCode::SUCCESS),
     }
 }
 
 /// Runs `scenario` at place 0. Any other place only lends it workers.
-fn conduct(common: &Common, scenario: impl Future<Output = Result<Report>>) -> Result<ExitCode> {
+fn control(common: &Common, scenario: impl Future<Output = Result<Report>>) -> Result<ExitCode> {
     common.validate()?;
     if common.place != 0 {
-        return interruptible(crew::relay(common)).map(|()| ExitCode::SUCCESS);
+        return interruptible(pool::relay(common)).map(|()| ExitCode::SUCCESS);
     }
     let report = interruptible(scenario)?;
     println!("{report}");
@@ -113,7 +113,7 @@ fn conduct(common: &Common, scenario: impl Future<Output = Result<Report>>) -> R
 ///
 /// `work` is dropped either way, which ends a scenario's processes and deletes its folder.
 pub fn interruptible<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
-    let threads = std::thread::available_parallelism()?.get().min(CONDUCTOR_THREADS);
+    let threads = std::thread::available_parallelism()?.get().min(CONTROLLER_THREADS);
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     runtime.block_on(async {

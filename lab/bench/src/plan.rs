@@ -1,4 +1,4 @@
-//! What the conductor tells the workers: the plan of a run, and then its orders.
+//! What the controller tells the workers: the plan of a run, and then its orders.
 
 use std::ops::Range;
 
@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::burst::Burst;
 use crate::clock::{MILLISECOND, Micros, SECOND};
 use crate::record::HostIndex;
-use crate::site::Seat;
+use crate::testbed::Endpoint;
 
 /// What every worker is told first.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -17,22 +17,22 @@ pub struct Plan {
     pub configuration: Configuration,
 }
 
-/// Who sits where. Workers are dealt to the seats in turn.
+/// Who sits where. Workers are dealt to the endpoints in turn.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Configuration {
     pub workers: u32,
     /// They are numbered after the workers. The first sits with the first worker, and so on.
     pub bystanders: u32,
-    /// For each seat, the host that its node is the home of.
+    /// For each endpoint, the host that its node is the home of.
     pub homes: Vec<HostIndex>,
 }
 
 /// A worker process's part in the plan.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Assignment {
-    pub workers: Vec<(u32, Seat)>,
+    pub workers: Vec<(u32, Endpoint)>,
     pub cores: Option<Vec<usize>>,
-    pub manner: Manner,
+    pub cpu_policy: CpuPolicy,
     /// What the open calls of each of these workers may take.
     pub backlog_bytes: u64,
     /// How many serials were used by the workers that this process replaces.
@@ -41,10 +41,10 @@ pub struct Assignment {
 
 /// How far a worker process gives way to others.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub enum Manner {
+pub enum CpuPolicy {
     Nice,
     /// As with `nice -n 19 chrt --batch`: when it wakes, it lets whoever has its core finish.
-    InTurn,
+    Batch,
     /// As with `chrt --idle`: a node that wakes takes its core as if that were free.
     Idle,
 }
@@ -76,15 +76,15 @@ impl Configuration {
         self.workers + self.bystanders
     }
 
-    pub fn seat_of(&self, client: u32) -> usize {
+    pub fn endpoint_of(&self, client: u32) -> usize {
         (client % self.workers) as usize % self.homes.len()
     }
 
     pub fn home_of(&self, worker: u32) -> HostIndex {
-        self.homes[self.seat_of(worker)]
+        self.homes[self.endpoint_of(worker)]
     }
 
-    /// How many workers were dealt to the same seat before this one.
+    /// How many workers were dealt to the same endpoint before this one.
     pub fn rank_of(&self, worker: u32) -> usize {
         worker as usize / self.homes.len()
     }
@@ -103,7 +103,7 @@ pub enum Scenario {
     Hot,
 }
 
-/// A scenario's settings, and the ids of the variables that its conductor made. They are encoded,
+/// A scenario's settings, and the ids of the variables that its controller made. They are encoded,
 /// so that the code which carries them need not know the scenarios.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EncodedWork {

@@ -1,4 +1,4 @@
-//! What workers write down, and the conductor reads.
+//! What workers write down, and the controller reads.
 //!
 //! Times are on the clock of the machine that wrote them, until its relay moves them to place 0's.
 
@@ -25,7 +25,7 @@ pub enum Record {
     /// Only parks of a second or more are recorded.
     Parked(Park),
     /// A bystander's call. It has no end if it was given up.
-    Light {
+    Bystander {
         due: Micros,
         ended: Option<Micros>,
     },
@@ -59,7 +59,7 @@ pub enum Record {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Call {
     pub worker: u32,
-    pub deed: Deed,
+    pub operation: Operation,
     pub outcome: Outcome,
     pub timing: Timing,
 }
@@ -89,7 +89,7 @@ pub struct Timing {
 
 /// What a call set out to do.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Deed {
+pub enum Operation {
     Submit(Serial, QueueId),
     Claim(Serial, HostIndex),
     /// A claim of a job whose last lease ran out.
@@ -191,8 +191,8 @@ impl Record {
                 shift(&mut [due, sent, ended]);
             }
             Self::Parked(Park { since, until, .. }) => shift(&mut [since, until]),
-            Self::Light { due, ended: Some(ended) } => shift(&mut [due, ended]),
-            Self::Light { due: at, ended: None }
+            Self::Bystander { due, ended: Some(ended) } => shift(&mut [due, ended]),
+            Self::Bystander { due: at, ended: None }
             | Self::Usage(Usage { at, .. })
             | Self::Packets(Packets { at, .. })
             | Self::Lead(Lead { at, .. })
@@ -207,7 +207,7 @@ impl Record {
     }
 }
 
-impl Deed {
+impl Operation {
     pub fn kind(&self) -> Kind {
         match self {
             Self::Submit(..) => Kind::Submit,
@@ -268,14 +268,14 @@ pub struct Offered {
 /// Batches of records that may wait for their reader. Beyond that, they wait in the workers.
 pub const WAITING_BATCHES: usize = 4096;
 
-pub type Post = mpsc::Sender<Vec<Record>>;
+pub type RecordSender = mpsc::Sender<Vec<Record>>;
 
 #[cfg(test)]
 impl Call {
     /// A call that began, committed and ended at `moment`.
-    pub fn at(moment: Micros, worker: u32, deed: Deed) -> Self {
+    pub fn at(moment: Micros, worker: u32, operation: Operation) -> Self {
         let timing =
             Timing { due: moment, sent: moment, ended: moment, attempts: 1, ..Timing::default() };
-        Self { worker, deed, outcome: Outcome::Done, timing }
+        Self { worker, operation, outcome: Outcome::Done, timing }
     }
 }

@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 use crate::harness::{Harness, Load};
 use crate::options::Common;
 use crate::plan::{EncodedWork, Scenario};
-use crate::record::Deed;
+use crate::record::Operation;
 use crate::report::{Observer, Report};
-use crate::site::Site;
+use crate::testbed::Testbed;
 use crate::warehouse::{Bins, Picker, Shape, Skew, Stock, share_out};
 use crate::worker::Worker;
 
@@ -40,17 +40,17 @@ pub struct Options {
 /// Runs the scenario. Dropping the future ends its processes.
 pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
     let common = &options.common;
-    let site = Site::open(common, observer).await?;
-    let shape = Shape::new(options.bins, &site)?;
-    let bins = Bins::create(&site, shape, !options.counters, START).await?;
-    let picker = Picker { shape, skew: options.skew, seed: site.seed };
+    let testbed = Testbed::open(common, observer).await?;
+    let shape = Shape::new(options.bins, &testbed)?;
+    let bins = Bins::create(&testbed, shape, !options.counters, START).await?;
+    let picker = Picker { shape, skew: options.skew, seed: testbed.seed };
     let work = EncodedWork::new(
         Scenario::Transfer,
         &Work { picker, bins: bins.ids(), ask_first: options.ask_first },
     )?;
 
     let mut harness =
-        Harness::start(common, site, work, Stock::new(shape, START), observer).await?;
+        Harness::start(common, testbed, work, Stock::new(shape, START), observer).await?;
     let tally = harness.round(Load::of(common)).await?;
     harness.stop().await?;
 
@@ -60,7 +60,7 @@ pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
     report.set("skew", options.skew);
     report.set("variables", if options.counters { "counters" } else { "plain" });
     harness.stage("reading every bin back");
-    report.checks.push(harness.ledger.check(&harness.site, &bins).await?);
+    report.checks.push(harness.ledger.check(&harness.testbed, &bins).await?);
     Ok(report)
 }
 
@@ -79,11 +79,11 @@ impl Work {
     }
 
     /// The first bin gives one unit to each of the others.
-    fn choose(&self, rng: &mut impl Rng) -> Deed {
-        let (count, deed): (_, fn(_) -> _) = match rng.random_range(0..100) {
-            0..85 => (2, Deed::Move),
-            _ => (rng.random_range(2..=8), Deed::Transfer),
+    fn choose(&self, rng: &mut impl Rng) -> Operation {
+        let (count, operation): (_, fn(_) -> _) = match rng.random_range(0..100) {
+            0..85 => (2, Operation::Move),
+            _ => (rng.random_range(2..=8), Operation::Transfer),
         };
-        deed(share_out(&self.picker.bins(count, rng), || 1))
+        operation(share_out(&self.picker.bins(count, rng), || 1))
     }
 }

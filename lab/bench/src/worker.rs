@@ -25,11 +25,11 @@ use tokio_util::sync::CancellationToken;
 
 use crate::arrivals::{Arrivals, closed_loop};
 use crate::clock::{Micros, now, until};
-use crate::crew::{fork_each, receive, send};
 use crate::options::Cores;
-use crate::plan::{Assignment, Configuration, EncodedWork, Manner, Order, Plan, Round};
-use crate::record::{Call, Deed, Outcome, Record, Serial, Timing};
-use crate::site::Seat;
+use crate::plan::{Assignment, Configuration, CpuPolicy, EncodedWork, Order, Plan, Round};
+use crate::pool::{fork_each, receive, send};
+use crate::record::{Call, Operation, Outcome, Record, Serial, Timing};
+use crate::testbed::Endpoint;
 
 /// How long to wait before trying an unreachable host again.
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
@@ -43,7 +43,7 @@ const RESOLVING: Duration = Duration::from_secs(30);
 
 /// A scenario's part in a worker process.
 pub trait Workload: Sized + 'static {
-    /// Decodes what the scenario's conductor sent.
+    /// Decodes what the scenario's controller sent.
     fn decode(work: &EncodedWork) -> Result<Self>;
 
     /// Makes one worker's calls until the run stops.
@@ -57,7 +57,7 @@ struct Process {
     records: RefCell<Vec<Record>>,
     /// There are records. A worker with none sets no timer, and so costs nothing while it waits.
     written: Notify,
-    /// The conductor is waiting for one of the records.
+    /// The controller is waiting for one of the records.
     urgent: Notify,
     round: watch::Sender<Option<Round>>,
     stop: CancellationToken,
@@ -83,16 +83,16 @@ pub fn main<W: Workload>() -> Result<()> {
         if let Some(cores) = assignment.cores.clone() {
             Cores(cores).pin().context("--worker-cores")?;
         }
-        give_way(assignment.manner).context("lowering a worker's priority")?;
+        give_way(assignment.cpu_policy).context("lowering a worker's priority")?;
         let (process, workload) = {
             let Plan { work, seed, configuration } = receive(&mut from).await?;
             (Rc::new(Process::new(seed, configuration, &assignment)), Rc::new(W::decode(&work)?))
         };
         let first = assignment.workers.first().map_or(0, |(number, _)| *number);
-        for (number, seat) in assignment.workers {
-            spawn_local(process.clone().work(workload.clone(), number, seat));
+        for (number, endpoint) in assignment.workers {
+            spawn_local(process.clone().work(workload.clone(), number, endpoint));
         }
-        // Either ends only when the conductor has gone, and then no one is left to tell.
+        // Either ends only when the controller has gone, and then no one is left to tell.
         tokio::select! {
             _ = process.obey(from) => Ok(()),
             _ = process.report(to, first) => Ok(()),
@@ -101,11 +101,11 @@ pub fn main<W: Workload>() -> Result<()> {
 }
 
 #[allow(unsafe_code)]
-fn give_way(manner: Manner) -> std::io::Result<()> {
-    let policy = match manner {
-        Manner::Nice => return Ok(()),
-        Manner::InTurn => rustix::process::nice(NICEST - NICENESS).map(|_| libc::SCHED_BATCH)?,
-        Manner::Idle => libc::SCHED_IDLE,
+fn give_way(cpu_policy: CpuPolicy) -> std::io::Result<()> {
+    let policy = match cpu_policy {
+        CpuPolicy::Nice => return Ok(()),
+        CpuPolicy::Batch => rustix::process::nice(NICEST - NICENESS).map(|_| libc::SCHED_BATCH)?,
+        CpuPolicy::Idle => libc::SCHED_IDLE,
     };
     // SAFETY: the parameters are plain numbers, for which zero is right.
     match unsafe { libc::sched_setscheduler(0, policy, &std::mem::zeroed()) } {
@@ -118,10 +118,10 @@ impl Process {
     fn new(
         seed: u64,
         configuration: Configuration,
-        &Assignment { manner, backlog_bytes, used_serials, .. }: &Assignment,
+        &Assignment { cpu_policy, backlog_bytes, used_serials, .. }: &Assignment,
     ) -> Self {
         let (records, written, urgent, round, stop) = Default::default();
-        let grain = if matches!(manner, Manner::InTurn) { CROWD_GRAIN } else { 1 };
+        let grain = if matches!(cpu_policy, CpuPolicy::Batch) { CROWD_GRAIN } else { 1 };
         let run_queue = RunQueue::of_this_thread();
         Self {
             seed,
@@ -164,9 +164,9 @@ impl Process {
         }
     }
 
-    async fn work(self: Rc<Self>, workload: Rc<impl Workload>, number: u32, seat: Seat) {
+    async fn work(self: Rc<Self>, workload: Rc<impl Workload>, number: u32, endpoint: Endpoint) {
         let work = async {
-            let worker = Rc::new(Worker::connect(self.clone(), number, &seat).await?);
+            let worker = Rc::new(Worker::connect(self.clone(), number, &endpoint).await?);
             workload.run(&worker).await?;
             Rc::into_inner(worker).context("a task outlived its worker")?.tessel.close().await;
             anyhow::Ok(())
@@ -201,8 +201,8 @@ pub struct Worker {
 }
 
 impl Worker {
-    async fn connect(process: Rc<Process>, number: u32, seat: &Seat) -> Result<Self> {
-        let tessel = seat.connect().await?;
+    async fn connect(process: Rc<Process>, number: u32, endpoint: &Endpoint) -> Result<Self> {
+        let tessel = endpoint.connect().await?;
         let serials = Cell::new(process.used_serials);
         let seed = (process.seed ^ u64::from(serials.get())).rotate_left(32) ^ u64::from(number);
         let rng = RefCell::new(SmallRng::seed_from_u64(seed));
@@ -315,8 +315,8 @@ impl Worker {
     }
 
     /// Records a call that ended with `outcome`, or else never.
-    pub fn record_call(&self, deed: Deed, outcome: Option<Outcome>, timing: Timing) {
+    pub fn record_call(&self, operation: Operation, outcome: Option<Outcome>, timing: Timing) {
         let outcome = outcome.unwrap_or(Outcome::Never);
-        self.record(Record::Call(Call { worker: self.number, deed, outcome, timing }));
+        self.record(Record::Call(Call { worker: self.number, operation, outcome, timing }));
     }
 }

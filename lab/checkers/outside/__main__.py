@@ -20,8 +20,8 @@ import tessel
 
 from . import load, safety, specialists, timing
 from .backups import Backups
-from .faults import PATIENCE, Nodes, Stuck, Workers, ask, holding, line_from, until
-from .growth import ELDER, GrownNodes
+from .faults import TIMEOUT, Nodes, Stuck, Workers, ask, holding, line_from, until
+from .growth import FIRST_VARIABLE, GrownNodes
 from .load import persist
 from .record import Journal, Record, events_in
 from .worker import meter
@@ -84,7 +84,7 @@ class Run:
             hosts.add(int(line_from(self.nodes.program)))
         self.world = persist(t.atomically, load.make_world, sorted(hosts), prefix)
         if options.grown:
-            self.world["registers"]["elder"] = persist(t.lookup, ELDER)
+            self.world["registers"]["elder"] = persist(t.lookup, FIRST_VARIABLE)
         persist(t.atomically, lambda tx: tx.register(prefix + "world", tx.var(self.world)))
 
     def go(self):
@@ -131,10 +131,10 @@ class Run:
 
     def end_calls(self):
         workers = self.workers
-        workers.finish([it for it in workers.live if not it.node], PATIENCE if self.nodes else 600)
+        workers.finish([it for it in workers.live if not it.node], TIMEOUT if self.nodes else 600)
         for program in [it for it in workers.live if it.node]:
             # The others needed its host to the end, and the audit needs it too.
-            workers.finish([program], PATIENCE)
+            workers.finish([program], TIMEOUT)
             line_from(workers.start("serve", program.node))
 
     def await_states(self, ids, due):
@@ -157,8 +157,8 @@ def audit(t, world, journal, folder):
     def read_receipts(tx, calls):
         return tx.read_many(load.receipt(world, slots[call]) for call in calls)
 
-    def drain(chest):
-        return list(iter(lambda: read(load.take, world, chest), None))
+    def drain(container):
+        return list(iter(lambda: read(load.take, world, container), None))
 
     slots, garbage, receipts = {}, [], {}
     for event in events_in(folder):
@@ -177,7 +177,7 @@ def audit(t, world, journal, folder):
         receipts=receipts,
         registers={key: read(load.read_register, world, key) for key in keys},
         balances=[read(load.balance, account) for account in world["accounts"]],
-        chests={chest: drain(chest) for chest in load.CHESTS},
+        containers={container: drain(container) for container in load.CONTAINERS},
     )
     for name in persist(t.names, world["prefix"]):
         persist(t.unregister, name)

@@ -19,14 +19,14 @@ from time import monotonic, sleep
 from .specialists import ROLES
 
 #: Only what is stuck takes this long.
-PATIENCE = 120
+TIMEOUT = 120
 
 
 class Stuck(Exception):
     """The run cannot go on."""
 
 
-def until(holds, what, patience=PATIENCE):
+def until(holds, what, patience=TIMEOUT):
     deadline = monotonic() + patience
     while not holds():
         if monotonic() > deadline:
@@ -35,7 +35,7 @@ def until(holds, what, patience=PATIENCE):
 
 
 def line_from(process):
-    ready = select.select([process.stdout], [], [], PATIENCE)[0]
+    ready = select.select([process.stdout], [], [], TIMEOUT)[0]
     if line := ready and process.stdout.readline():
         return line
     raise Stuck(f"{process.args} did not start")
@@ -274,7 +274,9 @@ class Workers(Faults):
 
     def specialist(self):
         """One of those that are most often in the middle of a message or of a shared commit."""
-        return self.rng.choice([it for it in self.live if it.role in ("crowd", "porter", "hermit")])
+        return self.rng.choice(
+            [it for it in self.live if it.role in ("crowd", "bulk_sender", "rereader")]
+        )
 
     def kill_specialist(self):
         self.kill(worker := self.specialist())

@@ -1,7 +1,8 @@
 """A cluster that was founded as one node, and whose copies keep moving.
 
 The folder from when that node was alone names no one else, so only its `--peers` can tell it that
-the folder is old. The *elder* is the one variable that the folder has, and could wrongly serve.
+the folder is old. The variable named `elder` is the one variable that the folder has, and could
+wrongly serve.
 """
 
 import shutil
@@ -10,7 +11,7 @@ from time import sleep
 
 from .faults import Nodes, ask, until
 
-ELDER = "outside/elder"
+FIRST_VARIABLE = "outside/elder"
 
 
 class GrownNodes(Nodes):
@@ -22,7 +23,7 @@ class GrownNodes(Nodes):
     def grow(self):
         founder = self.founder
         # By a process that exits: a goodbye is lost with a node that is killed before it traces.
-        ask(self.binary, self.addresses, "set", ELDER, "null")
+        ask(self.binary, self.addresses, "set", FIRST_VARIABLE, "null")
         with self.down([founder], signal.SIGKILL):
             shutil.copytree(founder["dir"], founder["dir"] + ".alone")
         port = founder["address"].split(":")[1]

@@ -15,7 +15,7 @@ from . import model
 from .record import RECEIPT
 
 BALANCE = 100
-CHESTS = {
+CONTAINERS = {
     "bag": {},
     "queue": {"ordered": True},
     "short queue": {"ordered": True, "capacity": 3},
@@ -67,14 +67,14 @@ def make_world(tx, hosts, prefix):
         "accounts": [ledger]
         + [new(BALANCE, host=host()) for new in (tx.var, tx.var, tx.counter, tx.counter, tx.sem)],
         "news": news,
-        "chests": {
+        "containers": {
             "bag": tx.bag(host=host()),
             "queue": tx.queue(host=host()),
-            "short queue": tx.queue(CHESTS["short queue"]["capacity"], host=host()),
+            "short queue": tx.queue(CONTAINERS["short queue"]["capacity"], host=host()),
             "mvar": tx.mvar(host=host()),
             **{f"reader {n}": news.dup(tx) for n in range(2)},
             **{f"map {key}": slots for key in "ab"},
-            **{f"name {key}": f"{prefix}chest/" for key in "ab"},
+            **{f"name {key}": f"{prefix}container/" for key in "ab"},
         },
         "receipts": [tx.counters(1 << 28, host=it) for it in hosts],
         "probes": [tx.var(0, host=it) for it in hosts],
@@ -201,40 +201,42 @@ def bank(tx, world, seen, rng, slot):
     sign(tx, world, seen, slot)
 
 
-def take(tx, world, chest):
-    """An item, or None if the chest is empty."""
-    it, kind = world["chests"][chest], chest.split()[0]
+def take(tx, world, container):
+    """An item, or None if the container is empty."""
+    it, kind = world["containers"][container], container.split()[0]
     if kind == "name":
-        found = model.on_names(tx, it, "unregister", chest)
+        found = model.on_names(tx, it, "unregister", container)
         return None if found == "NotFound" else found
     if kind == "map":
-        return it.remove(tx, chest)
+        return it.remove(tx, container)
     verb = {"bag": "take", "mvar": "take", "reader": "read"}.get(kind, "pop")
     return tx.or_else(getattr(it, verb), lambda tx: None)
 
 
-def put(tx, world, chest, item):
-    """The chests that got the item: none if this one is full, and both readers of the channel."""
-    it, kind = world["chests"][chest], chest.split()[0]
+def put(tx, world, container, item):
+    """The containers that got the item: none if this one is full, and both readers of the
+    channel."""
+    it, kind = world["containers"][container], container.split()[0]
 
     def offer(tx):
         if kind == "reader":
             world["news"].write(tx, item)
             return ["reader 0", "reader 1"]
         if kind == "name":
-            tx.check(model.on_names(tx, it, "register", chest, item) != "NameTaken")
+            tx.check(model.on_names(tx, it, "register", container, item) != "NameTaken")
         elif kind == "map":
-            tx.check(it.insert(tx, chest, item) is None)
+            tx.check(it.insert(tx, container, item) is None)
         else:
-            (it.push if "queue" in chest else it.put)(tx, item)
-        return [chest]
+            (it.push if "queue" in container else it.put)(tx, item)
+        return [container]
 
     return tx.or_else(offer, lambda tx: [])
 
 
-def chests(tx, world, seen, rng, slot):
-    """Takes from one chest, and may put in another. Only the kinds themselves keep order here."""
-    source, target = rng.sample(sorted(CHESTS), 2)
+def containers(tx, world, seen, rng, slot):
+    """Takes from one container, and may put in another. Only the kinds themselves keep order
+    here."""
+    source, target = rng.sample(sorted(CONTAINERS), 2)
     seen["took"] = [source, take(tx, world, source)]
     if rng.random() < (0.4 if "reader" in target else 0.8):
         seen["put"] = put(tx, world, target, seen["id"])
@@ -250,4 +252,4 @@ def oversize(tx, world, seen, rng, slot):
         tx.var(random.randbytes(size), host=rng.choice(world["hosts"]))
 
 
-CONTENDED = [registers, registers, hot, kinds, bank, chests, chests]
+CONTENDED = [registers, registers, hot, kinds, bank, containers, containers]

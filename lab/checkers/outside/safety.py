@@ -9,7 +9,7 @@ from collections import Counter, defaultdict
 from functools import cache
 
 from . import model
-from .load import BALANCE, CHESTS, DAMAGED
+from .load import BALANCE, CONTAINERS, DAMAGED
 from .record import RECEIPT
 from .rounds import rounds
 
@@ -166,19 +166,24 @@ def bank(record):
         yield f"the balances are {record.final['balances']}, not {due}"
 
 
-def chests(record):
-    """P1, P2: each item leaves its chest once and in order, and each bound and "empty" is true."""
-    calls = committed(record, "chests")
-    for chest, rules in CHESTS.items():
-        puts = {call.last["id"]: call for call in calls if chest in call.last.get("put", [])}
-        tries = [(call.last["took"][1], call) for call in calls if call.last["took"][0] == chest]
+def containers(record):
+    """P1, P2: each item leaves its container once and in order, and each bound and "empty" is
+    true."""
+    calls = committed(record, "containers")
+    for container, rules in CONTAINERS.items():
+        puts = {call.last["id"]: call for call in calls if container in call.last.get("put", [])}
+        tries = [
+            (call.last["took"][1], call) for call in calls if call.last["took"][0] == container
+        ]
         takes = [(item, call.began, call.settled) for item, call in tries if item]
         end = record.final["at"]
-        takes += [(it, end + n, end + n) for n, it in enumerate(record.final["chests"][chest])]
+        takes += [
+            (it, end + n, end + n) for n, it in enumerate(record.final["containers"][container])
+        ]
         counts = Counter(item for item, *_ in takes)
         counts.subtract(puts.keys())
         if wrong := {item: count for item, count in counts.items() if count}:
-            yield f"{chest}: taken more or less often than put: {wrong}"
+            yield f"{container}: taken more or less often than put: {wrong}"
             continue
         # An item is surely inside from the end of its put to the start of its take.
         stays = sorted((puts[item].settled, began, item) for item, began, _ in takes)
@@ -188,15 +193,15 @@ def chests(record):
             ahead = call.began if item is None else puts[item].began
             leaves, other = longest[bisect_left(entered, ahead)]
             if leaves > call.settled and (item is None or rules.get("ordered")):
-                yield f"{chest}: {call.id} got {item}, though {other} was there"
-        left = record.final["chests"][chest] if rules.get("ordered") else []
+                yield f"{container}: {call.id} got {item}, though {other} was there"
+        left = record.final["containers"][container] if rules.get("ordered") else []
         for n, item in enumerate(left):
             if longest[bisect_left(entered, puts[item].began)][0] > end + n:
-                yield f"{chest}: {item} was left ahead of an older item"
+                yield f"{container}: {item} was left ahead of an older item"
         changes = sorted(it for a, b, _ in stays if a < b for it in ((a, 1), (b, -1)))
         most = max(itertools.accumulate(change for _, change in changes), default=0)
         if most > rules.get("capacity", math.inf):
-            yield f"{chest} held {most} items"
+            yield f"{container} held {most} items"
 
 
 def reclaiming(record):
@@ -212,4 +217,4 @@ def reclaiming(record):
             yield f"{note['id']} is {note['state']}, not {note['due']}"
 
 
-CHECKS = [fates, errors, order, snapshots, intact, kinds, bank, chests, rounds, reclaiming]
+CHECKS = [fates, errors, order, snapshots, intact, kinds, bank, containers, rounds, reclaiming]

@@ -34,7 +34,7 @@ def updating(reads, writes=(), size=None):
     return lambda tx, world, seen, rng, slot: load.update(tx, world, seen, reads, [*writes], size)
 
 
-def hermit(worker):
+def rereader(worker):
     """Writes a variable and at once uses it again, though a rival may have come between."""
 
     def loop(t, rivals, own, twin):
@@ -47,7 +47,7 @@ def hermit(worker):
             worker.perform("rival", random.choice(rivals), updating(keys, keys))
 
         for _ in range(random.randint(1, 5)):
-            worker.perform("hermit", t, updating([own], [own]))
+            worker.perform("rereader", t, updating([own], [own]))
         if random.random() < 0.7:
             intrude()
         if random.random() < 0.3:
@@ -59,7 +59,7 @@ def hermit(worker):
         else:
             reads = random.choice([[own], [own, twin]])
             writes = random.choice([[], [], reads[-1:]])
-            worker.perform("hermit", t, updating(reads, writes), raises=random.random() < 0.3)
+            worker.perform("rereader", t, updating(reads, writes), raises=random.random() < 0.3)
 
     neighbours = [seated(worker), elsewhere(worker)]
     for keys in zip(load.OWN, load.TWINS, strict=True):
@@ -86,7 +86,7 @@ def crowd(worker):
             yield partial(worker.transact, work, t)
 
 
-def porter(worker):
+def bulk_sender(worker):
     """Keeps large messages going both ways, and now and then far more than there is room for."""
 
     def write(t):
@@ -161,7 +161,7 @@ def claim(tx, bags, rng, item, patience):
     return tx.or_else(*map(branch, range(len(keys))), lambda tx: patience.wait(tx) or empty)
 
 
-def gambler(worker):
+def scarce_taker(worker):
     """Plays rounds on new counters or bags, each small enough to search for its one order."""
 
     def play(t, name, things, move):
@@ -198,7 +198,7 @@ def gambler(worker):
         yield partial(one_round, [it(worker) for it in [seated, elsewhere] * (PLAYERS // 2)], *game)
 
 
-def sentry(worker):
+def idle_parker(worker):
     """Connections that only park, and so send nothing by which to find their node paused."""
 
     def stand(other):
@@ -209,6 +209,6 @@ def sentry(worker):
         yield partial(stand, elsewhere(worker))
 
 
-ROLES = {role.__name__: role for role in (hermit, crowd, porter, gambler, sentry)}
+ROLES = {role.__name__: role for role in (rereader, crowd, bulk_sender, scarce_taker, idle_parker)}
 #: The loads of which some call must succeed.
-LOADS = {"hermit", "rival", "parking", "crowded", "purses", "parcels", "count", "claim"}
+LOADS = {"rereader", "rival", "parking", "crowded", "purses", "parcels", "count", "claim"}

@@ -3,7 +3,7 @@
 import pytest
 
 from . import safety, timing
-from .load import CHESTS, unwrap, wrap
+from .load import CONTAINERS, unwrap, wrap
 from .record import RECEIPT, Record
 
 
@@ -20,8 +20,8 @@ def note(what, **facts):
 
 def record(*parts, **final):
     nothing = {"registers": {}, "receipts": {}, "balances": [], "at": 1000}
-    left = {chest: [] for chest in CHESTS} | final.pop("left", {})
-    return Record(sum(parts, note("final", **nothing | final, chests=left)))
+    left = {container: [] for container in CONTAINERS} | final.pop("left", {})
+    return Record(sum(parts, note("final", **nothing | final, containers=left)))
 
 
 def signed(outcome, *parts, times=1):
@@ -54,15 +54,16 @@ def moved(balances):
     return record(events, receipts={"a": RECEIPT + 1}, balances=balances)
 
 
-def filled(chest, *taken, left=()):
+def filled(container, *taken, left=()):
     """Two items are put in turn, and then each of `taken` is got."""
     calls = [
-        call(id, "chests", n, n + 0.5, took=["", None], put=[chest]) for n, id in enumerate("ab")
+        call(id, "containers", n, n + 0.5, took=["", None], put=[container])
+        for n, id in enumerate("ab")
     ]
     for n, item in enumerate(taken, 2):
-        calls.append(call(str(n), "chests", n, n + 0.5, took=[chest, item]))
+        calls.append(call(str(n), "containers", n, n + 0.5, took=[container, item]))
     receipts = {events[0]["id"]: RECEIPT + 1 for events in calls}
-    return record(*calls, receipts=receipts, left={chest: list(left)})
+    return record(*calls, receipts=receipts, left={container: list(left)})
 
 
 def woken(at, *parts, probes=()):
@@ -168,12 +169,20 @@ PLANTED = {
         *(stepped(["chan", "write", "v"], ["chan", "read"], got, True) for got in ("retry", "v")),
     ),
     "wrong balances": (safety.bank, moved([95, 105]), moved([100, 100])),
-    "an item taken twice": (safety.chests, IN_ORDER, filled("queue", "a.1", "a.1", "b.1")),
-    "a lost item": (safety.chests, filled("bag", "a.1", left=["b.1"]), filled("bag", "a.1")),
-    "a jumped queue": (safety.chests, filled("bag", "b.1", "a.1"), filled("queue", "b.1", "a.1")),
-    "a queue left out of order": (safety.chests, IN_ORDER, filled("queue", left=["b.1", "a.1"])),
-    "a false empty": (safety.chests, IN_ORDER, filled("bag", "a.1", None, "b.1")),
-    "an overfull box": (safety.chests, IN_ORDER, filled("mvar", "a.1", "b.1")),
+    "an item taken twice": (safety.containers, IN_ORDER, filled("queue", "a.1", "a.1", "b.1")),
+    "a lost item": (safety.containers, filled("bag", "a.1", left=["b.1"]), filled("bag", "a.1")),
+    "a jumped queue": (
+        safety.containers,
+        filled("bag", "b.1", "a.1"),
+        filled("queue", "b.1", "a.1"),
+    ),
+    "a queue left out of order": (
+        safety.containers,
+        IN_ORDER,
+        filled("queue", left=["b.1", "a.1"]),
+    ),
+    "a false empty": (safety.containers, IN_ORDER, filled("bag", "a.1", None, "b.1")),
+    "an overfull box": (safety.containers, IN_ORDER, filled("mvar", "a.1", "b.1")),
     "a torn value": (safety.intact, delivered(bytes), delivered(lambda sent: sent[:50] * 2)),
     "an overdraft": (safety.rounds, played(SPEND, GIVE, lasting=2), played(SPEND, GIVE)),
     "a count spent twice": (

@@ -34,7 +34,7 @@ def meter(journal, worker, hold_up):
             journal.note("stall", began=began, worker=worker)
 
 
-def bells(tx, host, name):
+def triggers(tx, host, name):
     """For each kind: what parks on a new variable, what wakes that, and what must not."""
     var, array, table = tx.var(0, host=host), tx.array(2, 0, host=host), tx.map(host=host)
     counter, sem, bag = tx.counter(host=host), tx.sem(0, host=host), tx.bag(host=host)
@@ -139,8 +139,8 @@ class Worker:
         An idle connection sends no probes, and a pause of its node does not excuse it.
         """
         world = self.world
-        name = f"{world['prefix']}bell/{self.number}-{next(self.serials)}"
-        choices = persist(t.atomically, bells, random.choice(world["hosts"]), name)
+        name = f"{world['prefix']}trigger/{self.number}-{next(self.serials)}"
+        choices = persist(t.atomically, triggers, random.choice(world["hosts"]), name)
         kind, (wait, ring, noise) = random.choice(list(choices.items()))
         runs, parks, probes = [], [], []
 

@@ -4,11 +4,11 @@
 //! a commit are modelled, and `stateright` visits every state that they can reach together within a
 //! [`Budget`] of faults. `journal/model-check.md` says what that leaves out.
 
-mod agent;
-mod known;
+mod gateway_model;
+mod interned;
+mod leader_model;
 mod message;
 mod promises;
-mod reign;
 mod scenario;
 mod script;
 mod worker;
@@ -19,10 +19,10 @@ use std::fmt;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 use tessel_core::rules::Rule;
 
-use self::known::Table;
+use self::interned::Table;
 pub use self::promises::Promise;
 use self::scenario::Scenario;
-pub use self::scenario::{Budget, Cast, Fault};
+pub use self::scenario::{Budget, Fault, Workload};
 use self::world::{Action, Setting, World};
 
 const PROMISES: &str = "every promise is kept";
@@ -43,11 +43,11 @@ pub struct Counterexample {
 }
 
 impl Check {
-    /// Of every run of `cast` within `budget`, with the rule `broken` switched off.
-    pub fn new(cast: Cast, budget: Budget, broken: Option<Rule>) -> Self {
-        let (reigns, agents, workers) = (Table::new(), Table::new(), Table::new());
-        let scenario = Scenario::new(cast, budget);
-        Self { setting: Setting { scenario, reigns, agents, workers }, broken }
+    /// Of every run of `workload` within `budget`, with the rule `broken` switched off.
+    pub fn new(workload: Workload, budget: Budget, broken: Option<Rule>) -> Self {
+        let (leader_models, gateway_models, workers) = (Table::new(), Table::new(), Table::new());
+        let scenario = Scenario::new(workload, budget);
+        Self { setting: Setting { scenario, leader_models, gateway_models, workers }, broken }
     }
 
     /// Says how many states there are, if all keep every promise. The search is breadth first, so a

@@ -5,13 +5,13 @@ use std::time::Instant;
 
 use clap::Parser;
 use tessel_core::rules::Rule;
-use tessel_model::{Budget, Cast, Check, Fault};
+use tessel_model::{Budget, Check, Fault, Workload};
 
 /// Checks every run of some transactions, with every order of messages and placing of faults.
 #[derive(Parser)]
 struct Options {
     /// The transactions.
-    cast: Cast,
+    workload: Workload,
     /// The faults that one run may have. List one twice to allow it twice.
     faults: Vec<Fault>,
     /// Allow this many faults of any kinds instead.
@@ -31,10 +31,10 @@ fn rule(name: &str) -> Result<Rule, String> {
 }
 
 fn main() -> ExitCode {
-    let Options { cast, faults, any, without, threads } = Options::parse();
+    let Options { workload, faults, any, without, threads } = Options::parse();
     let budget = any.map_or_else(|| Budget::of(&faults), Budget::any);
     let began = Instant::now();
-    match Check::new(cast, budget, without).run(threads) {
+    match Check::new(workload, budget, without).run(threads) {
         Ok(states) => {
             println!("all {states} states keep every promise ({:.1?})", began.elapsed());
             ExitCode::SUCCESS

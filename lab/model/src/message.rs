@@ -8,7 +8,7 @@ use tessel_wire::host::{FromHost, ToHost};
 use tessel_wire::worker::Request;
 use tessel_wire::{HostId, NodeId, Term, Timestamp};
 
-use crate::known::Known;
+use crate::interned::Interned;
 
 /// A message, with its sender and its receiver.
 #[derive(Clone, Debug)]
@@ -22,14 +22,14 @@ pub enum Message {
 }
 
 impl Message {
-    pub fn to_host(gateway: NodeId, copy: NodeId, message: ToHost) -> Known<Self> {
+    pub fn to_host(gateway: NodeId, copy: NodeId, message: ToHost) -> Interned<Self> {
         let term = Term((copy.0 % 10).into());
-        Known::new(Self::ToHost(gateway, term, ToHost { clock: Timestamp::NEVER, ..message }))
+        Interned::new(Self::ToHost(gateway, term, ToHost { clock: Timestamp::NEVER, ..message }))
     }
 
-    pub fn from_host(gateway: NodeId, message: FromHost) -> Known<Self> {
+    pub fn from_host(gateway: NodeId, message: FromHost) -> Interned<Self> {
         let message = FromHost { clock: Timestamp::NEVER, ..message };
-        Known::new(Self::FromHost(gateway, message.term, message))
+        Interned::new(Self::FromHost(gateway, message.term, message))
     }
 }
 

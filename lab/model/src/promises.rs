@@ -6,7 +6,7 @@
 use tessel_wire::log::Outcome;
 use tessel_wire::{Content, Term, Timestamp};
 
-use crate::reign::{Input, Output};
+use crate::leader_model::{Input, Output};
 use crate::scenario::GATEWAYS;
 use crate::script;
 use crate::script::FIRST;
@@ -116,9 +116,12 @@ fn shown(
     world: &World,
     setting: &Setting,
 ) -> impl Iterator<Item = i64> {
-    let reigns = world.reigns.iter().filter(|reign| worker.script.writes_to(reign.host));
-    reigns
-        .flat_map(move |&reign| setting.reigns.step(reign, query).1)
+    let leader_models = world
+        .leader_models
+        .iter()
+        .filter(|leader_model| worker.script.writes_to(leader_model.host));
+    leader_models
+        .flat_map(move |&leader_model| setting.leader_models.step(leader_model, query).1)
         .filter_map(|output| if let Output::Tally(tally) = output { Some(*tally) } else { None })
 }
 

@@ -61,7 +61,7 @@ impl Budget {
 
 /// The transactions that run at once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-pub enum Cast {
+pub enum Workload {
     /// One, on one host.
     OneHost,
     /// One, on two hosts.
@@ -80,7 +80,7 @@ pub enum Cast {
     OneHostBatch,
 }
 
-impl Cast {
+impl Workload {
     fn scripts(self) -> &'static [Script] {
         match self {
             Self::OneHost => &[Script { reads: &[], writes: &[1], batch: &[] }],
@@ -118,8 +118,8 @@ pub struct Scenario {
 }
 
 impl Scenario {
-    pub fn new(cast: Cast, budget: Budget) -> Self {
-        Self { scripts: cast.scripts(), budget }
+    pub fn new(workload: Workload, budget: Budget) -> Self {
+        Self { scripts: workload.scripts(), budget }
     }
 
     pub fn hosts(self) -> impl Iterator<Item = HostId> {

@@ -19,7 +19,7 @@ pub struct Script {
     pub reads: &'static [u32],
     /// Those whose value it sets.
     pub writes: &'static [u32],
-    /// Those of its batch, if it rides in one. Its number is then its place.
+    /// Those of its batch, if it is member in one. Its number is then its place.
     pub batch: &'static [u32],
 }
 
@@ -28,7 +28,7 @@ impl Script {
         (1..=3).filter(move |n| self.reads.contains(n) || self.writes.contains(n)).map(HostId)
     }
 
-    pub fn rides(self) -> bool {
+    pub fn is_member(self) -> bool {
         !self.batch.is_empty()
     }
 

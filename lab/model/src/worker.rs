@@ -5,7 +5,7 @@ use tessel_core::node::ConnId;
 use tessel_wire::worker::{Receipt, Request};
 use tessel_wire::{NodeId, Timestamp};
 
-use crate::known::{Known, Machine};
+use crate::interned::{Interned, Machine};
 use crate::message::Message;
 use crate::scenario::GATEWAYS;
 use crate::script;
@@ -31,7 +31,7 @@ pub enum Input {
 impl Worker {
     pub fn new(tx: usize, script: Script) -> Self {
         // Members all start at the first gateway.
-        Self { tx, script, moves: if script.rides() { tx } else { 0 }, told: None }
+        Self { tx, script, moves: if script.is_member() { tx } else { 0 }, told: None }
     }
 
     pub fn gateway(&self) -> NodeId {
@@ -45,10 +45,10 @@ impl Worker {
 
 impl Machine for Worker {
     type Input = Input;
-    type Output = Known<Message>;
+    type Output = Interned<Message>;
     const IDLE_FIELDS: &[&str] = &[];
 
-    fn step(&mut self, input: Input) -> Vec<Known<Message>> {
+    fn step(&mut self, input: Input) -> Vec<Interned<Message>> {
         match input {
             Input::Commit => {}
             Input::Move => self.moves += usize::from(self.told != Some(None)),
@@ -69,6 +69,6 @@ impl Machine for Worker {
             }),
             Some(None) => return Vec::new(),
         };
-        vec![Known::new(Message::FromWorker(self.gateway(), self.conn(), request))]
+        vec![Interned::new(Message::FromWorker(self.gateway(), self.conn(), request))]
     }
 }

@@ -5,38 +5,38 @@
 
 use tessel_wire::{HostId, NodeId, Term};
 
-use crate::agent::Agent;
-use crate::known::{Known, Table};
+use crate::gateway_model::GatewayModel;
+use crate::interned::{Interned, Table};
+use crate::leader_model::LeaderModel;
 use crate::message::Message;
-use crate::reign::Reign;
 use crate::scenario::{Budget, Fault, GATEWAYS, Scenario};
 use crate::worker::Worker;
-use crate::{agent, reign, worker};
+use crate::{gateway_model, leader_model, worker};
 
 /// What all the states of one check share.
 pub struct Setting {
     pub scenario: Scenario,
-    pub reigns: Table<Reign>,
-    pub agents: Table<Agent>,
+    pub leader_models: Table<LeaderModel>,
+    pub gateway_models: Table<GatewayModel>,
     pub workers: Table<Worker>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct World {
     /// Every leader there has been, by host and then by term.
-    pub reigns: Vec<Known<Reign>>,
-    agents: [Known<Agent>; GATEWAYS],
+    pub leader_models: Vec<Interned<LeaderModel>>,
+    gateway_models: [Interned<GatewayModel>; GATEWAYS],
     /// One for each transaction.
-    pub workers: Vec<Known<Worker>>,
+    pub workers: Vec<Interned<Worker>>,
     /// Sorted.
-    pub network: Vec<Known<Message>>,
+    pub network: Vec<Interned<Message>>,
     budget: Budget,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Action {
-    Deliver(Known<Message>),
-    Lose(Known<Message>),
+    Deliver(Interned<Message>),
+    Lose(Interned<Message>),
     /// A gateway learns of a leader.
     Hear {
         gateway: usize,
@@ -90,32 +90,40 @@ impl Action {
 impl World {
     /// Every worker has just sent its commit.
     pub fn new(setting: &Setting) -> Self {
-        let Setting { scenario, reigns, agents, workers } = setting;
+        let Setting { scenario, leader_models, gateway_models, workers } = setting;
         let worker = |(tx, &script)| workers.keep(Worker::new(tx, script));
-        let agent = |n| agents.keep(Agent::first(NodeId(n as u32), scenario.hosts()));
+        let gateway_model =
+            |n| gateway_models.keep(GatewayModel::first(NodeId(n as u32), scenario.hosts()));
         let mut world = Self {
-            reigns: scenario.hosts().map(|host| reigns.keep(Reign::first(host))).collect(),
-            agents: std::array::from_fn(agent),
+            leader_models: scenario
+                .hosts()
+                .map(|host| leader_models.keep(LeaderModel::first(host)))
+                .collect(),
+            gateway_models: std::array::from_fn(gateway_model),
             workers: scenario.scripts.iter().enumerate().map(worker).collect(),
             network: Vec::new(),
             budget: scenario.budget,
         };
         (0..world.workers.len())
             .for_each(|tx| world.step_worker(tx, worker::Input::Commit, setting));
-        if scenario.scripts[0].rides() {
+        if scenario.scripts[0].is_member() {
             let mut commits = std::mem::take(&mut world.network);
             commits.sort_by_key(|it| {
                 if let Message::FromWorker(_, conn, _) = **it { Some(conn) } else { None }
             });
             let commits = commits.try_into().expect("each worker has sent one");
-            world.step_agent(0, agent::Input::Batch(commits), setting);
+            world.step_gateway_model(0, gateway_model::Input::Batch(commits), setting);
         }
         world
     }
 
     /// The last leader that `host` has had.
-    pub fn latest(&self, host: HostId) -> Known<Reign> {
-        *self.reigns.iter().rfind(|reign| reign.host == host).expect("a host has a leader")
+    pub fn latest(&self, host: HostId) -> Interned<LeaderModel> {
+        *self
+            .leader_models
+            .iter()
+            .rfind(|leader_model| leader_model.host == host)
+            .expect("a host has a leader")
     }
 
     /// All that the budget allows. Some of it may turn out to have no effect.
@@ -126,8 +134,8 @@ impl World {
                 actions.push(Action::Lose(message));
             }
         }
-        for reign in &self.reigns {
-            let Reign { host, term, cut_off, .. } = **reign;
+        for leader_model in &self.leader_models {
+            let LeaderModel { host, term, cut_off, .. } = **leader_model;
             for gateway in 0..GATEWAYS {
                 actions.push(Action::Hear { gateway, host, term });
                 actions.push(Action::Timeout { gateway, host, term });
@@ -136,8 +144,10 @@ impl World {
             actions.extend(cut_off.then_some(Action::Resign(host, term)));
             if !cut_off {
                 actions.extend([Action::CutOff(host), Action::Sweep(host)]);
-            } else if *reign == self.latest(host) {
-                actions.extend((0..=reign.unflushed.len()).map(|kept| Action::Elect(host, kept)));
+            } else if *leader_model == self.latest(host) {
+                actions.extend(
+                    (0..=leader_model.unflushed.len()).map(|kept| Action::Elect(host, kept)),
+                );
             }
         }
         actions.extend((0..GATEWAYS).map(|gateway| Action::Crash { gateway }));
@@ -163,24 +173,27 @@ impl World {
             Action::Deliver(message) => self.deliver(message, setting),
             Action::Lose(message) => self.remove(message),
             Action::Hear { gateway, host, term } => {
-                self.step_agent(gateway, agent::Input::Hear(host, term), setting)
+                self.step_gateway_model(gateway, gateway_model::Input::Hear(host, term), setting)
             }
             Action::Timeout { gateway, host, term } => {
-                self.step_agent(gateway, agent::Input::Timeout(host, term), setting)
+                self.step_gateway_model(gateway, gateway_model::Input::Timeout(host, term), setting)
             }
             Action::Recover { gateway, host, term } => self.recover(gateway, host, term, setting),
             Action::Crash { gateway } => self.crash(gateway, setting),
             Action::Move { tx } => self.step_worker(tx, worker::Input::Move, setting),
-            Action::CutOff(host) => {
-                self.step_reign(host, self.latest(host).term, reign::Input::CutOff, setting)
-            }
+            Action::CutOff(host) => self.step_leader_model(
+                host,
+                self.latest(host).term,
+                leader_model::Input::CutOff,
+                setting,
+            ),
             Action::Elect(host, kept) => {
                 let old = self.latest(host);
-                let (new, _) = setting.reigns.step(old, reign::Input::Succeed(kept));
-                self.reigns.insert(self.place(host, old.term) + 1, new);
+                let (new, _) = setting.leader_models.step(old, leader_model::Input::Succeed(kept));
+                self.leader_models.insert(self.place(host, old.term) + 1, new);
             }
             Action::Resign(host, term) => {
-                self.step_reign(host, term, reign::Input::Resign, setting)
+                self.step_leader_model(host, term, leader_model::Input::Resign, setting)
             }
             Action::Sweep(host) => self.sweep(host, setting),
         }
@@ -189,13 +202,17 @@ impl World {
     /// A batch is released through the gateway that did not make it.
     fn sweep(&mut self, host: HostId, setting: &Setting) {
         let old = self.latest(host);
-        let (new, outputs) = setting.reigns.step(old, reign::Input::Wait);
+        let (new, outputs) = setting.leader_models.step(old, leader_model::Input::Wait);
         if new.log.state.watermark() != old.log.state.watermark() {
-            self.step_reign(host, old.term, reign::Input::Wait, setting);
+            self.step_leader_model(host, old.term, leader_model::Input::Wait, setting);
         }
         for output in outputs {
-            if let reign::Output::Release(batch, timestamp) = *output {
-                self.step_agent(1, agent::Input::Release(batch, timestamp), setting);
+            if let leader_model::Output::Release(batch, timestamp) = *output {
+                self.step_gateway_model(
+                    1,
+                    gateway_model::Input::Release(batch, timestamp),
+                    setting,
+                );
             }
         }
     }
@@ -204,36 +221,46 @@ impl World {
     fn drop_dead_replies(&mut self, setting: &Setting) {
         self.network.retain(|&message| {
             let Message::FromHost(gateway, term, ref reply) = *message else { return true };
-            let after = |input| setting.agents.step(self.agents[gateway.0 as usize], input).0;
-            after(agent::Input::Deliver(message)) != after(agent::Input::Hear(reply.host, term))
+            let after = |input| {
+                setting.gateway_models.step(self.gateway_models[gateway.0 as usize], input).0
+            };
+            after(gateway_model::Input::Deliver(message))
+                != after(gateway_model::Input::Hear(reply.host, term))
         });
     }
 
-    fn deliver(&mut self, message: Known<Message>, setting: &Setting) {
+    fn deliver(&mut self, message: Interned<Message>, setting: &Setting) {
         self.remove(message);
         match &*message {
-            Message::ToHost(_, term, request) => {
-                self.step_reign(request.host, *term, reign::Input::Deliver(message), setting)
-            }
-            Message::FromHost(gateway, ..) | Message::FromWorker(gateway, ..) => {
-                self.step_agent(gateway.0 as usize, agent::Input::Deliver(message), setting)
-            }
+            Message::ToHost(_, term, request) => self.step_leader_model(
+                request.host,
+                *term,
+                leader_model::Input::Deliver(message),
+                setting,
+            ),
+            Message::FromHost(gateway, ..) | Message::FromWorker(gateway, ..) => self
+                .step_gateway_model(
+                    gateway.0 as usize,
+                    gateway_model::Input::Deliver(message),
+                    setting,
+                ),
         }
     }
 
     /// Acts on what the leader would ask for if it waited, without moving its clock.
     fn recover(&mut self, gateway: usize, host: HostId, term: Term, setting: &Setting) {
-        let (_, outputs) =
-            setting.reigns.step(self.reigns[self.place(host, term)], reign::Input::Wait);
+        let (_, outputs) = setting
+            .leader_models
+            .step(self.leader_models[self.place(host, term)], leader_model::Input::Wait);
         for output in outputs {
-            if let reign::Output::Recover(doubt) = *output {
-                self.step_agent(gateway, agent::Input::Recover(doubt), setting);
+            if let leader_model::Output::Recover(doubt) = *output {
+                self.step_gateway_model(gateway, gateway_model::Input::Recover(doubt), setting);
             }
         }
     }
 
     fn crash(&mut self, gateway: usize, setting: &Setting) {
-        self.step_agent(gateway, agent::Input::Restart, setting);
+        self.step_gateway_model(gateway, gateway_model::Input::Restart, setting);
         let node = NodeId(gateway as u32);
         self.network.retain(|it| !matches!(**it, Message::FromWorker(to, ..) if to == node));
         for tx in 0..self.workers.len() {
@@ -249,25 +276,38 @@ impl World {
         messages.iter().for_each(|&message| self.send(message));
     }
 
-    fn step_reign(&mut self, host: HostId, term: Term, input: reign::Input, setting: &Setting) {
+    fn step_leader_model(
+        &mut self,
+        host: HostId,
+        term: Term,
+        input: leader_model::Input,
+        setting: &Setting,
+    ) {
         let place = self.place(host, term);
         let outputs;
-        (self.reigns[place], outputs) = setting.reigns.step(self.reigns[place], input);
+        (self.leader_models[place], outputs) =
+            setting.leader_models.step(self.leader_models[place], input);
         for output in outputs {
-            if let reign::Output::Send(message) = *output {
+            if let leader_model::Output::Send(message) = *output {
                 self.send(message);
             }
         }
     }
 
     /// A worker hears at once. To miss a response is the same as to have moved before it.
-    fn step_agent(&mut self, gateway: usize, input: agent::Input, setting: &Setting) {
+    fn step_gateway_model(
+        &mut self,
+        gateway: usize,
+        input: gateway_model::Input,
+        setting: &Setting,
+    ) {
         let outputs;
-        (self.agents[gateway], outputs) = setting.agents.step(self.agents[gateway], input);
+        (self.gateway_models[gateway], outputs) =
+            setting.gateway_models.step(self.gateway_models[gateway], input);
         for output in outputs {
             match *output {
-                agent::Output::Send(message) => self.send(message),
-                agent::Output::Tell(conn, outcome) => {
+                gateway_model::Output::Send(message) => self.send(message),
+                gateway_model::Output::Tell(conn, outcome) => {
                     if let Some(tx) = self.workers.iter().position(|it| it.conn() == conn) {
                         self.step_worker(tx, worker::Input::Told(outcome), setting);
                     }
@@ -277,15 +317,15 @@ impl World {
     }
 
     fn place(&self, host: HostId, term: Term) -> usize {
-        let place = self.reigns.iter().position(|it| (it.host, it.term) == (host, term));
+        let place = self.leader_models.iter().position(|it| (it.host, it.term) == (host, term));
         place.expect("a gateway knows only of leaders that there have been")
     }
 
-    fn send(&mut self, message: Known<Message>) {
+    fn send(&mut self, message: Interned<Message>) {
         self.network.insert(self.network.partition_point(|other| *other < message), message);
     }
 
-    fn remove(&mut self, message: Known<Message>) {
+    fn remove(&mut self, message: Interned<Message>) {
         self.network.remove(self.network.binary_search(&message).expect("it is on the network"));
     }
 }

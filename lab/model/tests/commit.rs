@@ -1,13 +1,13 @@
 //! The checks that are small enough to run every time, and proof that they can fail.
 
 use tessel_core::rules::Rule;
-use tessel_model::Cast::*;
 use tessel_model::Fault::*;
-use tessel_model::{Budget, Cast, Check, Fault, Promise};
+use tessel_model::Workload::*;
+use tessel_model::{Budget, Check, Fault, Promise, Workload};
 
-fn holds(cast: Cast, budget: Budget) {
-    if let Err(counterexample) = Check::new(cast, budget, None).run(1) {
-        panic!("{cast:?} within {budget:?}: {counterexample}");
+fn holds(workload: Workload, budget: Budget) {
+    if let Err(counterexample) = Check::new(workload, budget, None).run(1) {
+        panic!("{workload:?} within {budget:?}: {counterexample}");
     }
 }
 
@@ -48,7 +48,7 @@ fn batches_survive_any_fault() {
 }
 
 /// Each rule, the least that shows why it is there, and a promise that is broken without it.
-const NEEDED: &[(Rule, Cast, &[Fault], Promise)] = &[
+const NEEDED: &[(Rule, Workload, &[Fault], Promise)] = &[
     (Rule::ReadWaitsForIntents, TwoHosts, &[], Promise::ShownWhole),
     (Rule::ConfirmWaitsForIntents, TwoHosts, &[], Promise::Fresh),
     (Rule::DecisionRaisesClock, Overtaken, &[Failover], Promise::Serializable),
@@ -70,8 +70,8 @@ const NEEDED: &[(Rule, Cast, &[Fault], Promise)] = &[
 
 #[test]
 fn each_rule_is_needed() {
-    for &(rule, cast, faults, promise) in NEEDED {
-        let verdict = Check::new(cast, Budget::of(faults), Some(rule)).run(1);
+    for &(rule, workload, faults, promise) in NEEDED {
+        let verdict = Check::new(workload, Budget::of(faults), Some(rule)).run(1);
         let Err(counterexample) = verdict else { panic!("{rule:?} was not missed") };
         assert!(counterexample.promises.contains(&promise), "without {rule:?}, {counterexample}");
     }
@@ -79,7 +79,7 @@ fn each_rule_is_needed() {
 
 #[test]
 fn with_every_rule_those_same_runs_are_safe() {
-    for &(_, cast, faults, _) in NEEDED {
-        holds(cast, Budget::of(faults));
+    for &(_, workload, faults, _) in NEEDED {
+        holds(workload, Budget::of(faults));
     }
 }

@@ -12,7 +12,7 @@ use crate::check::{Serial, reclaimed, residue, saved, timers, woken};
 use crate::dice::ms;
 use crate::history::{Call, End};
 use crate::model::Act;
-use crate::timer_events::{Deed, Ticket};
+use crate::timer_events::{Payload, TimerEvent};
 use crate::verdict::{Promise, Verdict};
 use crate::work::Step;
 use crate::world::{Hardware, World};
@@ -23,7 +23,7 @@ const AMPLE: Duration = Duration::from_secs(30);
 /// How long an idle one may take to forget what it can.
 const LONG_IDLE: Duration = Duration::from_secs(300);
 /// Five minutes, at the shipped pace.
-const TRACES_TO_RECLAIM: u32 = 15;
+const COLLECTIONS_TO_RECLAIM: u32 = 15;
 
 impl World {
     /// A cluster of [plain](Hardware::plain) machines, once every host is led by its home.
@@ -167,7 +167,7 @@ impl World {
             Timestamp::LIMIT,
         );
         drop(history);
-        let limit = self.now() + self.pace().0 * TRACES_TO_RECLAIM;
+        let limit = self.now() + self.pace().0 * COLLECTIONS_TO_RECLAIM;
         while reclaimed::nothing_else(self, &reachable).is_err() && self.now() < limit {
             self.give_up_on_removed_machines();
             self.run_for(self.pace().0 / 4);
@@ -234,13 +234,15 @@ impl World {
         let dropped =
             history.commits.values().filter(|c| c.shown.is_some() && c.timestamp().is_none());
         paths.extend(dropped.map(|_| "commit shown by a leader, then dropped"));
-        paths.extend(timers::facts(&history).iter().filter_map(|fact| match fact.deed {
-            Deed::Cancelled(Ticket { tries: 0, .. }) => Some("timer: cancelled"),
-            Deed::Cancelled(_) => Some("lease: finished"),
-            Deed::Received(_) => Some("timer: fired"),
-            Deed::Lost(_) => Some("lease: lost"),
-            Deed::Buried(_) => Some("lease: dead letter"),
-            _ => None,
+        paths.extend(timers::committed_events(&history).iter().filter_map(|fact| {
+            match fact.timer_event {
+                TimerEvent::Cancelled(Payload { tries: 0, .. }) => Some("timer: cancelled"),
+                TimerEvent::Cancelled(_) => Some("lease: finished"),
+                TimerEvent::Received(_) => Some("timer: fired"),
+                TimerEvent::Lost(_) => Some("lease: lost"),
+                TimerEvent::DeadLetter(_) => Some("lease: dead letter"),
+                _ => None,
+            }
         }));
         drop(history);
         paths.into_iter().for_each(|path| self.probes.hit(path));

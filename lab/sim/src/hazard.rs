@@ -18,11 +18,11 @@ pub enum Hazard {
     Brownout,
     DiskLoss,
     /// A replica forgets what only it and the leader had, just as the leader goes away.
-    Amnesia,
+    LostEntries,
     Pause,
     Isolation,
     /// A leader is cut off, with a clock so slow that it does not notice.
-    Zombie,
+    StaleLeader,
     Partition,
     OneWayCut,
     Weather,
@@ -33,7 +33,7 @@ pub enum Hazard {
     SlowMachine,
     Skew,
     /// One host's clock leaps ahead, and the others do not hear of it in passing.
-    Divergence,
+    ClockLeap,
     Rumour,
     WorkerKill,
     /// A worker forks. The child may be stopped at once, and the parent may exit or be killed.
@@ -46,11 +46,11 @@ pub enum Hazard {
     Drain,
     Remove,
     /// A node is declared gone, though it may be running or come back.
-    Condemn,
+    DeclareGone,
     /// A node is taken for lost, as if it had been silent for long. Perhaps it is.
     Absence,
     /// A node is stopped gently, and started again.
-    Roll,
+    CleanRestart,
 }
 
 impl Hazard {
@@ -58,8 +58,8 @@ impl Hazard {
     pub const ALL: &[Self] = {
         use Hazard::*;
         &[
-            Kill, PowerOff, Blackout, Brownout, DiskLoss, Amnesia, Pause, Isolation, Zombie,
-            Partition, OneWayCut, Weather, Clog, SlowDisk, Skew, Divergence, Rumour,
+            Kill, PowerOff, Blackout, Brownout, DiskLoss, LostEntries, Pause, Isolation, StaleLeader,
+            Partition, OneWayCut, Weather, Clog, SlowDisk, Skew, ClockLeap, Rumour,
             WorkerKill, WorkerFork, WorkerPause, WorkerSkew, Disconnect, Stall, SlowMachine,
         ]
     };
@@ -71,7 +71,7 @@ impl Hazard {
     #[rustfmt::skip]
     pub const MEMBERSHIP: &[Self] = {
         use Hazard::*;
-        &[Join, Join, Drain, Drain, Remove, Condemn, Absence, Absence, Roll]
+        &[Join, Join, Drain, Drain, Remove, DeclareGone, Absence, Absence, CleanRestart]
     };
     pub const FAILOVERS: &[Self] = &[Self::Kill, Self::PowerOff, Self::Pause, Self::Isolation];
 }
@@ -102,10 +102,10 @@ impl Strike<'_> {
                 let dies = self.dice.span(us(100), ms(100));
                 self.lose_disk(node, dies, dies + lasts);
             }
-            Hazard::Amnesia => self.amnesia(),
+            Hazard::LostEntries => self.amnesia(),
             Hazard::Pause => self.spell(Fault::Pause(node), Fault::Resume(node)),
             Hazard::Isolation => self.spell(Fault::Isolate(node), Fault::Heal),
-            Hazard::Zombie => {
+            Hazard::StaleLeader => {
                 self.lasts += ms(400);
                 self.spell(Fault::Isolate(node), Fault::Heal);
                 self.skew(us(0), 100);
@@ -137,7 +137,7 @@ impl Strike<'_> {
                 let pace = self.dice.pick(&[1000, 1000, 100, 700, 1500, 4000]);
                 self.skew(leap, pace);
             }
-            Hazard::Divergence => {
+            Hazard::ClockLeap => {
                 self.weather(Weather { muffles_clocks: true, ..Weather::default() });
                 self.skew(leap, 4000);
             }
@@ -158,9 +158,9 @@ impl Strike<'_> {
             Hazard::Remove => {
                 self.world.inflict(Fault::Order(Order::Stand(node, Standing::Leaving)))
             }
-            Hazard::Condemn => self.replace(Order::Stand(node, Standing::Gone)),
+            Hazard::DeclareGone => self.replace(Order::Stand(node, Standing::Gone)),
             Hazard::Absence => self.replace(Order::Miss(node)),
-            Hazard::Roll => {
+            Hazard::CleanRestart => {
                 self.lasts += ms(400);
                 self.spell(Fault::Retire(node), Fault::Restart(node, Comeback::Intact));
             }

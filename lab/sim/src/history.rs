@@ -11,7 +11,7 @@ use tessel_wire::worker::{FromWorker, Park, Parked, Reason, Request, Response, T
 use tessel_wire::*;
 
 use crate::model::Op;
-use crate::timer_events::Deed;
+use crate::timer_events::TimerEvent;
 
 /// See the [module](self). Times are true times.
 #[derive(Clone, Debug, Default)]
@@ -43,7 +43,7 @@ pub struct History {
     /// When some host last had a new leader, or a node last started.
     pub elected: Time,
     /// What each attempt of the programs on timers did. The model knows nothing of those attempts.
-    pub timer_deeds: Vec<(AttemptId, Deed)>,
+    pub timer_events: Vec<(AttemptId, TimerEvent)>,
     /// Their calls.
     pub timer_calls: BTreeSet<usize>,
     /// Whether some node's wall clock has ever been wrong.

@@ -14,7 +14,7 @@ use crate::plan::Plan;
 use crate::world::{Sighting, World};
 
 /// How long an ambush waits for its moment.
-const PATIENCE: Duration = ms(150);
+const TRIGGER_TIMEOUT: Duration = ms(150);
 
 pub(crate) struct Nemesis<'a> {
     plan: &'a Plan,
@@ -37,7 +37,7 @@ impl<'a> Nemesis<'a> {
         self.watch(world, end.min(world.now() + lull), None);
         let moment = self.dice.pick(&self.moments);
         let ambush = self.dice.chance(0.7).then_some(moment);
-        let limit = end.min(world.now() + PATIENCE);
+        let limit = end.min(world.now() + TRIGGER_TIMEOUT);
         let sighting = ambush.and_then(|_| self.watch(world, limit, ambush));
         if world.now() >= end || self.plan.hazards.is_empty() {
             return;

@@ -9,7 +9,7 @@ use crate::dice::Dice;
 use crate::mix::Mix;
 use crate::nemesis::Nemesis;
 use crate::plan::Plan;
-use crate::timer_load::Timetable;
+use crate::timer_load::TimerLoad;
 use crate::verdict::Verdict;
 use crate::world::World;
 
@@ -21,15 +21,15 @@ pub fn play(
     dice: &mut Dice,
     mut interlude: impl FnMut(&mut World, &mut Nemesis),
 ) -> Verdict {
-    let timetable = plan.has_timers.then(|| Timetable::create(world, dice)).transpose()?;
+    let timer_load = plan.has_timers.then(|| TimerLoad::create(world, dice)).transpose()?;
     let wall_clocks_jump = plan.has_timers && dice.chance(0.5);
     let end = world.now() + plan.length;
     let employ = |world: &mut World, worker, dice: &mut Dice| {
         for _ in 0..plan.tasks {
             world.spawn(worker, |context| mix.clone().task(context, dice.fork(), end));
         }
-        for timetable in [&timetable; 2].into_iter().flatten() {
-            world.spawn(worker, |context| timetable.clone().task(context, dice.fork(), end));
+        for timer_load in [&timer_load; 2].into_iter().flatten() {
+            world.spawn(worker, |context| timer_load.clone().task(context, dice.fork(), end));
         }
     };
     world.workers().into_iter().for_each(|worker| employ(world, worker, dice));
@@ -42,7 +42,7 @@ pub fn play(
     while world.now() < end {
         interlude(world, &mut nemesis);
         if wall_clocks_jump {
-            Timetable::set_a_clock(world, dice);
+            TimerLoad::set_a_clock(world, dice);
         }
         let newest = world.workers().pop();
         nemesis.strike(world, end);
@@ -64,9 +64,9 @@ pub fn play(
 
     world.settle()?;
     world.complete(dice.pick(&world.workers()), mix.stir())?;
-    if let Some(timetable) = timetable {
+    if let Some(timer_load) = timer_load {
         let auditor = world.conclude()?;
-        timetable.drain(world, auditor)?;
+        timer_load.drain(world, auditor)?;
     }
     world.judge(if plan.lingers { Fences::MustGo } else { Fences::MayStay })
 }

@@ -7,7 +7,7 @@ pub const MAX_TRIES: u32 = 3;
 
 /// What one timer is armed with: an item, or a job that has been claimed `tries` times.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Ticket {
+pub struct Payload {
     /// Unique in the run.
     pub number: u64,
     /// Zero for an item.
@@ -16,20 +16,20 @@ pub struct Ticket {
 
 /// Something that an attempt did or saw.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Deed {
+pub enum TimerEvent {
     /// Put this job in the work queue.
     Submitted(u64),
     /// Armed a timer with this delay. If `may_wait`, its target is bounded.
     #[allow(missing_docs)]
-    Armed { ticket: Ticket, delay: Duration, may_wait: bool },
+    Armed { payload: Payload, delay: Duration, may_wait: bool },
     /// Found the timer armed, and gave it a new delay.
-    Moved(Ticket, Duration),
+    Moved(Payload, Duration),
     /// Found the timer armed, and emptied or overwrote it. For a lease, this finishes the job.
-    Cancelled(Ticket),
+    Cancelled(Payload),
     /// Took what the timer had delivered.
-    Received(Ticket),
+    Received(Payload),
     /// Was told that the lease was lost.
-    Lost(Ticket),
+    Lost(Payload),
     /// Took this job from the dead letters.
-    Buried(u64),
+    DeadLetter(u64),
 }

@@ -1,5 +1,5 @@
 //! Programs that arm, move and cancel timers, and work through a queue of jobs under leases. They run
-//! beside the others, on variables of their own, and write down [`Deed`]s.
+//! beside the others, on variables of their own, and write down [`TimerEvent`]s.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -11,7 +11,7 @@ use tessel_wire::{Content, Delivery, Due, HostId, Key, Shape, Value, VarId};
 
 use crate::check::timers;
 use crate::dice::{Dice, ms, us};
-use crate::timer_events::{Deed, MAX_TRIES, Ticket};
+use crate::timer_events::{MAX_TRIES, Payload, TimerEvent};
 use crate::verdict::{Promise, Verdict};
 use crate::work::Context;
 use crate::world::{Fault, World};
@@ -21,7 +21,7 @@ const LONGEST_DELAY: Duration = ms(1500);
 const NAME: u64 = 100;
 
 /// The variables of these programs.
-pub struct Timetable {
+pub struct TimerLoad {
     /// A bag, a queue and a bounded bag on one host, and some timers there.
     targets: [Items; 3],
     timers: [VarId; 3],
@@ -33,7 +33,7 @@ pub struct Timetable {
 
 /// What a task does next.
 #[derive(Clone, Copy)]
-enum Errand {
+enum TimerOp {
     /// Arms a new timer, and keeps no reference to it.
     Schedule(Items),
     Arm(VarId, Items),
@@ -42,16 +42,16 @@ enum Errand {
     Receive(Items),
     Submit,
     Claim,
-    Extend(Lease, Ticket),
-    PutBack(Lease, Ticket),
-    Finish(Lease, Ticket),
+    Extend(Lease, Payload),
+    PutBack(Lease, Payload),
+    Finish(Lease, Payload),
     Bury,
 }
 
 /// A lease that a task has claimed.
-type Held = (Lease, Ticket, Hold);
+type Held = (Lease, Payload, Hold);
 
-impl Timetable {
+impl TimerLoad {
     /// Creates the variables, and names them.
     pub fn create(world: &mut World, dice: &mut Dice) -> Verdict<Rc<Self>> {
         let hosts = world.map().name_hosts.clone();
@@ -79,18 +79,18 @@ impl Timetable {
     pub async fn task(self: Rc<Self>, context: Context, mut dice: Dice, end: Time) {
         let mut held = None::<Held>;
         while context.now() < end {
-            let errand = self.choose(held.as_ref(), &mut dice);
+            let timer_op = self.choose(held.as_ref(), &mut dice);
             let (delay, spans) = (dice.span(us(200), LONGEST_DELAY), dice.chance(0.5));
-            let body = async |tx: &Tx, deeds: &RefCell<Vec<Deed>>| {
-                let claimed = self.run(tx, errand, delay, deeds).await?;
+            let body = async |tx: &Tx, timer_events: &RefCell<Vec<TimerEvent>>| {
+                let claimed = self.run(tx, timer_op, delay, timer_events).await?;
                 if spans {
                     tx.add(self.elsewhere, 1)?;
                 }
                 Ok(claimed)
             };
-            let result = context.call_with_deeds(body, dice.span(ms(2), ms(500))).await;
+            let result = context.call_with_timer_events(body, dice.span(ms(2), ms(500))).await;
             // A lease is kept after it has been extended, and sometimes just abandoned.
-            let keeps = matches!(errand, Errand::Extend(..));
+            let keeps = matches!(timer_op, TimerOp::Extend(..));
             held = result.flatten().or(held.filter(|_| keeps)).filter(|_| dice.chance(0.9));
             let longest = if held.is_some() { 2 * delay } else { ms(60) };
             context.sleep(dice.span(us(100), longest.min(end - context.now()).max(us(200)))).await;
@@ -104,47 +104,53 @@ impl Timetable {
         world.inflict(Fault::SetWallClock(dice.pick(&world.nodes()), ahead_ms));
     }
 
-    /// Takes all that is delivered until no timer should be left, judges the deeds, and drops the
+    /// Takes all that is delivered until no timer should be left, judges the timer events, and drops the
     /// name. No other call may be open or in doubt.
     pub fn drain(self: &Rc<Self>, world: &mut World, auditor: usize) -> Verdict {
         // A delay may have started again just now, and a clock within the tolerance adds to it.
         let all_due = world.now() + 2 * LONGEST_DELAY + ms(3000);
         let errands =
-            self.targets.map(Errand::Receive).into_iter().chain([Errand::Claim, Errand::Bury]);
+            self.targets.map(TimerOp::Receive).into_iter().chain([TimerOp::Claim, TimerOp::Bury]);
         loop {
-            let (is_last, before) = (world.now() > all_due, world.history().timer_deeds.len());
-            for errand in errands.clone() {
+            let (is_last, before) = (world.now() > all_due, world.history().timer_events.len());
+            for timer_op in errands.clone() {
                 let this = self.clone();
-                complete(world, auditor, async move |tx: &Tx, deeds: &RefCell<Vec<Deed>>| {
-                    let run = async { this.run(tx, errand, Duration::ZERO, deeds).await.map(drop) };
-                    tx.or_else(run, async { Ok(()) }).await
-                })?;
+                complete(
+                    world,
+                    auditor,
+                    async move |tx: &Tx, timer_events: &RefCell<Vec<TimerEvent>>| {
+                        let run = async {
+                            this.run(tx, timer_op, Duration::ZERO, timer_events).await.map(drop)
+                        };
+                        tx.or_else(run, async { Ok(()) }).await
+                    },
+                )?;
             }
-            let is_idle = world.history().timer_deeds.len() == before;
+            let is_idle = world.history().timer_events.len() == before;
             if is_idle && is_last || world.now() > all_due + ms(60_000) {
                 break;
             }
             world.run_for(ms(if is_idle { 500 } else { 20 }));
         }
-        timers::check(&world.history(), &timers::facts(&world.history()))?;
+        timers::check(&world.history(), &timers::committed_events(&world.history()))?;
         let name = name(self.jobs.root.host);
         complete(world, auditor, async move |tx: &Tx, _: &_| tx.write(name, Value::default()))
     }
 
-    fn choose(&self, held: Option<&Held>, dice: &mut Dice) -> Errand {
+    fn choose(&self, held: Option<&Held>, dice: &mut Dice) -> TimerOp {
         let (timer, target) = (dice.pick(&self.timers), dice.pick(&self.targets));
         match (held, dice.below(12)) {
-            (Some(&(lease, ticket, _)), 0..3) => Errand::Extend(lease, ticket),
-            (Some(&(lease, ticket, _)), 3..6) => Errand::PutBack(lease, ticket),
-            (Some(&(lease, ticket, _)), _) => Errand::Finish(lease, ticket),
-            (None, 0) => Errand::Schedule(target),
-            (None, 1 | 2) => Errand::Arm(timer, target),
-            (None, 3) => Errand::Move(timer),
-            (None, 4) => Errand::Cancel(timer),
-            (None, 5 | 6) => Errand::Receive(target),
-            (None, 7) => Errand::Submit,
-            (None, 8) => Errand::Bury,
-            (None, _) => Errand::Claim,
+            (Some(&(lease, payload, _)), 0..3) => TimerOp::Extend(lease, payload),
+            (Some(&(lease, payload, _)), 3..6) => TimerOp::PutBack(lease, payload),
+            (Some(&(lease, payload, _)), _) => TimerOp::Finish(lease, payload),
+            (None, 0) => TimerOp::Schedule(target),
+            (None, 1 | 2) => TimerOp::Arm(timer, target),
+            (None, 3) => TimerOp::Move(timer),
+            (None, 4) => TimerOp::Cancel(timer),
+            (None, 5 | 6) => TimerOp::Receive(target),
+            (None, 7) => TimerOp::Submit,
+            (None, 8) => TimerOp::Bury,
+            (None, _) => TimerOp::Claim,
         }
     }
 
@@ -152,68 +158,77 @@ impl Timetable {
     async fn run(
         &self,
         tx: &Tx,
-        errand: Errand,
+        timer_op: TimerOp,
         delay: Duration,
-        deeds: &RefCell<Vec<Deed>>,
+        timer_events: &RefCell<Vec<TimerEvent>>,
     ) -> Result<Option<Held>, Stop> {
-        let note = |deed| deeds.borrow_mut().push(deed);
+        let note = |timer_event| timer_events.borrow_mut().push(timer_event);
         let item =
-            |cell: Option<Delivery>| cell.map(|it| Ticket { number: number(&it.item), tries: 0 });
+            |cell: Option<Delivery>| cell.map(|it| Payload { number: number(&it.item), tries: 0 });
         let delivery = |target: Items| {
             let (number, may_wait) = (self.fresh(), target == self.targets[2]);
-            note(Deed::Armed { ticket: Ticket { number, tries: 0 }, delay, may_wait });
+            note(TimerEvent::Armed { payload: Payload { number, tries: 0 }, delay, may_wait });
             let (Items::Bag(target) | Items::Queue(target)) = target;
             Delivery { schedule: Due::After(delay).into(), target, item: value(number) }
         };
-        let unless_lost = |result, ticket, deed| {
+        let unless_lost = |result, payload, timer_event| {
             note(match result {
-                Ok(()) => deed,
-                Err(Stop::Error(Error::LeaseLost)) => Deed::Lost(ticket),
+                Ok(()) => timer_event,
+                Err(Stop::Error(Error::LeaseLost)) => TimerEvent::Lost(payload),
                 Err(stop) => return Err(stop),
             });
             Ok(())
         };
-        match errand {
-            Errand::Schedule(target) => _ = tx.schedule(&delivery(target))?,
-            Errand::Arm(timer, target) => {
-                item(tx.pending(timer).await?).inspect(|&ticket| note(Deed::Cancelled(ticket)));
+        match timer_op {
+            TimerOp::Schedule(target) => _ = tx.schedule(&delivery(target))?,
+            TimerOp::Arm(timer, target) => {
+                item(tx.pending(timer).await?)
+                    .inspect(|&payload| note(TimerEvent::Cancelled(payload)));
                 tx.arm(timer, &delivery(target))?;
             }
-            Errand::Move(timer) => {
-                item(tx.pending(timer).await?).inspect(|&ticket| note(Deed::Moved(ticket, delay)));
+            TimerOp::Move(timer) => {
+                item(tx.pending(timer).await?)
+                    .inspect(|&payload| note(TimerEvent::Moved(payload, delay)));
                 tx.reschedule(timer, Due::After(delay)).await?;
             }
-            Errand::Cancel(timer) => {
-                item(tx.cancel(timer).await?).into_iter().map(Deed::Cancelled).for_each(note)
+            TimerOp::Cancel(timer) => {
+                item(tx.cancel(timer).await?).into_iter().map(TimerEvent::Cancelled).for_each(note)
             }
-            Errand::Receive(target) => {
-                note(Deed::Received(Ticket { number: number(&tx.pop(target).await?), tries: 0 }));
+            TimerOp::Receive(target) => {
+                note(TimerEvent::Received(Payload {
+                    number: number(&tx.pop(target).await?),
+                    tries: 0,
+                }));
             }
-            Errand::Submit => {
+            TimerOp::Submit => {
                 let job = self.fresh();
-                self.jobs.put(tx, &value(job)).map(|()| note(Deed::Submitted(job)))?;
+                self.jobs.put(tx, &value(job)).map(|()| note(TimerEvent::Submitted(job)))?;
             }
-            Errand::Claim => {
+            TimerOp::Claim => {
                 let claim = self.jobs.claim(tx, delay).await?;
-                let ticket = Ticket { number: number(&claim.job), tries: claim.tries };
-                if ticket.tries > 1 {
-                    note(Deed::Received(Ticket { tries: ticket.tries - 1, ..ticket }));
+                let payload = Payload { number: number(&claim.job), tries: claim.tries };
+                if payload.tries > 1 {
+                    note(TimerEvent::Received(Payload { tries: payload.tries - 1, ..payload }));
                 }
-                note(Deed::Armed { ticket, delay, may_wait: false });
-                return Ok(Some((claim.lease, ticket, tx.worker().hold(claim.lease.0))));
+                note(TimerEvent::Armed { payload, delay, may_wait: false });
+                return Ok(Some((claim.lease, payload, tx.worker().hold(claim.lease.0))));
             }
-            Errand::Extend(lease, ticket) => {
-                unless_lost(lease.extend(tx, delay).await, ticket, Deed::Moved(ticket, delay))?
+            TimerOp::Extend(lease, payload) => unless_lost(
+                lease.extend(tx, delay).await,
+                payload,
+                TimerEvent::Moved(payload, delay),
+            )?,
+            TimerOp::PutBack(lease, payload) => unless_lost(
+                lease.put_back(tx, delay).await,
+                payload,
+                TimerEvent::Moved(payload, delay),
+            )?,
+            TimerOp::Finish(lease, payload) => {
+                unless_lost(lease.finish(tx).await, payload, TimerEvent::Cancelled(payload))?
             }
-            Errand::PutBack(lease, ticket) => {
-                unless_lost(lease.put_back(tx, delay).await, ticket, Deed::Moved(ticket, delay))?
-            }
-            Errand::Finish(lease, ticket) => {
-                unless_lost(lease.finish(tx).await, ticket, Deed::Cancelled(ticket))?
-            }
-            Errand::Bury => {
-                note(Deed::Buried(number(&tx.pop(Items::Queue(self.jobs.dead_letters())).await?)))
-            }
+            TimerOp::Bury => note(TimerEvent::DeadLetter(number(
+                &tx.pop(Items::Queue(self.jobs.dead_letters())).await?,
+            ))),
         }
         Ok(None)
     }
@@ -239,12 +254,12 @@ fn number(value: &Value) -> u64 {
 fn complete<T: 'static>(
     world: &mut World,
     worker: usize,
-    body: impl AsyncFn(&Tx, &RefCell<Vec<Deed>>) -> Result<T, Stop> + 'static,
+    body: impl AsyncFn(&Tx, &RefCell<Vec<TimerEvent>>) -> Result<T, Stop> + 'static,
 ) -> Verdict<T> {
     let ended = Rc::new(RefCell::new(None));
     let result = ended.clone();
     world.spawn(worker, async move |context| {
-        result.replace(Some(context.call_with_deeds(body, ms(20_000)).await));
+        result.replace(Some(context.call_with_timer_events(body, ms(20_000)).await));
     });
     world.run_until("a call on timers to end", |_| ended.borrow().is_some())?;
     let failed = || Promise::Progress.broken("a call on timers failed in calm".into());

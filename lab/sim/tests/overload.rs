@@ -45,7 +45,7 @@ impl Warehouse {
     }
 
     /// Draws a move on one host, a transfer among up to six, or a look.
-    fn errand(&mut self) -> Vec<Step> {
+    fn timer_op(&mut self) -> Vec<Step> {
         let host = self.random.usize(..NODES);
         let (hosts, stride) = match self.random.u32(..12) {
             0 => return vec![Count(self.bin_on(host))],
@@ -68,8 +68,8 @@ impl Warehouse {
         while self.world.now() < start + 3 * SECOND {
             for (worker, call) in calls.iter_mut().enumerate() {
                 if self.world.history().calls[*call].end.is_some() {
-                    let errand = self.errand();
-                    *call = self.world.call(worker, errand);
+                    let timer_op = self.timer_op();
+                    *call = self.world.call(worker, timer_op);
                 }
             }
             self.world.run_for(ms(1));
@@ -85,8 +85,8 @@ impl Warehouse {
     fn offer_for(&mut self, rate: usize, span: Duration) -> usize {
         let start = self.world.now();
         while self.world.now() < start + span {
-            let (worker, errand) = (self.random.usize(..WORKERS), self.errand());
-            self.world.call(worker, errand);
+            let (worker, timer_op) = (self.random.usize(..WORKERS), self.timer_op());
+            self.world.call(worker, timer_op);
             self.world.run_for(SECOND / rate as u32);
         }
         self.commits(start..start + span)

@@ -3,7 +3,7 @@
 use rayon::prelude::*;
 use tessel_core::Time;
 use tessel_core::rules::Rule;
-use tessel_sim::check::timers::{self, Deed, Fact, MAX_TRIES, Ticket};
+use tessel_sim::check::timers::{self, CommittedEvent, MAX_TRIES, Payload, TimerEvent};
 use tessel_sim::check::{Promise, Verdict};
 use tessel_sim::history::History;
 use tessel_sim::{Options, Probes, ms, run};
@@ -82,34 +82,49 @@ fn last_try_is_dead_lettered() {
     seeds_need(Rule::LastTryIsDeadLettered, "one try too many");
 }
 
-/// Each deed takes a millisecond, from the time in milliseconds that comes with it.
-fn judge(deeds: &[(u64, Deed)]) -> Verdict {
-    let fact = |&(at, deed): &(u64, Deed)| {
+/// Each timer event takes a millisecond, from the time in milliseconds that comes with it.
+fn judge(timer_events: &[(u64, TimerEvent)]) -> Verdict {
+    let fact = |&(at, timer_event): &(u64, TimerEvent)| {
         let began = Time(0) + ms(at);
-        Fact { deed, worker: 0, timestamp: Timestamp(at), began, known: began + ms(1) }
+        CommittedEvent {
+            timer_event,
+            worker: 0,
+            timestamp: Timestamp(at),
+            began,
+            known: began + ms(1),
+        }
     };
-    timers::check(&History::default(), &deeds.iter().map(fact).collect::<Vec<_>>())
+    timers::check(&History::default(), &timer_events.iter().map(fact).collect::<Vec<_>>())
 }
 
 #[test]
 fn the_checker_notices_what_no_rule_breaks() {
-    let broken = |deeds: &[(u64, Deed)]| judge(deeds).err().map(|violation| violation.promise);
-    let ticket = Ticket { number: 1, tries: 1 };
-    let (put, claim) =
-        ((0, Deed::Submitted(1)), (1, Deed::Armed { ticket, delay: ms(100), may_wait: false }));
-    assert_eq!(broken(&[put, claim, (2000, Deed::Cancelled(ticket))]), None);
+    let broken = |timer_events: &[(u64, TimerEvent)]| {
+        judge(timer_events).err().map(|violation| violation.promise)
+    };
+    let payload = Payload { number: 1, tries: 1 };
+    let (put, claim) = (
+        (0, TimerEvent::Submitted(1)),
+        (1, TimerEvent::Armed { payload, delay: ms(100), may_wait: false }),
+    );
+    assert_eq!(broken(&[put, claim, (2000, TimerEvent::Cancelled(payload))]), None);
     assert_eq!(
-        broken(&[put, claim, (2200, Deed::Cancelled(ticket))]),
+        broken(&[put, claim, (2200, TimerEvent::Cancelled(payload))]),
         Some(Promise::Woken),
         "late"
     );
-    let lost_early = [put, claim, (50, Deed::Lost(ticket)), (60, Deed::Cancelled(ticket))];
+    let lost_early =
+        [put, claim, (50, TimerEvent::Lost(payload)), (60, TimerEvent::Cancelled(payload))];
     assert_eq!(broken(&lost_early), Some(Promise::Woken));
     assert_eq!(broken(&[put]), Some(Promise::Saved), "never claimed");
-    assert_eq!(broken(&[claim, (2, Deed::Cancelled(ticket))]), Some(Promise::Saved), "never put");
+    assert_eq!(
+        broken(&[claim, (2, TimerEvent::Cancelled(payload))]),
+        Some(Promise::Saved),
+        "never put"
+    );
     const { assert!(MAX_TRIES > 1) };
     assert_eq!(
-        broken(&[put, claim, (200, Deed::Buried(1))]),
+        broken(&[put, claim, (200, TimerEvent::DeadLetter(1))]),
         Some(Promise::Saved),
         "tries were left"
     );

@@ -18,7 +18,7 @@ pub fn now() -> Nanos {
 }
 
 /// How long a healed cluster gets for anything that has no limit of its own.
-pub const PATIENCE: Duration = Duration::from_secs(60);
+pub const HEALED_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Short enough that collections finish between faults, and that a paused worker's variables go dormant.
-pub const TRACE_EVERY: Nanos = 250 * MILLISECOND;
+pub const COLLECT_EVERY: Nanos = 250 * MILLISECOND;

@@ -1,8 +1,8 @@
 //! Workers that fork, and whose children use the handles that they inherited.
 //!
-//! A forker ties a wreath and forks. The child does nothing at all until the run closes its standard
-//! input, several collections later. Meanwhile the parent exits, is killed, or drops the wreath. The child
-//! then connects and enrols, as the Python package does for its children, and walks the wreath.
+//! A forker builds a chain and forks. The child does nothing at all until the run closes its standard
+//! input, several collections later. Meanwhile the parent exits, is killed, or drops the chain. The child
+//! then connects and enrols, as the Python package does for its children, and walks the chain.
 
 #![allow(unsafe_code)]
 
@@ -22,10 +22,10 @@ use tessel::Error;
 use tessel::binding::{self, Fork, Holder};
 use tessel::blocking::{Tessel, Wait};
 
-use crate::clock::{PATIENCE, TRACE_EVERY, now};
+use crate::chain;
+use crate::chain::{Action, Chain};
+use crate::clock::{COLLECT_EVERY, HEALED_TIMEOUT, now};
 use crate::journal::{Event, Journal};
-use crate::wreath;
-use crate::wreath::{Deed, Wreath};
 
 /// The process number of the journal that a run's forkers and their children share.
 pub const FORKERS: usize = usize::MAX;
@@ -58,7 +58,7 @@ pub fn fork_worker(run: &Path, addresses: &[String], rng: &mut StdRng) -> Result
     let mut said = BufReader::new(forker.stdout.take().expect("it is piped"));
     let mut lines = String::new();
     said.read_line(&mut lines)?;
-    thread::sleep(Duration::from_nanos(TRACE_EVERY * rng.random_range(2..12)));
+    thread::sleep(Duration::from_nanos(COLLECT_EVERY * rng.random_range(2..12)));
     forker.stdin = None;
     said.read_to_string(&mut lines)?;
     forker.wait()?;
@@ -70,16 +70,16 @@ impl Forker {
     pub fn run(&self) -> Result<()> {
         limit_life();
         let (tessel, journal) = (self.connect()?, Journal::reopen(&self.run, FORKERS)?);
-        let note = |wreath: &Wreath, deed| {
-            journal.write(&Event::Wreath { at: now(), id: wreath::id(wreath), deed })
+        let note = |chain: &Chain, action| {
+            journal.write(&Event::Chain { at: now(), id: chain::id(chain), action })
         };
         let hosts = persist(|| tessel.hosts())?;
-        let tie = |tx: &tessel::blocking::Tx| {
-            let mut knots = wreath::tie(tx, &hosts[..hosts.len().min(3)], true)?;
-            note(&knots[0], Deed::Tied(knots.iter().map(wreath::id).collect()));
-            Ok(knots.swap_remove(0))
+        let build = |tx: &tessel::blocking::Tx| {
+            let mut links = chain::build(tx, &hosts[..hosts.len().min(3)], true)?;
+            note(&links[0], Action::Built(links.iter().map(chain::id).collect()));
+            Ok(links.swap_remove(0))
         };
-        let wreath = persist(|| tessel.atomically(tie))?;
+        let chain = persist(|| tessel.atomically(build))?;
 
         let (holder, mut fork) = (Holder::of(tessel.as_async()), Fork::begin());
         fork.cover(&holder);
@@ -90,12 +90,12 @@ impl Forker {
         if child == 0 {
             let locks = [holder.liveness().cloned(), fork.liveness().cloned()];
             mem::forget((tessel, holder));
-            let met = self.be_child(&wreath, || locks.iter().flatten().for_each(|it| it.release()));
-            note(&wreath, Deed::Walked(met.map_err(|error| error.to_string())));
+            let met = self.be_child(&chain, || locks.iter().flatten().for_each(|it| it.release()));
+            note(&chain, Action::Walked(met.map_err(|error| error.to_string())));
             println!("{WALKED}");
             process::exit(0);
         }
-        drop((fork, wreath));
+        drop((fork, chain));
         println!("{FORKED}");
         match self.parent {
             Parent::Exits => tessel.close(),
@@ -105,17 +105,17 @@ impl Forker {
         Ok(())
     }
 
-    /// Returns the ids of the knots that it met.
-    fn be_child(&self, inherited: &Wreath, release_parent: impl FnOnce()) -> Result<Vec<String>> {
+    /// Returns the ids of the links that it met.
+    fn be_child(&self, inherited: &Chain, release_parent: impl FnOnce()) -> Result<Vec<String>> {
         limit_life();
         io::stdin().read_to_end(&mut Vec::new())?;
         let tessel = self.connect()?;
-        let wreath: Wreath = tessel.handle(inherited.id())?.cast()?;
+        let chain: Chain = tessel.handle(inherited.id())?.cast()?;
         persist(|| tessel.block_on(binding::enrol(tessel.as_async())))?;
         release_parent();
-        // From here only its own session keeps the wreath.
-        thread::sleep(Duration::from_nanos(TRACE_EVERY * 4));
-        Ok(persist(|| tessel.atomically(|tx| wreath::walk(tx, &wreath).wait()))?)
+        // From here only its own session keeps the chain.
+        thread::sleep(Duration::from_nanos(COLLECT_EVERY * 4));
+        Ok(persist(|| tessel.atomically(|tx| chain::walk(tx, &chain).wait()))?)
     }
 
     fn connect(&self) -> tessel::Result<Tessel> {
@@ -126,7 +126,7 @@ impl Forker {
 /// Has the process killed if it is stuck, or if the run and its cluster have gone.
 fn limit_life() {
     // SAFETY: it only sets a timer.
-    unsafe { libc::alarm(2 * PATIENCE.as_secs() as u32) };
+    unsafe { libc::alarm(2 * HEALED_TIMEOUT.as_secs() as u32) };
 }
 
 /// Repeats `step` for as long as a fault is why it fails.

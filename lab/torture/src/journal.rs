@@ -11,9 +11,9 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use tessel::{NodeId, Reason};
 
+use crate::chain::Action;
 use crate::clock::Nanos;
-use crate::desk::{Effect, Visit};
-use crate::wreath::Deed;
+use crate::timer_group::{Effect, TimerCall};
 
 /// What a call sets out to do. The numbers are places in the [`World`](crate::world::World).
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,36 +30,36 @@ pub enum Job {
         at_once: bool,
     },
     Put {
-        chest: usize,
+        container: usize,
         items: Vec<i64>,
     },
-    /// Takes from the first of `chests` that has an item, and then puts `pass_on` in a chest.
+    /// Takes from the first of `containers` that has an item, and then puts `pass_on` in a container.
     Take {
-        chests: Vec<usize>,
+        containers: Vec<usize>,
         wait: bool,
         pass_on: Option<(usize, i64)>,
     },
     Count {
-        chest: usize,
+        container: usize,
     },
-    /// Raises each bell's count by one.
-    Ring {
-        bells: Vec<usize>,
+    /// Raises each trigger's count by one.
+    Raise {
+        triggers: Vec<usize>,
     },
-    /// Changes nothing: it writes what is there, or rings and then fails.
-    Feint {
-        bell: usize,
+    /// Changes nothing: it writes what is there, or raises and then fails.
+    NonChange {
+        trigger: usize,
         fails: bool,
     },
-    /// Parks until the bells have rung a few times.
+    /// Parks until the triggers have raised a few times.
     Wait {
-        bells: Vec<usize>,
+        triggers: Vec<usize>,
     },
     /// Adds one to the hot variable. If `long`, it first reads every account, one at a time.
     Bump {
         long: bool,
     },
-    Desk(Visit),
+    TimerGroup(TimerCall),
 }
 
 /// Appends to a list, or else reads it.
@@ -86,10 +86,10 @@ pub struct Saw {
     pub lists: Vec<Vec<i64>>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub balances: Vec<(usize, i64)>,
-    /// Of a chest, the hot variable, or each bell, before any change.
+    /// Of a container, the hot variable, or each trigger, before any change.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub counts: Vec<i64>,
-    /// A chest and an item.
+    /// A container and an item.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub taken: Option<(usize, i64)>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -141,10 +141,10 @@ pub enum Event {
     Halted {
         at: Nanos,
     },
-    Wreath {
+    Chain {
         at: Nanos,
         id: String,
-        deed: Deed,
+        action: Action,
     },
 }
 

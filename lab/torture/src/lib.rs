@@ -4,30 +4,30 @@
 //! faults are healed and everything has been read once more, the journals are joined into a record
 //! and judged. `docs/promises.md` says which check guards which promise.
 
+mod chain;
 mod check;
 mod clock;
-mod conductor;
-mod crew;
-mod desk;
+mod controller;
 mod disks;
 mod faults;
 mod findings;
 mod flood;
 mod forker;
-mod inquest;
 mod journal;
 mod options;
+mod pool;
+mod reclaim_wait;
 mod record;
 mod report;
 mod restore;
 mod retry;
-mod rig;
 mod run;
 mod run_queue;
 mod stalls;
+mod testbed;
+mod timer_group;
 mod worker;
 mod world;
-mod wreath;
 
 pub use self::faults::proxy;
 pub use self::run_queue::RunQueue;

@@ -6,12 +6,12 @@ use std::ops::Range;
 use serde::Serialize;
 use tessel::NodeId;
 
+use crate::chain::Action;
 use crate::clock::Nanos;
 use crate::flood::FloodRecord;
-use crate::inquest::Inquest;
 use crate::journal::{Attempt, Ending, Event, Job, Saw};
+use crate::reclaim_wait::ReclaimWait;
 use crate::restore::Restored;
-use crate::wreath::Deed;
 
 #[derive(Default)]
 pub struct Record {
@@ -23,8 +23,8 @@ pub struct Record {
     pub attachments: HashMap<usize, Vec<(Nanos, NodeId)>>,
     /// When a process stopped while it held the hot variable's turn.
     pub halts: Vec<Nanos>,
-    pub deeds: Vec<Done>,
-    pub inquests: Vec<Inquest>,
+    pub actions: Vec<ChainRecord>,
+    pub reclaim_waits: Vec<ReclaimWait>,
     /// Nothing if the faults came from outside, in which case nothing can be called late.
     pub troubles: Option<Vec<Trouble>>,
     pub stalls: Vec<Range<Nanos>>,
@@ -33,22 +33,22 @@ pub struct Record {
     /// Nothing unless the run was overloaded.
     pub flood: Option<FloodRecord>,
     /// Nothing if the run did not get as far as its last reading.
-    pub closing: Option<Closing>,
+    pub final_read: Option<FinalRead>,
     /// Nothing if no backup was restored.
     pub restored: Option<Restored>,
 }
 
-/// What a process did with a wreath.
-pub struct Done {
+/// What a process did with a chain.
+pub struct ChainRecord {
     pub process: usize,
     pub at: Nanos,
     pub id: String,
-    pub deed: Deed,
+    pub action: Action,
 }
 
 /// The last reading, made after every worker has gone.
 #[derive(Default)]
-pub struct Closing {
+pub struct FinalRead {
     /// Its calls are those that start from now on.
     pub start: Nanos,
     /// Each task's count of its commits, by process and task, unless it is zero.
@@ -117,7 +117,9 @@ impl Record {
                     self.without_core.entry(process).or_default().push(span)
                 }
                 Event::Halted { at } => self.halts.push(at),
-                Event::Wreath { at, id, deed } => self.deeds.push(Done { process, at, id, deed }),
+                Event::Chain { at, id, action } => {
+                    self.actions.push(ChainRecord { process, at, id, action })
+                }
             }
         }
     }
@@ -126,8 +128,8 @@ impl Record {
         self.calls.iter().filter(|call| call.fate == Fate::Ok)
     }
 
-    pub fn is_closing(&self, call: &Call) -> bool {
-        self.closing.as_ref().is_some_and(|closing| call.start >= closing.start)
+    pub fn is_final_read(&self, call: &Call) -> bool {
+        self.final_read.as_ref().is_some_and(|final_read| call.start >= final_read.start)
     }
 }
 

@@ -104,7 +104,7 @@ fn a_run_needs_faults_and_commits() {
     use crate::record::Call;
 
     let passes = |fate, kills| {
-        let call = Call { fate, ..Call::new(1, 0, 0, Job::Count { chest: 0 }) };
+        let call = Call { fate, ..Call::new(1, 0, 0, Job::Count { container: 0 }) };
         let record = Record { calls: vec![call], ..Record::default() };
         Report::new(0, &record, [(Fault::KillNode, kills)].into(), Vec::new(), Findings::default())
             .ok

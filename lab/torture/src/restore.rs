@@ -17,10 +17,10 @@ use tessel::{TVar, Tessel};
 use tessel_launch::{Cluster, Plan};
 use tokio::runtime::Runtime;
 
-use crate::clock::{Nanos, PATIENCE, now};
-use crate::desk::Visit;
+use crate::clock::{HEALED_TIMEOUT, Nanos, now};
 use crate::disks;
 use crate::retry::persist;
+use crate::timer_group::TimerCall;
 use crate::world::World;
 
 const BACK_UP_EVERY: Duration = Duration::from_secs(3);
@@ -34,8 +34,8 @@ pub struct Backup {
 /// What a restored cluster holds.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Contents {
-    /// For each desk, how many more items and jobs had gone in than came out.
-    pub left_at_desks: Vec<i64>,
+    /// For each timer group, how many more items and jobs had gone in than came out.
+    pub left_at_timer_groups: Vec<i64>,
     /// By key, unless it is empty.
     pub lists: HashMap<u64, Vec<i64>>,
     pub balances: Vec<i64>,
@@ -90,10 +90,11 @@ impl Backup {
         tessel("restore", &self.file, &[&cluster.addresses().join(",")])?;
 
         let read = |cluster: &mut Cluster| {
-            cluster.wait_until_settled(PATIENCE)?;
+            cluster.wait_until_settled(HEALED_TIMEOUT)?;
             let addresses = cluster.addresses();
-            let reading =
-                async { tokio::time::timeout(PATIENCE, read(&addresses, name, processes)).await };
+            let reading = async {
+                tokio::time::timeout(HEALED_TIMEOUT, read(&addresses, name, processes)).await
+            };
             runtime.block_on(reading).context("the reading did not end")?
         };
         let mut readings = vec![("after the restore", read(&mut cluster)?)];
@@ -125,7 +126,7 @@ fn tessel(command: &str, file: &Path, args: &[&str]) -> Result<()> {
 
 /// A node draws its token once it is waiting to be made part of a cluster.
 fn await_token(folder: &Path) -> Result<()> {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + HEALED_TIMEOUT;
     while !folder.join("token").exists() {
         ensure!(Instant::now() < deadline, "a new node did not start");
         thread::sleep(Duration::from_millis(10));
@@ -144,18 +145,19 @@ async fn read(addresses: &[String], name: &str, processes: usize) -> Result<Cont
         balances: persist(async || tessel.atomically(balances).await).await?,
         tallies: world.read_tallies(&tessel, processes).await?,
         lists: HashMap::new(),
-        left_at_desks: Vec::new(),
+        left_at_timer_groups: Vec::new(),
     };
-    for (place, desk) in world.desks.iter().enumerate() {
+    for (place, timer_group) in world.timer_groups.iter().enumerate() {
         let clear = async || {
             let mut found = false;
-            for visit in Visit::clearing(place) {
-                let serve = async |tx: &tessel::Tx| desk.serve(tx, visit, &mut None).await;
+            for timer_call in TimerCall::clearing(place) {
+                let serve =
+                    async |tx: &tessel::Tx| timer_group.serve(tx, timer_call, &mut None).await;
                 found |= persist(async || tessel.atomically(serve).await).await?.is_some();
             }
             Ok(found)
         };
-        contents.left_at_desks.push(desk.drain(&tessel, clear).await?);
+        contents.left_at_timer_groups.push(timer_group.drain(&tessel, clear).await?);
     }
     for era in 0..world.eras {
         let vars: Vec<_> = world.keys(era).map(|key| world.list(key)).collect::<Result<_, _>>()?;

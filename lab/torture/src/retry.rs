@@ -10,13 +10,13 @@ pub async fn persist<T>(step: impl AsyncFn() -> tessel::Result<T>) -> tessel::Re
     loop {
         match step().await {
             Err(Error::Connect { .. } | Error::Unreachable(_) | Error::Disconnected) => {
-                breathe().await
+                back_off().await
             }
             result => return result,
         }
     }
 }
 
-pub async fn breathe() {
+pub async fn back_off() {
     sleep(Duration::from_millis(50)).await;
 }

@@ -11,22 +11,22 @@ use rustix::process::Signal;
 use tessel_launch::Cluster;
 use tokio::runtime::Runtime;
 
-use crate::check::{fates, history, outside, wreaths};
-use crate::clock::{Nanos, PATIENCE, SECOND, now};
-use crate::conductor::Conductor;
-use crate::crew::Crew;
-use crate::faults::{Fault, NodeFaults, Stage, WorkerFaults};
+use crate::check::{chains, fates, history, outside};
+use crate::clock::{HEALED_TIMEOUT, Nanos, SECOND, now};
+use crate::controller::Controller;
+use crate::faults::{Fault, Injector, NodeFaults, WorkerFaults};
 use crate::findings::{Findings, Promise};
 use crate::flood::{Flood, FloodRecord};
 use crate::forker::FORKERS;
-use crate::inquest::{Aim, Inquest};
 use crate::journal::Journal;
 use crate::options::Options;
+use crate::pool::Pool;
+use crate::reclaim_wait::{Goal, ReclaimWait};
 use crate::record::{Record, Scope};
 use crate::report::Report;
 use crate::restore::Backup;
-use crate::rig::{Rig, route};
 use crate::stalls::Meter;
+use crate::testbed::{Testbed, route};
 use crate::{check, restore};
 
 /// How long hosts get to forget, once the load has ended.
@@ -60,45 +60,45 @@ impl Run<'_> {
     fn under_faults(&mut self) -> Result<()> {
         let (nodes, seed) = (self.options.nodes.into(), self.seed);
         // One more worker stays paused from the first second until all the others have gone.
-        let sleeper = self.options.workers(nodes);
-        let Rig { mut cluster, network, shim, mut routes } = Rig::start(
+        let paused_worker = self.options.workers(nodes);
+        let Testbed { mut cluster, network, shim, mut routes } = Testbed::start(
             self.runtime,
             self.folder,
             nodes,
-            sleeper + 1 + self.options.flooders(nodes),
+            paused_worker + 1 + self.options.flooders(nodes),
         )?;
-        let flood_routes = routes.split_off(sleeper + 1);
-        let conductor = Conductor::begin(
+        let flood_routes = routes.split_off(paused_worker + 1);
+        let controller = Controller::begin(
             self.runtime,
             &cluster.addresses(),
             self.folder,
             seed,
             self.options.seconds_of_work(),
-            sleeper + 1,
+            paused_worker + 1,
         )?;
         let meter = Meter::start(self.folder)?;
-        let mut crew = Crew::start(conductor.orders.clone(), routes, shim.env())?;
+        let mut pool = Pool::start(controller.orders.clone(), routes, shim.env())?;
         let flood = self.start_flood(&flood_routes)?;
         let (started, length) = (now(), self.options.seconds * SECOND);
-        let stage = &Stage { network, shim, started, length, log: Default::default() };
-        stage.say(format_args!("is {started} in the record"));
+        let injector = &Injector { network, shim, started, length, log: Default::default() };
+        injector.say(format_args!("is {started} in the record"));
         thread::sleep(Duration::from_secs(1));
         let asleep = now();
-        crew.seats[sleeper].signal(Signal::STOP);
+        pool.slots[paused_worker].signal(Signal::STOP);
 
         let (addresses, folder) = (&cluster.addresses(), self.folder);
         let (of_nodes, of_workers, mut backups) = thread::scope(|scope| {
             let (stop_backups, stop) = mpsc::channel();
             let backups = scope.spawn(|| restore::keep_backing_up(addresses, folder, stop));
-            let forks = scope.spawn(|| stage.fork_workers(folder, addresses, seed));
-            let workers = WorkerFaults { stage, crew: &mut crew, seats: sleeper, nodes };
+            let forks = scope.spawn(|| injector.fork_workers(folder, addresses, seed));
+            let workers = WorkerFaults { injector, pool: &mut pool, slots: paused_worker, nodes };
             let workers = scope.spawn(move || workers.run(seed));
             let nodes = NodeFaults {
-                stage,
+                injector,
                 cluster: &mut cluster,
                 nodes,
-                ring: &|place| conductor.ring(place),
-                commit_largest: &|place, count| conductor.commit_largest(place, count),
+                raise: &|place| controller.raise(place),
+                commit_largest: &|place, count| controller.commit_largest(place, count),
             };
             let of_nodes = nodes.run(seed);
             let of_both = [workers, forks].map(|deck| deck.join().expect("it does not panic"));
@@ -107,36 +107,38 @@ impl Run<'_> {
             (of_nodes, of_both.into_iter().collect::<Result<()>>(), backups)
         });
         of_workers?;
-        self.faults = stage.log().fired.clone();
-        self.findings.violations.append(&mut stage.log().violations);
+        self.faults = injector.log().fired.clone();
+        self.findings.violations.append(&mut injector.log().violations);
         if let Err(error) = of_nodes {
             self.findings.broke(Promise::P6, format!("the cluster did not recover: {error:#}"));
-            return self.gather(&mut crew);
+            return self.gather(&mut pool);
         }
-        for fault in stage.unfired() {
+        for fault in injector.unfired() {
             self.findings.broke(Promise::Run, format!("{fault:?} never took effect"));
         }
 
-        stage.say(format_args!("healed"));
+        injector.say(format_args!("healed"));
         let healed = now();
         self.findings.most("backups_amid_faults", backups.len() as u64);
-        let backup = backups.pop().map_or_else(|| Backup::take(addresses, folder, PATIENCE), Ok);
-        self.await_eviction(&cluster, &crew, sleeper)?;
+        let backup =
+            backups.pop().map_or_else(|| Backup::take(addresses, folder, HEALED_TIMEOUT), Ok);
+        self.await_eviction(&cluster, &pool, paused_worker)?;
         self.finish_flood(flood, healed)?;
-        crew.dismiss(0..sleeper, PATIENCE)?;
+        pool.finish(0..paused_worker, HEALED_TIMEOUT)?;
         self.check_forgetting(&cluster)?;
-        crew.seats[sleeper].signal(Signal::CONT);
-        stage.trouble(Scope::Process(crew.seats[sleeper].process), asleep);
+        pool.slots[paused_worker].signal(Signal::CONT);
+        injector.trouble(Scope::Process(pool.slots[paused_worker].process), asleep);
         // Long enough to show whether its parked transactions wake.
         thread::sleep(Duration::from_millis(1_500));
-        crew.dismiss(sleeper..sleeper + 1, PATIENCE)?;
-        self.close(&conductor, &mut crew)?;
-        if self.record.closing.is_some() {
-            let inquest = Inquest::hold(&cluster, &wreaths::all_knots(&self.record), Aim::Deleted)?;
-            self.record.inquests.push(inquest);
+        pool.finish(paused_worker..paused_worker + 1, HEALED_TIMEOUT)?;
+        self.close(&controller, &mut pool)?;
+        if self.record.final_read.is_some() {
+            let reclaim_wait =
+                ReclaimWait::run(&cluster, &chains::all_links(&self.record), Goal::Deleted)?;
+            self.record.reclaim_waits.push(reclaim_wait);
         }
         self.record.stalls = meter.stop();
-        let troubles = std::mem::take(&mut stage.log().troubles);
+        let troubles = std::mem::take(&mut injector.log().troubles);
         fs::write(
             self.folder.join("troubles.json"),
             serde_json::to_vec(&(&troubles, &self.record.stalls))?,
@@ -145,7 +147,7 @@ impl Run<'_> {
 
         self.check_digests(&cluster)?;
         cluster.kill_all();
-        let world = (conductor.orders.world.as_str(), crew.processes());
+        let world = (controller.orders.world.as_str(), pool.processes());
         match backup.and_then(|backup| backup.restore(self.runtime, folder, nodes, world)) {
             Ok(restored) => self.record.restored = Some(restored),
             Err(why) => self.findings.broke(Promise::P1, format!("no restore was read: {why:#}")),
@@ -174,17 +176,17 @@ impl Run<'_> {
         let Options { address, seconds, .. } = self.options;
         let workers = self.options.workers(address.len());
         let work = self.options.seconds_of_work();
-        let conductor =
-            Conductor::begin(self.runtime, address, self.folder, self.seed, work, workers)?;
-        let routes = |count| (0..count).map(|seat| route(address, seat)).collect::<Vec<_>>();
-        let mut crew = Crew::start(conductor.orders.clone(), routes(workers), Vec::new())?;
+        let controller =
+            Controller::begin(self.runtime, address, self.folder, self.seed, work, workers)?;
+        let routes = |count| (0..count).map(|slot| route(address, slot)).collect::<Vec<_>>();
+        let mut pool = Pool::start(controller.orders.clone(), routes(workers), Vec::new())?;
         let flood = self.start_flood(&routes(self.options.flooders(address.len())))?;
         eprintln!("{workers} workers are running for {seconds} s");
         thread::sleep(Duration::from_secs(*seconds));
         eprintln!("the load has ended; every host must be served for the last reading");
         self.finish_flood(flood, 0)?;
-        crew.dismiss(0..workers, 5 * PATIENCE)?;
-        self.close(&conductor, &mut crew)
+        pool.finish(0..workers, 5 * HEALED_TIMEOUT)?;
+        self.close(&controller, &mut pool)
     }
 
     fn start_flood(&self, routes: &[String]) -> Result<Option<Flood>> {
@@ -197,15 +199,20 @@ impl Run<'_> {
         Ok(())
     }
 
-    /// While the load goes on and the sleeper sleeps, waits for what no running process owns.
-    fn await_eviction(&mut self, cluster: &Cluster, crew: &Crew, sleeper: usize) -> Result<()> {
+    /// While the load goes on and the paused worker sleeps, waits for what no running process owns.
+    fn await_eviction(
+        &mut self,
+        cluster: &Cluster,
+        pool: &Pool,
+        paused_worker: usize,
+    ) -> Result<()> {
         let mut so_far = Record::default();
-        for process in 0..crew.processes() {
+        for process in 0..pool.processes() {
             so_far.add(process, Journal::read(self.folder, process)?);
         }
-        let running: Vec<_> = crew.seats[..sleeper].iter().map(|seat| seat.process).collect();
-        let knots = wreaths::unattended(&so_far, &running);
-        self.record.inquests.push(Inquest::hold(cluster, &knots, Aim::OutOfMemory)?);
+        let running: Vec<_> = pool.slots[..paused_worker].iter().map(|slot| slot.process).collect();
+        let links = chains::unattended(&so_far, &running);
+        self.record.reclaim_waits.push(ReclaimWait::run(cluster, &links, Goal::OutOfMemory)?);
         Ok(())
     }
 
@@ -228,24 +235,24 @@ impl Run<'_> {
         }
     }
 
-    fn close(&mut self, conductor: &Conductor, crew: &mut Crew) -> Result<()> {
-        self.gather(crew)?;
+    fn close(&mut self, controller: &Controller, pool: &mut Pool) -> Result<()> {
+        self.gather(pool)?;
         let doubts: Vec<_> =
             self.record.calls.iter().filter_map(|call| call.doubt()).map(String::from).collect();
-        match conductor.close(&doubts, crew.processes()) {
-            Ok(closing) => self.record.closing = Some(closing),
+        match controller.close(&doubts, pool.processes()) {
+            Ok(final_read) => self.record.final_read = Some(final_read),
             Err(error) => self.findings.broke(Promise::P6, format!("{error:#}")),
         }
-        // The conductor's journal has grown.
+        // The controller's journal has grown.
         self.record.calls.retain(|call| call.process != 0);
         self.record.add(0, Journal::read(self.folder, 0)?);
         Ok(())
     }
 
-    fn gather(&mut self, crew: &mut Crew) -> Result<()> {
-        crew.seats.clear();
-        self.findings.violations.append(&mut crew.violations);
-        for process in (0..crew.processes()).chain([FORKERS]) {
+    fn gather(&mut self, pool: &mut Pool) -> Result<()> {
+        pool.slots.clear();
+        self.findings.violations.append(&mut pool.violations);
+        for process in (0..pool.processes()).chain([FORKERS]) {
             self.record.add(process, Journal::read(self.folder, process)?);
         }
         Ok(())
@@ -260,7 +267,7 @@ impl Run<'_> {
         let mut checkers = vec!["adya"];
         // Without the last reading, it would take the latest appends for lost.
         let program = self.options.porcupine.clone().or_else(built_porcupine);
-        if let Some(program) = program.filter(|_| self.record.closing.is_some()) {
+        if let Some(program) = program.filter(|_| self.record.final_read.is_some()) {
             outside::porcupine(&program, &path, &mut self.findings)?;
             checkers.push("porcupine");
         }

@@ -5,10 +5,10 @@ use std::collections::HashMap;
 use serde::{Deserialize, Serialize};
 use tessel::{Attempt, HostId, TArray, TBag, TCounter, TQueue, TVar, Tessel, Tx};
 
+use crate::chain::Root;
 use crate::clock::{Nanos, SECOND};
-use crate::desk::{DESKS, Desk};
 use crate::retry::persist;
-use crate::wreath::Hook;
+use crate::timer_group::{TIMER_GROUPS, TimerGroup};
 
 /// Lists are used for one era and then left, which keeps them short and their history easy to judge.
 pub const ERA: Nanos = SECOND / 2;
@@ -21,23 +21,23 @@ pub const ACCOUNTS: usize = BRANCHES * BRANCH_ACCOUNTS;
 pub const OPENING_BALANCE: i64 = 100;
 
 /// A bag, a queue and a bounded queue, in that order, on each of a few hosts.
-pub const CHESTS: usize = 9;
+pub const CONTAINERS: usize = 9;
 pub const CAPACITY: u64 = 6;
 
 /// One of each kind of variable.
-pub const BELLS_PER_HOST: usize = 4;
+pub const TRIGGERS_PER_HOST: usize = 4;
 
-/// How many tasks with a role one process runs. Its clerk comes after them.
+/// How many tasks with a role one process runs. Its timer task comes after them.
 pub const TASKS: usize = 16;
-pub const CLERK: usize = TASKS;
-const TALLIES: usize = CLERK + 1;
+pub const TIMER_TASK: usize = TASKS;
+const TALLIES: usize = TIMER_TASK + 1;
 
-pub fn is_bag(chest: usize) -> bool {
-    chest.is_multiple_of(3)
+pub fn is_bag(container: usize) -> bool {
+    container.is_multiple_of(3)
 }
 
-pub fn is_bounded(chest: usize) -> bool {
-    chest % 3 == 2
+pub fn is_bounded(container: usize) -> bool {
+    container % 3 == 2
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -48,14 +48,14 @@ pub struct World {
     pub hosts: Vec<HostId>,
     lists: Vec<TArray<TVar<Vec<i64>>>>,
     pub accounts: Vec<Cell>,
-    pub chests: Vec<Cell>,
+    pub containers: Vec<Cell>,
     /// Their counts only rise, and seldom, so that a wakeup by nothing shows.
-    pub bells: Vec<Cell>,
+    pub triggers: Vec<Cell>,
     pub hot: Cell,
     /// On each host, a counter for each task, which counts its commits.
     pub tallies: Vec<TArray<TCounter>>,
-    pub hooks: Vec<Hook>,
-    pub desks: Vec<Desk>,
+    pub roots: Vec<Root>,
+    pub timer_groups: Vec<TimerGroup>,
 }
 
 /// A variable of any kind, seen as a number: its value, or how many items it holds.
@@ -83,12 +83,12 @@ impl World {
             (0, _) | (1, 0) => on(place).var(OPENING_BALANCE).map(Cell::Var),
             _ => on(place).counter(OPENING_BALANCE).map(Cell::Counter),
         };
-        let chest = |place| match (is_bag(place), is_bounded(place)) {
+        let container = |place| match (is_bag(place), is_bounded(place)) {
             (true, _) => on(place).bag().map(Cell::Bag),
             (_, true) => on(place).bounded_queue(CAPACITY).map(Cell::Queue),
             _ => on(place).queue().map(Cell::Queue),
         };
-        let bell = |place| match (on(place / BELLS_PER_HOST), place % BELLS_PER_HOST) {
+        let trigger = |place| match (on(place / TRIGGERS_PER_HOST), place % TRIGGERS_PER_HOST) {
             (tx, 0) => tx.var(0).map(Cell::Var),
             (tx, 1) => tx.counter(0).map(Cell::Counter),
             (tx, 2) => tx.bag().map(Cell::Bag),
@@ -100,14 +100,16 @@ impl World {
             hosts: hosts.to_vec(),
             lists: each(hosts.len(), |place| on(place).array(eras * LISTS_PER_HOST, Vec::new()))?,
             accounts: each(ACCOUNTS, account)?,
-            chests: each(CHESTS, chest)?,
-            bells: each(hosts.len() * BELLS_PER_HOST, bell)?,
+            containers: each(CONTAINERS, container)?,
+            triggers: each(hosts.len() * TRIGGERS_PER_HOST, trigger)?,
             hot: Cell::Var(on(0).var(0)?),
             tallies: each(hosts.len(), |place| {
                 on(place).counters((processes * TALLIES) as u64, 0)
             })?,
-            hooks: Hook::create_all(tx, hosts, name)?,
-            desks: each(DESKS, |place| Desk::create(tx, on(place).home(), on(place + 1).home()))?,
+            roots: Root::create_all(tx, hosts, name)?,
+            timer_groups: each(TIMER_GROUPS, |place| {
+                TimerGroup::create(tx, on(place).home(), on(place + 1).home())
+            })?,
         })
     }
 
@@ -169,7 +171,7 @@ impl Cell {
         }
     }
 
-    /// Adds an amount to a number, or an item to a chest.
+    /// Adds an amount to a number, or an item to a container.
     pub async fn add(&self, tx: &Tx, what: i64) -> Attempt<()> {
         match self {
             Self::Var(var) => var.modify(tx, |value| value + what).await,
@@ -179,7 +181,7 @@ impl Cell {
         }
     }
 
-    /// Takes `amount` from a number, or one item from a chest, and returns it. Retries if short.
+    /// Takes `amount` from a number, or one item from a container, and returns it. Retries if short.
     pub async fn take(&self, tx: &Tx, amount: i64) -> Attempt<i64> {
         match self {
             Self::Var(var) => {

@@ -5,7 +5,7 @@ use std::thread;
 use tessel::blocking::{Tessel, Wait};
 use tessel::{Error, HostId, NodeId, TVar};
 use tessel_launch::Plan;
-use tessel_torture::proxy::{Door, End, Network};
+use tessel_torture::proxy::{End, Network, Proxy};
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 
@@ -28,7 +28,7 @@ fn with_a_cut(call: impl FnOnce(&Tessel, &TVar<u32>, &dyn Fn(), &Tessel)) {
     plan.advertise = listeners.iter().map(|it| it.local_addr().unwrap().to_string()).collect();
     let mut cluster = plan.lay_out().unwrap();
     for (node, (listener, target)) in listeners.into_iter().zip(cluster.addresses()).enumerate() {
-        runtime.spawn(network.clone().serve(Door { listener, node, target, guest: None }));
+        runtime.spawn(network.clone().serve(Proxy { listener, node, target, worker: None }));
     }
     cluster.start().unwrap();
     cluster.wait_until_settled(PATIENCE).unwrap();
@@ -36,11 +36,11 @@ fn with_a_cut(call: impl FnOnce(&Tessel, &TVar<u32>, &dyn Fn(), &Tessel)) {
     let var = tessel.on(HostId(2)).var(0).unwrap();
 
     let links = [(0, 1), (1, 0), (0, 2), (2, 0)].map(|(a, b)| (End::Node(a), End::Node(b)));
-    let cut = || network.change(|weather| weather.cuts.extend(links));
+    let cut = || network.change(|conditions| conditions.cuts.extend(links));
     call(&tessel, &var, &cut, &Tessel::connect(cluster.node(1).address()).unwrap());
     assert_eq!(tessel.atomically(|tx| var.read(tx).wait()).unwrap(), 1);
 
-    network.change(|weather| weather.cuts.clear());
+    network.change(|conditions| conditions.cuts.clear());
     eventually("it is back", || {
         tessel.atomically(|tx| var.read(tx).wait()).ok().filter(|_| tessel.node() == NodeId(1))
     });

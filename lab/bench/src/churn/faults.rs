@@ -15,11 +15,11 @@ use tokio::io::BufReader;
 use tokio::net::UnixStream;
 use tokio::sync::mpsc;
 
-use super::holder::{Brief, Note};
+use super::holder::{Assignment, Note};
 use super::ledger::Ledger;
 use crate::clock::{Micros, SECOND, now};
-use crate::crew::{child, receive, send};
 use crate::options::{Common, Cores};
+use crate::pool::{child, receive, send};
 use crate::report::Report;
 
 /// In seconds: how often each comes, and for how long. The longer ones outlast a minute's silence.
@@ -36,9 +36,9 @@ const LOSS: f64 = 0.02;
 
 /// Dropping it kills and reaps the processes.
 pub struct Holders {
-    brief: Brief,
+    assignment: Assignment,
     cores: Option<Cores>,
-    /// By number, each with its seat.
+    /// By number, each with its endpoint.
     running: BTreeMap<u32, (usize, Child)>,
     notes: mpsc::UnboundedSender<(u32, Note)>,
 }
@@ -46,13 +46,17 @@ pub struct Holders {
 impl Holders {
     pub async fn start(
         common: &Common,
-        brief: Brief,
+        assignment: Assignment,
     ) -> Result<(Self, mpsc::UnboundedReceiver<(u32, Note)>)> {
-        let ((notes, inbox), seats) = (mpsc::unbounded_channel(), brief.inboxes.len());
-        let mut holders =
-            Self { brief, cores: common.worker_cores.clone(), running: BTreeMap::new(), notes };
+        let ((notes, inbox), endpoints) = (mpsc::unbounded_channel(), assignment.inboxes.len());
+        let mut holders = Self {
+            assignment,
+            cores: common.worker_cores.clone(),
+            running: BTreeMap::new(),
+            notes,
+        };
         for number in 0..common.workers as usize {
-            holders.hire(number % seats).await?;
+            holders.spawn(number % endpoints).await?;
         }
         Ok((holders, inbox))
     }
@@ -67,16 +71,16 @@ impl Holders {
         all
     }
 
-    async fn hire(&mut self, seat: usize) -> Result<()> {
+    async fn spawn(&mut self, endpoint: usize) -> Result<()> {
         let (process, ours) = child::start("holder", &[])?;
-        (self.brief.number, self.brief.seat) = (self.brief.number + 1, seat);
+        (self.assignment.number, self.assignment.endpoint) = (self.assignment.number + 1, endpoint);
         let (number, notes, pid) =
-            (self.brief.number, self.notes.clone(), Pid::from_child(&process));
-        self.running.insert(number, (seat, process));
+            (self.assignment.number, self.notes.clone(), Pid::from_child(&process));
+        self.running.insert(number, (endpoint, process));
         self.cores.iter().try_for_each(|cores| cores.pin_process(Some(pid)))?;
         ours.set_nonblocking(true)?;
         let mut link = BufReader::new(UnixStream::from_std(ours)?);
-        send(&mut link, &self.brief).await?;
+        send(&mut link, &self.assignment).await?;
         tokio::spawn(async move {
             while let Ok(note) = receive(&mut link).await {
                 _ = notes.send((number, note));
@@ -85,12 +89,12 @@ impl Holders {
         Ok(())
     }
 
-    /// Returns the seat that it had.
+    /// Returns the endpoint that it had.
     fn kill(&mut self, number: u32) -> Option<usize> {
-        let (seat, mut process) = self.running.remove(&number)?;
+        let (endpoint, mut process) = self.running.remove(&number)?;
         // These fail only for a process that has ended already.
         _ = process.kill().and_then(|()| process.wait());
-        Some(seat)
+        Some(endpoint)
     }
 
     fn signal(&self, number: u32, signal: Signal) -> Result<()> {
@@ -145,9 +149,9 @@ impl Faults {
             }
             let victim = holders.numbers().choose(&mut self.rng).expect("there are holders");
             if self.second % KILL_EVERY == 0 {
-                let seat = holders.kill(victim).expect("it was running");
+                let endpoint = holders.kill(victim).expect("it was running");
                 ledger.killed(victim);
-                holders.hire(seat).await?;
+                holders.spawn(endpoint).await?;
                 told.push(format!("killed holder {victim}"));
                 self.count("holders_killed");
             } else if self.second % PAUSE_EVERY == 0 && !self.paused.contains_key(&victim) {
@@ -164,7 +168,7 @@ impl Faults {
     pub fn end(&mut self, holders: &mut Holders) -> Result<()> {
         self.network
             .iter()
-            .for_each(|network| network.change(|weather| *weather = Default::default()));
+            .for_each(|network| network.change(|conditions| *conditions = Default::default()));
         self.paused.keys().try_for_each(|&holder| holders.signal(holder, Signal::CONT))
     }
 
@@ -178,20 +182,20 @@ impl Faults {
     fn change_weather(&mut self) -> Option<String> {
         let network = self.network.clone()?;
         let is_lossy = self.second % LOSS_EVERY >= LOSS_EVERY - LOSS_LASTS;
-        network.change(|weather| weather.loss = if is_lossy { LOSS } else { 0.0 });
+        network.change(|conditions| conditions.loss = if is_lossy { LOSS } else { 0.0 });
         is_lossy.then(|| self.count("lossy_seconds"));
 
         let since_first = Some(self.second - FIRST_CUT).filter(|since| *since >= 0)?;
         let (lasts, phase) =
             (CUTS[(since_first / CUT_EVERY) as usize % CUTS.len()], since_first % CUT_EVERY);
         if phase == lasts {
-            network.change(|weather| weather.cuts.clear());
+            network.change(|conditions| conditions.cuts.clear());
         }
         (phase == 0).then(|| {
             let node = self.rng.random_range(0..self.nodes);
             let pairs = (0..self.nodes).flat_map(|other| [(node, other), (other, node)]);
-            network.change(|weather| {
-                weather.cuts.extend(pairs.map(|(a, b)| (End::Node(a), End::Node(b))))
+            network.change(|conditions| {
+                conditions.cuts.extend(pairs.map(|(a, b)| (End::Node(a), End::Node(b))))
             });
             self.count("nodes_cut_off");
             format!("cut off node {} for {lasts} s", node + 1)

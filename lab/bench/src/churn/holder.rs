@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::arrivals::open_loop;
 use crate::clock::{Micros, SECOND, now, until};
-use crate::crew::{child, receive, send};
+use crate::pool::{child, receive, send};
 
 /// How many references travel together.
 pub const PARCEL: usize = 16;
@@ -28,9 +28,9 @@ const CYCLIC: f64 = 0.25;
 const PASSED_ON: f64 = 0.25;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
-/// What a holder is told. Inboxes and addresses are by seat, which is a node and its host.
+/// What a holder is told. Inboxes and addresses are by endpoint, which is a node and its host.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Brief {
+pub struct Assignment {
     pub inboxes: Vec<String>,
     pub addresses: Vec<String>,
     pub parcels_per_second: f64,
@@ -38,10 +38,10 @@ pub struct Brief {
     pub end: Micros,
     pub seed: u64,
     pub number: u32,
-    pub seat: usize,
+    pub endpoint: usize,
 }
 
-/// What it tells the conductor. A parcel goes by its first variable.
+/// What it tells the controller. A parcel goes by its first variable.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Note {
     Committed {
@@ -83,7 +83,7 @@ struct Token {
 }
 
 struct Holder {
-    brief: Brief,
+    assignment: Assignment,
     tessel: Tessel,
     inboxes: Vec<TBag<Parcel>>,
     rng: RefCell<SmallRng>,
@@ -94,9 +94,10 @@ pub fn main() -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
         let (mut from, mut to) = child::own_link()?.into_split();
-        let (brief, (notes, mut outbox)) = (receive(&mut from).await?, mpsc::unbounded_channel());
+        let (assignment, (notes, mut outbox)) =
+            (receive(&mut from).await?, mpsc::unbounded_channel());
         let work = async {
-            let Err(error) = Holder::run(brief, notes.clone()).await;
+            let Err(error) = Holder::run(assignment, notes.clone()).await;
             _ = notes.send(Note::Failed(format!("{error:#}")));
             std::future::pending().await
         };
@@ -106,7 +107,7 @@ pub fn main() -> Result<()> {
             }
             Ok(())
         };
-        // The link closes when the conductor has gone.
+        // The link closes when the controller has gone.
         tokio::select! {
             () = work => Ok(()),
             told = tell => told,
@@ -118,16 +119,17 @@ pub fn main() -> Result<()> {
 impl Holder {
     /// It stays connected when it has finished, so that only its death lets go of its inboxes.
     async fn run(
-        brief: Brief,
+        assignment: Assignment,
         notes: mpsc::UnboundedSender<Note>,
     ) -> Result<std::convert::Infallible> {
-        let tessel = Tessel::connect(brief.addresses[brief.seat].as_str()).await?;
+        let tessel = Tessel::connect(assignment.addresses[assignment.endpoint].as_str()).await?;
         let inbox = |id: &String| Ok(tessel.handle(id.parse()?)?.cast()?);
-        let inboxes = brief.inboxes.iter().map(inbox).collect::<Result<_>>()?;
-        let mut rng = SmallRng::seed_from_u64(brief.seed.rotate_left(32) ^ u64::from(brief.number));
+        let inboxes = assignment.inboxes.iter().map(inbox).collect::<Result<_>>()?;
+        let mut rng =
+            SmallRng::seed_from_u64(assignment.seed.rotate_left(32) ^ u64::from(assignment.number));
         let (span, rate, gaps) =
-            (now()..brief.end, brief.parcels_per_second, SmallRng::from_rng(&mut rng));
-        let holder = Self { brief, tessel, inboxes, rng: rng.into(), notes };
+            (now()..assignment.end, assignment.parcels_per_second, SmallRng::from_rng(&mut rng));
+        let holder = Self { assignment, tessel, inboxes, rng: rng.into(), notes };
         tokio::try_join!(
             open_loop(span, rate, 1, gaps, |due| holder.make(due)),
             holder.take_all()
@@ -137,10 +139,10 @@ impl Holder {
     }
 
     async fn make(&self, due: Micros) -> Result<()> {
-        let home = self.host(self.brief.seat);
+        let home = self.host(self.assignment.endpoint);
         let (secret, cyclic) = self.draw(|rng| (rng.random(), rng.random_bool(CYCLIC)));
-        let to = self.seat_apart_from(&[home]);
-        let abroad = self.host(self.seat_apart_from(&[home, self.host(to)]));
+        let to = self.endpoint_apart_from(&[home]);
+        let abroad = self.host(self.endpoint_apart_from(&[home, self.host(to)]));
         let token = |tx: &Tx| -> Attempt<_> {
             let token = tx.on(home).var(Token { secret, partner: None })?;
             if cyclic {
@@ -157,10 +159,11 @@ impl Holder {
     }
 
     async fn take_all(&self) -> Result<()> {
-        let (mut keeping, inbox) = (FuturesUnordered::new(), &self.inboxes[self.brief.seat]);
+        let (mut keeping, inbox) =
+            (FuturesUnordered::new(), &self.inboxes[self.assignment.endpoint]);
         let take = || {
             Box::pin(timeout(
-                until(self.brief.end + SECOND),
+                until(self.assignment.end + SECOND),
                 self.call(None, async |tx| inbox.take(tx).await),
             ))
         };
@@ -183,18 +186,19 @@ impl Holder {
     async fn keep(&self, mut parcel: Parcel) -> Result<()> {
         let (name, hops) = (parcel.tokens[0].id().variable(), parcel.hops);
         self.note(Note::Took { parcel: name, hops, at: now() });
-        let hold =
-            self.draw(|rng| rng.random_range(Duration::from_secs(1)..=self.brief.longest_hold));
-        sleep(hold.min(until(self.brief.end))).await;
+        let hold = self
+            .draw(|rng| rng.random_range(Duration::from_secs(1)..=self.assignment.longest_hold));
+        sleep(hold.min(until(self.assignment.end))).await;
         match self.call(Some(now()), async |tx| parcel.is_intact(tx).await).await {
             Ok(true) => {}
             Ok(false) => self.note(Note::Lost(format!("the parcel of {name} has other contents"))),
             Err(error @ Error::Missing(_)) => self.note(Note::Lost(error.to_string())),
             Err(error) => return Err(error.into()),
         }
-        if now() < self.brief.end && self.draw(|rng| rng.random_bool(PASSED_ON)) {
+        if now() < self.assignment.end && self.draw(|rng| rng.random_bool(PASSED_ON)) {
             parcel.hops += 1;
-            let to = &self.inboxes[self.seat_apart_from(&[name.host, self.host(self.brief.seat)])];
+            let to = &self.inboxes
+                [self.endpoint_apart_from(&[name.host, self.host(self.assignment.endpoint)])];
             self.call(Some(now()), async |tx| to.put(tx, &parcel)).await?;
             self.note(Note::Passed { parcel: name, hops });
         } else {
@@ -229,14 +233,17 @@ impl Holder {
         }
     }
 
-    fn host(&self, seat: usize) -> HostId {
-        self.inboxes[seat].host()
+    fn host(&self, endpoint: usize) -> HostId {
+        self.inboxes[endpoint].host()
     }
 
-    fn seat_apart_from(&self, hosts: &[HostId]) -> usize {
-        let seats =
+    fn endpoint_apart_from(&self, hosts: &[HostId]) -> usize {
+        let endpoints =
             std::iter::repeat_with(|| self.draw(|rng| rng.random_range(0..self.inboxes.len())));
-        seats.into_iter().find(|&seat| !hosts.contains(&self.host(seat))).expect("it is endless")
+        endpoints
+            .into_iter()
+            .find(|&endpoint| !hosts.contains(&self.host(endpoint)))
+            .expect("it is endless")
     }
 
     fn draw<T>(&self, choose: impl FnOnce(&mut SmallRng) -> T) -> T {

@@ -1,6 +1,6 @@
 //! `tessel bench churn`: references are made, passed on and dropped, while their holders fail.
 //!
-//! Holders are killed and paused, so they are processes of this scenario's own, outside the crew
+//! Holders are killed and paused, so they are processes of this scenario's own, outside the pool
 //! that the others share. At the end every one is killed, and all that they made must go.
 
 mod faults;
@@ -21,19 +21,19 @@ use tokio::time::timeout;
 
 use self::faults::{Faults, Holders};
 use self::footprint::Footprint;
-use self::holder::{Brief, Note, PARCEL, Parcel};
+use self::holder::{Assignment, Note, PARCEL, Parcel};
 use self::ledger::{Ledger, PROMISED};
 use self::neighbour::Neighbour;
 pub use self::neighbour::Options as NeighbourOptions;
 use crate::clock::{Micros, SECOND, now, until};
 use crate::options::Common;
 use crate::report::{Check, Event, Observer, Report, Second};
-use crate::site::{Site, survey};
+use crate::testbed::{Testbed, survey};
 
 /// A fifth over a million a minute, since paused and cut-off holders make none.
 const RATE: f64 = 20_000.0;
 /// How long holders have to check what they still hold, once the load has ended.
-const PATIENCE: Micros = 120 * SECOND;
+const FINISH_TIMEOUT: Micros = 120 * SECOND;
 
 /// The flags of `tessel bench churn`. Its `--rate` is in references a second [default: 20000].
 #[derive(Clone, Debug, clap::Args)]
@@ -44,8 +44,8 @@ pub struct Options {
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     pub hold: u32,
     /// What is made to fail
-    #[arg(long, value_enum, default_value_t = Harm::All)]
-    pub faults: Harm,
+    #[arg(long, value_enum, default_value_t = FaultSet::All)]
+    pub faults: FaultSet,
     /// The flags that every scenario takes.
     #[command(flatten)]
     pub common: Common,
@@ -56,7 +56,7 @@ pub struct Options {
 
 /// What churn makes fail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-pub enum Harm {
+pub enum FaultSet {
     /// Holders are killed and paused, messages are lost and nodes are cut off
     All,
     /// Only holders are killed and paused
@@ -67,7 +67,7 @@ pub enum Harm {
 
 struct Run<'a> {
     holders: Holders,
-    site: &'a Site,
+    testbed: &'a Testbed,
     notes: mpsc::UnboundedReceiver<(u32, Note)>,
     ledger: Ledger,
     footprint: Footprint,
@@ -79,14 +79,17 @@ struct Run<'a> {
 pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
     let common = &options.common;
     ensure!(common.machines == 1, "churn runs its holders on one machine");
-    let (site, network) = match options.faults {
-        Harm::All => Site::open_with_proxies(common, observer).await?,
-        Harm::Holders | Harm::None => (Site::open(common, observer).await?, None),
+    let (testbed, network) = match options.faults {
+        FaultSet::All => Testbed::open_with_proxies(common, observer).await?,
+        FaultSet::Holders | FaultSet::None => (Testbed::open(common, observer).await?, None),
     };
-    ensure!(site.hosts.len() >= 3, "it takes three nodes for a cycle to be remote from its holder");
-    ensure!(common.workers as usize >= site.hosts.len(), "every node needs a worker");
-    let Some(dispatch) = options.neighbour.on(&site, common) else {
-        return churn(options, &site, network, starting(common), observer).await;
+    ensure!(
+        testbed.hosts.len() >= 3,
+        "it takes three nodes for a cycle to be remote from its holder"
+    );
+    ensure!(common.workers as usize >= testbed.hosts.len(), "every node needs a worker");
+    let Some(dispatch) = options.neighbour.on(&testbed, common) else {
+        return churn(options, &testbed, network, starting(common), observer).await;
     };
 
     // The line for each second is the neighbour's.
@@ -100,7 +103,7 @@ pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
     let neighbour = Neighbour::run_alone(&dispatch, all).await?;
     let start = starting(common);
     let (mut report, beside) = tokio::try_join!(
-        churn(options, &site, network, start, stages),
+        churn(options, &testbed, network, start, stages),
         neighbour.run_beside(start)
     )?;
     report.extend(beside);
@@ -114,38 +117,38 @@ fn starting(common: &Common) -> Micros {
 
 async fn churn(
     options: &Options,
-    site: &Site,
+    testbed: &Testbed,
     network: Option<Network>,
     start: Micros,
     observer: Observer<'_>,
 ) -> Result<Report> {
     let common = &options.common;
     let mut inboxes: Vec<TBag<Parcel>> = Vec::new();
-    for host in &site.hosts {
-        inboxes.push(site.tessel.on(host.id).bag().await?);
+    for host in &testbed.hosts {
+        inboxes.push(testbed.tessel.on(host.id).bag().await?);
     }
     let window = start..start + Micros::from(common.seconds) * SECOND;
-    let brief = Brief {
+    let assignment = Assignment {
         inboxes: inboxes.iter().map(|inbox| inbox.id().to_string()).collect(),
-        addresses: site.addresses(),
+        addresses: testbed.addresses(),
         parcels_per_second: common.rate.unwrap_or(RATE) / PARCEL as f64 / f64::from(common.workers),
         longest_hold: Duration::from_secs(options.hold.into()),
         end: window.end,
-        seed: site.seed,
+        seed: testbed.seed,
         number: 0,
-        seat: 0,
+        endpoint: 0,
     };
-    let (holders, notes) = Holders::start(common, brief).await?;
-    let mut faults = Faults::new(network, site.hosts.len(), site.seed, window.start);
+    let (holders, notes) = Holders::start(common, assignment).await?;
+    let mut faults = Faults::new(network, testbed.hosts.len(), testbed.seed, window.start);
     let (ledger, footprint) = (Ledger::new(window.clone()), Footprint::new(window.clone()));
-    let survey = survey(&site.addresses()).await?;
-    let mut run = Run { holders, site, notes, ledger, footprint, survey, observer };
+    let survey = survey(&testbed.addresses()).await?;
+    let mut run = Run { holders, testbed, notes, ledger, footprint, survey, observer };
 
     for second in 1..=common.seconds {
         run.pass(window.start + Micros::from(second) * SECOND).await?;
         let (tps, p99_ms) = run.ledger.last_second();
         (run.observer)(Event::Second(Second { second, tps, jobs: 0, p99_ms, backlog: 0 }));
-        if options.faults != Harm::None && second < common.seconds {
+        if options.faults != FaultSet::None && second < common.seconds {
             let events = faults.strike(&mut run.holders, &mut run.ledger).await?;
             events.into_iter().for_each(|event| run.stage(event));
         }
@@ -171,14 +174,14 @@ impl Run<'_> {
         while let Ok((holder, note)) = self.notes.try_recv() {
             self.ledger.enter(holder, note)?;
         }
-        self.survey = survey(&self.site.addresses()).await?;
-        self.footprint.enter(&self.survey, self.site.disk_bytes());
+        self.survey = survey(&self.testbed.addresses()).await?;
+        self.footprint.enter(&self.survey, self.testbed.disk_bytes());
         self.ledger.look(&self.survey).await
     }
 
     async fn finish_holders(&mut self) -> Result<()> {
         self.stage("the holders are checking what they still hold");
-        let deadline = now() + PATIENCE;
+        let deadline = now() + FINISH_TIMEOUT;
         while !self.holders.numbers().all(|holder| self.ledger.has_finished(holder)) {
             ensure!(now() < deadline, "some holders never finished");
             self.pass(now() + SECOND).await?;
@@ -195,7 +198,7 @@ impl Run<'_> {
         loop {
             self.pass(now() + SECOND).await?;
             let all = self.survey.live_variables() + self.survey.dormant_variables();
-            let left = self.ledger.watched().max(if self.site.is_local() { all } else { 0 });
+            let left = self.ledger.watched().max(if self.testbed.is_local() { all } else { 0 });
             if left == 0 && self.survey.is_served() || now() > deadline {
                 return Ok(left);
             }
@@ -203,7 +206,7 @@ impl Run<'_> {
     }
 
     fn report(&self, common: &Common, leaked: u64, faults: &Faults) -> Result<Report> {
-        let mut report = self.site.describe("churn", common)?;
+        let mut report = self.testbed.describe("churn", common)?;
         self.ledger.report(&mut report);
         report.set("leaked", leaked);
         let leak =

@@ -12,7 +12,7 @@ use crate::dispatch::Dispatch;
 use crate::harness::{Load, Tally};
 use crate::options::Common;
 use crate::report::{Observer, Report, rounded};
-use crate::site::Site;
+use crate::testbed::Testbed;
 
 /// The longest that the first two rounds last, in seconds.
 const TOP: u32 = 10;
@@ -36,14 +36,14 @@ pub struct Options {
 
 impl Options {
     /// What `tessel bench dispatch` would be told, if there is to be a neighbour.
-    pub(super) fn on(&self, site: &Site, churn: &Common) -> Option<dispatch::Options> {
+    pub(super) fn on(&self, testbed: &Testbed, churn: &Common) -> Option<dispatch::Options> {
         let mut options = dispatch::Options { bins: self.bins, ..Default::default() };
         options.common = Common {
             workers: self.beside_dispatch?,
             rate: self.dispatch_rate,
             warm_up: options.common.warm_up,
-            seed: Some(site.seed),
-            address: site.addresses(),
+            seed: Some(testbed.seed),
+            address: testbed.addresses(),
             ..churn.clone()
         };
         Some(options)

@@ -12,7 +12,7 @@ use crate::harness::Latency;
 use crate::harness::ledger::{Ledger, Wait};
 use crate::order;
 use crate::order::{Commit, Stay};
-use crate::record::{Call, Deed, Outcome, Park, QueueId, Serial};
+use crate::record::{Call, Operation, Outcome, Park, QueueId, Serial};
 use crate::report::{Check, Second};
 
 /// A backlog this small is chance.
@@ -45,25 +45,25 @@ struct Life {
 impl Ledger for Jobs {
     fn enter(&mut self, call: &Call) -> Option<Wait> {
         let commit = Commit::from(call.timing);
-        let serial = match call.deed {
+        let serial = match call.operation {
             _ if call.outcome == Outcome::Never => return None,
-            Deed::Submit(serial, queue) => {
+            Operation::Submit(serial, queue) => {
                 self.submitted += 1;
                 let life = self.life(serial);
                 (life.queue, life.due, life.submit) = (Some(queue), call.timing.due, commit);
                 serial
             }
-            Deed::Claim(serial, _) => {
+            Operation::Claim(serial, _) => {
                 let life = self.life(serial);
                 (life.claims, life.claim) = (life.claims.saturating_add(1), commit);
                 serial
             }
-            Deed::ClaimAgain(serial, _) => {
+            Operation::ClaimAgain(serial, _) => {
                 let life = self.life(serial);
                 life.redeliveries = life.redeliveries.saturating_add(1);
                 return None;
             }
-            Deed::Pick(serial, _) => {
+            Operation::Pick(serial, _) => {
                 self.picked += 1;
                 let life = self.life(serial);
                 life.picks = life.picks.saturating_add(1);
@@ -223,15 +223,15 @@ mod tests {
 
     const JOB: Serial = Serial { worker: 1, count: 2 };
     const QUEUE: QueueId = QueueId { host: 0, index: 3 };
-    const SUBMIT: Deed = Deed::Submit(JOB, QUEUE);
-    const CLAIM: Deed = Deed::Claim(JOB, 0);
-    const PICK: Deed = Deed::Pick(JOB, Vec::new());
+    const SUBMIT: Operation = Operation::Submit(JOB, QUEUE);
+    const CLAIM: Operation = Operation::Claim(JOB, 0);
+    const PICK: Operation = Operation::Pick(JOB, Vec::new());
 
-    /// The deeds are two seconds apart.
-    fn after(deeds: &[Deed]) -> Jobs {
+    /// The operations are two seconds apart.
+    fn after(operations: &[Operation]) -> Jobs {
         let mut jobs = Jobs::default();
-        for (step, deed) in (0..).zip(deeds) {
-            jobs.enter(&Call::at(2 * step * SECOND, 0, deed.clone()));
+        for (step, operation) in (0..).zip(operations) {
+            jobs.enter(&Call::at(2 * step * SECOND, 0, operation.clone()));
         }
         jobs
     }
@@ -239,21 +239,21 @@ mod tests {
     #[test]
     fn a_job_that_is_lost_doubled_or_invented_is_a_fault() {
         assert!(after(&[CLAIM, PICK, SUBMIT]).check_once().ok());
-        let wrong: [&[Deed]; 5] = [
+        let wrong: [&[Operation]; 5] = [
             &[SUBMIT],
             &[SUBMIT, CLAIM],
             &[SUBMIT, CLAIM, CLAIM, PICK],
             &[SUBMIT, CLAIM, PICK, PICK],
             &[CLAIM, PICK],
         ];
-        for deeds in wrong {
-            assert!(!after(deeds).check_once().ok(), "{deeds:?}");
+        for operations in wrong {
+            assert!(!after(operations).check_once().ok(), "{operations:?}");
         }
     }
 
     #[test]
     fn a_job_must_come_again_exactly_when_its_lease_has_lapsed() {
-        let again = Deed::ClaimAgain(JOB, 0);
+        let again = Operation::ClaimAgain(JOB, 0);
         let mut jobs = after(&[SUBMIT, CLAIM, again, PICK]);
         for is_ok in [false, true, false] {
             assert_eq!(jobs.check_once().ok(), is_ok);
@@ -265,8 +265,8 @@ mod tests {
     fn a_job_out_of_order_or_a_queue_over_its_bound_is_a_fault() {
         let other = Serial { count: 3, ..JOB };
         let passes = |queue, claims: [Serial; 2], capacity| {
-            let [first, second] = claims.map(|job| Deed::Claim(job, 0));
-            let jobs = after(&[SUBMIT, Deed::Submit(other, queue), first, second]);
+            let [first, second] = claims.map(|job| Operation::Claim(job, 0));
+            let jobs = after(&[SUBMIT, Operation::Submit(other, queue), first, second]);
             jobs.check_queues(capacity, 0).map(|check| check.ok())
         };
         assert_eq!(passes(QUEUE, [JOB, other], 2), [true, true]);
@@ -290,8 +290,8 @@ mod tests {
 
     #[test]
     fn parking_for_a_second_beside_a_job_is_a_fault() {
-        let passes = |deeds: &[Deed], index, since| {
-            let mut jobs = after(deeds);
+        let passes = |operations: &[Operation], index, since| {
+            let mut jobs = after(operations);
             let queue = QueueId { index, ..QUEUE };
             jobs.enter_park(Park {
                 worker: 0,
@@ -304,8 +304,8 @@ mod tests {
         };
         assert!(!passes(&[SUBMIT, CLAIM], 3, 0));
         assert!(!passes(&[SUBMIT], 3, 7 * SECOND), "the job is never claimed");
-        assert!(!passes(&[Deed::Submit(JOB, QueueId { index: OVERFLOW, ..QUEUE })], 4, 0));
-        assert!(!passes(&[Deed::Submit(JOB, RUSH)], 4, 0));
+        assert!(!passes(&[Operation::Submit(JOB, QueueId { index: OVERFLOW, ..QUEUE })], 4, 0));
+        assert!(!passes(&[Operation::Submit(JOB, RUSH)], 4, 0));
         assert!(passes(&[SUBMIT, CLAIM], 4, 0), "the job is in another's queue");
         assert!(passes(&[SUBMIT, CLAIM], 3, SECOND + 1), "another took the job in time");
     }

@@ -10,7 +10,7 @@ use tokio::time::sleep;
 
 use crate::clock::{Micros, SECOND, until};
 use crate::plan::Round;
-use crate::record::{Bin, Change, Deed, HostIndex, Outcome};
+use crate::record::{Bin, Change, HostIndex, Operation, Outcome};
 use crate::warehouse::{Bins, Picker};
 use crate::worker::Worker;
 
@@ -28,11 +28,15 @@ pub(crate) async fn play(
     }
     let start = async |second: u32, due: Micros| {
         sleep(until(due)).await;
-        let survey = Survey { bins, picker, seed: worker.draw(|rng| rng.random()) };
+        let call = LongCall { bins, picker, seed: worker.draw(|rng| rng.random()) };
         let is_chained = second % 2 == 1;
-        let body = async |tx: &Tx| survey.run(tx, is_chained).await;
+        let body = async |tx: &Tx| call.run(tx, is_chained).await;
         let (ran, timing) = worker.call(due, body).await?;
-        worker.record_call(Deed::Long(vec![survey.restock()]), ran.map(|()| Outcome::Done), timing);
+        worker.record_call(
+            Operation::Long(vec![call.restock()]),
+            ran.map(|()| Outcome::Done),
+            timing,
+        );
         anyhow::Ok(())
     };
     let seconds = (worker.number..).step_by(worker.configuration().workers as usize);
@@ -43,13 +47,13 @@ pub(crate) async fn play(
 
 /// A long transaction. It goes round the hosts, reading first the busiest bin of each and then bins
 /// chosen as the short transactions choose them, and adds a unit to the busiest of all.
-pub struct Survey<'a> {
+pub struct LongCall<'a> {
     bins: &'a Bins,
     picker: &'a Picker,
     seed: u64,
 }
 
-impl Survey<'_> {
+impl LongCall<'_> {
     async fn run(&self, tx: &Tx, is_chained: bool) -> Attempt<()> {
         let mut seen = FxHashSet::default();
         if is_chained {

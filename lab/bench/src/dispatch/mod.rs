@@ -20,7 +20,7 @@ use crate::harness::{Harness, Load, Tally};
 use crate::plan::{EncodedWork, Scenario};
 use crate::record::{Call, Kind, Park, Serial};
 use crate::report::{Check, Event, Observer, Report};
-use crate::site::Site;
+use crate::testbed::Testbed;
 pub use crate::warehouse::Skew;
 use crate::warehouse::{Bins, Picker, Shape, Stock};
 
@@ -51,7 +51,7 @@ pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
 
 /// A warehouse with its workers at their posts.
 pub(crate) struct Dispatch<'a> {
-    pub harness: Harness<'a, Books>,
+    pub harness: Harness<'a, Ledgers>,
     options: &'a Options,
     bins: Bins,
     /// Held so that they stay alive.
@@ -59,18 +59,18 @@ pub(crate) struct Dispatch<'a> {
     loading: Micros,
 }
 
-pub(crate) struct Books {
+pub(crate) struct Ledgers {
     stock: Stock,
     jobs: Jobs,
 }
 
 /// Gives the live page something better than ids to show.
-async fn name_all(site: &Site, bins: &Bins, queues: &[Vec<Queue>]) -> Result<()> {
-    for ((host, bins), queues) in site.hosts.iter().zip(bins.ids()).zip(queues) {
+async fn name_all(testbed: &Testbed, bins: &Bins, queues: &[Vec<Queue>]) -> Result<()> {
+    for ((host, bins), queues) in testbed.hosts.iter().zip(bins.ids()).zip(queues) {
         let queues = queues.iter().enumerate().map(|(at, it)| (format!("jobs/{at}"), it.id()));
         for (name, id) in queues.chain([("bins".to_owned(), bins)]) {
-            let handle = site.tessel.handle(id.parse()?)?;
-            site.tessel.register(&format!("hall-{}/{name}", host.id), &handle).await?;
+            let handle = testbed.tessel.handle(id.parse()?)?;
+            testbed.tessel.register(&format!("hall-{}/{name}", host.id), &handle).await?;
         }
     }
     Ok(())
@@ -78,23 +78,23 @@ async fn name_all(site: &Site, bins: &Bins, queues: &[Vec<Queue>]) -> Result<()>
 
 impl<'a> Dispatch<'a> {
     pub async fn start(options: &'a Options, observer: Observer<'a>) -> Result<Self> {
-        let site = Site::open_laid_out(&options.common, observer).await?;
-        let shape = Shape::new(options.bins, &site)?;
+        let testbed = Testbed::open_laid_out(&options.common, observer).await?;
+        let shape = Shape::new(options.bins, &testbed)?;
         observer(Event::Stage(format!("loading {} bins", options.bins)));
         let began = now();
-        let bins = Bins::create(&site, shape, options.plain, START).await?;
-        let queues = Queue::create_all(&site, options).await?;
+        let bins = Bins::create(&testbed, shape, options.plain, START).await?;
+        let queues = Queue::create_all(&testbed, options).await?;
         let loading = now() - began;
-        if options.common.page && site.is_local() {
-            name_all(&site, &bins, &queues).await?;
+        if options.common.page && testbed.is_local() {
+            name_all(&testbed, &bins, &queues).await?;
         }
 
-        let picker = Picker { shape, skew: options.skew, seed: site.seed };
+        let picker = Picker { shape, skew: options.skew, seed: testbed.seed };
         let mut work =
             EncodedWork::new(Scenario::Dispatch, &Work::new(picker, &bins, &queues, options))?;
         work.bystanders = options.bystanders;
-        let books = Books { stock: Stock::new(shape, START), jobs: Jobs::default() };
-        let harness = Harness::start(&options.common, site, work, books, observer).await?;
+        let ledgers = Ledgers { stock: Stock::new(shape, START), jobs: Jobs::default() };
+        let harness = Harness::start(&options.common, testbed, work, ledgers, observer).await?;
         Ok(Self { harness, options, bins, _queues: queues, loading })
     }
 
@@ -134,13 +134,13 @@ impl<'a> Dispatch<'a> {
         let clock_error = harness.clock_error();
         let late = harness.ledger.jobs.late_wakes(clock_error);
         late::explain(&late, harness.load_began, |worker| harness.place_of(worker), &mut report);
-        let Books { stock, jobs } = harness.ledger;
+        let Ledgers { stock, jobs } = harness.ledger;
         report.set("jobs", jobs.submitted());
         report
             .checks
             .push(Check::none_of("every worker reported all its calls", unstopped.clone()));
         let audit = match unstopped {
-            None => stock.check(&harness.site, &self.bins).await,
+            None => stock.check(&harness.testbed, &self.bins).await,
             Some(_) => Err(anyhow!("the outcomes of some moves are unknown")),
         };
         report.checks.push(audit.unwrap_or_else(|error| Stock::unchecked(&error)));
@@ -159,7 +159,7 @@ impl<'a> Dispatch<'a> {
     }
 }
 
-impl Ledger for Books {
+impl Ledger for Ledgers {
     fn enter(&mut self, call: &Call) -> Option<Wait> {
         self.stock.enter(call);
         self.jobs.enter(call)

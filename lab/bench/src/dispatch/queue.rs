@@ -10,7 +10,7 @@ use tessel::{Abort, Attempt, Claim, Kind, Lease, TBag, TQueue, TVar, TWorkQueue,
 
 use super::options::Options;
 use crate::record::{Bin, Change, HostIndex, QueueId, Serial};
-use crate::site::{Host, Site};
+use crate::testbed::{Host, Testbed};
 use crate::warehouse::share_out;
 
 /// The ordinary queues of a host.
@@ -61,7 +61,7 @@ pub enum Queue {
 
 impl Queue {
     /// Makes every host's queues, in the order of their indexes.
-    pub async fn create_all(site: &Site, options: &Options) -> Result<Vec<Vec<Self>>> {
+    pub async fn create_all(testbed: &Testbed, options: &Options) -> Result<Vec<Vec<Self>>> {
         let create = async |host: &Host| {
             let body = async |tx: &Tx| {
                 let tx = tx.on(host.id);
@@ -71,12 +71,12 @@ impl Queue {
                     Options { plain: true, .. } => tx.var(VecDeque::new()).map(Self::Plain),
                     _ => tx.bag().map(Self::Bag),
                 };
-                let has_rush = options.rush && host.id == site.hosts[usize::from(RUSH.host)].id;
+                let has_rush = options.rush && host.id == testbed.hosts[usize::from(RUSH.host)].id;
                 (0..=if has_rush { RUSH.index } else { OVERFLOW }).map(create).collect()
             };
-            site.tessel.atomically(body).await
+            testbed.tessel.atomically(body).await
         };
-        Ok(try_join_all(site.hosts.iter().map(create)).await?)
+        Ok(try_join_all(testbed.hosts.iter().map(create)).await?)
     }
 
     pub fn id(&self) -> String {

@@ -1,6 +1,6 @@
-//! One worker's part in dispatch: a claim-then-pick loop, beside errands that arrive at random.
+//! One worker's part in dispatch: a claim-then-pick loop, beside requests that arrive at random.
 //!
-//! Submits are a third of the errands and each leads to one claim and one pick, which gives the mix.
+//! Submits are a third of the requests and each leads to one claim and one pick, which gives the mix.
 //! In a closed loop nothing would stop submits from outrunning the busiest host's pickers, so there
 //! a submit costs a **credit** and a pick earns one. That bounds the backlog and keeps the mix.
 
@@ -22,14 +22,14 @@ use super::queue::{Job, OVERFLOW, QUEUES, Queue, RUSH, Taken};
 use crate::arrivals::keep_open;
 use crate::clock::{Micros, SECOND, now, until};
 use crate::plan::{Configuration, Round};
-use crate::record::{Bin, Deed, HostIndex, Outcome, Park, QueueId, Record, Serial};
+use crate::record::{Bin, HostIndex, Operation, Outcome, Park, QueueId, Record, Serial};
 use crate::warehouse::{Bins, Picker, share_out};
 use crate::worker::Worker;
 
 /// What each worker starts a closed loop with.
 pub const CREDITS: u32 = 2;
-/// Errands are 60 calls in 100. The rest are claims and picks.
-const ERRANDS: u32 = 60;
+/// Requests are 60 calls in 100. The rest are claims and picks.
+const REQUESTS: u32 = 60;
 /// With `--rush`, one job in this many is a rush job.
 const JOBS_PER_RUSH: u32 = 200;
 
@@ -45,14 +45,14 @@ pub struct Work {
     flood: usize,
 }
 
-enum Errand {
+enum Request {
     Submit(QueueId, Job),
     /// A move or a transfer.
-    Change(Deed),
+    Change(Operation),
     Look(Vec<Bin>),
 }
 
-/// A worker is killed at the worst time for its job, just after claiming it. It first lets its errands
+/// A worker is killed at the worst time for its job, just after claiming it. It first lets its requests
 /// end, so that the outcome of every call is known.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Fate {
@@ -61,7 +61,7 @@ enum Fate {
     Dying,
 }
 
-struct Post {
+struct Dispatcher {
     worker: Rc<Worker>,
     picker: Picker,
     bins: Bins,
@@ -96,7 +96,7 @@ impl Work {
     pub async fn run(&self, worker: &Rc<Worker>) -> Result<()> {
         let tessel = &worker.tessel;
         let open = |ids: &Vec<String>| ids.iter().map(|id| Queue::open(tessel, id)).collect();
-        let post = Rc::new(Post {
+        let dispatcher = Rc::new(Dispatcher {
             worker: worker.clone(),
             picker: self.picker,
             bins: Bins::open(tessel, &self.bins)?.asking_first(self.ask_first),
@@ -111,13 +111,13 @@ impl Work {
             flood: if worker.number == 0 { self.flood } else { 0 },
             waited_for_core: Cell::default(),
         });
-        let errands = worker.rounds(async |round| post.live(round).await);
-        let serving = spawn_local(post.clone().serve());
-        tokio::try_join!(Box::pin(errands), async { serving.await? }).map(drop)
+        let requests = worker.rounds(async |round| dispatcher.live(round).await);
+        let serving = spawn_local(dispatcher.clone().serve());
+        tokio::try_join!(Box::pin(requests), async { serving.await? }).map(drop)
     }
 }
 
-impl Errand {
+impl Request {
     fn choose(
         picker: &Picker,
         staffed: &[u8],
@@ -125,23 +125,23 @@ impl Errand {
         rng: &mut impl Rng,
     ) -> Self {
         let hosts = usize::from(picker.shape.hosts);
-        let bins = match rng.random_range(0..ERRANDS) {
+        let bins = match rng.random_range(0..REQUESTS) {
             0..20 => return Self::choose_job(picker, staffed, serial(), rng),
             20..40 => {
                 let bins = picker.bins_on(picker.host(rng), 2, rng);
-                return Errand::Change(Deed::Move(share_out(&bins, || units(rng))));
+                return Request::Change(Operation::Move(share_out(&bins, || units(rng))));
             }
             40..55 if hosts == 1 => picker.bins_on(0, 2, rng),
             40..55 => picker.bins_apart(rng.random_range(2..=hosts.min(8)), rng),
             _ => {
-                return Errand::Look(picker.bins_on(
+                return Request::Look(picker.bins_on(
                     picker.host(rng),
                     rng.random_range(1..=4),
                     rng,
                 ));
             }
         };
-        Errand::Change(Deed::Transfer(share_out(&bins, || units(rng))))
+        Request::Change(Operation::Transfer(share_out(&bins, || units(rng))))
     }
 
     fn choose_job(picker: &Picker, staffed: &[u8], serial: Serial, rng: &mut impl Rng) -> Self {
@@ -154,7 +154,7 @@ impl Errand {
         let bins = picker.bins_on(host, 2, rng);
         let (from, to) = (bins[0].index, bins[1].index);
         let job = Job { serial, from, to, units: units(rng), host: None };
-        Errand::Submit(QueueId { host, index }, job)
+        Request::Submit(QueueId { host, index }, job)
     }
 
     /// Sends a few of the jobs to the rush queue.
@@ -163,7 +163,7 @@ impl Errand {
             Self::Submit(QueueId { host, .. }, job) if rng.random_ratio(1, JOBS_PER_RUSH) => {
                 Self::Submit(RUSH, Job { host: Some(host), ..job })
             }
-            errand => errand,
+            request => request,
         }
     }
 }
@@ -187,7 +187,7 @@ fn staffed(configuration: &Configuration, hosts: usize) -> Vec<u8> {
     staffed
 }
 
-impl Post {
+impl Dispatcher {
     fn queue(&self, host: HostIndex, index: u8) -> &Queue {
         &self.queues[usize::from(host)][usize::from(index)]
     }
@@ -216,15 +216,15 @@ impl Post {
         self.waited_for_core.set(worker.waited_for_core());
         self.credits.forget_permits(usize::MAX);
         self.credits.add_permits(CREDITS as usize);
-        let errands = worker.offer(round, f64::from(ERRANDS) / 100.0, |due| {
-            let errand = worker.draw(|rng| {
-                let errand = Errand::choose(picker, &self.staffed, || worker.serial(), rng);
-                if self.rush { errand.sometimes_rushed(rng) } else { errand }
+        let requests = worker.offer(round, f64::from(REQUESTS) / 100.0, |due| {
+            let request = worker.draw(|rng| {
+                let request = Request::choose(picker, &self.staffed, || worker.serial(), rng);
+                if self.rush { request.sometimes_rushed(rng) } else { request }
             });
-            self.run_errand(round, due, errand)
+            self.run_request(round, due, request)
         });
         let long = long_call::play(worker, round, &self.bins, picker);
-        tokio::try_join!(errands, long, self.flood(round)).map(drop)
+        tokio::try_join!(requests, long, self.flood(round)).map(drop)
     }
 
     /// A flood has no submits, since the workers could never claim so many jobs.
@@ -234,21 +234,21 @@ impl Post {
         }
         let unused = || Serial { worker: self.worker.number, count: 0 };
         let draw =
-            || self.worker.draw(|rng| Errand::choose(&self.picker, &self.staffed, unused, rng));
-        let mut errands =
-            std::iter::repeat_with(draw).filter(|it| !matches!(it, Errand::Submit(..)));
-        let call = |due| self.run_errand(round, due, errands.next().expect("it never ends"));
+            || self.worker.draw(|rng| Request::choose(&self.picker, &self.staffed, unused, rng));
+        let mut requests =
+            std::iter::repeat_with(draw).filter(|it| !matches!(it, Request::Submit(..)));
+        let call = |due| self.run_request(round, due, requests.next().expect("it never ends"));
         keep_open(round.span.clone(), self.flood, call).await
     }
 
-    async fn run_errand(&self, round: &Round, due: Micros, errand: Errand) -> Result<()> {
-        match errand {
-            Errand::Change(deed) => self.bins.perform(&self.worker, due, deed).await,
-            Errand::Look(bins) => self.look(due, &bins).await,
-            Errand::Submit(queue, job) if round.rate.is_some() => {
+    async fn run_request(&self, round: &Round, due: Micros, request: Request) -> Result<()> {
+        match request {
+            Request::Change(operation) => self.bins.perform(&self.worker, due, operation).await,
+            Request::Look(bins) => self.look(due, &bins).await,
+            Request::Submit(queue, job) if round.rate.is_some() => {
                 self.submit(due, queue, job).await
             }
-            Errand::Submit(queue, job) => {
+            Request::Submit(queue, job) => {
                 let credit = timeout(until(round.span.end), self.credits.acquire()).await;
                 let Ok(credit) = credit else { return Ok(()) };
                 credit?.forget();
@@ -260,7 +260,11 @@ impl Post {
     async fn submit(&self, due: Micros, to: QueueId, job: Job) -> Result<()> {
         let queue = self.queue(to.host, to.index);
         let (put, timing) = self.worker.call(due, async |tx| queue.put(tx, job).await).await?;
-        self.worker.record_call(Deed::Submit(job.serial, to), put.map(|()| Outcome::Done), timing);
+        self.worker.record_call(
+            Operation::Submit(job.serial, to),
+            put.map(|()| Outcome::Done),
+            timing,
+        );
         Ok(())
     }
 
@@ -268,7 +272,7 @@ impl Post {
         let (seen, timing) =
             self.worker.call(due, async |tx| self.bins.read(tx, bins).await).await?;
         ensure!(seen.iter().flatten().all(|&stock| stock >= 0), "{bins:?} held {seen:?}");
-        self.worker.record_call(Deed::Look(bins[0].host), seen.map(|_| Outcome::Done), timing);
+        self.worker.record_call(Operation::Look(bins[0].host), seen.map(|_| Outcome::Done), timing);
         Ok(())
     }
 
@@ -308,8 +312,8 @@ impl Post {
         let (taken, timing) = self.worker.call(now(), body).await?;
         wake();
         if let Some(Taken { job, tries, .. }) = &taken {
-            let deed = if *tries == 1 { Deed::Claim } else { Deed::ClaimAgain };
-            let claim = deed(job.serial, self.own.host);
+            let operation = if *tries == 1 { Operation::Claim } else { Operation::ClaimAgain };
+            let claim = operation(job.serial, self.own.host);
             self.worker.record_call(claim, Some(Outcome::Done), timing);
         }
         Ok(taken)
@@ -350,9 +354,11 @@ impl Post {
         };
         match self.worker.call(now(), body).await? {
             (Some(None), _) => self.worker.record(Record::Lapsed(job.serial)),
-            (outcome, timing) => {
-                self.worker.record_call(Deed::Pick(job.serial, changes), outcome.flatten(), timing)
-            }
+            (outcome, timing) => self.worker.record_call(
+                Operation::Pick(job.serial, changes),
+                outcome.flatten(),
+                timing,
+            ),
         }
         Ok(())
     }
@@ -369,7 +375,11 @@ impl Post {
             Some(picked) => picked.context("the job that it claimed was not in its hand")?,
             None => (claimed, Outcome::Never),
         };
-        self.worker.record_call(Deed::Pick(job.serial, job.changes(host)), Some(outcome), timing);
+        self.worker.record_call(
+            Operation::Pick(job.serial, job.changes(host)),
+            Some(outcome),
+            timing,
+        );
         Ok(())
     }
 }
@@ -383,7 +393,7 @@ mod tests {
     use crate::warehouse::{Shape, Skew};
 
     #[test]
-    fn errands_keep_the_mix_and_jobs_go_only_where_a_worker_is() {
+    fn requests_keep_the_mix_and_jobs_go_only_where_a_worker_is() {
         let configuration = Configuration { workers: 3, bystanders: 0, homes: vec![5, 0] };
         let staffed = staffed(&configuration, 8);
         assert_eq!(staffed, [1, 0, 0, 0, 0, 2, 0, 0]);
@@ -392,15 +402,15 @@ mod tests {
         let mut counts = [0_i32; 5];
         for _ in 0..60_000 {
             let sort =
-                match Errand::choose(&picker, &staffed, || Serial { worker: 0, count: 0 }, rng) {
-                    Errand::Submit(QueueId { host: 0 | 5, index: OVERFLOW }, _) => 0,
-                    Errand::Submit(QueueId { host, index }, _) => {
+                match Request::choose(&picker, &staffed, || Serial { worker: 0, count: 0 }, rng) {
+                    Request::Submit(QueueId { host: 0 | 5, index: OVERFLOW }, _) => 0,
+                    Request::Submit(QueueId { host, index }, _) => {
                         assert!(index < staffed[usize::from(host)]);
                         1
                     }
-                    Errand::Change(Deed::Move(_)) => 2,
-                    Errand::Change(_) => 3,
-                    Errand::Look(_) => 4,
+                    Request::Change(Operation::Move(_)) => 2,
+                    Request::Change(_) => 3,
+                    Request::Look(_) => 4,
                 };
             counts[sort] += 1;
         }

@@ -1,4 +1,4 @@
-//! The conductor's part of every scenario that has worker processes: it orders rounds of load,
+//! The controller's part of every scenario that has worker processes: it orders rounds of load,
 //! and hands each record to the tally, which makes figures, and the ledger, which checks answers.
 
 mod latency;
@@ -19,21 +19,21 @@ pub use self::tally::Tally;
 use self::usage::Meter;
 use crate::burst::Burst;
 use crate::clock::{MILLISECOND, Micros, SECOND, in_ms, now, until};
-use crate::crew::{Crew, relay_period};
 use crate::options::Common;
 use crate::plan::{EncodedWork, Order, Round};
+use crate::pool::{Pool, relay_period};
 use crate::record::{Call, HostIndex, Kind, Outcome, Record};
 use crate::report::{Event, Observer, Report};
-use crate::site::{Site, median};
+use crate::testbed::{Testbed, median};
 
 /// How long calls and jobs have to end once the load has, unless a backlog is draining, and how long
 /// workers have to stop once told.
-const PATIENCE: Micros = 60 * SECOND;
+const DRAIN_TIMEOUT: Micros = 60 * SECOND;
 /// A backlog is draining while calls end at this share of the offered rate, or faster. Without a
 /// floor, a cluster that has collapsed to a few commits a second would keep a run going for days.
 const MIN_DRAIN_SHARE: f64 = 0.01;
 const STARTING: Micros = 300 * SECOND;
-/// Long enough for an order to reach every worker, or a worker's report to reach the conductor.
+/// Long enough for an order to reach every worker, or a worker's report to reach the controller.
 const DELIVERY: Micros = 300 * MILLISECOND;
 
 /// What a round is to be.
@@ -53,15 +53,15 @@ impl Load {
         Self { rate: common.rate, seconds: common.seconds, ..Self::default() }
     }
 
-    /// Whether a backlog is draining, if `ended` calls ended in the last [`PATIENCE`].
+    /// Whether a backlog is draining, if `ended` calls ended in the last [`DRAIN_TIMEOUT`].
     fn is_draining(&self, ended: u64) -> bool {
-        let per_second = ended as f64 / (PATIENCE / SECOND) as f64;
+        let per_second = ended as f64 / (DRAIN_TIMEOUT / SECOND) as f64;
         self.rate.is_some_and(|rate| per_second >= MIN_DRAIN_SHARE * rate)
     }
 }
 
-/// Something that the conductor does at a set moment of a round.
-enum Cue {
+/// Something that the controller does at a set moment of a round.
+enum TimedAction {
     Show(usize),
     Kill,
     Restart,
@@ -69,8 +69,8 @@ enum Cue {
 
 pub struct Harness<'a, L> {
     // The workers are dropped, and so killed, before the nodes.
-    crew: Crew,
-    pub site: Site,
+    pool: Pool,
+    pub testbed: Testbed,
     pub ledger: L,
     /// When the first round's warm-up began.
     pub load_began: Micros,
@@ -99,16 +99,16 @@ impl<'a, L: Ledger> Harness<'a, L> {
     /// Returns once every worker is connected.
     pub async fn start(
         common: &'a Common,
-        site: Site,
+        testbed: Testbed,
         work: EncodedWork,
         ledger: L,
         observer: Observer<'a>,
     ) -> Result<Self> {
-        let crew = Crew::hire(common, &site, work, observer).await?;
+        let pool = Pool::start(common, &testbed, work, observer).await?;
         let (tally, meter, outage, round_trips, rounds, ready, quiet, stopped) = Default::default();
         let mut this = Self {
-            crew,
-            site,
+            pool,
+            testbed,
             ledger,
             load_began: Micros::MAX,
             killed: 0,
@@ -133,7 +133,7 @@ impl<'a, L: Ledger> Harness<'a, L> {
     }
 
     fn clients(&self) -> u32 {
-        self.crew.configuration.clients()
+        self.pool.configuration.clients()
     }
 
     pub fn stage(&mut self, stage: impl Into<String>) {
@@ -153,12 +153,12 @@ impl<'a, L: Ledger> Harness<'a, L> {
         let Load { rate, with_long, .. } = load;
         let burst = load.burst.map(|burst| burst.after(self.common.warm_up));
         let round = Round { number: self.rounds, span: begin..end, rate, burst, with_long };
-        self.crew.order(&Order::Run(round)).await?;
+        self.pool.order(&Order::Run(round)).await?;
 
         self.stage(format!("warming up for {} s", self.common.warm_up));
-        for (moment, cue) in self.cues(start, load) {
+        for (moment, action) in self.timed_actions(start, load) {
             self.listen(moment, |_| false).await?;
-            self.act(cue)?;
+            self.act(action)?;
         }
         if self.drain(end, load).await? {
             self.tally.drained_after = Some(self.last_ended.max(end) - end);
@@ -178,7 +178,7 @@ impl<'a, L: Ledger> Harness<'a, L> {
         let (limit, mut deadline) = (limit.unwrap_or(Micros::MAX), end);
         loop {
             let before = self.tally.ended();
-            deadline = limit.min(deadline + PATIENCE);
+            deadline = limit.min(deadline + DRAIN_TIMEOUT);
             if self.listen(deadline, is_over).await? {
                 return Ok(true);
             }
@@ -191,26 +191,28 @@ impl<'a, L: Ledger> Harness<'a, L> {
         }
     }
 
-    fn cues(&self, start: Micros, load: Load) -> Vec<(Micros, Cue)> {
+    fn timed_actions(&self, start: Micros, load: Load) -> Vec<(Micros, TimedAction)> {
         let moment = |seconds: f64| start + (seconds * SECOND as f64) as Micros;
         let relaying = relay_period(self.common.machines).as_micros() as Micros;
-        let lag = self.crew.configuration.report_period() + relaying + DELIVERY;
-        let show = |second| (moment(f64::from(second + 1)) + lag, Cue::Show(second as usize));
-        let mut cues: Vec<_> = (0..load.seconds).map(show).collect();
-        cues.extend(load.kill_at.map(|seconds| (moment(seconds), Cue::Kill)));
-        cues.extend(load.restart_at.map(|seconds| (moment(seconds), Cue::Restart)));
-        cues.sort_by_key(|(moment, _)| *moment);
-        cues
+        let lag = self.pool.configuration.report_period() + relaying + DELIVERY;
+        let show =
+            |second| (moment(f64::from(second + 1)) + lag, TimedAction::Show(second as usize));
+        let mut timed_actions: Vec<_> = (0..load.seconds).map(show).collect();
+        timed_actions.extend(load.kill_at.map(|seconds| (moment(seconds), TimedAction::Kill)));
+        timed_actions
+            .extend(load.restart_at.map(|seconds| (moment(seconds), TimedAction::Restart)));
+        timed_actions.sort_by_key(|(moment, _)| *moment);
+        timed_actions
     }
 
-    fn act(&mut self, cue: Cue) -> Result<()> {
-        let event = match cue {
-            Cue::Show(second) => Event::Second(self.tally.second(second)),
-            Cue::Kill => {
+    fn act(&mut self, action: TimedAction) -> Result<()> {
+        let event = match action {
+            TimedAction::Show(second) => Event::Second(self.tally.second(second)),
+            TimedAction::Kill => {
                 self.outage.killed(0, now());
-                Event::Killed(self.site.kill_busiest()?)
+                Event::Killed(self.testbed.kill_busiest()?)
             }
-            Cue::Restart => Event::Restarted(self.site.restart_busiest()?),
+            TimedAction::Restart => Event::Restarted(self.testbed.restart_busiest()?),
         };
         (self.observer)(event);
         Ok(())
@@ -224,8 +226,8 @@ impl<'a, L: Ledger> Harness<'a, L> {
     /// The same, but if some records are missing it returns why, and the rest can still be reported.
     pub async fn halt(&mut self) -> Result<Option<String>> {
         if !std::mem::replace(&mut self.is_stopping, true) {
-            self.crew.order(&Order::Stop).await?;
-            if !self.listen(now() + PATIENCE, |this| this.stopped >= this.clients()).await? {
+            self.pool.order(&Order::Stop).await?;
+            if !self.listen(now() + DRAIN_TIMEOUT, |this| this.stopped >= this.clients()).await? {
                 let why = format!("only {} of the workers stopped when told to", self.stopped);
                 self.unstopped.get_or_insert(why);
             }
@@ -236,7 +238,7 @@ impl<'a, L: Ledger> Harness<'a, L> {
     /// Takes in records until `is_done`, or else `deadline`. Says whether it was done.
     async fn listen(&mut self, deadline: Micros, is_done: impl Fn(&Self) -> bool) -> Result<bool> {
         while !is_done(self) && now() < deadline {
-            if let Ok(records) = timeout(until(deadline), self.crew.records()).await {
+            if let Ok(records) = timeout(until(deadline), self.pool.records()).await {
                 records?.into_iter().try_for_each(|record| self.enter(record))?;
             }
         }
@@ -249,9 +251,9 @@ impl<'a, L: Ledger> Harness<'a, L> {
             Record::Parked(park) => self.ledger.enter_park(park),
             Record::Lapsed(job) => self.ledger.enter_lapse(job),
             Record::Dying(_) => self.killed += 1,
-            Record::Light { due, ended } => {
+            Record::Bystander { due, ended } => {
                 let took = ended.map_or(self.slowest(), |ended| ended - due);
-                self.tally.time_light(due, took, ended.is_some());
+                self.tally.time_bystander(due, took, ended.is_some());
             }
             Record::Offered(offered) => self.tally.enter_offered(offered),
             Record::Packets(packets) => self.meter.enter_packets(packets),
@@ -269,7 +271,9 @@ impl<'a, L: Ledger> Harness<'a, L> {
             Record::RoundTrip(took) if self.rounds > 0 => self.round_trips.push(took),
             Record::RoundTrip(_) | Record::BareCommits(_) => {}
             Record::Lost { node, noticed } => {
-                if let Some(host) = self.site.hosts.iter().position(|host| host.home.node == node) {
+                if let Some(host) =
+                    self.testbed.hosts.iter().position(|host| host.home.node == node)
+                {
                     self.outage.lost(host as HostIndex, noticed);
                 }
             }
@@ -278,10 +282,10 @@ impl<'a, L: Ledger> Harness<'a, L> {
     }
 
     fn enter_call(&mut self, call: &Call) {
-        let configuration = &self.crew.configuration;
+        let configuration = &self.pool.configuration;
         self.tally.count(call);
         self.last_ended = self.last_ended.max(call.timing.ended);
-        let kind = call.deed.kind();
+        let kind = call.operation.kind();
         if kind != Kind::Claim {
             let took = match call.outcome {
                 Outcome::Never => self.slowest(),
@@ -303,7 +307,7 @@ impl<'a, L: Ledger> Harness<'a, L> {
 
     /// The machine that `worker` runs on.
     pub fn place_of(&self, worker: u32) -> usize {
-        self.crew.place_of(worker)
+        self.pool.place_of(worker)
     }
 
     /// The most by which a time that spans two machines may be wrong.
@@ -314,18 +318,18 @@ impl<'a, L: Ledger> Harness<'a, L> {
 
     /// The memory of all the nodes, divided by the copies that they keep of each host.
     pub fn rss_bytes_per_copy(&self, tally: &Tally) -> f64 {
-        self.meter.rss_bytes(&tally.window) as f64 / self.site.hosts[0].copies as f64
+        self.meter.rss_bytes(&tally.window) as f64 / self.testbed.hosts[0].copies as f64
     }
 
     /// The figures and checks that every scenario has.
     pub fn report(&self, scenario: &str, tally: &Tally) -> Result<Report> {
-        let mut report = self.site.describe(scenario, self.common)?;
+        let mut report = self.testbed.describe(scenario, self.common)?;
         report.set("forked", !self.common.unrelated);
         if self.common.machines > 1 {
             report.set("round_trip_ms", in_ms(median(self.round_trips.clone())));
         }
-        if !self.crew.bare_commits.is_empty() {
-            let bare: Latency = self.crew.bare_commits.iter().copied().collect();
+        if !self.pool.bare_commits.is_empty() {
+            let bare: Latency = self.pool.bare_commits.iter().copied().collect();
             report.set("bare_commit_p50_ms", bare.quantile_ms(0.5));
             report.set("bare_commit_p99_ms", bare.quantile_ms(0.99));
         }
@@ -337,7 +341,7 @@ impl<'a, L: Ledger> Harness<'a, L> {
         report.set_ratio("packets_per_commit", packets, tally.commits() as f64);
         self.leads.report(self.load_began, &mut report);
         if let Some(failover) = self.outage.failover(&tally.window) {
-            report.set("lost_node", self.site.hosts[usize::from(failover.host)].home.node);
+            report.set("lost_node", self.testbed.hosts[usize::from(failover.host)].home.node);
             report.set("failover_ms", in_ms(failover.took));
             report.set("bystander_p99_ms", failover.bystanders.quantile_ms(0.99));
         }

@@ -62,7 +62,7 @@ impl Outage {
     pub fn enter(&mut self, call: &Call, via: HostIndex) {
         let timing = call.timing;
         let sent = if call.outcome == Outcome::Never { Micros::MIN } else { timing.sent };
-        let hosts = call.deed.hosts();
+        let hosts = call.operation.hosts();
         self.keep(Trace { due: timing.due, sent, ended: timing.ended, hosts, via });
     }
 
@@ -119,17 +119,17 @@ fn longest_silence(mut moments: Vec<Micros>, latest: Micros) -> Option<Micros> {
 mod tests {
     use super::*;
     use crate::clock::MILLISECOND;
-    use crate::record::Deed;
+    use crate::record::Operation;
 
     /// Host 0 is silent from 1,000 ms to 1,500 ms. Host 1's calls take 2 ms, but 1 s through node 0.
     fn calls() -> Outage {
         let mut outage = Outage::default();
         for moment in (0..3_000).step_by(10).map(|ms| ms * MILLISECOND) {
             if !(1_001..1_500).contains(&(moment / MILLISECOND)) {
-                outage.enter(&Call::at(moment, 0, Deed::Look(0)), 1);
+                outage.enter(&Call::at(moment, 0, Operation::Look(0)), 1);
             }
             for (via, took) in [(1, 2 * MILLISECOND), (0, SECOND)] {
-                let mut call = Call::at(moment, 0, Deed::Look(1));
+                let mut call = Call::at(moment, 0, Operation::Look(1));
                 call.timing.ended += took;
                 outage.enter(&call, via);
             }

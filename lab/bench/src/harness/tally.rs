@@ -69,7 +69,7 @@ impl Tally {
     }
 
     pub fn count(&mut self, call: &Call) {
-        let (kind, ended) = (call.deed.kind(), call.timing.ended);
+        let (kind, ended) = (call.operation.kind(), call.timing.ended);
         self.errors += u64::from(call.timing.errors);
         // A claim is open for as long as its worker has no job, so it is no sign of a backlog.
         let waits = i64::from(kind != Kind::Claim);
@@ -119,7 +119,7 @@ impl Tally {
         }
     }
 
-    pub fn time_light(&mut self, due: Micros, took: Micros, has_ended: bool) {
+    pub fn time_bystander(&mut self, due: Micros, took: Micros, has_ended: bool) {
         self.unfinished += u64::from(!has_ended);
         if self.window.contains(&due) {
             self.light.record(took);
@@ -267,14 +267,14 @@ impl Counts {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::record::Deed;
+    use crate::record::Operation;
 
     fn tally() -> Tally {
         Tally::new(SECOND..3 * SECOND, 2)
     }
 
     fn moved(moment: Micros, outcome: Outcome) -> Call {
-        Call { outcome, ..Call::at(moment, 0, Deed::Move(Vec::new())) }
+        Call { outcome, ..Call::at(moment, 0, Operation::Move(Vec::new())) }
     }
 
     #[test]
@@ -312,9 +312,9 @@ mod tests {
     fn a_bystanders_call_that_never_ends_fails_the_run() {
         let mut tally = tally();
         tally.count(&moved(SECOND, Outcome::Done));
-        tally.time_light(SECOND, SECOND, true);
+        tally.time_bystander(SECOND, SECOND, true);
         assert!(tally.check().ok() && tally.p99_ms() == 0.0);
-        tally.time_light(SECOND, SECOND, false);
+        tally.time_bystander(SECOND, SECOND, false);
         assert!(!tally.check().ok());
     }
 

@@ -6,7 +6,7 @@ use crate::clock::Micros;
 use crate::harness::ledger::{Ledger, Wait};
 use crate::order;
 use crate::order::{Commit, Stay};
-use crate::record::{Call, Deed, Outcome, Serial, Timing};
+use crate::record::{Call, Operation, Outcome, Serial, Timing};
 use crate::report::Check;
 
 #[derive(Default)]
@@ -28,12 +28,12 @@ impl Ledger for Contents {
             return None;
         }
         let Timing { sent, ended, .. } = call.timing;
-        self.size += if matches!(call.deed, Deed::Take(_)) { -1 } else { 1 };
-        match call.deed {
-            Deed::Put(serial) => {
+        self.size += if matches!(call.operation, Operation::Take(_)) { -1 } else { 1 };
+        match call.operation {
+            Operation::Put(serial) => {
                 self.items.entry(serial).or_default().put = Some(Commit { sent, ended });
             }
-            Deed::Take(Some(serial)) => {
+            Operation::Take(Some(serial)) => {
                 let item = self.items.entry(serial).or_default();
                 (item.take, item.takes) = (Some(Commit { sent, ended }), item.takes + 1);
             }
@@ -75,36 +75,37 @@ mod tests {
     const A: Serial = Serial { worker: 0, count: 0 };
     const B: Serial = Serial { worker: 1, count: 0 };
 
-    fn after(deeds: &[Deed]) -> Contents {
+    fn after(operations: &[Operation]) -> Contents {
         let mut contents = Contents::default();
-        for (moment, deed) in (0..).zip(deeds) {
-            contents.enter(&Call::at(moment, 0, deed.clone()));
+        for (moment, operation) in (0..).zip(operations) {
+            contents.enter(&Call::at(moment, 0, operation.clone()));
         }
         contents
     }
 
     #[test]
     fn a_lost_update_or_an_overdraft_is_a_fault() {
-        let contents = after(&[Deed::Increment, Deed::Increment]);
+        let contents = after(&[Operation::Increment, Operation::Increment]);
         assert!(contents.check_size(2).ok());
         assert!(!contents.check_size(1).ok());
-        assert!(!after(&[Deed::Take(None)]).check_size(-1).ok());
+        assert!(!after(&[Operation::Take(None)]).check_size(-1).ok());
     }
 
     #[test]
     fn an_item_taken_twice_or_never_put_is_a_fault() {
-        let take = Deed::Take(Some(A));
-        assert!(after(&[Deed::Put(A), Deed::Put(B), take.clone()]).check_once().ok());
-        assert!(!after(&[Deed::Put(A), take.clone(), take.clone()]).check_once().ok());
-        assert!(!after(&[Deed::Put(B), take]).check_once().ok());
+        let take = Operation::Take(Some(A));
+        assert!(after(&[Operation::Put(A), Operation::Put(B), take.clone()]).check_once().ok());
+        assert!(!after(&[Operation::Put(A), take.clone(), take.clone()]).check_once().ok());
+        assert!(!after(&[Operation::Put(B), take]).check_once().ok());
     }
 
     #[test]
     fn an_item_that_passes_an_older_one_is_a_fault() {
         let passes = |taken: &[Serial]| {
-            let takes = taken.iter().map(|&serial| Deed::Take(Some(serial)));
-            let deeds: Vec<_> = [Deed::Put(A), Deed::Put(B)].into_iter().chain(takes).collect();
-            after(&deeds).check_order(0).ok()
+            let takes = taken.iter().map(|&serial| Operation::Take(Some(serial)));
+            let operations: Vec<_> =
+                [Operation::Put(A), Operation::Put(B)].into_iter().chain(takes).collect();
+            after(&operations).check_order(0).ok()
         };
         assert!(passes(&[A, B]) && passes(&[A]));
         assert!(!passes(&[B, A]) && !passes(&[B]));

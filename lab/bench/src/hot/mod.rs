@@ -20,9 +20,9 @@ use crate::harness::{Harness, Load};
 use crate::options::Common;
 use crate::plan::{EncodedWork, Round, Scenario};
 use crate::record;
-use crate::record::{Deed, Outcome, Serial};
+use crate::record::{Operation, Outcome, Serial};
 use crate::report::{Observer, Report};
-use crate::site::Site;
+use crate::testbed::Testbed;
 use crate::worker::Worker;
 
 /// The flags of `tessel bench hot`.
@@ -60,12 +60,12 @@ pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
     let has_items = matches!(kind, Kind::Queue | Kind::Bag);
     ensure!(has_items || !remote_hand, "--remote-hand needs --kind queue or --kind bag");
     ensure!(kind == Kind::Var || common.workers >= 2, "it takes two workers to put and take");
-    let site = Site::open(common, observer).await?;
-    let handle = create(&site.tessel.on(site.hosts[0].id), kind).await?;
+    let testbed = Testbed::open(common, observer).await?;
+    let handle = create(&testbed.tessel.on(testbed.hosts[0].id), kind).await?;
     let work =
         EncodedWork::new(Scenario::Hot, &Work { kind, remote_hand, id: handle.id().to_string() })?;
 
-    let mut harness = Harness::start(common, site, work, Contents::default(), observer).await?;
+    let mut harness = Harness::start(common, testbed, work, Contents::default(), observer).await?;
     let tally = harness.round(Load::of(common)).await?;
     harness.stop().await?;
 
@@ -78,7 +78,7 @@ pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
         report.set("takes_per_s", takes.tps);
     }
     let variable = Variable::open(&handle, kind)?;
-    let size = harness.site.tessel.atomically(async |tx| variable.size(tx).await).await?;
+    let size = harness.testbed.tessel.atomically(async |tx| variable.size(tx).await).await?;
     report.checks.push(harness.ledger.check_size(size));
     if has_items {
         report.checks.push(harness.ledger.check_once());
@@ -116,18 +116,20 @@ impl Variable {
     }
 
     /// Makes it one larger.
-    async fn put(&self, tx: &Tx, item: Serial) -> Attempt<Deed> {
+    async fn put(&self, tx: &Tx, item: Serial) -> Attempt<Operation> {
         match self {
-            Self::Var(var) => return var.modify(tx, |n| n + 1).await.map(|()| Deed::Increment),
+            Self::Var(var) => {
+                return var.modify(tx, |n| n + 1).await.map(|()| Operation::Increment);
+            }
             Self::Queue(queue) => queue.push(tx, item).await?,
             Self::Bag(bag) => bag.put(tx, item)?,
             Self::Counter(counter) => counter.add(tx, 1)?,
         }
-        Ok(Deed::Put(item))
+        Ok(Operation::Put(item))
     }
 
-    async fn take(&self, tx: &Tx) -> Attempt<Deed> {
-        Ok(Deed::Take(match self {
+    async fn take(&self, tx: &Tx) -> Attempt<Operation> {
+        Ok(Operation::Take(match self {
             Self::Var(_) => unreachable!("no one takes from a plain variable"),
             Self::Queue(queue) => Some(queue.pop(tx).await?),
             Self::Bag(bag) => Some(bag.take(tx).await?),
@@ -185,9 +187,9 @@ fn is_taker(worker: &Worker) -> bool {
 
 async fn put(worker: &Worker, variable: &Variable, due: Micros) -> Result<()> {
     let item = worker.serial();
-    let (deed, timing) = worker.call(due, async |tx| variable.put(tx, item).await).await?;
-    let outcome = deed.is_some().then_some(Outcome::Done);
-    worker.record_call(deed.unwrap_or(Deed::Put(item)), outcome, timing);
+    let (operation, timing) = worker.call(due, async |tx| variable.put(tx, item).await).await?;
+    let outcome = operation.is_some().then_some(Outcome::Done);
+    worker.record_call(operation.unwrap_or(Operation::Put(item)), outcome, timing);
     Ok(())
 }
 
@@ -200,21 +202,21 @@ async fn take_all(
 ) -> Result<()> {
     let open = &Cell::new(0);
     let body = async |tx: &Tx| {
-        let deed = variable.take(tx).await?;
-        if let (Some(hand), &Deed::Take(Some(item))) = (hand, &deed) {
+        let operation = variable.take(tx).await?;
+        if let (Some(hand), &Operation::Take(Some(item))) = (hand, &operation) {
             hand.write(tx, item)?;
         }
-        Ok(deed)
+        Ok(operation)
     };
     let take = async |due| {
         open.update(|count| count + 1);
-        let (deed, timing) = worker.call(due, body).await?;
-        if let (Some(hand), &Some(Deed::Take(Some(item)))) = (hand, &deed) {
+        let (operation, timing) = worker.call(due, body).await?;
+        if let (Some(hand), &Some(Operation::Take(Some(item)))) = (hand, &operation) {
             hand.acknowledge(item, timing.into());
         }
         open.update(|count| count - 1);
-        let outcome = deed.is_some().then_some(Outcome::Done);
-        worker.record_call(deed.unwrap_or(Deed::Take(None)), outcome, timing);
+        let outcome = operation.is_some().then_some(Outcome::Done);
+        worker.record_call(operation.unwrap_or(Operation::Take(None)), outcome, timing);
         Ok(())
     };
     let feed = async {

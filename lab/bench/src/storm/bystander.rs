@@ -8,7 +8,7 @@ use tessel::Tessel;
 use crate::arrivals::open_loop;
 use crate::clock::{Micros, SECOND, now};
 use crate::harness::Latency;
-use crate::site::Host;
+use crate::testbed::Host;
 
 const RATE: f64 = 500.0;
 /// So many that two calls seldom want the same.

@@ -1,16 +1,16 @@
 //! `tessel bench storm`: many workers parked on one variable, and how soon each sees it change.
 //!
 //! The workers are tasks of this process, or on a fleet processes of their own. Each writes down its
-//! naps, and the conductor and the takers of jobs write down their changes. Only at the end are the
+//! parks, and the controller and the takers of jobs write down their changes. Only at the end are the
 //! two compared, so that a wakeup that was late, or had no cause, cannot go unseen.
 
 mod bystander;
-mod crowd;
-mod diary;
-mod house;
+mod machine;
 mod options;
-mod room;
-mod sleeper;
+mod pool;
+mod process;
+mod waiter;
+mod wake_log;
 
 use std::time::Duration;
 
@@ -20,35 +20,35 @@ use rand::{Rng, SeedableRng};
 use tessel::{TVar, Tessel, Tx};
 use tokio::time::{sleep, timeout};
 
-use self::crowd::Crowd;
-use self::diary::{Diary, Phase};
-use self::house::Request;
-pub(crate) use self::house::lend;
+use self::machine::Request;
+pub(crate) use self::machine::lend;
 pub use self::options::Options;
-pub(crate) use self::room::main as room_main;
-use self::room::{PATIENCE, Wish};
-use self::sleeper::{Board, Calls, Job, Shared};
+use self::pool::Pool;
+pub(crate) use self::process::main as process_main;
+use self::process::{Order, STEP_TIMEOUT};
+use self::waiter::{Board, Calls, Job, Shared};
+use self::wake_log::{Phase, WakeLog};
 use crate::clock::{Micros, SECOND, in_ms, now};
 use crate::options::Common;
 use crate::report::{Event, Observer, Report};
-use crate::site::{Site, survey};
+use crate::testbed::{Testbed, survey};
 
 /// Jobs a second, unless there is a `--rate`.
 const JOB_RATE: f64 = 20.0;
 /// Longer than any wakeup may take, so that one that is missed cannot be hidden by the next change.
-const HUSH: Duration = Duration::from_millis(1500);
+const QUIET_TIME: Duration = Duration::from_millis(1500);
 
 struct Storm<'a> {
-    crowd: Crowd,
-    site: Site,
+    pool: Pool,
+    testbed: Testbed,
     common: &'a Common,
     observer: Observer<'a>,
     board: TVar<Board>,
-    /// Counts the conductor's own calls.
+    /// Counts the controller's own calls.
     shared: Shared,
     /// Whom each job was for.
     offers: Vec<u32>,
-    diary: Diary,
+    wake_log: WakeLog,
     rng: SmallRng,
 }
 
@@ -56,36 +56,37 @@ struct Storm<'a> {
 pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
     let common = &options.common;
     let mut storm = Storm::start(options, observer).await?;
-    let mut report = storm.site.describe("storm", common)?;
+    let mut report = storm.testbed.describe("storm", common)?;
     if common.machines == 1 {
         report.set("workers_per_process", common.workers);
     }
 
     storm.isolated_write(&mut report).await?;
     storm.stream_beside_bystander(&mut report).await?;
-    let host = &storm.site.hosts[0];
-    if host.copies > 1 && (storm.site.is_local() || storm.crowd.controls(host.home.node)) {
+    let host = &storm.testbed.hosts[0];
+    if host.copies > 1 && (storm.testbed.is_local() || storm.pool.controls(host.home.node)) {
         storm.failover().await?;
     } else {
         storm.stage("no kill: that takes three nodes or more, and the means to restart one");
         report.set("failover_last_rerun_ms", "not run");
     }
-    storm.diary.merge(storm.crowd.grant(Wish::Stopped).await?.diary);
-    storm.crowd.report(&mut report);
-    storm.diary.report(&mut report);
+    storm.wake_log.merge(storm.pool.obey(Order::Stopped).await?.wake_log);
+    storm.pool.report(&mut report);
+    storm.wake_log.report(&mut report);
     Ok(report)
 }
 
 impl<'a> Storm<'a> {
     async fn start(options: &'a Options, observer: Observer<'a>) -> Result<Self> {
         let common = &options.common;
-        let site = Site::open(common, observer).await?;
-        let board = site.tessel.on(site.hosts[0].id).var(Board::default()).await?;
+        let testbed = Testbed::open(common, observer).await?;
+        let board = testbed.tessel.on(testbed.hosts[0].id).var(Board::default()).await?;
         observer(Event::Stage(format!("parking {} workers", common.workers)));
-        let crowd = Crowd::park(board.id().to_string(), &site, options).await?;
-        let (shared, offers, diary) = Default::default();
-        let rng = SmallRng::seed_from_u64(site.seed);
-        let mut this = Self { crowd, site, common, observer, board, shared, offers, diary, rng };
+        let pool = Pool::park(board.id().to_string(), &testbed, options).await?;
+        let (shared, offers, wake_log) = Default::default();
+        let rng = SmallRng::seed_from_u64(testbed.seed);
+        let mut this =
+            Self { pool, testbed, common, observer, board, shared, offers, wake_log, rng };
         this.settle().await?;
         Ok(this)
     }
@@ -99,7 +100,7 @@ impl<'a> Storm<'a> {
         let before = self.host_messages().await?;
         self.open_gate(Phase::Release).await?;
         self.wait_for_all_to_pass().await?;
-        sleep(HUSH).await;
+        sleep(QUIET_TIME).await;
         report.set("host_messages_per_change", self.host_messages().await?.checked_sub(before));
         self.park_again().await
     }
@@ -107,7 +108,7 @@ impl<'a> Storm<'a> {
     /// The figures that every scenario has are those of this phase.
     async fn stream_beside_bystander(&mut self, report: &mut Report) -> Result<()> {
         self.stage("timing other transactions on the host, with all parked");
-        let host = self.site.hosts[0].clone();
+        let host = self.testbed.hosts[0].clone();
         let seconds = self.common.seconds;
         let quiet = bystander::time(host.clone(), seconds).await?;
 
@@ -116,7 +117,7 @@ impl<'a> Storm<'a> {
         let phase = async {
             self.open_gate(Phase::Stream).await?;
             self.wait_for_all_to_pass().await?;
-            self.crowd.grant(Wish::Resumed).await?;
+            self.pool.obey(Order::Resumed).await?;
             self.stream(Phase::Stream, Micros::from(seconds) * SECOND).await
         };
         let (stormy, ()) = tokio::try_join!(bystander::time(host, seconds), phase)?;
@@ -140,10 +141,10 @@ impl<'a> Storm<'a> {
     async fn failover(&mut self) -> Result<()> {
         self.stage("the same, with the host killed right after the write");
         self.open_gate(Phase::Failover).await?;
-        let node = self.site.hosts[0].home.node;
-        match self.site.is_local() {
-            true => drop(self.site.kill_busiest()?),
-            false => self.crowd.command(node, Request::Kill).await?,
+        let node = self.testbed.hosts[0].home.node;
+        match self.testbed.is_local() {
+            true => drop(self.testbed.kill_busiest()?),
+            false => self.pool.command(node, Request::Kill).await?,
         }
         (self.observer)(Event::Killed(node));
         self.wait_for_all_to_pass().await?;
@@ -153,18 +154,18 @@ impl<'a> Storm<'a> {
         self.settle().await?;
 
         // Nothing changes while the node comes back and takes over, so no one may wake.
-        match self.site.is_local() {
-            true => drop(self.site.restart_busiest()?),
-            false => self.crowd.command(node, Request::Restart).await?,
+        match self.testbed.is_local() {
+            true => drop(self.testbed.restart_busiest()?),
+            false => self.pool.command(node, Request::Restart).await?,
         }
         (self.observer)(Event::Restarted(node));
         let handed_back = async {
             while self.host_messages().await.is_err() {
-                sleep(HUSH / 10).await;
+                sleep(QUIET_TIME / 10).await;
             }
         };
-        timeout(PATIENCE, handed_back).await.context("the host was never handed back")?;
-        sleep(HUSH).await;
+        timeout(STEP_TIMEOUT, handed_back).await.context("the host was never handed back")?;
+        sleep(QUIET_TIME).await;
         self.stream(Phase::Failover, half).await?;
         self.settle().await
     }
@@ -181,7 +182,7 @@ impl<'a> Storm<'a> {
         while now() < end {
             ticks.tick().await;
             let worker = self.rng.random_range(0..self.common.workers);
-            let job = Job { number: self.diary.offer(), worker };
+            let job = Job { number: self.wake_log.offer(), worker };
             self.offers.push(worker);
             self.change(phase, move |board| board.jobs.push(job)).await?;
         }
@@ -197,46 +198,46 @@ impl<'a> Storm<'a> {
             board.write(tx, &next)?;
             Ok(next.version)
         };
-        let version = sleeper::insist(&self.site.tessel, &self.shared, body).await?;
+        let version = waiter::call_until_done(&self.testbed.tessel, &self.shared, body).await?;
         let version = version.context("the run has stopped")?;
         // An isolated write is timed from before it is sent, as other systems' are.
-        self.diary.changed(version, if phase == Phase::Release { began } else { now() });
-        self.diary.enter_phase(phase, version);
+        self.wake_log.changed(version, if phase == Phase::Release { began } else { now() });
+        self.wake_log.enter_phase(phase, version);
         Ok(())
     }
 
     async fn wait_for_all_to_pass(&mut self) -> Result<()> {
-        self.crowd.grant(Wish::Passed).await.map(drop)
+        self.pool.obey(Order::Passed).await.map(drop)
     }
 
     async fn park_again(&mut self) -> Result<()> {
-        self.crowd.grant(Wish::Resumed).await?;
+        self.pool.obey(Order::Resumed).await?;
         self.settle().await
     }
 
     /// Waits until every job is taken and every worker has been parked for a while.
     async fn settle(&mut self) -> Result<()> {
-        self.crowd.grant(Wish::Settled(self.offers.clone())).await?;
-        sleep(HUSH).await;
-        self.crowd.compare_clocks().await
+        self.pool.obey(Order::Settled(self.offers.clone())).await?;
+        sleep(QUIET_TIME).await;
+        self.pool.compare_clocks().await
     }
 
     async fn calls(&mut self) -> Result<Calls> {
-        let mut calls = self.crowd.grant(Wish::Counted).await?.calls;
+        let mut calls = self.pool.obey(Order::Counted).await?.calls;
         calls.add(self.shared.calls());
         Ok(calls)
     }
 
     /// Fails unless the host is led by its home.
     async fn host_messages(&self) -> Result<u64> {
-        let host = &self.site.hosts[0];
+        let host = &self.testbed.hosts[0];
         let status = Tessel::connect(host.home.address.as_str()).await?.status().await?;
         let copy = status.copies.iter().find(|copy| copy.host == host.id);
         Ok(copy.and_then(|copy| copy.leader.as_ref()).context("the host has moved")?.messages)
     }
 
     async fn cpu_us(&self) -> Result<u64> {
-        let addresses: Vec<_> = self.site.hosts.iter().map(|h| h.home.address.clone()).collect();
+        let addresses: Vec<_> = self.testbed.hosts.iter().map(|h| h.home.address.clone()).collect();
         let survey = survey(&addresses).await?;
         Ok(survey.nodes.values().flatten().map(|node| node.process.cpu_us).sum())
     }

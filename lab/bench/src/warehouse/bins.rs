@@ -6,8 +6,8 @@ use tessel::{AnyHandle, Attempt, Kind, TArray, TCounter, TVar, Tessel, Tx};
 
 use super::shape::Shape;
 use crate::clock::Micros;
-use crate::record::{Bin, Change, Deed, Outcome};
-use crate::site::Site;
+use crate::record::{Bin, Change, Operation, Outcome};
+use crate::testbed::Testbed;
 use crate::worker::Worker;
 
 /// The handles of all the bins.
@@ -24,10 +24,10 @@ pub enum Bins {
 
 impl Bins {
     /// Makes bins that each hold `units`.
-    pub async fn create(site: &Site, shape: Shape, plain: bool, units: i64) -> Result<Self> {
+    pub async fn create(testbed: &Testbed, shape: Shape, plain: bool, units: i64) -> Result<Self> {
         let on = (0..)
-            .zip(&site.hosts)
-            .map(|(index, host)| (site.tessel.on(host.id), u64::from(shape.bins_on(index))));
+            .zip(&testbed.hosts)
+            .map(|(index, host)| (testbed.tessel.on(host.id), u64::from(shape.bins_on(index))));
         Ok(if plain {
             let arrays = on.map(async |(host, len)| host.array(len, units).await);
             Self::Plain(try_join_all(arrays).await?)
@@ -112,12 +112,12 @@ impl Bins {
         tx.or_else(change, async |_| Ok(Outcome::Short)).await
     }
 
-    /// Makes and records a call that does nothing but `deed`'s changes.
-    pub async fn perform(&self, worker: &Worker, due: Micros, deed: Deed) -> Result<()> {
-        let changes = deed.changes();
+    /// Makes and records a call that does nothing but `operation`'s changes.
+    pub async fn perform(&self, worker: &Worker, due: Micros, operation: Operation) -> Result<()> {
+        let changes = operation.changes();
         let (outcome, timing) =
             worker.call(due, async |tx| self.try_change(tx, changes).await).await?;
-        worker.record_call(deed, outcome, timing);
+        worker.record_call(operation, outcome, timing);
         Ok(())
     }
 }

@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::record::HostIndex;
-use crate::site::Site;
+use crate::testbed::Testbed;
 
 /// How many bins there are, on how many hosts.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -14,9 +14,9 @@ pub struct Shape {
 }
 
 impl Shape {
-    pub fn new(bins: u64, site: &Site) -> Result<Self> {
-        let hosts = HostIndex::try_from(site.hosts.len())?;
-        let fewest = FEWEST_BINS_A_HOST * u64::from(hosts);
+    pub fn new(bins: u64, testbed: &Testbed) -> Result<Self> {
+        let hosts = HostIndex::try_from(testbed.hosts.len())?;
+        let fewest = MIN_BINS_PER_HOST * u64::from(hosts);
         ensure!(bins >= fewest, "{hosts} hosts need at least {fewest} bins");
         ensure!(bins <= u64::from(u32::MAX), "--bins can be at most {}", u32::MAX);
         Ok(Self { bins, hosts })
@@ -28,4 +28,4 @@ impl Shape {
 }
 
 /// A look reads up to four bins of a host, and a transfer may want eight from the only one.
-const FEWEST_BINS_A_HOST: u64 = 8;
+const MIN_BINS_PER_HOST: u64 = 8;

@@ -13,7 +13,7 @@ use super::shape::Shape;
 use crate::harness::ledger::{Ledger, Wait};
 use crate::record::{Bin, Call, HostIndex, Outcome};
 use crate::report::Check;
-use crate::site::{Host, Site};
+use crate::testbed::{Host, Testbed};
 
 /// Bins in one transaction.
 const BATCH: u32 = 4096;
@@ -32,7 +32,7 @@ pub struct Stock {
 impl Ledger for Stock {
     fn enter(&mut self, call: &Call) -> Option<Wait> {
         if call.outcome == Outcome::Done {
-            for change in call.deed.changes() {
+            for change in call.operation.changes() {
                 let Bin { host, index } = change.bin;
                 self.moved[usize::from(host)][index as usize] += i32::from(change.units);
             }
@@ -48,18 +48,18 @@ impl Stock {
     }
 
     /// Reads every bin back, each host's through its own node where that is up.
-    pub async fn check(self, site: &Site, bins: &Bins) -> Result<Check> {
+    pub async fn check(self, testbed: &Testbed, bins: &Bins) -> Result<Check> {
         let this = Arc::new(self);
         let audit = |(index, host): (HostIndex, &Host)| {
             let (this, ids) = (this.clone(), bins.ids());
-            let addresses = [&host.home, &site.hosts[site.hosts.len() - 1].home];
-            let addresses = addresses.map(|seat| seat.address.clone());
+            let addresses = [&host.home, &testbed.hosts[testbed.hosts.len() - 1].home];
+            let addresses = addresses.map(|endpoint| endpoint.address.clone());
             AbortOnDropHandle::new(tokio::spawn(async move {
                 let tessel = Tessel::connect(addresses).await?;
                 this.audit(&tessel, &Bins::open(&tessel, &ids)?, index).await
             }))
         };
-        let audits = stream::iter((0..).zip(&site.hosts)).map(audit).buffered(HOSTS_AT_ONCE);
+        let audits = stream::iter((0..).zip(&testbed.hosts)).map(audit).buffered(HOSTS_AT_ONCE);
         let faults: Vec<Vec<String>> = audits.map(|faults| faults?).try_collect().await?;
         Ok(Check::none_of(CLAIM, faults.into_iter().flatten()))
     }
@@ -96,14 +96,14 @@ impl Stock {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::record::Deed;
+    use crate::record::Operation;
     use crate::warehouse::share_out;
 
     /// Three bins of 10, after the first was to give `units` to the second.
     fn after_move(units: i8, outcome: Outcome) -> Stock {
         let mut stock = Stock::new(Shape { bins: 3, hosts: 1 }, 10);
         let changes = share_out(&[0, 1].map(|index| Bin { host: 0, index }), || units);
-        stock.enter(&Call { outcome, ..Call::at(0, 0, Deed::Move(changes)) });
+        stock.enter(&Call { outcome, ..Call::at(0, 0, Operation::Move(changes)) });
         stock
     }
 

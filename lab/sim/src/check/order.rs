@@ -15,7 +15,7 @@ use crate::model::{Act, Op, Thing};
 use crate::verdict::{Promise, Verdict};
 
 /// A sound history needs next to none. An unsound one could use any number.
-const MOST_DEAD_ENDS: usize = 20_000;
+const MAX_DEAD_ENDS: usize = 20_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Effect {
@@ -152,7 +152,7 @@ impl Search<'_> {
         let transactions = self.transactions;
         let left: Vec<_> = (0..transactions.len()).filter(|&i| !self.placed[i]).collect();
         let horizon = left.iter().map(|&i| transactions[i].known).min()?;
-        if self.dead_ends.len() > MOST_DEAD_ENDS || self.dead_ends.contains(&self.placed) {
+        if self.dead_ends.len() > MAX_DEAD_ENDS || self.dead_ends.contains(&self.placed) {
             return None;
         }
         for (nth, &i) in left.iter().enumerate().filter(|&(_, &i)| i >= from) {

@@ -14,17 +14,17 @@ use tessel_wire::Timestamp;
 
 use super::woken::SECOND;
 use crate::history::{AttemptId, End, History};
-pub use crate::timer_events::{Deed, MAX_TRIES, Ticket};
+pub use crate::timer_events::{MAX_TRIES, Payload, TimerEvent};
 use crate::verdict::{Promise, Verdict};
 
-/// A deed of a transaction that committed, or that wrote nothing and was confirmed.
+/// A timer event of a transaction that committed, or that wrote nothing and was confirmed.
 #[derive(Clone, Copy, Debug)]
-pub struct Fact {
+pub struct CommittedEvent {
     /// What was done.
-    pub deed: Deed,
+    pub timer_event: TimerEvent,
     /// By whom.
     pub worker: usize,
-    /// The deed's place in the serial order.
+    /// The timer event's place in the serial order.
     pub timestamp: Timestamp,
     /// When its attempt began.
     pub began: Time,
@@ -32,43 +32,58 @@ pub struct Fact {
     pub known: Time,
 }
 
-/// The deeds in `history` that count. The outcome of each commit must be in it.
-pub fn facts(history: &History) -> Vec<Fact> {
+/// The timer events in `history` that count. The outcome of each commit must be in it.
+pub fn committed_events(history: &History) -> Vec<CommittedEvent> {
     let commits = history.commits.values();
     let committed: BTreeMap<AttemptId, _> =
         commits.filter_map(|it| Some((it.attempt, (it.timestamp()?, it.verdicts[0].0)))).collect();
-    let fact = |&(id @ (number, nth), deed): &(AttemptId, Deed)| {
+    let event = |&(id @ (number, nth), timer_event): &(AttemptId, TimerEvent)| {
         let call = &history.calls[number];
         let is_done = matches!(call.end, Some((_, End::Done))) && nth + 1 == call.attempts.len();
         let confirmed = is_done.then_some((Timestamp::LIMIT, call.ended()));
         let (timestamp, known) = committed.get(&id).copied().or(confirmed)?;
-        Some(Fact { deed, worker: call.worker, timestamp, began: history.attempt(id).began, known })
+        Some(CommittedEvent {
+            timer_event,
+            worker: call.worker,
+            timestamp,
+            began: history.attempt(id).began,
+            known,
+        })
     };
-    history.timer_deeds.iter().filter_map(fact).collect()
+    history.timer_events.iter().filter_map(event).collect()
 }
 
 /// See the [module](self). Every timer must have fired, and all that was delivered been taken.
-pub fn check(history: &History, facts: &[Fact]) -> Verdict {
-    let mut lives = BTreeMap::<Ticket, Vec<Fact>>::new();
-    for &fact in facts {
-        let ticket = match fact.deed {
-            Deed::Submitted(_) => continue,
-            Deed::Buried(number) => Ticket { number, tries: MAX_TRIES },
-            Deed::Armed { ticket, .. } | Deed::Moved(ticket, _) => ticket,
-            Deed::Cancelled(ticket) | Deed::Received(ticket) | Deed::Lost(ticket) => ticket,
+pub fn check(history: &History, events: &[CommittedEvent]) -> Verdict {
+    let mut lives = BTreeMap::<Payload, Vec<CommittedEvent>>::new();
+    for &event in events {
+        let payload = match event.timer_event {
+            TimerEvent::Submitted(_) => continue,
+            TimerEvent::DeadLetter(number) => Payload { number, tries: MAX_TRIES },
+            TimerEvent::Armed { payload, .. } | TimerEvent::Moved(payload, _) => payload,
+            TimerEvent::Cancelled(payload)
+            | TimerEvent::Received(payload)
+            | TimerEvent::Lost(payload) => payload,
         };
-        lives.entry(ticket).or_default().push(fact);
+        lives.entry(payload).or_default().push(event);
     }
-    check_jobs(facts, &lives)?;
-    for (ticket, life) in &mut lives {
-        life.sort_by_key(|fact| (fact.timestamp, fact.known));
-        let count = |is: fn(&Deed) -> bool| life.iter().filter(|fact| is(&fact.deed)).count();
-        let armed = count(|deed| matches!(deed, Deed::Armed { .. }));
-        let ended =
-            count(|it| matches!(it, Deed::Cancelled(_) | Deed::Received(_) | Deed::Buried(_)));
+    check_jobs(events, &lives)?;
+    for (payload, life) in &mut lives {
+        life.sort_by_key(|event| (event.timestamp, event.known));
+        let count = |is: fn(&TimerEvent) -> bool| {
+            life.iter().filter(|event| is(&event.timer_event)).count()
+        };
+        let armed = count(|timer_event| matches!(timer_event, TimerEvent::Armed { .. }));
+        let ended = count(|it| {
+            matches!(
+                it,
+                TimerEvent::Cancelled(_) | TimerEvent::Received(_) | TimerEvent::DeadLetter(_)
+            )
+        });
         if (armed, ended) != (1, 1) {
-            return Promise::Saved
-                .broken(format!("{ticket:?} was armed {armed} times and ended {ended}: {life:?}"));
+            return Promise::Saved.broken(format!(
+                "{payload:?} was armed {armed} times and ended {ended}: {life:?}"
+            ));
         }
         if !history.has_wrong_wall_clock {
             check_times(history, life)?;
@@ -78,49 +93,56 @@ pub fn check(history: &History, facts: &[Fact]) -> Verdict {
 }
 
 /// Exactly the jobs that were submitted have a first claim, and none has too many.
-fn check_jobs(facts: &[Fact], lives: &BTreeMap<Ticket, Vec<Fact>>) -> Verdict {
-    let submitted =
-        |fact: &Fact| if let Deed::Submitted(job) = fact.deed { Some(job) } else { None };
-    let mut submitted: Vec<_> = facts.iter().filter_map(submitted).collect();
+fn check_jobs(
+    events: &[CommittedEvent],
+    lives: &BTreeMap<Payload, Vec<CommittedEvent>>,
+) -> Verdict {
+    let submitted = |event: &CommittedEvent| {
+        if let TimerEvent::Submitted(job) = event.timer_event { Some(job) } else { None }
+    };
+    let mut submitted: Vec<_> = events.iter().filter_map(submitted).collect();
     submitted.sort_unstable();
     let claimed: Vec<_> = lives.keys().filter(|it| it.tries == 1).map(|it| it.number).collect();
     if submitted != claimed {
         return Promise::Saved.broken(format!("{submitted:?} were put, but {claimed:?} claimed"));
     }
-    match lives.keys().find(|ticket| ticket.tries > MAX_TRIES) {
-        Some(ticket) => Promise::Saved.broken(format!("{ticket:?} is one try too many")),
+    match lives.keys().find(|payload| payload.tries > MAX_TRIES) {
+        Some(payload) => Promise::Saved.broken(format!("{payload:?} is one try too many")),
         None => Ok(()),
     }
 }
 
-/// `life` is one ticket's facts, in the serial order.
-fn check_times(history: &History, life: &[Fact]) -> Verdict {
+/// `life` is one payload's events, in the serial order.
+fn check_times(history: &History, life: &[CommittedEvent]) -> Verdict {
     // A report of a lost lease has no place in the order, so it may follow any of its delays.
     let (mut earliest, mut ever_earliest) = (Time(0), Time::NEVER);
     let mut latest = Time::NEVER;
-    let may_wait = life.iter().any(|fact| matches!(fact.deed, Deed::Armed { may_wait: true, .. }));
-    for fact in life {
-        let is_early = match fact.deed {
-            Deed::Received(_) | Deed::Buried(_) => fact.known < earliest,
-            Deed::Lost(_) => fact.known < ever_earliest,
+    let may_wait = life
+        .iter()
+        .any(|event| matches!(event.timer_event, TimerEvent::Armed { may_wait: true, .. }));
+    for event in life {
+        let is_early = match event.timer_event {
+            TimerEvent::Received(_) | TimerEvent::DeadLetter(_) => event.known < earliest,
+            TimerEvent::Lost(_) => event.known < ever_earliest,
             _ => false,
         };
         if is_early {
-            return Promise::Woken.broken(format!("a timer had fired early by {fact:?}: {life:?}"));
+            return Promise::Woken
+                .broken(format!("a timer had fired early by {event:?}: {life:?}"));
         }
-        if matches!(fact.deed, Deed::Moved(..) | Deed::Cancelled(_))
+        if matches!(event.timer_event, TimerEvent::Moved(..) | TimerEvent::Cancelled(_))
             && !may_wait
             && latest != Time::NEVER
-            && history.troubles.calm_by(fact.worker, latest, SECOND) < fact.began
+            && history.troubles.calm_by(event.worker, latest, SECOND) < event.began
         {
             return Promise::Woken
-                .broken(format!("a timer had still not fired by {fact:?}: {life:?}"));
+                .broken(format!("a timer had still not fired by {event:?}: {life:?}"));
         }
-        if let Deed::Armed { delay, .. } | Deed::Moved(_, delay) = fact.deed {
-            earliest = fact.began + delay;
+        if let TimerEvent::Armed { delay, .. } | TimerEvent::Moved(_, delay) = event.timer_event {
+            earliest = event.began + delay;
             ever_earliest = ever_earliest.min(earliest);
             // A host that is slow to hear the decision starts the delay late.
-            latest = history.troubles.calm_by(fact.worker, fact.known, SECOND) + delay;
+            latest = history.troubles.calm_by(event.worker, event.known, SECOND) + delay;
         }
     }
     Ok(())

@@ -10,7 +10,7 @@ use tessel_wire::worker::Reason;
 use tessel_wire::{Content, HostId, Key, Shape, Value, VarId};
 
 use super::context::Context;
-use super::pocket::Hand;
+use super::kept_handles::HandleUse;
 use super::step::Step;
 use crate::history::AttemptId;
 use crate::model;
@@ -40,7 +40,7 @@ pub struct Body<'a> {
     pub awaited: &'a RefCell<BTreeMap<Key, Value>>,
     /// How many fresh values it has made.
     pub made: Cell<u32>,
-    pub hand: &'a Hand,
+    pub handle_use: &'a HandleUse,
 }
 
 impl Body<'_> {
@@ -105,7 +105,7 @@ impl Body<'_> {
                 self.record_or(head(items), item, Act::Pop, Act::Count(0))
             }
             Step::Discard(nth) => {
-                self.hand.dropped.borrow_mut().extend(self.handle(nth));
+                self.handle_use.dropped.borrow_mut().extend(self.handle(nth));
                 Ok(())
             }
             Step::AwaitChange(key) => {
@@ -168,7 +168,7 @@ impl Body<'_> {
 
     async fn instead(&self, steps: &[Step]) -> Attempted {
         // What the abandoned branch made will never exist.
-        self.hand.kept.take();
+        self.handle_use.kept.take();
         self.note(Op::Undo);
         self.note(Op::Branch);
         self.run(steps).await
@@ -247,11 +247,11 @@ impl Body<'_> {
     }
 
     fn handle(&self, nth: usize) -> Option<VarId> {
-        self.context.pocket.borrow().lend(nth, self.hand)
+        self.context.kept_handles.borrow().lend(nth, self.handle_use)
     }
 
     fn keep(&self, vars: &[VarId]) {
-        self.hand
+        self.handle_use
             .kept
             .borrow_mut()
             .extend(vars.iter().map(|&var| (var, self.context.worker.hold(var))));

@@ -12,10 +12,10 @@ use tessel_wire::VarId;
 
 use super::body::{Body, Halt};
 use super::context::Context;
-use super::pocket::Hand;
+use super::kept_handles::HandleUse;
 use super::step::Step;
 use crate::history::End;
-use crate::timer_events::Deed;
+use crate::timer_events::TimerEvent;
 
 /// How a caller waits.
 #[derive(Clone, Copy, Debug)]
@@ -55,12 +55,19 @@ impl Context {
         patience: Patience,
     ) -> Option<InDoubt> {
         let awaited = RefCell::default();
-        let hand = Hand { known: self.history.borrow().handles.len(), ..Hand::default() };
+        let handle_use =
+            HandleUse { known: self.history.borrow().handles.len(), ..HandleUse::default() };
         let body = async |tx: &Tx| {
             let id = self.history.borrow_mut().begin_attempt(call, tx.priority(), tx.reason());
-            _ = (hand.borrowed.take(), hand.kept.take(), hand.dropped.take());
-            let body =
-                Body { context: self, tx, id, awaited: &awaited, made: Cell::new(0), hand: &hand };
+            _ = (handle_use.borrowed.take(), handle_use.kept.take(), handle_use.dropped.take());
+            let body = Body {
+                context: self,
+                tx,
+                id,
+                awaited: &awaited,
+                made: Cell::new(0),
+                handle_use: &handle_use,
+            };
             let result = body.run(steps).await;
             self.history.borrow_mut().end_body(id);
             if let Some(Stop::Retry) = tx.stopped() {
@@ -84,16 +91,20 @@ impl Context {
             Either::Right(_) => (End::Abandoned, None),
         };
         if end == End::Done {
-            self.pocket.borrow_mut().settle(&hand, self.number, &mut self.history.borrow_mut());
+            self.kept_handles.borrow_mut().settle(
+                &handle_use,
+                self.number,
+                &mut self.history.borrow_mut(),
+            );
         }
         self.history.borrow_mut().end_call(call, end);
         doubt
     }
 
-    /// Runs a transaction that writes down deeds instead of operations, for at most `limit`.
-    pub async fn call_with_deeds<T>(
+    /// Runs a transaction that writes down timer events instead of operations, for at most `limit`.
+    pub async fn call_with_timer_events<T>(
         &self,
-        body: impl AsyncFn(&Tx, &RefCell<Vec<Deed>>) -> Result<T, Stop>,
+        body: impl AsyncFn(&Tx, &RefCell<Vec<TimerEvent>>) -> Result<T, Stop>,
         limit: Duration,
     ) -> Option<T> {
         let call = self.history.borrow_mut().begin_call(self.number);
@@ -101,11 +112,13 @@ impl Context {
         let (body, value) = (&body, &Cell::new(None));
         let recorded = async move |tx: &Tx| {
             let id = self.history.borrow_mut().begin_attempt(call, tx.priority(), tx.reason());
-            let deeds = RefCell::default();
-            let result = body(tx, &deeds).await;
+            let timer_events = RefCell::default();
+            let result = body(tx, &timer_events).await;
             let mut history = self.history.borrow_mut();
             history.end_body(id);
-            history.timer_deeds.extend(deeds.take().into_iter().map(|deed| (id, deed)));
+            history
+                .timer_events
+                .extend(timer_events.take().into_iter().map(|timer_event| (id, timer_event)));
             let retried = (tx.stopped() == Some(Stop::Retry)).then_some(history.now);
             history.attempt_mut(id).retried = retried;
             result.map(|result| value.set(Some(result))).map_err(Halt::Stop)
@@ -128,8 +141,12 @@ impl Context {
         self.history.borrow_mut().end_call(call, End::Abandoned);
         let Ok(kept) = result else { return };
         if self.worker.confirm_import(voucher).await == Ok(true) {
-            let hand = Hand { kept: RefCell::new(kept), ..Hand::default() };
-            self.pocket.borrow_mut().settle(&hand, self.number, &mut self.history.borrow_mut());
+            let handle_use = HandleUse { kept: RefCell::new(kept), ..HandleUse::default() };
+            self.kept_handles.borrow_mut().settle(
+                &handle_use,
+                self.number,
+                &mut self.history.borrow_mut(),
+            );
         }
     }
 

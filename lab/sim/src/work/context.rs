@@ -10,14 +10,14 @@ use std::time::Duration;
 use tessel_core::Time;
 use tessel_core::worker::Worker;
 
-use super::pocket::{Hand, Pocket};
+use super::kept_handles::{HandleUse, KeptHandles};
 use crate::history::History;
 
 #[derive(Clone)]
 pub struct Context {
     pub worker: Worker,
     pub(super) history: Rc<RefCell<History>>,
-    pub(super) pocket: Rc<RefCell<Pocket>>,
+    pub(super) kept_handles: Rc<RefCell<KeptHandles>>,
     pub(super) number: usize,
     alarms: Rc<RefCell<Alarms>>,
     pub(super) cancelled: Rc<Cell<bool>>,
@@ -43,7 +43,7 @@ impl Context {
         Self {
             worker,
             history,
-            pocket: Rc::default(),
+            kept_handles: Rc::default(),
             number,
             alarms: Rc::default(),
             cancelled: Rc::default(),
@@ -52,13 +52,13 @@ impl Context {
 
     /// Takes a copy of each of `parent`'s handles, as a forked child does.
     pub fn inherit(&self, parent: &Self, now: Time) {
-        let hand = Hand::default();
-        hand.kept.replace(
-            parent.pocket.borrow().vars().map(|var| (var, self.worker.hold(var))).collect(),
+        let handle_use = HandleUse::default();
+        handle_use.kept.replace(
+            parent.kept_handles.borrow().vars().map(|var| (var, self.worker.hold(var))).collect(),
         );
         let mut history = self.history.borrow_mut();
         history.now = now;
-        self.pocket.borrow_mut().settle(&hand, self.number, &mut history);
+        self.kept_handles.borrow_mut().settle(&handle_use, self.number, &mut history);
     }
 
     pub fn now(&self) -> Time {

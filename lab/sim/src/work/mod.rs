@@ -3,7 +3,7 @@
 mod body;
 mod call;
 mod context;
-mod pocket;
+mod kept_handles;
 mod step;
 
 pub use self::call::Patience;

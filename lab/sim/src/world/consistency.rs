@@ -31,7 +31,7 @@ impl World {
 
     /// Changes the snapshot of `host` on one node's disk, as a bug might. It shows after a restart.
     pub fn tamper(&mut self, node: NodeId, host: HostId, mutation: Mutation) {
-        let files = self.machine(node).disk.platter.replicas.get_mut(&host);
+        let files = self.machine(node).disk.durable_state.replicas.get_mut(&host);
         let snapshot = files.and_then(|files| files.snapshot.as_mut());
         snapshot.expect("the node has a snapshot of the host").state.apply(mutation);
     }

@@ -15,7 +15,7 @@ use crate::dice::Dice;
 
 /// What survives a crash.
 #[derive(Clone, Default)]
-pub struct Platter {
+pub struct DurableState {
     pub map: Arc<ClusterMap>,
     pub replicas: BTreeMap<HostId, Files>,
 }
@@ -34,7 +34,7 @@ struct Append {
 
 #[derive(Default)]
 pub struct Disk {
-    pub platter: Platter,
+    pub durable_state: DurableState,
     unflushed: VecDeque<Append>,
     /// How many of `unflushed` the running flush covers.
     flushing: usize,
@@ -56,11 +56,11 @@ impl Disk {
     ) -> Self {
         let files = |host| Files { snapshot: Some(first(host)), records: Vec::new() };
         let replicas = hosts.map(|host| (host, files(host))).collect();
-        Self { platter: Platter { map: map.clone(), replicas }, ..Self::default() }
+        Self { durable_state: DurableState { map: map.clone(), replicas }, ..Self::default() }
     }
 
     pub fn has_snapshot(&self, host: HostId) -> bool {
-        self.platter.replicas.get(&host).is_some_and(|files| files.snapshot.is_some())
+        self.durable_state.replicas.get(&host).is_some_and(|files| files.snapshot.is_some())
     }
 
     pub fn is_idle(&self) -> bool {
@@ -70,13 +70,13 @@ impl Disk {
     /// Saves the map, and deletes the replicas that have no other work left.
     pub fn finish_chores(&mut self) -> Vec<DiskEvent> {
         let saved = self.next_map.as_ref().map(|map| DiskEvent::MapSaved(map.epoch));
-        self.platter.map = self.next_map.take().unwrap_or(self.platter.map.clone());
+        self.durable_state.map = self.next_map.take().unwrap_or(self.durable_state.map.clone());
         let is_done = |host: &mut HostId| {
             self.unflushed.iter().all(|append| append.host != *host)
                 && self.unsaved.iter().all(|(other, _)| other != host)
         };
         let done: Vec<_> = self.discards.extract_if(.., is_done).collect();
-        self.platter.replicas.retain(|host, _| !done.contains(host));
+        self.durable_state.replicas.retain(|host, _| !done.contains(host));
         saved.into_iter().chain(done.into_iter().map(DiskEvent::Discarded)).collect()
     }
 
@@ -96,7 +96,7 @@ impl Disk {
     pub fn finish_flush(&mut self, log_limit: usize) -> Vec<DiskEvent> {
         let mut reached = BTreeMap::new();
         for append in self.unflushed.drain(..std::mem::take(&mut self.flushing)) {
-            let files = self.platter.replicas.entry(append.host).or_default();
+            let files = self.durable_state.replicas.entry(append.host).or_default();
             files.records.extend(append.records);
             let rewrite = files.records.iter().rposition(|it| matches!(it, Record::Rewrite(..)));
             files.drop_oldest(rewrite.unwrap_or(0));
@@ -105,7 +105,7 @@ impl Disk {
         let mut events = Vec::new();
         for (host, number) in reached {
             events.push(DiskEvent::Flushed(host, number));
-            if self.platter.replicas[&host].records.len() > log_limit {
+            if self.durable_state.replicas[&host].records.len() > log_limit {
                 events.push(DiskEvent::WantSnapshot(host));
             }
         }
@@ -125,7 +125,7 @@ impl Disk {
 
     pub fn finish_save(&mut self) -> Option<DiskEvent> {
         let (host, snapshot) = self.unsaved.pop_front()?;
-        let (files, point) = (self.platter.replicas.entry(host).or_default(), snapshot.point);
+        let (files, point) = (self.durable_state.replicas.entry(host).or_default(), snapshot.point);
         files.snapshot = Some(snapshot);
         files.drop_covered(point);
         Some(DiskEvent::Saved(host, point))
@@ -139,7 +139,7 @@ impl Disk {
         let kept = if written_none || dice.chance(0.3) { 0 } else { dice.below(written.len() + 1) };
         let lost = written.len() - kept;
         for (host, record) in written.into_iter().take(kept) {
-            self.platter.replicas.entry(host).or_default().records.push(record);
+            self.durable_state.replicas.entry(host).or_default().records.push(record);
         }
         for _ in 0..dice.below(self.unsaved.len() + 1) {
             self.finish_save();
@@ -148,8 +148,8 @@ impl Disk {
         let next_map = self.next_map.take();
         // The real store saves the map, then drops the entries, and last deletes the snapshot.
         for host in std::mem::take(&mut self.discards).into_iter().filter(|_| dice.chance(0.5)) {
-            self.platter.map = next_map.clone().unwrap_or(self.platter.map.clone());
-            self.platter
+            self.durable_state.map = next_map.clone().unwrap_or(self.durable_state.map.clone());
+            self.durable_state
                 .replicas
                 .entry(host)
                 .or_default()
@@ -161,7 +161,11 @@ impl Disk {
     }
 
     pub fn recover(&mut self) -> Stored {
-        self.platter.replicas.iter_mut().map(|(&host, files)| (host, files.recover())).collect()
+        self.durable_state
+            .replicas
+            .iter_mut()
+            .map(|(&host, files)| (host, files.recover()))
+            .collect()
     }
 }
 

@@ -104,7 +104,7 @@ impl World {
             Fault::Restart(node, comeback) => self.restart(node, comeback),
             Fault::BackUp(node) => {
                 let machine = self.machine(node);
-                machine.backup = machine.disk.platter.clone();
+                machine.backup = machine.disk.durable_state.clone();
             }
             Fault::Pause(node) => self.set_paused(node, true),
             Fault::Resume(node) => self.set_paused(node, false),
@@ -239,9 +239,14 @@ impl World {
             machine.suspect = true;
             machine.seeds.retain(|_| comeback != Comeback::Ancient);
             match comeback {
-                Comeback::Old | Comeback::Ancient => machine.disk.platter = machine.backup.clone(),
-                Comeback::Damaged => drop(machine.disk.platter.replicas.remove(&damaged)),
-                _ => machine.disk.platter = Disk::founding(&map, founded.into_iter()).platter,
+                Comeback::Old | Comeback::Ancient => {
+                    machine.disk.durable_state = machine.backup.clone()
+                }
+                Comeback::Damaged => drop(machine.disk.durable_state.replicas.remove(&damaged)),
+                _ => {
+                    machine.disk.durable_state =
+                        Disk::founding(&map, founded.into_iter()).durable_state
+                }
             }
             self.probes.hit("node came back with an old, empty or damaged disk");
         }

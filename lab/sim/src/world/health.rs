@@ -97,7 +97,7 @@ impl World {
         });
         let epoch = self.map.epoch;
         let machine = self.machine(id);
-        let is_informed = machine.disk.platter.map.epoch == epoch;
+        let is_informed = machine.disk.durable_state.map.epoch == epoch;
         machine.suspect &= !(caught_up && is_informed && machine.disk.is_idle());
         !caught_up || self.is_out(id)
     }

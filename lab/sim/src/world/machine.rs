@@ -10,7 +10,7 @@ use tessel_wire::peer::PeerMessage;
 use tessel_wire::{NodeId, WallTime};
 
 use super::agenda::{LocalClock, Schedule};
-use super::disk::{Disk, Platter};
+use super::disk::{Disk, DurableState};
 use super::{Event, World};
 use crate::dice::{ms, us};
 
@@ -29,7 +29,7 @@ pub struct Machine {
     /// The machine runs its node for this long, then stops it for as long, and so on.
     pub time_slice: Duration,
     /// What an old disk comes back as.
-    pub backup: Platter,
+    pub backup: DurableState,
     /// It has lost part of its disk, and has not yet caught up.
     pub suspect: bool,
     /// An order to declare it gone has been given, and may have taken effect.
@@ -53,7 +53,7 @@ pub struct Process {
 
 impl Machine {
     pub fn new(disk: Disk) -> Self {
-        let backup = disk.platter.clone();
+        let backup = disk.durable_state.clone();
         Self {
             process: None,
             life: 0,
@@ -91,7 +91,7 @@ impl World {
 
     pub(super) fn boot(&mut self, id: NodeId) {
         let (now, map, seed) =
-            (self.now(), self.machine(id).disk.platter.map.clone(), self.dice.seed());
+            (self.now(), self.machine(id).disk.durable_state.map.clone(), self.dice.seed());
         if map.has_dismissed(id) {
             return;
         }

@@ -32,8 +32,8 @@ pub fn check(record: &Record, findings: &mut Findings) {
             books[to] += amount;
         }
     }
-    let closing = record.committed().filter(|call| record.is_closing(call));
-    for &(account, balance) in closing.flat_map(|call| &call.saw().balances) {
+    let final_read = record.committed().filter(|call| record.is_final_read(call));
+    for &(account, balance) in final_read.flat_map(|call| &call.saw().balances) {
         if balance != books[account] {
             let what = format!("account {account} ended at {balance}, not {}", books[account]);
             findings.broke(Promise::P1, what);

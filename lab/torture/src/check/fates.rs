@@ -33,9 +33,9 @@ pub fn settle(record: &mut Record, findings: &mut Findings) {
 }
 
 fn check_tallies(record: &mut Record, findings: &mut Findings) {
-    let Some(closing) = &record.closing else { return };
-    let mut unexplained: HashMap<_, _> = closing.tallies.clone();
-    let before = record.calls.iter_mut().filter(|call| call.start < closing.start);
+    let Some(final_read) = &record.final_read else { return };
+    let mut unexplained: HashMap<_, _> = final_read.tallies.clone();
+    let before = record.calls.iter_mut().filter(|call| call.start < final_read.start);
     for call in before.filter(|call| !matches!(call.job, Job::Lists(_))) {
         let left = unexplained.entry((call.process, call.task)).or_default();
         // It was its task's last, so all the others have been counted.

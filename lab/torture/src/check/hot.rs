@@ -5,7 +5,7 @@ use crate::journal::Job;
 use crate::record::Record;
 
 pub fn check(record: &Record, findings: &mut Findings) {
-    if record.closing.is_none() {
+    if record.final_read.is_none() {
         return;
     }
     let mut bumps: Vec<_> =

@@ -8,9 +8,9 @@ use crate::clock::Nanos;
 use crate::findings::{Findings, Promise};
 use crate::record::Fate;
 
-pub fn check(history: &[Entry], closing: Option<Nanos>, findings: &mut Findings) {
-    let Some(closing) = closing else { return };
-    let last_reads = history.iter().filter(|entry| entry.start_ns >= closing).flat_map(reads);
+pub fn check(history: &[Entry], final_read: Option<Nanos>, findings: &mut Findings) {
+    let Some(final_read) = final_read else { return };
+    let last_reads = history.iter().filter(|entry| entry.start_ns >= final_read).flat_map(reads);
     let last: BTreeMap<u64, &[i64]> = last_reads.collect();
     let mut places = HashMap::new();
     for (&key, list) in &last {

@@ -1,8 +1,8 @@
 //! Judging a record against the promises. Nothing here talks to a cluster.
 
 mod bank;
-mod chests;
-mod desks;
+pub mod chains;
+mod containers;
 pub mod fates;
 mod health;
 pub mod history;
@@ -14,8 +14,8 @@ mod progress;
 mod restored;
 #[cfg(test)]
 mod tests;
+mod timer_groups;
 mod wakes;
-pub mod wreaths;
 
 use self::health::Health;
 use self::history::Entry;
@@ -26,18 +26,18 @@ use crate::record::Record;
 pub fn judge(record: &mut Record, findings: &mut Findings) -> Vec<Entry> {
     fates::settle(record, findings);
     let history = history::of(record);
-    lists::check(&history, record.closing.as_ref().map(|closing| closing.start), findings);
+    lists::check(&history, record.final_read.as_ref().map(|final_read| final_read.start), findings);
     outside::adya(&history, findings);
     bank::check(record, findings);
-    chests::check(record, findings);
-    desks::check(record, findings);
+    containers::check(record, findings);
+    timer_groups::check(record, findings);
     hot::check(record, findings);
     restored::check(record, findings);
     wakes::check_causes(record, findings);
-    wreaths::check_walks(record, findings);
+    chains::check_walks(record, findings);
     if let Some(health) = Health::of(record) {
         wakes::check_delays(record, &health, findings);
-        wreaths::check_inquests(record, &health, findings);
+        chains::check_reclaim_waits(record, &health, findings);
         progress::check(record, &health, findings);
         record.flood.iter().for_each(|flood| overload::check(flood, &health, findings));
     }

@@ -9,13 +9,13 @@ use crate::findings::{Findings, Promise, Violation};
 use crate::journal::Job;
 use crate::record::{Call, Record};
 
-/// From a call's start or wakeup until it returns or parks, or moves up in its [`Line`]. It leaves
+/// From a call's start or wakeup until it returns or parks, or moves up in its [`Queue`]. It leaves
 /// room for one failover.
 const CALL: Limit =
     Limit { promise: Promise::P6, most: 2 * SECOND, figure: "longest_standstill_ms" };
 /// The whole of that wait may be longer by this much for each commit ahead of it. So a line that
 /// crawls fails, as well as one that stands still.
-const A_PLACE_IN_LINE: Nanos = 200 * MILLISECOND;
+const PER_COMMIT_AHEAD: Nanos = 200 * MILLISECOND;
 /// From the halt of a turn's holder to the next commit of that variable. The turn is lost within
 /// 100 ms, and the next in line, which may be a long transaction, must then run and commit.
 const HANDOVER: Limit =
@@ -24,7 +24,7 @@ const HANDOVER: Limit =
 const ATTEMPTS: u64 = 20;
 
 pub fn check(record: &Record, health: &Health, findings: &mut Findings) {
-    let line = Line::of(record);
+    let line = Queue::of(record);
     for call in &record.calls {
         check_call(call, &line, health, findings);
     }
@@ -42,9 +42,9 @@ pub fn check(record: &Record, health: &Health, findings: &mut Findings) {
 
 /// The commits that their callers were told of, in order. A call may wait for the older ones in its line, so long as they keep
 /// committing. A younger one's commit is no excuse, and nor is a stranger's.
-struct Line<'a>(Vec<&'a Call>);
+struct Queue<'a>(Vec<&'a Call>);
 
-impl<'a> Line<'a> {
+impl<'a> Queue<'a> {
     fn of(record: &'a Record) -> Self {
         let mut commits: Vec<_> =
             record.committed().filter(|call| call.doubt().is_none()).collect();
@@ -76,13 +76,13 @@ fn contend(one: &Job, other: &Job) -> bool {
     }
 }
 
-fn check_call(call: &Call, line: &Line, health: &Health, findings: &mut Findings) {
+fn check_call(call: &Call, line: &Queue, health: &Health, findings: &mut Findings) {
     let excuses = health.excuses(call.process);
     let time = |wait: Range<Nanos>, findings: &mut Findings| {
         let places = line.split(call, wait.clone());
         let ahead = places.len() as u64 - 1;
         if ahead > 0 {
-            let most = CALL.most + ahead * A_PLACE_IN_LINE;
+            let most = CALL.most + ahead * PER_COMMIT_AHEAD;
             let whole = Limit { most, figure: "longest_wait_in_line_ms", ..CALL };
             health.time(wait, excuses, &whole, findings, || format!("{call} stood behind {ahead}"));
         }
@@ -100,9 +100,10 @@ fn check_call(call: &Call, line: &Line, health: &Health, findings: &mut Findings
 
         // An attempt that a fault or a stall met may have lost its turns through no one's failing.
         let lost = run.windows(2).map(|pair| pair[0].start..pair[1].start);
-        let upsets = [excuses, &health.unsettled, &health.stalls];
-        let attempts =
-            1 + lost.filter(|span| !upsets.iter().any(|upset| upset.touches(span))).count() as u64;
+        let disturbances = [excuses, &health.unsettled, &health.stalls];
+        let attempts = 1 + lost
+            .filter(|span| !disturbances.iter().any(|spans| spans.touches(span)))
+            .count() as u64;
         findings.most("most_attempts", attempts);
         if attempts > ATTEMPTS {
             let what = format!("{call} took {attempts} attempts in calm");

@@ -21,8 +21,9 @@ pub fn check(record: &Record, findings: &mut Findings) {
             findings.broke(Promise::P1, format!("a branch was restored as {branch:?}"));
         }
     }
-    if first.left_at_desks.iter().any(|&left| left != 0) {
-        let what = format!("restored timers lost or doubled items: {:?}", first.left_at_desks);
+    if first.left_at_timer_groups.iter().any(|&left| left != 0) {
+        let what =
+            format!("restored timers lost or doubled items: {:?}", first.left_at_timer_groups);
         findings.broke(Promise::P1, what);
     }
     check_tallies(record, restored, first, findings);

@@ -14,12 +14,12 @@ const WAKE: Limit = Limit { promise: Promise::P4, most: SECOND, figure: "slowest
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Watched {
-    Bell(usize),
-    Chest(usize),
+    Trigger(usize),
+    Container(usize),
 }
 
 /// Something that rises with each change of a variable, and when that change was known to be done.
-/// For a bell it is the count that the change found, and for a chest the time that it began.
+/// For a trigger it is the count that the change found, and for a container the time that it began.
 type Change = (u64, Nanos);
 
 pub fn check_delays(record: &Record, health: &Health, findings: &mut Findings) {
@@ -53,17 +53,16 @@ fn changes(record: &Record) -> HashMap<Watched, Vec<Change>> {
     for call in record.committed().filter(|call| call.saw().tallied) {
         let mut note = |watched, mark| all.entry(watched).or_default().push((mark, call.known));
         match &call.job {
-            Job::Ring { bells } => {
-                counts(bells, &call.saw().counts).for_each(|(bell, count)| note(bell, count))
-            }
-            Job::Put { chest, .. } => note(Watched::Chest(*chest), call.start),
-            // Taking from a chest and putting back into it leaves its count as it was.
+            Job::Raise { triggers } => counts(triggers, &call.saw().counts)
+                .for_each(|(trigger, count)| note(trigger, count)),
+            Job::Put { container, .. } => note(Watched::Container(*container), call.start),
+            // Taking from a container and putting back into it leaves its count as it was.
             Job::Take { pass_on, .. } => match (call.saw().taken, pass_on) {
                 (Some((from, _)), Some((to, _))) if from == *to => {}
                 (taken, put) => taken
                     .iter()
                     .chain(put)
-                    .for_each(|&(chest, _)| note(Watched::Chest(chest), call.start)),
+                    .for_each(|&(container, _)| note(Watched::Container(container), call.start)),
             },
             _ => {}
         }
@@ -81,29 +80,32 @@ fn changes(record: &Record) -> HashMap<Watched, Vec<Change>> {
 
 /// What a parked attempt read, and the least mark of a change that it cannot have seen.
 fn watches(call: &Call, attempt: &Attempt) -> Vec<(Watched, u64)> {
-    let chest = |&chest: &usize| (Watched::Chest(chest), attempt.end);
+    let container = |&container: &usize| (Watched::Container(container), attempt.end);
     match &call.job {
-        Job::Wait { bells } => counts(bells, &attempt.saw.counts).collect(),
-        Job::Take { chests, .. } => chests.iter().map(chest).collect(),
-        Job::Put { chest: full, .. } => vec![chest(full)],
+        Job::Wait { triggers } => counts(triggers, &attempt.saw.counts).collect(),
+        Job::Take { containers, .. } => containers.iter().map(container).collect(),
+        Job::Put { container: full, .. } => vec![container(full)],
         _ => Vec::new(),
     }
 }
 
-fn counts(bells: &[usize], counts: &[i64]) -> impl Iterator<Item = (Watched, u64)> {
-    bells.iter().zip(counts).map(|(&bell, count)| (Watched::Bell(bell), count.cast_unsigned()))
+fn counts(triggers: &[usize], counts: &[i64]) -> impl Iterator<Item = (Watched, u64)> {
+    triggers
+        .iter()
+        .zip(counts)
+        .map(|(&trigger, count)| (Watched::Trigger(trigger), count.cast_unsigned()))
 }
 
-/// A waiter may rerun only if it then sees another count, or if a ring was under way, which it may
+/// A waiter may rerun only if it then sees another count, or if a raise was under way, which it may
 /// have seen before it was durable. That holds whatever reason the rerun is given.
 pub fn check_causes(record: &Record, findings: &mut Findings) {
-    let rings = record.calls.iter().filter(|call| call.fate != Fate::Fail).filter_map(|call| {
+    let raises = record.calls.iter().filter(|call| call.fate != Fate::Fail).filter_map(|call| {
         match &call.job {
-            Job::Ring { bells } => Some((bells, call)),
+            Job::Raise { triggers } => Some((triggers, call)),
             _ => None,
         }
     });
-    let rings: Vec<_> = rings.collect();
+    let raises: Vec<_> = raises.collect();
     for call in &record.calls {
         let mut parked = false;
         for attempt in &call.attempts {
@@ -112,19 +114,19 @@ pub fn check_causes(record: &Record, findings: &mut Findings) {
             }
             parked = attempt.saw.parked;
         }
-        let Job::Wait { bells } = &call.job else { continue };
+        let Job::Wait { triggers } = &call.job else { continue };
         let whole: Vec<_> =
-            call.attempts.iter().filter(|each| each.saw.counts.len() == bells.len()).collect();
+            call.attempts.iter().filter(|each| each.saw.counts.len() == triggers.len()).collect();
         for (before, after) in
             whole.iter().zip(whole.iter().skip(1)).filter(|(before, _)| before.saw.parked)
         {
             findings.count("wakes_explained");
-            let was_ringing = rings.iter().any(|(rung, ring)| {
-                ring.start < after.end
-                    && ring.known > before.start
-                    && rung.iter().any(|bell| bells.contains(bell))
+            let was_being_raised = raises.iter().any(|(raised, raise)| {
+                raise.start < after.end
+                    && raise.known > before.start
+                    && raised.iter().any(|trigger| triggers.contains(trigger))
             });
-            if before.saw.counts == after.saw.counts && !was_ringing {
+            if before.saw.counts == after.saw.counts && !was_being_raised {
                 let what = format!(
                     "{call} reran at {} as {:?}, though nothing had changed",
                     after.start, after.reason

@@ -12,45 +12,50 @@ use rand::Rng;
 use rand::rngs::StdRng;
 
 use super::nodes::NodeFaults;
-use super::schedule::nap;
-use crate::clock::PATIENCE;
+use super::schedule::sleep_ms;
+use crate::clock::HEALED_TIMEOUT;
 
 impl NodeFaults<'_> {
     /// Drains `node` and brings it back. Some node dies while the replicas are moving.
     pub(super) fn drain(&mut self, node: usize, rng: &mut StdRng) -> Result<()> {
         self.order("drain", node, &[])?;
-        nap(rng, 0..500);
+        sleep_ms(rng, 0..500);
         let victim = rng.random_range(0..self.nodes);
         self.kill(victim);
-        nap(rng, 100..1_000);
+        sleep_ms(rng, 100..1_000);
         self.cluster.node_mut(victim).restart()?;
         self.carry_out("drain", node, &[])?;
         self.carry_out("undrain", node, &[])
     }
 
     /// A new node takes replicas from `node`. It then leaves, or dies and is replaced.
-    pub(super) fn host_a_guest(&mut self, node: usize, dies: bool, rng: &mut StdRng) -> Result<()> {
-        let guest = self.cluster.add_node(&[])?;
-        self.cluster.wait_until_settled(PATIENCE)?;
+    pub(super) fn add_temporary_node(
+        &mut self,
+        node: usize,
+        dies: bool,
+        rng: &mut StdRng,
+    ) -> Result<()> {
+        let newcomer = self.cluster.add_node(&[])?;
+        self.cluster.wait_until_settled(HEALED_TIMEOUT)?;
         self.drain(node, rng)?;
-        self.cluster.wait_until_settled(PATIENCE)?;
+        self.cluster.wait_until_settled(HEALED_TIMEOUT)?;
         if dies {
-            self.kill(guest);
-            self.carry_out("replace", guest, &["--gone", "--with", &(node + 1).to_string()])?;
+            self.kill(newcomer);
+            self.carry_out("replace", newcomer, &["--gone", "--with", &(node + 1).to_string()])?;
             // It must be turned away, and say so.
-            self.cluster.node_mut(guest).restart()?;
+            self.cluster.node_mut(newcomer).restart()?;
         } else {
-            self.carry_out("remove", guest, &[])?;
+            self.carry_out("remove", newcomer, &[])?;
         }
-        within_patience("the removed node did not stop", || {
-            Ok(self.cluster.node_mut(guest).exit_status().is_some())
+        wait_until("the removed node did not stop", || {
+            Ok(self.cluster.node_mut(newcomer).exit_status().is_some())
         })
     }
 
     /// Repeats an order until it is done.
     fn carry_out(&self, verb: &str, node: usize, flags: &[&str]) -> Result<()> {
         let what = format!("`tessel {verb} {}` did not finish", node + 1);
-        within_patience(&what, || self.order(verb, node, flags))
+        wait_until(&what, || self.order(verb, node, flags))
     }
 
     /// Says whether nothing is left to do.
@@ -71,8 +76,8 @@ impl NodeFaults<'_> {
     }
 }
 
-fn within_patience(failure: &str, mut is_done: impl FnMut() -> Result<bool>) -> Result<()> {
-    let deadline = Instant::now() + PATIENCE;
+fn wait_until(failure: &str, mut is_done: impl FnMut() -> Result<bool>) -> Result<()> {
+    let deadline = Instant::now() + HEALED_TIMEOUT;
     while !is_done()? {
         ensure!(Instant::now() < deadline, "{failure}");
         thread::sleep(Duration::from_millis(100));

@@ -13,5 +13,5 @@ pub mod shim;
 mod workers;
 
 pub use self::nodes::NodeFaults;
-pub use self::schedule::{Fault, Stage};
+pub use self::schedule::{Fault, Injector};
 pub use self::workers::WorkerFaults;

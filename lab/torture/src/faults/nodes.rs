@@ -17,8 +17,8 @@ use tessel::status::Role;
 use tessel_launch::Cluster;
 
 use super::proxy::End;
-use super::schedule::{Fault, Stage, nap};
-use crate::clock::{PATIENCE, now};
+use super::schedule::{Fault, Injector, sleep_ms};
+use crate::clock::{HEALED_TIMEOUT, now};
 use crate::disks;
 use crate::findings::{Promise, Violation};
 use crate::record::Scope;
@@ -54,12 +54,12 @@ const LONG_MS: std::ops::Range<u64> = 2_400..2_800;
 const ANY_MS: std::ops::Range<u64> = 100..1_500;
 
 pub struct NodeFaults<'a> {
-    pub stage: &'a Stage,
+    pub injector: &'a Injector,
     pub cluster: &'a mut Cluster,
     /// How many it was founded with. Those that join later do not stay.
     pub nodes: usize,
     /// Commits a change that parked transactions wait for, on the host of the node at this index.
-    pub ring: &'a dyn Fn(usize),
+    pub raise: &'a dyn Fn(usize),
     /// Commits this many transactions of the largest size, at once, on the host of that node.
     pub commit_largest: &'a dyn Fn(usize, usize) -> Result<(), Violation>,
 }
@@ -67,9 +67,9 @@ pub struct NodeFaults<'a> {
 impl NodeFaults<'_> {
     pub fn run(mut self, seed: u64) -> Result<()> {
         (0..self.nodes).try_for_each(|node| self.back_up(node))?;
-        let mirrored = WITH_FOLLOWERS.iter().filter(|_| self.nodes >= 3);
-        let deck = ALWAYS.iter().chain(mirrored).copied().collect();
-        self.stage.deal(deck, seed, |fault, rng| self.strike(fault, rng))
+        let replicated = WITH_FOLLOWERS.iter().filter(|_| self.nodes >= 3);
+        let deck = ALWAYS.iter().chain(replicated).copied().collect();
+        self.injector.deal(deck, seed, |fault, rng| self.strike(fault, rng))
     }
 
     fn strike(&mut self, fault: Fault, rng: &mut StdRng) -> Result<bool> {
@@ -91,21 +91,23 @@ impl NodeFaults<'_> {
         };
         let (victims, others) = nodes.split_at(struck);
         let ids: Vec<_> = victims.iter().map(|&node| self.cluster.node(node).id()).collect();
-        (self.ring)(victims[0]);
+        (self.raise)(victims[0]);
         let start = now();
-        self.stage.say(format_args!("{fault:?} of {ids:?}"));
+        self.injector.say(format_args!("{fault:?} of {ids:?}"));
         let fired = self.inflict(fault, victims, others, rng)?;
         self.heal()?;
 
         let spares_majority = (struck == 1 || fault == CutLink) && self.nodes >= 3;
         if !spares_majority {
             self.wait_for_answers();
-            self.stage.trouble(Scope::Cluster, start);
+            self.injector.trouble(Scope::Cluster, start);
         } else if matches!(fault, PauseNode | CutNode | CutOneWay | CutLink | Partition) {
-            ids.iter().for_each(|&id| self.stage.trouble(Scope::Node(id), start));
+            ids.iter().for_each(|&id| self.injector.trouble(Scope::Node(id), start));
         }
-        self.cluster.wait_until_settled(PATIENCE).with_context(|| format!("after {fault:?}"))?;
-        self.stage.trouble(Scope::Failover, start);
+        self.cluster
+            .wait_until_settled(HEALED_TIMEOUT)
+            .with_context(|| format!("after {fault:?}"))?;
+        self.injector.trouble(Scope::Failover, start);
         if rng.random_ratio(1, 3) {
             self.back_up(victims[0])?;
         }
@@ -132,21 +134,21 @@ impl NodeFaults<'_> {
             CutLink => self.sever(&victims[..1], &victims[1..]),
             LoseMessages => self.lose(rng),
             SlowLinks => {
-                self.stage.network.change(|weather| weather.mbit_per_second = Some(50));
+                self.injector.network.change(|conditions| conditions.mbit_per_second = Some(50));
                 self.load(first, 1);
             }
             LargeCommits => self.load(first, 5),
             StopNode => self.cluster.node_mut(first).stop(),
             DrainNode => return self.drain(first, rng).map(|()| true),
             AddNode | ReplaceNode => {
-                return self.host_a_guest(first, fault == ReplaceNode, rng).map(|()| true);
+                return self.add_temporary_node(first, fault == ReplaceNode, rng).map(|()| true);
             }
             JumpClock => return Ok(self.jump(first, rng)),
             FullDisk => return self.fill(first, rng),
             PileUp => (0..12).try_for_each(|_| self.pile_on(rng))?,
             _ => return self.swap_disk(fault, victims, rng).map(|()| true),
         }
-        nap(rng, if victims.len() == 1 || fault == CutLink { LONG_MS } else { ANY_MS });
+        sleep_ms(rng, if victims.len() == 1 || fault == CutLink { LONG_MS } else { ANY_MS });
         Ok(true)
     }
 
@@ -155,7 +157,7 @@ impl NodeFaults<'_> {
     fn swap_disk(&mut self, fault: Fault, victims: &[usize], rng: &mut StdRng) -> Result<()> {
         if let [first, second, laggard] = *victims {
             self.sever(&[laggard], &[first, second]);
-            nap(rng, 200..600);
+            sleep_ms(rng, 200..600);
             self.kill(second);
         }
         self.kill(victims[0]);
@@ -163,11 +165,11 @@ impl NodeFaults<'_> {
         match fault {
             EmptyDisk => fs::remove_dir_all(folder)?,
             OldDisk => disks::copy(&self.backup(victims[0]), folder)?,
-            _ => self.stage.say(format_args!("  {}", disks::damage(folder, rng)?)),
+            _ => self.injector.say(format_args!("  {}", disks::damage(folder, rng)?)),
         }
         self.mend_network();
         self.cluster.node_mut(victims[0]).restart()?;
-        nap(rng, 500..1_200);
+        sleep_ms(rng, 500..1_200);
         self.check_alive(victims[0]);
         Ok(())
     }
@@ -186,7 +188,7 @@ impl NodeFaults<'_> {
         if let Some(status) = status.filter(|status| status.code() != Some(1)) {
             self.blame(node, status);
         }
-        nap(rng, ANY_MS);
+        sleep_ms(rng, ANY_MS);
         self.cluster.node_mut(node).restart()?;
         Ok(status.is_some())
     }
@@ -202,7 +204,7 @@ impl NodeFaults<'_> {
             5 => _ = self.jump(node, rng),
             _ => self.heal()?,
         }
-        nap(rng, 10..400);
+        sleep_ms(rng, 10..400);
         Ok(())
     }
 
@@ -212,22 +214,22 @@ impl NodeFaults<'_> {
     }
 
     fn jump(&self, node: usize, rng: &mut StdRng) -> bool {
-        self.cluster.node(node).pid().is_some_and(|pid| self.stage.shim.jump(pid, rng).is_ok())
+        self.cluster.node(node).pid().is_some_and(|pid| self.injector.shim.jump(pid, rng).is_ok())
     }
 
     fn load(&self, node: usize, transactions: usize) {
         let broken = (self.commit_largest)(node, transactions).err();
-        self.stage.log().violations.extend(broken);
+        self.injector.log().violations.extend(broken);
     }
 
     fn lose(&self, rng: &mut StdRng) {
-        self.stage.network.change(|weather| weather.loss = rng.random_range(0.01..0.3));
+        self.injector.network.change(|conditions| conditions.loss = rng.random_range(0.01..0.3));
     }
 
     fn cut(&self, from: &[usize], to: &[usize]) {
         let pairs =
             from.iter().flat_map(|&a| to.iter().map(move |&b| (End::Node(a), End::Node(b))));
-        self.stage.network.change(|weather| weather.cuts.extend(pairs));
+        self.injector.network.change(|conditions| conditions.cuts.extend(pairs));
     }
 
     fn sever(&self, side: &[usize], other_side: &[usize]) {
@@ -236,9 +238,9 @@ impl NodeFaults<'_> {
     }
 
     fn mend_network(&self) {
-        self.stage.network.change(|weather| {
-            weather.cuts.retain(|cut| !matches!(cut, (End::Node(_), End::Node(_))));
-            (weather.loss, weather.mbit_per_second) = (0.0, None);
+        self.injector.network.change(|conditions| {
+            conditions.cuts.retain(|cut| !matches!(cut, (End::Node(_), End::Node(_))));
+            (conditions.loss, conditions.mbit_per_second) = (0.0, None);
         });
     }
 
@@ -257,7 +259,7 @@ impl NodeFaults<'_> {
     /// Waits until every replica counts towards its host's majority: it is up and has been answered.
     fn wait_for_answers(&self) {
         let counts = |role: &Role| !matches!(role, Role::Waiting(_) | Role::Blank);
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + HEALED_TIMEOUT;
         while Instant::now() < deadline {
             let all_count = self.cluster.survey().is_ok_and(|survey| {
                 survey.map.hosts.iter().all(|(&host, nodes)| {
@@ -307,6 +309,6 @@ impl NodeFaults<'_> {
         let lines: Vec<_> = log.lines().collect();
         let last_words = lines[lines.len().saturating_sub(4)..].join(" / ");
         let what = format!("node {} stopped by itself ({status}): {last_words}", node + 1);
-        self.stage.log().violations.push(Violation::new(Promise::P6, what));
+        self.injector.log().violations.push(Violation::new(Promise::P6, what));
     }
 }

@@ -19,7 +19,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
-/// One end of a connection: a node's index, or a worker's seat.
+/// One end of a connection: a node's index, or a worker's slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum End {
     Node(usize),
@@ -29,7 +29,7 @@ pub enum End {
 }
 
 #[derive(Default)]
-pub struct Weather {
+pub struct Conditions {
     /// From and to.
     pub cuts: BTreeSet<(End, End)>,
     /// The share of messages between nodes that vanish.
@@ -37,66 +37,66 @@ pub struct Weather {
     /// The speed of each link between nodes, each way, if it is limited.
     pub mbit_per_second: Option<u32>,
     /// Workers whose next message, either way, vanishes. Since TCP never skips, the connection breaks.
-    pub doomed: BTreeSet<End>,
+    pub losing: BTreeSet<End>,
 }
 
 #[derive(Clone, Default)]
 pub struct Network {
-    weather: watch::Sender<Weather>,
+    conditions: watch::Sender<Conditions>,
 }
 
 /// A way into one node.
-pub struct Door {
+pub struct Proxy {
     pub listener: TcpListener,
     pub node: usize,
     pub target: String,
-    pub guest: Option<Arc<Guest>>,
+    pub worker: Option<Arc<WorkerRoute>>,
 }
 
-/// The worker that a door is kept for.
-pub struct Guest {
-    pub seat: usize,
+/// The worker that a proxy is kept for.
+pub struct WorkerRoute {
+    pub slot: usize,
     /// Whether it may move to the node's Unix socket, where no cut can reach it.
     pub local: bool,
-    /// Each advertised address, and this worker's door to the same node.
-    pub doors: Vec<(String, String)>,
+    /// Each advertised address, and this worker's proxy to the same node.
+    pub proxies: Vec<(String, String)>,
 }
 
 impl Network {
-    pub fn change(&self, change: impl FnOnce(&mut Weather)) {
-        self.weather.send_modify(change);
+    pub fn change(&self, change: impl FnOnce(&mut Conditions)) {
+        self.conditions.send_modify(change);
     }
 
-    pub async fn serve(self, door: Door) {
-        let door = Arc::new(door);
+    pub async fn serve(self, proxy: Proxy) {
+        let proxy = Arc::new(proxy);
         loop {
-            let Ok((caller, _)) = door.listener.accept().await else { continue };
-            let (network, door) = (self.clone(), door.clone());
-            tokio::spawn(async move { network.connect(caller, &door).await });
+            let Ok((caller, _)) = proxy.listener.accept().await else { continue };
+            let (network, proxy) = (self.clone(), proxy.clone());
+            tokio::spawn(async move { network.connect(caller, &proxy).await });
         }
     }
 
-    async fn connect(&self, mut caller: TcpStream, door: &Door) -> io::Result<()> {
+    async fn connect(&self, mut caller: TcpStream, proxy: &Proxy) -> io::Result<()> {
         let hello: Hello = opening(&mut caller).await?;
-        let near = match (hello, &door.guest) {
+        let near = match (hello, &proxy.worker) {
             (Hello::Peer { from, .. }, _) => End::Node(from.0 as usize - 1),
-            (_, Some(guest)) => End::Worker(guest.seat),
+            (_, Some(worker)) => End::Worker(worker.slot),
             _ => End::Stranger,
         };
-        let far = End::Node(door.node);
+        let far = End::Node(proxy.node);
         self.passage(near, far).await;
-        let mut node = TcpStream::connect(&door.target).await?;
+        let mut node = TcpStream::connect(&proxy.target).await?;
         caller.set_nodelay(true).and(node.set_nodelay(true))?;
         open(&mut node, &hello).await?;
 
         let mut greeting: Greeting = opening(&mut node).await?;
         if let Greeting::Worker { socket } = &mut greeting {
-            socket.take_if(|_| door.guest.as_ref().is_some_and(|guest| !guest.local));
+            socket.take_if(|_| proxy.worker.as_ref().is_some_and(|worker| !worker.local));
         }
         self.passage(far, near).await;
         open(&mut caller, &greeting).await?;
-        if let (Greeting::Worker { .. }, Some(guest)) = (greeting, &door.guest) {
-            caller.write_all(&guest.reroute(&whole_frame(&mut node).await?)?).await?;
+        if let (Greeting::Worker { .. }, Some(worker)) = (greeting, &proxy.worker) {
+            caller.write_all(&worker.reroute(&whole_frame(&mut node).await?)?).await?;
         }
 
         let ((from_caller, to_caller), (from_node, to_node)) =
@@ -122,11 +122,11 @@ impl Network {
             let frame = whole_frame(&mut input).await;
             // Not even a hang-up crosses a cut.
             self.passage(from, to).await;
-            if self.takes_doom(from) || self.takes_doom(to) {
+            if self.takes_loss(from) || self.takes_loss(to) {
                 return Ok(());
             }
             let frame = frame?;
-            let speed = self.weather.borrow().mbit_per_second.filter(|_| between_nodes);
+            let speed = self.conditions.borrow().mbit_per_second.filter(|_| between_nodes);
             if let Some(bits_per_us) = speed {
                 let takes = Duration::from_micros(8 * frame.len() as u64) / bits_per_us;
                 busy_until = busy_until.max(Instant::now()) + takes;
@@ -136,7 +136,7 @@ impl Network {
                     sleep_until(busy_until).await;
                 }
             }
-            if !(between_nodes && rand::random_bool(self.weather.borrow().loss)) {
+            if !(between_nodes && rand::random_bool(self.conditions.borrow().loss)) {
                 batch.extend(frame);
             }
             if !holds_frame(input.buffer()) {
@@ -147,27 +147,28 @@ impl Network {
     }
 
     async fn passage(&self, from: End, to: End) {
-        let is_open = |weather: &Weather| !weather.cuts.contains(&(from, to));
-        if !is_open(&self.weather.borrow()) {
-            _ = self.weather.subscribe().wait_for(is_open).await;
+        let is_open = |conditions: &Conditions| !conditions.cuts.contains(&(from, to));
+        if !is_open(&self.conditions.borrow()) {
+            _ = self.conditions.subscribe().wait_for(is_open).await;
         }
     }
 
-    fn takes_doom(&self, end: End) -> bool {
-        let doomed = self.weather.borrow().doomed.contains(&end);
-        doomed && self.weather.send_if_modified(|weather| weather.doomed.remove(&end))
+    fn takes_loss(&self, end: End) -> bool {
+        let losing = self.conditions.borrow().losing.contains(&end);
+        losing && self.conditions.send_if_modified(|conditions| conditions.losing.remove(&end))
     }
 }
 
-impl Guest {
-    /// Makes a welcome name this worker's own doors, so that it cannot slip round a cut.
+impl WorkerRoute {
+    /// Makes a welcome name this worker's own proxies, so that it cannot slip round a cut.
     fn reroute(&self, mut frame: &[u8]) -> io::Result<Vec<u8>> {
         let message = frame::take::<ToWorker>(&mut frame, FRAME_BYTES).map_err(io::Error::other)?;
         let mut message = message.expect("the frame is whole");
         if let Response::Welcome(welcome) = &mut message.response {
             for fallback in &mut welcome.fallbacks {
-                if let Some((_, door)) = self.doors.iter().find(|(public, _)| public == fallback) {
-                    fallback.clone_from(door);
+                if let Some((_, proxy)) = self.proxies.iter().find(|(public, _)| public == fallback)
+                {
+                    fallback.clone_from(proxy);
                 }
             }
         }

@@ -61,14 +61,16 @@ pub enum Fault {
     CutWorkerOneWay,
     LoseWorkerMessage,
     JumpWorkerClock,
-    KillTurnHolder,
-    PauseTurnHolder,
+    #[serde(rename = "kill_turn_holder")]
+    KillLockHolder,
+    #[serde(rename = "pause_turn_holder")]
+    PauseLockHolder,
     /// A worker forks, and leaves its handles to a child that has yet to run.
     ForkWorker,
 }
 
 /// What all decks act through and write to.
-pub struct Stage {
+pub struct Injector {
     pub network: Network,
     pub shim: Shim,
     pub started: Nanos,
@@ -84,7 +86,7 @@ pub struct Log {
     pub violations: Vec<Violation>,
 }
 
-impl Stage {
+impl Injector {
     /// Deals `deck` until the time is up. `strike` says whether its fault took effect.
     pub(super) fn deal(
         &self,
@@ -101,7 +103,7 @@ impl Stage {
                     return Ok(());
                 }
                 let rng = &mut StdRng::from_rng(&mut dealer);
-                nap(rng, 100..1_300);
+                sleep_ms(rng, 100..1_300);
                 let fired = strike(fault, rng)?;
                 *self.log().fired.entry(fault).or_default() += u64::from(fired);
             }
@@ -147,6 +149,6 @@ impl Stage {
     }
 }
 
-pub fn nap(rng: &mut StdRng, ms: Range<u64>) {
+pub fn sleep_ms(rng: &mut StdRng, ms: Range<u64>) {
     thread::sleep(Duration::from_millis(rng.random_range(ms)));
 }

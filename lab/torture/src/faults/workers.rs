@@ -8,9 +8,9 @@ use rand::rngs::StdRng;
 use rustix::process::Signal;
 
 use super::proxy::End;
-use super::schedule::{Fault, Stage, nap};
+use super::schedule::{Fault, Injector, sleep_ms};
 use crate::clock::{Nanos, now};
-use crate::crew::Crew;
+use crate::pool::Pool;
 use crate::record::{Scope, Trouble};
 
 const DECK: [Fault; 8] = [
@@ -20,54 +20,54 @@ const DECK: [Fault; 8] = [
     Fault::CutWorkerOneWay,
     Fault::LoseWorkerMessage,
     Fault::JumpWorkerClock,
-    Fault::KillTurnHolder,
-    Fault::PauseTurnHolder,
+    Fault::KillLockHolder,
+    Fault::PauseLockHolder,
 ];
 
 /// How long a worker gets to win the turn that it is to be stopped with.
-const TURN_PATIENCE: Duration = Duration::from_secs(4);
+const LOCK_TIMEOUT: Duration = Duration::from_secs(4);
 
 pub struct WorkerFaults<'a> {
-    pub stage: &'a Stage,
-    pub crew: &'a mut Crew,
-    /// The seats to choose among. The even ones use TCP, and so can be cut off.
-    pub seats: usize,
+    pub injector: &'a Injector,
+    pub pool: &'a mut Pool,
+    /// The slots to choose among. The even ones use TCP, and so can be cut off.
+    pub slots: usize,
     pub nodes: usize,
 }
 
 impl WorkerFaults<'_> {
     pub fn run(mut self, seed: u64) -> Result<()> {
-        self.stage.deal(DECK.to_vec(), !seed, |fault, rng| self.strike(fault, rng))
+        self.injector.deal(DECK.to_vec(), !seed, |fault, rng| self.strike(fault, rng))
     }
 
     fn strike(&mut self, fault: Fault, rng: &mut StdRng) -> Result<bool> {
-        let seat = match (fault, rng.random_range(0..self.seats)) {
-            (Fault::CutWorker | Fault::CutWorkerOneWay | Fault::LoseWorkerMessage, seat) => {
-                seat & !1
+        let slot = match (fault, rng.random_range(0..self.slots)) {
+            (Fault::CutWorker | Fault::CutWorkerOneWay | Fault::LoseWorkerMessage, slot) => {
+                slot & !1
             }
-            (_, seat) => seat,
+            (_, slot) => slot,
         };
-        let (process, start) = (self.crew.seats[seat].process, now());
-        self.stage.say(format_args!("{fault:?} of process {process}"));
+        let (process, start) = (self.pool.slots[slot].process, now());
+        self.injector.say(format_args!("{fault:?} of process {process}"));
         match fault {
-            Fault::KillWorker => self.kill(seat, start)?,
-            Fault::PauseWorker => self.pause(seat, start, rng),
-            Fault::CutWorker => self.cut(seat, [true, true], rng),
+            Fault::KillWorker => self.kill(slot, start)?,
+            Fault::PauseWorker => self.pause(slot, start, rng),
+            Fault::CutWorker => self.cut(slot, [true, true], rng),
             Fault::CutWorkerOneWay => {
                 let outward = rng.random();
-                self.cut(seat, [outward, !outward], rng);
+                self.cut(slot, [outward, !outward], rng);
             }
-            Fault::LoseWorkerMessage => return Ok(self.lose(seat, rng)),
+            Fault::LoseWorkerMessage => return Ok(self.lose(slot, rng)),
             Fault::JumpWorkerClock => {
-                return Ok(self.stage.shim.jump(self.crew.seats[seat].pid(), rng).is_ok());
+                return Ok(self.injector.shim.jump(self.pool.slots[slot].pid(), rng).is_ok());
             }
             _ => {
-                let halted = self.crew.seats[seat].halt(TURN_PATIENCE);
-                if halted && fault == Fault::PauseTurnHolder {
-                    self.pause(seat, start, rng);
+                let halted = self.pool.slots[slot].halt(LOCK_TIMEOUT);
+                if halted && fault == Fault::PauseLockHolder {
+                    self.pause(slot, start, rng);
                 } else {
                     // One that has not halted yet still might, so it is killed too.
-                    self.kill(seat, start)?;
+                    self.kill(slot, start)?;
                 }
                 return Ok(halted);
             }
@@ -75,44 +75,44 @@ impl WorkerFaults<'_> {
         Ok(true)
     }
 
-    fn kill(&mut self, seat: usize, start: Nanos) -> Result<()> {
-        let scope = Scope::Process(self.crew.seats[seat].process);
-        self.stage.log().troubles.push(Trouble { scope, span: start..Nanos::MAX });
-        Ok(self.crew.replace(seat)?)
+    fn kill(&mut self, slot: usize, start: Nanos) -> Result<()> {
+        let scope = Scope::Process(self.pool.slots[slot].process);
+        self.injector.log().troubles.push(Trouble { scope, span: start..Nanos::MAX });
+        Ok(self.pool.replace(slot)?)
     }
 
-    fn pause(&self, seat: usize, start: Nanos, rng: &mut StdRng) {
-        let seat = &self.crew.seats[seat];
-        seat.signal(Signal::STOP);
-        nap(rng, 800..2_500);
-        seat.signal(Signal::CONT);
-        self.stage.trouble(Scope::Process(seat.process), start);
+    fn pause(&self, slot: usize, start: Nanos, rng: &mut StdRng) {
+        let slot = &self.pool.slots[slot];
+        slot.signal(Signal::STOP);
+        sleep_ms(rng, 800..2_500);
+        slot.signal(Signal::CONT);
+        self.injector.trouble(Scope::Process(slot.process), start);
     }
 
-    fn cut(&self, seat: usize, [outward, inward]: [bool; 2], rng: &mut StdRng) {
-        let (worker, start) = (End::Worker(seat), now());
-        self.stage.network.change(|weather| {
+    fn cut(&self, slot: usize, [outward, inward]: [bool; 2], rng: &mut StdRng) {
+        let (worker, start) = (End::Worker(slot), now());
+        self.injector.network.change(|conditions| {
             for node in (0..self.nodes).map(End::Node) {
-                weather.cuts.extend(outward.then_some((worker, node)));
-                weather.cuts.extend(inward.then_some((node, worker)));
+                conditions.cuts.extend(outward.then_some((worker, node)));
+                conditions.cuts.extend(inward.then_some((node, worker)));
             }
         });
-        nap(rng, 200..2_500);
-        self.stage
+        sleep_ms(rng, 200..2_500);
+        self.injector
             .network
-            .change(|weather| weather.cuts.retain(|&(a, b)| a != worker && b != worker));
-        self.stage.trouble(Scope::Process(self.crew.seats[seat].process), start);
+            .change(|conditions| conditions.cuts.retain(|&(a, b)| a != worker && b != worker));
+        self.injector.trouble(Scope::Process(self.pool.slots[slot].process), start);
     }
 
     /// Loses a few messages, and with each the connection.
-    fn lose(&self, seat: usize, rng: &mut StdRng) -> bool {
-        let (worker, start, mut lost) = (End::Worker(seat), now(), false);
+    fn lose(&self, slot: usize, rng: &mut StdRng) -> bool {
+        let (worker, start, mut lost) = (End::Worker(slot), now(), false);
         for _ in 0..8 {
-            self.stage.network.change(|weather| _ = weather.doomed.insert(worker));
-            nap(rng, 20..150);
-            self.stage.network.change(|weather| lost |= !weather.doomed.remove(&worker));
+            self.injector.network.change(|conditions| _ = conditions.losing.insert(worker));
+            sleep_ms(rng, 20..150);
+            self.injector.network.change(|conditions| lost |= !conditions.losing.remove(&worker));
         }
-        self.stage.trouble(Scope::Process(self.crew.seats[seat].process), start);
+        self.injector.trouble(Scope::Process(self.pool.slots[slot].process), start);
         lost
     }
 }

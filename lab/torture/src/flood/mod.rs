@@ -29,7 +29,7 @@ use anyhow::{Result, ensure};
 
 pub use self::client::Client;
 use self::output::{Entry, Tick};
-use crate::clock::{Nanos, PATIENCE, SECOND, now};
+use crate::clock::{HEALED_TIMEOUT, Nanos, SECOND, now};
 use crate::findings::{Findings, Promise};
 
 const WARM_UP: Duration = Duration::from_secs(1);
@@ -73,7 +73,7 @@ impl Flood {
             command.stderr(File::create(flood.path(number, "log"))?);
             flood.clients.push(command.stdin(Stdio::piped()).spawn()?);
         }
-        let give_up = now() + PATIENCE.as_nanos() as Nanos;
+        let give_up = now() + HEALED_TIMEOUT.as_nanos() as Nanos;
         for number in 0..routes.len() {
             while flood.entries(number)?.is_empty() {
                 ensure!(now() < give_up, "the flood did not start. {}", flood.said(number));
@@ -97,7 +97,7 @@ impl Flood {
         self.clients.iter_mut().for_each(|client| client.stdin = None);
         let (baseline, overload) = (self.baseline.clone(), self.baseline.end..now());
         let mut record = FloodRecord { baseline, overload, ..FloodRecord::default() };
-        let give_up = now() + 2 * PATIENCE.as_nanos() as Nanos;
+        let give_up = now() + 2 * HEALED_TIMEOUT.as_nanos() as Nanos;
         for number in 0..self.clients.len() {
             while self.clients[number].try_wait()?.is_none() && now() < give_up {
                 thread::sleep(Duration::from_millis(20));

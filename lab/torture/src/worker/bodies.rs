@@ -10,13 +10,13 @@ use tokio::time::sleep;
 
 use super::client::Client;
 use crate::clock::now;
-use crate::desk::Visit;
 use crate::journal::{Event, Job, Saw, Step};
+use crate::timer_group::TimerCall;
 use crate::world;
 use crate::world::{ACCOUNTS, BRANCH_ACCOUNTS};
 
-/// How many rings a waiter stays for.
-const RINGS: i64 = 3;
+/// How many raises a waiter stays for.
+const RAISES: i64 = 3;
 
 #[derive(Clone, Copy)]
 pub struct Body<'a> {
@@ -33,14 +33,18 @@ impl Body<'_> {
             Job::Lists(steps) => self.lists(tx, steps).await,
             &Job::Transfer { from, to, amount } => self.transfer(tx, from, to, amount).await,
             &Job::Audit { branch, at_once } => self.audit(tx, branch, at_once).await,
-            Job::Put { chest, items } => self.put(tx, *chest, items).await,
-            Job::Take { chests, wait, pass_on } => self.take(tx, chests, *wait, *pass_on).await,
-            &Job::Count { chest } => self.count(tx, &self.client.world.chests[chest]).await,
-            Job::Ring { bells } => self.ring(tx, bells).await,
-            &Job::Feint { bell, fails } => self.feint(tx, bell, fails).await,
-            Job::Wait { bells } => self.wait(tx, bells).await,
+            Job::Put { container, items } => self.put(tx, *container, items).await,
+            Job::Take { containers, wait, pass_on } => {
+                self.take(tx, containers, *wait, *pass_on).await
+            }
+            &Job::Count { container } => {
+                self.count(tx, &self.client.world.containers[container]).await
+            }
+            Job::Raise { triggers } => self.raise(tx, triggers).await,
+            &Job::NonChange { trigger, fails } => self.non_change(tx, trigger, fails).await,
+            Job::Wait { triggers } => self.wait(tx, triggers).await,
             &Job::Bump { long } => self.bump(tx, long).await,
-            &Job::Desk(visit) => self.visit(tx, visit).await,
+            &Job::TimerGroup(timer_call) => self.timer_call(tx, timer_call).await,
         }
     }
 
@@ -88,13 +92,13 @@ impl Body<'_> {
         Ok(())
     }
 
-    async fn put(self, tx: &Tx, chest: usize, items: &[i64]) -> Attempt<()> {
-        let chest = &self.client.world.chests[chest];
+    async fn put(self, tx: &Tx, container: usize, items: &[i64]) -> Attempt<()> {
+        let container = &self.client.world.containers[container];
         let put = async |tx: &Tx| {
             for &item in items {
-                chest.add(tx, item).await?;
+                container.add(tx, item).await?;
             }
-            self.tally(tx, chest)
+            self.tally(tx, container)
         };
         tx.or_else(put, async |tx| self.park(tx)).await
     }
@@ -106,50 +110,50 @@ impl Body<'_> {
         wait: bool,
         pass_on: Option<(usize, i64)>,
     ) -> Attempt<()> {
-        let chests = &self.client.world.chests;
-        for &chest in from {
-            let take = async |tx: &Tx| chests[chest].take(tx, 1).await.map(Some);
+        let containers = &self.client.world.containers;
+        for &container in from {
+            let take = async |tx: &Tx| containers[container].take(tx, 1).await.map(Some);
             let Some(item) = tx.or_else(take, async |_| Ok(None)).await? else { continue };
-            self.saw.borrow_mut().taken = Some((chest, item));
+            self.saw.borrow_mut().taken = Some((container, item));
             if let Some((next, item)) = pass_on {
-                chests[next].add(tx, item).await?;
+                containers[next].add(tx, item).await?;
             }
-            return self.tally(tx, &chests[chest]);
+            return self.tally(tx, &containers[container]);
         }
         if wait { self.park(tx) } else { Ok(()) }
     }
 
-    async fn ring(self, tx: &Tx, bells: &[usize]) -> Attempt<()> {
-        let all = &self.client.world.bells;
-        for &bell in bells {
-            self.count(tx, &all[bell]).await?;
-            all[bell].add(tx, 1).await?;
+    async fn raise(self, tx: &Tx, triggers: &[usize]) -> Attempt<()> {
+        let all = &self.client.world.triggers;
+        for &trigger in triggers {
+            self.count(tx, &all[trigger]).await?;
+            all[trigger].add(tx, 1).await?;
         }
-        self.tally(tx, &all[bells[0]])
+        self.tally(tx, &all[triggers[0]])
     }
 
-    async fn feint(self, tx: &Tx, bell: usize, fails: bool) -> Attempt<()> {
-        let bell = &self.client.world.bells[bell];
-        match bell {
-            world::Cell::Var(_) | world::Cell::Counter(_) if !fails => bell.add(tx, 0).await?,
-            _ if !fails => _ = bell.count(tx).await?,
+    async fn non_change(self, tx: &Tx, trigger: usize, fails: bool) -> Attempt<()> {
+        let trigger = &self.client.world.triggers[trigger];
+        match trigger {
+            world::Cell::Var(_) | world::Cell::Counter(_) if !fails => trigger.add(tx, 0).await?,
+            _ if !fails => _ = trigger.count(tx).await?,
             _ => {
-                bell.add(tx, 1).await?;
-                return Err(Abort::new("a feint"));
+                trigger.add(tx, 1).await?;
+                return Err(Abort::new("a non change"));
             }
         }
         // A real write beside it, so that there is a commit to wake someone by mistake.
-        self.tally(tx, bell)
+        self.tally(tx, trigger)
     }
 
-    async fn wait(self, tx: &Tx, bells: &[usize]) -> Attempt<()> {
-        for &bell in bells {
-            self.count(tx, &self.client.world.bells[bell]).await?;
+    async fn wait(self, tx: &Tx, triggers: &[usize]) -> Attempt<()> {
+        for &trigger in triggers {
+            self.count(tx, &self.client.world.triggers[trigger]).await?;
         }
-        let rung: i64 = self.saw.borrow().counts.iter().sum();
-        let goal = self.goal.get().unwrap_or(rung + RINGS);
+        let raised: i64 = self.saw.borrow().counts.iter().sum();
+        let goal = self.goal.get().unwrap_or(raised + RAISES);
         self.goal.set(Some(goal));
-        if rung < goal { self.park(tx) } else { Ok(()) }
+        if raised < goal { self.park(tx) } else { Ok(()) }
     }
 
     async fn bump(self, tx: &Tx, long: bool) -> Attempt<()> {
@@ -159,14 +163,14 @@ impl Body<'_> {
         }
         self.count(tx, hot).await?;
         if self.client.must_halt.get() {
-            self.halt_with_turn(tx).await;
+            self.halt_with_lock(tx).await;
         }
         hot.add(tx, 1).await?;
         self.tally(tx, hot)
     }
 
     /// Only a rerun takes turns, so a first attempt dawdles until someone overtakes it.
-    async fn halt_with_turn(self, tx: &Tx) {
+    async fn halt_with_lock(self, tx: &Tx) {
         if tx.attempt() == 1 {
             return sleep(Duration::from_millis(20)).await;
         }
@@ -175,13 +179,15 @@ impl Body<'_> {
         kill_process(getpid(), Signal::STOP).expect("a process may signal itself");
     }
 
-    async fn visit(self, tx: &Tx, visit: Visit) -> Attempt<()> {
-        let (desk, mut lease) =
-            (&self.client.world.desks[visit.desk], self.client.lease.borrow().clone());
-        let effect = desk.serve(tx, visit, &mut lease).await?;
+    async fn timer_call(self, tx: &Tx, timer_call: TimerCall) -> Attempt<()> {
+        let (timer_group, mut lease) = (
+            &self.client.world.timer_groups[timer_call.timer_group],
+            self.client.lease.borrow().clone(),
+        );
+        let effect = timer_group.serve(tx, timer_call, &mut lease).await?;
         self.client.lease.replace(lease);
         self.saw.borrow_mut().effect = effect;
-        self.tally(tx, &world::Cell::Counter(desk.opened[visit.side].clone()))
+        self.tally(tx, &world::Cell::Counter(timer_group.opened[timer_call.side].clone()))
     }
 
     async fn count(self, tx: &Tx, cell: &world::Cell) -> Attempt<()> {

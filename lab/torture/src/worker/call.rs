@@ -11,7 +11,7 @@ use crate::clock::{Nanos, now};
 use crate::journal::{Attempt, Ending, Event, Job, Saw};
 
 /// Writes an attempt down however it ends, even if a deadline drops it halfway.
-struct Witness<'a> {
+struct AttemptRecorder<'a> {
     client: &'a Client,
     task: usize,
     start: Nanos,
@@ -20,7 +20,7 @@ struct Witness<'a> {
     last: &'a RefCell<Saw>,
 }
 
-impl Drop for Witness<'_> {
+impl Drop for AttemptRecorder<'_> {
     fn drop(&mut self) {
         let (start, reason, saw) = (self.start, self.reason, self.saw.take());
         self.last.replace(saw.clone());
@@ -32,7 +32,7 @@ impl Drop for Witness<'_> {
 fn is_expected(error: &Error, job: &Job) -> bool {
     match error {
         Error::Unreachable(_) | Error::Disconnected | Error::Cancelled => true,
-        Error::Aborted(_) => matches!(job, Job::Feint { fails: true, .. }),
+        Error::Aborted(_) => matches!(job, Job::NonChange { fails: true, .. }),
         _ => false,
     }
 }
@@ -49,8 +49,8 @@ impl Client {
         let (last, goal) = (&RefCell::default(), &Cell::new(None));
         let body = async |tx: &Tx| {
             let (start, reason, saw) = (now(), tx.reason(), RefCell::default());
-            let witness = Witness { client: self, task, start, reason, saw, last };
-            Body { client: self, task, saw: &witness.saw, goal }.run(tx, job).await
+            let recorder = AttemptRecorder { client: self, task, start, reason, saw, last };
+            Body { client: self, task, saw: &recorder.saw, goal }.run(tx, job).await
         };
         let ending = match self.tessel.atomically_until(stop, body).await {
             Ok(()) => Ending::Ok,
@@ -65,10 +65,10 @@ impl Client {
     }
 
     /// Calls until it succeeds, or fails in a way that no fault explains.
-    pub async fn insist(&self, task: usize, job: &Job) -> Saw {
+    pub async fn call_until_done(&self, task: usize, job: &Job) -> Saw {
         loop {
             match self.call(task, job, pending()).await {
-                (Ending::Failed(_), _) => crate::retry::breathe().await,
+                (Ending::Failed(_), _) => crate::retry::back_off().await,
                 (_, saw) => return saw,
             }
         }

@@ -5,11 +5,11 @@
 
 mod bodies;
 mod call;
-mod clerk;
+mod chain_task;
 mod client;
-mod florist;
 pub mod orders;
 mod roles;
+mod timer_task;
 
 use std::future::pending;
 use std::io::{self, BufRead, BufReader};
@@ -24,8 +24,8 @@ use tokio::select;
 use tokio::sync::{mpsc, watch};
 use tokio::time::sleep;
 
+use self::chain_task::ChainTask;
 pub use self::client::Client;
-use self::florist::Florist;
 use self::orders::{Finish, HALT, Worker, doubts};
 use self::roles::Script;
 use crate::clock::{MILLISECOND, Nanos, now};
@@ -66,9 +66,9 @@ impl Worker {
         };
         let client = Client::new(tessel, world, journal, self.process);
         let tasks = (0..TASKS).map(|task| self.task(&client, task, finish));
-        let florist = Florist::new(self, &client).run(finish);
+        let chain_task = ChainTask::new(self, &client).run(finish);
         select! {
-            ended = try_join3(try_join_all(tasks), florist, clerk::run(self, &client, finish)) => ended.map(drop)?,
+            ended = try_join3(try_join_all(tasks), chain_task, timer_task::run(self, &client, finish)) => ended.map(drop)?,
             failed = self.resolve_for_others(&client) => failed?,
             () = attend(&client, halts) => {}
         }

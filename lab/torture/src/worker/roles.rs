@@ -8,26 +8,26 @@ use rand::{Rng, SeedableRng};
 
 use crate::clock::now;
 use crate::journal::{Job, Step};
-use crate::world::{BRANCH_ACCOUNTS, BRANCHES, CHESTS, ERA, TASKS, World, is_bag};
+use crate::world::{BRANCH_ACCOUNTS, BRANCHES, CONTAINERS, ERA, TASKS, World, is_bag};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Role {
     Lister,
-    Teller,
+    Banker,
     Producer,
     Consumer,
-    Ringer,
+    Raiser,
     Waiter,
     Bumper,
-    Sweeper,
+    LongBumper,
 }
 
 /// The tasks of every worker.
 pub const ROLES: [Role; TASKS] = {
     use Role::*;
     [
-        Lister, Lister, Lister, Teller, Teller, Producer, Consumer, Consumer, Consumer, Ringer,
-        Waiter, Waiter, Waiter, Waiter, Bumper, Sweeper,
+        Lister, Lister, Lister, Banker, Banker, Producer, Consumer, Consumer, Consumer, Raiser,
+        Waiter, Waiter, Waiter, Waiter, Bumper, LongBumper,
     ]
 };
 
@@ -36,7 +36,7 @@ pub struct Script<'a> {
     role: Role,
     world: &'a World,
     rng: StdRng,
-    /// The last number given to a list or a chest. No two tasks' ranges meet.
+    /// The last number given to a list or a container. No two tasks' ranges meet.
     unique: i64,
 }
 
@@ -51,10 +51,10 @@ impl<'a> Script<'a> {
     pub fn rest(&mut self) -> Duration {
         let most_ms = match self.role {
             Role::Consumer | Role::Waiter | Role::Bumper => 20,
-            Role::Lister | Role::Teller => 40,
+            Role::Lister | Role::Banker => 40,
             Role::Producer => 80,
-            Role::Ringer => 400,
-            Role::Sweeper => 2_000,
+            Role::Raiser => 400,
+            Role::LongBumper => 2_000,
         };
         Duration::from_millis(self.rng.random_range(0..most_ms))
     }
@@ -67,19 +67,22 @@ impl<'a> Script<'a> {
     }
 
     pub fn job(&mut self) -> Job {
-        let bells = self.world.bells.len();
+        let triggers = self.world.triggers.len();
         match self.role {
             Role::Lister => self.lists(),
-            Role::Teller => self.banking(),
+            Role::Banker => self.banking(),
             Role::Producer => self.producing(),
             Role::Consumer => self.consuming(),
-            Role::Ringer if self.rng.random_ratio(1, 10) => Job::Ring { bells: self.few(bells) },
-            Role::Ringer => {
-                Job::Feint { bell: self.rng.random_range(0..bells), fails: self.rng.random() }
+            Role::Raiser if self.rng.random_ratio(1, 10) => {
+                Job::Raise { triggers: self.few(triggers) }
             }
-            Role::Waiter => Job::Wait { bells: self.few(bells) },
+            Role::Raiser => Job::NonChange {
+                trigger: self.rng.random_range(0..triggers),
+                fails: self.rng.random(),
+            },
+            Role::Waiter => Job::Wait { triggers: self.few(triggers) },
             Role::Bumper => Job::Bump { long: false },
-            Role::Sweeper => Job::Bump { long: true },
+            Role::LongBumper => Job::Bump { long: true },
         }
     }
 
@@ -113,18 +116,18 @@ impl<'a> Script<'a> {
     }
 
     fn producing(&mut self) -> Job {
-        let chest = self.rng.random_range(0..CHESTS);
+        let container = self.rng.random_range(0..CONTAINERS);
         if self.rng.random_ratio(1, 4) {
-            return Job::Count { chest };
+            return Job::Count { container };
         }
         let items = (0..self.rng.random_range(1..=3)).map(|_| self.next_unique()).collect();
-        Job::Put { chest, items }
+        Job::Put { container, items }
     }
 
     fn consuming(&mut self) -> Job {
-        let next = self.rng.random_range(0..CHESTS);
+        let next = self.rng.random_range(0..CONTAINERS);
         let pass_on = is_bag(next).then(|| (next, self.next_unique()));
-        Job::Take { chests: self.few(CHESTS), wait: self.rng.random_ratio(2, 3), pass_on }
+        Job::Take { containers: self.few(CONTAINERS), wait: self.rng.random_ratio(2, 3), pass_on }
     }
 
     /// One or two different places out of `count`.

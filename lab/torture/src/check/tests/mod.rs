@@ -1,10 +1,10 @@
 //! Each check, on a small record that is sound and on one with a planted fault. Times are in ms.
 
-mod desks;
 mod overloaded;
 mod reclaiming;
 mod restoring;
 mod safety;
+mod timer_groups;
 mod timing;
 
 use std::ops::Range;
@@ -15,7 +15,7 @@ use super::*;
 use crate::clock::MILLISECOND;
 use crate::findings::Promise::{self, *};
 use crate::journal::{Attempt, Ending, Job, Saw, Step};
-use crate::record::{Call, Closing, Scope, Trouble};
+use crate::record::{Call, FinalRead, Scope, Trouble};
 
 const CLOSING: u64 = 10_000;
 const LAST: Range<u64> = CLOSING..CLOSING + 1;
@@ -45,8 +45,8 @@ fn wrote(counts: &[i64]) -> Saw {
 }
 
 fn record(calls: impl Into<Vec<Call>>) -> Record {
-    let closing = Some(Closing { start: CLOSING * MILLISECOND, ..Closing::default() });
-    Record { calls: calls.into(), closing, troubles: Some(Vec::new()), ..Record::default() }
+    let final_read = Some(FinalRead { start: CLOSING * MILLISECOND, ..FinalRead::default() });
+    Record { calls: calls.into(), final_read, troubles: Some(Vec::new()), ..Record::default() }
 }
 
 fn broken(check: impl FnOnce(&mut Findings)) -> Vec<Promise> {

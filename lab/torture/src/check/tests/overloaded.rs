@@ -1,6 +1,6 @@
 //! The checks of an overloaded run, each shown a record that breaks it.
 
-use super::timing::{ring, timed, waiter};
+use super::timing::{raise, timed, waiter};
 use super::*;
 use crate::flood::FloodRecord;
 use crate::flood::output::Tick;
@@ -76,7 +76,7 @@ fn a_flood_that_overloads_nothing_proves_nothing() {
 #[test]
 fn under_overload_only_the_workers_own_wait_for_a_core_explains_a_late_wakeup() {
     let judged = |process, without_core: Range<u64>| {
-        let mut record = record([ring(), waiter(1_400, 1)]);
+        let mut record = record([raise(), waiter(1_400, 1)]);
         (record.flood, record.stalls) = (Some(steady()), vec![nanos(0..2_000)]);
         record.without_core.insert(process, vec![nanos(without_core)]);
         timed(&record)

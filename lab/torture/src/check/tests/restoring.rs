@@ -14,7 +14,7 @@ fn holding(first: &[i64], second: &[i64]) -> Contents {
         lists,
         balances: vec![100; 3],
         tallies: [((1, 1), 1)].into(),
-        left_at_desks: vec![0],
+        left_at_timer_groups: vec![0],
     }
 }
 
@@ -42,7 +42,7 @@ fn a_restore_that_loses_splits_or_invents_a_call_is_caught() {
         holding(&[1, 2, 3], &[1, 2, 3]),
         holding(&[1, 9], &[1]),
         Contents { balances: vec![100, 100, 99], ..sound() },
-        Contents { left_at_desks: vec![1], ..sound() },
+        Contents { left_at_timer_groups: vec![1], ..sound() },
         Contents { tallies: [].into(), ..sound() },
         Contents { tallies: [((1, 1), 2)].into(), ..sound() },
     ] {

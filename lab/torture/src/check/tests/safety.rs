@@ -62,7 +62,7 @@ fn a_tally_agrees_with_what_callers_were_told() {
         let call = ending(1..2, Job::Bump { long: false }, wrote(&[0]), told);
         let who = (call.process, call.task);
         let mut record = record([call]);
-        record.closing.as_mut().unwrap().tallies.insert(who, tally);
+        record.final_read.as_mut().unwrap().tallies.insert(who, tally);
         record.resolutions.insert("id".into(), (3..).zip(answers.iter().copied()).collect());
         broken(|findings| fates::settle(&mut record, findings))
     };
@@ -118,32 +118,34 @@ const BAG: usize = 0;
 const QUEUE: usize = 1;
 const BOUNDED: usize = 2;
 
-fn put(ms: Range<u64>, chest: usize, items: &[i64]) -> Call {
-    ok(ms, Job::Put { chest, items: items.into() }, wrote(&[]))
+fn put(ms: Range<u64>, container: usize, items: &[i64]) -> Call {
+    ok(ms, Job::Put { container, items: items.into() }, wrote(&[]))
 }
 
-fn take(at: u64, chest: usize, item: Option<i64>) -> Call {
-    let saw = Saw { taken: item.map(|item| (chest, item)), ..Saw::default() };
-    ok(at..at + 1, Job::Take { chests: vec![chest], wait: false, pass_on: None }, saw)
+fn take(at: u64, container: usize, item: Option<i64>) -> Call {
+    let saw = Saw { taken: item.map(|item| (container, item)), ..Saw::default() };
+    ok(at..at + 1, Job::Take { containers: vec![container], wait: false, pass_on: None }, saw)
 }
 
-fn by_chests(calls: &[Call]) -> Vec<Promise> {
-    broken(|findings| chests::check(&record(calls), findings))
+fn by_containers(calls: &[Call]) -> Vec<Promise> {
+    broken(|findings| containers::check(&record(calls), findings))
 }
 
 #[test]
 fn an_item_is_taken_exactly_once() {
     let (put, take) = (|| put(3..4, BAG, &[1]), |at| take(at, BAG, Some(1)));
-    assert_eq!(by_chests(&[put(), take(5)]), []);
-    assert_eq!(by_chests(&[put()]), [P1]);
-    assert_eq!(by_chests(&[put(), take(5), take(7)]), [P2]);
-    assert_eq!(by_chests(&[put(), take(1)]), [P2]);
+    assert_eq!(by_containers(&[put(), take(5)]), []);
+    assert_eq!(by_containers(&[put()]), [P1]);
+    assert_eq!(by_containers(&[put(), take(5), take(7)]), [P2]);
+    assert_eq!(by_containers(&[put(), take(1)]), [P2]);
 }
 
 #[test]
 fn only_a_queue_must_keep_its_order() {
-    let swapped = |chest, puts: &[Call]| {
-        by_chests(&[puts, &[take(10, chest, Some(2)), take(20, chest, Some(1))]].concat())
+    let swapped = |container, puts: &[Call]| {
+        by_containers(
+            &[puts, &[take(10, container, Some(2)), take(20, container, Some(1))]].concat(),
+        )
     };
     assert_eq!(swapped(BAG, &[put(1..2, BAG, &[1]), put(3..4, BAG, &[2])]), []);
     assert_eq!(swapped(QUEUE, &[put(1..4, QUEUE, &[1]), put(3..4, QUEUE, &[2])]), []);
@@ -153,11 +155,11 @@ fn only_a_queue_must_keep_its_order() {
 
 #[test]
 fn counts_and_emptiness_are_true() {
-    let with = |chest, items: &[i64], call: Call| {
-        let takes = items.iter().map(|&item| take(10 * item as u64, chest, Some(item)));
-        by_chests(&[vec![put(1..3, chest, items), call], takes.collect()].concat())
+    let with = |container, items: &[i64], call: Call| {
+        let takes = items.iter().map(|&item| take(10 * item as u64, container, Some(item)));
+        by_containers(&[vec![put(1..3, container, items), call], takes.collect()].concat())
     };
-    let count = |chest, count| ok(4..5, Job::Count { chest }, wrote(&[count]));
+    let count = |container, count| ok(4..5, Job::Count { container }, wrote(&[count]));
     assert_eq!(with(BAG, &[1], take(2, BAG, None)), []);
     assert_eq!(with(BAG, &[1], take(4, BAG, None)), [P2]);
     assert_eq!(with(BAG, &[1], count(BAG, 1)), []);

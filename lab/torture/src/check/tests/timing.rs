@@ -12,25 +12,25 @@ pub fn timed(record: &Record) -> (Vec<Promise>, usize) {
     (promises, starved)
 }
 
-/// Parks at 1 ms, having seen no ring, and reruns at `at` to see `count`.
+/// Parks at 1 ms, having seen no raise, and reruns at `at` to see `count`.
 pub fn waiter(at: u64, count: i64) -> Call {
     let saw = Saw { counts: vec![0], parked: true, ..Saw::default() };
-    let mut call = ok(1..at + 1, Job::Wait { bells: vec![0] }, saw);
+    let mut call = ok(1..at + 1, Job::Wait { triggers: vec![0] }, saw);
     call.attempts.push(attempt(at..at, Reason::Woken, wrote(&[count])));
     call
 }
 
-pub fn ring() -> Call {
-    ok(90..100, Job::Ring { bells: vec![0] }, wrote(&[0]))
+pub fn raise() -> Call {
+    ok(90..100, Job::Raise { triggers: vec![0] }, wrote(&[0]))
 }
 
 #[test]
 fn a_wakeup_has_one_second() {
-    assert_eq!(timed(&record([ring(), waiter(1_100, 1)])), (vec![], 0));
-    assert_eq!(timed(&record([ring(), waiter(1_101, 1)])), (vec![P4], 0));
+    assert_eq!(timed(&record([raise(), waiter(1_100, 1)])), (vec![], 0));
+    assert_eq!(timed(&record([raise(), waiter(1_101, 1)])), (vec![P4], 0));
 
-    let take = Job::Take { chests: vec![3, 4], wait: true, pass_on: None };
-    let put = ok(90..100, Job::Put { chest: 4, items: vec![1] }, wrote(&[]));
+    let take = Job::Take { containers: vec![3, 4], wait: true, pass_on: None };
+    let put = ok(90..100, Job::Put { container: 4, items: vec![1] }, wrote(&[]));
     let never_woken = ok(1..1_500, take, Saw { parked: true, ..Saw::default() });
     assert_eq!(timed(&record([put, never_woken])), (vec![P4], 0));
 }
@@ -38,7 +38,7 @@ fn a_wakeup_has_one_second() {
 #[test]
 fn only_the_troubles_that_the_promise_names_put_the_second_off() {
     let judged = |scope, until| {
-        let mut record = record([ring(), waiter(3_000, 1)]);
+        let mut record = record([raise(), waiter(3_000, 1)]);
         record.attachments.insert(1, vec![(0, NodeId(1))]);
         record.troubles = Some(vec![Trouble { scope, span: nanos(200..until) }]);
         timed(&record).0
@@ -55,7 +55,7 @@ fn only_the_troubles_that_the_promise_names_put_the_second_off() {
 #[test]
 fn a_stall_of_the_machine_explains_only_its_own_length_and_is_reported() {
     let judged = |stall: Range<u64>| {
-        timed(&Record { stalls: vec![nanos(stall)], ..record([ring(), waiter(1_400, 1)]) })
+        timed(&Record { stalls: vec![nanos(stall)], ..record([raise(), waiter(1_400, 1)]) })
     };
     assert_eq!(judged(500..800), (vec![], 1));
     assert_eq!(judged(500..799), (vec![P4], 0));
@@ -64,8 +64,8 @@ fn a_stall_of_the_machine_explains_only_its_own_length_and_is_reported() {
 #[test]
 fn nothing_wakes_no_one() {
     let judged = |calls: &[Call]| broken(|findings| wakes::check_causes(&record(calls), findings));
-    let failed = ending(90..100, ring().job, wrote(&[0]), Ending::Failed(String::new()));
-    assert_eq!(judged(&[ring(), waiter(200, 1)]), []);
+    let failed = ending(90..100, raise().job, wrote(&[0]), Ending::Failed(String::new()));
+    assert_eq!(judged(&[raise(), waiter(200, 1)]), []);
     assert_eq!(judged(&[waiter(200, 0)]), [P4]);
     assert_eq!(judged(&[failed, waiter(200, 0)]), [P4]);
     let mut never_parked = waiter(200, 1);

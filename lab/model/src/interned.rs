@@ -25,23 +25,23 @@ pub trait Machine: Clone + Debug + 'static {
 }
 
 /// A value that is copied, compared and hashed as cheaply as a number.
-pub struct Known<T: 'static> {
+pub struct Interned<T: 'static> {
     fingerprint: u64,
     value: &'static T,
 }
 
-impl<T: Debug> Known<T> {
+impl<T: Debug> Interned<T> {
     pub fn new(value: T) -> Self {
         Self { fingerprint: fingerprint(&value, &[]), value: Box::leak(Box::new(value)) }
     }
 }
 
-type Stepped<M> = (Known<M>, &'static [<M as Machine>::Output]);
+type Stepped<M> = (Interned<M>, &'static [<M as Machine>::Output]);
 
 /// Every state of one kind of machine that has been reached, and every step that has been taken.
 pub struct Table<M: Machine> {
     states: DashMap<u64, &'static M, FxBuildHasher>,
-    steps: DashMap<(Known<M>, M::Input), Stepped<M>, FxBuildHasher>,
+    steps: DashMap<(Interned<M>, M::Input), Stepped<M>, FxBuildHasher>,
 }
 
 impl<M: Machine> Table<M> {
@@ -49,13 +49,13 @@ impl<M: Machine> Table<M> {
         Self { states: DashMap::default(), steps: DashMap::default() }
     }
 
-    pub fn keep(&self, machine: M) -> Known<M> {
+    pub fn keep(&self, machine: M) -> Interned<M> {
         let fingerprint = fingerprint(&machine, M::IDLE_FIELDS);
         let value = *self.states.entry(fingerprint).or_insert_with(|| Box::leak(Box::new(machine)));
-        Known { fingerprint, value }
+        Interned { fingerprint, value }
     }
 
-    pub fn step(&self, from: Known<M>, input: M::Input) -> Stepped<M> {
+    pub fn step(&self, from: Interned<M>, input: M::Input) -> Stepped<M> {
         if let Some(stepped) = self.steps.get(&(from, input)) {
             return *stepped;
         }
@@ -100,7 +100,7 @@ fn hash_items(text: &mut &[u8], unordered: bool, idle: &[&str]) -> u64 {
     all.finish()
 }
 
-impl<T> Deref for Known<T> {
+impl<T> Deref for Interned<T> {
     type Target = T;
 
     fn deref(&self) -> &T {
@@ -108,41 +108,41 @@ impl<T> Deref for Known<T> {
     }
 }
 
-impl<T> Clone for Known<T> {
+impl<T> Clone for Interned<T> {
     fn clone(&self) -> Self {
         *self
     }
 }
 
-impl<T> Copy for Known<T> {}
+impl<T> Copy for Interned<T> {}
 
-impl<T> PartialEq for Known<T> {
+impl<T> PartialEq for Interned<T> {
     fn eq(&self, other: &Self) -> bool {
         self.fingerprint == other.fingerprint
     }
 }
 
-impl<T> Eq for Known<T> {}
+impl<T> Eq for Interned<T> {}
 
-impl<T> PartialOrd for Known<T> {
+impl<T> PartialOrd for Interned<T> {
     fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
         Some(self.cmp(other))
     }
 }
 
-impl<T> Ord for Known<T> {
+impl<T> Ord for Interned<T> {
     fn cmp(&self, other: &Self) -> Ordering {
         self.fingerprint.cmp(&other.fingerprint)
     }
 }
 
-impl<T> Hash for Known<T> {
+impl<T> Hash for Interned<T> {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         hasher.write_u64(self.fingerprint);
     }
 }
 
-impl<T: Debug> Debug for Known<T> {
+impl<T: Debug> Debug for Interned<T> {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         self.value.fmt(f)
     }

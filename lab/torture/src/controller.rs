@@ -10,24 +10,24 @@ use tessel_wire::limits;
 use tokio::runtime::Runtime;
 use tokio::time::{sleep, timeout};
 
-use crate::clock::{PATIENCE, now};
-use crate::desk::Visit;
+use crate::clock::{HEALED_TIMEOUT, now};
 use crate::findings::{Promise, Violation};
 use crate::journal::{Job, Journal, Step};
-use crate::record::Closing;
+use crate::record::FinalRead;
 use crate::retry::persist;
+use crate::timer_group::TimerCall;
 use crate::worker::Client;
 use crate::worker::orders::Worker;
-use crate::world::{BELLS_PER_HOST, CHESTS, World};
+use crate::world::{CONTAINERS, TRIGGERS_PER_HOST, World};
 
-pub struct Conductor<'a> {
+pub struct Controller<'a> {
     runtime: &'a Runtime,
     client: Client,
     /// What to start workers with.
     pub orders: Worker,
 }
 
-impl<'a> Conductor<'a> {
+impl<'a> Controller<'a> {
     /// Makes a world for `seconds` of load by `workers`, and by those that replace them.
     pub fn begin(
         runtime: &'a Runtime,
@@ -57,11 +57,11 @@ impl<'a> Conductor<'a> {
         Ok(Self { runtime, client, orders })
     }
 
-    /// Rings every bell of the host at this place.
-    pub fn ring(&self, place: usize) {
-        let bells = (place * BELLS_PER_HOST..(place + 1) * BELLS_PER_HOST).collect();
+    /// Raises every trigger of the host at this place.
+    pub fn raise(&self, place: usize) {
+        let triggers = (place * TRIGGERS_PER_HOST..(place + 1) * TRIGGERS_PER_HOST).collect();
         let stop = async { sleep(Duration::from_secs(2)).await };
-        self.runtime.block_on(self.client.call(0, &Job::Ring { bells }, stop));
+        self.runtime.block_on(self.client.call(0, &Job::Raise { triggers }, stop));
     }
 
     /// Commits `count` transactions of the largest size at once, and reads each back. Each writes its
@@ -69,7 +69,7 @@ impl<'a> Conductor<'a> {
     pub fn commit_largest(&self, place: usize, count: usize) -> Result<(), Violation> {
         let commits = try_join_all((0..count).map(|nth| self.write_and_read_largest(place, nth)));
         let (promise, what) =
-            match self.runtime.block_on(async { timeout(PATIENCE, commits).await }) {
+            match self.runtime.block_on(async { timeout(HEALED_TIMEOUT, commits).await }) {
                 Ok(Ok(whole)) if !whole.contains(&false) => return Ok(()),
                 Ok(Ok(_)) => (Promise::P1, "did not read back as it was written".to_owned()),
                 Ok(Err(error)) => (Promise::P6, format!("failed: {error}")),
@@ -98,12 +98,12 @@ impl<'a> Conductor<'a> {
     }
 
     /// Resolves every doubt once more, and reads everything that `processes` processes wrote.
-    pub fn close(&self, doubts: &[String], processes: usize) -> Result<Closing> {
-        let close = async { timeout(5 * PATIENCE, self.read_all(doubts, processes)).await };
+    pub fn close(&self, doubts: &[String], processes: usize) -> Result<FinalRead> {
+        let close = async { timeout(5 * HEALED_TIMEOUT, self.read_all(doubts, processes)).await };
         self.runtime.block_on(close).context("the last reading did not end")?
     }
 
-    async fn read_all(&self, doubts: &[String], processes: usize) -> Result<Closing> {
+    async fn read_all(&self, doubts: &[String], processes: usize) -> Result<FinalRead> {
         let Self { client, .. } = self;
         for doubts in doubts.chunks(64) {
             try_join_all(doubts.iter().map(|doubt| persist(async || client.resolve(doubt).await)))
@@ -111,30 +111,34 @@ impl<'a> Conductor<'a> {
         }
         let start = now();
         let tallies = client.world.read_tallies(&client.tessel, processes).await?;
-        client.insist(0, &Job::Bump { long: true }).await;
-        for chest in 0..CHESTS {
-            let take = Job::Take { chests: vec![chest], wait: false, pass_on: None };
-            while client.insist(0, &take).await.taken.is_some() {}
+        client.call_until_done(0, &Job::Bump { long: true }).await;
+        for container in 0..CONTAINERS {
+            let take = Job::Take { containers: vec![container], wait: false, pass_on: None };
+            while client.call_until_done(0, &take).await.taken.is_some() {}
         }
-        for (place, desk) in client.world.desks.iter().enumerate() {
+        for (place, timer_group) in client.world.timer_groups.iter().enumerate() {
             let clear = async || {
                 let mut found = false;
-                for visit in Visit::clearing(place) {
-                    found |= client.insist(0, &Job::Desk(visit)).await.effect.is_some();
+                for timer_call in TimerCall::clearing(place) {
+                    found |= client
+                        .call_until_done(0, &Job::TimerGroup(timer_call))
+                        .await
+                        .effect
+                        .is_some();
                 }
                 Ok(found)
             };
             // Whatever is still open is missing from the record, where the check finds it.
-            desk.drain(&client.tessel, clear).await?;
+            timer_group.drain(&client.tessel, clear).await?;
         }
         for era in 0..client.world.eras {
             let reads = client.world.keys(era).map(|key| Step { key, append: None });
-            client.insist(0, &Job::Lists(reads.collect())).await;
+            client.call_until_done(0, &Job::Lists(reads.collect())).await;
         }
-        for hook in &client.world.hooks {
-            client.clear(hook).await?;
+        for root in &client.world.roots {
+            client.clear(root).await?;
         }
         client.tessel.unregister(&self.orders.world).await?;
-        Ok(Closing { start, tallies })
+        Ok(FinalRead { start, tallies })
     }
 }

@@ -1,4 +1,4 @@
-//! The task that ties wreaths, trades them at hooks, and drops them.
+//! The task that builds chains, trades them at roots, and drops them.
 //!
 //! It keeps a few, and for each is the only reason that it exists. It walks every one before it
 //! parts with it, so whatever was reclaimed too soon is missed by someone.
@@ -15,22 +15,22 @@ use tokio::time::sleep;
 
 use super::client::Client;
 use super::orders::{Finish, Worker};
+use crate::chain;
+use crate::chain::{Action, Chain, Root};
 use crate::clock::now;
 use crate::journal::Event;
 use crate::retry::persist;
-use crate::wreath;
-use crate::wreath::{Deed, Hook, Wreath};
 
 const KEPT: usize = 8;
 
-pub(super) struct Florist<'a> {
+pub(super) struct ChainTask<'a> {
     worker: &'a Worker,
     client: &'a Client,
     rng: StdRng,
-    kept: Vec<Wreath>,
+    kept: Vec<Chain>,
 }
 
-impl<'a> Florist<'a> {
+impl<'a> ChainTask<'a> {
     pub fn new(worker: &'a Worker, client: &'a Client) -> Self {
         let rng = StdRng::seed_from_u64(!worker.seed ^ client.process as u64);
         Self { worker, client, rng, kept: Vec::new() }
@@ -39,52 +39,52 @@ impl<'a> Florist<'a> {
     pub async fn run(mut self, finish: &Finish) -> Result<()> {
         while !finish.is_ordered() {
             if self.kept.len() < KEPT {
-                self.tie().await?;
+                self.build().await?;
                 continue;
             }
-            let wreath = self.kept.swap_remove(self.rng.random_range(0..KEPT));
+            let chain = self.kept.swap_remove(self.rng.random_range(0..KEPT));
             match self.rng.random_ratio(1, 3) {
-                true => self.client.discard(wreath).await,
-                false => self.trade(wreath).await?,
+                true => self.client.discard(chain).await,
+                false => self.trade(chain).await?,
             }
             sleep(Duration::from_millis(self.rng.random_range(0..200))).await;
         }
-        for wreath in self.kept {
-            self.client.discard(wreath).await;
+        for chain in self.kept {
+            self.client.discard(chain).await;
         }
         Ok(())
     }
 
-    async fn tie(&mut self) -> Result<()> {
+    async fn build(&mut self) -> Result<()> {
         let (client, count) = (self.client, self.rng.random_range(1..=3));
         let hosts: Vec<_> =
             client.world.hosts.choose_multiple(&mut self.rng, count).copied().collect();
         let closed = self.rng.random();
-        let tie = async |tx: &Tx| {
-            let mut knots = wreath::tie(tx, &hosts, closed)?;
-            client.note(&knots[0], Deed::Tied(knots.iter().map(wreath::id).collect()));
-            Ok(knots.swap_remove(0))
+        let build = async |tx: &Tx| {
+            let mut links = chain::build(tx, &hosts, closed)?;
+            client.note(&links[0], Action::Built(links.iter().map(chain::id).collect()));
+            Ok(links.swap_remove(0))
         };
-        match client.tessel.atomically_until(self.deadline(), tie).await {
-            Ok(wreath) => self.keep(wreath),
+        match client.tessel.atomically_until(self.deadline(), build).await {
+            Ok(chain) => self.keep(chain),
             Err(failure) => self.recover(failure).await?,
         }
         Ok(())
     }
 
-    async fn trade(&mut self, wreath: Wreath) -> Result<()> {
+    async fn trade(&mut self, chain: Chain) -> Result<()> {
         let client = self.client;
-        if !client.walk(&wreath).await {
+        if !client.walk(&chain).await {
             return Ok(());
         }
-        let hook = client.world.hooks.choose(&mut self.rng).expect("there are hooks");
-        client.note(&wreath, Deed::Offered);
-        let swap = async |tx: &Tx| hook.swap(tx, Some(&wreath)).await;
+        let root = client.world.roots.choose(&mut self.rng).expect("there are roots");
+        client.note(&chain, Action::Offered);
+        let swap = async |tx: &Tx| root.swap(tx, Some(&chain)).await;
         match client.tessel.atomically_until(self.deadline(), swap).await {
             Ok(taken) => taken.into_iter().for_each(|taken| self.keep(taken)),
             Err(failure) => {
                 if matches!(failure, Failure::NotApplied(_)) {
-                    self.keep(wreath);
+                    self.keep(chain);
                 }
                 self.recover(failure).await?;
             }
@@ -92,9 +92,9 @@ impl<'a> Florist<'a> {
         Ok(())
     }
 
-    fn keep(&mut self, wreath: Wreath) {
-        self.client.note(&wreath, Deed::Held);
-        self.kept.push(wreath);
+    fn keep(&mut self, chain: Chain) {
+        self.client.note(&chain, Action::Held);
+        self.kept.push(chain);
     }
 
     /// A call in doubt leaves its references in flight, with no one holding them.
@@ -103,7 +103,7 @@ impl<'a> Florist<'a> {
             Failure::InDoubt(doubt) => self.worker.share_doubt(&doubt.to_string())?,
             Failure::NotApplied(Error::Cancelled) => {}
             Failure::NotApplied(Error::Unreachable(_) | Error::Disconnected) => {
-                crate::retry::breathe().await
+                crate::retry::back_off().await
             }
             Failure::NotApplied(error) => return Err(error.into()),
         }
@@ -124,30 +124,30 @@ impl<'a> Florist<'a> {
 }
 
 impl Client {
-    /// Walks and drops whatever hangs on a hook.
-    pub async fn clear(&self, hook: &Hook) -> tessel::Result<()> {
-        let take = async || self.tessel.atomically(async |tx| hook.swap(tx, None).await).await;
-        if let Some(wreath) = persist(take).await? {
-            self.discard(wreath).await;
+    /// Walks and drops whatever hangs on a root.
+    pub async fn clear(&self, root: &Root) -> tessel::Result<()> {
+        let take = async || self.tessel.atomically(async |tx| root.swap(tx, None).await).await;
+        if let Some(chain) = persist(take).await? {
+            self.discard(chain).await;
         }
         Ok(())
     }
 
-    async fn discard(&self, wreath: Wreath) {
-        self.walk(&wreath).await;
-        self.note(&wreath, Deed::Dropped);
+    async fn discard(&self, chain: Chain) {
+        self.walk(&chain).await;
+        self.note(&chain, Action::Dropped);
     }
 
     /// Says whether it could.
-    async fn walk(&self, wreath: &Wreath) -> bool {
-        let walk = async || self.tessel.atomically(async |tx| wreath::walk(tx, wreath).await).await;
+    async fn walk(&self, chain: &Chain) -> bool {
+        let walk = async || self.tessel.atomically(async |tx| chain::walk(tx, chain).await).await;
         let met = persist(walk).await.map_err(|error| error.to_string());
         let could = met.is_ok();
-        self.note(wreath, Deed::Walked(met));
+        self.note(chain, Action::Walked(met));
         could
     }
 
-    fn note(&self, wreath: &Wreath, deed: Deed) {
-        self.journal.write(&Event::Wreath { at: now(), id: wreath::id(wreath), deed });
+    fn note(&self, chain: &Chain, action: Action) {
+        self.journal.write(&Event::Chain { at: now(), id: chain::id(chain), action });
     }
 }

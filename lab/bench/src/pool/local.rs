@@ -10,20 +10,20 @@ use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 
-use super::brood::Brood;
+use super::fork::ForkGroup;
 use super::link::{frame, receive, send};
 use super::monitor::{count_packets, monitor};
 use crate::clock::now;
 use crate::layout::{Layout, is_crowded};
 use crate::options::Common;
-use crate::plan::{Assignment, Manner, Order, Plan};
-use crate::record::{Post, Record};
-use crate::site::Seat;
+use crate::plan::{Assignment, CpuPolicy, Order, Plan};
+use crate::record::{Record, RecordSender};
+use crate::testbed::Endpoint;
 
 /// Dropping it kills and reaps the processes.
 #[derive(Default)]
-pub struct Team {
-    broods: Vec<Brood>,
+pub struct LocalPool {
+    fork_groups: Vec<ForkGroup>,
     links: Vec<Arc<Mutex<Link>>>,
     tasks: JoinSet<()>,
 }
@@ -34,41 +34,48 @@ struct Link {
     last_order: Option<Order>,
 }
 
-impl Team {
-    /// Starts the workers of `seats`, which stand in the configuration from `first_seat` on.
+impl LocalPool {
+    /// Starts the workers of `endpoints`, which stand in the configuration from `first_endpoint` on.
     pub async fn start(
         common: &Common,
         plan: &Plan,
-        seats: &[Seat],
-        first_seat: usize,
+        endpoints: &[Endpoint],
+        first_endpoint: usize,
         layout: Option<&Layout>,
-        post: &Post,
+        sender: &RecordSender,
     ) -> Result<Self> {
         raise_file_limit()?;
         let seated = |worker| {
-            let seat = seats.get(plan.configuration.seat_of(worker).checked_sub(first_seat)?)?;
-            Some((worker, seat.clone()))
+            let endpoint = endpoints
+                .get(plan.configuration.endpoint_of(worker).checked_sub(first_endpoint)?)?;
+            Some((worker, endpoint.clone()))
         };
         let workers: Vec<_> = (0..plan.configuration.workers).filter_map(seated).collect();
         let bystanders = plan.configuration.workers..plan.configuration.clients();
         let backlog_bytes = common.backlog_bytes() / workers.len().max(1) as u64;
 
         let processes = workers.len().div_ceil(common.workers_per_process);
-        let manner = match layout {
-            Some(_) => Manner::InTurn,
-            None if is_crowded(processes, seats.len())? => Manner::Idle,
-            None => Manner::Nice,
+        let cpu_policy = match layout {
+            Some(_) => CpuPolicy::Batch,
+            None if is_crowded(processes, endpoints.len())? => CpuPolicy::Idle,
+            None => CpuPolicy::Nice,
         };
 
-        let mut team = Self::default();
-        team.tasks.spawn(count_packets(common.place, post.clone()));
-        for seat in seats {
-            team.tasks.spawn(monitor(seat.clone(), post.clone()));
+        let mut local_pool = Self::default();
+        local_pool.tasks.spawn(count_packets(common.place, sender.clone()));
+        for endpoint in endpoints {
+            local_pool.tasks.spawn(monitor(endpoint.clone(), sender.clone()));
         }
         let assign = |(process, workers): (usize, &[_])| {
             let own = layout.map(|layout| vec![layout.core_of(process, processes)]);
             let cores = own.or(common.worker_cores.clone().map(|cores| cores.0));
-            Assignment { workers: workers.to_vec(), cores, manner, backlog_bytes, used_serials: 0 }
+            Assignment {
+                workers: workers.to_vec(),
+                cores,
+                cpu_policy,
+                backlog_bytes,
+                used_serials: 0,
+            }
         };
         let mut assignments: Vec<_> =
             workers.chunks(common.workers_per_process).enumerate().map(assign).collect();
@@ -76,38 +83,38 @@ impl Team {
         assignments.extend(bystanders.filter_map(seated).map(|bystander| Assignment {
             workers: vec![bystander],
             cores: common.worker_cores.clone().map(|cores| cores.0),
-            manner: Manner::Nice,
+            cpu_policy: CpuPolicy::Nice,
             backlog_bytes,
             used_serials: 0,
         }));
         let plan = Arc::from(frame(plan)?);
         for assignments in assignments.chunks(if common.unrelated { 1 } else { usize::MAX }) {
-            team.spawn(assignments, &plan, post).await.context(
+            local_pool.spawn(assignments, &plan, sender).await.context(
                 "starting worker processes; --workers-per-process makes do with fewer of them",
             )?;
         }
-        Ok(team)
+        Ok(local_pool)
     }
 
     async fn spawn(
         &mut self,
         assignments: &[Assignment],
         plan: &Arc<[u8]>,
-        post: &Post,
+        sender: &RecordSender,
     ) -> Result<()> {
-        let brood = self.broods.push_mut(Brood::new()?);
+        let fork_group = self.fork_groups.push_mut(ForkGroup::new()?);
         for assignment in assignments {
-            let (from, to) = fork(brood, assignment, plan).await?;
+            let (from, to) = fork(fork_group, assignment, plan).await?;
             let link = self.links.push_mut(Arc::new(Mutex::new(Link { to, last_order: None })));
-            let (link, assignment, plan, post) =
-                (link.clone(), assignment.clone(), plan.clone(), post.clone());
+            let (link, assignment, plan, sender) =
+                (link.clone(), assignment.clone(), plan.clone(), sender.clone());
             self.tasks.spawn(async move {
-                if let Err(error) = attend(from, &link, assignment, &plan, &post).await {
-                    _ = post.send(vec![Record::Failed(format!("{error:#}"))]).await;
+                if let Err(error) = attend(from, &link, assignment, &plan, &sender).await {
+                    _ = sender.send(vec![Record::Failed(format!("{error:#}"))]).await;
                 }
             });
         }
-        brood.complete()
+        fork_group.complete()
     }
 
     pub async fn order(&mut self, order: &Order) -> Result<()> {
@@ -123,11 +130,11 @@ impl Team {
 }
 
 async fn fork(
-    brood: &mut Brood,
+    fork_group: &mut ForkGroup,
     assignment: &Assignment,
     plan: &[u8],
 ) -> Result<(OwnedReadHalf, OwnedWriteHalf)> {
-    let link = brood.add()?;
+    let link = fork_group.add()?;
     link.set_nonblocking(true)?;
     let (from, mut to) = UnixStream::from_std(link)?.into_split();
     to.write_all(&[&frame(assignment)?, plan].concat()).await?;
@@ -141,14 +148,14 @@ async fn attend(
     link: &Mutex<Link>,
     mut assignment: Assignment,
     plan: &[u8],
-    post: &Post,
+    sender: &RecordSender,
 ) -> Result<()> {
     let mut replacement = None;
-    while let Some(used_serials) = listen(from, assignment.workers.len(), post).await? {
+    while let Some(used_serials) = listen(from, assignment.workers.len(), sender).await? {
         assignment.used_serials = used_serials;
-        let (mut link, brood) = (link.lock().await, replacement.insert(Brood::new()?));
-        (from, link.to) = fork(brood, &assignment, plan).await?;
-        brood.complete()?;
+        let (mut link, fork_group) = (link.lock().await, replacement.insert(ForkGroup::new()?));
+        (from, link.to) = fork(fork_group, &assignment, plan).await?;
+        fork_group.complete()?;
         if let Some(mut order) = link.last_order.clone() {
             if let Order::Run(round) = &mut order {
                 round.span.start = now().min(round.span.end);
@@ -161,7 +168,11 @@ async fn attend(
 
 /// Passes on records until all `workers` have stopped, or the process has died as it said it would.
 /// Returns how many serials it had used by then.
-async fn listen(mut from: OwnedReadHalf, mut workers: usize, post: &Post) -> Result<Option<u32>> {
+async fn listen(
+    mut from: OwnedReadHalf,
+    mut workers: usize,
+    sender: &RecordSender,
+) -> Result<Option<u32>> {
     let mut dying = None;
     while workers > 0 {
         let Ok(records) = receive::<Vec<Record>>(&mut from).await else {
@@ -174,7 +185,7 @@ async fn listen(mut from: OwnedReadHalf, mut workers: usize, post: &Post) -> Res
                 _ => {}
             }
         }
-        post.send(records).await?;
+        sender.send(records).await?;
     }
     Ok(None)
 }

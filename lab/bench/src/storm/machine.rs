@@ -11,11 +11,11 @@ use tokio::net::UnixStream;
 use tokio::time::{sleep, timeout};
 
 use super::options::Options;
-use super::room::{Guests, News, Wish};
+use super::process::{Assignment, Order, Response};
 use crate::clock::now;
-use crate::crew::meeting::GATHERING;
-use crate::crew::{child, meeting, raise_file_limit, receive, receive_reply, reply, send};
 use crate::options::Common;
+use crate::pool::meeting::GATHERING;
+use crate::pool::{child, meeting, raise_file_limit, receive, receive_reply, reply, send};
 
 /// Asking wakes every process, which must not get in the way of the wakes that are being timed.
 const RELEASE: Duration = Duration::from_millis(500);
@@ -23,9 +23,9 @@ const RELEASE: Duration = Duration::from_millis(500);
 /// What place 0 asks of another machine.
 #[derive(Serialize, Deserialize)]
 pub enum Request {
-    /// The reply says whether it can kill and restart the node of its last seat.
-    Fill(Guests),
-    Grant(Wish),
+    /// The reply says whether it can kill and restart the node of its last endpoint.
+    Fill(Assignment),
+    Obey(Order),
     /// The reply is its clock's reading.
     Time,
     Kill,
@@ -34,58 +34,62 @@ pub enum Request {
 
 /// Dropping it kills and reaps the processes.
 #[derive(Default)]
-pub struct House {
-    processes: Vec<Child>,
-    rooms: Vec<UnixStream>,
+pub struct Machine {
+    children: Vec<Child>,
+    processes: Vec<UnixStream>,
 }
 
-impl House {
-    pub async fn fill(&mut self, guests: Guests, common: &Common) -> Result<()> {
+impl Machine {
+    pub async fn fill(&mut self, assignment: Assignment, common: &Common) -> Result<()> {
         raise_file_limit()?;
-        for workers in guests.workers.chunks(common.workers_per_process) {
-            let room = self.spawn(common).context(
+        for workers in assignment.workers.chunks(common.workers_per_process) {
+            let process = self.spawn(common).context(
                 "starting a worker process; --workers-per-process makes do with fewer of them",
             )?;
             send(
-                room,
-                &Guests { board: guests.board.clone(), workers: workers.to_vec(), ..guests },
+                process,
+                &Assignment {
+                    board: assignment.board.clone(),
+                    workers: workers.to_vec(),
+                    ..assignment
+                },
             )
             .await?;
         }
-        for room in &mut self.rooms {
-            receive_reply::<()>(room).await?;
+        for process in &mut self.processes {
+            receive_reply::<()>(process).await?;
         }
         Ok(())
     }
 
     fn spawn(&mut self, common: &Common) -> Result<&mut UnixStream> {
-        let (process, ours) = child::start("sleeper", &[])?;
-        let pid = Pid::from_child(self.processes.push_mut(process));
+        let (process, ours) = child::start("waiter", &[])?;
+        let pid = Pid::from_child(self.children.push_mut(process));
         common.worker_cores.iter().try_for_each(|cores| cores.pin_process(Some(pid)))?;
         ours.set_nonblocking(true)?;
-        Ok(self.rooms.push_mut(UnixStream::from_std(ours)?))
+        Ok(self.processes.push_mut(UnixStream::from_std(ours)?))
     }
 
-    pub async fn grant(&mut self, wish: &Wish) -> Result<News> {
-        if let Wish::Passed = wish {
+    pub async fn obey(&mut self, order: &Order) -> Result<Response> {
+        if let Order::Passed = order {
             sleep(RELEASE).await;
         }
-        for room in &mut self.rooms {
-            send(room, wish).await.context("a worker process has ended")?;
+        for process in &mut self.processes {
+            send(process, order).await.context("a worker process has ended")?;
         }
-        let mut news = News::default();
-        for room in &mut self.rooms {
-            news.merge(receive_reply(room).await?);
+        let mut response = Response::default();
+        for process in &mut self.processes {
+            response.merge(receive_reply(process).await?);
         }
-        Ok(news)
+        Ok(response)
     }
 }
 
-impl Drop for House {
+impl Drop for Machine {
     fn drop(&mut self) {
         // These fail only for a process that has ended already.
-        self.processes.iter_mut().for_each(|process| drop(process.kill()));
-        self.processes.iter_mut().for_each(|process| drop(process.wait()));
+        self.children.iter_mut().for_each(|process| drop(process.kill()));
+        self.children.iter_mut().for_each(|process| drop(process.wait()));
     }
 }
 
@@ -94,17 +98,17 @@ pub async fn lend(options: &Options) -> Result<()> {
     let common = &options.common;
     let (_, mut link) = meeting::join(common).await?;
     let silence = GATHERING + Duration::from_secs(common.seconds.into());
-    let (mut house, mut has_stopped) = (House::default(), false);
+    let (mut machine, mut has_stopped) = (Machine::default(), false);
     while let Ok(request) = timeout(silence, receive(&mut link)).await? {
         let link = &mut link;
         match request {
-            Request::Fill(guests) => {
-                let filled = house.fill(guests, common).await;
+            Request::Fill(assignment) => {
+                let filled = machine.fill(assignment, common).await;
                 reply(link, filled.map(|()| options.node_pid.is_some())).await?;
             }
-            Request::Grant(wish) => {
-                has_stopped = matches!(wish, Wish::Stopped);
-                reply(link, house.grant(&wish).await).await?;
+            Request::Obey(order) => {
+                has_stopped = matches!(order, Order::Stopped);
+                reply(link, machine.obey(&order).await).await?;
             }
             Request::Time => reply(link, Ok(now())).await?,
             Request::Kill => reply(link, kill(options)).await?,

@@ -33,7 +33,7 @@ pub enum Phase {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Nap {
+struct Park {
     saw: Version,
     since: Micros,
     /// When a rerun had read the board again, or the run stopped.
@@ -42,9 +42,9 @@ struct Nap {
 }
 
 #[derive(Default, Serialize, Deserialize)]
-pub struct Diary {
+pub struct WakeLog {
     parked: Option<(Version, Micros)>,
-    naps: Vec<Nap>,
+    parks: Vec<Park>,
     /// When each change was acknowledged.
     changes: BTreeMap<u32, Micros>,
     /// The first change of each phase.
@@ -54,18 +54,18 @@ pub struct Diary {
     /// With `--commit`: the gate, counted from 0, that each acknowledged write passed, and when.
     commits: Vec<(u32, Micros)>,
     /// The number of gates that each worker's own variable showed at the end.
-    badges: Vec<u32>,
+    own_vars: Vec<u32>,
 }
 
-impl Diary {
+impl WakeLog {
     pub fn park(&mut self, saw: Version, at: Micros) {
         self.parked = Some((saw, at));
     }
 
-    /// Ends the nap, if there is one, and says whether there was.
+    /// Ends the park, if there is one, and says whether there was.
     pub fn wake(&mut self, found: Option<Version>, at: Micros) -> bool {
         let Some((saw, since)) = self.parked.take() else { return false };
-        self.naps.push(Nap { saw, since, until: at, found });
+        self.parks.push(Park { saw, since, until: at, found });
         true
     }
 
@@ -93,30 +93,30 @@ impl Diary {
     }
 
     pub fn read_back(&mut self, gates: u32) {
-        self.badges.push(gates);
+        self.own_vars.push(gates);
     }
 
-    /// Takes in a worker's diary.
+    /// Takes in a worker's wake log.
     pub fn merge(&mut self, other: Self) {
-        self.naps.extend(other.naps);
+        self.parks.extend(other.parks);
         self.changes.extend(other.changes);
         self.taken.extend(other.taken);
         self.commits.extend(other.commits);
-        self.badges.extend(other.badges);
+        self.own_vars.extend(other.own_vars);
     }
 
     /// Puts it on another clock.
     pub fn move_times(&mut self, moved: impl Fn(Micros) -> Micros) {
-        let naps = self.naps.iter_mut().flat_map(|nap| [&mut nap.since, &mut nap.until]);
+        let parks = self.parks.iter_mut().flat_map(|park| [&mut park.since, &mut park.until]);
         let commits = self.commits.iter_mut().map(|(_, at)| at);
-        naps.chain(commits).chain(self.changes.values_mut()).for_each(|time| *time = moved(*time));
+        parks.chain(commits).chain(self.changes.values_mut()).for_each(|time| *time = moved(*time));
     }
 
-    /// For each nap that was owed a rerun: the change that made it so, and how long it then went on.
+    /// For each park that was owed a rerun: the change that made it so, and how long it then went on.
     fn lags(&self) -> impl Iterator<Item = (u32, Micros)> {
-        self.naps.iter().filter_map(|nap| {
-            let change = nap.saw.changes + 1;
-            Some((change, nap.until - nap.since.max(*self.changes.get(&change)?)))
+        self.parks.iter().filter_map(|park| {
+            let change = park.saw.changes + 1;
+            Some((change, park.until - park.since.max(*self.changes.get(&change)?)))
         })
     }
 
@@ -126,8 +126,8 @@ impl Diary {
     }
 
     fn spurious(&self) -> impl Iterator<Item = String> {
-        let idle = self.naps.iter().filter(|nap| nap.found == Some(nap.saw));
-        idle.map(|nap| format!("one reran and found nothing after change {}", nap.saw.changes))
+        let idle = self.parks.iter().filter(|park| park.found == Some(park.saw));
+        idle.map(|park| format!("one reran and found nothing after change {}", park.saw.changes))
     }
 
     fn mistaken(&self) -> impl Iterator<Item = String> {
@@ -157,7 +157,7 @@ impl Diary {
             Check::none_of("no worker was woken by nothing", self.spurious()),
             Check::none_of("every job was taken once", self.mistaken()),
         ]);
-        if !self.badges.is_empty() {
+        if !self.own_vars.is_empty() {
             self.report_commits(report);
         }
     }
@@ -173,9 +173,9 @@ impl Diary {
         }
         report.set("last_commit_ms", in_ms(last));
         let gates = self.phases.len() as u32;
-        let wrong = self.badges.iter().filter(|&&badge| badge != gates);
+        let wrong = self.own_vars.iter().filter(|&&own_var| own_var != gates);
         let faults =
-            wrong.map(|badge| format!("a worker's variable shows {badge} of {gates} gates"));
+            wrong.map(|own_var| format!("a worker's variable shows {own_var} of {gates} gates"));
         report.checks.push(Check::none_of("every worker's own write was kept", faults));
     }
 }
@@ -184,54 +184,54 @@ impl Diary {
 mod tests {
     use super::*;
 
-    fn failed(diary: &Diary) -> Vec<usize> {
+    fn failed(wake_log: &WakeLog) -> Vec<usize> {
         let mut report = Report::default();
-        diary.report(&mut report);
+        wake_log.report(&mut report);
         (0..3).filter(|&index| !report.checks[index].ok()).collect()
     }
 
     /// A worker parks at 0, and the board changes at 5 s.
-    fn after_nap(found: Option<u32>, until: Micros) -> Diary {
+    fn after_park(found: Option<u32>, until: Micros) -> WakeLog {
         let version = |changes| Version { changes, nonce: 0 };
-        let mut diary = Diary::default();
-        diary.park(version(0), 0);
-        diary.changed(version(1), 5 * SECOND);
-        diary.wake(found.map(version), until);
-        diary
+        let mut wake_log = WakeLog::default();
+        wake_log.park(version(0), 0);
+        wake_log.changed(version(1), 5 * SECOND);
+        wake_log.wake(found.map(version), until);
+        wake_log
     }
 
     #[test]
     fn a_rerun_that_is_late_or_never_comes_is_a_missed_wakeup() {
-        assert_eq!(failed(&after_nap(Some(1), 6 * SECOND)), [0; 0]);
-        assert_eq!(failed(&after_nap(Some(1), 6 * SECOND + 1)), [0]);
-        assert_eq!(failed(&after_nap(None, 7 * SECOND)), [0]);
+        assert_eq!(failed(&after_park(Some(1), 6 * SECOND)), [0; 0]);
+        assert_eq!(failed(&after_park(Some(1), 6 * SECOND + 1)), [0]);
+        assert_eq!(failed(&after_park(None, 7 * SECOND)), [0]);
     }
 
     #[test]
     fn a_rerun_that_finds_no_change_is_a_spurious_wakeup() {
-        assert_eq!(failed(&after_nap(Some(0), 2 * SECOND)), [1]);
+        assert_eq!(failed(&after_park(Some(0), 2 * SECOND)), [1]);
     }
 
     #[test]
     fn a_workers_own_write_that_is_lost_is_a_fault() {
-        for (badge, is_ok) in [(1, true), (0, false)] {
-            let (mut diary, mut report) = (Diary::default(), Report::default());
-            diary.changed(Version::default(), SECOND);
-            diary.enter_phase(Phase::Release, Version::default());
-            diary.committed(0, 3 * SECOND);
-            diary.read_back(badge);
-            diary.report(&mut report);
+        for (own_var, is_ok) in [(1, true), (0, false)] {
+            let (mut wake_log, mut report) = (WakeLog::default(), Report::default());
+            wake_log.changed(Version::default(), SECOND);
+            wake_log.enter_phase(Phase::Release, Version::default());
+            wake_log.committed(0, 3 * SECOND);
+            wake_log.read_back(own_var);
+            wake_log.report(&mut report);
             assert_eq!((report.ok(), report.figure("last_commit_ms")), (is_ok, Some(2_000.0)));
         }
     }
 
     #[test]
     fn a_job_must_be_taken_once() {
-        let mut diary = Diary::default();
-        let job = diary.offer();
+        let mut wake_log = WakeLog::default();
+        let job = wake_log.offer();
         for expected in [&[2][..], &[], &[2]] {
-            assert_eq!(failed(&diary), expected);
-            diary.took(job, Version::default(), 0);
+            assert_eq!(failed(&wake_log), expected);
+            wake_log.took(job, Version::default(), 0);
         }
     }
 }

@@ -22,14 +22,14 @@ use tokio::time::{sleep, timeout};
 
 use super::bare_commit::Probe;
 use super::link::{receive, send};
+use super::local::LocalPool;
 use super::meeting;
 use super::meeting::Hello;
-use super::team::Team;
 use crate::clock::{Micros, Offset, now};
 use crate::options::Common;
 use crate::plan::{Order, Plan};
-use crate::record::{Post, Record, WAITING_BATCHES};
-use crate::site::Seat;
+use crate::record::{Record, RecordSender, WAITING_BATCHES};
+use crate::testbed::Endpoint;
 
 /// How often a relay compares clocks at first, and in a small fleet.
 const MIN_PERIOD: Duration = Duration::from_millis(100);
@@ -51,7 +51,7 @@ enum Up {
 enum Down {
     Pong { sent: Micros, theirs: Micros },
     TimeBareCommits { machines: Vec<SocketAddr>, seconds: u32 },
-    Assign { plan: Plan, first_seat: usize },
+    Assign { plan: Plan, first_endpoint: usize },
     Order(Order),
 }
 
@@ -68,38 +68,43 @@ pub struct Places {
 }
 
 struct Place {
-    seats: Vec<Seat>,
+    endpoints: Vec<Endpoint>,
     link: Arc<Mutex<OwnedWriteHalf>>,
     probe: oneshot::Receiver<SocketAddr>,
 }
 
 impl Places {
     /// Waits for every other place to connect.
-    pub async fn gather(common: &Common, tessel: &Tessel, post: &Post) -> Result<Self> {
+    pub async fn gather(common: &Common, tessel: &Tessel, sender: &RecordSender) -> Result<Self> {
         let mut this = Self::default();
-        meeting::gather(common, tessel, |hello, stream| this.admit(hello, stream, post)).await?;
+        meeting::gather(common, tessel, |hello, stream| this.admit(hello, stream, sender)).await?;
         Ok(this)
     }
 
-    fn admit(&mut self, Hello { place, seats }: Hello, stream: TcpStream, post: &Post) {
+    fn admit(
+        &mut self,
+        Hello { place, endpoints }: Hello,
+        stream: TcpStream,
+        sender: &RecordSender,
+    ) {
         let (from, to) = stream.into_split();
         let link = Arc::new(Mutex::new(to));
         let (listening, probe) = oneshot::channel();
-        self.places.insert(place, Place { seats, link: link.clone(), probe });
-        let post = post.clone();
+        self.places.insert(place, Place { endpoints, link: link.clone(), probe });
+        let sender = sender.clone();
         self.tasks.spawn(async move {
-            let Err(error) = attend(from, &link, listening, &post).await;
+            let Err(error) = attend(from, &link, listening, &sender).await;
             let failure = format!("lost place {place}, and its workers' last records: {error}");
-            drop(post.send(vec![Record::Failed(failure)]).await);
+            drop(sender.send(vec![Record::Failed(failure)]).await);
         });
     }
 
-    pub fn seats(&self) -> impl Iterator<Item = &Seat> {
-        self.places.values().flat_map(|place| &place.seats)
+    pub fn endpoints(&self) -> impl Iterator<Item = &Endpoint> {
+        self.places.values().flat_map(|place| &place.endpoints)
     }
 
-    pub fn of_each_seat(&self) -> impl DoubleEndedIterator<Item = usize> {
-        self.places.iter().flat_map(|(&number, place)| place.seats.iter().map(move |_| number))
+    pub fn of_each_endpoint(&self) -> impl DoubleEndedIterator<Item = usize> {
+        self.places.iter().flat_map(|(&number, place)| place.endpoints.iter().map(move |_| number))
     }
 
     /// Has every machine make bare commits at once. Returns the times of all, or why some are missing.
@@ -132,12 +137,12 @@ impl Places {
         Ok(parts.into_iter().collect::<Result<Vec<_>, _>>().map(|parts| parts.concat()))
     }
 
-    /// Has each place start its workers. Their seats stand in the configuration from `first_seat` on.
-    pub async fn assign(&self, plan: &Plan, mut first_seat: usize) -> Result<()> {
+    /// Has each place start its workers. Their endpoints stand in the configuration from `first_endpoint` on.
+    pub async fn assign(&self, plan: &Plan, mut first_endpoint: usize) -> Result<()> {
         for place in self.places.values() {
-            let assign = Down::Assign { plan: plan.clone(), first_seat };
+            let assign = Down::Assign { plan: plan.clone(), first_endpoint };
             send(&mut *place.link.lock().await, &assign).await?;
-            first_seat += place.seats.len();
+            first_endpoint += place.endpoints.len();
         }
         Ok(())
     }
@@ -158,7 +163,7 @@ async fn attend(
     mut from: OwnedReadHalf,
     link: &Mutex<OwnedWriteHalf>,
     listening: oneshot::Sender<SocketAddr>,
-    post: &Post,
+    sender: &RecordSender,
 ) -> Result<std::convert::Infallible> {
     _ = listening.send(timeout(SILENCE, receive(&mut from)).await??);
     loop {
@@ -166,38 +171,40 @@ async fn attend(
             Up::Ping(sent) => {
                 send(&mut *link.lock().await, &Down::Pong { sent, theirs: now() }).await?;
             }
-            Up::Records(records) => post.send(records).await?,
+            Up::Records(records) => sender.send(records).await?,
         }
     }
 }
 
 /// Runs this machine's workers for place 0, and returns when place 0 has its result.
 pub async fn relay(common: &Common) -> Result<()> {
-    let (seats, stream) = meeting::join(common).await?;
+    let (endpoints, stream) = meeting::join(common).await?;
     let (mut from, mut to) = stream.into_split();
     let probe = Probe::listen(to.local_addr()?.ip(), &common.parent_dir())?;
     send(&mut to, &probe.address()?).await?;
     let mut probe = Some(probe);
 
     let offset = RefCell::new(Offset::default());
-    let (post, records) = mpsc::channel(WAITING_BATCHES);
-    let (mut team, mut has_stopped) = (Team::default(), false);
+    let (sender, records) = mpsc::channel(WAITING_BATCHES);
+    let (mut local_pool, mut has_stopped) = (LocalPool::default(), false);
     let obey = async {
         while let Ok(down) = timeout(SILENCE, receive(&mut from)).await? {
             match down {
                 Down::Pong { sent, theirs } => offset.borrow_mut().add(sent, theirs, now()),
                 Down::TimeBareCommits { machines, seconds } => {
                     let probe = probe.as_ref().context("the workers have started")?;
-                    let (timing, post) =
-                        (probe.time(machines, common.place, seconds), post.clone());
+                    let (timing, sender) =
+                        (probe.time(machines, common.place, seconds), sender.clone());
                     tokio::spawn(async move {
                         let times = timing.await.map_err(|error| format!("{error:#}"));
-                        post.send(vec![Record::BareCommits(times)]).await
+                        sender.send(vec![Record::BareCommits(times)]).await
                     });
                 }
-                Down::Assign { plan, first_seat } => {
+                Down::Assign { plan, first_endpoint } => {
                     probe = None;
-                    team = Team::start(common, &plan, &seats, first_seat, None, &post).await?;
+                    local_pool =
+                        LocalPool::start(common, &plan, &endpoints, first_endpoint, None, &sender)
+                            .await?;
                 }
                 Down::Order(mut order) => {
                     let ahead = offset.borrow().best().ahead;
@@ -207,7 +214,7 @@ pub async fn relay(common: &Common) -> Result<()> {
                         }
                         Order::Stop => has_stopped = true,
                     }
-                    team.order(&order).await?;
+                    local_pool.order(&order).await?;
                 }
             }
         }

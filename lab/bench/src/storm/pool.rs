@@ -1,12 +1,12 @@
-//! All of the storm's workers, as the conductor sees them.
+//! All of the storm's workers, as the controller sees them.
 //!
 //! ```text
-//! one machine   conductor, with one room of tasks
-//! a fleet       conductor ─┬─ house ─ room (a process) ...
-//!                          └─ TCP ─ house (each other place) ─ room ...
+//! one machine   controller, with one process of tasks
+//! a fleet       controller ─┬─ machine ─ process (a process) ...
+//!                          └─ TCP ─ machine (each other place) ─ process ...
 //! ```
 //!
-//! Each machine keeps its diaries by its own clock. The conductor compares clocks at every lull, and
+//! Each machine keeps its wake logs by its own clock. The controller compares clocks at every lull, and
 //! at the end moves each time by the comparison that is nearest to it.
 
 use std::collections::BTreeMap;
@@ -19,28 +19,28 @@ use tessel::NodeId;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use super::house::{House, Request};
+use super::machine::{Machine, Request};
 use super::options::Options;
-use super::room::{Guests, News, Room, Wish};
+use super::process::{Assignment, Order, Process, Response};
 use crate::clock::{Micros, Offset, Trip, in_ms, now};
-use crate::crew::meeting::Hello;
-use crate::crew::{meeting, receive_reply, send};
 use crate::options::Common;
+use crate::pool::meeting::Hello;
+use crate::pool::{meeting, receive_reply, send};
 use crate::report::Report;
-use crate::site::{Seat, Site, median};
+use crate::testbed::{Endpoint, Testbed, median};
 
-/// Longer than a room waits for its workers, so that it is the room that says what went wrong.
+/// Longer than a process waits for its workers, so that it is the process that says what went wrong.
 const SILENCE: Duration = Duration::from_secs(120);
 const TRIPS: usize = 20;
 
-pub struct Crowd {
+pub struct Pool {
     own: Own,
     others: Vec<Place>,
 }
 
 enum Own {
-    Tasks(Room),
-    Processes(House),
+    Tasks(Process),
+    Processes(Machine),
 }
 
 struct Place {
@@ -55,53 +55,60 @@ struct Place {
 #[derive(Default)]
 struct Comparisons(Vec<(Micros, Trip)>);
 
-impl Crowd {
-    pub async fn park(board: String, site: &Site, options: &Options) -> Result<Self> {
+impl Pool {
+    pub async fn park(board: String, testbed: &Testbed, options: &Options) -> Result<Self> {
         let Options { commit, ref common, .. } = *options;
         if common.machines == 1 {
-            let seats = site.hosts.iter().map(|host| host.home.clone());
-            let workers = (0..common.workers).zip(seats.cycle()).collect();
-            let room = Room::fill(Guests { board, commit, workers }).await?;
-            return Ok(Self { own: Own::Tasks(room), others: Vec::new() });
+            let endpoints = testbed.hosts.iter().map(|host| host.home.clone());
+            let workers = (0..common.workers).zip(endpoints.cycle()).collect();
+            let process = Process::fill(Assignment { board, commit, workers }).await?;
+            return Ok(Self { own: Own::Tasks(process), others: Vec::new() });
         }
-        let own_seats = meeting::seats_at(&common.address).await?;
-        let (mut seats, mut others) = (BTreeMap::from([(0, own_seats)]), Vec::new());
+        let own_endpoints = meeting::endpoints_at(&common.address).await?;
+        let (mut endpoints, mut others) = (BTreeMap::from([(0, own_endpoints)]), Vec::new());
         let admit = |hello: Hello, link| {
-            let (controls, clock) = (hello.seats.last().map(|seat| seat.node), Default::default());
+            let (controls, clock) =
+                (hello.endpoints.last().map(|endpoint| endpoint.node), Default::default());
             others.push(Place { number: hello.place, link, controls, clock });
-            seats.insert(hello.place, hello.seats);
+            endpoints.insert(hello.place, hello.endpoints);
         };
-        meeting::gather(common, &site.tessel, admit).await?;
+        meeting::gather(common, &testbed.tessel, admit).await?;
 
-        let guests =
-            |place| Guests { board: board.clone(), commit, workers: deal(common, &seats, place) };
+        let assignment = |place| Assignment {
+            board: board.clone(),
+            commit,
+            workers: deal(common, &endpoints, place),
+        };
         let fill = async |place: &mut Place| {
-            let can_kill: bool = place.ask(Request::Fill(guests(place.number))).await?;
+            let can_kill: bool = place.ask(Request::Fill(assignment(place.number))).await?;
             place.controls.take_if(|_| !can_kill);
             Ok(())
         };
-        let mut house = House::default();
-        tokio::try_join!(try_join_all(others.iter_mut().map(fill)), house.fill(guests(0), common))?;
-        Ok(Self { own: Own::Processes(house), others })
+        let mut machine = Machine::default();
+        tokio::try_join!(
+            try_join_all(others.iter_mut().map(fill)),
+            machine.fill(assignment(0), common)
+        )?;
+        Ok(Self { own: Own::Processes(machine), others })
     }
 
     /// Returns once it is so on every machine.
-    pub async fn grant(&mut self, wish: Wish) -> Result<News> {
+    pub async fn obey(&mut self, order: Order) -> Result<Response> {
         let own = async {
             match &mut self.own {
-                Own::Tasks(room) => room.grant(&wish).await,
-                Own::Processes(house) => house.grant(&wish).await,
+                Own::Tasks(process) => process.obey(&order).await,
+                Own::Processes(machine) => machine.obey(&order).await,
             }
         };
-        let grant = async |place: &mut Place| {
-            let mut news: News = place.ask(Request::Grant(wish.clone())).await?;
-            news.diary.move_times(|time| place.clock.correct(time));
-            Ok(news)
+        let obey = async |place: &mut Place| {
+            let mut response: Response = place.ask(Request::Obey(order.clone())).await?;
+            response.wake_log.move_times(|time| place.clock.correct(time));
+            Ok(response)
         };
-        let (others, mut news) =
-            tokio::try_join!(try_join_all(self.others.iter_mut().map(grant)), own)?;
-        others.into_iter().for_each(|other| news.merge(other));
-        Ok(news)
+        let (others, mut response) =
+            tokio::try_join!(try_join_all(self.others.iter_mut().map(obey)), own)?;
+        others.into_iter().for_each(|other| response.merge(other));
+        Ok(response)
     }
 
     pub async fn compare_clocks(&mut self) -> Result<()> {
@@ -128,11 +135,17 @@ impl Crowd {
     }
 }
 
-/// The workers of `place`. All are dealt in turn to every place's `seats`.
-fn deal(common: &Common, seats: &BTreeMap<usize, Vec<Seat>>, place: usize) -> Vec<(u32, Seat)> {
-    let all = seats.iter().flat_map(|(at, seats)| seats.iter().map(move |seat| (*at, seat)));
+/// The workers of `place`. All are dealt in turn to every place's `endpoints`.
+fn deal(
+    common: &Common,
+    endpoints: &BTreeMap<usize, Vec<Endpoint>>,
+    place: usize,
+) -> Vec<(u32, Endpoint)> {
+    let all = endpoints
+        .iter()
+        .flat_map(|(at, endpoints)| endpoints.iter().map(move |endpoint| (*at, endpoint)));
     let dealt = (0..common.workers).zip(all.cycle()).filter(|(_, (at, _))| *at == place);
-    dealt.map(|(worker, (_, seat))| (worker, seat.clone())).collect()
+    dealt.map(|(worker, (_, endpoint))| (worker, endpoint.clone())).collect()
 }
 
 impl Place {

@@ -1,4 +1,4 @@
-//! Starting this program again, as a process whose link to its conductor is on its standard input.
+//! Starting this program again, as a process whose link to its controller is on its standard input.
 
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
@@ -17,7 +17,7 @@ pub fn start(part: &str, variables: &[(&str, &str)]) -> Result<(Child, UnixStrea
         .envs(variables.iter().copied())
         .stdin(OwnedFd::from(theirs))
         .stdout(Stdio::null())
-        // Ctrl-C is for the conductor alone.
+        // Ctrl-C is for the controller alone.
         .process_group(0)
         .spawn()?;
     Ok((process, ours))

@@ -8,28 +8,28 @@ use tessel_launch::{Cluster, Plan};
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 
-use crate::clock::{SECOND, TRACE_EVERY};
-use crate::faults::proxy::{Door, Guest, Network};
+use crate::clock::{COLLECT_EVERY, SECOND};
+use crate::faults::proxy::{Network, Proxy, WorkerRoute};
 use crate::faults::shim::Shim;
 
 /// Small enough that snapshots are taken, and sent to replicas that lag, all through a run.
 const LOG_LIMIT: &str = "1MiB";
 
-pub struct Rig {
+pub struct Testbed {
     pub cluster: Cluster,
     pub network: Network,
     pub shim: Shim,
-    /// For each seat, the addresses that its worker connects to.
+    /// For each slot, the addresses that its worker connects to.
     pub routes: Vec<String>,
 }
 
-impl Rig {
-    pub fn start(runtime: &Runtime, run: &Path, nodes: usize, seats: usize) -> Result<Self> {
+impl Testbed {
+    pub fn start(runtime: &Runtime, run: &Path, nodes: usize, slots: usize) -> Result<Self> {
         let (network, shim) = (Network::default(), Shim::install(run)?);
         let (listeners, public) = listen(runtime, nodes)?;
         let mut plan = Plan::new(tessel_launch::server_program()?, run.join("cluster"), nodes);
         plan.advertise.clone_from(&public);
-        let pace = (TRACE_EVERY as f64 / SECOND as f64).to_string();
+        let pace = (COLLECT_EVERY as f64 / SECOND as f64).to_string();
         plan.args = ["--log-limit", LOG_LIMIT, "--reclaim-every", &pace].map(Into::into).into();
         // The last reading resolves every doubt again, long after some of their workers were killed.
         plan.args.extend(["--keep-outcomes".into(), u32::MAX.to_string()]);
@@ -37,29 +37,29 @@ impl Rig {
         let mut cluster = plan.lay_out()?;
 
         let targets = cluster.addresses();
-        let open = |listeners: Vec<TcpListener>, guest: Option<Arc<Guest>>| {
+        let open = |listeners: Vec<TcpListener>, worker: Option<Arc<WorkerRoute>>| {
             for (node, listener) in listeners.into_iter().enumerate() {
-                let door =
-                    Door { listener, node, target: targets[node].clone(), guest: guest.clone() };
-                runtime.spawn(network.clone().serve(door));
+                let proxy =
+                    Proxy { listener, node, target: targets[node].clone(), worker: worker.clone() };
+                runtime.spawn(network.clone().serve(proxy));
             }
         };
         open(listeners, None);
         let mut routes = Vec::new();
-        for seat in 0..seats {
+        for slot in 0..slots {
             let (listeners, own) = listen(runtime, nodes)?;
-            routes.push(route(&own, seat));
-            let doors = public.iter().cloned().zip(own).collect();
-            open(listeners, Some(Arc::new(Guest { seat, local: seat % 2 == 1, doors })));
+            routes.push(route(&own, slot));
+            let proxies = public.iter().cloned().zip(own).collect();
+            open(listeners, Some(Arc::new(WorkerRoute { slot, local: slot % 2 == 1, proxies })));
         }
         cluster.start()?;
         Ok(Self { cluster, network, shim, routes })
     }
 }
 
-/// All the addresses, starting at a different one for each seat.
-pub fn route(addresses: &[String], seat: usize) -> String {
-    let (before, after) = addresses.split_at(seat % addresses.len());
+/// All the addresses, starting at a different one for each slot.
+pub fn route(addresses: &[String], slot: usize) -> String {
+    let (before, after) = addresses.split_at(slot % addresses.len());
     [after, before].concat().join(",")
 }
 

@@ -1,4 +1,4 @@
-//! The worker processes of a run. Each has a seat, which a new process takes if it is killed.
+//! The worker processes of a run. Each has a slot, which a new process takes if it is killed.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -11,33 +11,33 @@ use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use crate::findings::{Promise, Violation};
 use crate::worker::orders::{HALT, Worker};
 
-pub struct Crew {
+pub struct Pool {
     /// What every worker is told. Its process number is the last one used.
     orders: Worker,
     env: Vec<(String, String)>,
-    pub seats: Vec<Seat>,
+    pub slots: Vec<Slot>,
     pub violations: Vec<Violation>,
 }
 
-pub struct Seat {
+pub struct Slot {
     addresses: String,
     pub process: usize,
     child: Child,
 }
 
-impl Crew {
+impl Pool {
     /// Starts one worker for each list of addresses.
     pub fn start(
         orders: Worker,
         addresses: Vec<String>,
         env: Vec<(String, String)>,
     ) -> io::Result<Self> {
-        let mut crew = Self { orders, env, seats: Vec::new(), violations: Vec::new() };
+        let mut pool = Self { orders, env, slots: Vec::new(), violations: Vec::new() };
         for addresses in addresses {
-            let seat = crew.hire(addresses)?;
-            crew.seats.push(seat);
+            let slot = pool.spawn(addresses)?;
+            pool.slots.push(slot);
         }
-        Ok(crew)
+        Ok(pool)
     }
 
     /// How many processes have worked, counting the run's own, which is process 0.
@@ -45,37 +45,37 @@ impl Crew {
         self.orders.process + 1
     }
 
-    /// Kills a worker, and starts another in its seat.
-    pub fn replace(&mut self, seat: usize) -> io::Result<()> {
-        if let Some(status) = self.seats[seat].child.try_wait()? {
-            self.blame(seat, &format!("stopped by itself ({status})"));
+    /// Kills a worker, and starts another in its slot.
+    pub fn replace(&mut self, slot: usize) -> io::Result<()> {
+        if let Some(status) = self.slots[slot].child.try_wait()? {
+            self.blame(slot, &format!("stopped by itself ({status})"));
         }
-        self.seats[seat] = self.hire(self.seats[seat].addresses.clone())?;
+        self.slots[slot] = self.spawn(self.slots[slot].addresses.clone())?;
         Ok(())
     }
 
     /// Tells these workers to finish, and waits for them. One that does not in time is killed.
-    pub fn dismiss(&mut self, seats: std::ops::Range<usize>, patience: Duration) -> io::Result<()> {
-        let deadline = Instant::now() + patience;
-        self.seats[seats.clone()].iter_mut().for_each(|seat| seat.child.stdin = None);
-        for seat in seats {
-            let child = &mut self.seats[seat].child;
+    pub fn finish(&mut self, slots: std::ops::Range<usize>, timeout: Duration) -> io::Result<()> {
+        let deadline = Instant::now() + timeout;
+        self.slots[slots.clone()].iter_mut().for_each(|slot| slot.child.stdin = None);
+        for slot in slots {
+            let child = &mut self.slots[slot].child;
             while child.try_wait()?.is_none() && Instant::now() < deadline {
                 thread::sleep(Duration::from_millis(20));
             }
             match child.try_wait()? {
                 Some(status) if status.success() => {}
-                Some(status) => self.blame(seat, &format!("stopped by itself ({status})")),
+                Some(status) => self.blame(slot, &format!("stopped by itself ({status})")),
                 None => {
                     child.kill()?;
-                    self.blame(seat, "still had calls open long after the last fault");
+                    self.blame(slot, "still had calls open long after the last fault");
                 }
             }
         }
         Ok(())
     }
 
-    fn hire(&mut self, addresses: String) -> io::Result<Seat> {
+    fn spawn(&mut self, addresses: String) -> io::Result<Slot> {
         self.orders.process += 1;
         let Worker { run, world, process, seed, .. } = &self.orders;
         let mut command = Command::new(env::current_exe()?);
@@ -87,11 +87,11 @@ impl Crew {
             .stderr(File::create(self.log(*process))?);
         // A process that is killed at once has still left a journal.
         crate::journal::Journal::create(run, *process)?;
-        Ok(Seat { addresses, process: *process, child: command.spawn()? })
+        Ok(Slot { addresses, process: *process, child: command.spawn()? })
     }
 
-    fn blame(&mut self, seat: usize, what: &str) {
-        let process = self.seats[seat].process;
+    fn blame(&mut self, slot: usize, what: &str) {
+        let process = self.slots[slot].process;
         let said = fs::read_to_string(self.log(process)).unwrap_or_default();
         let what = format!("process {process} {what}. {}", said.trim());
         self.violations.push(Violation::new(Promise::P6, what));
@@ -102,7 +102,7 @@ impl Crew {
     }
 }
 
-impl Seat {
+impl Slot {
     pub fn pid(&self) -> u32 {
         self.child.id()
     }
@@ -111,9 +111,9 @@ impl Seat {
         _ = kill_process(Pid::from_child(&self.child), signal);
     }
 
-    /// Orders it to stop itself while it holds a turn, and says whether it has within `patience`.
-    pub fn halt(&mut self, patience: Duration) -> bool {
-        let deadline = Instant::now() + patience;
+    /// Orders it to stop itself while it holds a turn, and says whether it has within `timeout`.
+    pub fn halt(&mut self, timeout: Duration) -> bool {
+        let deadline = Instant::now() + timeout;
         _ = self.child.stdin.as_mut().map(|orders| writeln!(orders, "{HALT}"));
         let options = WaitIdOptions::STOPPED | WaitIdOptions::NOHANG;
         while Instant::now() < deadline {
@@ -126,7 +126,7 @@ impl Seat {
     }
 }
 
-impl Drop for Seat {
+impl Drop for Slot {
     fn drop(&mut self) {
         _ = self.child.kill();
         _ = self.child.wait();

@@ -15,7 +15,7 @@ use tessel_wire::host::{FromHost, Reply, Request, ToHost, Vote};
 use tessel_wire::log::{Mutation, Outcome};
 use tessel_wire::*;
 
-use crate::known::{Known, Machine};
+use crate::interned::{Interned, Machine};
 use crate::message::Message;
 use crate::script::{self, FIRST, TRANSACTIONS};
 
@@ -23,7 +23,7 @@ use crate::script::{self, FIRST, TRANSACTIONS};
 const LONG: Duration = Duration::from_secs(6);
 
 #[derive(Clone, Debug)]
-pub struct Reign {
+pub struct LeaderModel {
     pub host: HostId,
     pub term: Term,
     /// Nothing once it has resigned.
@@ -45,7 +45,7 @@ pub struct Log {
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Input {
-    Deliver(Known<Message>),
+    Deliver(Interned<Message>),
     CutOff,
     Resign,
     /// Turns into the next term's leader, whose log has this many of the unflushed entries.
@@ -59,9 +59,9 @@ pub enum Input {
 }
 
 pub enum Output {
-    Send(Known<Message>),
-    Recover(Known<(TxId, Vec<HostId>)>),
-    Release(Known<(TxId, Vec<HostId>)>, Timestamp),
+    Send(Interned<Message>),
+    Recover(Interned<(TxId, Vec<HostId>)>),
+    Release(Interned<(TxId, Vec<HostId>)>, Timestamp),
     /// What a reader was shown.
     Tally(i64),
 }
@@ -83,7 +83,7 @@ impl Log {
     }
 }
 
-impl Reign {
+impl LeaderModel {
     pub fn first(host: HostId) -> Self {
         Self::begin(host, Term(1), Log { state: script::first_state(host), proposed: [None; _] })
     }
@@ -93,10 +93,10 @@ impl Reign {
         let leader =
             Some(Leader::new(host, term, 0, &mut Step { speculative: &mut speculative, now }));
         let (checked, cut_off, unflushed) = Default::default();
-        let mut reign =
+        let mut leader_model =
             Self { host, term, leader, speculative, now, checked, cut_off, unflushed, log };
-        reign.run(&mut Vec::new());
-        reign
+        leader_model.run(&mut Vec::new());
+        leader_model
     }
 
     /// Does all that it can without another message.
@@ -174,7 +174,7 @@ impl Reign {
     }
 }
 
-impl Machine for Reign {
+impl Machine for LeaderModel {
     type Input = Input;
     type Output = Output;
     const IDLE_FIELDS: &[&str] = &["messages:"];
@@ -218,13 +218,13 @@ impl Machine for Reign {
         let output = |output| match output {
             // The model has any gateway take it up, and not only the one that the leader asks.
             host::Output::Send(_, FromHost { reply: Reply::Undecided(id, hosts), .. }) => {
-                Output::Recover(Known::new((id, hosts)))
+                Output::Recover(Interned::new((id, hosts)))
             }
             host::Output::Send(to, reply) | host::Output::SendLater(to, reply) => {
                 Output::Send(Message::from_host(to, reply))
             }
             host::Output::Release(id, it) => {
-                Output::Release(Known::new((id, it.hosts.clone())), it.timestamp)
+                Output::Release(Interned::new((id, it.hosts.clone())), it.timestamp)
             }
         };
         out.into_iter().map(output).collect()

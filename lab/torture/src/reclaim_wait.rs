@@ -1,4 +1,4 @@
-//! Asking the hosts, as an operator would, what has become of knots. Asking keeps none alive.
+//! Asking the hosts, as an operator would, what has become of links. Asking keeps none alive.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -11,55 +11,55 @@ use tessel_launch::{Cluster, Probe};
 use tessel_wire::VarId;
 use tessel_wire::reclaim::Residence;
 
-use crate::clock::{Nanos, PATIENCE, now};
+use crate::clock::{HEALED_TIMEOUT, Nanos, now};
 
 const ASKED_AT_ONCE: usize = 1_000;
 
-/// A wait for knots to be reclaimed.
+/// A wait for links to be reclaimed.
 #[derive(Clone, Debug)]
-pub struct Inquest {
-    pub aim: Aim,
+pub struct ReclaimWait {
+    pub goal: Goal,
     /// Until the last look that found one left.
     pub span: Range<Nanos>,
     /// How many were asked about, and how many had been deleted before the wait began.
-    pub knots: usize,
+    pub links: usize,
     pub deleted_before: usize,
     /// Those that were still there when it gave up.
     pub left: Vec<VarId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Aim {
+pub enum Goal {
     /// All that is owed while some process is silent.
     OutOfMemory,
     Deleted,
 }
 
-impl Inquest {
-    pub fn hold(cluster: &Cluster, knots: &[&str], aim: Aim) -> Result<Self> {
+impl ReclaimWait {
+    pub fn run(cluster: &Cluster, links: &[&str], goal: Goal) -> Result<Self> {
         let left =
-            knots.iter().map(|id| Ok(id.parse::<Id>()?.variable())).collect::<Result<_>>()?;
+            links.iter().map(|id| Ok(id.parse::<Id>()?.variable())).collect::<Result<_>>()?;
         let start = now();
-        let mut inquest =
-            Self { aim, span: start..start, knots: knots.len(), deleted_before: 0, left };
+        let mut reclaim_wait =
+            Self { goal, span: start..start, links: links.len(), deleted_before: 0, left };
         for look in 0.. {
-            let (at, found) = (now(), residences(cluster, &inquest.left)?);
+            let (at, found) = (now(), residences(cluster, &reclaim_wait.left)?);
             if look == 0 {
-                inquest.deleted_before =
+                reclaim_wait.deleted_before =
                     found.values().filter(|it| **it == Residence::Gone).count();
             }
-            inquest.left.retain(|var| match found.get(var) {
+            reclaim_wait.left.retain(|var| match found.get(var) {
                 Some(Residence::Gone) => false,
-                Some(Residence::Dormant) => aim == Aim::Deleted,
+                Some(Residence::Dormant) => goal == Goal::Deleted,
                 Some(Residence::Live) | None => true,
             });
-            if inquest.left.is_empty() || Duration::from_nanos(at - start) > PATIENCE {
+            if reclaim_wait.left.is_empty() || Duration::from_nanos(at - start) > HEALED_TIMEOUT {
                 break;
             }
-            inquest.span.end = at;
+            reclaim_wait.span.end = at;
             thread::sleep(Duration::from_millis(50));
         }
-        Ok(inquest)
+        Ok(reclaim_wait)
     }
 }
 
@@ -68,7 +68,7 @@ fn residences(cluster: &Cluster, vars: &[VarId]) -> Result<BTreeMap<VarId, Resid
     let (map, mut found) = (cluster.survey()?.map, BTreeMap::new());
     for (&node, member) in &map.members {
         let probe =
-            Probe { address: &member.address, cluster: map.cluster, node, timeout: PATIENCE };
+            Probe { address: &member.address, cluster: map.cluster, node, timeout: HEALED_TIMEOUT };
         for vars in vars.chunks(ASKED_AT_ONCE) {
             let answers = vars.iter().zip(probe.residences(vars).unwrap_or_default());
             found.extend(answers.filter_map(|(&var, residence)| Some((var, residence?))));

@@ -26,13 +26,13 @@ use rustix::process::{
 use super::child;
 
 /// Dropping it kills and reaps the processes.
-pub struct Brood {
+pub struct ForkGroup {
     /// Its id is also that of the group that they are all in.
     parent: Child,
     orders: Option<UnixStream>,
 }
 
-impl Brood {
+impl ForkGroup {
     pub fn new() -> Result<Self> {
         set_child_subreaper(Some(getpid()))?;
         let (parent, orders) = child::start("worker", &[(WORKER_VARIABLE.to_str()?, "1")])?;
@@ -41,7 +41,7 @@ impl Brood {
 
     /// Has one more process forked, and returns the link to it.
     pub fn add(&mut self) -> Result<UnixStream> {
-        let orders = self.orders.as_ref().context("the brood is complete")?;
+        let orders = self.orders.as_ref().context("the fork group is complete")?;
         let (ours, theirs) = UnixStream::pair()?;
         let link = [theirs.as_fd()];
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
@@ -59,7 +59,7 @@ impl Brood {
     }
 }
 
-impl Drop for Brood {
+impl Drop for ForkGroup {
     fn drop(&mut self) {
         let group = Pid::from_child(&self.parent);
         // These fail once there is no process left.
@@ -77,7 +77,7 @@ pub fn fork_each() -> Result<Option<UnixStream>> {
         match unsafe { libc::fork() } {
             -1 => return Err(io::Error::last_os_error().into()),
             0 => {
-                // Or the conductor would not notice if the parent gave up.
+                // Or the controller would not notice if the parent gave up.
                 rustix::stdio::dup2_stdin(&link)?;
                 return Ok(Some(link.into()));
             }

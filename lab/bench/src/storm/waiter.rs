@@ -11,7 +11,7 @@ use tessel::{Attempt, Error, Failure, TVar, Tessel, Tx};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
-use super::diary::{Diary, Version};
+use super::wake_log::{Version, WakeLog};
 use crate::clock::now;
 
 /// The one variable.
@@ -36,7 +36,7 @@ impl Board {
     }
 }
 
-/// What can be seen of a room's workers while they run.
+/// What can be seen of a process's workers while they run.
 #[derive(Default)]
 pub struct Shared {
     pub stop: CancellationToken,
@@ -87,18 +87,18 @@ impl Shared {
     }
 }
 
-enum Errand {
+enum Progress {
     PassedGate,
     Took(Job, Version),
 }
 
-struct Sleeper {
+struct Waiter {
     number: u32,
     board: TVar<Board>,
     /// With `--commit`, a variable on its own host that says how many gates it has passed.
-    badge: Option<TVar<u32>>,
+    own_var: Option<TVar<u32>>,
     shared: Arc<Shared>,
-    diary: Mutex<Diary>,
+    wake_log: Mutex<WakeLog>,
 }
 
 /// Returns what it saw, once the run stops.
@@ -108,67 +108,70 @@ pub async fn run(
     board: TVar<Board>,
     commit: bool,
     shared: Arc<Shared>,
-) -> Result<Diary> {
-    let badge = if commit { Some(tessel.var(0).await?) } else { None };
-    let sleeper = Sleeper { number, board, badge, shared: shared.clone(), diary: Mutex::default() };
+) -> Result<WakeLog> {
+    let own_var = if commit { Some(tessel.var(0).await?) } else { None };
+    let waiter =
+        Waiter { number, board, own_var, shared: shared.clone(), wake_log: Mutex::default() };
     let mut resumed = shared.resumed.subscribe();
     let mut gates = 0;
     loop {
-        let sleeper = &sleeper;
-        match insist(&tessel, &shared, async move |tx| sleeper.attempt(tx, gates).await).await? {
-            Some(Errand::PassedGate) => {
+        let waiter = &waiter;
+        match call_until_done(&tessel, &shared, async move |tx| waiter.attempt(tx, gates).await)
+            .await?
+        {
+            Some(Progress::PassedGate) => {
                 if commit {
-                    sleeper.diary().committed(gates, now());
+                    waiter.wake_log().committed(gates, now());
                 }
                 gates += 1;
                 shared.passed.fetch_add(1, Relaxed);
                 resumed.wait_for(|&resumed| resumed >= gates).await?;
             }
-            Some(Errand::Took(job, version)) => {
-                sleeper.diary().took(job.number, version, now());
+            Some(Progress::Took(job, version)) => {
+                waiter.wake_log().took(job.number, version, now());
                 shared.taken.fetch_add(1, Relaxed);
             }
             None => break,
         }
     }
-    let mut diary = std::mem::take(&mut *sleeper.diary());
-    diary.wake(None, now());
-    if let Some(badge) = &sleeper.badge {
-        diary.read_back(tessel.atomically(async |tx| badge.read(tx).await).await?);
+    let mut wake_log = std::mem::take(&mut *waiter.wake_log());
+    wake_log.wake(None, now());
+    if let Some(own_var) = &waiter.own_var {
+        wake_log.read_back(tessel.atomically(async |tx| own_var.read(tx).await).await?);
     }
-    Ok(diary)
+    Ok(wake_log)
 }
 
-impl Sleeper {
-    fn diary(&self) -> std::sync::MutexGuard<'_, Diary> {
-        self.diary.lock().expect("no one panics with the diary")
+impl Waiter {
+    fn wake_log(&self) -> std::sync::MutexGuard<'_, WakeLog> {
+        self.wake_log.lock().expect("no one panics with the wake log")
     }
 
-    async fn attempt(&self, tx: &Tx, gates: u32) -> Attempt<Errand> {
+    async fn attempt(&self, tx: &Tx, gates: u32) -> Attempt<Progress> {
         self.shared.count_attempt();
         let board = self.board.read(tx).await?;
-        if self.diary().wake(Some(board.version), now()) {
+        if self.wake_log().wake(Some(board.version), now()) {
             self.shared.parked.fetch_sub(1, Relaxed);
         }
         if board.gate > gates {
-            self.badge.iter().try_for_each(|badge| badge.write(tx, gates + 1))?;
-            return Ok(Errand::PassedGate);
+            self.own_var.iter().try_for_each(|own_var| own_var.write(tx, gates + 1))?;
+            return Ok(Progress::PassedGate);
         }
         let Some(index) = board.jobs.iter().position(|job| job.worker == self.number) else {
-            self.diary().park(board.version, now());
+            self.wake_log().park(board.version, now());
             self.shared.parked.fetch_add(1, Relaxed);
             return tx.retry();
         };
         let mut next = board.successor();
         let job = next.jobs.remove(index);
         self.board.write(tx, &next)?;
-        Ok(Errand::Took(job, next.version))
+        Ok(Progress::Took(job, next.version))
     }
 }
 
 /// Runs `body` until it commits, through any spell in which its host is unreachable, or else until
 /// the run stops. By then every job is taken, so no commit that writes can be in doubt.
-pub async fn insist<T>(
+pub async fn call_until_done<T>(
     tessel: &Tessel,
     shared: &Shared,
     body: impl AsyncFnOnce(&Tx) -> Attempt<T> + Clone,

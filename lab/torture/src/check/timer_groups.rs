@@ -6,15 +6,15 @@
 
 use std::collections::BTreeMap;
 
-use crate::desk::{Effect, MAX_TRIES, Ticket};
 use crate::findings::{Findings, Promise};
 use crate::record::{Call, Record};
+use crate::timer_group::{Effect, JobTry, MAX_TRIES};
 
 type Life<'a> = Vec<(Effect, &'a Call)>;
 
 pub fn check(record: &Record, findings: &mut Findings) {
-    // The last reading clears every desk.
-    if record.closing.is_none() {
+    // The last reading clears every timer group.
+    if record.final_read.is_none() {
         return;
     }
     let (mut items, mut jobs) = (BTreeMap::<_, Life>::new(), BTreeMap::<_, Life>::new());
@@ -23,7 +23,7 @@ pub fn check(record: &Record, findings: &mut Findings) {
         let Some(effect) = call.saw().effect else { continue };
         let life = match effect {
             Armed(item) | Cancelled(item) | Received(item) => items.entry(item),
-            Submitted(job) | Buried(job) => jobs.entry(job),
+            Submitted(job) | DeadLetter(job) => jobs.entry(job),
             Claimed(it) | Extended(it) | PutBack(it) | Finished(it) | Lost(it) => {
                 jobs.entry(it.job)
             }
@@ -34,7 +34,7 @@ pub fn check(record: &Record, findings: &mut Findings) {
             Cancelled(_) => findings.count("timers_cancelled"),
             Finished(_) => findings.count("leases_finished"),
             Lost(_) => findings.count("leases_lost"),
-            Buried(_) => findings.count("dead_letters"),
+            DeadLetter(_) => findings.count("dead_letters"),
             _ => {}
         }
     }
@@ -72,7 +72,7 @@ fn check_item(life: &Life) -> Verdict {
 
 fn check_job(life: &Life) -> Verdict {
     use Effect::*;
-    let ended = count(life, |effect| matches!(effect, Finished(_) | Buried(_)));
+    let ended = count(life, |effect| matches!(effect, Finished(_) | DeadLetter(_)));
     begins_and_ends_once(count(life, |effect| matches!(effect, Submitted(_))), ended)?;
     let tries =
         |&(effect, _): &(Effect, _)| if let Claimed(it) = effect { Some(it.tries) } else { None };
@@ -85,18 +85,18 @@ fn check_job(life: &Life) -> Verdict {
         "had the wrong tries",
     )?;
     for &(effect, call) in life {
-        let is_over = |Ticket { tries, .. }| {
+        let is_over = |JobTry { tries, .. }| {
             life.iter().filter(|(_, other)| other.known < call.start).any(|&(earlier, _)| {
                 match earlier {
                     Claimed(it) => it.tries > tries,
                     PutBack(it) | Lost(it) => it.tries == tries,
-                    Finished(_) | Buried(_) => true,
+                    Finished(_) | DeadLetter(_) => true,
                     _ => false,
                 }
             })
         };
         match effect {
-            Buried(_) => require(last == MAX_TRIES, Promise::P2, "was buried with tries left")?,
+            DeadLetter(_) => require(last == MAX_TRIES, Promise::P2, "was buried with tries left")?,
             Finished(it) if it.tries != last => {
                 return Err((Promise::P2, "was finished, and claimed again"));
             }

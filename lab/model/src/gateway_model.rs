@@ -15,7 +15,7 @@ use tessel_wire::peer::PeerMessage;
 use tessel_wire::worker::{FromWorker, Response};
 use tessel_wire::*;
 
-use crate::known::{Known, Machine};
+use crate::interned::{Interned, Machine};
 use crate::message::{Message, leader_node};
 use crate::script::TRANSACTIONS;
 
@@ -23,7 +23,7 @@ use crate::script::TRANSACTIONS;
 const MOMENT: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug)]
-pub struct Agent {
+pub struct GatewayModel {
     node: NodeId,
     gateway: Gateway,
     now: Time,
@@ -32,25 +32,25 @@ pub struct Agent {
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Input {
-    Deliver(Known<Message>),
+    Deliver(Interned<Message>),
     /// The leader of this term says that it leads.
     Hear(HostId, Term),
     /// The gateway gives up on what it has sent to that leader, and then hears from it.
     Timeout(HostId, Term),
-    Recover(Known<(TxId, Vec<HostId>)>),
-    Release(Known<(TxId, Vec<HostId>)>, Timestamp),
+    Recover(Interned<(TxId, Vec<HostId>)>),
+    Release(Interned<(TxId, Vec<HostId>)>, Timestamp),
     /// These commits go as one batch.
-    Batch([Known<Message>; TRANSACTIONS]),
+    Batch([Interned<Message>; TRANSACTIONS]),
     Restart,
 }
 
 pub enum Output {
-    Send(Known<Message>),
+    Send(Interned<Message>),
     /// A commit's timestamp, or nothing for an error.
     Tell(ConnId, Option<Timestamp>),
 }
 
-impl Agent {
+impl GatewayModel {
     pub fn first(node: NodeId, hosts: impl Iterator<Item = HostId>) -> Self {
         let hosts = hosts.map(|host| (host, vec![leader_node(host, Term(1))])).collect();
         Self::start(node, Arc::new(ClusterMap { hosts, ..ClusterMap::default() }), 0)
@@ -58,9 +58,9 @@ impl Agent {
 
     fn start(node: NodeId, map: Arc<ClusterMap>, life: u64) -> Self {
         let gateway = Gateway::new(node, map.clone(), life << 16);
-        let mut agent = Self { node, gateway, now: Time(0), life };
-        map.hosts.keys().for_each(|&host| agent.hear(host, Term(1)));
-        agent
+        let mut gateway_model = Self { node, gateway, now: Time(0), life };
+        map.hosts.keys().for_each(|&host| gateway_model.hear(host, Term(1)));
+        gateway_model
     }
 
     fn hear(&mut self, host: HostId, term: Term) {
@@ -110,7 +110,7 @@ impl Agent {
     }
 }
 
-impl Machine for Agent {
+impl Machine for GatewayModel {
     type Input = Input;
     type Output = Output;
     /// Its clock goes only into messages, where it is wiped.

@@ -11,76 +11,76 @@ use tessel::{NodeId, TVar, Tessel};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::diary::Diary;
-use super::sleeper;
-use super::sleeper::{Board, Calls, Shared};
-use crate::crew::{child, receive, reply};
-use crate::site::Seat;
+use super::waiter;
+use super::waiter::{Board, Calls, Shared};
+use super::wake_log::WakeLog;
+use crate::pool::{child, receive, reply};
+use crate::testbed::Endpoint;
 use crate::worker::NICENESS;
 
 /// Who is to park, and on what.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Guests {
+pub struct Assignment {
     pub board: String,
     /// Whether a worker that passes a gate also writes on its own host.
     pub commit: bool,
-    pub workers: Vec<(u32, Seat)>,
+    pub workers: Vec<(u32, Endpoint)>,
 }
 
-/// What the conductor wants of every room. Each answers once it is so.
+/// What the controller wants of every process. Each answers once it is so.
 #[derive(Clone, Serialize, Deserialize)]
-pub enum Wish {
+pub enum Order {
     /// Every worker has passed the latest gate.
     Passed,
     /// They have been sent back to park.
     Resumed,
     /// Every worker is parked, and has taken its jobs. These are whom all jobs so far were for.
     Settled(Vec<u32>),
-    /// Nothing but the news.
+    /// Nothing but the response.
     Counted,
     Stopped,
 }
 
-/// The answer to a wish, from one room or from many together.
+/// The answer to an order, from one process or from many together.
 #[derive(Default, Serialize, Deserialize)]
-pub struct News {
+pub struct Response {
     pub calls: Calls,
     /// Empty until they have stopped.
-    pub diary: Diary,
+    pub wake_log: WakeLog,
 }
 
-impl News {
+impl Response {
     pub fn merge(&mut self, other: Self) {
         self.calls.add(other.calls);
-        self.diary.merge(other.diary);
+        self.wake_log.merge(other.wake_log);
     }
 }
 
-pub struct Room {
-    sleepers: JoinSet<Result<Diary>>,
+pub struct Process {
+    waiters: JoinSet<Result<WakeLog>>,
     /// In order.
     numbers: Vec<u32>,
     shared: Arc<Shared>,
     connections: BTreeMap<NodeId, (Tessel, TVar<Board>)>,
 }
 
-impl Room {
-    pub async fn fill(Guests { board, commit, workers }: Guests) -> Result<Self> {
+impl Process {
+    pub async fn fill(Assignment { board, commit, workers }: Assignment) -> Result<Self> {
         let mut connections = BTreeMap::new();
-        for (_, seat) in &workers {
-            if let Entry::Vacant(vacant) = connections.entry(seat.node) {
-                let tessel = seat.connect().await?;
+        for (_, endpoint) in &workers {
+            if let Entry::Vacant(vacant) = connections.entry(endpoint.node) {
+                let tessel = endpoint.connect().await?;
                 let board: TVar<Board> = tessel.handle(board.parse()?)?.cast()?;
                 vacant.insert((tessel, board));
             }
         }
-        let (mut sleepers, shared) = (JoinSet::new(), Arc::<Shared>::default());
-        for (number, seat) in &workers {
-            let (tessel, board) = connections[&seat.node].clone();
-            sleepers.spawn(sleeper::run(*number, tessel, board, commit, shared.clone()));
+        let (mut waiters, shared) = (JoinSet::new(), Arc::<Shared>::default());
+        for (number, endpoint) in &workers {
+            let (tessel, board) = connections[&endpoint.node].clone();
+            waiters.spawn(waiter::run(*number, tessel, board, commit, shared.clone()));
         }
         let numbers = workers.iter().map(|(number, _)| *number).collect();
-        Ok(Self { sleepers, numbers, shared, connections })
+        Ok(Self { waiters, numbers, shared, connections })
     }
 
     /// A connection is enrolled at a host when its first call ends, which is no cost of a wake.
@@ -91,26 +91,28 @@ impl Room {
         Ok(self)
     }
 
-    pub async fn grant(&mut self, wish: &Wish) -> Result<News> {
-        let (workers, mut diary) = (self.numbers.len() as u32, Diary::default());
-        match wish {
-            Wish::Passed => self.wait("pass the gate", |shared| shared.passed() == workers).await?,
-            Wish::Resumed => self.shared.resume(),
-            Wish::Settled(offers) => {
+    pub async fn obey(&mut self, order: &Order) -> Result<Response> {
+        let (workers, mut wake_log) = (self.numbers.len() as u32, WakeLog::default());
+        match order {
+            Order::Passed => {
+                self.wait("pass the gate", |shared| shared.passed() == workers).await?
+            }
+            Order::Resumed => self.shared.resume(),
+            Order::Settled(offers) => {
                 let jobs =
                     offers.iter().filter(|to| self.numbers.binary_search(to).is_ok()).count();
                 self.wait("take their jobs and park", |shared| shared.is_idle(workers, jobs))
                     .await?;
             }
-            Wish::Counted => {}
-            Wish::Stopped => {
+            Order::Counted => {}
+            Order::Stopped => {
                 self.shared.stop.cancel();
-                while let Some(other) = self.sleepers.join_next().await {
-                    diary.merge(other??);
+                while let Some(other) = self.waiters.join_next().await {
+                    wake_log.merge(other??);
                 }
             }
         }
-        Ok(News { calls: self.shared.calls(), diary })
+        Ok(Response { calls: self.shared.calls(), wake_log })
     }
 
     /// A process with few workers is one of hundreds on its machine, and so looks less often.
@@ -118,33 +120,33 @@ impl Room {
         let period = Duration::from_millis(if self.numbers.len() < 100 { 200 } else { 10 });
         let done = async {
             while !is_done(&self.shared) {
-                if let Some(ended) = self.sleepers.try_join_next() {
+                if let Some(ended) = self.waiters.try_join_next() {
                     ended??;
                 }
                 sleep(period).await;
             }
             Ok(())
         };
-        timeout(PATIENCE, done).await.with_context(|| format!("some workers failed to {to}"))?
+        timeout(STEP_TIMEOUT, done).await.with_context(|| format!("some workers failed to {to}"))?
     }
 }
 
-/// A room that is a process of its own. It ends when the link on its standard input does.
+/// A process that is a process of its own. It ends when the link on its standard input does.
 pub fn main() -> Result<()> {
     rustix::process::nice(NICENESS)?;
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let mut link = child::own_link()?;
-        let guests = receive(&mut link).await?;
-        let mut room = match async { Room::fill(guests).await?.warm_up().await }.await {
-            Ok(room) => room,
+        let assignment = receive(&mut link).await?;
+        let mut process = match async { Process::fill(assignment).await?.warm_up().await }.await {
+            Ok(process) => process,
             Err(error) => return reply::<()>(&mut link, Err(error)).await,
         };
         reply(&mut link, Ok(())).await?;
-        while let Ok(wish) = receive(&mut link).await {
-            reply(&mut link, room.grant(&wish).await).await?;
+        while let Ok(order) = receive(&mut link).await {
+            reply(&mut link, process.obey(&order).await).await?;
         }
         Ok(())
     })
 }
 
-pub const PATIENCE: Duration = Duration::from_secs(60);
+pub const STEP_TIMEOUT: Duration = Duration::from_secs(60);

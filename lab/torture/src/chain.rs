@@ -1,74 +1,74 @@
 //! What the reclaiming workload makes, passes round and drops.
 //!
-//! A **wreath** is a few **knots** on different hosts, each referring to the next, and the last
-//! often to the first. It has one owner at a time, which refers only to its first knot: a worker,
-//! or a **hook** that a name leads to. So the journals tell when it became garbage.
+//! A **chain** is a few **links** on different hosts, each referring to the next, and the last
+//! often to the first. It has one owner at a time, which refers only to its first link: a worker,
+//! or a **root** that a name leads to. So the journals tell when it became garbage.
 
 use serde::{Deserialize, Serialize};
 use tessel::{Attempt, Error, HostId, TBag, TQueue, TVar, Tx};
 
-/// Enough that a wreath hangs through several collections before someone takes it down.
-const HOOKS: usize = 64;
+/// Enough that a chain hangs through several collections before someone takes it down.
+const ROOTS: usize = 64;
 
-pub type Wreath = TVar<Knot>;
+pub type Chain = TVar<Link>;
 
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Knot {
-    next: Option<Wreath>,
+pub struct Link {
+    next: Option<Chain>,
 }
 
-/// Each holds one wreath at most.
+/// Each holds one chain at most.
 #[derive(Clone, Serialize, Deserialize)]
-pub enum Hook {
+pub enum Root {
     Name(String),
-    Var(TVar<Option<Wreath>>),
-    Element(TVar<Option<Wreath>>),
-    Bag(TBag<Wreath>),
-    Queue(TQueue<Wreath>),
+    Var(TVar<Option<Chain>>),
+    Element(TVar<Option<Chain>>),
+    Bag(TBag<Chain>),
+    Queue(TQueue<Chain>),
 }
 
-/// What a process did with a wreath, which is known by the id of its first knot.
+/// What a process did with a chain, which is known by the id of its first link.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Deed {
-    /// An attempt created these knots. It may never commit.
-    Tied(Vec<String>),
+pub enum Action {
+    /// An attempt created these links. It may never commit.
+    Built(Vec<String>),
     /// The process owns it.
     Held,
-    /// The process is about to try to hang it on a hook.
+    /// The process is about to try to hang it on a root.
     Offered,
     /// Its owner has let go of it.
     Dropped,
-    /// Its owner followed it, and met these knots or this error.
+    /// Its owner followed it, and met these links or this error.
     Walked(Result<Vec<String>, String>),
 }
 
-/// Creates a knot on each of `hosts`, and returns them in order.
-pub fn tie(tx: &Tx, hosts: &[HostId], closed: bool) -> Attempt<Vec<Wreath>> {
-    let knots = hosts.iter().map(|&host| tx.on(host).var(Knot { next: None }));
-    let knots = knots.collect::<Attempt<Vec<_>>>()?;
-    for (knot, next) in knots.iter().zip(knots[1..].iter().chain(knots.first().filter(|_| closed)))
+/// Creates a link on each of `hosts`, and returns them in order.
+pub fn build(tx: &Tx, hosts: &[HostId], closed: bool) -> Attempt<Vec<Chain>> {
+    let links = hosts.iter().map(|&host| tx.on(host).var(Link { next: None }));
+    let links = links.collect::<Attempt<Vec<_>>>()?;
+    for (link, next) in links.iter().zip(links[1..].iter().chain(links.first().filter(|_| closed)))
     {
-        knot.write(tx, Knot { next: Some(next.clone()) })?;
+        link.write(tx, Link { next: Some(next.clone()) })?;
     }
-    Ok(knots)
+    Ok(links)
 }
 
-/// The ids of its knots, in order.
-pub async fn walk(tx: &Tx, wreath: &Wreath) -> Attempt<Vec<String>> {
-    let (mut ids, mut next) = (Vec::new(), Some(wreath.clone()));
-    while let Some(knot) = next.filter(|knot| !ids.contains(&id(knot))) {
-        ids.push(id(&knot));
-        next = knot.read(tx).await?.next;
+/// The ids of its links, in order.
+pub async fn walk(tx: &Tx, chain: &Chain) -> Attempt<Vec<String>> {
+    let (mut ids, mut next) = (Vec::new(), Some(chain.clone()));
+    while let Some(link) = next.filter(|link| !ids.contains(&id(link))) {
+        ids.push(id(&link));
+        next = link.read(tx).await?.next;
     }
     Ok(ids)
 }
 
-pub fn id(knot: &Wreath) -> String {
-    knot.id().to_string()
+pub fn id(link: &Chain) -> String {
+    link.id().to_string()
 }
 
-impl Hook {
-    /// Hooks of every kind, on every host. Their names start with `prefix`.
+impl Root {
+    /// Roots of every kind, on every host. Their names start with `prefix`.
     pub fn create_all(tx: &Tx, hosts: &[HostId], prefix: &str) -> Attempt<Vec<Self>> {
         let create = |place: usize| {
             let tx = tx.on(hosts[place / 5 % hosts.len()]);
@@ -80,11 +80,11 @@ impl Hook {
                 _ => Self::Queue(tx.queue()?),
             })
         };
-        (0..HOOKS).map(create).collect()
+        (0..ROOTS).map(create).collect()
     }
 
     /// Hangs `new` here in place of what was, which it returns without having looked inside.
-    pub async fn swap(&self, tx: &Tx, new: Option<&Wreath>) -> Attempt<Option<Wreath>> {
+    pub async fn swap(&self, tx: &Tx, new: Option<&Chain>) -> Attempt<Option<Chain>> {
         let nothing = async |_: &Tx| Ok(None);
         match self {
             Self::Name(name) => {

@@ -10,9 +10,9 @@ use crate::clock::Nanos;
 use crate::findings::{Findings, Promise};
 use crate::journal::Job;
 use crate::record::{Call, Record};
-use crate::world::{CAPACITY, CHESTS, is_bag, is_bounded};
+use crate::world::{CAPACITY, CONTAINERS, is_bag, is_bounded};
 
-/// An item's time in a chest.
+/// An item's time in a container.
 struct Stay<'a> {
     item: i64,
     put: &'a Call,
@@ -20,33 +20,37 @@ struct Stay<'a> {
 }
 
 pub fn check(record: &Record, findings: &mut Findings) {
-    // The last reading empties every chest.
-    if record.closing.is_none() {
+    // The last reading empties every container.
+    if record.final_read.is_none() {
         return;
     }
-    for chest in 0..CHESTS {
-        let stays = stays(record, chest, findings);
-        if !is_bag(chest) {
-            check_order(chest, &stays, findings);
+    for container in 0..CONTAINERS {
+        let stays = stays(record, container, findings);
+        if !is_bag(container) {
+            check_order(container, &stays, findings);
         }
-        check_counts(record, chest, &stays, findings);
+        check_counts(record, container, &stays, findings);
     }
 }
 
 /// In the order of the items, and so in the order that one call put them.
-fn stays<'a>(record: &'a Record, chest: usize, findings: &mut Findings) -> Vec<Stay<'a>> {
+fn stays<'a>(record: &'a Record, container: usize, findings: &mut Findings) -> Vec<Stay<'a>> {
     let puts = record
         .committed()
-        .flat_map(|call| put_by(call, chest).iter().map(move |&item| (item, call)));
+        .flat_map(|call| put_by(call, container).iter().map(move |&item| (item, call)));
     let mut puts: BTreeMap<_, _> = puts.collect();
     let mut stays = Vec::new();
     for take in record.committed() {
-        let Some((_, item)) = take.saw().taken.filter(|&(from, _)| from == chest) else { continue };
+        let Some((_, item)) = take.saw().taken.filter(|&(from, _)| from == container) else {
+            continue;
+        };
         findings.count("items_taken");
         match puts.remove(&item) {
             Some(put) if put.start <= take.known => stays.push(Stay { item, put, take }),
-            _ => findings
-                .broke(Promise::P2, format!("{take} got {item}, which was not in chest {chest}")),
+            _ => findings.broke(
+                Promise::P2,
+                format!("{take} got {item}, which was not in container {container}"),
+            ),
         }
     }
     for (item, put) in puts {
@@ -58,18 +62,20 @@ fn stays<'a>(record: &'a Record, chest: usize, findings: &mut Findings) -> Vec<S
 
 fn put_by(call: &Call, into: usize) -> &[i64] {
     match &call.job {
-        Job::Put { chest, items } if *chest == into => items,
-        Job::Take { pass_on: Some((chest, item)), .. } if *chest == into && call.saw().tallied => {
+        Job::Put { container, items } if *container == into => items,
+        Job::Take { pass_on: Some((container, item)), .. }
+            if *container == into && call.saw().tallied =>
+        {
             std::slice::from_ref(item)
         }
         _ => &[],
     }
 }
 
-fn check_order(chest: usize, stays: &[Stay], findings: &mut Findings) {
+fn check_order(container: usize, stays: &[Stay], findings: &mut Findings) {
     let mut compare = |ahead: &Stay, behind: &Stay| {
         if behind.take.known < ahead.take.start {
-            let what = format!("in queue {chest}, {} overtook {}", behind.item, ahead.item);
+            let what = format!("in queue {container}, {} overtook {}", behind.item, ahead.item);
             findings.broke(Promise::P2, what);
         }
     };
@@ -93,7 +99,7 @@ fn check_order(chest: usize, stays: &[Stay], findings: &mut Findings) {
     }
 }
 
-fn check_counts(record: &Record, chest: usize, stays: &[Stay], findings: &mut Findings) {
+fn check_counts(record: &Record, container: usize, stays: &[Stay], findings: &mut Findings) {
     let times = |of: fn(&Stay) -> Nanos| {
         let mut times: Vec<_> = stays.iter().map(of).collect();
         times.sort_unstable();
@@ -102,14 +108,15 @@ fn check_counts(record: &Record, chest: usize, stays: &[Stay], findings: &mut Fi
     let (maybe_put, surely_put) = (times(|stay| stay.put.start), times(|stay| stay.put.known));
     let (maybe_taken, surely_taken) =
         (times(|stay| stay.take.start), times(|stay| stay.take.known));
-    let room = if is_bounded(chest) { CAPACITY.cast_signed() } else { i64::MAX };
+    let room = if is_bounded(container) { CAPACITY.cast_signed() } else { i64::MAX };
     for call in record.committed() {
-        let Some(count) = count_by(call, chest) else { continue };
+        let Some(count) = count_by(call, container) else { continue };
         let least = (surely_put(call.start) - maybe_taken(call.known)).max(0);
         let most = (maybe_put(call.known) - surely_taken(call.start)).min(room);
         if !(least..=most).contains(&count) {
-            let what =
-                format!("{call} found {count} items in chest {chest}, not {least} to {most}");
+            let what = format!(
+                "{call} found {count} items in container {container}, not {least} to {most}"
+            );
             findings.broke(Promise::P2, what);
         }
     }
@@ -117,11 +124,12 @@ fn check_counts(record: &Record, chest: usize, stays: &[Stay], findings: &mut Fi
 
 fn count_by(call: &Call, of: usize) -> Option<i64> {
     match &call.job {
-        Job::Count { chest } if *chest == of => call.saw().counts.first().copied(),
-        Job::Take { chests, .. } => {
-            let source = call.saw().taken.map(|(chest, _)| chest);
-            let mut passed_over = chests.iter().take_while(|&&chest| Some(chest) != source);
-            passed_over.any(|&chest| chest == of).then_some(0)
+        Job::Count { container } if *container == of => call.saw().counts.first().copied(),
+        Job::Take { containers, .. } => {
+            let source = call.saw().taken.map(|(container, _)| container);
+            let mut passed_over =
+                containers.iter().take_while(|&&container| Some(container) != source);
+            passed_over.any(|&container| container == of).then_some(0)
         }
         _ => None,
     }

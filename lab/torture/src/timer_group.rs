@@ -1,4 +1,4 @@
-//! Timers and leases. A **desk** has a work queue, a few timers and a bounded bag on one host.
+//! Timers and leases. A **timer group** has a work queue, a few timers and a bounded bag on one host.
 //!
 //! Whoever arms a timer with a new item or submits a job also adds to an `opened` counter, and whoever
 //! takes that item or job for good adds to a `closed` one. So the last reading knows how much to wait for.
@@ -12,34 +12,34 @@ use tessel::{
 };
 use tokio::time::sleep;
 
-use crate::clock::PATIENCE;
+use crate::clock::HEALED_TIMEOUT;
 use crate::retry::persist;
 
-pub const DESKS: usize = 3;
+pub const TIMER_GROUPS: usize = 3;
 pub const TIMERS: usize = 2;
 pub const MAX_TRIES: u32 = 3;
 const CAPACITY: u64 = 4;
 
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Desk {
+pub struct TimerGroup {
     jobs: TWorkQueue<i64>,
-    tray: TBoundedBag<i64>,
+    delivered: TBoundedBag<i64>,
     timers: [TTimer; TIMERS],
     /// What each of the timers was last armed with.
     items: [TVar<i64>; TIMERS],
-    /// One of each pair is on the desk's host, and the other on the next, to make a commit span hosts.
+    /// One of each pair is on the timer group's host, and the other on the next, to make a commit span hosts.
     pub opened: [TCounter; 2],
     closed: [TCounter; 2],
 }
 
-/// What one call does at a desk. None of these waits.
+/// What one call does at a timer group. None of these waits.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub enum Chore {
+pub enum TimerOp {
     /// Arms a new timer, and keeps no reference to it.
     Schedule {
         item: i64,
     },
-    /// Arms one of the desk's timers, if it is idle.
+    /// Arms one of the timer group's timers, if it is idle.
     Arm {
         timer: usize,
         item: i64,
@@ -55,63 +55,63 @@ pub enum Chore {
         job: i64,
     },
     Claim,
-    /// These three use the lease of the task's last claim, which had this ticket.
-    Extend(Ticket),
-    PutBack(Ticket),
-    Finish(Ticket),
-    Bury,
+    /// These three use the lease of the task's last claim, which had this job try.
+    Extend(JobTry),
+    PutBack(JobTry),
+    Finish(JobTry),
+    TakeDeadLetter,
 }
 
 /// One try of a job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Ticket {
+pub struct JobTry {
     pub job: i64,
     pub tries: u32,
 }
 
-/// What came of a chore that found something to do.
+/// What came of a timer op that found something to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Effect {
     Armed(i64),
     Cancelled(i64),
     Received(i64),
     Submitted(i64),
-    Claimed(Ticket),
-    Extended(Ticket),
-    PutBack(Ticket),
-    Finished(Ticket),
-    Lost(Ticket),
-    Buried(i64),
+    Claimed(JobTry),
+    Extended(JobTry),
+    PutBack(JobTry),
+    Finished(JobTry),
+    Lost(JobTry),
+    DeadLetter(i64),
 }
 
-/// A chore, with how to do it.
+/// A timer op, with how to do it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Visit {
-    pub desk: usize,
-    pub chore: Chore,
+pub struct TimerCall {
+    pub timer_group: usize,
+    pub timer_op: TimerOp,
     pub delay: Duration,
     /// Which of the two counters to use.
     pub side: usize,
 }
 
-impl Visit {
-    /// The visits that take whatever a desk has delivered. A job that is claimed comes again at once.
-    pub fn clearing(desk: usize) -> [Self; 3] {
-        [Chore::Receive, Chore::Claim, Chore::Bury].map(|chore| Self {
-            desk,
-            chore,
+impl TimerCall {
+    /// The timer calls that take whatever a timer group has delivered. A job that is claimed comes again at once.
+    pub fn clearing(timer_group: usize) -> [Self; 3] {
+        [TimerOp::Receive, TimerOp::Claim, TimerOp::TakeDeadLetter].map(|timer_op| Self {
+            timer_group,
+            timer_op,
             delay: Duration::ZERO,
             side: 0,
         })
     }
 }
 
-impl Desk {
+impl TimerGroup {
     pub fn create(tx: &Tx, host: HostId, next: HostId) -> Attempt<Self> {
         let (here, there) = (tx.on(host), tx.on(next));
         Ok(Self {
             jobs: here.work_queue(MAX_TRIES)?,
-            tray: here.bounded_bag(CAPACITY)?,
+            delivered: here.bounded_bag(CAPACITY)?,
             timers: [here.timer()?, here.timer()?],
             items: [here.var(0)?, here.var(0)?],
             opened: [here.counter(0)?, there.counter(0)?],
@@ -119,22 +119,25 @@ impl Desk {
         })
     }
 
-    /// Does a chore. A claim leaves its lease in `lease`, where later chores find it.
+    /// Does a timer op. A claim leaves its lease in `lease`, where later timer ops find it.
     pub async fn serve(
         &self,
         tx: &Tx,
-        visit: Visit,
+        timer_call: TimerCall,
         lease: &mut Option<Lease>,
     ) -> Attempt<Option<Effect>> {
-        let effect = tx.optional(async |tx| self.attempt(tx, visit, lease).await).await?.flatten();
+        let effect =
+            tx.optional(async |tx| self.attempt(tx, timer_call, lease).await).await?.flatten();
         match effect {
-            Some(Effect::Armed(_) | Effect::Submitted(_)) => self.opened[visit.side].add(tx, 1)?,
+            Some(Effect::Armed(_) | Effect::Submitted(_)) => {
+                self.opened[timer_call.side].add(tx, 1)?
+            }
             Some(
                 Effect::Cancelled(_)
                 | Effect::Received(_)
                 | Effect::Finished(_)
-                | Effect::Buried(_),
-            ) => self.closed[visit.side].add(tx, 1)?,
+                | Effect::DeadLetter(_),
+            ) => self.closed[timer_call.side].add(tx, 1)?,
             _ => {}
         }
         Ok(effect)
@@ -143,50 +146,50 @@ impl Desk {
     async fn attempt(
         &self,
         tx: &Tx,
-        Visit { chore, delay, .. }: Visit,
+        TimerCall { timer_op, delay, .. }: TimerCall,
         lease: &mut Option<Lease>,
     ) -> Attempt<Option<Effect>> {
-        Ok(Some(match chore {
-            Chore::Schedule { item } => {
-                self.tray.put_later(tx, item, delay).map(|_| Effect::Armed(item))?
+        Ok(Some(match timer_op {
+            TimerOp::Schedule { item } => {
+                self.delivered.put_later(tx, item, delay).map(|_| Effect::Armed(item))?
             }
-            Chore::Arm { timer, item } => {
+            TimerOp::Arm { timer, item } => {
                 tx.check(self.timers[timer].due(tx).await?.is_none())?;
-                self.timers[timer].arm(tx, &self.tray, item, delay)?;
+                self.timers[timer].arm(tx, &self.delivered, item, delay)?;
                 self.items[timer].write(tx, item).map(|()| Effect::Armed(item))?
             }
-            Chore::Move { timer } => {
+            TimerOp::Move { timer } => {
                 return self.timers[timer].reschedule(tx, delay).await.map(|_| None);
             }
-            Chore::Cancel { timer } => {
+            TimerOp::Cancel { timer } => {
                 tx.check(self.timers[timer].cancel(tx).await?)?;
                 Effect::Cancelled(self.items[timer].read(tx).await?)
             }
-            Chore::Receive => Effect::Received(self.tray.take(tx).await?),
-            Chore::Submit { job } => self.jobs.put(tx, job).map(|()| Effect::Submitted(job))?,
-            Chore::Claim => {
+            TimerOp::Receive => Effect::Received(self.delivered.take(tx).await?),
+            TimerOp::Submit { job } => self.jobs.put(tx, job).map(|()| Effect::Submitted(job))?,
+            TimerOp::Claim => {
                 let claim = self.jobs.claim(tx, delay).await?;
                 *lease = Some(claim.lease);
                 let job = claim.job.map_err(|undecodable| Abort::new(undecodable.0))?;
-                Effect::Claimed(Ticket { job, tries: claim.tries })
+                Effect::Claimed(JobTry { job, tries: claim.tries })
             }
-            Chore::Extend(ticket) | Chore::PutBack(ticket) | Chore::Finish(ticket) => {
+            TimerOp::Extend(job_try) | TimerOp::PutBack(job_try) | TimerOp::Finish(job_try) => {
                 let lease = lease.as_ref().ok_or_else(|| Abort::new("the task has no lease"))?;
-                let change = async |tx: &Tx| match chore {
-                    Chore::Extend(_) => {
-                        lease.extend(tx, delay).await.map(|()| Effect::Extended(ticket))
+                let change = async |tx: &Tx| match timer_op {
+                    TimerOp::Extend(_) => {
+                        lease.extend(tx, delay).await.map(|()| Effect::Extended(job_try))
                     }
-                    Chore::PutBack(_) => {
-                        lease.put_back(tx, delay).await.map(|()| Effect::PutBack(ticket))
+                    TimerOp::PutBack(_) => {
+                        lease.put_back(tx, delay).await.map(|()| Effect::PutBack(job_try))
                     }
-                    _ => lease.finish(tx).await.map(|()| Effect::Finished(ticket)),
+                    _ => lease.finish(tx).await.map(|()| Effect::Finished(job_try)),
                 };
                 match tx.catch(change).await? {
-                    Err(Error::LeaseLost) => Effect::Lost(ticket),
+                    Err(Error::LeaseLost) => Effect::Lost(job_try),
                     result => result?,
                 }
             }
-            Chore::Bury => Effect::Buried(self.jobs.dead_letters().pop(tx).await?),
+            TimerOp::TakeDeadLetter => Effect::DeadLetter(self.jobs.dead_letters().pop(tx).await?),
         }))
     }
 
@@ -198,10 +201,10 @@ impl Desk {
         clear: impl AsyncFn() -> tessel::Result<bool>,
     ) -> tessel::Result<i64> {
         let counts = async |tx: &Tx| tx.read_many(self.opened.iter().chain(&self.closed)).await;
-        let mut deadline = Instant::now() + PATIENCE;
+        let mut deadline = Instant::now() + HEALED_TIMEOUT;
         loop {
             while clear().await? {
-                deadline = Instant::now() + PATIENCE;
+                deadline = Instant::now() + HEALED_TIMEOUT;
             }
             let counts = persist(async || tessel.atomically(counts).await).await?;
             let open = counts[0] + counts[1] - counts[2] - counts[3];

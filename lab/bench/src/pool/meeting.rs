@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 
 use super::link::{receive, send};
 use crate::options::Common;
-use crate::site::Seat;
+use crate::testbed::Endpoint;
 
 const DEFAULT_PORT: u16 = 7399;
 /// How long machines wait for one another to start.
@@ -23,7 +23,7 @@ const GREETING: Duration = Duration::from_secs(60);
 #[derive(Serialize, Deserialize)]
 pub struct Hello {
     pub place: usize,
-    pub seats: Vec<Seat>,
+    pub endpoints: Vec<Endpoint>,
 }
 
 /// Place 0's part: it waits for every other place, and hands each to `admit` as it comes.
@@ -56,20 +56,20 @@ pub async fn gather(
     gathered
 }
 
-/// Any other place's part. Returns its own seats, and its connection to place 0.
-pub async fn join(common: &Common) -> Result<(Vec<Seat>, TcpStream)> {
-    let seats = seats_at(&common.address).await?;
+/// Any other place's part. Returns its own endpoints, and its connection to place 0.
+pub async fn join(common: &Common) -> Result<(Vec<Endpoint>, TcpStream)> {
+    let endpoints = endpoints_at(&common.address).await?;
     let meet = meeting_point(common, &Tessel::connect(common.address.clone()).await?).await?;
     let dialled = timeout(GATHERING, dial(&meet)).await;
     let mut stream = dialled.with_context(|| format!("place 0 is not listening at {meet}"))?;
     stream.set_nodelay(true)?;
-    send(&mut stream, &Hello { place: common.place, seats: seats.clone() }).await?;
-    Ok((seats, stream))
+    send(&mut stream, &Hello { place: common.place, endpoints: endpoints.clone() }).await?;
+    Ok((endpoints, stream))
 }
 
 /// The nodes at `addresses`, once their cluster has been founded.
-pub async fn seats_at(addresses: &[String]) -> Result<Vec<Seat>> {
-    let mut seats = Vec::new();
+pub async fn endpoints_at(addresses: &[String]) -> Result<Vec<Endpoint>> {
+    let mut endpoints = Vec::new();
     let began = tokio::time::Instant::now();
     for address in addresses {
         let node = loop {
@@ -79,9 +79,9 @@ pub async fn seats_at(addresses: &[String]) -> Result<Vec<Seat>> {
                 Err(error) => return Err(error.into()),
             }
         };
-        seats.push(Seat { node, address: address.clone() });
+        endpoints.push(Endpoint { node, address: address.clone() });
     }
-    Ok(seats)
+    Ok(endpoints)
 }
 
 async fn meeting_point(common: &Common, tessel: &Tessel) -> Result<String> {

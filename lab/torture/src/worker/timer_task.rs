@@ -10,31 +10,37 @@ use tokio::time::sleep;
 
 use super::client::Client;
 use super::orders::{Finish, Worker};
-use crate::desk::{Chore, DESKS, Effect, TIMERS, Ticket, Visit};
 use crate::journal::{Ending, Job};
-use crate::world::CLERK;
+use crate::timer_group::{Effect, JobTry, TIMER_GROUPS, TIMERS, TimerCall, TimerOp};
+use crate::world::TIMER_TASK;
 
 pub async fn run(worker: &Worker, client: &Client, finish: &Finish) -> anyhow::Result<()> {
     let mut rng = StdRng::seed_from_u64(!worker.seed ^ (worker.process as u64).rotate_right(24));
     let mut numbers = worker.process as i64 * 10_000_000..;
-    let mut held = None::<(usize, Ticket)>;
+    let mut held = None::<(usize, JobTry)>;
     while !finish.is_ordered() {
-        let desk = held.map_or(rng.random_range(0..DESKS), |(desk, _)| desk);
+        let timer_group =
+            held.map_or(rng.random_range(0..TIMER_GROUPS), |(timer_group, _)| timer_group);
         let number = numbers.next().expect("it never ends");
-        let chore = choose(held.map(|(_, ticket)| ticket), number, &mut rng);
+        let timer_op = choose(held.map(|(_, job_try)| job_try), number, &mut rng);
         let longest_ms = if rng.random_ratio(1, 4) { 1500 } else { 60 };
         let delay = Duration::from_millis(rng.random_range(0..longest_ms));
-        let job = Job::Desk(Visit { desk, chore, delay, side: rng.random_range(0..2) });
+        let job = Job::TimerGroup(TimerCall {
+            timer_group,
+            timer_op,
+            delay,
+            side: rng.random_range(0..2),
+        });
         let deadline = rng.random_ratio(1, 8).then(|| rng.random_range(0..10_000));
         let stop = async {
             let Some(deadline) = deadline else { return pending().await };
             sleep(Duration::from_micros(deadline)).await;
         };
-        let (ending, saw) = client.call(CLERK, &job, stop).await;
+        let (ending, saw) = client.call(TIMER_TASK, &job, stop).await;
         held = match (ending, saw.effect) {
             // One lease in eight is abandoned.
-            (Ending::Ok, Some(Effect::Claimed(ticket) | Effect::Extended(ticket))) => {
-                rng.random_ratio(7, 8).then_some((desk, ticket))
+            (Ending::Ok, Some(Effect::Claimed(job_try) | Effect::Extended(job_try))) => {
+                rng.random_ratio(7, 8).then_some((timer_group, job_try))
             }
             (Ending::InDoubt(doubt), _) => worker.share_doubt(&doubt).map(|()| None)?,
             _ => None,
@@ -44,19 +50,19 @@ pub async fn run(worker: &Worker, client: &Client, finish: &Finish) -> anyhow::R
     Ok(())
 }
 
-fn choose(held: Option<Ticket>, number: i64, rng: &mut StdRng) -> Chore {
+fn choose(held: Option<JobTry>, number: i64, rng: &mut StdRng) -> TimerOp {
     let timer = rng.random_range(0..TIMERS);
     match (held, rng.random_range(0..16)) {
-        (Some(ticket), 0..4) => Chore::Extend(ticket),
-        (Some(ticket), 4..8) => Chore::PutBack(ticket),
-        (Some(ticket), _) => Chore::Finish(ticket),
-        (None, 0) => Chore::Schedule { item: number },
-        (None, 1 | 2) => Chore::Arm { timer, item: number },
-        (None, 3) => Chore::Move { timer },
-        (None, 4) => Chore::Cancel { timer },
-        (None, 5..8) => Chore::Receive,
-        (None, 8 | 9) => Chore::Submit { job: number },
-        (None, 10) => Chore::Bury,
-        (None, _) => Chore::Claim,
+        (Some(job_try), 0..4) => TimerOp::Extend(job_try),
+        (Some(job_try), 4..8) => TimerOp::PutBack(job_try),
+        (Some(job_try), _) => TimerOp::Finish(job_try),
+        (None, 0) => TimerOp::Schedule { item: number },
+        (None, 1 | 2) => TimerOp::Arm { timer, item: number },
+        (None, 3) => TimerOp::Move { timer },
+        (None, 4) => TimerOp::Cancel { timer },
+        (None, 5..8) => TimerOp::Receive,
+        (None, 8 | 9) => TimerOp::Submit { job: number },
+        (None, 10) => TimerOp::TakeDeadLetter,
+        (None, _) => TimerOp::Claim,
     }
 }

@@ -10,21 +10,21 @@ use tokio::time::{sleep, timeout};
 
 use crate::clock::now;
 use crate::kernel::packets_sent;
-use crate::record::{Lead, Packets, Post, Record, Usage};
-use crate::site::Seat;
+use crate::record::{Lead, Packets, Record, RecordSender, Usage};
+use crate::testbed::Endpoint;
 
 const PERIOD: Duration = Duration::from_millis(250);
 /// A machine that loses power closes no connection, so only silence tells.
 const SILENCE: Duration = Duration::from_secs(3);
 
-/// Posts the usage of the node at `seat` until no one listens.
-pub async fn monitor(seat: Seat, post: Post) {
+/// Posts the usage of the node at `endpoint` until no one listens.
+pub async fn monitor(endpoint: Endpoint, sender: RecordSender) {
     let mut connection = None;
     let mut has_answered = false;
     let mut terms_seen = BTreeSet::new();
     loop {
         let mut records = Vec::new();
-        match timeout(SILENCE, ask(&seat, &mut connection)).await {
+        match timeout(SILENCE, ask(&endpoint, &mut connection)).await {
             Ok(Ok(NodeStatus { node, process, copies: replicas, .. })) => {
                 has_answered = true;
                 let (at, cpu_us, rss_bytes) = (now(), process.cpu_us, process.rss_bytes);
@@ -38,11 +38,11 @@ pub async fn monitor(seat: Seat, post: Post) {
             }
             _ => {
                 connection = None;
-                let lost = Record::Lost { node: seat.node, noticed: now() };
+                let lost = Record::Lost { node: endpoint.node, noticed: now() };
                 records.extend(has_answered.then_some(lost));
             }
         }
-        if post.send(records).await.is_err() {
+        if sender.send(records).await.is_err() {
             return;
         }
         sleep(PERIOD).await;
@@ -50,20 +50,20 @@ pub async fn monitor(seat: Seat, post: Post) {
 }
 
 /// Posts the packets that this machine has sent, until no one listens.
-pub async fn count_packets(place: usize, post: Post) {
+pub async fn count_packets(place: usize, sender: RecordSender) {
     while let Some(sent) = packets_sent()
-        && post.send(vec![Record::Packets(Packets { place, at: now(), sent })]).await.is_ok()
+        && sender.send(vec![Record::Packets(Packets { place, at: now(), sent })]).await.is_ok()
     {
         sleep(PERIOD).await;
     }
 }
 
-async fn ask(seat: &Seat, connection: &mut Option<Tessel>) -> Result<NodeStatus> {
+async fn ask(endpoint: &Endpoint, connection: &mut Option<Tessel>) -> Result<NodeStatus> {
     let tessel = match connection {
         Some(tessel) => tessel,
-        None => connection.insert(Tessel::connect(seat.address.as_str()).await?),
+        None => connection.insert(Tessel::connect(endpoint.address.as_str()).await?),
     };
     let status = tessel.status().await?;
-    ensure!(status.node == seat.node, "the connection fell back on another node");
+    ensure!(status.node == endpoint.node, "the connection fell back on another node");
     Ok(status)
 }

@@ -1,92 +1,93 @@
-//! The workers of a run, wherever they are, as the conductor sees them.
+//! The workers of a run, wherever they are, as the controller sees them.
 //!
 //! ```text
-//! conductor (place 0) ─┬─ socket pair ─ worker process ...
+//! controller (place 0) ─┬─ socket pair ─ worker process ...
 //!                      └─ TCP ─ relay (each other place) ─ socket pair ─ worker process ...
 //! ```
 //!
 //! [`Order`]s go down and [`Record`]s come up. A process exits when its link closes, so none
-//! outlives the conductor, however that ends.
+//! outlives the controller, however that ends.
 
 mod bare_commit;
-mod brood;
 pub mod child;
+mod fork;
 mod link;
+mod local;
 pub mod meeting;
 mod monitor;
 mod relay;
-mod team;
 
 use anyhow::{Context, Result};
 use tokio::sync::mpsc;
 
-pub use self::brood::{WORKER_VARIABLE, fork_each};
+pub use self::fork::{WORKER_VARIABLE, fork_each};
 pub use self::link::{receive, receive_reply, reply, send};
+use self::local::LocalPool;
+pub use self::local::raise_file_limit;
 use self::relay::Places;
 pub use self::relay::{relay, relay_period};
-use self::team::Team;
-pub use self::team::raise_file_limit;
 use crate::clock::Micros;
 use crate::options::Common;
 use crate::plan::{Configuration, EncodedWork, Order, Plan};
 use crate::record::{Record, WAITING_BATCHES};
 use crate::report::{Event, Observer};
-use crate::site::{Seat, Site};
+use crate::testbed::{Endpoint, Testbed};
 
-pub struct Crew {
+pub struct Pool {
     pub configuration: Configuration,
     /// How long each bare commit took before the workers started. There are none on one machine.
     pub bare_commits: Vec<Micros>,
-    team: Team,
+    local_pool: LocalPool,
     places: Places,
     records: mpsc::Receiver<Vec<Record>>,
 }
 
-impl Crew {
+impl Pool {
     /// Starts the workers on every machine. Each will record that it is [`Record::Ready`].
-    pub async fn hire(
+    pub async fn start(
         common: &Common,
-        site: &Site,
+        testbed: &Testbed,
         work: EncodedWork,
         observer: Observer<'_>,
     ) -> Result<Self> {
-        let (post, mut records) = mpsc::channel(WAITING_BATCHES);
+        let (sender, mut records) = mpsc::channel(WAITING_BATCHES);
         let (mut places, mut bare_commits) = (Places::default(), Vec::new());
-        let mut own: Vec<_> = site.hosts.iter().map(|host| host.home.clone()).collect();
+        let mut own: Vec<_> = testbed.hosts.iter().map(|host| host.home.clone()).collect();
         if common.machines > 1 {
             observer(Event::Stage(format!("waiting for {} more machines", common.machines - 1)));
-            own = meeting::seats_at(&common.address).await?;
-            places = Places::gather(common, &site.tessel, &post).await?;
+            own = meeting::endpoints_at(&common.address).await?;
+            places = Places::gather(common, &testbed.tessel, &sender).await?;
             observer(Event::Stage("timing bare commits on the idle machines".into()));
             match places.time_bare_commits(common, &mut records).await? {
                 Ok(times) => bare_commits = times,
                 Err(why) => observer(Event::Stage(format!("bare commits were not timed: {why}"))),
             }
         }
-        let home = |seat: &Seat| {
-            let found = site.hosts.iter().position(|host| host.home.node == seat.node);
-            Ok(found.with_context(|| format!("{} is no permanent node", seat.address))? as _)
+        let home = |endpoint: &Endpoint| {
+            let found = testbed.hosts.iter().position(|host| host.home.node == endpoint.node);
+            Ok(found.with_context(|| format!("{} is no permanent node", endpoint.address))? as _)
         };
-        let homes = own.iter().chain(places.seats()).map(home).collect::<Result<_>>()?;
+        let homes = own.iter().chain(places.endpoints()).map(home).collect::<Result<_>>()?;
         let (workers, bystanders) = (common.workers, work.bystanders);
         let configuration = Configuration { workers, bystanders, homes };
-        let plan = Plan { work, seed: site.seed, configuration };
+        let plan = Plan { work, seed: testbed.seed, configuration };
 
         observer(Event::Stage(format!("starting {} workers", common.workers)));
         places.assign(&plan, own.len()).await?;
-        let team = Team::start(common, &plan, &own, 0, site.layout.as_ref(), &post).await?;
-        Ok(Self { configuration: plan.configuration, bare_commits, team, places, records })
+        let local_pool =
+            LocalPool::start(common, &plan, &own, 0, testbed.layout.as_ref(), &sender).await?;
+        Ok(Self { configuration: plan.configuration, bare_commits, local_pool, places, records })
     }
 
     pub async fn order(&mut self, order: &Order) -> Result<()> {
         self.places.order(order).await?;
-        self.team.order(order).await
+        self.local_pool.order(order).await
     }
 
     pub fn place_of(&self, worker: u32) -> usize {
-        // Place 0's seats come first, and then each other's in turn.
-        let from_end = self.configuration.homes.len() - 1 - self.configuration.seat_of(worker);
-        self.places.of_each_seat().nth_back(from_end).unwrap_or(0)
+        // Place 0's endpoints come first, and then each other's in turn.
+        let from_end = self.configuration.homes.len() - 1 - self.configuration.endpoint_of(worker);
+        self.places.of_each_endpoint().nth_back(from_end).unwrap_or(0)
     }
 
     /// The next batch of records. Cancel safe.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 use tessel::{ClusterMap, HostId, NodeId, Tessel};
 use tessel_launch::{Cluster, Plan, Survey};
-use tessel_torture::proxy::{Door, Network};
+use tessel_torture::proxy::{Network, Proxy};
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
@@ -28,12 +28,12 @@ const PROBES: usize = 51;
 
 /// A node that workers attach to.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Seat {
+pub struct Endpoint {
     pub node: NodeId,
     pub address: String,
 }
 
-impl Seat {
+impl Endpoint {
     /// A node names others to fall back on, and one that stalls while hundreds of processes start
     /// beside it loses some to those. They try again, so that the run is the one that was planned.
     pub async fn connect(&self) -> Result<Tessel> {
@@ -53,14 +53,14 @@ impl Seat {
 #[derive(Clone, Debug)]
 pub struct Host {
     pub id: HostId,
-    pub home: Seat,
+    pub home: Endpoint,
     pub copies: usize,
 }
 
-pub struct Site {
+pub struct Testbed {
     pub tessel: Tessel,
     /// Scenarios send the most to the first. It is the last node's, so that killing the busiest
-    /// node on a fleet spares the conductor's machine.
+    /// node on a fleet spares the controller's machine.
     pub hosts: Vec<Host>,
     pub seed: u64,
     pub layout: Option<Layout>,
@@ -76,7 +76,7 @@ struct Local {
     folder: TempDir,
 }
 
-impl Site {
+impl Testbed {
     /// Starts a local cluster, unless there is an `--address`.
     pub async fn open(common: &Common, observer: Observer<'_>) -> Result<Self> {
         Self::open_behind(None, None, common, observer).await
@@ -206,8 +206,8 @@ impl Local {
         }
         let mut cluster = plan.lay_out()?;
         for ((node, listener), target) in proxies.into_iter().enumerate().zip(cluster.addresses()) {
-            let door = Door { listener, node, target, guest: None };
-            runtime.spawn(network.clone().unwrap_or_default().serve(door));
+            let proxy = Proxy { listener, node, target, worker: None };
+            runtime.spawn(network.clone().unwrap_or_default().serve(proxy));
         }
         for (node, core) in layout.iter().flat_map(|layout| &layout.loops).enumerate() {
             cluster.node_mut(node).add_flags(&["--core", &core.to_string()]);
@@ -239,7 +239,7 @@ fn hosts_of(map: &ClusterMap) -> Vec<Host> {
     let host = |(&id, copies): (&HostId, &Vec<NodeId>)| {
         let node = *copies.first()?;
         let member = map.members.get(&node).filter(|member| member.permanent)?;
-        let home = Seat { node, address: member.address.clone() };
+        let home = Endpoint { node, address: member.address.clone() };
         (id != HostId::DIRECTORY).then_some(Host { id, home, copies: copies.len() })
     };
     let mut hosts: Vec<_> = map.hosts.iter().filter_map(host).collect();

@@ -13,11 +13,11 @@ const CAPACITY: usize = 5;
 
 /// Oldest first, each with its place in the history.
 #[derive(Default)]
-pub struct Pocket(Vec<(VarId, Hold, usize)>);
+pub struct KeptHandles(Vec<(VarId, Hold, usize)>);
 
 /// What one attempt does with handles.
 #[derive(Default)]
-pub struct Hand {
+pub struct HandleUse {
     /// How many handles the history had when the call began. A body cannot capture a later one.
     pub known: usize,
     /// Clones of those that it uses.
@@ -27,12 +27,12 @@ pub struct Hand {
     pub dropped: RefCell<Vec<VarId>>,
 }
 
-impl Pocket {
+impl KeptHandles {
     /// The `nth` handle, counting round, unless there is none.
-    pub fn lend(&self, nth: usize, hand: &Hand) -> Option<VarId> {
-        let captured = self.0.partition_point(|(.., place)| *place < hand.known);
+    pub fn lend(&self, nth: usize, handle_use: &HandleUse) -> Option<VarId> {
+        let captured = self.0.partition_point(|(.., place)| *place < handle_use.known);
         let (var, hold, _) = self.0[..captured].get(nth % captured.max(1))?;
-        hand.borrowed.borrow_mut().push(hold.clone());
+        handle_use.borrowed.borrow_mut().push(hold.clone());
         Some(*var)
     }
 
@@ -40,12 +40,13 @@ impl Pocket {
         self.0.iter().map(|(var, ..)| *var)
     }
 
-    pub fn settle(&mut self, hand: &Hand, worker: usize, history: &mut History) {
-        for (var, hold) in hand.kept.take() {
+    pub fn settle(&mut self, handle_use: &HandleUse, worker: usize, history: &mut History) {
+        for (var, hold) in handle_use.kept.take() {
             self.0.push((var, hold, history.handles.len()));
             history.handles.push(Handle { worker, var, from: history.now, until: Time::NEVER });
         }
-        let (dropped, mut excess) = (hand.dropped.take(), 0..self.0.len().saturating_sub(CAPACITY));
+        let (dropped, mut excess) =
+            (handle_use.dropped.take(), 0..self.0.len().saturating_sub(CAPACITY));
         for (.., place) in
             self.0.extract_if(.., |(var, ..)| excess.next().is_some() || dropped.contains(var))
         {
