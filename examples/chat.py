@@ -1,8 +1,9 @@
 """A chat room with no server. Run `python chat.py NAME` in several terminals, and kill one.
 
-Messages go through a broadcast channel. Each member also keeps a pulse going, and whoever sees one
-stand still strikes it off. A dead member's place in the channel, and the messages that only it had
-yet to read, need no such care: nothing refers to them any more, so they are reclaimed.
+Messages go through a broadcast channel. Each member also keeps up a heartbeat, and a member whose
+heartbeat stops is removed by the others. A dead member's place in the channel, and the messages
+that only it had yet to read, need no cleanup: nothing refers to them any more, so they are
+reclaimed.
 """
 
 import sys
@@ -23,7 +24,7 @@ class Room:
 
 
 def find_room(tx):
-    """The first to come makes it."""
+    """Finds the room. The first member to arrive creates it."""
     try:
         return tx.lookup("chat/room", Room).read(tx)
     except tessel.NotFound:
@@ -33,7 +34,7 @@ def find_room(tx):
 
 
 def beat(tx, room, name, pulse):
-    """Also joins, at first or after having been taken for dead."""
+    """Advances this member's heartbeat. It also joins the room, at first or after being removed."""
     pulse.add(tx)
     if not room.pulses.contains(tx, name):
         room.pulses.insert(tx, name, pulse)
@@ -53,7 +54,7 @@ def leave(tx, room, name, how):
 
 
 def sweep(tx, room, before):
-    """Strikes off those whose pulse is as it was, and returns every pulse as it is."""
+    """Removes the members whose heartbeat has not changed, and returns every current heartbeat."""
     now = {}
     for name, pulse in room.pulses.items(tx):
         now[pulse] = pulse.get(tx)

@@ -12,7 +12,7 @@ import tessel.aio
 
 
 class Thrown(Exception):
-    """The error of a body's own."""
+    """An error that a body raises itself."""
 
 
 class Driver:

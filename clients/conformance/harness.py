@@ -155,7 +155,7 @@ class Run:
             os.kill(self.cluster.nodes[0]["pid"], signal.SIGKILL)
 
     def live_variables(self, count):
-        """Waits until the cluster has this many more than it was founded with."""
+        """Waits until the cluster has `count` more live variables than it was founded with."""
         eventually(
             lambda: self.cluster.ask("status")["live_variables"] == self.cluster.empty + count
         )

@@ -50,7 +50,7 @@ def start_cluster(sort, folder):
 
 @pytest.fixture(scope="session")
 def shared(tmp_path_factory):
-    """The cluster and the drivers of the cases that do them no harm."""
+    """The cluster and the drivers that are shared by the cases that inject no fault."""
     with ExitStack() as stack:
         cluster = stack.enter_context(start_cluster("three nodes", tmp_path_factory.mktemp("all")))
         drivers = {}

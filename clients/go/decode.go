@@ -12,7 +12,7 @@ import (
 	"github.com/vmihailenco/msgpack/v5/msgpcode"
 )
 
-// A tuple has a pointer for each item of an array. To decode nil into one changes nothing.
+// A tuple has a pointer for each item of an array. Decoding nil into a tuple changes nothing.
 type tuple []any
 
 // decode reads the reply's next value into what result points to.

@@ -20,7 +20,8 @@ const (
 	handleExtension = 84
 	// A map[string]any with this tag keeps the stored fields that its struct does not have.
 	unknownTag = "*"
-	// These two are past the native library's exact limits. They stop a value that holds itself.
+	// These two limits are above the native library's exact ones. They only stop a value that contains
+	// itself.
 	maxDepth        = 300
 	maxRequestBytes = 16 << 20
 )

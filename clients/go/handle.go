@@ -19,7 +19,7 @@ type Variable interface {
 	kind() string
 }
 
-// packed is a handle as values store it. It holds nothing.
+// packed is a handle as values store it. It does not keep the variable alive.
 type packed [33]byte
 
 type reference struct {

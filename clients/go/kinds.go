@@ -119,7 +119,8 @@ func (a CounterArray) At(index int) (element Counter, err error) {
 	return element, err
 }
 
-// A SpreadVarArray is like a [VarArray], but its elements are dealt in turn to several hosts.
+// A SpreadVarArray is like a [VarArray], but its elements are spread round-robin over several
+// hosts.
 type SpreadVarArray[T any] struct{ Handle }
 
 func (SpreadVarArray[T]) kind() string { return "spread-var-array" }
@@ -137,7 +138,8 @@ func (a SpreadVarArray[T]) At(tx *Tx, index int) (Var[T], error) {
 	return get[Var[T]](tx, "spread-array.at", a.Handle, index)
 }
 
-// A SpreadCounterArray is like a [CounterArray], but its elements are dealt in turn to several hosts.
+// A SpreadCounterArray is like a [CounterArray], but its elements are spread round-robin over
+// several hosts.
 type SpreadCounterArray struct{ Handle }
 
 func (SpreadCounterArray) kind() string { return "spread-counter-array" }
@@ -419,7 +421,8 @@ func (c Chan[T]) Fork(tx *Tx) (Chan[T], error) {
 	return get[Chan[T]](tx, "chan.fork", c.Handle)
 }
 
-// A Sem has units that transactions wait for and give back. A unit whose taker dies is lost.
+// A Sem is a semaphore: units that transactions wait for and give back. If a process takes a unit
+// and then dies, the unit is lost.
 type Sem struct{ Handle }
 
 func (Sem) kind() string { return "sem" }

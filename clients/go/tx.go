@@ -113,7 +113,7 @@ func OrElse[T any](tx *Tx, first func(*Tx) (T, error), others ...func(*Tx) (T, e
 }
 
 // Catch runs body, and if that fails with an error that [errors.As] finds to be an E, undoes its
-// writes and runs handler. To test the error by hand would keep them. Retries pass through.
+// writes and runs handler. Testing the error by hand would keep those writes. Retries pass through.
 func Catch[E error](tx *Tx, body func(*Tx) error, handler func(*Tx, E) error) error {
 	var caught E
 	undone, err := tx.branch(body, func(err error) string {

@@ -17,8 +17,8 @@ pub struct Call(Local<(Caller, Arc<Mutex<tessel_ffi::Call>>)>);
 
 #[pymethods]
 impl Call {
-    /// Goes on, given how the last body ended. The task comes to the next attempt, or to none if
-    /// that body's result stands.
+    /// Continues the call, given how the last body ended. The task's result is the next attempt, or
+    /// none if that body's result stands.
     fn advance(&self, succeeded: Option<bool>) -> PyResult<Task> {
         let (caller, call) = self.0.get()?.clone();
         succeeded.into_iter().for_each(|succeeded| lock(&call).end_body(succeeded));
@@ -26,8 +26,8 @@ impl Call {
         Ok(Task::new(caller, poll_fn(move |cx| lock(&call).poll_attempt(cx).map_ok(reply)).boxed()))
     }
 
-    /// Ends it now. Returns the id of a commit that is left in doubt, or else whether one turned
-    /// out to have just succeeded.
+    /// Ends the call now. Returns the id of a commit that is left in doubt, or else whether a
+    /// commit has just succeeded.
     fn give_up(&self) -> (Option<String>, bool) {
         let Ok((caller, call)) = self.0.get() else { return (None, false) };
         let give_up = || lock(call).give_up();

@@ -1,7 +1,7 @@
 //! Keeping a forked child away from its parent's connections.
 //!
-//! The child shares the parent's sockets and has none of its threads. To use a connection there
-//! would be to speak as the parent, and even to drop one would hang up on the parent's behalf.
+//! The child shares the parent's sockets and has none of its threads. Using a connection there
+//! would send messages as the parent, and even dropping one would end the parent's session.
 
 use std::sync::atomic::{AtomicU32, Ordering};
 
@@ -13,7 +13,7 @@ use crate::errors::raise;
 /// How many forks lie between the first process and this one.
 static GENERATION: AtomicU32 = AtomicU32::new(0);
 
-/// Disowns everything made so far. A child calls it first thing.
+/// Disowns everything that was created so far. A forked child calls this first.
 #[pyfunction]
 pub fn forked() {
     GENERATION.fetch_add(1, Ordering::Relaxed);

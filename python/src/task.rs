@@ -23,7 +23,7 @@ use crate::{lock, values};
 /// How often the main thread stops waiting to let Python's signal handlers run.
 const SIGNAL_CHECK: Duration = Duration::from_millis(100);
 
-/// What a task comes to.
+/// The result of a task.
 pub enum Reply {
     /// Any handles in it are held by the attempt that read it.
     Value(Dynamic),
@@ -48,13 +48,13 @@ impl Caller {
 
 type Work = BoxFuture<'static, Result<Reply, Fault>>;
 
-/// It does nothing until it is run, and can be run to its end once.
+/// A future for Python. It does nothing until it is run, and can be run to its end only once.
 #[pyclass(frozen, module = "tessel._native")]
 pub struct Task(Local<(Caller, Mutex<Option<Work>>)>);
 
 #[pymethods]
 impl Task {
-    /// Runs one that never waits.
+    /// Runs a task that never waits.
     fn now(&self, py: Python) -> PyResult<Py<PyAny>> {
         let result = self.take()?.now_or_never().expect("this operation sends no message");
         self.deliver(py, result)
@@ -98,12 +98,12 @@ impl Task {
 }
 
 impl Task {
-    /// For work that minds the limit itself.
+    /// A task for work that enforces the call's limit itself.
     pub fn new(caller: Caller, work: Work) -> Self {
         Self(Local::new((caller, Mutex::new(Some(work)))))
     }
 
-    /// For work that is safe to drop, as it is when the limit is reached.
+    /// A task for work that is safe to drop. It is dropped when the call's limit is reached.
     pub fn within(
         caller: Caller,
         work: impl Future<Output = Result<Reply, Fault>> + Send + 'static,

@@ -11,8 +11,8 @@ use tessel_ffi::reply;
 use crate::errors::{exception, raise};
 use crate::reference::Reference;
 
-/// Both are past the library's limits, which it checks exactly. They only stop a value that holds
-/// itself, or the same part over and over, from using up the stack or the memory before then.
+/// Both limits are above the library's exact ones. They only stop a value that contains itself, or
+/// repeats one part many times, from using up the stack or the memory first.
 const DEPTH: usize = 300;
 const BYTES: usize = 8 << 20;
 
@@ -33,7 +33,7 @@ pub fn decode_job<'py>(py: Python<'py>, encoded: &[u8]) -> PyResult<Bound<'py, P
 }
 
 struct Encoder {
-    /// No more than the value will take.
+    /// A lower bound on the size of the encoded value.
     bytes: usize,
 }
 
@@ -74,7 +74,8 @@ impl Encoder {
 
     fn entries(&mut self, dict: &Bound<PyDict>, depth: usize) -> PyResult<Dynamic> {
         let mut entries = Vec::with_capacity(dict.len());
-        // A copy, since simplifying runs Python code, and so lets other threads at the original.
+        // Iterate over a copy, since simplifying runs Python code, which lets other threads change
+        // the original.
         for (key, value) in dict.copy()? {
             entries.push((self.encode(&key, depth)?, self.encode(&value, depth)?));
         }

@@ -1,4 +1,4 @@
-"""What a body is given, apart from how it waits."""
+"""The part of a `tx` that the blocking and asyncio forms share."""
 
 from __future__ import annotations
 
@@ -82,9 +82,10 @@ class Attempt(Variables):
     def after_commit(self, action: Callable[..., object], /, *args: Any, **kwargs: Any) -> Any:
         """Has `action` called once, after the commit and before `atomically` returns.
 
-        Actions run in order. Like a write, one is dropped with an attempt or a branch that is
-        abandoned. None runs if the call ends in doubt, or if the process dies first. If one raises,
-        that is logged and goes no further, as the caller would take it that nothing was applied.
+        Actions run in order. Like a write, an action is dropped with an attempt or a branch that is
+        abandoned. No action runs if the call ends in doubt, or if the process dies first. If an
+        action raises, that is only logged, because an exception would tell the caller that nothing
+        was applied.
         """
         self._admit()
         if not callable(action):

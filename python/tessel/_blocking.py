@@ -23,7 +23,7 @@ D = TypeVar("D")
 def use_identity(folder: Folder) -> None:
     """Has this process use TLS, with a folder from `tessel certs`, in place of $TESSEL_TLS.
 
-    Call it before the first connection. It raises `OSError` if the folder will not do.
+    Call it before the first connection. It raises `OSError` if the folder cannot be used.
     """
     _native.Connection.use_identity(folder)
 
@@ -50,10 +50,10 @@ def open(
     """Makes this program a node, which keeps its variables in `folder`.
 
     A new folder becomes a cluster of one, or else `join`s that of the given nodes. Other processes
-    can connect if it is told a `host:port` to `listen` on; they dial `advertise` if that differs.
-    A `permanent` node may be given mirrors of other hosts, apart from those on the same `machine`.
-    A founder's variables get mirrors only once it is opened with other members to `join`.
-    It listens beyond loopback only with TLS (see `use_identity`), or if it is `insecure`.
+    can connect if it is told a `host:port` to `listen` on; they dial `advertise` if that differs. A
+    `permanent` node may hold replicas of other hosts, except for hosts on the same `machine`. A
+    founder's variables get more replicas only once it is opened with other members to `join`. It
+    listens beyond loopback only with TLS (see `use_identity`), or if it is `insecure`.
     """
     node = _native.Connection.open(
         folder, listen, advertise, routes(join), permanent, machine, insecure
@@ -62,7 +62,7 @@ def open(
 
 
 def _block(task: _native.Task) -> Any:
-    # Only the main thread is sent signals, so no other need wake to look for them.
+    # Only the main thread receives signals, so other threads need not wake to check for them.
     return task.wait(threading.get_ident() == threading.main_thread().ident)
 
 
@@ -205,7 +205,8 @@ class Tessel(Client):
         return result
 
     def resolve(self, id: str, *, timeout: float | None = None) -> bool:
-        """Whether a commit that was left `InDoubt` was applied. Any process may ask, and often.
+        """Whether a commit that was left `InDoubt` was applied. Any process may ask, any number of
+        times.
 
         Raises `Forgotten` if the process that made the commit has been gone for some minutes.
         """

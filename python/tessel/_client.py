@@ -1,4 +1,4 @@
-"""A connection, apart from how it waits.
+"""The part of a connection that the blocking and asyncio forms share.
 
 A forked child, or a process that is sent one by `multiprocessing`, makes a connection of its own in
 its place. So no two processes ever share a session. Until a forked child's connections are
@@ -85,7 +85,8 @@ class Client(Variables):
         if not self._open:
             if not self._routes:
                 raise Misuse("another process opened this node; have it pass `listen=` to `open`")
-            # Threads may race to here. All use the first, and the others are merely idle.
+            # Several threads may get here at once. All use the first connection, and the others
+            # stay idle.
             self._open.append(self._adopt(_native.Connection.connect(self._routes)))
         return self._open[0]
 
@@ -106,7 +107,7 @@ class Client(Variables):
         return self.atomically(Attempt._name, verb, name, handle, then)
 
     def _ask(self, handle: Handle, verb: str, *args: Any, then: Then = None) -> Any:
-        """Reached by one who gives an operation a connection in place of a `tx`."""
+        """This is reached when a program passes a connection to an operation in place of a `tx`."""
         raise Misuse(f"`{verb}` needs a transaction's `tx`; run it with `atomically`")
 
     _do = _make = _ask
@@ -126,7 +127,7 @@ class Client(Variables):
 
 
 def transactional(body: Callable[Concatenate[Any, P], R]) -> Callable[Concatenate[Any, P], R]:
-    """Lets a function that takes `tx` first be given a connection there instead.
+    """Lets a function whose first argument is `tx` be called with a connection instead.
 
     With a connection it is a transaction of its own, and takes `timeout=`. With a `tx` it is part
     of that transaction. So such functions can call each other. It suits `async def` too.
@@ -164,7 +165,7 @@ def raise_doubt(id: str | None, stop: BaseException) -> None:
 
 
 def _arrive(kind: type[Client], routes: list[str]) -> Client:
-    """A connection that has come in a pickle. However often it comes, there is one."""
+    """Unpickles a connection. Unpickling the same one again gives the same object."""
     key = (kind, tuple(routes))
     if key not in _arrived or _arrived[key]._closed:
         _arrived[key] = kind(routes)
@@ -195,7 +196,8 @@ def _connect_all() -> None:
         try:
             client._connection().enrol().wait(False)
         except Error:
-            # One that is closed, or has no node to dial, can make no call and needs no variable.
+            # A connection that is closed, or has no node to dial, can make no call and needs no
+            # variable.
             is_enrolled &= client._closed or not client._routes
     if is_enrolled:
         _native.release_ancestors()

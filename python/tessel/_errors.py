@@ -75,4 +75,4 @@ class Forgotten(Exception):
 
 
 class Retry(Exception):
-    """Unwinds a body that has retried or met a conflict. To catch it changes nothing."""
+    """Unwinds a body after a retry or a conflict. A body that catches it still cannot commit."""

@@ -1,4 +1,4 @@
-"""Timers, and the work queue built on them. What each operation does is the Rust library's."""
+"""Timers, and the work queue built on them. The Rust library implements each operation."""
 
 from __future__ import annotations
 
@@ -136,7 +136,7 @@ class Claim(Generic[T]):
     def job(self) -> T:
         """The job, or else this raises `WrongType`.
 
-        In the claiming body, test `error` first. To raise there would undo the claim, and leave the
+        In the claiming body, test `error` first. Raising there would undo the claim, and leave the
         job at the front for every worker to fail on.
         """
         if self.error is not None:

@@ -1,4 +1,4 @@
-"""The kinds of variable. What each operation does is the Rust library's."""
+"""The kinds of variable. The Rust library implements each operation."""
 
 from __future__ import annotations
 
@@ -101,8 +101,8 @@ class TCounter(Handle):
     def deduct(self, tx: Attempt, amount: int = 1) -> None:
         """As `take`, but saves a round trip by leaving it to the commit to see if there is enough.
 
-        If there is not, the body runs again and retries here. So that this returns says nothing
-        about the count, and the rest of the body must not depend on it.
+        If there is not, the body runs again and retries here. A first attempt gets past this call
+        even if the count is short, so the rest of the body must not conclude that there was enough.
         """
         return tx._ask(self, "deduct", amount)
 
@@ -115,7 +115,7 @@ class TCounter(Handle):
 
 
 class TBag(_Holder, Target[T]):
-    """Items that many transactions can put and take at once: the job queue to reach for."""
+    """Items that many transactions can put and take at once, in no strict order."""
 
     __slots__ = ()
 
@@ -177,7 +177,7 @@ class TBoundedBag(_Holder, Target[T]):
 
 
 class TQueue(_Holder, Target[T]):
-    """Items in a strict order, first in and first out. Two that both pop conflict."""
+    """Items in a strict order, first in and first out. Two transactions that both pop conflict."""
 
     __slots__ = ()
 
@@ -234,7 +234,7 @@ class TArray(Handle, Generic[E]):
 
 
 class TSpreadArray(Handle, Generic[E]):
-    """Like a `TArray`, but its elements are dealt in turn to several hosts."""
+    """Like a `TArray`, but its elements are spread round-robin over several hosts."""
 
     __slots__ = ()
 
@@ -407,7 +407,7 @@ class TChan(_Holder, Generic[T]):
 
 
 class TSem(Handle):
-    """Units that transactions wait for and give back. One whose taker dies is lost."""
+    """A semaphore. If a process takes a unit and then dies, the unit is lost."""
 
     __slots__ = ()
 

@@ -46,7 +46,7 @@ _scope: ContextVar[Scope | None] = ContextVar("scope", default=None)
 
 
 class Scopes:
-    """Those of one attempt."""
+    """The scopes of one attempt."""
 
     def __init__(self) -> None:
         self._open = [Scope(self)]
@@ -94,7 +94,7 @@ class Scopes:
 
     @asynccontextmanager
     async def branch(self) -> AsyncIterator[Scope]:
-        """Has the attempt to itself, from when all else is quiet until all that it started is."""
+        """Gives a branch sole use of the attempt, until the branch and all that it started end."""
         outer = self._own()
         inner = Scope(self, outer)
         await self._until(lambda: self._may_go(outer) and not outer.operations)

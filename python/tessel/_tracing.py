@@ -90,7 +90,8 @@ class Trace:
 
 
 def _report_failure() -> None:
-    """To raise would have the caller take it that a transaction which committed was not applied."""
+    """Only log a tracer's failure. Raising would tell the caller that a transaction which committed
+    was not applied."""
     import logging
 
     logging.getLogger("tessel").exception("the tracer failed")

@@ -31,7 +31,7 @@ _NO_FIT = float("inf")
 
 
 def simplify(value: Any) -> Any:
-    """One step towards what can be stored, for a value that cannot be as it is."""
+    """Converts a value that cannot be stored as it is, by one step towards one that can."""
     kind = class_of(value)
     if isinstance(value, Handle):
         return value._reference
@@ -107,7 +107,7 @@ def frozen(value: Any) -> Any:
 
 
 def _revive_union(value: Any, members: list[Any]) -> Any:
-    """As the member that fits best. It is an error if none fits, or if two fit equally."""
+    """Reads `value` as the union's best-fitting member. No fit, or a tie, is an error."""
     if len(members) == 1:
         return revive(value, members[0])
     misfits = [_misfit(value, member) for member in members]
@@ -258,7 +258,7 @@ def _decode(value: Any, kind: Any, codec: Codec) -> Any:
 
 
 def _revive_enum(value: Any, kind: Any) -> Any:
-    """One that is also an int or a str was stored as that, and any other by its name."""
+    """An enum that is also an int or a str was stored as that, and any other by its name."""
     try:
         by_value = issubclass(kind, (int, str))
         return kind(value) if by_value else kind[value]

@@ -31,7 +31,7 @@ _EMPTY: Any = object()
 
 
 class Variables(ABC):
-    """On a connection each of these is a transaction of its own. On a `tx` it is part of that one.
+    """On a connection, each method is a transaction of its own. On a `tx`, it is part of that one.
 
     A variable lives on `host`, which is one of `t.hosts()` and by default that of the connection's
     node. `of` is the type to read its values as: see `Handle.of`.

@@ -298,8 +298,9 @@ async def _run(
 ) -> tuple[Any, Exception | None]:
     token = running.set(tx)
     try:
-        # The body gets a twin that nothing else refers to. Only if that outlives the body can a
-        # task still be using it, so other attempts need not search the loop's tasks.
+        # The body gets its own `Tx`, which nothing else refers to. A task can still be using the
+        # attempt only if that object outlives the body, so most attempts need not search the loop's
+        # tasks.
         lent = Tx(tx._native, tx)
         leaked = weakref.ref(lent)
         result = await _settle(body(lent, *args, **kwargs))

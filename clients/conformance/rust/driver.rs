@@ -22,7 +22,7 @@ use tokio_util::sync::CancellationToken;
 
 const NIL: Dynamic = Dynamic::Nil;
 
-/// The error of a body's own.
+/// An error that a body raises itself.
 #[derive(Debug, thiserror::Error)]
 #[error("the body failed")]
 struct Thrown;

@@ -5,7 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { isDeepStrictEqual } from "node:util";
 import { Delay, Handle, TBag, Tessel, TesselError, type Tx } from "../src/index.js";
 
-/** The error of a body's own. */
+/** An error that a body throws itself. */
 class Thrown extends Error {
   override name = "Thrown";
 }

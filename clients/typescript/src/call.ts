@@ -9,7 +9,10 @@ import { type Body, type Reason, Tx } from "./tx.js";
 /** The attempt whose body the current task is in, or was started from. */
 const bodies = new AsyncLocalStorage<{ isRunning: boolean }>();
 
-/** A transaction that was started inside a body would commit again each time that reran. */
+/**
+ * Throws inside a body. A transaction that was started there would commit again each time that the
+ * body reran.
+ */
 export function refuseNesting(): void {
   if (bodies.getStore()?.isRunning) {
     throw new TesselError("Misuse", "a transaction was started inside another; use its `tx`");

@@ -15,7 +15,10 @@ export interface Options {
 /** The calls that each signal would cancel. One listener serves any number of them. */
 const cancellations = new WeakMap<AbortSignal, Set<() => void>>();
 
-/** The number that `codeOf` gave to each body's source. Only generated code could fill it. */
+/**
+ * The number that `codeOf` gave to each body's source. Only generated code could make this map
+ * reach its limit.
+ */
 const codes = new Map<string, number>();
 const MAX_CODES = 10_000;
 

@@ -46,12 +46,14 @@ export class ForgottenError extends Error {
   override readonly name = "ForgottenError";
 }
 
-/** Unwinds a body that has retried or met a conflict. To catch it changes nothing. */
+/**
+ * Unwinds a body that has retried or met a conflict. A body that catches it still cannot commit.
+ */
 export class Retry extends Error {
   override readonly name = "Retry";
 }
 
-/** It is thrown often and never shown, so one serves for all and no stack is captured. */
+/** It is thrown often and never shown, so one instance is reused and no stack is captured. */
 const retry = new Retry("this attempt is over; let the error pass");
 
 /** @internal The error for a reply of the native library. */

@@ -232,7 +232,7 @@ export class TArray<E extends TVar<any> | TCounter> extends Handle {
   }
 }
 
-/** Like a `TArray`, but its elements are dealt in turn to several hosts. */
+/** Like a `TArray`, but its elements are spread round-robin over several hosts. */
 export class TSpreadArray<E extends TVar<any> | TCounter> extends Handle {
   readonly kind = "spread-array";
 
@@ -362,7 +362,10 @@ export class TChan<T> extends Handle {
   }
 }
 
-/** Units that transactions wait for and give back. A unit whose taker dies is lost. */
+/**
+ * A semaphore: units that transactions wait for and give back. If a process takes a unit and then
+ * dies, the unit is lost.
+ */
 export class TSem extends Handle {
   readonly kind = "sem";
 
@@ -530,7 +533,7 @@ export class Lease extends Handle {
   }
 }
 
-/** By the number that a stored handle starts with. */
+/** The class for each kind, indexed by the number that a stored handle starts with. */
 const CLASSES: (new (bytes: Uint8Array) => Handle)[] = [
   TVar,
   TCounter,

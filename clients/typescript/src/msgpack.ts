@@ -7,7 +7,10 @@ import { TesselError } from "./errors.js";
 
 const HANDLE_EXTENSION = 84;
 const HANDLE_BYTES = 33;
-/** These two are past the native library's exact limits. They stop a value that holds itself. */
+/**
+ * These two limits are above the native library's exact ones. They only stop a value that contains
+ * itself.
+ */
 const MAX_DEPTH = 300;
 const MAX_BYTES = 16 << 20;
 /** A string up to this long is copied by hand if it is ASCII, which is faster than a call. */

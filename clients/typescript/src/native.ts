@@ -38,7 +38,10 @@ export interface Waiter {
 /** Makes the object for a handle in a reply. The kinds of variable provide it. */
 export const decoding = { handle: (packed: Uint8Array): unknown => packed };
 
-/** A request and its reply share a buffer. Coding either may make a request, which needs another. */
+/**
+ * A request and its reply share a buffer. Encoding or decoding may make another request, which
+ * needs its own.
+ */
 const spareWriters: Writer[] = [];
 const PENDING = Symbol("pending");
 

@@ -13,7 +13,10 @@ export class Scope {
   readonly actions: (() => unknown)[] = [];
   /** The operations that are running, or whose result no one has asked for. */
   unfinished = 0;
-  /** Whether it returned too early. Its operations then never settle, so their tasks stop quietly. */
+  /**
+   * Whether the body returned before its operations ended. They then never settle, so their tasks
+   * stop quietly.
+   */
   forgotten = false;
   #requests = 0;
 
@@ -54,7 +57,8 @@ export class Scope {
     const returned = (value: T) => {
       const requests = this.#requests;
       this.forgotten = this.unfinished > 0;
-      // A task that was not awaited may be between two operations, and will then move first.
+      // A task that was not awaited may be between two operations. Let it start the next one first,
+      // so that it is noticed.
       afterMicrotasks(() => {
         this.forgotten ||= this.#requests > requests;
         ended(

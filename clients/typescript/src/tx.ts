@@ -87,7 +87,8 @@ export class Tx {
   /**
    * Has `action` run once, after the commit and before `atomically` resolves. Like a write, it is
    * dropped with an attempt or branch that is abandoned. It does not run if the call ends in doubt.
-   * If it throws, that is only a warning, as the caller would take it that nothing was applied.
+   * If it throws, that is only a warning, because an error would tell the caller that nothing was
+   * applied.
    */
   afterCommit(action: () => unknown): void {
     this.scope.actions.push(action);
@@ -258,7 +259,7 @@ export class Tx {
 export class Delay {
   readonly #end: number;
 
-  /** One that starts now. */
+  /** A delay that starts now. */
   constructor(milliseconds: number) {
     this.#end = askProcess("delay", milliseconds / 1000);
   }

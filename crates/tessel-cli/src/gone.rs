@@ -1,7 +1,7 @@
-//! `tessel gone`: the operator's word that a machine's workers will never be back.
+//! `tessel gone`: an operator declares that a machine's workers will never be back.
 //!
-//! Silence is not death, so what such workers may hold stays on disk until something proves them
-//! gone. If no node will ever run on their machine again, only this can.
+//! A silent worker may still be alive, so the variables that it may hold stay on disk until
+//! something proves it gone. If no node will ever run on its machine again, only this command can.
 
 use std::thread::sleep;
 use std::time::Duration;
@@ -19,8 +19,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 pub struct Gone {
     /// The machine, as `tessel status` names it
     machine: String,
-    /// Go ahead. If one of its workers does come back, variables that it holds may have been deleted,
-    /// and it may repeat the commits that it had under way
+    /// Confirm the order. If one of the machine's workers does come back, variables that it holds
+    /// may have been deleted, and it may repeat the commits that it had under way
     #[arg(long)]
     for_good: bool,
     #[command(flatten)]
@@ -41,7 +41,8 @@ impl Gone {
              deleted, so bring the machine back if you can, or else repeat this with --for-good"
         );
         note("Waiting for the next collections...");
-        // The word is not logged until a collection acts on it, so it is repeated until all have.
+        // The order is not logged until a collection acts on it, so repeat it until every host's
+        // has.
         while self.unheard(&survey) != Some(0) {
             self.condemn(&survey)?;
             sleep(LOOK_EVERY);

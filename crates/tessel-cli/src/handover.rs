@@ -1,4 +1,5 @@
-//! `tessel demo`, `bench` and `torture`, which another program runs: see `lab/main.rs`.
+//! `tessel demo`, `bench` and `torture`, which another program runs: see `lab/program` in the
+//! repository.
 
 use std::env;
 use std::ffi::OsString;
@@ -17,7 +18,8 @@ pub struct Handover {
 }
 
 impl Handover {
-    /// Replaces this process, which so keeps its id and gets its signals. Returns only an error.
+    /// Replaces this process with `tessel-lab`, which keeps the process id and gets the signals. It
+    /// returns only on an error.
     pub fn run(self) -> Result<()> {
         let lab = tessel_launch::lab_program()?;
         let error = Command::new(&lab).arg0("tessel").args(env::args_os().skip(1)).exec();

@@ -17,7 +17,8 @@ pub struct Health {
     /// The address that the node was given as --http
     #[arg(long, env = "TESSEL_HTTP", value_name = "HOST:PORT")]
     http: String,
-    /// Ask whether it counts towards its hosts' majorities, and not only whether it is running
+    /// Ask whether the node counts towards its hosts' majorities, and not only whether it is
+    /// running
     #[arg(long)]
     ready: bool,
     /// Give up after this many seconds

@@ -102,7 +102,8 @@ impl Inspector {
             Ok(Response::Answers(answers)) => answers,
             Ok(_) => Vec::new(),
             Err(_) => {
-                // A late answer would be taken for the next question's.
+                // Ask nothing more, because a late answer would be mistaken for the next
+                // question's.
                 self.deadline = Instant::now();
                 Vec::new()
             }
@@ -168,7 +169,7 @@ impl Reached {
 
 /// Some cells of a variable that a search has yet to look at.
 struct Page {
-    /// There is none for a table of names.
+    /// The variable that the cells belong to, or `None` for a table of names.
     of: Option<Reached>,
     start: Key,
     is_one_cell: bool,
@@ -273,7 +274,7 @@ fn find_handles(path: &Path, value: &Dynamic, found: &mut Vec<Reached>) {
 
 /// The step to the entry of a map that has `key`, and is stored at `hash`.
 pub fn entry_step(key: &Dynamic, hash: u64) -> Step {
-    /// Whether JSON can say it exactly, and so give back the same hash.
+    /// Whether JSON can represent `key` exactly, so that it hashes the same when it is read back.
     fn is_exact(key: &Dynamic) -> bool {
         match key {
             Dynamic::Array(items) => items.iter().all(is_exact),

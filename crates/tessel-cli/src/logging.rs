@@ -18,7 +18,7 @@ const MOST_BYTES: usize = 1 << 20;
 /// How long a process that is ending waits for its last lines.
 const LAST_WORDS: Duration = Duration::from_secs(1);
 
-/// Lines on their way out.
+/// The log lines that are waiting to be written.
 #[derive(Default)]
 pub struct Spool {
     /// What each line begins with, if several nodes share one standard error.

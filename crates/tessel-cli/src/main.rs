@@ -57,7 +57,7 @@ enum Command {
     Node(node::Node),
     /// Make the certificates for TLS
     Certs(certs::Certs),
-    /// Found a cluster from running nodes, once
+    /// Found a cluster from running nodes. Do this only once
     Init(init::Init),
     /// Show each node and host, and what is wrong
     Status(status::Status),
@@ -75,7 +75,7 @@ enum Command {
     Why(why::Why),
     /// Find out whether a transaction that was left in doubt committed
     Resolve(variables::Resolve),
-    /// Move a node's leads and replicas elsewhere, so that it can be stopped for maintenance
+    /// Move a node's replicas elsewhere, so that it can be stopped for maintenance
     Drain(membership::Drain),
     /// Undo a drain, or a removal that has not finished
     Undrain(membership::Undrain),
@@ -85,9 +85,9 @@ enum Command {
     Replace(membership::Replace),
     /// Make restarted replicas stop waiting for a node that is gone for good
     Override(overrule::Override),
-    /// Declare a machine gone for good, so that what only its workers held is deleted
+    /// Declare a machine gone for good, so that variables which only its workers held are deleted
     Gone(gone::Gone),
-    /// Write one state of a running cluster to a file
+    /// Write a consistent snapshot of a running cluster to a file
     Backup(backup::Backup),
     /// Found a new cluster from running nodes, with a backup's data
     Restore(backup::Restore),

@@ -47,7 +47,8 @@ pub struct Undrain {
 pub struct Remove {
     #[command(flatten)]
     subject: Subject,
-    /// It is dead for good: from now on no node listens to it, even before its replicas are rebuilt
+    /// The node is dead for good: the others ignore it from now on, even before its replicas are
+    /// rebuilt
     #[arg(long)]
     gone: bool,
 }
@@ -56,7 +57,7 @@ pub struct Remove {
 pub struct Replace {
     #[command(flatten)]
     removal: Remove,
-    /// The node that takes its place, which must have joined
+    /// The node that takes its place, which must have joined already
     #[arg(long, value_name = "NODE", value_parser = number)]
     with: u32,
 }
@@ -104,7 +105,8 @@ impl Remove {
         })
     }
 
-    /// A host that is not served cannot be moved, and one that needs a gone node never will be.
+    /// Fails if the order could never finish. A host with no leader cannot be moved, and a host
+    /// that needs a gone node will never have a leader.
     fn check_hosts(&self, mut survey: Survey) -> Result<()> {
         let node = NodeId(self.subject.node);
         if self.gone {
@@ -186,7 +188,7 @@ impl Subject {
         Ok(())
     }
 
-    /// Returns the map once nothing more will move, leads included.
+    /// Returns the map once no replica or leader will move any more.
     fn watch(&self, mut map: ClusterMap) -> ClusterMap {
         let (mut said, mut handing_over) = (Vec::new(), true);
         while handing_over || !is_still(&map) {

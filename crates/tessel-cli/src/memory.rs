@@ -1,7 +1,7 @@
 //! The allocator, and giving what it no longer needs back to the system.
 //!
-//! Left to itself, it does that on whichever thread allocates next. A node's event loop then stalls
-//! for as long as it takes, and a node that has fallen quiet gives nothing back at all.
+//! By default the allocator does that on whichever thread allocates next. A node's event loop then
+//! stalls meanwhile, and a node that has fallen idle gives nothing back at all.
 
 #![allow(unsafe_code)]
 
@@ -21,7 +21,7 @@ const HOUR_MS: c_long = 3_600_000;
 #[global_allocator]
 static ALLOCATOR: MiMalloc = MiMalloc;
 
-/// Call it before starting any other thread.
+/// Starts the thread that gives memory back. Call this before starting any other thread.
 pub fn give_back_in_background() {
     // SAFETY: no other thread can be reading the option.
     unsafe { mi_option_set(PURGE_DELAY, HOUR_MS) };

@@ -1,8 +1,8 @@
 //! `tessel node`: one node, until it is told to stop or its disk fails.
 //!
-//! It never founds a cluster. On an empty folder it waits for `tessel init`, joins a running cluster,
-//! or learns from its peers that it is a member that has lost its disk. It is safe to kill at any
-//! moment, but a signal to stop has it hand over first.
+//! It never founds a cluster. On an empty folder it waits for `tessel init`, joins a running
+//! cluster, or learns from its peers that it is a member that has lost its disk. It is safe to kill
+//! at any moment, but on SIGTERM or SIGINT it first transfers its leaderships.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -82,7 +82,8 @@ fn serve(settings: Settings, sibling: Option<Sibling>) -> Result<()> {
         console.note_serving(cluster, id);
     }
     match node.wait() {
-        // It is what the operator asked for, so a supervisor should not start it again.
+        // The operator asked for the removal, so exit successfully. A supervisor should not restart
+        // the node.
         Err(removed @ NodeError::Dismissed(_)) => tracing::warn!("{removed}"),
         ended => ended?,
     }
@@ -139,7 +140,8 @@ fn join(dir: &Path, seeds: &[String], settings: &Settings) -> Result<()> {
     Ok(runtime.block_on(options.enrol())?)
 }
 
-/// At any other address than the map's, the node would run and no one would find it.
+/// Fails unless the map has the node at `address`. At any other address the node would run, but no
+/// peer would find it.
 fn check_address(folder: &Folder, address: &str) -> Result<()> {
     let Some((identity, map)) = folder.membership() else { return Ok(()) };
     let known = map.members.get(&identity.node).map_or("", |member| &member.address);

@@ -10,7 +10,7 @@ pub fn say(line: impl Display) -> io::Result<()> {
     writeln!(io::stdout(), "{line}")
 }
 
-/// Tells whoever is watching, if anyone is.
+/// Prints a line of progress to standard error, and ignores any failure.
 pub fn note(line: impl Display) {
     _ = writeln!(io::stderr(), "{line}");
 }

@@ -17,13 +17,15 @@ use crate::output::{listed, note, say};
 
 #[derive(clap::Args)]
 pub struct Override {
-    /// The node that will not come back: its number or, if it is no member, its address in --peers
+    /// The node that will not come back: its number or, if it is not a member, its address in
+    /// --peers
     #[arg(long, value_name = "NODE")]
     gone: String,
     /// Only this host's replicas [default: all that wait for the node]
     #[arg(long)]
     host: Option<u32>,
-    /// Go ahead. If a waiting replica's disk is old or was emptied, acknowledged transactions may be lost
+    /// Confirm the order. If a waiting replica's disk is old or was emptied, acknowledged
+    /// transactions may be lost
     #[arg(long)]
     accept_data_loss: bool,
     #[command(flatten)]

@@ -31,7 +31,8 @@ pub enum Step {
     Key(Value),
     /// `[]`: the variable that this one refers to, when its whole value is a handle.
     Follow,
-    /// `[#HEX]`: a map's entry, by the hash of its key. A host knows no more of a missing key.
+    /// `[#HEX]`: a map's entry, by the hash of its key. That is all that a host knows of a missing
+    /// key.
     Hash(u64),
 }
 

@@ -15,9 +15,9 @@ use crate::inspector::{entries_in, parts_in, parts_of_work_queue};
 use crate::json::{from_json, to_json};
 use crate::path::{DEAD_LETTERS, Step};
 
-/// How many of an array's elements stand for the whole, unless more are asked for.
+/// How many of an array's elements are shown, unless more are asked for.
 const SHOWN_ELEMENTS: usize = 10;
-/// The same for the entries of a map, and the items of a bag or queue.
+/// How many of a map's entries, or of a bag's or queue's items, are shown.
 const SHOWN_ITEMS: usize = 100;
 
 type AnyMap = TMap<Dynamic, Dynamic>;
@@ -73,7 +73,8 @@ impl Place {
         })
     }
 
-    /// What is there. Of a collection it shows the length, and at most `limit` of the first members.
+    /// The content as JSON. For a collection, that is its length and at most `limit` of its first
+    /// members.
     pub async fn content(&self, tessel: &Tessel, tx: &Tx, limit: Option<usize>) -> Attempt<Value> {
         let handle = match self {
             Self::Variable(handle) => handle,
@@ -153,7 +154,7 @@ async fn single(tx: &Tx, handle: &AnyHandle) -> Attempt<Value> {
             bytes => json!(frame::decode::<ClusterMap>(bytes)?),
         },
         kind => match stored(tx, id).await? {
-            // An id that was made from an outline calls a box a variable.
+            // An id that was made from an outline cannot tell an empty box from a variable.
             None => json!({ "full": false }),
             Some(value) if kind == Kind::MVar => json!({ "full": true, "value": to_json(&value) }),
             Some(value) => to_json(&value),

@@ -31,8 +31,9 @@ pub struct Settings {
     /// cores. Workers are spread over them at --listen, and their own ports follow that one
     #[arg(long, env = "TESSEL_NODES", value_name = "N|auto")]
     pub nodes: Option<Nodes>,
-    /// Other nodes, separated by commas. A node whose folder is empty learns from them who it is,
-    /// and one that was once alone learns whether its folder is old
+    /// Other nodes of the cluster, separated by commas. If this node's folder is emptied, it learns
+    /// from them which member it is. If it was once the only node, it learns from them whether its
+    /// folder is old
     #[arg(long, alias = "seeds", env = "TESSEL_PEERS", value_name = "HOST:PORT")]
     #[arg(value_delimiter = ',')]
     pub peers: Option<Vec<String>>,
@@ -40,12 +41,12 @@ pub struct Settings {
     /// They serve as --peers too
     #[arg(long, env = "TESSEL_JOIN", value_name = "HOST:PORT", value_delimiter = ',')]
     pub join: Option<Vec<String>>,
-    /// The same for nodes that fail together, so that a host's replicas are kept apart
+    /// A name shared by nodes that fail together, so that a host's replicas are kept apart
     /// [default: this machine's identity]
     #[arg(long, env = "TESSEL_MACHINE", value_name = "NAME")]
     pub machine: Option<String>,
-    /// The same for machines that may fail together, such as a rack. A host's replicas go to
-    /// different zones where they can
+    /// A name shared by machines that may fail together, such as a rack. A host's replicas go to
+    /// different zones where possible
     #[arg(long, env = "TESSEL_ZONE", value_name = "NAME")]
     pub zone: Option<String>,
     /// Listen beyond loopback without TLS. Whoever can reach the node can then do anything
@@ -64,15 +65,16 @@ pub struct Settings {
     /// How large the log may grow before snapshots shrink it, such as 64MiB
     #[arg(long, env = "TESSEL_LOG_LIMIT", value_name = "SIZE", value_parser = log_limit)]
     pub log_limit: Option<ByteSize>,
-    /// How often to look for variables that no one can reach. The same on every node [default: 20]
+    /// How often to collect unreachable variables, in seconds. Use the same value on every node
+    /// [default: 20]
     #[arg(long, env = "TESSEL_RECLAIM_EVERY", value_name = "SECONDS", value_parser = period)]
     pub reclaim_every: Option<f64>,
-    /// For how many of those periods the commits of a worker that is gone can still be resolved. The
-    /// same on every node [default: 10]
+    /// For how many --reclaim-every periods the commits of a worker that is gone can still be
+    /// resolved. Use the same value on every node [default: 10]
     #[arg(long, env = "TESSEL_KEEP_OUTCOMES", value_name = "PERIODS")]
     pub keep_outcomes: Option<u32>,
-    /// Run the event loop on this core alone. Keep everything else off it, the node's other threads
-    /// too: it need not be among those that `taskset` gives the node
+    /// Run the event loop on this CPU core alone. Keep everything else off that core, including the
+    /// node's other threads: it need not be among the cores that `taskset` gives the node
     #[arg(long, env = "TESSEL_CORE", value_name = "NUMBER")]
     pub core: Option<usize>,
 }

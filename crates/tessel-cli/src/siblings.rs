@@ -1,8 +1,9 @@
 //! `tessel node --nodes`: several nodes on one machine, since each has only one event loop.
 //!
 //! The command starts itself again for each node, and tells each process which **sibling** it is. A
-//! sibling takes its folder and ports from the command's. All siblings also listen on the command's own
-//! port, and the kernel deals callers out among them, so nothing passes through the first process.
+//! sibling takes its folder and ports from the command's. All siblings also listen on the command's
+//! own port, and the kernel spreads connections among them, so nothing passes through the first
+//! process.
 
 use std::io::{self, PipeReader};
 use std::os::unix::process::CommandExt;
@@ -25,7 +26,8 @@ use crate::settings::{DEFAULT_ADDRESS, Settings};
 
 /// It is set to `NUMBER/COUNT` for each sibling.
 const SIBLING_VARIABLE: &str = "TESSEL_SIBLING";
-/// One for the event loop, part of one for the disk, and the rest for the kernel and the workers.
+/// One core for the event loop, part of one for the disk, and the rest for the kernel and the
+/// workers.
 const CORES_PER_NODE: usize = 4;
 const MAX_NODES: u16 = 256;
 /// The pause before a node that has failed is started again. It doubles while the node keeps failing.
@@ -64,7 +66,8 @@ impl TryFrom<toml::Value> for Nodes {
 }
 
 impl Nodes {
-    /// How many to run in `dir`. A folder that has been used keeps its nodes, whatever the cores.
+    /// How many nodes to run in `dir`. A folder that has been used keeps its number of nodes,
+    /// whatever the number of cores.
     fn count(self, dir: &Path, cores: usize) -> Result<u16> {
         let is_used = |&number: &u16| dir.join(folder_name(number)).exists();
         let used = (1..=MAX_NODES).rfind(is_used);
@@ -187,7 +190,7 @@ pub fn supervise(nodes: Nodes, settings: &Settings) -> Result<()> {
 struct Supervised {
     number: u16,
     count: u16,
-    /// With the time at which it was started.
+    /// The running process, and when it was started.
     process: Option<(Child, Instant)>,
     start_at: Option<Instant>,
     pause: Duration,
@@ -200,14 +203,15 @@ impl Supervised {
 
     fn start_if_due(&mut self, lifeline: &PipeReader) -> Result<()> {
         if self.start_at.take_if(|at| *at <= Instant::now()).is_some() {
-            // It names this very program, even if the file has since been replaced.
+            // This path names the running program, even if its file has since been replaced.
             let process = Command::new("/proc/self/exe")
                 .arg0(env::args_os().next().unwrap_or_default())
                 .args(env::args_os().skip(1))
                 .env(SIBLING_VARIABLE, format!("{}/{}", self.number, self.count))
                 .env(LIFELINE_VARIABLE, "1")
                 .stdin(lifeline.try_clone()?)
-                // Or Ctrl-C would reach it twice, and it would not hand over.
+                // Use a separate process group. Otherwise Ctrl-C would reach the node twice, and it
+                // would stop without handing over.
                 .process_group(0)
                 .spawn();
             self.process = Some((process.context("could not start a node")?, Instant::now()));
@@ -215,7 +219,8 @@ impl Supervised {
         Ok(())
     }
 
-    /// A node that exits without an error was stopped or removed, and stays so.
+    /// Reaps the nodes that have exited. A node that exits without an error was stopped or removed,
+    /// and is not restarted.
     fn reap(&mut self) -> Result<()> {
         let Some((process, started)) = &mut self.process else { return Ok(()) };
         let Some(status) = process.try_wait()? else { return Ok(()) };

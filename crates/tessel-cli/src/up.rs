@@ -19,7 +19,8 @@ pub struct Up {
     /// How many nodes. With three or more, each host has three replicas
     #[arg(long, short, default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..=1000))]
     nodes: u16,
-    /// Where the cluster keeps its data and logs. Run again, it carries on from there
+    /// Where the cluster keeps its data and logs. A later run with the same folder continues from
+    /// them
     #[arg(long, short, default_value = "data")]
     dir: PathBuf,
     /// The first node's port, with the others after it [default: any that are free]
@@ -45,7 +46,8 @@ impl Up {
         if let Some(limit) = self.log_limit {
             plan.args = vec!["--log-limit".to_owned(), limit.as_u64().to_string()];
         }
-        // Until now a signal simply ends this process, and the nodes follow.
+        // Until the handlers are installed, a signal simply ends this process, and the nodes exit
+        // with it.
         let patience = plan.timeout;
         let mut cluster = plan.lay_out()?;
         if let Some(file) = &self.restore {

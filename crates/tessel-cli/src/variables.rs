@@ -89,7 +89,7 @@ impl Target {
     }
 }
 
-/// A variable, and what it held.
+/// A variable, and the value that was last seen in it.
 #[derive(PartialEq)]
 struct Sight {
     id: Id,

@@ -20,7 +20,7 @@ pub struct Why {
     client: Client,
 }
 
-/// To look up a name would take a hold, so that is left to another command.
+/// Parses an id. Names are not accepted, because looking one up would hold the variable.
 fn variable(id: &str) -> Result<VarId> {
     // `tessel status` names elements too, and one lasts as long as its array.
     let id = id.split_once('[').map_or(id, |(array, _)| array);

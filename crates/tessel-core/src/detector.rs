@@ -22,8 +22,9 @@ use tessel_wire::peer::{Echo, Timing};
 
 use crate::{Time, timing};
 
-/// A link with fewer samples may never have been measured without a queue. It is assumed to have had
-/// the typical delay at the time, and has no say in what is typical.
+/// A link with fewer samples than this may never have been measured without a queue. Its shortest
+/// round trip is then assumed to include the typical delay of the time, and its samples do not
+/// count towards the typical delay.
 const SAMPLES_TO_KNOW_DISTANCE: u32 = 16;
 
 /// See the [module](self).
@@ -41,15 +42,16 @@ pub struct Detector {
 
 #[derive(Clone, Debug, Default)]
 struct Peer {
-    /// When its last echo arrived.
+    /// When the peer's last echo arrived.
     heard: Time,
-    /// When the first packet left that no echo has covered since.
+    /// The send time of the oldest packet that the peer has not echoed.
     unconfirmed_since: Option<Time>,
-    /// When a packet for it last carried this node's time.
+    /// When a packet to the peer last carried this node's time.
     stamped: Option<Time>,
-    /// The latest of this node's times that it has echoed.
+    /// The latest of this node's times that the peer has echoed.
     echoed: Time,
-    /// Its own time, and when that arrived, until this node has echoed it.
+    /// The peer's latest time, and when it arrived here. It is cleared once this node has echoed
+    /// it.
     to_echo: Option<(u64, Time)>,
     ping: Option<Ping>,
     /// The next packet must carry a [`Timing`], as a ping or as a pong.
@@ -81,8 +83,8 @@ impl Detector {
         self.me
     }
 
-    /// Whether `node`, from which the caller has wanted an answer `since` then, seems to be down or
-    /// cut off. Pings it if that is due.
+    /// Whether `node` seems to be down or cut off. The caller has been waiting for its answer from
+    /// `since` on. Pings the node if a ping is due.
     pub fn suspects(&mut self, node: NodeId, since: Time, now: Time) -> bool {
         if node == self.me {
             return false;
@@ -110,8 +112,9 @@ impl Detector {
         node == self.me || self.peers.get(&node).is_some_and(|peer| peer.heard > since)
     }
 
-    /// How long an answer may take before that means anything. One slow link raises it only so far,
-    /// since that may be a fault. When most links are slow the cause is congestion, and it has no limit.
+    /// How long an answer may take before its absence suggests a failure. One slow link raises this
+    /// only up to a limit, because that link may be faulty. When most links are slow the cause is
+    /// congestion, and there is no limit.
     pub fn timeout(&self, now: Time) -> Duration {
         let by_peak = (2 * self.peak.read(now)).clamp(timing::MIN_TIMEOUT, timing::MAX_TIMEOUT);
         by_peak.max(3 * self.typical.read(now))
@@ -134,7 +137,8 @@ impl Detector {
             self.due.push(from);
         }
         let Echo { sent_us, held_us } = timing.echo?;
-        // An echo that is overtaken, or meant for this node's last run, measures nothing.
+        // Ignore an echo that is older than one already seen, or was meant for this node before it
+        // restarted.
         if Time(sent_us) < peer.echoed || Some(Time(sent_us)) > peer.stamped {
             return None;
         }
@@ -189,11 +193,12 @@ impl Detector {
         self.stamp_last_word(to, now)
     }
 
-    /// As [`Self::stamp`], for a packet after which the peer's silence means nothing.
+    /// As [`Self::stamp`], for a packet to which the peer owes no answer.
     pub fn stamp_last_word(&mut self, to: NodeId, now: Time) -> Option<Timing> {
         let peer = self.peers.entry(to).or_default();
         let is_urgent = peer.owes_ping || peer.owes_pong;
-        // Over a long hold, a difference in the two clocks' rates would show in the sample.
+        // Do not echo a time that has waited here for long: a difference in the two clocks' rates
+        // would distort the sample.
         let fresh = peer.to_echo.take().filter(|&(_, arrived)| now - arrived < timing::MAX_TIMEOUT);
         let echo = fresh.map(|(sent_us, arrived)| Echo { sent_us, held_us: now.0 - arrived.0 });
         if !is_urgent && peer.stamped.is_some_and(|at| now - at < timing::SAMPLE_INTERVAL) {
@@ -205,7 +210,7 @@ impl Detector {
     }
 }
 
-/// A span that halves every [`timing::DELAY_HALF_LIFE`] after it was set.
+/// A duration that halves every [`timing::DELAY_HALF_LIFE`] after it was set.
 #[derive(Clone, Copy, Debug, Default)]
 struct Decaying {
     value: Duration,

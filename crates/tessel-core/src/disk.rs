@@ -18,17 +18,17 @@ use crate::state::{Bundle, Fetch, Fetched, State};
 pub enum DiskJob {
     /// Logs the records after those of every earlier `Append`, and flushes them.
     Append {
-        /// Whose records they are.
+        /// The host that the records belong to.
         host: HostId,
-        /// Rises with each of this host's appends.
+        /// A number that rises with each of this host's appends.
         number: u64,
-        /// In order.
+        /// The records, in order.
         records: Vec<Record>,
     },
-    /// Replaces the host's snapshot, all or nothing, without holding up appends. One host's
-    /// snapshots are saved in order. The entries that it covers need not be kept afterwards.
+    /// Replaces the host's snapshot atomically, without holding up appends. One host's snapshots
+    /// are saved in order. The entries that a saved snapshot covers need not be kept.
     Snapshot(HostId, Box<Snapshot>),
-    /// Replaces the node's copy of the map, all or nothing.
+    /// Replaces the node's saved map atomically.
     Map(Arc<ClusterMap>),
     /// Moves dormant variables out of memory, with [`Bundle::spill`]. It need not be durable.
     Spill(Arc<Bundle>),
@@ -36,10 +36,11 @@ pub enum DiskJob {
     Fetch(HostId, Fetch),
     /// Calls [`State::into_digest`], without holding up appends.
     Digest(HostId, CheckId, Box<State>),
-    /// Drops this, at any time and on any thread but the node's own.
+    /// Drops a large value, at any time and on any thread but the node's own.
     Dispose(Litter),
-    /// Deletes the node's replica of the host, once every earlier job is done. A crash may leave its
-    /// last snapshot, but never beside an earlier map.
+    /// Deletes the node's replica of the host, once every earlier job is done. A crash may leave
+    /// the replica's last snapshot behind, but only if the map that came before this job has been
+    /// saved.
     Discard(HostId),
 }
 
@@ -58,20 +59,21 @@ impl std::fmt::Debug for Litter {
     }
 }
 
-/// News from the disk.
+/// The result of a [`DiskJob`], or a request from the disk.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum DiskEvent {
     /// The host's appends up to this number are durable.
     Flushed(HostId, u64),
     /// The host's snapshot at this point is durable.
     Saved(HostId, Point),
-    /// A new snapshot of this host would let the log shrink. Repeated while that is so.
+    /// A new snapshot of this host would let the log shrink. The disk repeats this for as long as
+    /// it is true.
     WantSnapshot(HostId),
     /// Some of the host's dormant variables have been read back.
     Fetched(HostId, Fetched),
     /// The state that was given for this consistency check has been hashed.
     Digested(HostId, CheckId, Digest),
-    /// The replica is deleted, and there will be no more news of it.
+    /// The replica is deleted, and no more events about it will follow.
     Discarded(HostId),
     /// The map of this epoch is durable.
     MapSaved(u64),
@@ -80,23 +82,25 @@ pub enum DiskEvent {
 /// A host's committed state as of a point in its log.
 #[derive(Clone, Debug)]
 pub struct Snapshot {
-    /// The last entry that it includes.
+    /// The last entry that the snapshot includes.
     pub point: Point,
-    /// Shares its memory with the live state.
+    /// The state. It shares its memory with the live state.
     pub state: State,
 }
 
 impl Snapshot {
-    /// What a host starts from. Only founding a cluster or joining one writes this, so a replica that
-    /// has lost its disk can never pass for a new host.
+    /// The snapshot that a new host starts from. Only founding a cluster or joining one writes it,
+    /// so a replica that has lost its disk can never be mistaken for a new host.
     pub fn founding(host: HostId) -> Self {
         Self { point: Point { term: Term(1), index: 1 }, state: State::founding(host) }
     }
 
-    /// What a host of a restored cluster starts from. Raft takes two logs that share a point to
-    /// share all before it, so the backup's data counts as an entry after the founding one. A
-    /// replica that was founded empty is then merely behind. No leader writes this point, because
-    /// the first election is for term 2.
+    /// The snapshot that a host of a restored cluster starts from.
+    ///
+    /// Raft assumes that two logs which share an entry also share all the entries before it. So the
+    /// backup's data counts as one entry after the founding entry, and a replica that was founded
+    /// empty is merely behind. No leader writes an entry at this point, because the first election
+    /// is for term 2.
     pub fn restored(state: State) -> Self {
         Self { point: Point { term: Term(1), index: 2 }, state }
     }
@@ -105,14 +109,15 @@ impl Snapshot {
 /// All the replicas that a node found on its disk.
 pub type Stored = BTreeMap<HostId, StoredReplica>;
 
-/// One replica, as read back. The default is a blank one, to be rebuilt by its leader.
+/// One replica, as read from the disk. The default is a blank replica, which its leader will
+/// rebuild.
 #[derive(Clone, Debug, Default)]
 pub struct StoredReplica {
-    /// Nothing if the replica is blank.
+    /// The newest snapshot, or `None` if the replica is blank.
     pub snapshot: Option<Snapshot>,
-    /// The last one logged.
+    /// The last term and vote that were logged.
     pub ballot: Ballot,
-    /// Consecutive, from the one after the snapshot.
+    /// The consecutive entries that follow the snapshot.
     pub entries: Vec<Entry>,
 }
 
@@ -125,7 +130,7 @@ pub struct Disjoint {
 }
 
 impl StoredReplica {
-    /// Whether it has yet to take part in anything.
+    /// Whether the replica has just been founded, and has never voted or logged an entry.
     pub fn is_newly_founded(&self) -> bool {
         self.snapshot.is_some() && self.ballot == Ballot::default() && self.entries.is_empty()
     }

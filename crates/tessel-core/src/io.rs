@@ -26,7 +26,8 @@ pub enum Input {
     PeerLinked(NodeId),
     /// A peer's message.
     Peer(NodeId, PeerMessage),
-    /// Messages to or from this peer may have been lost. Nothing is repeated unless this is said.
+    /// Messages to or from this peer may have been lost. The node repeats no request unless the
+    /// driver reports this.
     LinkBroken(NodeId),
     /// As `LinkBroken`, because the peer's machine closed or refused a connection. So the peer has
     /// probably died.
@@ -35,7 +36,8 @@ pub enum Input {
     Disk(DiskEvent),
     /// A map that this process has just committed to the directory. The node passes it on.
     Map(Arc<ClusterMap>),
-    /// The map that one of the [`Seeds`](crate::node::Seeds) had, when it was asked after this node started.
+    /// The map that one of the [`Seeds`](crate::node::Seeds) had. The driver asked for it after
+    /// this node started.
     Seeded(String, Arc<ClusterMap>),
     /// The process of an [`Effect::Suspect`] is certain not to exist any more.
     Dead(SessionId),
@@ -47,14 +49,15 @@ pub enum Input {
 /// Something for the driver to do.
 #[derive(Debug)]
 pub enum Effect {
-    /// Send this, or else report [`Input::LinkBroken`]. Never send it twice.
+    /// Send this message, or else report [`Input::LinkBroken`]. Never send it twice.
     Peer(NodeId, PeerMessage),
-    /// There may soon be messages for this peer, so get a link ready. A hint.
+    /// A hint to get a link ready, because there may soon be messages for this peer.
     Expect(NodeId),
-    /// Send this, or end the connection.
+    /// Send this message, or else end the connection.
     Worker(ConnId, ToWorker),
     /// Start this work. A [`DiskJob::Map`] also brings the peers' addresses up to date.
     Disk(DiskJob),
-    /// Look for this process of this machine, and if it is gone for certain, say [`Input::Dead`].
+    /// Look for this worker's process on this machine. If it is certainly gone, report
+    /// [`Input::Dead`].
     Suspect(Holder),
 }

@@ -6,10 +6,10 @@
 //!            └───────────────────────── node ─────────────────────────────┘
 //! ```
 //!
-//! That is a transaction's path, and `docs/architecture.md` follows one along it. Beside it,
-//! [`reclaim`] deletes what no one can reach, [`placement`] says where replicas go, and [`backup`]
-//! cuts one state out of a running cluster. [`pieces`] carries messages of any size between nodes, and
-//! [`rules`] names what the promises rest on.
+//! `docs/architecture.md` follows a transaction through those modules. Of the others, [`reclaim`]
+//! deletes unreachable variables, [`placement`] decides where replicas go, and [`backup`] takes a
+//! consistent snapshot of a running cluster. [`pieces`] carries messages of any size between nodes,
+//! and [`rules`] lists the safety rules that the promises rest on.
 
 pub mod backup;
 pub mod detector;

@@ -22,7 +22,7 @@ rules! {
 
     /// A read waits for the undecided commits that could change its answer.
     ReadWaitsForIntents,
-    /// So does a confirmation or an extension, for those that have voted.
+    /// A confirmation or an extension waits for the undecided commits that have voted.
     ConfirmWaitsForIntents,
     /// A read of a bag's or queue's item waits for an undecided take, whatever the scheduler chose.
     ItemReadWaitsForIntents,
@@ -43,9 +43,9 @@ rules! {
 
     /// A result or a vote waits until what it depends on is durable.
     VoteWaitsForDisk,
-    /// So does a confirmation.
+    /// A confirmation of reads waits until what was read is durable.
     ConfirmWaitsForDisk,
-    /// So does a wakeup.
+    /// A wakeup waits until the change that causes it is durable.
     WakeWaitsForDisk,
     /// A confirmation waits until the leader knows that it still leads.
     ConfirmUsesReadIndex,
@@ -78,28 +78,28 @@ rules! {
 
     /// A batch shows nothing until its hosts' answers share a timestamp.
     SnapshotIsOneState,
-    /// A body that sees a speculative value sees only what came with it.
+    /// A body that sees a speculative value sees only the answers that came with that value.
     SpeculativeValuesComeAlone,
     /// A commit that read a speculative value is accepted only in that batch.
     SpeculativeValueIsChecked,
     /// A batch is refused if one of its members would be.
     MembersAreFenced,
-    /// No inquiry after a member is answered while its batch is undecided.
+    /// No status query about a member is answered while its batch is undecided.
     MembersAwaitBatch,
-    /// If hosts have no record of a batch, each member is asked after for itself.
+    /// If the hosts have no record of a batch, each member is recovered by itself.
     MembersOutliveBatch,
 
     // Timers and leases.
 
     /// A delay is counted from when the host applies the write that gives it.
     DelaysStartAtCommit,
-    /// A delay that started by a clock far ahead of the leader's starts again.
+    /// A delay restarts if it was started by a wall clock far ahead of the leader's.
     DelaysRestart,
     /// A firing waits for the undecided transactions that use its timer's cell.
     FiringWaitsForIntents,
     /// A new leader fires the timers that were armed under earlier leaders.
     TimersAreInherited,
-    /// An armed timer is a root, since it will act though no one refers to it.
+    /// An armed timer is a root, since it will fire even if nothing refers to it.
     ArmedTimersAreRoots,
     /// A job is finished only by a transaction that finds its lease's timer still armed.
     FinishNeedsLease,
@@ -112,27 +112,30 @@ rules! {
     EmptySincePurge,
     /// A park that saw an element filled is woken by news that it may have been purged.
     PurgeWakesWhoSawValue,
-    /// A park that saw it empty is not.
+    /// A park that saw an element empty is not woken by such news.
     PurgeSparesWhoSawNothing,
 
     // Backing up.
 
-    /// A host admits no commit from its own image until every host has one.
+    /// A host admits no commit from when it takes its backup image until every host has taken one.
     BackupHoldsCommits,
     /// No host forgets a commit from before the first image until after the last.
     BackupKeepsRecords,
 
-    // Coming back.
+    // Restarting.
 
     /// A restarted replica takes no part until all the others have answered it.
     AskBeforeVoting,
-    /// It then takes on the highest term it learnt, and never votes in it.
+    /// A restarted replica adopts the highest term that it learnt, and never votes in that term.
     NoVoteInLearntTerm,
-    /// It backs no one, itself included, whose log is behind the furthest end it learnt.
+    /// A restarted replica votes for no candidate, itself included, whose log ends before the
+    /// furthest end that it learnt.
     BackNoOneBehind,
-    /// It keeps asking until it has caught up, since that end may never have been flushed.
+    /// A restarted replica keeps asking until it has caught up, since that end may never have been
+    /// flushed.
     AskUntilCaughtUp,
-    /// It is not caught up until all have answered again, after the last of their first answers.
+    /// A restarted replica is not caught up until all have answered again, after the last of their
+    /// first answers.
     AskAgainOnceAllHaveAnswered,
     /// A leader forgets what a restarted replica had acknowledged.
     LeaderForgetsAcks,
@@ -147,21 +150,25 @@ rules! {
     AskCurrentReplicas,
     /// A leader changes the configuration only once its last change is applied, and on every voter.
     OneStepAtATime,
-    /// A lead check needs a majority of the voters: a learner is none, and of four it takes three.
+    /// A read index needs a majority of the voters. A learner does not count, and four voters need
+    /// three.
     CheckNeedsMajority,
     /// A map older than a replica's configuration neither moves nor deletes that replica.
     OldMapsAreIgnored,
-    /// A replica that comes back from when it was the only one is discarded, once that is known.
+    /// A replica whose disk dates from when it was its host's only replica is discarded, once it
+    /// learns that the host has moved on.
     LoneReplicaGivesWay,
-    /// Such a replica first asks those who would know, by its map and by its node's seeds.
+    /// A replica that remembers being the only one first asks its witnesses, which its map and its
+    /// node's seeds name.
     LoneReplicaAsksWitnesses,
     /// A host's only replica gains others only once its witnesses have saved the order.
     GrowthIsWitnessed,
-    /// Nor, if its node has the directory's only replica, until one of that node's seeds is a member.
+    /// If a node has the directory's only replica, that host grows only once one of the node's
+    /// seeds is a member.
     GrowthNeedsSeeds,
     /// Nothing is heard from a node that was removed or declared gone.
     DismissedAreIgnored,
-    /// A placement controller that cannot hear most of the cluster finds no one absent.
+    /// A placement controller that cannot hear most of the cluster marks no node as absent.
     MinorityMovesNothing,
 
     // Reclaiming.
@@ -174,23 +181,26 @@ rules! {
     OnlyCountedRefsCancel,
     /// A reference reaches a program only if it is still stored after its hold was declared.
     RefsAreConfirmed,
-    /// A variable is missing only as of the last sweep, so a doomed attempt reruns rather than see that.
+    /// A variable is reported missing only as of the last deletion of garbage, so an attempt with
+    /// older reads reruns instead of failing.
     MissingSinceSweep,
     /// A collection keeps what a commit uses between a host's snapshot and its validation.
     BarrierRecordsCommits,
-    /// It keeps what a confirmation reads meanwhile, too.
+    /// A collection also keeps what a confirmation reads in that time.
     BarrierRecordsReads,
-    /// And what a worker starts to hold meanwhile, outside any transaction.
+    /// A collection also keeps what a worker starts to hold in that time, outside any transaction.
     BarrierRecordsAdoptions,
-    /// What is used by a commit that is undecided at the snapshot is a root.
+    /// A variable is a root if a commit that is undecided at the snapshot uses it.
     UndecidedAreRoots,
-    /// So is what a commit stores, for as long as its gateway does not know its outcome.
+    /// A variable that a commit stores is a root for as long as the commit's gateway does not know
+    /// the outcome.
     CommitsInFlightAreRoots,
     /// A host takes references only under an enrolment that still stands.
     LateRefsAreRefused,
     /// A validation revokes the registrations of connections whose gateways did not report on them.
     SilentAreRevoked,
-    /// And those of connections that enrolled after the snapshot, whose gateways were not asked.
+    /// A validation also revokes the registrations of connections that enrolled after the snapshot,
+    /// whose gateways were not asked.
     LateEnrolmentsAreRevoked,
     /// A collection uses one snapshot of each host, from its first question to its validation.
     OneSnapshotPerHost,
@@ -198,7 +208,8 @@ rules! {
     ValidationProvesLead,
     /// Each connection is enrolled in a host's log before it gets or stores a reference there.
     EnrolFirst,
-    /// It enrols again when it meets a new term, in case an operator's override has cut the log short.
+    /// A connection enrols again when it meets a new term, in case an operator's override has cut
+    /// the log short.
     EnrolInEachTerm,
     /// A call that uses a host first has it log the holds that the session has adopted on its variables.
     CallsEnrolAdoptions,
@@ -206,7 +217,7 @@ rules! {
     UnconfirmedHoldsAreAdopted,
     /// A session keeps what it held at a fork until the child has enrolled or is gone.
     ForkKeepsHolds,
-    /// A session that closes before then says no goodbye.
+    /// A session that closes before its forked child has enrolled sends no goodbye.
     GoodbyeWaitsForChildren,
     /// An import succeeds only if the host still keeps the export after the importer holds it.
     HostConfirmsImport,
@@ -225,13 +236,14 @@ rules! {
     CommittersEnrol,
     /// No unreleased record is dropped while a host has its session enrolled.
     OnlyTheGoneAreForgotten,
-    /// No such record is dropped while a host has a transaction of its session prepared.
+    /// No unreleased record is dropped while a host has a transaction of its session prepared.
     ForgettingWaitsForDecisions,
-    /// No such record is dropped until every host has been asked.
+    /// No unreleased record is dropped until every host has been asked.
     ForgettingNeedsEveryHost,
     /// `resolve` says "not applied" only once a host has ruled out that the record was dropped.
     ForgottenIsNotRefused,
-    /// An enrolment rules that out only for the commits that were born after it.
+    /// An enrolment shows that a record was not dropped only for the commits that began after the
+    /// enrolment.
     LateEnrolmentProvesNothing,
 }
 

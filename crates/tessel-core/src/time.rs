@@ -76,17 +76,17 @@ pub struct Clock {
 }
 
 impl Clock {
-    /// Never less than a timestamp that it has been shown.
+    /// The clock's reading. It is never less than a timestamp that the clock has observed.
     pub fn read(&self, now: Time) -> Timestamp {
         Timestamp(self.timestamp.0 + now.0.saturating_sub(self.at.0))
     }
 
-    /// Moves up to `timestamp`, if it is behind.
+    /// Advances the clock to `timestamp`, if the clock is behind it.
     pub fn observe(&mut self, timestamp: Timestamp, now: Time) {
         *self = Self { timestamp: self.read(now).max(timestamp.min(Timestamp::LIMIT)), at: now };
     }
 
-    /// A timestamp later than any that it has shown or been shown.
+    /// Returns a timestamp later than any that the clock has returned or observed.
     pub fn draw(&mut self, now: Time) -> Timestamp {
         *self = Self { timestamp: self.read(now).next(), at: now };
         self.timestamp

@@ -1,11 +1,12 @@
-//! Every span of time that the protocols wait for, and how each follows from another.
+//! The durations that the protocols wait for, and how each follows from another.
 //!
-//! Three spans are chosen: [`WAKE_DEADLINE`], [`HEARTBEAT`] and [`KEEPALIVE`]. One is measured: the
-//! timeout of the [failure detector](crate::detector), which follows round trips between
+//! Three durations are chosen: [`WAKE_DEADLINE`], [`HEARTBEAT`] and [`KEEPALIVE`]. One is measured:
+//! the timeout of the [failure detector](crate::detector), which follows round trips between
 //! [`MIN_TIMEOUT`] and [`MAX_TIMEOUT`]. The rest are derived here, and the relations that must hold
 //! between them are checked as this file is compiled.
 //!
-//! No safety rule rests on any of them. A wrong value costs time, and never a right answer.
+//! No safety rule rests on any of them. A wrong value can cost time, but cannot cause a wrong
+//! answer.
 
 use std::time::Duration;
 
@@ -29,7 +30,7 @@ pub const MAX_TIMEOUT: Duration = part(WAKE_DEADLINE, 1, 5);
 pub const SAMPLE_INTERVAL: Duration = part(HEARTBEAT, 1, 5);
 /// How quickly the detector forgets a long round trip.
 pub const DELAY_HALF_LIFE: Duration = WAKE_DEADLINE;
-/// How often a part that has something overdue looks at it.
+/// How often a part that is waiting for something overdue checks on it.
 pub const SWEEP_INTERVAL: Duration = part(HEARTBEAT, 1, 5);
 /// The longest pause between two tries at anything that is polled for, such as a leader.
 pub const MAX_BACKOFF: Duration = times(MAX_TIMEOUT, 2);
@@ -37,13 +38,16 @@ pub const MAX_BACKOFF: Duration = times(MAX_TIMEOUT, 2);
 pub const PROBE_INTERVAL: Duration = part(MAX_BACKOFF, 1, 10);
 /// How long a message that no one is waiting for waits for a packet to travel in.
 pub const LINGER: Duration = HEARTBEAT;
-/// How long a gateway waits for a bare acknowledgement before it wonders. No call is waiting for it.
+/// How long a gateway waits for a bare acknowledgement before it suspects the host. No call is
+/// waiting for one.
 pub const ACKNOWLEDGEMENT_DELAY: Duration = WAKE_DEADLINE;
 /// A host that has had no leader for this long may have moved, or been restored from an old disk.
 pub const LOST_AFTER: Duration = WAKE_DEADLINE;
-/// A host that has had no leader for this long is unreachable, and what can safely fail does.
+/// A host that has had no leader for this long is unreachable. The requests that can safely fail
+/// then do.
 pub const UNREACHABLE_AFTER: Duration = times(WAKE_DEADLINE, 5);
-/// Even then a new request waits this long, in case the host's majority has only just come back.
+/// A new request for an unreachable host still waits this long, in case the host's majority has
+/// only just come back.
 pub const LAST_CHANCE: Duration = WAKE_DEADLINE;
 
 // Controlling overload.
@@ -72,7 +76,8 @@ pub const WAVE_TIMEOUT: Duration = part(WAKE_DEADLINE, 1, 10);
 pub const WAVE_LIFETIME: Duration = WAKE_DEADLINE;
 /// Parks' deadlines are rounded down to this, so that more wake together and can share their reads.
 pub const WAKE_GRANULARITY: Duration = HEARTBEAT;
-/// How long a watch that only consumers need is put off. They normally hear of items by offers.
+/// How long a gateway delays a watch that only consumers need. They normally hear of items by
+/// offers.
 pub const CONSUMER_WATCH_DELAY: Duration = part(WAKE_DEADLINE, 1, 4);
 /// All of a key's watchers are notified within this long of the commit.
 pub const MAX_NOTIFY_SPREAD: Duration = part(WAKE_DEADLINE, 1, 10);
@@ -89,7 +94,7 @@ pub const CUT_OFF_CHECK_INTERVAL: Duration = times(LOST_AFTER, 2);
 
 /// A worker may at first be silent for this long before its running bodies lose their locks.
 pub const INITIAL_IDLE_TIMEOUT: Duration = part(KEEPALIVE, 13, 4);
-/// A call may at first work with locks for this long before it loses its age.
+/// A call may at first hold locks for this long before its priority is reset.
 pub const INITIAL_HOLD_LIMIT: Duration = WAKE_DEADLINE;
 /// How old a priority may be when a gateway first sees it.
 pub const MAX_CLAIMED_AGE: Duration = part(WAKE_DEADLINE, 1, 4);
@@ -146,7 +151,8 @@ pub const BLOCKED_RETRY_INTERVAL_EACH: Duration = part(MAX_BLOCKED_RETRY_INTERVA
 
 /// A small log entry does not follow an unsettled one more closely than this.
 pub const SMALL_ENTRY_SPACING: Duration = part(HEARTBEAT, 1, 25);
-/// A leader waits at least this long for its quickest followers before it turns to the others.
+/// A leader waits at least this long for its quickest followers before it sends an entry to the
+/// spare ones.
 pub const MIN_HEDGE_DELAY: Duration = part(HEARTBEAT, 1, 50);
 /// A log that has had entries to apply for this long, and has applied none, is reported as stalled.
 pub const STALL_TIMEOUT: Duration = UNREACHABLE_AFTER;
@@ -175,14 +181,15 @@ pub const SHRINK_STAGGER: Duration = times(WAKE_DEADLINE, 4);
 pub const SLOWNESS_WINDOW: Duration = times(HEARTBEAT, 10);
 /// A machine whose delays add up to less than this is not slow, however quick the others are.
 pub const MIN_SLOW_DELAY: Duration = part(HEARTBEAT, 2, 25);
-/// A leader gives the lead away once its machine has been slow for this long.
+/// A leader transfers the leadership once its machine has been slow for this long.
 pub const SLOW_LEADER_TIMEOUT: Duration = times(SLOWNESS_WINDOW, 4);
-/// It gets the lead back once its machine has been quick for this long, the first time.
+/// After the first such transfer, the home gets the leadership back once its machine has been quick
+/// for this long.
 pub const PROBATION: Duration = times(SLOW_LEADER_TIMEOUT, 5);
 
 // Membership and reports.
 
-/// How often the directory's leader calls the roll.
+/// How often the directory's leader checks which nodes are up.
 pub const ROLL_CALL_INTERVAL: Duration = times(LOST_AFTER, 3);
 /// How often it reviews the map while a change is under way.
 pub const PLACEMENT_INTERVAL: Duration = times(HEARTBEAT, 2);
@@ -207,7 +214,8 @@ pub const PARKED_SILENCE: Duration = times(PING_TICK, 3);
 pub const HANG_UP_MEMORY: Duration = times(WAKE_DEADLINE, 30);
 /// How long calls wait for a connection.
 pub const CONNECT_TIMEOUT: Duration = times(UNREACHABLE_AFTER, 2);
-/// After that a new call still waits this long, so that a caller who loops does not spin.
+/// Once that time has passed, each new call still waits this long, so that a caller that loops does
+/// not spin.
 pub const CONNECT_LAST_CHANCE: Duration = part(LAST_CHANCE, 1, 2);
 /// A busy worker moves its timer only when it is this close, and not after every response.
 pub const TIMER_SLACK: Duration = part(RELEASE_LINGER, 7, 10);
@@ -228,11 +236,12 @@ const _: () = {
     assert!(fits(&[MAX_WAKE_DELAY, WAVE_TIMEOUT], WAKE_DEADLINE));
     assert!(fits(&[CONSUMER_WATCH_DELAY, MAX_NOTIFY_SPREAD], MAX_WAKE_DELAY));
     assert!(fits(&[SPECULATIVE_TAKE_TIMEOUT], WAVE_TIMEOUT));
-    // It is in time though its host's leader dies: an election takes about two more heartbeats.
+    // A wakeup is in time though its host's leader dies. An election takes about two more
+    // heartbeats.
     let election = times(HEARTBEAT, ELECTION_TICKS + 2);
     assert!(fits(&[election, MAX_TIMEOUT.saturating_sub(MIN_TIMEOUT)], MAX_WAKE_DELAY));
     assert!(fits(&[election], CUT_OFF_CHECK_INTERVAL));
-    // It is in time though the commit's gateway dies, or the worker's own.
+    // A wakeup is in time though the commit's gateway dies, or the worker's own.
     assert!(fits(&[MAX_TIMEOUT, MAX_TIMEOUT, WAVE_TIMEOUT], MAX_WAKE_DELAY));
     assert!(fits(&[PARKED_SILENCE, times(PING_TICK, PING_TICKS), WAVE_TIMEOUT], WAKE_DEADLINE));
     // A body keeps its locks though three of its worker's keepalives are late.
@@ -240,7 +249,7 @@ const _: () = {
     // A batch is over before a host asks whether its locks are still wanted.
     let batch = [BATCH_SNAPSHOT_TIMEOUT, BATCH_RUN_TIME, BATCH_DRAIN_TIMEOUT];
     assert!(fits(&batch, times(MIN_TIMEOUT, 2)));
-    // A reader has every remedy before its query is dropped.
+    // A reader has been through both stages of its barrier before its query is dropped.
     assert!(fits(&[HOLD_STAGE_TIMEOUT, MAX_VOTE_HOLD], BLOCKED_QUERY_TIMEOUT));
     assert!(fits(&[UNLOCKED_READ_TIMEOUT], BLOCKED_QUERY_TIMEOUT));
     // Admission gives way well before delay looks like failure, or a commit's id grows too old.
@@ -254,15 +263,15 @@ const _: () = {
 
 /// How long a collector waits for a reply, over a link that has not broken, before it tries another node.
 pub const COLLECTOR_TIMEOUT: Duration = MAX_BACKLOG;
-/// The longest that it waits while calls are using all of the gateway's budget.
+/// The longest that a collector waits while calls are using all of the gateway's budget.
 pub const COLLECTOR_LONG_TIMEOUT: Duration = times(MAX_BACKLOG, 4);
-/// From one slice of a collection's work to the next.
+/// The pause between two slices of a collection's work.
 pub const COLLECTOR_REST: Duration = part(HEARTBEAT, 1, 50);
-/// The same while calls are using all of the gateway's budget.
+/// The pause between two slices while calls are using all of the gateway's budget.
 pub const COLLECTOR_LONG_REST: Duration = SWEEP_INTERVAL;
 
-/// When next to try something that was first tried at `since`: after as long again as it has been
-/// waited for, within `least` and [`MAX_BACKOFF`].
+/// When to repeat something that was first tried at `since`. The pause is as long as the wait so
+/// far, but at least `least` and at most [`MAX_BACKOFF`].
 pub fn back_off(since: Time, least: Duration, now: Time) -> Time {
     now + (now - since).min(MAX_BACKOFF).max(least)
 }

@@ -35,7 +35,8 @@ struct All {
 /// Keeps one variable.
 pub struct Hold {
     handle: AnyHandle,
-    /// A copy from each holder. One whose connection has ended is dropped at the next.
+    /// The handle as each connection holds it. Entries of ended connections are dropped when the
+    /// next is added.
     copies: Mutex<Vec<(Weak<Holder>, AnyHandle)>>,
 }
 
@@ -89,7 +90,7 @@ pub fn release_ancestors() {
     ALL.lock().inherited.drain(..).for_each(|lock| lock.release());
 }
 
-/// The dead are cleared out whenever the list would have to grow.
+/// Adds `new` to a list, and removes the dead entries whenever the list would have to grow.
 fn list<T>(all: &mut Vec<Weak<T>>, new: &Arc<T>) {
     if all.len() == all.capacity() {
         all.retain(|old| old.strong_count() > 0);

@@ -77,7 +77,7 @@ impl Limit {
 
     pub(crate) async fn reached(&self) {
         let timer = OptionFuture::from(self.0.deadline.map(|at| sleep_until(at.into())));
-        // No one runs the timers while a blocking body computes, so the clock is asked as well.
+        // No thread runs the timers while a blocking body computes, so check the clock as well.
         let is_late =
             |_: &mut Context| if self.is_late() { Poll::Ready(()) } else { Poll::Pending };
         select! {

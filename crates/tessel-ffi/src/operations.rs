@@ -75,7 +75,7 @@ pub async fn apply(tx: &Tx, target: &AnyHandle, verb: &str, args: Arguments) -> 
         Kind::Queue => queue(tx, target.cast()?, verb, args).await,
         Kind::MVar => mvar(tx, target.cast()?, verb, args).await,
         Kind::Sem => sem(tx, target.cast()?, verb, args).await,
-        // These futures are large, and would make every task so.
+        // Box these futures. They are large, and would otherwise make every task as large.
         Kind::Map => Box::pin(map(tx, target.cast()?, verb, args)).await,
         Kind::SpreadMap => Box::pin(spread_map(tx, target.cast()?, verb, args)).await,
         Kind::SpreadVarArray | Kind::SpreadCounterArray => {
@@ -297,7 +297,8 @@ pub async fn name(tx: &Tx, verb: &str, name: &str, target: Option<AnyHandle>) ->
 /// Reads any mix of variables and counters in one round.
 pub async fn read_many(tx: &Tx, cells: &[AnyHandle]) -> Attempt<Dynamic> {
     if cells.iter().any(|cell| cell.kind() == Kind::Counter) {
-        // This future is twice as large, and would make every read so.
+        // Box this future. It is twice as large as the others, and would otherwise make every read
+        // as large.
         return Box::pin(read_mixed(tx, cells)).await;
     }
     let vars: Vec<TVar<Dynamic>> = cast_all(cells.iter())?;
@@ -320,8 +321,8 @@ pub async fn hosts(tessel: &Tessel) -> Result<Dynamic, Error> {
     Ok(tessel.hosts().await?.iter().map(|host| Dynamic::from(host.0)).collect())
 }
 
-/// Whether a commit that was left in doubt was applied. A forgotten outcome is an error, since a
-/// third value would pass for false.
+/// Whether a commit that was left in doubt was applied. A forgotten outcome is an error, because a
+/// third value could be mistaken for false.
 pub async fn resolve(tessel: &Tessel, id: &DoubtId) -> Result<bool, Fault> {
     match tessel.resolve(id).await? {
         Outcome::Committed => Ok(true),

@@ -4,7 +4,7 @@ use tessel::Dynamic;
 
 use crate::{ErrorKind, Fault};
 
-/// What a request comes to.
+/// The result of a request.
 pub type Reply = Result<Dynamic, Fault>;
 
 /// Encodes a reply.

@@ -16,7 +16,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// Node processes on this machine. Dropping it kills them, and leaves their folder.
 #[derive(Debug)]
 pub struct Cluster {
-    // The nodes come first, so that they are gone before their folder and ports are let go.
+    // The nodes are declared first, so that they are killed before their folder and ports are
+    // released.
     pub(crate) nodes: Vec<Node>,
     pub(crate) layout: Layout,
     pub(crate) timeout: Duration,
@@ -80,7 +81,8 @@ impl Cluster {
     /// Asks every node for its status, bypassing any address that it advertises.
     pub fn survey(&self) -> Result<Survey, Error> {
         let shortcuts = self.nodes.iter().map(|node| (node.id(), node.address())).collect();
-        // A map grows with the cluster, so fetching everyone's would cost its square.
+        // Fetch the map from only a few nodes. A map grows with the cluster, so fetching every
+        // node's would take quadratic time.
         let map = (self.addresses().chunks(3).map(|few| newest_map(few, SURVEY_TIMEOUT)))
             .find(Result::is_ok)
             .unwrap_or_else(|| newest_map(&self.addresses()[..1], SURVEY_TIMEOUT))?;
@@ -134,16 +136,17 @@ impl Cluster {
         self.nodes.iter().map(Node::rss_bytes).sum()
     }
 
-    /// The directory and our nodes' hosts. A program that joined later is not ours to wait for.
+    /// The directory, and the hosts of the nodes that this launcher started. It does not wait for a
+    /// program that joined later.
     fn hosts(&self) -> impl Iterator<Item = HostId> {
         (0..=self.nodes.len() as u32).map(HostId)
     }
 
     fn found(&mut self) -> Result<(), Error> {
-        // One short try at a time, so that a node that cannot start is noticed at once.
+        // Make one short attempt at a time, so that a node that cannot start is noticed at once.
         self.wait(self.timeout, |cluster| {
             match tessel_node::found_cluster(&cluster.addresses(), Duration::from_secs(1)) {
-                // An earlier run got this far, and was killed before it could make a note.
+                // An earlier run founded the cluster, and was killed before it could record that.
                 Ok(_) | Err(FoundError::AlreadyFounded { .. }) => Ok(()),
                 Err(error) => Err(error.to_string()),
             }
@@ -167,7 +170,7 @@ impl Cluster {
                 Err(why) if started.elapsed() > timeout => {
                     return Err(Error::NotReady { waited: timeout, why });
                 }
-                // Surveying a large cluster without pause would slow what we are waiting for.
+                // Surveying a large cluster without a pause would slow it down.
                 Err(_) => thread::sleep(tried.elapsed().clamp(POLL_INTERVAL, 20 * POLL_INTERVAL)),
             }
         }

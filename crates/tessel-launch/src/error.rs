@@ -10,7 +10,7 @@ use tessel_wire::NodeId;
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant's message describes it")]
 pub enum Error {
-    /// This process has certificates that will not do for nodes.
+    /// This process has certificates that are not valid for nodes.
     #[error(transparent)]
     Certificates(#[from] tessel_tls::FolderError),
     #[error("{0}")]
@@ -52,7 +52,7 @@ pub enum Error {
 }
 
 impl Error {
-    /// Blames `path` for an I/O error.
+    /// Adds `path` to an I/O error.
     pub(crate) fn at(path: impl AsRef<Path>) -> impl FnOnce(io::Error) -> Self {
         move |error| Self::Io { path: path.as_ref().to_owned(), error }
     }

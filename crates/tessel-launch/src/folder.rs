@@ -6,8 +6,9 @@
 //! node-1.log     what it printed
 //! ```
 //!
-//! `founded` is flushed before anyone is told that the cluster is ready, and is never cleared. So a
-//! cluster that may have acknowledged something is never founded again, whatever else is lost.
+//! `founded` is flushed before the launcher reports that the cluster is ready, and is never
+//! cleared. So a cluster that may have acknowledged a commit is never founded again, whatever else
+//! is lost.
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -25,7 +26,7 @@ const NODE_PREFIX: &str = "node-";
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub struct Layout {
     pub ports: Vec<u16>,
-    /// Empty, or one for each port.
+    /// The address that each node advertises, or empty if they advertise their own.
     pub advertise: Vec<String>,
     pub founded: bool,
 }

@@ -1,7 +1,7 @@
 //! One node's process.
 //!
-//! A node never outlives its launcher. Dropping it kills it, and if the launcher itself is killed,
-//! the node sees its standard input close and exits.
+//! A node never outlives its launcher. Dropping a [`Node`] kills the process. If the launcher
+//! itself is killed, the node sees its standard input close, and exits.
 
 use std::fs::{self, File};
 use std::io::{self, PipeReader, PipeWriter};
@@ -23,7 +23,7 @@ pub const LIFELINE_VARIABLE: &str = "TESSEL_EXIT_WITH_STDIN";
 #[derive(Debug)]
 pub(crate) struct Launcher {
     plan: Plan,
-    /// Nothing is ever written to it.
+    /// The pipe that is every node's standard input. Nothing is ever written to it.
     lifeline: (PipeReader, PipeWriter),
 }
 
@@ -88,7 +88,7 @@ impl Node {
         }
     }
 
-    /// Its number in the cluster, which is also its own host's.
+    /// The node's number in the cluster, which is also the number of its home host.
     pub fn id(&self) -> NodeId {
         self.id
     }
@@ -114,17 +114,17 @@ impl Node {
         &self.log
     }
 
-    /// The argv that starts it, on an emptied folder too.
+    /// The command line that starts the node. It works on an emptied folder too.
     pub fn command(&self) -> &[String] {
         &self.command
     }
 
-    /// Adds to that, from its next start.
+    /// Adds flags to the node's command line, from its next start on.
     pub fn add_flags(&mut self, flags: &[&str]) {
         self.command.extend(flags.iter().map(ToString::to_string));
     }
 
-    /// Nothing before it is started, or once it is known to have ended.
+    /// The process id. It is `None` before the node is started, and once it is known to have ended.
     pub fn pid(&self) -> Option<u32> {
         self.child.as_ref().map(Child::id)
     }
@@ -181,14 +181,14 @@ impl Node {
     pub(crate) fn check_alive(&mut self) -> Result<(), Error> {
         let Some(status) = self.pid().and_then(|_| self.exit_status()) else { return Ok(()) };
         if status.success() {
-            // It was removed from the cluster, or someone stopped it gently.
+            // The node was removed from the cluster, or was stopped cleanly.
             return Ok(());
         }
         let log = fs::read_to_string(&self.log).unwrap_or_default();
         let last = log.lines().last().unwrap_or_default();
         let complaint = ["error: ", "taskset: "].iter().find_map(|who| last.strip_prefix(who));
         if complaint == Some(&tessel_node::NodeError::Dismissed(self.id).to_string()) {
-            // It was removed in an earlier run, and the others go on without it.
+            // The node was removed in an earlier run, and the others continue without it.
             return Ok(());
         }
         let last_words = complaint.map_or_else(|| status.to_string(), String::from);

@@ -1,4 +1,5 @@
-//! What cluster to start, and its first steps: a locked folder and claimed ports.
+//! Describes a cluster to start, and takes the first steps: locking its folder and claiming its
+//! ports.
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -29,7 +30,7 @@ pub struct Plan {
     pub pages: bool,
     /// More flags for every `tessel node`.
     pub args: Vec<String>,
-    /// More of every node's environment.
+    /// More environment variables for every node.
     pub env: Vec<(String, String)>,
     /// Empty, or the processors that the nodes share.
     pub cpus: Vec<usize>,
@@ -138,7 +139,8 @@ fn claim_all(ports: impl Iterator<Item = u16>) -> Result<Vec<Claim>, Error> {
     ports.map(Claim::exactly).collect()
 }
 
-/// A node that is left with the only replicas would wait for such a one, if it were among its peers.
+/// Whether `node` has been removed from the cluster. It must then be left out of `--peers`, or a
+/// node that has the only replicas would wait for it.
 fn was_removed(folder: &Folder, node: NodeId) -> bool {
     let data = Some(folder.data_of(node)).filter(|data| data.exists());
     let membership = data.and_then(|data| tessel_store::Folder::open(&data).ok()?.membership());

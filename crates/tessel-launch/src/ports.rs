@@ -1,4 +1,4 @@
-//! Loopback ports that stay a cluster's own, even while its nodes are down.
+//! Loopback ports that stay reserved for one cluster, even while its nodes are down.
 //!
 //! A launcher claims TCP port `p` by binding UDP port `p`. Every other launcher on the machine sees
 //! the claim, it needs no file, and it ends with the process. Ports are drawn from below the range
@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use crate::{Error, retry_briefly};
 
-/// It ends where the kernel's range usually starts.
+/// The range ends where the kernel's range for outgoing connections usually starts.
 const RANGE: Range<u16> = 10_000..32_768;
 const OUTGOING_RANGE_FILE: &str = "/proc/sys/net/ipv4/ip_local_port_range";
 

@@ -1,7 +1,7 @@
 //! Blocking questions to one particular node.
 //!
-//! The library would move on to another node if this one were silent, and here the silence is the
-//! answer.
+//! The library is not used here, because it would move on to another node if this one were silent.
+//! A probe has to report that silence.
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
@@ -16,7 +16,7 @@ use tessel_wire::status::NodeStatus;
 use tessel_wire::worker::{FromWorker, Request, Response, ToWorker};
 use tessel_wire::{ClusterId, HostId, NodeId, RequestId, Role, VarId};
 
-/// How many variables one request asks after. The node commits nothing while it looks them up.
+/// How many variables one request asks about. The node commits nothing while it looks them up.
 const RESIDENCES: usize = 64;
 
 /// A member of a cluster, and where to find it. Each call fails with a phrase that says why.
@@ -28,7 +28,7 @@ pub struct Probe<'a> {
     pub cluster: ClusterId,
     /// The node that must be there.
     pub node: NodeId,
-    /// For each step.
+    /// The time limit for each step.
     pub timeout: Duration,
 }
 
@@ -73,7 +73,8 @@ impl Probe<'_> {
         Ok(all)
     }
 
-    /// Has every host's next collection give up the unheard workers of `machine`.
+    /// Declares `machine` gone, so that every host's next collection stops waiting for its silent
+    /// workers.
     pub fn condemn(self, machine: &str) -> Result<(), String> {
         self.ask(Request::Condemn(machine.into())).map(drop).map_err(in_plain_words)
     }
@@ -127,7 +128,7 @@ impl Line {
         self.put(|out| frame::put(&FromWorker { id: RequestId(1), request }, out))
     }
 
-    /// Waits for the response. That the request was invalid is an error.
+    /// Waits for the response. A response that rejects the request becomes an error.
     pub fn response(&mut self) -> io::Result<Response> {
         match self.receive(|input| frame::take::<ToWorker>(input, FRAME_BYTES))?.response {
             Response::Invalid(why) if why == Rejection::NeedsRole(Role::Operator).to_string() => {

@@ -17,7 +17,7 @@ use crate::{Error, Probe};
 /// The state of a cluster, as seen from outside.
 #[derive(Clone, Debug)]
 pub struct Survey {
-    /// Who should be there.
+    /// The map, which lists the nodes that should be running.
     pub map: Arc<ClusterMap>,
     /// Each member's report, or why it gave none.
     pub nodes: BTreeMap<NodeId, Result<NodeStatus, String>>,
@@ -79,8 +79,8 @@ impl Survey {
         self.map.hosts.keys().all(|&host| self.leader(host).is_some())
     }
 
-    /// Whether the nodes that answered are done coming back: every host is served and still, all their
-    /// replicas take part, and each home among them leads.
+    /// Whether the nodes that answered have fully recovered: every host has a leader and is not
+    /// moving, all their replicas take part, and each home among them leads.
     pub fn is_settled(&self) -> bool {
         self.map.hosts.keys().all(|&host| self.has_settled(host))
     }
@@ -102,7 +102,7 @@ impl Survey {
         self.newest(host).map_or(0, |hosted| hosted.variables)
     }
 
-    /// Its dormant ones.
+    /// The dormant variables of `host`.
     pub fn dormant(&self, host: HostId) -> u64 {
         self.newest(host).map_or(0, |hosted| hosted.dormant)
     }
@@ -118,7 +118,8 @@ impl Survey {
         self.map.hosts.keys().map(|&host| self.dormant(host)).sum()
     }
 
-    /// How reclaiming stands, at the nodes whose hosts have all been through a collection there.
+    /// The progress of reclaiming, over the nodes that have completed a collection of each host
+    /// that they lead.
     pub fn reclaiming(&self) -> Option<Progress> {
         let known = self.nodes.values().flatten().filter_map(|report| report.reclaiming.clone());
         known.reduce(|mut sum, progress| {
@@ -127,7 +128,7 @@ impl Survey {
         })
     }
 
-    /// The same, if that is every node that answered.
+    /// As [`Self::reclaiming`], but `None` unless that covers every node that answered.
     pub fn reclaiming_everywhere(&self) -> Option<Progress> {
         let is_whole = self.nodes.values().flatten().all(|report| report.reclaiming.is_some());
         self.reclaiming().filter(|_| is_whole)
@@ -167,7 +168,7 @@ pub fn newest_map(addresses: &[String], timeout: Duration) -> Result<Arc<Cluster
     })
 }
 
-/// A thread for each, so that however many nodes are paused they cost one timeout.
+/// Runs `work` on a thread for each item, so that any number of paused nodes cost only one timeout.
 fn in_parallel<T: Send, R: Send>(
     items: impl IntoIterator<Item = T>,
     work: impl Fn(T) -> R + Sync,

@@ -1,8 +1,9 @@
 //! Accepts connections and reads their hellos.
 //!
-//! Until it has said hello a caller is a stranger, and can cost the node one small buffer and one
-//! descriptor for a few seconds. No number of callers can take the descriptors that the disk needs, and
-//! silent ones make way for newcomers. A hello is heard only from a role that may say it.
+//! A connection that has not sent its hello yet is a **stranger**. It can cost the node only one
+//! small buffer and one descriptor, for a few seconds. No number of connections can take the
+//! descriptors that the disk needs, and silent strangers are closed to make room for new ones. A
+//! hello is accepted only from a role that is allowed to send it.
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
@@ -36,7 +37,7 @@ const STRANGERS: usize = 4096;
 /// How often, at most, a failed handshake is logged as a warning.
 const WARN_EVERY: Duration = Duration::from_secs(10);
 
-/// Someone who has said hello.
+/// A connection that has sent its hello.
 pub struct Caller {
     pub connection: Connection,
     pub entrance: Entrance,
@@ -46,7 +47,7 @@ pub struct Caller {
 struct Stranger {
     caller: Caller,
     deadline: Instant,
-    /// It has been answered, and stays only until the answer is sent.
+    /// Whether the stranger has been answered, and is kept only until the answer is sent.
     leaving: bool,
 }
 
@@ -54,7 +55,7 @@ pub struct Acceptor {
     listener: Option<Listener>,
     registry: Registry,
     file_limit: u64,
-    /// When to accept next, if anyone may be in a backlog.
+    /// When to accept next, if a listener may have connections waiting.
     accept_at: Option<Instant>,
     /// In order of arrival, and so of deadline.
     strangers: BTreeMap<u64, Stranger>,
@@ -147,7 +148,8 @@ impl Acceptor {
         }
     }
 
-    /// How many descriptors workers may have. The rest are for peers, and for strangers to be told so.
+    /// How many descriptors workers may have. The rest are kept for peers, and for telling new
+    /// workers that the node is full.
     pub fn room_for_workers(&self) -> usize {
         let spare = self.file_limit.saturating_sub(RESERVED_FILES) as usize;
         spare - spare / 8
@@ -182,7 +184,7 @@ impl Acceptor {
         deadline.into_iter().chain(self.accept_at).min()
     }
 
-    /// Whether there may be more in that backlog.
+    /// Accepts one connection. Returns whether that listener may have more waiting.
     fn accept(&mut self, entrance: Entrance) -> io::Result<bool> {
         for _ in 0..ACCEPTS_PER_TURN {
             let listening = self.listener.as_ref().and_then(|listener| listener.socket(entrance));
@@ -229,7 +231,7 @@ impl Acceptor {
         Ok(())
     }
 
-    /// Files the latest arrival.
+    /// Stores the connection that has just arrived.
     fn keep(&mut self, caller: Caller, leaving: bool) {
         let deadline = Instant::now() + HELLO_TIMEOUT;
         self.strangers.insert(self.arrivals, Stranger { caller, deadline, leaving });

@@ -19,16 +19,16 @@ pub enum CallError {
     /// Nothing listens there, or the connection broke.
     #[error("{}", with_advice(.0))]
     Unreachable(io::Error),
-    /// It is paused, overloaded or still reading its folder.
+    /// The node is paused, overloaded or still reading its folder.
     #[error("the node did not answer in time")]
     Timeout,
-    /// It said no.
+    /// The node rejected the hello.
     #[error(transparent)]
     Rejected(#[from] Rejection),
-    /// It is not a node of this version.
+    /// The program that answered is not a node of a compatible version.
     #[error(transparent)]
     Garbled(#[from] FrameError),
-    /// Its greeting does not go with the hello.
+    /// The node's greeting does not match the hello.
     #[error("the node answered a different question")]
     Unexpected,
 }
@@ -39,7 +39,8 @@ impl From<io::Error> for CallError {
     }
 }
 
-/// Why a node could not be dialled, and what to do where the system's own words do not say.
+/// Describes why a node could not be dialled, and adds advice where the system's message gives
+/// none.
 pub fn with_advice(error: &io::Error) -> String {
     match error.kind() {
         ErrorKind::ConnectionRefused => {
@@ -61,7 +62,8 @@ pub fn fetch_map(address: &str, timeout: Duration) -> Result<Arc<ClusterMap>, Ca
 pub(crate) struct Call(Stream);
 
 impl Call {
-    /// `timeout` applies to each step. A refusal is an error.
+    /// Connects, and exchanges a hello for a greeting. `timeout` applies to each step. A refusal is
+    /// an error.
     pub fn open(
         address: &str,
         hello: Hello,
@@ -77,7 +79,7 @@ impl Call {
         }
     }
 
-    /// Returns once the candidate has the charter on its disk.
+    /// Sends a founding message, and returns once the node has it on its disk.
     pub fn grant(mut self, charter: &Founding, timeout: Duration) -> Result<(), CallError> {
         let mut bytes = Vec::new();
         frame::put(charter, &mut bytes);
@@ -122,7 +124,8 @@ fn connect(address: &str, timeout: Duration) -> io::Result<TcpStream> {
     let stream = found[1..].iter().fold(connect(&found[0]), |so_far, next| {
         so_far.or_else(|error| connect(next).map_err(|_| error))
     })?;
-    // A connect to a closed port on this machine can draw that very port, and meet itself.
+    // A connect to a closed port on this machine can be given that same port as its source, and so
+    // connect to itself.
     if stream.local_addr()? == stream.peer_addr()? {
         return Err(ErrorKind::ConnectionRefused.into());
     }

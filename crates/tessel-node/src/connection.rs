@@ -1,11 +1,11 @@
 //! Frames over one non-blocking socket, in as few system calls as can be.
 //!
 //! - A short read has emptied the socket and a short write has filled it, so neither is followed by
-//!   a call that could only say so.
-//! - It asks to hear of room to write only while it is short of room. A Unix socket would otherwise
-//!   wake the loop each time the other side read.
+//!   a call that could only return `WouldBlock`.
+//! - The connection asks for writable events only while it is short of room. A Unix socket would
+//!   otherwise wake the loop each time the other side read.
 //! - Bytes are read into the caller's buffer, and only an unfinished frame is kept.
-//! - With TLS, frames wait in the clear until a flush, so that they share a record.
+//! - With TLS, frames wait unencrypted until a flush, so that they share a record.
 //! - With a shared-memory channel, the frames go through that, and the socket only shows when the other side has gone.
 
 use std::io::{self, ErrorKind, Read};
@@ -28,7 +28,7 @@ use tessel_wire::{Role, handshake};
 use crate::delayed_acks::DelayedAcks;
 use crate::reactor::{Owner, Registry};
 
-/// The most that an empty send buffer holds on to.
+/// The most memory that an empty send buffer keeps.
 const SPARE_BYTES: usize = 4096;
 /// The most that a TLS handshake and a hello may take together.
 const OPENING_BYTES: usize = 64 << 10;
@@ -72,10 +72,10 @@ pub struct Connection {
     /// How much was read up to the end of the hello or greeting.
     opening_bytes: usize,
     session: Option<Session>,
-    /// Frames that the session has yet to seal into the outbox.
+    /// Frames that TLS has yet to encrypt into the outbox.
     unsealed: Vec<u8>,
     shm: Option<NodeEnd>,
-    /// Whether the shared-memory channel's bell is due to be rung.
+    /// Whether the other end of the shared-memory channel needs to be woken.
     alert: bool,
     acks: Option<DelayedAcks>,
 }
@@ -123,7 +123,7 @@ impl Connection {
         self.shm = Some(shm);
     }
 
-    /// The other end of the shared-memory channel has written something, or made room.
+    /// Notes that the other end of the shared-memory channel has written something, or made room.
     pub fn note_call(&mut self) {
         (self.readable, self.writable) = (true, true);
         self.shm.iter().for_each(|shm| shm.requests.prefetch());
@@ -134,8 +134,8 @@ impl Connection {
         self.shm.as_ref().filter(|_| mem::take(&mut self.alert)).map(|shm| shm.bell.clone())
     }
 
-    /// What the other side has proved to be. The acceptor lets in without TLS only those who are
-    /// trusted with everything: the node's own user, or anyone if the node has no certificate.
+    /// The role that the other side has proved. Without TLS, the acceptor lets in only those who
+    /// are trusted with everything: the node's own user, or anyone if the node has no certificate.
     pub fn role(&self) -> Option<Role> {
         self.session.as_ref().map_or(Some(Role::Node), Session::role)
     }
@@ -144,7 +144,8 @@ impl Connection {
         &self.socket
     }
 
-    /// Sends its events to `owner` from now on, beginning with one for any input that is waiting.
+    /// Sends the connection's events to `owner` from now on, starting with an event for any input
+    /// that is waiting.
     pub fn hand_to(&mut self, owner: Owner) -> io::Result<()> {
         self.owner = owner;
         self.registry.change(&self.socket, owner, self.interest)
@@ -157,7 +158,8 @@ impl Connection {
         self.socket.set_tcp_keepalive(&probes)
     }
 
-    /// An event that was meant for an earlier socket of the same owner does no harm.
+    /// Takes in a readiness event. An event that was meant for an earlier socket of the same owner
+    /// does no harm.
     pub fn note(&mut self, event: &Event) {
         self.hung_up |= event.is_read_closed() || event.is_error();
         self.readable |= event.is_readable() || self.hung_up;
@@ -237,7 +239,7 @@ impl Connection {
                 return Err(Broken::Closed);
             }
             let kept = self.keep(fresh);
-            // The handshake's next step, or why it has failed.
+            // Send the handshake's next step, or the alert that says why it failed.
             let flushed = self.flush();
             kept.and(flushed)?;
             let mut rest = &*self.partial;
@@ -260,7 +262,8 @@ impl Connection {
         Ok(opened?)
     }
 
-    /// Closing a socket that has unread input resets it, which can destroy our last words.
+    /// Discards unread input. Closing a socket that has some resets it, which can destroy what was
+    /// last sent.
     pub fn discard_input(&mut self) {
         _ = self.read(&mut [0; SPARE_BYTES]);
     }
@@ -269,7 +272,7 @@ impl Connection {
         match self.read_raw(buffer) {
             Ok(fresh) if fresh.is_empty() => Err(Broken::Closed),
             Ok(fresh) => {
-                // An end that came with the data brings no event of its own.
+                // If the end of the stream arrived with the data, it causes no further event.
                 self.readable = fresh.end == buffer.len() || self.hung_up;
                 Ok(&buffer[fresh])
             }

@@ -1,4 +1,4 @@
-//! Having TCP's acknowledgements travel with the next message, and not in packets of their own.
+//! Makes TCP's acknowledgements travel with the next message, and not in packets of their own.
 //!
 //! Linux delays an acknowledgement by 40 ms, but sends it at once if a read empties the socket after
 //! two small segments have come in a row. No socket option stops that, and a decision that is
@@ -16,7 +16,8 @@ use socket2::Socket;
 
 /// The reads that may go unanswered. A congestion window of three segments is then never filled.
 const MAX_READS: u32 = 2;
-/// One read may find many segments, but no more than it finds frames. A new connection's window is ten.
+/// The most frames that may go unacknowledged. One read may find many segments, but no more
+/// segments than frames. A new connection's congestion window is ten segments.
 const MAX_FRAMES: usize = 8;
 /// Each peek copies what is still in the socket again.
 const MAX_BYTES: usize = 2048;
@@ -73,7 +74,8 @@ impl DelayedAcks {
         Ok(())
     }
 
-    /// Takes from the socket what has been read. To close it with input left would reset the connection.
+    /// Removes from the socket what has been peeked. Closing a socket with input left would reset
+    /// the connection.
     pub fn empty(&mut self, socket: &Socket) -> io::Result<()> {
         self.take(socket, &mut [0; MAX_BYTES])
     }

@@ -1,7 +1,8 @@
 //! The event loop of a node that is a member of a cluster.
 //!
-//! A turn gives the core what has arrived, polls it once, starts the disk, and writes once to each
-//! connection. The busier the node, the more each flush and each packet carries.
+//! Each **turn** of the loop gives the core the inputs that have arrived, polls it once, starts the
+//! disk's work, and writes once to each connection. The busier the node, the more each flush and
+//! each packet carries.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -24,11 +25,12 @@ use crate::{NodeError, Pace, Retention, system};
 
 /// The longest that a node spends on handing over before it stops anyway.
 const RETIRING: Duration = Duration::from_secs(5);
-/// And on finishing commits, since its workers wait meanwhile. They resolve the rest elsewhere.
+/// The longest that a stopping node spends on finishing commits, since its workers wait meanwhile.
+/// They resolve the rest through another node.
 const CLOSING: Duration = Duration::from_millis(250);
 
 pub struct Driver {
-    /// First to be dropped, so that peers learn of a stop without waiting for the rest.
+    /// This field is dropped first, so that peers learn of a stop without waiting for the rest.
     network: Network,
     store: Store,
     core: Core,

@@ -12,19 +12,19 @@ pub enum NodeError {
     /// The address is malformed, taken, or not this machine's.
     #[error("cannot listen on {0}: {1}")]
     Listen(String, Arc<io::Error>),
-    /// It would take orders from anyone who can reach this address.
+    /// Without TLS, the node would obey anyone who can reach this address.
     #[error(
         "{0} can be reached from other machines, and there is no TLS; make certificates with \
          `tessel certs` and name the node's with --tls, or give --insecure on a trusted network"
     )]
     Exposed(String),
-    /// Its certificates are missing, expired or not a node's.
+    /// The node's certificates are missing, have expired or are not a node's.
     #[error(transparent)]
     Certificates(#[from] tessel_tls::FolderError),
     /// The data folder could not be read or written.
     #[error(transparent)]
     Store(Arc<StoreError>),
-    /// Most of the seeds that it asked are in another cluster, and none is in its own.
+    /// Most of the seeds that the node asked are in another cluster, and none is in the folder's.
     #[error(
         "this folder belongs to cluster {ours}, but the node at {seed} is in cluster {theirs}; \
          start this node on its own folder, or on an empty one"
@@ -37,13 +37,13 @@ pub enum NodeError {
         /// That seed's cluster.
         theirs: ClusterId,
     },
-    /// The cluster has removed it, or declared it gone.
+    /// The cluster has removed this node, or declared it gone.
     #[error(
         "node {0} was removed from its cluster, and its folder can never be used again; \
          to add this machine back, empty the folder and join as a new node"
     )]
     Dismissed(NodeId),
-    /// The core that it was given is not one that it may use.
+    /// The node was given a CPU core that it is not allowed to use.
     #[error("the node cannot run on core {0}; give --core one that this machine lets it use")]
     NoSuchCore(usize),
     /// The operating system refused something that a node cannot do without.
@@ -52,7 +52,7 @@ pub enum NodeError {
     /// One of Tessel's own invariants was broken.
     #[error("the node stopped on a bug in Tessel: {0}")]
     Panicked(String),
-    /// It was told to stop before it could serve.
+    /// The node was told to stop before it could serve.
     #[error("the node was stopped")]
     Stopped,
 }

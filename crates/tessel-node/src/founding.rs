@@ -1,9 +1,12 @@
-//! Founding a cluster out of nodes that are waiting in their lobbies.
+//! Founds a cluster out of running nodes that are in no cluster yet.
 //!
-//! The founder first holds every node, so that two founders cannot split them, and only then sends
-//! the charters. If it is interrupted between charters, some nodes have a map that carries the other
-//! nodes' tokens. A second founder, or those nodes' own seeds, can then finish the same cluster. A
-//! member that has lost its disk has a new token, so it is never founded again.
+//! The founder first **holds** every node: it keeps a connection open, during which the node
+//! listens to no other founder. So two founders cannot split the nodes between them. It then sends
+//! each node a **charter**, which has the new cluster's map.
+//!
+//! If the founder is interrupted between charters, some nodes have a map that carries the other
+//! nodes' tokens. A second founder, or those nodes' own seeds, can then finish founding the same
+//! cluster. A member that has lost its disk has a new token, so it is never founded again.
 
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
@@ -32,7 +35,7 @@ pub enum FoundError {
     /// An address was given twice, or two nodes advertise the same one.
     #[error("two of the nodes have the address {0}; give each one that the others can reach")]
     SameAddress(String),
-    /// Nothing was changed.
+    /// A node is already in a cluster. Nothing was changed.
     #[error(
         "the node at {address} is already in cluster {cluster}; a cluster is founded only once"
     )]
@@ -48,7 +51,7 @@ pub enum FoundError {
     /// The node at this address may have missed its charter.
     #[error("the node at {0} may not have enrolled ({1}); found the cluster again to finish")]
     Interrupted(String, CallError),
-    /// The same, in a restore, which cannot be taken up again.
+    /// A node may have missed its charter during a restore, which cannot be resumed.
     #[error("the node at {0} may lack its data ({1}); empty every node's folder and restore again")]
     HalfRestored(String, CallError),
 }

@@ -14,8 +14,8 @@ const BACKLOG: i32 = 65_535;
 
 /// A TCP port for workers and peers, and a Unix socket for the workers on this machine.
 ///
-/// The Unix socket is in the abstract namespace, under a random name. It has no file, so nothing is
-/// left by a crash, copied with a folder, or too long a path.
+/// The Unix socket is in the abstract namespace, under a random name. It has no file, so a crash
+/// leaves nothing behind, a copied folder does not include it, and no path can be too long.
 #[derive(Debug)]
 pub struct Listener {
     pub(crate) tcp: Socket,
@@ -43,8 +43,8 @@ impl Entrance {
     }
 }
 
-/// A port on which all the nodes of a machine listen. The kernel deals its callers out among those
-/// that are running (`SO_REUSEPORT`).
+/// A port on which all the nodes of a machine listen. The kernel spreads its connections among the
+/// nodes that are running (`SO_REUSEPORT`).
 #[derive(Debug)]
 pub(crate) struct SharedPort {
     pub socket: Socket,
@@ -101,7 +101,7 @@ impl Listener {
         }
     }
 
-    /// Has others reach the node at `address`, which may be a proxy's.
+    /// Makes others reach the node at `address`, which may be a proxy's.
     #[must_use]
     pub fn advertise(self, address: String) -> Self {
         Self { address, ..self }

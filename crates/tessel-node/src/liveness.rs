@@ -37,7 +37,8 @@ impl LivenessLock {
         let at =
             unsafe { mmap(ptr::null_mut(), 1, ProtFlags::empty(), MapFlags::PRIVATE, file, 0) };
         let lock = Self(AtomicPtr::new(at?));
-        // The descriptor is closed by now. Some kernel may not let a mapping keep the lock.
+        // The descriptor is closed by now. Check that the lock is still held, since some kernels
+        // may not let a mapping keep it.
         if Self::is_free(number) { Err(io::ErrorKind::Unsupported.into()) } else { Ok(lock) }
     }
 

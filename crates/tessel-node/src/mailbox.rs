@@ -16,14 +16,15 @@ pub enum Mail {
     Input(Input),
     /// The node's end of a connection from a worker in this process.
     Attach(UnixStream),
-    /// What a peer's name stands for. Nothing if the lookup failed.
+    /// The addresses that a peer's name resolved to. It is empty if the lookup failed.
     Resolved(NodeId, Vec<SocketAddr>),
     /// A seed's map.
     Seeded(Arc<ClusterMap>),
     Stop(NodeError),
 }
 
-/// It needs no bound of its own: mail answers the loop's requests, or comes from the node's owner.
+/// The event loop's queue of mail. It needs no bound, because mail either answers the loop's own
+/// requests or comes from the node's owner.
 pub struct Mailbox {
     inner: Mutex<Inner>,
     waker: Waker,

@@ -21,20 +21,23 @@ use crate::{Listener, NodeError, Pace, Retention, seeds, system};
 /// How to run a node. The default suits a lone program.
 #[derive(Debug, Default)]
 pub struct Config {
-    /// Without one, only workers in this process can reach the node.
+    /// Where to accept connections. Without a listener, only workers in this process can reach the
+    /// node.
     pub listener: Option<Listener>,
-    /// The same for nodes that fail together. By default, [`machine_identity`](crate::machine_identity).
+    /// A name shared by nodes that fail together. By default,
+    /// [`machine_identity`](crate::machine_identity).
     pub machine: Option<String>,
-    /// The same for machines that may fail together. It is read when the node is founded.
+    /// A name shared by machines that may fail together. It is read when the node is founded.
     pub zone: String,
-    /// Other nodes of its cluster, which is how it finds its place again if its disk is emptied,
-    /// or dates from when it was alone.
+    /// The addresses of other nodes of the cluster. The node asks them who it is if its disk is
+    /// emptied, or dates from when it was alone.
     pub seeds: Vec<String>,
-    /// How often what no one can reach is looked for. It should be the same on every node.
+    /// How often to collect garbage. It should be the same on every node.
     pub pace: Pace,
-    /// For how many of those periods the outcomes of a worker that is gone are kept. Likewise.
+    /// For how many collection periods the outcomes of a worker that is gone are kept. It should be
+    /// the same on every node.
     pub retention: Retention,
-    /// A core that has been set aside for its event loop.
+    /// A CPU core that has been set aside for the event loop.
     pub core: Option<usize>,
 }
 
@@ -97,7 +100,8 @@ impl Node {
         self.mailbox.post(Mail::Input(Input::Map(map)));
     }
 
-    /// Tells the node to hand its leads over, finish its workers' commits and stop. Does not wait.
+    /// Tells the node to transfer its leaderships, finish its workers' commits and stop. Does not
+    /// wait.
     pub fn retire(&self) {
         self.mailbox.post(Mail::Input(Input::Retire));
     }
@@ -142,7 +146,7 @@ fn run(
         let machine = machine.unwrap_or_else(system::machine_identity);
         let candidate = Member { address, machine, zone, permanent: true, token: folder.token()? };
         UnjoinedNode::new(&mut folder, &mut acceptor, candidate).run(&mut reactor)?;
-        // A folder that was empty is not old.
+        // A folder that was empty cannot be an old disk, so there is no need to wait for the seeds.
         witnesses.unheard.clear();
     }
     let (identity, map) = folder.membership().expect("only members leave the lobby");
@@ -150,7 +154,7 @@ fn run(
     let _hearing = seeds::hear_all(&seeds, cluster, mailbox.clone())?;
     let _asking = seeds::check_cluster(&seeds, cluster, mailbox)?;
     let driver = Driver::start(folder, node, map, witnesses, (pace, retention), reactor, acceptor)?;
-    // Only now, so that the disk's threads and the ringer stay off it.
+    // Pin the thread only now, so that the threads that it has started do not inherit the core.
     core.map(system::settle_on).transpose()?;
     tracing::info!(%node, %cluster, "serving");
     lifecycle.serving.get_or_init(|| Ok((cluster, node)));

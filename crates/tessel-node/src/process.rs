@@ -1,8 +1,8 @@
 //! Proof that a worker's process is gone.
 //!
-//! A wrong "gone" deletes what a live program holds, and a wrong "there" only costs disk. So
-//! whatever cannot be seen from here (another machine, a container with a `/dev/zero` of its own) is
-//! still there. A node accepts two proofs:
+//! A wrong "gone" deletes what a live program holds, but a wrong "still there" only costs disk
+//! space. So a process that cannot be seen from here (on another machine, or in a container with
+//! its own `/dev/zero`) counts as still there. A node accepts two proofs:
 //!
 //! - The worker ran under the node's own boot, and its session's [`LivenessLock`] is free. It may be
 //!   in any process namespace, but it must have locked the very file that the node looks at.
@@ -26,8 +26,9 @@ use tessel_wire::reclaim::{Holder, Process};
 use crate::mailbox::{Mail, Mailbox};
 use crate::{LivenessLock, machine_identity};
 
-/// This process as a session describes it, and the lock that the session must keep while it lasts.
-/// If the lock cannot be taken, the description is one that no running machine can prove gone.
+/// Describes this process for a session, and takes the lock that the session must keep while it
+/// lasts. If the lock cannot be taken, the description is such that no running machine can prove
+/// the process gone.
 pub fn worker_process(session: SessionId) -> (Process, Option<LivenessLock>) {
     let (process, lock) = (this_process(), LivenessLock::take(session.0));
     if let Err(error) = &lock {
@@ -122,7 +123,8 @@ impl ProcessChecker {
         Self { machine, mailbox, busy: None }
     }
 
-    /// Reports those that are gone, unless it is still busy. The next collection suspects them again.
+    /// Reports which of the `suspects` are gone. If the checker is still busy it skips them, and
+    /// the next collection suspects them again.
     pub fn examine(&mut self, suspects: Vec<Holder>) {
         if suspects.is_empty() || self.busy.as_ref().is_some_and(|it| !it.is_finished()) {
             return;
@@ -145,7 +147,7 @@ fn has_exited(process: &Process) -> bool {
 
 struct Stat {
     pid: u32,
-    /// It only waits for its parent to notice.
+    /// Whether the process is a zombie, which only waits for its parent to reap it.
     has_exited: bool,
     started: u64,
 }

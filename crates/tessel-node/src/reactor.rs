@@ -1,6 +1,7 @@
 //! Waiting for sockets, mail and time.
 //!
-//! Readiness is edge-triggered, so whoever is told of it remembers until it has used it up.
+//! Readiness is edge-triggered, so each owner of a socket must remember an event until it has read
+//! or written all that it can.
 
 use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd};
@@ -25,8 +26,8 @@ const EVENTS: usize = 8192;
 /// both sides about a third of this.
 const LINGER: Duration = Duration::from_micros(300);
 
-/// A loop is busy if it worked for over a third of the last span of this length. A quiet node's work
-/// comes in bursts too, and to linger after each would double its CPU time.
+/// A loop is busy if it worked for over a third of the last period of this length. A quiet node's
+/// work comes in bursts too, and polling after each burst would double its CPU time.
 const BUSY_SPAN: Duration = Duration::from_millis(50);
 
 /// How much of its time the loop has lately spent at work, and not in waiting or lingering.
@@ -99,7 +100,7 @@ impl Registry {
         self.0.register(&mut SourceFd(&socket.as_raw_fd()), owner.token(), interest)
     }
 
-    /// Has the loop woken by each edge of `bell`.
+    /// Makes each ring of `bell` wake the loop.
     pub fn add_bell(&self, bell: BorrowedFd) -> io::Result<()> {
         self.0.register(
             &mut SourceFd(&bell.as_raw_fd()),
@@ -113,7 +114,7 @@ impl Registry {
     }
 }
 
-/// Those who leave work in memory, and make a system call only if the loop is asleep.
+/// Sources of work that leave it in memory, and make a system call only if the loop is asleep.
 pub trait Callers {
     fn have_called(&self) -> bool;
 
@@ -128,7 +129,8 @@ pub struct Reactor {
     events: Events,
     pub mailbox: Arc<Mailbox>,
     workload: Workload,
-    /// [`LINGER`] while sleeps turn out shorter than that, and fading to nothing otherwise.
+    /// How long to poll before sleeping. It is [`LINGER`] while sleeps turn out shorter than that,
+    /// and otherwise decays to zero.
     linger: Duration,
     /// Whether the node may spend CPU to save time.
     pub has_cores_to_spare: bool,

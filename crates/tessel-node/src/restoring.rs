@@ -19,7 +19,8 @@ use crate::founding::{Membership, check_distinct, draw_up, hold_all};
 /// A node writes all its replicas to disk before it answers its charter.
 const TIMEOUT: Duration = Duration::from_secs(3600);
 
-/// Nodes that are held for a cluster-to-be. Dropping this lets them go, unchanged.
+/// The nodes that are held for the cluster that is being restored. Dropping this releases them
+/// unchanged.
 pub struct Restoring {
     map: Arc<ClusterMap>,
     calls: BTreeMap<NodeId, (String, Call)>,

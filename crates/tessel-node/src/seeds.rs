@@ -19,7 +19,7 @@ const TIMEOUT: Duration = Duration::from_secs(1);
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
-/// The asking stops when this is dropped.
+/// A thread that is asking the seeds. It stops when this is dropped.
 pub struct Asking {
     _stop: mpsc::Sender<()>,
 }
@@ -61,8 +61,8 @@ pub fn check_cluster(
     })
 }
 
-/// For a member: gives the core each seed's map, once. The nodes in its own may not know that its disk
-/// is old, or may all have been removed.
+/// For a member: gives the core each seed's map, once. The nodes in the member's own map may not
+/// know that its disk is old, or may all have been removed.
 pub fn hear_all(seeds: &[String], ours: ClusterId, mailbox: Arc<Mailbox>) -> io::Result<Asking> {
     let mut unheard = BTreeSet::from_iter(seeds.to_vec());
     ask(seeds, move |seeds| {

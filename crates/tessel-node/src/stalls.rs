@@ -1,11 +1,12 @@
-//! Noticing that the event loop stood still. The core moves leads off a machine where that keeps
-//! happening, and the log explains the election that may follow a long stall.
+//! Detects that the event loop did not run when it should have. The core moves leaders off a
+//! machine where that keeps happening, and the log explains the election that may follow a long
+//! stall.
 
 use std::time::{Duration, Instant};
 
 use crate::system;
 
-/// A little longer, and a node loses its leads.
+/// A stall this long is logged. After a slightly longer one, the node loses its leaderships.
 const LONG_STALL: Duration = Duration::from_millis(250);
 /// Reading the thread's CPU time is a system call, so most turns skip it.
 const LOOK_EVERY: Duration = Duration::from_millis(4);
@@ -24,12 +25,13 @@ pub struct Stalls {
     watch_until: Instant,
 }
 
-/// One that took little CPU was spent paused, or waiting for a core or for memory.
+/// A time for which the loop did not turn. If it used little CPU, the node was paused, or was
+/// waiting for a core or for memory.
 #[derive(Debug)]
 pub struct Stall {
     pub length: Duration,
     pub cpu: Duration,
-    /// How long the loop meant to sleep before it.
+    /// How long the loop meant to sleep before the stall.
     pub slept: Duration,
 }
 
@@ -38,14 +40,14 @@ impl Stall {
         self.length > LONG_STALL
     }
 
-    /// How much of it was certainly not the node's own work.
+    /// How much of the stall was certainly not the node's own work.
     pub fn imposed(&self) -> Duration {
         self.length.saturating_sub(self.cpu + TIMER_RESOLUTION)
     }
 }
 
 impl Stalls {
-    /// For this thread.
+    /// Starts to measure the calling thread.
     pub fn new(now: Instant) -> Self {
         Self { looked: now, cpu: system::thread_cpu(), last_turn: now, watch_until: now }
     }

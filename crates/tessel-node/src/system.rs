@@ -13,8 +13,8 @@ use crate::NodeError;
 
 /// A name for this machine that survives a reboot.
 ///
-/// Cloned machines often share a machine id, and unconfigured ones a host name, so it has both. The
-/// id is meant to stay private, so it has only a little of that.
+/// Cloned machines often share a machine id, and unconfigured ones often share a host name, so the
+/// name includes both. The machine id is meant to stay private, so only a little of it is used.
 ///
 /// A container has a host name of its own, so `$TESSEL_MACHINE_ID` can give the machine's instead.
 pub fn machine_identity() -> String {
@@ -50,7 +50,8 @@ pub(crate) fn settle_on(core: usize) -> Result<(), NodeError> {
     sched_setaffinity(None, &cores).map_err(|_| NodeError::NoSuchCore(core))
 }
 
-/// Tries `core` on a spare thread. A node takes it only once it is a member, which is late to fail.
+/// Checks on a spare thread that `core` can be used. The event loop is pinned only once the node is
+/// a member, which would be late to fail.
 pub fn check_core(core: usize) -> Result<(), NodeError> {
     let trial = std::thread::Builder::new().spawn(move || settle_on(core))?;
     trial.join().expect("setting an affinity does not panic")
@@ -83,8 +84,8 @@ pub(crate) fn random() -> u64 {
     getrandom::u64().expect("the system has a source of randomness")
 }
 
-/// At least one address. It may block. IPv4 comes first, so that whoever listens on a name and
-/// whoever dials it agree.
+/// Resolves `address` to at least one socket address. It may block. IPv4 comes first, so that a
+/// node that listens on a name and a peer that dials it agree.
 pub(crate) fn resolve(address: &str) -> io::Result<Vec<SocketAddr>> {
     let mut found: Vec<_> = address.to_socket_addrs()?.collect();
     found.sort_by_key(SocketAddr::is_ipv6);

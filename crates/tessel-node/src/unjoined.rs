@@ -1,7 +1,10 @@
-//! A node that is in no cluster yet. It never founds one: it waits to be told, in one of two ways.
+//! A node that is in no cluster yet. It never founds one itself. It waits until one of two things
+//! happens:
 //!
-//! - A founder sends it a charter, after its hosts' data if the cluster is being restored.
-//! - A seed's map has a member at its address. The node is that member, back with an empty disk.
+//! - A [founder](crate::founding) sends it a charter, after its hosts' data if the cluster is being
+//!   restored.
+//! - A seed's map has a member at this node's address. The node is then that member, back with an
+//!   empty disk.
 //!
 //! [`enrolment`] says which of its replicas start founded. The others start blank, and are rebuilt.
 
@@ -31,7 +34,8 @@ pub struct UnjoinedNode<'a> {
     folder: &'a mut Folder,
     acceptor: &'a mut Acceptor,
     candidate: Member,
-    /// While one is connected, no other is heard, and nor are the seeds.
+    /// The founder that holds this node. While there is one, other founders and the seeds are
+    /// ignored.
     founder: Option<Connection>,
     /// What that founder has sent for the hosts to start with.
     stock: Stock,

@@ -1,8 +1,10 @@
-//! Which shared-memory channels want the node: one bit for each **seat**, so that it need not look at them all.
+//! The **board**: a shared bitmap of the channels that need the node's attention, so that it need
+//! not look at them all. Each channel has one bit, whose number is the channel's **seat**.
 //!
-//! A worker marks and then looks whether the node is asleep. The node says that it is asleep and then
-//! looks for marks. So one of them always sees the other. Only the node says that it has woken, so a
-//! worker that dies before it rings keeps no other from ringing.
+//! A worker sets its bit, and then checks whether the node is asleep. The node announces that it is
+//! going to sleep, and then checks the bits. So one of the two always sees the other. Only the node
+//! clears its own flag, so a worker that dies before it wakes the node does not stop other workers
+//! from waking it.
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU32, AtomicU64};
@@ -18,7 +20,7 @@ pub struct Board {
 }
 
 impl Board {
-    /// Returns whether the node is asleep.
+    /// Sets a seat's bit. Returns whether the node is asleep.
     pub fn mark(&self, seat: usize) -> bool {
         self.marks[seat / WORD_SEATS].fetch_or(1 << (seat % WORD_SEATS), SeqCst);
         self.asleep.load(SeqCst) != 0

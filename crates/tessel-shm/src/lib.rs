@@ -1,8 +1,9 @@
 //! Shared memory between a node and the workers on its machine.
 //!
-//! A **shared-memory channel** is a ring of bytes each way. It carries the same frames as a socket, with no system
-//! call but the one that wakes a sleeper. The worker's Unix socket hands it over, and then only
-//! shows by closing that one side has gone.
+//! A **shared-memory channel** is a ring buffer of bytes in each direction. It carries the same
+//! frames as a socket. Its only system call is to ring a **bell** (an eventfd), which wakes a side
+//! that is asleep. The channel is handed over on the worker's Unix socket. After that, the socket
+//! only shows by closing that one side has gone.
 //!
 //! ```text
 //!            requests ──►  ring  ──►               a mark on the board, and if the node is
@@ -10,13 +11,14 @@
 //!            ◄──  ring  ◄── responses              the worker's own bell
 //! ```
 //!
-//! The node also holds off a **watchdog**, a timer that all its workers wait on. So they learn that
-//! it has stalled without ever asking.
+//! The node also keeps resetting a **watchdog**, a timer that all its workers wait on. If the node
+//! stalls, the timer fires, so the workers find out without ever polling.
 //!
 //! - Nothing that a worker does to its memory or its descriptors can crash or block the node.
 //! - A worker that is slow, floods, or is killed at any moment hurts no other.
-//! - All share the board, the node's bell and the watchdog, so one that tampers with those can delay
-//!   the others. Only the node's own user is given a shared-memory channel, and could as well kill the node.
+//! - All workers share the board, the node's bell and the watchdog, so a worker that tampers with
+//!   those can delay the others. Only the node's own user is given a shared-memory channel, and
+//!   that user could kill the node anyway.
 
 mod board;
 mod memory;
@@ -49,7 +51,8 @@ pub use self::ring::{Gauge, Moved, Reader, Writer};
 /// How many descriptors go with a shared-memory channel.
 const DESCRIPTORS: usize = 5;
 
-/// Wakes whoever waits on it. It is never read, so it is always ready, and each ring is a new edge.
+/// An eventfd that wakes whoever waits on it. It is never read, so it is always ready, and each
+/// write is a new edge for `epoll`.
 #[derive(Clone, Debug)]
 pub struct Bell(Arc<OwnedFd>);
 
@@ -58,9 +61,10 @@ impl Bell {
         Ok(Self(eventfd(1, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?.into()))
     }
 
-    /// Takes some microseconds, if it wakes a core.
+    /// Wakes the waiter. This takes some microseconds if it wakes an idle core.
     pub fn ring(&self) {
-        // There is always room to add nothing. A worker could fill it, and make any other write block.
+        // Write zero, which never blocks. A worker could fill the eventfd's count, and so make any
+        // other write block.
         _ = rustix::io::write(&self.0, &0_u64.to_ne_bytes());
     }
 }
@@ -87,9 +91,9 @@ pub struct WorkerEnd {
     pub requests: Writer,
     pub responses: Reader,
     pub caller: Caller,
-    /// Has an edge when there may be responses, or room for requests.
+    /// Rings when there may be responses, or room for requests.
     pub bell: OwnedFd,
-    /// Has an edge when the node has stalled.
+    /// Fires when the node has stalled.
     pub watchdog: OwnedFd,
 }
 
@@ -101,7 +105,7 @@ pub struct Caller {
 }
 
 impl Hub {
-    /// One with no shared-memory channels, whose watchdog has not been started.
+    /// A hub with no channels, whose watchdog has not been started.
     pub fn new() -> io::Result<Self> {
         let (board, board_file) = Shared::create()?;
         let flags = TimerfdFlags::CLOEXEC | TimerfdFlags::NONBLOCK;
@@ -123,7 +127,7 @@ impl Hub {
         Ok(NodeEnd { requests, responses, bell })
     }
 
-    /// Has an edge when a worker calls while the node is asleep.
+    /// The node's bell, which rings when a worker calls while the node is asleep.
     pub fn bell(&self) -> BorrowedFd<'_> {
         self.bell.0.as_fd()
     }
@@ -133,7 +137,7 @@ impl Hub {
         self.board.take(seats)
     }
 
-    /// Whether there is any to list.
+    /// Whether any of the first `seats` has called.
     pub fn has_calls(&self, seats: usize) -> bool {
         self.board.has_marks(seats)
     }
@@ -144,7 +148,7 @@ impl Hub {
         !self.has_calls(seats)
     }
 
-    /// Calls cost no system call from now on.
+    /// Announces that the node is awake, so that workers' calls need no system call.
     pub fn awake(&self) {
         self.board.set_asleep(false);
     }
@@ -172,7 +176,7 @@ pub fn receive(socket: impl AsFd, buffer: &mut [u8], kept: &mut Vec<OwnedFd>) ->
 }
 
 impl WorkerEnd {
-    /// Takes up the shared-memory channel whose descriptors came with the greeting that named `seat`.
+    /// Maps the channel whose descriptors came with the greeting that named `seat`.
     pub fn join(descriptors: Vec<OwnedFd>, seat: usize) -> io::Result<Self> {
         let Ok([rings, board, node_bell, bell, watchdog]) =
             <[_; DESCRIPTORS]>::try_from(descriptors)

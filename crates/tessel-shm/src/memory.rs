@@ -27,7 +27,7 @@ unsafe impl<T: Atomics> Send for Shared<T> {}
 unsafe impl<T: Atomics> Sync for Shared<T> {}
 
 impl<T: Atomics> Shared<T> {
-    /// One that is all zeros, and the file by which another process can map it.
+    /// Creates a value that is all zeros, and the file by which another process can map it.
     pub fn create() -> io::Result<(Self, OwnedFd)> {
         let file = memfd_create("tessel", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
         ftruncate(&file, size_of::<T>() as u64)?;

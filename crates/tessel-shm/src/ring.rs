@@ -1,9 +1,9 @@
 //! A stream of bytes from one process to another.
 //!
-//! - Each side keeps its own count, and takes the other's only as advice. A false one garbles the
-//!   stream and does nothing worse.
-//! - A side that finds nothing to read, or no room to write, is alerted when that changes. It says so
-//!   first and then looks once more, so no alert is lost.
+//! - Each side keeps its own count of bytes, and does not trust the other side's. A false count
+//!   garbles the stream, but does nothing worse.
+//! - A side that finds nothing to read, or no room to write, is alerted when that changes. It first
+//!   sets a flag that it is waiting, and then looks once more, so no alert is lost.
 //! - A writer that finds the ring empty goes back to its beginning, and both rings begin in the page of
 //!   the counts. So a shared-memory channel that is keeping up uses one page, and the same few cache lines.
 //!
@@ -20,7 +20,7 @@ use crate::memory::Shared;
 
 pub const RING_BYTES: usize = 32 << 10;
 const WORD: usize = size_of::<u64>();
-/// The two rings take turns at this many bytes.
+/// The two rings are interleaved in memory, in stripes of this many bytes.
 const STRIPE: usize = 1 << 10;
 const LINE: usize = 64;
 
@@ -36,7 +36,7 @@ struct Counts {
     read: AtomicU64,
     /// The count at which the writer last went back. It changes only while nothing is unread.
     origin: AtomicU64,
-    /// The reader has been alerted, and has not looked since.
+    /// Set if the reader has been alerted, and has not looked since.
     alerted: AtomicU32,
     wants_room: AtomicU32,
 }
@@ -45,9 +45,10 @@ struct Counts {
 #[must_use]
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Moved {
-    /// If this is short, the ring is now empty or full, and there will be an alert when it is not.
+    /// How many bytes were moved. If that is fewer than asked, the ring is now empty or full, and
+    /// there will be an alert when that changes.
     pub bytes: usize,
-    /// Whether the other side is waiting to hear of it.
+    /// Whether the other side is waiting, and must be alerted.
     pub alert: bool,
 }
 
@@ -92,7 +93,7 @@ impl Ring {
         &self.rings.counts[self.which]
     }
 
-    /// Starts to fetch the counts, and where a short message will be.
+    /// Prefetches the counts, and the place where a short message will be.
     fn prefetch(&self) {
         prefetch_index(&self.rings.counts, self.which);
         for line in 0..3 {
@@ -125,7 +126,7 @@ impl Gauge {
 }
 
 impl Reader {
-    /// One for this ring.
+    /// A gauge for this ring.
     pub fn gauge(&self) -> Gauge {
         Gauge(self.ring.clone())
     }
@@ -177,7 +178,7 @@ impl Writer {
         }
         if room == RING_BYTES {
             self.origin = self.written;
-            // The reader looks at it only after the count that follows.
+            // The reader loads this only after it has loaded the count, which is stored next.
             origin.store(self.origin, Relaxed);
         }
         self.ring.each_word(self.written - self.origin, bytes, |word, within, among| {

@@ -11,7 +11,7 @@ use tessel_wire::{ClusterId, HostId, frame};
 use crate::error::{Doing, Result, StoreError};
 use crate::file::{self, Owner, Reader, Writer};
 
-/// What a backup is of.
+/// A backup's table of contents.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Contents {
     /// The cluster that it was taken from.
@@ -51,7 +51,7 @@ pub fn write<E: From<StoreError>>(
 
 /// A backup that is being read.
 pub struct Archive {
-    /// What it is of.
+    /// The backup's table of contents.
     pub contents: Contents,
     reader: Reader,
 }
@@ -67,7 +67,7 @@ impl Archive {
         Ok(Self { contents: reader.value()?, reader })
     }
 
-    /// Nothing once the backup has proved whole.
+    /// The next part, or `None` once the end of a complete backup has been reached.
     pub fn next_part(&mut self) -> Result<Option<Part>> {
         self.reader.value()
     }

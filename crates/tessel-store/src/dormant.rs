@@ -1,7 +1,7 @@
-//! Where dormant variables lie: files with no name, which vanish when nothing in them is needed.
+//! Stores dormant variables in unnamed files, which vanish when nothing in them is needed.
 //!
-//! They only stand in for memory. The log and the snapshots have every dormant variable too, so
-//! these files are never read back after a restart, and a crash leaves nothing to clear up.
+//! These files only replace memory. The log and the snapshots have every dormant variable too, so
+//! the files are never read after a restart, and a crash leaves nothing to clean up.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
@@ -14,7 +14,7 @@ use tessel_core::state::{Bundle, Spilled};
 use crate::error::{Doing, Result};
 use crate::file::{self, STEP_BYTES, UNFINISHED};
 
-/// A file takes no more bundles past this size. One variable can keep a whole file.
+/// A file takes no more bundles past this size, because one variable can keep a whole file in use.
 const FILE_BYTES: u64 = 16 << 20;
 
 /// Writes bundles out.
@@ -81,7 +81,8 @@ impl SpillWriter {
         Ok(file)
     }
 
-    /// It flushes as it goes only so that a flush of the log never finds much ahead of it.
+    /// Writes and flushes. The data need not be durable, but a flush of the log must never find
+    /// much unflushed data ahead of it.
     fn write(&mut self, file: &File, bytes: &[u8]) -> Result<()> {
         for piece in bytes.chunks(STEP_BYTES) {
             file.write_all_at(piece, self.written).doing("write", &self.path)?;

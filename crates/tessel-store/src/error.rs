@@ -61,7 +61,7 @@ impl<T> Doing<T> for io::Result<T> {
     }
 }
 
-/// Parts damage, which may be survived, from the errors that never are.
+/// Separates damage, which a node may survive, from the errors that always stop it.
 pub(crate) fn survivable<T>(result: Result<T>) -> Result<Result<T>> {
     match result {
         Ok(_) | Err(StoreError::Damaged { .. }) => Ok(result),

@@ -33,10 +33,10 @@ pub const UNFINISHED: &str = "new";
 /// The most that a background writer leaves unflushed, and so the most that a flush of the log
 /// can find ahead of it.
 pub const STEP_BYTES: usize = 256 << 10;
-/// Between one step of freeing a file and the next.
+/// The pause between two steps of freeing a file.
 const FREEING_REST: Duration = Duration::from_micros(500);
 
-/// Whose a file is. The default is no one's.
+/// The cluster and node that a file belongs to. The default is none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Owner {
     pub cluster: ClusterId,
@@ -220,8 +220,8 @@ pub fn rename(from: &Path, to: &Path) -> Result<()> {
     fs::rename(from, to).doing("rename", from)
 }
 
-/// Closes a file that no restart will look for, giving its blocks back a step at a time. The disk
-/// may be told to erase them, and the log's flushes wait for however many that is.
+/// Closes a file that is no longer needed, and frees its blocks a step at a time. The disk may be
+/// told to erase freed blocks, and the log's flushes wait until it has.
 pub fn free(file: File) {
     // If anything fails, closing it frees the rest.
     let size = file.metadata().ok().filter(|it| it.nlink() == 0).map_or(0, |it| it.len());

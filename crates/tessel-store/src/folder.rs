@@ -1,7 +1,7 @@
 //! Locking a data folder, and making it a member of a cluster.
 //!
-//! The `store` folder is built under another name and renamed into place. So whatever is found in
-//! it once belonged to a member, and is never overwritten to found a cluster.
+//! The `store` folder is built under another name and renamed into place. So anything that is found
+//! in it once belonged to a member, and it is never overwritten to found a cluster.
 
 use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
 use std::os::unix::fs::{DirBuilderExt, FileExt, PermissionsExt};
@@ -71,12 +71,14 @@ impl Folder {
         &self.path
     }
 
-    /// Nothing if the folder is new or emptied, or its identity or map was damaged.
+    /// The folder's identity and map. It is `None` if the folder is new or emptied, or either file
+    /// was damaged.
     pub fn membership(&self) -> Option<(Identity, Arc<ClusterMap>)> {
         self.membership.clone()
     }
 
-    /// A random number that lasts, by which a node can tell whether its joining went through.
+    /// A random number that is kept in the folder. By finding it in the map, a node can tell that
+    /// its joining succeeded.
     pub fn token(&mut self) -> Result<u64> {
         if let Some((identity, _)) = &self.membership {
             return Ok(identity.token);
@@ -146,7 +148,7 @@ impl Folder {
         Ok(())
     }
 
-    /// Asks for snapshots whenever the log is over this size, however large they are. Left alone,
+    /// Asks for snapshots whenever the log is over this size, however large they are. By default
     /// the limit follows the snapshots' size, from 64 MiB to 256 MiB.
     pub fn set_log_limit(&mut self, bytes: u64) {
         self.limit = Limit::Fixed(bytes);
@@ -161,7 +163,8 @@ impl Folder {
         let Some((identity, map)) = &self.membership else {
             return Err(StoreError::NotEnrolled { path: self.path });
         };
-        // A token that outlived the replicas would let an emptied member pass for a new one.
+        // Remove the token too. If it outlived the replicas, an emptied member could be mistaken
+        // for a new one.
         if self.path.join(TOKEN).exists() {
             fs::remove_file(self.path.join(TOKEN)).doing("remove the token from", &self.path)?;
             file::sync_folder(&self.path)?;
@@ -214,7 +217,7 @@ fn create_durably(path: &Path) -> Result<()> {
     file::sync_folder(parent)
 }
 
-/// A folder is ours if we have been there before, or if it is as good as empty.
+/// Fails unless the folder has been used by a node before, or is practically empty.
 fn refuse_strangers(path: &Path) -> Result<()> {
     let names = file::names(path)?;
     if Folder::is_at(path) {
@@ -237,8 +240,8 @@ fn write_membership(dir: &OwnedDir, identity: Identity, map: &ClusterMap) -> Res
     dir.save(IDENTITY, &identity.token)
 }
 
-/// Whether the directory holds anything. It is an error if that is another's, or if a host is about to
-/// be founded over what may be the remains of an earlier one.
+/// Whether the directory holds anything. It is an error if the files belong to another node, or if
+/// a host is about to be founded over what may be the remains of an earlier one.
 fn is_occupied(dir: &OwnedDir, founding: bool) -> Result<bool> {
     let names = file::names(&dir.path)?;
     let files = names.iter().filter(|name| dir.path.join(name).is_file());

@@ -59,7 +59,7 @@ pub fn recover(dir: &OwnedDir, map: &ClusterMap) -> Result<(Appender, Stored)> {
     Ok((resume(dir, replay, &stored)?, stored))
 }
 
-/// Reads the log and every snapshot, side by side. The inner errors are damage.
+/// Reads the log and every snapshot in parallel. The inner errors are damage.
 fn read_all(dir: &OwnedDir) -> Result<(Result<Replay>, Snapshots)> {
     let names = file::names(&dir.path)?;
     thread::scope(|scope| {
@@ -94,7 +94,7 @@ fn rebuild(
     Ok((replica.map_err(|gap| StoreError::damaged(&path, gap))?, saved))
 }
 
-/// There is no telling whose records a damaged log has lost, so every replica goes with it.
+/// Sets a damaged log aside, with every replica. There is no way to tell whose records it has lost.
 fn start_over(dir: &OwnedDir, map: &ClusterMap, damage: StoreError) -> Result<Replay> {
     if let Some(&host) = map.hosts.keys().find(|&&host| is_only_replica(dir, map, host)) {
         return Err(only_replica(host, damage));
@@ -107,8 +107,9 @@ fn start_over(dir: &OwnedDir, map: &ClusterMap, damage: StoreError) -> Result<Re
     log::read(dir)
 }
 
-/// Entries that were dropped in reading back are still in the log. A restart after them keeps a
-/// later reading from joining them to the entries that come next.
+/// Opens the log for appending. Entries that were dropped during recovery are still in it, so a
+/// restart record is logged after them. That stops a later recovery from joining them to new
+/// entries.
 fn resume(dir: &OwnedDir, replay: Replay, stored: &Stored) -> Result<Appender> {
     let restarts: Vec<_> = (stored.iter())
         .filter(|&(&host, replica)| replica.entries.is_empty() && replay.ledger.has_entries(host))

@@ -1,11 +1,12 @@
 //! The four threads that use a data folder. Each sleeps until it has work.
 //!
-//! One appends to the log and does nothing else. One saves snapshots and dormant variables, hashes
-//! states and drops litter. The *maintainer* does the log's slow chores ahead of need, and saves the map. The last reads
-//! dormant variables back.
+//! One thread appends to the log and does nothing else. The second saves snapshots and dormant
+//! variables, hashes states and drops large values. The third, the *maintainer*, does the log's
+//! slow work ahead of need, and saves the map. The fourth reads dormant variables back.
 //!
-//! An order to discard a replica goes round the first three, and so follows whatever each had been given. The
-//! maintainer saves the map, the log drops the entries, and the maintainer then deletes the snapshot.
+//! An order to discard a replica passes through the first three threads, and so comes after
+//! whatever each had been given. The maintainer saves the map, the log drops the entries, and the
+//! maintainer then deletes the snapshot.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -29,7 +30,7 @@ use crate::snapshot;
 
 /// How long the log must be quiet before its last seal is worth a flush of its own.
 const IDLE: Duration = Duration::from_millis(200);
-/// How soon a wish for a snapshot is repeated.
+/// How soon a request for a snapshot is repeated.
 const REMIND: Duration = Duration::from_millis(200);
 
 type Notify = Box<dyn Fn(Result<DiskEvent>) + Send + Sync>;
@@ -121,7 +122,8 @@ impl Store {
         })
     }
 
-    /// How long the last append to the log took with its flush, unless that has been asked already.
+    /// How long the last append to the log took with its flush. Each measurement is returned only
+    /// once.
     pub fn take_flush_time(&self) -> Option<Duration> {
         Some(Duration::from_nanos(self.flush_ns.swap(0, Ordering::Relaxed)))
             .filter(|it| !it.is_zero())
@@ -169,7 +171,7 @@ struct Shared {
     /// See [`Store::take_flush_time`].
     flush_ns: Arc<AtomicU64>,
     flushes: Arc<Mutex<Histogram>>,
-    /// Taken by the first failure.
+    /// The callback for events. The first failure removes it.
     notify: Mutex<Option<Notify>>,
 }
 

@@ -67,8 +67,8 @@ impl Authority {
     }
 }
 
-/// Not the default curve, P-384. A node shakes hands on its event loop, with every worker and every
-/// other node, and `ring` is ten times as quick with this one.
+/// Generates a P-256 key, and not the default P-384. A node does its handshakes on its event loop,
+/// with every worker and every other node, and `ring` is ten times as quick with P-256.
 fn new_key() -> Result<KeyPair, rcgen::Error> {
     KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }

@@ -60,7 +60,7 @@ impl FolderError {
     }
 }
 
-/// What one end of a connection shows, and whom it trusts.
+/// The certificate that one end of a connection shows, and the authorities that it trusts.
 pub struct Identity {
     folder: PathBuf,
     chain: Vec<CertificateDer<'static>>,
@@ -91,7 +91,7 @@ impl Identity {
                 .with_safe_default_protocol_versions()?
                 .with_client_cert_verifier(verifier.clone())
                 .with_single_cert(chain.clone(), key)?;
-            // A resumed session would outlive its certificate.
+            // Disable resumption, because a resumed session could outlive its certificate.
             (client.resumption, server.send_tls13_tickets) = (Resumption::disabled(), 0);
             let (client, server) = (Arc::new(client), Arc::new(server));
             Ok(Self {
@@ -120,7 +120,8 @@ impl Identity {
         &self.authorities
     }
 
-    /// Makes sure that others will accept it as a node's, which they could not tell the node.
+    /// Checks that others will accept this identity as a node's. If they rejected it, they could
+    /// not tell the node why.
     pub fn check_for_node(&self) -> Result<(), FolderError> {
         FolderError::catch(&self.folder, || {
             let (own, rest) =
@@ -157,7 +158,7 @@ impl fmt::Debug for Identity {
     }
 }
 
-/// The least role that a certificate states.
+/// The least privileged role that a certificate states.
 pub fn role_of(certificate: &CertificateDer) -> Option<Role> {
     let parsed = ParsedCertificate::try_from(certificate).ok()?;
     Role::ALL.into_iter().find(|&role| verify_server_name(&parsed, &server_name(role)).is_ok())
@@ -172,7 +173,8 @@ fn server_name(role: Role) -> ServerName<'static> {
 fn provider() -> CryptoProvider {
     let cipher_suites =
         vec![cipher_suite::TLS13_AES_128_GCM_SHA256, cipher_suite::TLS13_CHACHA20_POLY1305_SHA256];
-    // P-384 is chosen whenever it is offered. It is by far the slowest, and AES-128 gains nothing by it.
+    // Leave out P-384. It is chosen whenever it is offered, is by far the slowest, and adds nothing
+    // to AES-128.
     let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
     CryptoProvider { cipher_suites, kx_groups, ..ring::default_provider() }
 }

@@ -1,7 +1,8 @@
 //! One connection's encryption, as bytes in and bytes out.
 //!
-//! Nothing is held back in either direction, so its user need only watch the socket. The exception
-//! is what is sealed during the handshake, which leaves once the other side has been verified.
+//! A session buffers nothing in either direction, so its user need only watch the socket. The
+//! exception is data that is encrypted during the handshake, which is sent once the other side has
+//! been verified.
 
 use std::io::{self, BufRead, ErrorKind, Write};
 
@@ -55,7 +56,7 @@ impl Session {
         while !sealed.is_empty() {
             let oversized =
                 |why: io::Error| TlsError::Refused(rustls::Error::General(why.to_string()));
-            // Nothing is taken once the other side has said goodbye.
+            // No bytes are accepted once the other side has closed the session.
             if self.connection.read_tls(&mut sealed).map_err(oversized)? == 0 {
                 break;
             }
@@ -72,7 +73,8 @@ impl Session {
 
     /// Appends to `sealed` the bytes for the socket: those of `plain`, and the session's own.
     pub fn seal(&mut self, plain: &[u8], sealed: &mut Vec<u8>) {
-        // It refuses only when it has run out of keys, and has then told the other side to close.
+        // The write fails only when the session has run out of keys, and has then told the other
+        // side to close.
         if let Err(error) = self.connection.writer().write_all(plain) {
             debug_assert_eq!(error.kind(), ErrorKind::WriteZero);
         }

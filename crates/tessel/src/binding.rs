@@ -1,4 +1,5 @@
-//! What a binding for another language needs, or a tool such as `tessel get`, and a Rust program does not.
+//! What a binding for another language needs, or a tool such as `tessel get`. A Rust program does
+//! not need this module.
 //!
 //! Such a language runs bodies and branches on its own stack, and its values are [`Dynamic`].
 
@@ -19,7 +20,7 @@ use crate::{Abort, AnyHandle, Attempt, ClusterId, Dynamic, Error, Failure, Tesse
 pub struct Branch(worker::Tx, worker::Branch);
 
 impl Branch {
-    /// Starts one here.
+    /// Starts a branch at this point in the body.
     pub fn open(tx: &Tx) -> Self {
         Self(tx.core.clone(), tx.core.branch())
     }
@@ -47,8 +48,8 @@ pub fn time_out(tx: &Tx) {
     tx.core.time_out();
 }
 
-/// As [`Tessel::atomically_until`]. Under overload, the calls of different bodies take turns. All of
-/// a binding's bodies have one type, so it tells them apart by `code`.
+/// As [`Tessel::atomically_until`], for a binding. Under overload, the calls of different bodies
+/// take turns. All of a binding's bodies have the same Rust type, so it tells them apart by `code`.
 pub async fn atomically(
     tessel: &Tessel,
     code: u64,
@@ -86,8 +87,8 @@ pub async fn read(tx: &Tx, cell: Key) -> Attempt<Value> {
 
 /// The oldest items of a bag or queue, at most `limit` of them, for showing to a person.
 ///
-/// This conflicts with every put and take, but reserves no item and waits for no taker. It leaves
-/// out the attempt's own changes.
+/// This conflicts with every put and take, but reserves no item and waits for no consumer. It
+/// leaves out the attempt's own changes.
 pub async fn items(tx: &Tx, handle: &AnyHandle, limit: usize) -> Attempt<Vec<Dynamic>> {
     let (id, mut items, mut next) = (tx.admit(handle)?, Vec::new(), Some(0));
     while let Some(from) = next.filter(|_| items.len() < limit) {
@@ -100,11 +101,12 @@ pub async fn items(tx: &Tx, handle: &AnyHandle, limit: usize) -> Attempt<Vec<Dyn
     Ok(items)
 }
 
-/// A connection's means of holding variables. Unlike a clone of it, this does not keep it open.
+/// Lets a caller hold variables through a connection. Unlike a clone of the connection, it does not
+/// keep the connection open.
 pub struct Holder(ClusterId, Arc<Link>);
 
 impl Holder {
-    /// That of `tessel`.
+    /// The holder of the connection `tessel`.
     pub fn of(tessel: &Tessel) -> Self {
         Self(tessel.cluster(), tessel.link().clone())
     }
@@ -136,13 +138,14 @@ pub async fn enrol(tessel: &Tessel) -> Result<(), Error> {
 /// release them once it has a connection that [holds](Holder::hold) its handles and is
 /// [enrolled](enrol). None of this sends a message, or waits.
 pub struct Fork {
-    /// Nothing if no lock could be taken. The child is then assumed to need the variables for good.
+    /// The lock and its number, or `None` if no lock could be taken. The child is then assumed to
+    /// need the variables for ever.
     lock: Option<(u64, Arc<LivenessLock>)>,
     forking: Vec<Forking>,
 }
 
 impl Fork {
-    /// Begins one, which so far covers no connection.
+    /// Starts to prepare for a fork. No connection is covered yet.
     pub fn begin() -> Self {
         let number = random();
         let lock = LivenessLock::take(number).ok().map(|lock| (number, Arc::new(lock)));

@@ -30,7 +30,7 @@ use crate::{
     spans,
 };
 
-/// How long [`Tessel::close`] waits for the node to read its last words.
+/// How long [`Tessel::close`] waits for the node to read the session's last messages.
 const FAREWELL: Duration = Duration::from_secs(1);
 
 /// A connection to a cluster. Clones share it, and any number of tasks may use it at once.
@@ -89,8 +89,8 @@ impl Tessel {
     /// Gives up this clone. If it is the last, ends the connection, and stops this program's node
     /// if it has one. The handles that came through it no longer keep their variables.
     ///
-    /// Dropping does the same, but does not wait to be heard, so hosts may go on remembering the
-    /// outcomes of the last few commits.
+    /// Dropping the last clone does the same, but does not wait for the node to read the last
+    /// messages. Hosts may then keep the outcomes of the last few commits for longer.
     pub async fn close(self) {
         let Some(mut session) = Arc::into_inner(self.session) else { return };
         session.link.close();
@@ -157,7 +157,8 @@ impl Tessel {
             Err(Failure::NotApplied(error)) => return Err(error),
             Err(Failure::InDoubt(_)) => {}
         }
-        // The connection's runtime was shut down under this call, which can never find out.
+        // The connection's runtime was shut down during this call, so the outcome can never be
+        // learnt.
         pending().await
     }
 
@@ -191,7 +192,7 @@ impl Tessel {
     ) -> Result<T, Failure> {
         let deadline = Instant::now().checked_add(limit);
         let mut timer = pin!(sleep(limit));
-        // Timers do not run while a body has the thread, so the clock is asked as well.
+        // Timers do not run while a body blocks the thread, so check the clock as well.
         let stop = poll_fn(|cx| match deadline {
             Some(deadline) if deadline <= Instant::now() => Poll::Ready(()),
             _ => timer.as_mut().poll(cx),
@@ -260,7 +261,7 @@ impl Tessel {
             let result =
                 self.worker().atomically_as(kind, typed_body.clone(), stop_or_ring).await.result;
             match result {
-                // It has only its delays to wait for.
+                // The body read nothing, and is waiting only for its delays.
                 Err(worker::Failure::Error(worker::Error::EmptyRetry)) if alarm.is_set() => {
                     poll_fn(|cx| alarm.poll_after(stop.as_mut(), cx)).await;
                 }
@@ -317,8 +318,9 @@ impl Tessel {
         self.link().address()
     }
 
-    /// The handle for a printed id. Whether there is such a variable is found out by using it:
-    /// the handle keeps one that is still reachable, but comes too late for one that is not.
+    /// The handle for a printed id. Whether the variable exists shows only when the handle is used.
+    /// The handle keeps the variable if it is still reachable, but cannot save one that is already
+    /// garbage.
     pub fn handle(&self, id: Id) -> Result<AnyHandle> {
         Ok(AnyHandle::new(self.cluster(), id, self.worker()))
     }

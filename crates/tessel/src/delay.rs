@@ -37,23 +37,23 @@ use crate::{Attempt, Tx};
 /// ```
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Delay {
-    /// None if it is too far off for the clock.
+    /// When the delay ends, or `None` if that is too far off for the clock.
     ends: Option<Instant>,
 }
 
 impl Delay {
-    /// One that starts now.
+    /// A delay that starts now.
     pub fn new(length: Duration) -> Self {
         Self { ends: Instant::now().checked_add(length) }
     }
 
-    /// One that ends at the given instant.
+    /// A delay that ends at the given instant.
     pub fn until(end: Instant) -> Self {
         Self { ends: Some(end) }
     }
 
-    /// Whether it has ended. Time stands still within an attempt, and if this says no and the
-    /// attempt retries, the end of the delay wakes it.
+    /// Whether the delay has ended. Time stands still within an attempt. If this returns false and
+    /// the attempt retries, the end of the delay wakes it.
     pub fn is_over(&self, tx: &Tx) -> bool {
         let Some(ends) = self.ends else { return false };
         let mut notes = tx.notes.lock();
@@ -83,7 +83,7 @@ enum State {
 }
 
 impl Alarm {
-    /// Sets it if the attempt, whose body has ended, is to park with a delay running.
+    /// Sets the alarm if the attempt, whose body has ended, is about to park with a delay running.
     pub(crate) fn set_by(&self, tx: &Tx) {
         let alarm = tx.notes.lock().alarm;
         if let Some(at) = alarm.filter(|_| tx.core.stopped() == Some(Stop::Retry)) {

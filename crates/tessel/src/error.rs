@@ -239,7 +239,8 @@ pub enum Outcome {
     Committed,
     /// None of it was applied, and none will be.
     NotApplied,
-    /// One of the two happened, but the cluster no longer knows which. This is said only some time
-    /// after the connection that made the commit has closed, or its process is known to be gone.
+    /// The commit was either applied or not, but the cluster no longer knows which. This answer
+    /// comes only some time after the connection that made the commit has closed, or its process is
+    /// known to be gone.
     Forgotten,
 }

@@ -16,7 +16,7 @@ pub(crate) const PREFIX: &str = "export:";
 #[derive(Serialize, Deserialize)]
 struct Voucher {
     secret: u64,
-    /// In milliseconds since 1970.
+    /// When the export expires, in milliseconds since 1970.
     expires: u64,
     handle: AnyHandle,
 }

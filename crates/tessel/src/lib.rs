@@ -83,9 +83,10 @@
 //!
 //! # How long a variable lasts
 //!
-//! For as long as it can be reached from a name, or from a handle in a live process, through any
-//! chain of values. Within a minute or so of the last way to it going, it is deleted. There is
-//! nothing to call: dropping handles is enough, cycles included, and so is exiting or crashing.
+//! A variable lives for as long as it can be reached from a name, or from a handle in a live
+//! process, through any chain of values. It is deleted within a minute or so of becoming
+//! unreachable. There is nothing to call: dropping handles is enough, cycles included, and so is
+//! exiting or crashing.
 //!
 //! A handle counts while the connection that it came through is open, and while its process is
 //! paused or cut off. An [`Id`], or a handle inside a [`Dynamic`] or in bytes of your own, keeps

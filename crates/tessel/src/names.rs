@@ -1,7 +1,8 @@
 //! Names, by which programs find each other's variables.
 //!
-//! Each host is born with a map of names, and a name's hash says whose it is in. So naming is
-//! transactional, and a name conflicts and parks alone. `docs/values.md` specifies the layout.
+//! Each host is created with a map of names, and a name's hash decides which host's map it is in.
+//! So naming is transactional, and each name conflicts and parks separately. `docs/values.md`
+//! specifies the layout.
 
 use futures_util::future::join_all;
 use tessel_wire::{HostId, VarId};

@@ -38,9 +38,9 @@ pub struct Tx {
     pub(crate) attempt: u32,
     pub(crate) reason: Reason,
     pub(crate) notes: Arc<Mutex<Notes>>,
-    /// When its operations start to fail with [`Error::Timeout`].
+    /// When the attempt's operations start to fail with [`Error::Timeout`].
     pub(crate) deadline: Option<tokio::time::Instant>,
-    /// Set in one that the body owns, and so could give to a task.
+    /// Set in a `Tx` that the body owns, and so could give to a task.
     pub(crate) _in_use: Option<InUse>,
 }
 
@@ -160,9 +160,9 @@ impl Tx {
 
     /// Has `action` run once, after the transaction has committed and before its call returns.
     ///
-    /// Actions run in order. Like a write, one is dropped with an attempt or a branch that is
-    /// abandoned. None runs if the call ends in doubt, or if the process dies first: what must
-    /// follow a commit come what may should be a job that the commit puts in a bag.
+    /// Actions run in order. Like a write, an action is dropped with an attempt or a branch that is
+    /// abandoned. No action runs if the call ends in doubt, or if the process dies first. If
+    /// something must always follow a commit, have the commit put a job for it in a bag.
     ///
     /// ```
     /// # #[tokio::main(flavor = "current_thread")]

@@ -19,7 +19,7 @@ import (
 	tessel "tessel/clients/go"
 )
 
-// thrown is the error of a body's own.
+// thrown is an error that a body returns itself.
 type thrown struct{}
 
 func (thrown) Error() string { return "the body failed" }

@@ -12,10 +12,10 @@ use tessel_wire::backup::{Order, Report};
 use tessel_wire::worker::{Request, Response};
 use tessel_wire::{Answer, ClusterId, HostId, Priority, Query, Term, Timestamp};
 
-/// One state of a cluster, which its nodes keep for as long as this lives.
+/// A consistent snapshot of a cluster. The nodes keep it for as long as this value lives.
 pub struct Cut {
     pub cluster: ClusterId,
-    /// From the first order to hold commits until the last host had released them.
+    /// How long commits were paused, from the first order until the last host resumed.
     pub held: Duration,
     lines: BTreeMap<HostId, Line>,
 }
@@ -118,7 +118,7 @@ fn lost(host: HostId) -> impl Fn(io::Error) -> anyhow::Error {
     }
 }
 
-/// Whether this process may not take a backup at all, so that trying again is of no use.
+/// Whether this process is not allowed to take a backup, so that trying again is useless.
 pub fn is_forbidden(why: &anyhow::Error) -> bool {
     why.downcast_ref::<io::Error>().is_some_and(|it| it.kind() == io::ErrorKind::PermissionDenied)
 }

@@ -20,7 +20,8 @@ use self::transplant::Transplant;
 use crate::client::{Client, seconds};
 use crate::output::{counted, note, say};
 
-/// A cut that fails may have held commits, so they get this long before the next.
+/// The pause before another attempt. A failed cut may have paused commits, so they need time to
+/// catch up.
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
@@ -72,12 +73,12 @@ impl Backup {
 
 #[derive(clap::Args)]
 pub struct Restore {
-    /// What `tessel backup` wrote
+    /// The file that `tessel backup` wrote
     file: PathBuf,
     /// Every node of the new cluster, each running `tessel node` on an empty folder
     #[arg(value_name = "HOST:PORT", value_delimiter = ',', required_unless_present = "check")]
     nodes: Vec<String>,
-    /// Only check that the file is whole
+    /// Only check that the file is complete and undamaged
     #[arg(long, conflicts_with = "nodes")]
     check: bool,
     /// How long to wait for nodes that are still starting

@@ -1,9 +1,10 @@
 //! Fitting a backup's mutations to a new cluster.
 //!
-//! The new cluster has an identity of its own, so that no node or worker of the old one can mistake
-//! it for theirs, and every stored handle is rewritten to match. It may be of any size. A variable
-//! stays on its host if there is one with that number, and the rest go round the hosts that there
-//! are: its maker's numbering tells it from all others, whatever its host.
+//! The new cluster has its own identity, so that no node or worker of the old cluster can mistake
+//! it for theirs. Every stored handle is rewritten to match. The new cluster may be of any size. A
+//! variable stays on its host if there is a host with that number, and the other variables are
+//! spread over the hosts that exist. Ids cannot collide, because a variable's maker and serial
+//! number are unique whatever its host.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -54,7 +55,7 @@ impl Transplant {
                     let item = item.map(|value| self.value(value));
                     add(self.host(key.host()), Mutation::Item(self.key(key), item))
                 }
-                // A backup has no others.
+                // A backup contains no other mutations.
                 _ => {}
             }
         }
@@ -69,7 +70,8 @@ impl Transplant {
             .map(|&host| (host, Mutation::TimestampBound(self.timestamp_bound)))
     }
 
-    /// A name keeps its index, which says where it belongs. Nothing reads the tables' counts.
+    /// Moves a name to the host that its index belongs to. The tables' counts are not kept, since
+    /// nothing reads them.
     fn name(&self, index: u64, cell: Cell, add: &mut impl FnMut(HostId, Mutation)) {
         if matches!(&cell.content, Content::Value(entry) if !entry.bytes().is_empty()) {
             let host = HostId::of_name(index, &self.map.name_hosts);

@@ -1,5 +1,6 @@
-//! Who may visit. On loopback, anyone on the machine. Beyond it, whoever shows an operator's
-//! certificate, or with `--insecure` and no certificates, anyone at all.
+//! Decides who may use the HTTP port. On loopback, anyone on the machine may. On other addresses a
+//! client must show an operator's certificate, unless the node has `--insecure` and no
+//! certificates.
 
 use std::convert::Infallible;
 use std::net::{IpAddr, TcpListener, ToSocketAddrs};
@@ -22,9 +23,10 @@ use tokio_rustls::TlsAcceptor;
 
 use super::{Answer, Console, TEXT};
 
-/// More visitors than this wait to be accepted, so they cannot use up the node's open files.
+/// Clients beyond this number wait to be accepted, so that they cannot use up the node's open
+/// files.
 const VISITORS: usize = 64;
-/// For a whole visit, which is one request.
+/// The time limit for a connection, which carries one request.
 const VISIT: Duration = Duration::from_secs(10);
 /// The page can load nothing from elsewhere, whatever a variable is named.
 const POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'";
@@ -90,7 +92,8 @@ async fn visit(socket: TcpStream, access: Access, console: Arc<Console>) -> Resu
     }
 }
 
-/// A web site can point its own name at 127.0.0.1, and have a visitor's browser read the answer.
+/// Checks the `Host` header against DNS rebinding: a web site can point its own name at 127.0.0.1,
+/// and have a browser read the answer.
 fn names_this_machine(request: &Request<Incoming>) -> Result<(), &'static str> {
     let authority = request.headers().get(header::HOST).and_then(|host| host.to_str().ok());
     let authority = authority.unwrap_or("localhost").parse::<hyper::http::uri::Authority>();
@@ -123,7 +126,7 @@ async fn serve(
             Ok::<_, Infallible>(response(answer))
         }
     });
-    // A visitor who hangs up keeps its place until it has been answered, so work cannot pile up.
+    // A client that hangs up keeps its slot until it has been answered, so work cannot pile up.
     let mut server = http1::Builder::new();
     Ok(server
         .keep_alive(false)

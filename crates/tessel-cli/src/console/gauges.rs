@@ -1,5 +1,5 @@
-//! What a scrape reports besides the node's status. It is found out on the visitor's thread, so it
-//! costs the event loop little or nothing.
+//! The metrics that a scrape reports besides the node's status. They are gathered on the HTTP
+//! thread, so they cost the event loop little or nothing.
 
 use std::ops::ControlFlow;
 use std::os::unix::fs::MetadataExt;

@@ -1,8 +1,8 @@
 //! A node's HTTP side: the live page, metrics, health and readiness.
 //!
-//! It runs on a thread of its own and asks nodes for their status as any operator would, so no
-//! visitor can hold up the event loop. It keeps no history and has no timer: with no visitor it
-//! does nothing. It changes nothing, either.
+//! It runs on a thread of its own, and asks nodes for their status as any operator would, so no
+//! HTTP client can hold up the event loop. It keeps no history, has no timer and changes nothing.
+//! With no client it does nothing.
 
 mod door;
 mod gauges;
@@ -25,9 +25,11 @@ use crate::status::{self, Activity, Names};
 
 /// How long this node has to report, before it counts as stuck.
 const OWN_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long the others have. The page moves no faster than this while one of them is paused.
+/// How long the other nodes have to report. The page updates no faster than this while one of them
+/// is paused.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
-/// However many pages are open, the cluster is surveyed and its names are read this seldom.
+/// The minimum intervals between surveys of the cluster, and between readings of its names, however
+/// many pages are open.
 const SURVEY_EVERY: Duration = Duration::from_millis(500);
 const NAMES_EVERY: Duration = Duration::from_secs(5);
 /// The names are read again sooner if a variable is listed that has none yet.
@@ -72,7 +74,7 @@ impl Console {
         Ok(console)
     }
 
-    /// The node has read its folder, and is a member.
+    /// Notes that the node has read its folder, and is a member.
     pub fn note_serving(&self, cluster: ClusterId, node: NodeId) {
         self.member.get_or_init(|| (cluster, node));
     }
@@ -81,7 +83,8 @@ impl Console {
     fn answer(&self, path: &str) -> Answer {
         let ok = |()| (TEXT, "ok\n".to_owned());
         let answer = match path {
-            // Killing a node that is reading a large folder would only make it start again.
+            // Report healthy while starting. Killing a node that is reading a large folder would
+            // only make it start again.
             "/health" if self.member.get().is_none() => Ok((TEXT, "starting\n".to_owned())),
             "/health" => self.own_status().map(drop).map(ok),
             "/ready" => self.own_status().and_then(|status| check_ready(&status)).map(ok),

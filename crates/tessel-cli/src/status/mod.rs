@@ -1,6 +1,7 @@
 //! `tessel status`: each node and host, and what is wrong.
 //!
-//! It succeeds whenever a node answers, however unwell the cluster is: that is when it is needed.
+//! It succeeds whenever any node answers, however unhealthy the cluster is, because that is when it
+//! is needed.
 
 mod activity;
 mod names;
@@ -77,7 +78,8 @@ fn print_words(survey: &Survey, activity: &Activity, names: &Names) -> io::Resul
         .try_for_each(|line| say(format_args!("\n{line}")))
 }
 
-/// A paused worker is no fault of the cluster's, so these are not problems.
+/// Describes the workers that have not been heard from. A paused worker is not a fault of the
+/// cluster, so these are not listed as problems.
 fn unheard(survey: &Survey) -> Vec<String> {
     let mut machines = BTreeMap::<_, u64>::new();
     let unheard = survey.reclaiming().unwrap_or_default().unheard;

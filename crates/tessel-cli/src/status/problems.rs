@@ -45,7 +45,7 @@ fn stalled_log(survey: &Survey, host: HostId) -> Option<String> {
     })
 }
 
-/// Whether no one expects `node` to be running.
+/// Whether `node` is not expected to be running.
 fn is_excused(survey: &Survey, node: NodeId) -> bool {
     survey.map.standings.contains_key(&node) && survey.map.replicas_on(node).next().is_none()
 }
@@ -75,7 +75,7 @@ fn returning_replicas(survey: &Survey, node: NodeId) -> Vec<String> {
     let mut waiting = BTreeMap::<NodeId, Vec<HostId>>::new();
     let mut behind = Vec::new();
     let replicas = survey.report(node).into_iter().flat_map(|report| &report.copies);
-    // A newcomer is expected to lag.
+    // A new replica is expected to lag.
     for hosted in
         replicas.filter(|it| survey.map.hosts.get(&it.host).is_some_and(|all| all.contains(&node)))
     {

@@ -16,7 +16,7 @@ use crate::state::State;
 const PART_BYTES: usize = 128 << 10;
 
 enum Image {
-    /// With the time on the wall clock when it was taken.
+    /// The image, and the wall clock's time when it was taken.
     Held(Box<State>, WallTime),
     Settled(Box<dyn Iterator<Item = Mutation> + Send>),
 }
@@ -57,7 +57,8 @@ impl Images {
         report
     }
 
-    /// The next try need not wait for this one's pauses to lapse.
+    /// Drops a backup that has been given up, so that the next one need not wait for its pauses to
+    /// expire.
     pub fn abandon(&mut self, conn: ConnId, leader: Option<&mut Leader>, now: Time) {
         leader.map(|leader| leader.pause().release(conn, now));
         self.0.remove(&conn);
@@ -65,7 +66,8 @@ impl Images {
 }
 
 impl Image {
-    /// These orders need no leader, so a backup outlasts a change of lead after its cut.
+    /// Carries out an order that reads the image. These need no leader, so a backup survives a
+    /// change of leader after its cut.
     fn read(self, host: HostId, order: Order) -> Option<(Option<Self>, Report)> {
         match (order, self) {
             (Order::Find(mut ids), Self::Held(state, taken)) => {
@@ -109,8 +111,9 @@ fn next_part(mutations: &mut dyn Iterator<Item = Mutation>) -> Vec<Mutation> {
     part
 }
 
-/// A backup has the variables, and a timestamp bound over their versions. The rest of a state is about this
-/// cluster's nodes, workers and transactions, which a restored one must not wait for.
+/// Whether a backup includes this mutation. It includes the variables, and a timestamp bound over
+/// their versions. The rest of a state describes this cluster's nodes, workers and transactions,
+/// which a restored cluster must not wait for.
 fn is_data(mutation: &Mutation) -> bool {
     matches!(
         mutation,

@@ -1,16 +1,19 @@
-//! One state of a whole running cluster, for a backup.
+//! Takes a consistent snapshot of a whole running cluster, for a backup. This is called a **cut**.
 //!
-//! Each leader keeps an **image** of its state, and from then admits no commit until every host
-//! has its image. The images are thus what a crash of all hosts at one instant would have left,
-//! and what is undecided in them is settled as after a crash: a transaction is in if every
-//! participant's image has its yes.
+//! Each leader keeps an **image** (a clone) of its state, and then admits no commit until every
+//! host has its image. The images are therefore what a crash of all hosts at one instant would have
+//! left. Their undecided transactions are settled as after a crash: a transaction is in the backup
+//! if every participant's image has its yes.
 //!
-//! - Nothing is admitted between one host's image and another's. So the images have everything
-//!   acknowledged before the first, and with each transaction all that came before it.
-//! - Nothing is forgotten then, either. So a missing record means that the transaction is out.
-//! - An image counts only once its leader is known to have led throughout, and to have logged it.
+//! - No commit is admitted between one host's image and another's. So the images include every
+//!   commit that was acknowledged before the first image, and every transaction that an included
+//!   one depends on.
+//! - No outcome is forgotten in that time either. So if an image has no record of a transaction,
+//!   the transaction is not in the backup.
+//! - An image counts only once its leader is known to have led throughout the cut, and all of the
+//!   image is durable.
 //!
-//! Nothing here is logged or repeated. If anything lapses, the backup starts again.
+//! Nothing here is logged or repeated. If any pause expires, the backup starts again.
 
 mod images;
 #[cfg(test)]
@@ -23,7 +26,7 @@ use tessel_wire::{HostId, Term, TxId};
 
 pub(crate) use self::images::Images;
 
-/// The way to the leaders of a cluster's hosts.
+/// How a backup reaches the leaders of a cluster's hosts.
 pub trait Leaders {
     /// Why a cut failed.
     type Error: From<Spoilt>;
@@ -31,7 +34,8 @@ pub trait Leaders {
     /// Gives all the orders, and then waits for their reports, which it returns in the same order.
     fn order(&mut self, orders: Vec<(HostId, Order)>) -> Result<Vec<Report>, Self::Error>;
 
-    /// The term in which the host confirms a transaction that has read nothing.
+    /// Has the host confirm a transaction that has read nothing, and returns the term in which it
+    /// did.
     fn confirm(&mut self, host: HostId) -> Result<Term, Self::Error>;
 }
 
@@ -46,7 +50,8 @@ pub enum Spoilt {
     Joined(HostId),
 }
 
-/// Leaves each of `hosts` with its part of one state, to be read with [`Order::Next`].
+/// Makes a cut. Each of `hosts` is left with its part of one state, to be read with
+/// [`Order::Next`].
 pub fn cut<L: Leaders>(hosts: &[HostId], leaders: &mut L) -> Result<(), L::Error> {
     let everyone = |order: Order| hosts.iter().map(|&host| (host, order.clone())).collect();
     expect_done(hosts, &leaders.order(everyone(Order::Remember))?)?;
@@ -67,7 +72,8 @@ pub fn cut<L: Leaders>(hosts: &[HostId], leaders: &mut L) -> Result<(), L::Error
     Ok(expect_done(hosts, &leaders.order(everyone(Order::Settle(out)))?)?)
 }
 
-/// The undecided transactions that some participant's image lacks.
+/// Returns the undecided transactions that some participant's image lacks. They are left out of the
+/// backup.
 fn find_out<L: Leaders>(
     hosts: &[HostId],
     undecided: &BTreeMap<TxId, Vec<HostId>>,

@@ -1,7 +1,8 @@
-//! Cuts through real leaders, with transactions' messages delivered in any order between a cut's.
+//! Tests of cuts on real leaders. Transactions' messages are delivered in any order between the
+//! messages of a cut.
 //!
 //! Each transaction adds one to a counter of its own on each of its hosts, so an image shows
-//! exactly which shares it has.
+//! exactly which parts it has.
 
 use std::time::Duration;
 
@@ -51,7 +52,7 @@ struct World {
     hosts: BTreeMap<HostId, Host>,
     transactions: Vec<Transaction>,
     in_flight: Vec<(usize, HostId, Request)>,
-    /// What befalls the first host just before it is released.
+    /// What goes wrong at the first host just before its pause ends.
     mishap: Mishap,
 }
 
@@ -109,7 +110,7 @@ impl World {
         self.transactions.push(Transaction { hosts, missing, timestamp, acknowledged: None });
     }
 
-    /// Plays the gateway, to a host whose disk and followers answer at once.
+    /// Acts as the gateway, for a host whose disk and followers answer at once.
     fn deliver(&mut self, number: usize, host: HostId, request: Request) {
         let Host { speculative, leader, .. } = self.hosts.get_mut(&host).unwrap();
         let (mut step, mut out) = (Step { speculative, now: self.now }, Vec::new());

@@ -171,7 +171,8 @@ impl Gateway {
         self.scheduler.admission.has_spare()
     }
 
-    /// Prepares for workers that move here after a failover, with calls that have long been queued.
+    /// Accepts priorities of any age for a while. After a failover, workers move here with calls
+    /// that have long been queued.
     pub fn expect_movers(&mut self, now: Time) {
         self.scheduler.on_failover(now);
     }
@@ -313,8 +314,8 @@ impl Gateway {
         self.holds().roots(holders, hosts, self.coordinator.undecided_refs(), heard, now)
     }
 
-    /// Ends the quiet connections of a machine that is gone for good. A worker that is still on one
-    /// gets no answers, and so reconnects and enrols again.
+    /// Ends the quiet connections from a machine that an operator has declared gone. If a worker is
+    /// in fact still running there, it gets no answers, and so reconnects and enrols again.
     pub(crate) fn condemn(&mut self, machine: &str, now: Time) {
         for conn in self.holds().quiet_on(machine, |conn| self.sessions.last_heard(conn, now), now)
         {
@@ -419,8 +420,8 @@ impl Gateway {
         self.drain_parking(now);
     }
 
-    /// A worker that pings because it is kept waiting is told of any host that is unreachable from
-    /// here. A commit that has been sent cannot fail, so nothing else would make the worker move.
+    /// Answers a worker's ping, and names any host that is unreachable from here. A commit that has
+    /// been sent cannot fail, so without this hint its worker would never move to a better node.
     fn answer_ping(&mut self, Caller { conn, id }: Caller, now: Time) {
         let is_kept_waiting = id == RequestId::default() && self.sessions.is_waiting(conn);
         let lost = is_kept_waiting.then(|| self.transport.any_unreachable(now)).flatten();
@@ -481,7 +482,7 @@ impl Gateway {
         self.scheduler.end(priority, released, &mut self.transport);
     }
 
-    /// Takes away the locks of a call that may go on.
+    /// Takes away the locks of a call that has not ended.
     fn revoke_locks(&mut self, priority: Priority) {
         self.combiner.abandon(priority);
         self.scheduler.revoke(priority, &mut self.transport);
@@ -547,7 +548,8 @@ impl Gateway {
         }
     }
 
-    /// All that follows from the end of a commit. A call that failed keeps its locks for its rerun.
+    /// Does everything that follows from the end of a commit. A call that failed keeps its locks
+    /// for its rerun.
     fn on_outcome(&mut self, outcome: Outcome, now: Time) {
         let (callers, response, finished) = match outcome {
             Outcome::Committed { callers, timestamp, call, hosts } => {

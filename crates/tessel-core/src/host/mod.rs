@@ -67,14 +67,14 @@ impl Step<'_> {
     }
 }
 
-/// What a leader asks of its node.
+/// What a leader asks its node to do.
 #[derive(Clone, Debug)]
 pub enum Output {
-    /// Send this.
+    /// Send this message at once.
     Send(NodeId, FromHost),
-    /// Send this with the next packet to that node, or soon.
+    /// Send this message with the next packet to that node, or soon.
     SendLater(NodeId, FromHost),
-    /// Have the gateway see that a batch is forgotten.
+    /// Ask this node's gateway to release a batch, so that its participants forget it.
     Release(TxId, Arc<Arrival>),
 }
 
@@ -169,7 +169,8 @@ impl Leader {
         self.watches.send_news(step.speculative.durable(), step.now, self.participant.outbox());
         for (node, message) in self.participant.drain_replies(step.now) {
             self.messages += 1;
-            // No one is waiting for a bare acknowledgement, and seldom for a dropped request.
+            // No caller waits for a bare acknowledgement, and one seldom waits for a dropped
+            // request.
             let can_wait = matches!(message.reply, Reply::Done | Reply::Dropped);
             let send = if can_wait { Output::SendLater } else { Output::Send };
             out.push(send(node, message));
@@ -234,8 +235,8 @@ impl Leader {
         self.participant.pause()
     }
 
-    /// Returns `image` with the prepared transactions that `is_in` selects committed, at the time
-    /// that comes with it.
+    /// Returns `image` with the prepared transactions that `is_in` selects committed. They commit
+    /// at the wall time that comes with the image.
     pub(crate) fn settle(
         host: HostId,
         image: (State, WallTime),

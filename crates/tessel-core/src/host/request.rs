@@ -1,4 +1,4 @@
-//! The terms in which the participant and the scheduler both speak of a request.
+//! The types with which both the participant and the scheduler describe a request.
 
 use std::sync::Arc;
 
@@ -13,7 +13,7 @@ pub struct Asker {
 }
 
 impl Asker {
-    /// The node of the work that a leader asks of itself. Replies to it are dropped.
+    /// The node id in the requests that a leader makes of itself. Replies to it are dropped.
     pub const LEADER: NodeId = NodeId(u32::MAX);
 
     /// The address of a message to `node` that answers no request.
@@ -41,10 +41,10 @@ pub struct Firing {
 /// Where a request waits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Wait {
-    /// In the key's wait queue, until no lock or intent conflicts with this access. The request
-    /// keeps out younger requests that conflict with it.
+    /// In the key's wait queue, until no lock or intent conflicts with this access. While it waits
+    /// there, the request blocks younger requests that conflict with it.
     Queued(Key, Access),
-    /// Outside the queue, until an intent on the key resolves. The request keeps no one out.
+    /// Outside the queue, until an intent on the key resolves. The request blocks no other request.
     Blocked(Key),
 }
 

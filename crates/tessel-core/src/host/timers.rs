@@ -6,8 +6,8 @@
 //! attempt for each change however many timers are due. A firing that waits at its own timer holds up
 //! no other.
 //!
-//! A new leader also goes once through the whole index, for delays that started by a clock that was
-//! ahead of its own. So does a leader whose clock is set back.
+//! A new leader also scans the whole index once, for delays that were started by a wall clock ahead
+//! of its own. A leader whose wall clock is set back does the same.
 //!
 //! Firings go in slices, and only a few slices may be waiting for the disk. So they take a bounded
 //! share of each turn of the event loop, and of each flush.
@@ -35,7 +35,8 @@ const MAX_TAKEN: usize = 4 * SLICE_FIRINGS;
 pub struct Timers {
     /// Every armed timer that comes before this deadline is in `due`. With `None`, they all are.
     cursor: Option<Deadline>,
-    /// How far the search for delays that started ahead has got, if it is under way.
+    /// How far the scan for delays that were started by a clock ahead has got, if a scan is under
+    /// way.
     search: Option<Deadline>,
     /// The latest that the wall clock has shown since that search began.
     latest: WallTime,
@@ -181,8 +182,8 @@ impl Timers {
         wait
     }
 
-    /// Notes that a key has changed. If it is the cell of a due timer, the firing of its old content is
-    /// void, and is returned.
+    /// Notes that a key has changed. If the key is the cell of a due timer, the firing of its old
+    /// content is cancelled and returned.
     pub fn on_changed(
         &mut self,
         key: Key,
@@ -192,7 +193,8 @@ impl Timers {
     ) -> Option<Asker> {
         let void = self.forget(key.var);
         match state.timers().get(key.var) {
-            // Moving the cursor back for this one would have the whole backlog read again.
+            // Take this timer directly. Moving the cursor back to it would read the whole backlog
+            // again.
             Some(armed) if armed.time <= now => self.take(key.var, priority, now, state),
             Some(armed) => self.rewind(Deadline { time: armed.time, timer: key.var }),
             None => {}
@@ -220,7 +222,7 @@ impl Timers {
         }
     }
 
-    /// Has the index read again from `deadline` on.
+    /// Makes the next slice read the index again from `deadline` on.
     fn rewind(&mut self, deadline: Deadline) {
         self.cursor = Some(self.cursor.map_or(deadline, |cursor| cursor.min(deadline)));
     }

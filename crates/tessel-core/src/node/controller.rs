@@ -1,8 +1,10 @@
-//! The placement controller keeps the map true. It runs wherever the directory is led, and logs nothing itself.
+//! The placement controller, which keeps the map of the cluster up to date. It runs on the node
+//! that leads the directory, and logs nothing itself.
 //!
-//! It calls the roll, notes who is absent and which moves are done, and has the planner say what
-//! should move next. It changes the map by an ordinary commit and never waits for the answer: if the
-//! map turns out not to have changed, it comes to the same conclusion again.
+//! The controller regularly asks the nodes whether they are up (a **roll call**). It notes which
+//! nodes are absent and which moves are done, and asks the planner what should move next. It
+//! changes the map with an ordinary commit, and never waits for the answer: if the map turns out
+//! not to have changed, the controller reaches the same conclusion again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,22 +17,23 @@ use crate::rules::Rule;
 use crate::state::State;
 use crate::{Time, placement, timing};
 
-/// A node is absent once it has missed this many calls: after 45 seconds. Calls are counted rather
-/// than time, so the placement controller never takes its own pause for another's silence.
+/// A node is absent once it has missed this many roll calls, which takes 45 seconds. Calls are
+/// counted instead of time, so that the controller never mistakes its own pause for another node's
+/// silence.
 const MISSED_CALLS: u32 = 15;
 /// A large cluster's members are called in turns, about this many at a time, so that the directory's
 /// node does little more than any other. A node that misses a call is then called every time.
 const CALLS_AT_ONCE: usize = 80;
-/// Every member has its turn within this many calls. So if the controller is cut off with a minority,
-/// it has found that out before anyone has missed enough calls to be absent.
+/// Every member is called at least once in this many roll calls. So a controller that is cut off
+/// with a minority finds that out before any node has missed enough calls to be absent.
 const MAX_TURNS: usize = MISSED_CALLS as usize - 3;
-/// No worker draws this.
+/// The session of the controller's commits. No worker draws this id.
 const SESSION: SessionId = SessionId(0);
 
 /// See the [module](self).
 #[derive(Default)]
 pub struct PlacementController {
-    /// Calls since each node last answered.
+    /// How many roll calls each node has missed since it last answered.
     missed: BTreeMap<NodeId, u32>,
     /// Absent nodes that have answered.
     returned: BTreeSet<NodeId>,
@@ -51,7 +54,7 @@ impl PlacementController {
         self.arrivals.extend(arrivals);
     }
 
-    /// There is news, so it should not sleep until the next roll call.
+    /// Wakes the controller before its next roll call, because something has changed.
     pub fn notify(&mut self, now: Time) {
         self.next_look = self.next_look.min(now + timing::PLACEMENT_INTERVAL);
     }
@@ -60,7 +63,8 @@ impl PlacementController {
         self.next_look
     }
 
-    /// Whom to call now: the roll if it is time, and otherwise those who may have finished a move.
+    /// Returns the nodes to call now. Between roll calls, these are only the nodes that may have
+    /// finished a move.
     pub fn call_roll(&mut self, map: &ClusterMap, now: Time) -> BTreeSet<NodeId> {
         let is_busy = !map.moves.is_empty() || self.approved != map.epoch;
         let is_alone = map.members.len() == 1;
@@ -85,7 +89,8 @@ impl PlacementController {
         self.missed.keys().copied().collect()
     }
 
-    /// What the map should become, if it should change. `is_saved` says that it is on this disk.
+    /// Returns what the map should become, if it should change. `is_saved` says whether `map` is on
+    /// this node's disk.
     pub fn review(&mut self, map: &ClusterMap, is_saved: bool) -> Option<ClusterMap> {
         let absent = self.absent(map);
         self.arrivals.retain(|host, _| map.moves.contains_key(host));
@@ -110,7 +115,7 @@ impl PlacementController {
     fn absent(&mut self, map: &ClusterMap) -> BTreeSet<NodeId> {
         self.returned.retain(|node| map.absent.contains(node));
         let mut absent = &map.absent - &self.returned;
-        // Everyone has just missed the call that is still out.
+        // The latest call has only just been sent, so every node counts as having missed it.
         let silent = |calls| self.missed.iter().filter(move |(_, missed)| **missed > calls);
         let counts = |node: &NodeId| map.members.get(node).is_some_and(|member| member.permanent);
         let unheard = silent(2).filter(|(node, _)| counts(node)).count();
@@ -123,7 +128,8 @@ impl PlacementController {
     }
 }
 
-/// Has the directory, whose state is `state`, take `next` if its map is still at `version`.
+/// The commit that replaces the map with `next`, if the map is still at `version`. `state` is the
+/// directory's.
 pub fn replace_map(next: &ClusterMap, version: Timestamp, state: &State) -> Request {
     let part = Part {
         conditions: vec![ReadCondition::Version(ClusterMap::KEY, version)],
@@ -135,7 +141,7 @@ pub fn replace_map(next: &ClusterMap, version: Timestamp, state: &State) -> Requ
     Request::Commit(Arc::new(Proposal { id, priority, hosts, part, members: Vec::new() }))
 }
 
-/// No one ever asks after a placement controller's commits.
+/// The request that forgets the controller's commits. Nothing ever asks for their outcomes.
 pub fn release(state: &State) -> Option<Request> {
     let ids: Vec<_> =
         state.outcomes().map(|(id, _)| id).filter(|id| id.session == SESSION).collect();

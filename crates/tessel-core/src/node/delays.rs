@@ -1,8 +1,8 @@
 //! Measuring how slow this node's machine is, for its replicas to compare with their peers' machines.
 //!
-//! Only delay that the machine imposes counts. A node that is slow because it is busy would take its
-//! work along with its leads, so the driver leaves the node's own CPU time out of every stall, and
-//! times a flush on the thread that makes it.
+//! Only delay that the machine imposes counts. If a node is slow because it is busy, moving its
+//! leaderships would only move the load. So the driver leaves the node's own CPU time out of every
+//! stall, and times a flush on the thread that makes it.
 
 use std::time::Duration;
 
@@ -23,8 +23,9 @@ pub struct DelayMeter {
 }
 
 impl DelayMeter {
-    /// Work that came during the stall would on average have waited for half of it. Nothing is known of
-    /// the sleep before it, so the wait of the work that ended that sleep stands for all of it.
+    /// Adds a stall of `length`, which followed a sleep of `slept`. Work that arrived during the
+    /// stall waited for half of it on average. Nothing was measured during the sleep, so the wait
+    /// of the work that ended the sleep is used for all of it.
     pub fn note_stall(&mut self, slept: Duration, length: Duration) {
         self.waiting += length.as_secs_f64() * (slept + length / 2).as_secs_f64();
     }

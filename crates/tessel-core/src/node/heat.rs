@@ -1,8 +1,8 @@
-//! Which of a host's keys are the busiest.
+//! Estimates which of a host's keys are the busiest.
 //!
-//! The more commits a window has seen, the fewer are sampled and the more each counts for. So a
-//! quiet host counts exactly, and a busy one does little for most commits. Windows turn when they
-//! are next used, so an idle host needs no timer.
+//! The more commits a window of time has seen, the fewer are sampled and the more weight each
+//! sample has. So a quiet host counts exactly, and a busy host does little work for most commits. A
+//! new window starts on the next use, so an idle host needs no timer.
 
 use rustc_hash::FxHashMap;
 use tessel_wire::activity::Hot;
@@ -11,13 +11,14 @@ use tessel_wire::{Key, Part, ReadCondition};
 use crate::state::State;
 use crate::{Time, timing};
 
-/// Between two samples, one more commit is skipped for each this many that the window has seen.
+/// The gap between samples grows by one commit each time that the window has seen this many more.
 const THIN_EVERY: u32 = 256;
 /// At this many keys, the colder half is dropped.
 const KEYS: usize = 1024;
-/// Of one share, so that a huge one costs little and crowds nothing out.
+/// The most keys of one part that are counted, so that a huge part costs little and displaces no
+/// other keys.
 const KEYS_PER_PART: usize = 16;
-/// A key that was sampled less often than this may only have been lucky.
+/// A key that was sampled less often than this is not reported, since that may be chance.
 const MIN_SAMPLES: u32 = 4;
 
 #[derive(Clone, Copy, Default)]

@@ -1,4 +1,5 @@
-//! A node's replica of one host: a replica always, and a leader for as long as Raft says so.
+//! A node's replica of one host, with the host's [`Leader`] for as long as Raft says that the
+//! replica leads.
 
 use std::collections::BTreeMap;
 
@@ -27,7 +28,7 @@ pub struct HostedReplica {
     images: Images,
     heat: Heat,
     wall_clock: WallClock,
-    /// The last round of the lead check. The numbers go on from one leader to the next.
+    /// The last read index round. The numbering continues from one leader to the next.
     round: u64,
     /// The epoch of the last map that this leader was shown.
     epoch: u64,
@@ -68,7 +69,8 @@ impl HostedReplica {
         self.leader.is_some()
     }
 
-    /// Starts to fetch the cells that its share of these requests will need.
+    /// Starts to prefetch, into the processor's cache, the cells that these requests will use on
+    /// this host.
     pub fn expect<'a>(&self, requests: impl Iterator<Item = &'a ToHost>) {
         let own = requests.filter(|message| message.host == self.host);
         self.replica
@@ -99,7 +101,8 @@ impl HostedReplica {
         }
     }
 
-    /// A leader wakes them for the requests that it has sent back. A follower goes on with its log.
+    /// Takes in dormant variables that have been read from the disk. A leader loads them for the
+    /// requests that it has handed back. A follower continues to apply its log.
     pub fn handle_fetched(&mut self, fetched: Fetched, now: Time) {
         let vars = self.replica.handle_fetched(fetched);
         match self.reign(now).filter(|_| !vars.is_empty()) {
@@ -203,7 +206,8 @@ impl HostedReplica {
         CopyStatus {
             host: self.host,
             replica: self.replica.status(),
-            // Those that it was born with are no program's.
+            // The variables that the host was created with belong to no program, so they are not
+            // counted.
             variables: state.heap().live_count().saturating_sub(VarId::inborn(self.host).len())
                 as u64,
             dormant: state.heap().dormant_count() as u64,
@@ -222,7 +226,7 @@ impl HostedReplica {
             .extend(chores.bulky.drain(..).map(Litter::of).map(DiskJob::Dispose).map(Effect::Disk));
     }
 
-    /// Makes or ends the leader to match the replica. Says whether it made one.
+    /// Creates or drops the [`Leader`] to match Raft's state. Returns whether it created one.
     fn follow_lead(&mut self, now: Time, out: &mut Vec<Output>) -> bool {
         let lead = self.replica.lead();
         let mut step = Step { speculative: self.replica.speculative_mut(), now };

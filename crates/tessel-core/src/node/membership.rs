@@ -1,7 +1,8 @@
 //! Keeping up with the map: learning of new ones, and starting and discarding replicas to match.
 //!
-//! A node holds a replica from the order that names it until the map records a configuration without it. By
-//! then no leader can count on it, unless by a later order, which the replica's own log would show.
+//! A node holds a replica from when the map orders a move to it, until the map records a
+//! configuration without it. By then no leader can be counting on the replica, except under a later
+//! order, which the replica's own log would show.
 //!
 //! A new map spreads by gossip: each node that adopts it passes it to a few others, so no node sends
 //! it to all. A node that the gossip misses catches up at its next roll call, or at its next new link.
@@ -23,25 +24,27 @@ use crate::{Time, timing};
 const FAN_OUT: usize = 4;
 
 impl Node {
-    /// Starts to hand over, so that the node can stop without anyone noticing. First the leads go.
-    /// Then the gateway takes no new commits, which workers bring to their next node.
+    /// Starts a clean stop, which callers should not notice. The node first transfers its
+    /// leaderships. Its gateway then takes no new commits, and workers send those to their next
+    /// node.
     pub(super) fn retire(&mut self) {
         self.retiring = true;
         self.replicas.values_mut().for_each(|hosted| hosted.replica.retire());
     }
 
-    /// Whether it was told to retire, or has learnt that it is no longer a member.
+    /// Whether the node was told to retire, or has learnt that it is no longer a member.
     pub fn is_retiring(&self) -> bool {
         self.retiring
     }
 
-    /// Whether [`Input::Retire`](super::Input::Retire) has run its course. No one would listen to a
-    /// dismissed node, so one need not wait.
+    /// Whether the node has finished the handover that [`Input::Retire`](super::Input::Retire)
+    /// began. A dismissed node need not wait, since the others ignore it.
     pub fn has_retired(&self) -> bool {
         self.map().has_dismissed(self.id) || (self.is_closed() && self.gateway.is_quiet())
     }
 
-    /// Whether it has handed over its leads, and is leaving its workers' new commits unanswered.
+    /// Whether the node has transferred its leaderships, and is leaving its workers' new commits
+    /// unanswered.
     pub fn is_closed(&self) -> bool {
         self.retiring && !self.replicas.values().any(|hosted| hosted.replica.has_lead_to_give())
     }
@@ -81,7 +84,8 @@ impl Node {
         }
     }
 
-    /// A leaver that holds nothing may have no other cause to speak, and is told only once.
+    /// Asks whether this node has been dropped from the map. A leaving node that holds no replica
+    /// may send nothing else, and might have missed the only message that told it.
     pub(super) fn ask_if_dropped(&mut self, now: Time) {
         if now >= self.departure_check_timer() {
             self.next_departure_check = now + timing::DEPARTURE_CHECK_INTERVAL;
@@ -93,7 +97,7 @@ impl Node {
         if self.map().is_spent(self.id) { self.next_departure_check } else { Time::NEVER }
     }
 
-    /// All that a dismissed node can get is the map that says so.
+    /// Ignores a dismissed node's message, except to send it the map that dismisses it.
     pub(super) fn turn_away(&mut self, from: NodeId, message: &PeerMessage) {
         match *message {
             PeerMessage::Epoch(epoch) => self.compare_epochs(from, epoch),
@@ -122,7 +126,7 @@ impl Node {
         }
     }
 
-    /// Whoever has the newer map ends up sending it.
+    /// Compares maps with a peer, so that the node with the newer map ends up sending it.
     pub(super) fn compare_epochs(&mut self, peer: NodeId, theirs: u64) {
         if theirs < self.map().epoch {
             self.outbox.send(peer, PeerMessage::Map(self.map().clone()));
@@ -131,15 +135,17 @@ impl Node {
         }
     }
 
-    /// `peer` expects something of this node that the map here does not. One of the two is behind.
+    /// Compares maps with `peer`, which expects something of this node that the map here does not.
+    /// One of the two maps is out of date.
     pub(super) fn redirect(&mut self, peer: NodeId) {
         if peer != self.id {
             self.outbox.send(peer, PeerMessage::Epoch(self.map().epoch));
         }
     }
 
-    /// A restarted replica waits for everyone in its configuration, and the map that would put a replica here may
-    /// be locked in the very host that is waiting. So this node answers as a blank replica would.
+    /// Answers for a replica that this node does not have, as a blank replica would. A restarted
+    /// replica waits for every node in its configuration. The map that would put a replica here may
+    /// be stored in the very host that is waiting, so silence could deadlock.
     pub(super) fn answer_for_no_replica(&mut self, from: NodeId, host: HostId, message: &Message) {
         self.redirect(from);
         if let Message::Ask { question, .. } = *message
@@ -177,7 +183,7 @@ impl Node {
             return;
         }
         self.outbox.save(map.clone());
-        // They were let in by the old map.
+        // Serve the waiting requests first, since they were admitted under the old map.
         self.serve_requests(now);
         self.gateway.set_map(map.clone());
         self.renew_assignments(now);
@@ -193,8 +199,9 @@ impl Node {
         self.match_replicas(now);
     }
 
-    /// The member at place `p` tells those from place `4p + 1` on, counting round. That is a de Bruijn
-    /// graph: a map from any node reaches 1,000 in five steps, and each hears it from four others.
+    /// Sends the map to a few members: the member at position `p` sends it to those from position
+    /// `4p + 1` on, wrapping around. That is a de Bruijn graph, so a map from any node reaches
+    /// 1,000 nodes in five steps, and each hears it from four others.
     pub(super) fn spread_map(&mut self) {
         let map = self.gateway.map();
         let first = (FAN_OUT * map.members.range(..self.id).count() + 1) % map.members.len().max(1);
@@ -223,7 +230,8 @@ impl Node {
         }
     }
 
-    /// The map on disk may be older than the log beside it, so it has no say in what is started.
+    /// Starts every replica that is on the disk. The saved map may be older than the log, so it
+    /// does not decide which replicas start.
     pub(super) fn start_stored(&mut self, stored: Stored, now: Time) {
         let map = self.map().clone();
         for (host, hosted) in stored.into_iter().filter(|(host, _)| map.hosts.contains_key(host)) {

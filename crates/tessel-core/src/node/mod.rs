@@ -1,5 +1,5 @@
-//! One node: a gateway, a replica of each host that the map places here, and its share of reclaiming.
-//! While it leads the directory it has the placement controller too.
+//! One node: a gateway, a replica of each host that the map places here, and a garbage collector.
+//! The node that leads the directory also runs the placement controller.
 //!
 //! The driver feeds [`Node::handle`] every input that is ready, calls [`Node::poll`] once, carries
 //! out the effects, and sleeps until more input comes or [`Node::next_timer`]. Whatever arrives
@@ -54,19 +54,21 @@ pub struct Node {
     reclaimer: Reclaimer,
     /// Replicas whose files are being deleted. None starts again until that is done.
     discarding: BTreeSet<HostId>,
-    /// While this node leads the directory.
+    /// The placement controller, while this node leads the directory.
     controller: Option<PlacementController>,
     retiring: bool,
-    /// Of the map on this node's disk.
+    /// The epoch of the map on this node's disk.
     saved_epoch: u64,
-    /// When to ask again whether it has been dropped, once it holds nothing.
+    /// When a leaving node that holds no replica next asks whether it has been dropped.
     next_departure_check: Time,
     outbox: Outbox,
     /// The version of the map that was last read from a replica of the directory here.
     directory_version: Timestamp,
-    /// For the hosts here. They are served together, once their cells are on their way to the cache.
+    /// The requests for the hosts here. They are served together, once their cells have been
+    /// prefetched.
     requests: Vec<(NodeId, ToHost)>,
-    /// What the leaders here, and the gateway, have said and the node has not yet passed on.
+    /// The messages from the leaders here, and from the gateway, that the node has not yet passed
+    /// on.
     from_leaders: Vec<Output>,
     from_gateway: Vec<Outgoing>,
 }
@@ -187,7 +189,8 @@ impl Node {
         self.ask_if_dropped(now);
         let mut site = Site { gateway: &mut self.gateway, replicas: &mut self.replicas, now };
         self.reclaimer.poll(&mut site, effects);
-        // The gateway and the leaders here finish talking before the mutations are cut into an entry.
+        // Let the gateway and the leaders here finish exchanging messages, so that all their
+        // mutations share one entry.
         loop {
             for hosted in self.replicas.values_mut() {
                 hosted.poll_leader(
@@ -227,7 +230,7 @@ impl Node {
         replicas.fold(self.gateway.next_timer().min(self.outbox.next_timer()), Time::min)
     }
 
-    /// How long an answer from a peer may take before that means anything, by recent round trips.
+    /// The failure detector's current timeout, which follows recent round trips.
     pub fn timeout(&self, now: Time) -> Duration {
         self.detector.timeout(now)
     }
@@ -250,14 +253,15 @@ impl Node {
         self.replicas.values_mut().filter_map(take).flatten().collect()
     }
 
-    /// A report for an operator, less its [`Activity`].
+    /// A report for an operator, without its [`Activity`].
     pub fn status(&self) -> NodeStatus {
         let replicas = self.replicas.values().map(HostedReplica::status).collect();
         let (gateway, reclaiming) = (self.gateway.status(), self.reclaimer.progress());
         NodeStatus { node: self.id, gateway, copies: replicas, reclaiming, ..Default::default() }
     }
 
-    /// Whether some replica here knows of no leader, or there is none to tell by.
+    /// Whether the node may be cut off: some replica here knows of no leader, or the node has no
+    /// replica.
     fn is_partitioned(&self) -> bool {
         let is_lost = |hosted: &HostedReplica| hosted.replica.lead() == Lead::Elsewhere(None);
         self.replicas.is_empty() || self.replicas.values().any(is_lost)
@@ -330,7 +334,8 @@ impl Node {
                 let mut site = self.site(now);
                 Response::Residences(vars.into_iter().map(|var| site.residence(var)).collect())
             }
-            // Its worker will ask another node what became of it, and run it again.
+            // The node is stopping. The worker will ask another node for the commit's outcome, and
+            // then run it again.
             Request::Commit { .. } if self.is_closed() => return,
             _ => return self.gateway.handle_worker(conn, message, now),
         };
@@ -400,7 +405,7 @@ impl Node {
         }
     }
 
-    /// Delivers what the gateway and the leaders have said. Says whether any of it was for this node.
+    /// Delivers the messages of the gateway and the leaders. Returns whether any was for this node.
     fn pass_on(&mut self, now: Time) -> bool {
         let mut messages = std::mem::take(&mut self.from_gateway);
         for output in self.from_leaders.drain(..) {

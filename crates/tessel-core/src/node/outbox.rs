@@ -1,8 +1,8 @@
 //! Messages on their way to other nodes.
 //!
-//! Packets are the cost, not messages. One that no one is waiting for stays here until a packet
-//! goes to the same node anyway, or until it has waited long enough. The failure detector's
-//! measurements travel in those packets too.
+//! The cost of sending is per packet, not per message. So a message that nothing is waiting for
+//! stays here until a packet goes to the same node anyway, or until it has waited long enough. The
+//! failure detector's measurements travel in those packets too.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,7 +20,7 @@ use crate::{Time, timing};
 pub struct Outbox {
     ready: Vec<Effect>,
     lingering: BTreeMap<NodeId, (Time, Vec<PeerMessage>)>,
-    /// No later than the first of the lingering messages is due.
+    /// A time no later than when the first waiting message is due.
     due: Option<Time>,
     map: Option<Arc<ClusterMap>>,
 }
@@ -43,7 +43,8 @@ impl Outbox {
         self.ready.push(Effect::Disk(DiskJob::Discard(host)));
     }
 
-    /// Adds what is ready to `effects`, of which those from `first` on are about to be carried out.
+    /// Adds the messages that are ready to `effects`. The effects from index `first` on are about
+    /// to be carried out.
     pub fn flush(
         &mut self,
         detector: &mut Detector,
@@ -52,7 +53,8 @@ impl Outbox {
         first: usize,
     ) {
         if let Some(map) = self.map.take() {
-            // It comes first, as it has the addresses of new peers and the hosts of new replicas.
+            // The map goes first, because it has the addresses of new peers and the hosts of new
+            // replicas.
             effects.insert(first, Effect::Disk(DiskJob::Map(map)));
         }
         effects.append(&mut self.ready);
@@ -86,7 +88,8 @@ impl Outbox {
     }
 }
 
-/// After such a message, an idle leader says nothing for longer than the failure detector waits.
+/// Whether this is a follower's answer to its leader. An idle leader then sends nothing for longer
+/// than the failure detector waits, so its silence means nothing.
 fn is_followers_answer(message: &PeerMessage) -> bool {
     let PeerMessage::Replica(_, Message::Linked { body, .. }) = message else { return false };
     matches!(

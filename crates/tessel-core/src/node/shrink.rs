@@ -1,7 +1,8 @@
-//! When a replica takes a snapshot only to give back the disk space of deleted variables.
+//! Decides when a replica takes a snapshot only to free the disk space of deleted variables.
 //!
-//! A sweep deletes on every replica at once, and snapshots everywhere at once are felt by every commit.
-//! So each node waits for a time of its own, and a busy log's ordinary snapshots serve instead.
+//! A collection deletes variables on every replica at once, and snapshots on every replica at once
+//! would slow every commit. So each node waits for a different time. If a busy log causes an
+//! ordinary snapshot meanwhile, no extra one is taken.
 
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use tessel_wire::NodeId;
 
 use crate::{Time, timing};
 
-/// So much must have been deleted since the last snapshot.
+/// How much must have been deleted since the last snapshot.
 const FREED_BYTES: usize = 32 << 20;
 const PLACES: u32 = 8;
 
@@ -26,7 +27,7 @@ impl Shrink {
         }
     }
 
-    /// Says whether to take one now.
+    /// Returns whether to take a snapshot now.
     pub fn poll(&mut self, freed_bytes: usize, now: Time) -> bool {
         let is_worthwhile = freed_bytes >= FREED_BYTES;
         let is_due = is_worthwhile && self.due <= now;

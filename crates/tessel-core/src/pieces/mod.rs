@@ -56,7 +56,7 @@ pub struct Pieces {
     /// The numbers of the next frame to be written, and of the next to be read.
     next_out: Wrapping<u8>,
     next_in: Wrapping<u8>,
-    /// Only those that have something to send.
+    /// The streams that have something to send.
     streams: BTreeMap<StreamId, Stream>,
     last_served: StreamId,
     window: Window,
@@ -77,7 +77,8 @@ impl Pieces {
             return Ok(());
         }
         match (self.streams.entry(id).or_default().push(id, message), message) {
-            // A read costs its asker a few bytes and may bring megabytes. It is safe to ask again.
+            // A read's answer may be megabytes, though its request was a few bytes. So hand the
+            // read back instead of breaking the link. It is safe to repeat.
             (
                 Err(Overrun),
                 PeerMessage::FromHost(it @ FromHost { reply: Reply::Answer(_), .. }),

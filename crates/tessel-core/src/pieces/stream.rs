@@ -28,7 +28,7 @@ impl StreamId {
         }
     }
 
-    /// With this much waiting, the stream takes no more.
+    /// The stream takes no more messages while this many bytes are waiting.
     fn limit(self) -> usize {
         match self {
             Self::REQUESTS | Self::OTHERS => 64 << 20,
@@ -58,7 +58,7 @@ enum Identity {
 impl Identity {
     fn of(message: &PeerMessage) -> Option<Self> {
         match message {
-            // A commit is never repeated, but an inquiry about it may use the same id.
+            // A commit is never repeated, but a status query about it may use the same id.
             PeerMessage::ToHost(ToHost { request: Request::Commit(_), .. }) => None,
             PeerMessage::ToHost(ToHost { id, .. }) => {
                 (*id != RequestId::default()).then_some(Self::Request(*id))

@@ -13,8 +13,8 @@ use super::PIECE_BYTES;
 use crate::Time;
 use crate::timing::PIECE_QUEUE_DELAY;
 
-/// More than the peer leaves unacknowledged, so a full window always gets an answer. A link of
-/// 10 Mbit/s takes 105 ms to carry it.
+/// The smallest window. It is more than the peer leaves unacknowledged, so a full window always
+/// gets an acknowledgement. A link of 10 Mbit/s takes 105 ms to carry it.
 const MIN_BYTES: u64 = 4 * PIECE_BYTES as u64;
 /// Limits the queue that is left when a fast link suddenly becomes slow.
 const MAX_BYTES: u64 = 8 << 20;

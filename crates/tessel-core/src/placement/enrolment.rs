@@ -1,4 +1,4 @@
-//! Which member a folder with no data is, and which hosts it may found.
+//! Decides which member a data folder with no data belongs to, and which hosts it may found.
 //!
 //! To **found** a replica is to give it the first state of its host. Every other replica starts
 //! blank, and is rebuilt by its leader. A folder with no data may be new, emptied, or a copy from
@@ -20,11 +20,11 @@ use super::{home_host, join_avoiding};
 /// What a folder with no data becomes.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Enrolment {
-    /// The member that it is.
+    /// The member that the folder belongs to.
     pub node: NodeId,
-    /// The token that it keeps from now on.
+    /// The token that the folder keeps from now on.
     pub token: u64,
-    /// The hosts whose replicas it founds.
+    /// The hosts whose replicas the folder founds.
     pub founded: Vec<HostId>,
 }
 

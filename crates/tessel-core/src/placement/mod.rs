@@ -1,4 +1,5 @@
-//! Where replicas go: when a cluster is founded, when a node joins, and (`plan`) from then on.
+//! Decides where replicas go when a cluster is founded and when a node joins. `plan` decides all
+//! later moves.
 
 pub mod enrolment;
 mod plan;
@@ -46,8 +47,8 @@ pub fn home_host(node: NodeId) -> HostId {
     HostId(node.0)
 }
 
-/// The addresses of a few nodes for the workers of `node` to turn to. They are the next ones round,
-/// on different machines as far as there are any.
+/// The addresses of a few nodes that the workers of `node` can use if it fails. They are the next
+/// nodes in order, on different machines where possible.
 pub fn fallbacks(map: &ClusterMap, node: NodeId) -> Vec<String> {
     let others = map.members.range(NodeId(node.0 + 1)..).chain(map.members.range(..node));
     let staying = others.filter(|(node, member)| member.permanent && !map.is_leaving(**node));
@@ -61,7 +62,8 @@ pub fn fallbacks(map: &ClusterMap, node: NodeId) -> Vec<String> {
     apart.into_iter().chain(rest).take(FALLBACKS).map(|member| member.address.clone()).collect()
 }
 
-/// Gives `host` three replicas, or one where three cannot be had: two would tolerate no failure.
+/// Gives `host` three replicas, or only one if there are too few nodes. Two replicas would tolerate
+/// no failure.
 fn place(map: &mut ClusterMap, host: HostId, home: NodeId, avoided: &[NodeId]) {
     let mut load = BTreeMap::<NodeId, usize>::new();
     for &follower in map.hosts.values().flat_map(|replicas| &replicas[1..]) {
@@ -75,7 +77,7 @@ fn place(map: &mut ClusterMap, host: HostId, home: NodeId, avoided: &[NodeId]) {
             })
             .filter(|(node, _)| !avoided.contains(node))
             .min_by_key(|(node, _)| {
-                // Among equals, the next nodes round the ring.
+                // Break ties in favour of the next nodes in order, wrapping around.
                 (
                     crowding(map, **node, &replicas),
                     load.get(node).map_or(0, |n| n / FOLLOWERS),
@@ -90,7 +92,7 @@ fn place(map: &mut ClusterMap, host: HostId, home: NodeId, avoided: &[NodeId]) {
     map.hosts.insert(host, replicas);
 }
 
-/// How many of the other `copies` share a machine with `node`, and how many a zone.
+/// How many of the other `replicas` share a machine with `node`, and how many share a zone.
 fn crowding(map: &ClusterMap, node: NodeId, replicas: &[NodeId]) -> (usize, usize) {
     let Member { machine, zone, .. } = &map.members[&node];
     let others =

@@ -1,7 +1,9 @@
-//! Where replicas should go next, given who is there. It is a function of the map alone.
+//! Decides where replicas should move next. The plan is a function of the map alone.
 //!
-//! - A host never gets fewer replicas. One stays on an unwanted node until there is a better place.
-//! - Only mending is urgent. Load is evened out one replica at a time, when nothing else is moving.
+//! - A host never gets fewer replicas. A replica stays on an unwanted node until there is a better
+//!   place for it.
+//! - Only repairs are urgent. Load is evened out one replica at a time, when nothing else is
+//!   moving.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,8 +23,8 @@ pub fn arrive(map: &mut ClusterMap, host: HostId, configuration: &Configuration)
     }
 }
 
-/// Orders the moves that are needed, and drops the leavers that hold nothing more. The orders carry
-/// the map's epoch, so raise that first.
+/// Orders the moves that are needed, and drops the leaving nodes that hold no more replicas. The
+/// orders carry the map's epoch, so the caller must raise the epoch first.
 pub fn plan(map: &mut ClusterMap) {
     drop_leavers(map);
     let mut planner = Planner::new(map);
@@ -48,7 +50,7 @@ fn drop_leavers(map: &mut ClusterMap) {
     }
 }
 
-/// Only a leader can move a host.
+/// Whether `host` can have a leader. Only its leader can move it.
 fn can_move(map: &ClusterMap, host: HostId) -> bool {
     let replicas = &map.hosts[&host];
     let running = replicas.iter().filter(|&&node| is_there(map, node)).count();
@@ -61,9 +63,11 @@ fn is_there(map: &ClusterMap, node: NodeId) -> bool {
 
 struct Planner<'a> {
     map: &'a ClusterMap,
-    /// The nodes that may be given replicas, and how many each is to have. The directory weighs nothing.
+    /// The nodes that may be given replicas, and how many replicas each is to have. The directory's
+    /// are not counted.
     load: BTreeMap<NodeId, usize>,
-    /// Counting absent ones, so that an outage does not pile replicas onto the rest.
+    /// How many machines there are. Absent ones count, so that an outage does not pile replicas
+    /// onto the rest.
     machines: usize,
 }
 
@@ -79,7 +83,7 @@ impl<'a> Planner<'a> {
         planner
     }
 
-    /// A better place for `host`, if it has one.
+    /// Better nodes for the replicas of `host`, if there are any.
     fn mend(&mut self, host: HostId) -> Option<(HostId, Vec<NodeId>)> {
         let (map, before) = (self.map, self.map.wanted(host));
         let mut replicas = Vec::from_iter(map.home(host).filter(|&home| map.is_active(home)));
@@ -105,7 +109,7 @@ impl<'a> Planner<'a> {
             replicas.truncate(before.len());
         }
         self.spread(&mut replicas);
-        // A follower stands in for an absent home without being told.
+        // A follower becomes the interim leader for an absent home without any order.
         let is_same =
             replicas.len() == before.len() && replicas.iter().all(|it| before.contains(it));
         if is_same && (replicas[0] == before[0] || self.awaits(before[0], replicas[0])) {
@@ -115,7 +119,8 @@ impl<'a> Planner<'a> {
         Some((host, replicas))
     }
 
-    /// With no good place left, an unwanted node that runs is better than one that does not.
+    /// Fills up `replicas` when no good node is left. An unwanted node that is running is better
+    /// than one that is not.
     fn make_do(&self, replicas: &mut Vec<NodeId>, unwanted: &[&NodeId]) {
         let map = self.map;
         let (running, lost): (Vec<NodeId>, Vec<_>) =
@@ -168,7 +173,7 @@ impl<'a> Planner<'a> {
         shifts.max().map(|(_, host, replicas)| (host, replicas))
     }
 
-    /// The best node for one more replica.
+    /// The best node on which to add a replica to `replicas`.
     fn best_beside(&self, replicas: &[NodeId]) -> Option<NodeId> {
         let others = self.load.iter().filter(|(node, _)| !replicas.contains(node));
         let costs = others.map(|(&node, &load)| (crowding(self.map, node, replicas), load, node));

@@ -7,7 +7,7 @@ use tessel_wire::{Move, Standing};
 
 use super::*;
 
-/// A word for each node: its machine's letter, and then perhaps its zone's digit.
+/// Parses one word for each node: its machine's letter, and then perhaps its zone's digit.
 fn members(words: &str) -> Vec<Member> {
     let member = |word: &str| {
         let (machine, zone) = (word[..1].into(), word[1..].into());

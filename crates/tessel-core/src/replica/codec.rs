@@ -1,4 +1,4 @@
-//! Between our wire types and Raft's own.
+//! Converts between Tessel's wire types and those of the `raft` crate.
 //!
 //! Raft panics on input that no honest peer sends, so all of it is checked here first. The wire has
 //! no form for a proposal, so a follower cannot forward one.
@@ -50,7 +50,7 @@ pub fn is_well_formed(term: Term, body: &Body) -> bool {
 
 /// The configuration that `entry` holds, if any. Only the first bytes of other entries are looked at.
 pub fn configuration(entry: &Entry) -> Option<Configuration> {
-    // The number of mutations, and the kind of the first.
+    // How the encoding of such an entry begins: the number of mutations, and the kind of the first.
     static OPENING: LazyLock<Vec<u8>> = LazyLock::new(|| {
         frame::encode(&vec![Mutation::Configuration(Box::default())])[..2].to_vec()
     });
@@ -71,7 +71,7 @@ pub fn entry_from_raft(entry: &eraftpb::Entry) -> Entry {
     Entry { point: Point { term: Term(entry.term), index: entry.index }, data: entry.data.clone() }
 }
 
-/// Nothing, if `body` is not one of Raft's.
+/// Returns `None` if `body` is not a Raft message.
 pub fn to_raft(from: NodeId, to: NodeId, term: Term, body: Body) -> Option<eraftpb::Message> {
     let mut out =
         eraftpb::Message { from: id(from), to: id(to), term: term.0, ..Default::default() };

@@ -6,13 +6,15 @@
 //! A B C  ──►  A B C (D)  ──►  A B (D)  ──►  A B D       C is silent
 //! ```
 //!
-//! A newcomer is first a learner, in brackets. It must hear from every replica before it takes part,
-//! so a silent one leaves first; the others were the only majority anyway.
+//! A new replica is first a learner, shown in brackets. It must hear from every replica before it
+//! takes part, so a silent replica is removed first. That loses nothing, since the remaining
+//! replicas were the only possible majority.
 //!
 //! - A configuration is in force as soon as it is in the log, as in Ongaro's thesis.
-//! - Each differs from the last by at most one voter, and follows only once that one is applied.
+//! - Each configuration differs from the last by at most one voter, and is proposed only once the
+//!   last is applied.
 //! - Every voter of a configuration is named in the one before, which `rejoin` relies on.
-//! - A leader never removes itself. It hands over, and the next one does.
+//! - A leader never removes itself. It transfers the leadership, and the next leader removes it.
 
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
 use tessel_wire::log::{Configuration, Mutation, Point};
@@ -27,20 +29,20 @@ use crate::{Time, timing};
 /// What a map says of one host.
 #[derive(Clone, Debug)]
 pub struct Assignment {
-    /// The map's.
+    /// The map's epoch.
     pub epoch: u64,
     /// Where the replicas were when they last stopped moving.
     pub settled: Configuration,
     /// Where they should be, the home first.
     pub replicas: Vec<NodeId>,
-    /// The order to take them there, if one is out.
+    /// The number of the order to move them there, if a move has been ordered.
     pub order: Option<u64>,
-    /// Who would know if a replica on this node were no longer the only one.
+    /// The nodes that would know if a replica on this node were no longer its host's only one.
     pub witnesses: Witnesses,
 }
 
 impl Assignment {
-    /// As it concerns the node `me`. `host` must be in the map.
+    /// Reads the assignment of `host` from the map, for the node `me`. `host` must be in the map.
     pub fn of(map: &ClusterMap, host: HostId, me: NodeId, seeds: &Seeds) -> Self {
         let at = map.arrivals.get(&host).copied().unwrap_or_default();
         Self {
@@ -56,8 +58,8 @@ impl Assignment {
         }
     }
 
-    /// Who the replicas may be, for a node that has none to tell from. A lone replica gains company
-    /// before the map records it.
+    /// Where the replicas may be, according to the map alone. This is for a node that has no
+    /// replica to ask. A host with one replica gains others before the map records them.
     pub fn known_replicas(&self) -> KnownReplicas {
         let mut known_replicas = KnownReplicas::from(&self.settled);
         if self.settled.voters.len() == 1 {
@@ -68,7 +70,7 @@ impl Assignment {
 }
 
 impl Replica {
-    /// Goes by a newer map from now on.
+    /// Uses a newer map from now on.
     pub fn set_assignment(&mut self, assignment: Assignment, now: Time) {
         if self.is_alone() {
             self.rejoin.suspect(&assignment.replicas);
@@ -87,15 +89,15 @@ impl Replica {
         .then_some(configuration)
     }
 
-    /// Whether the log follows an order that the map has not heard of. Such a map may leave this
-    /// replica out just as the leader starts to count on it.
+    /// Whether the log follows an order that is newer than this node's map. Such a map may leave
+    /// this replica out just as the leader starts to count on it.
     pub fn is_ahead_of_map(&self) -> bool {
         self.configuration().order > self.assignment.epoch && Rule::OldMapsAreIgnored.kept()
     }
 
-    /// Whether this replica takes itself for the only one, though the host has since gained others.
-    /// It would have written that configuration itself, so its disk is old; and having had no one to ask,
-    /// it may have logged what the others never saw.
+    /// Whether this replica believes that it is its host's only one, although the host has since
+    /// gained others. The replica would have logged that change itself, so its disk must be old. It
+    /// had no other replica to ask, so it may have logged entries that the others never saw.
     pub fn is_stale_lone_replica(&self) -> bool {
         self.is_alone()
             && self.assignment.settled.voters != [self.me]
@@ -140,7 +142,8 @@ impl Replica {
         if next.order != order {
             next.order = order;
             next.learners = wanted.iter().copied().filter(|it| !next.voters.contains(it)).collect();
-            // Each restart would wait for a learner that never turned up.
+            // Add only learners that have answered. Every restarted replica would wait for one that
+            // never does.
             let are_there = next.learners.iter().all(|&it| self.peers.is_linked(it));
             return (are_there && self.hindrance().is_none()).then_some(next);
         }
@@ -163,7 +166,7 @@ impl Replica {
         (next.voters.iter().all(is_caught_up) || !Rule::OneStepAtATime.kept()).then_some(next)
     }
 
-    /// Has Raft, and the leader state, go by the last configuration in the log.
+    /// Makes Raft and the leader state use the last configuration in the log.
     pub(super) fn apply_configuration(&mut self) {
         if self.applied_configuration == Some(self.configuration().at) {
             return;
@@ -181,7 +184,8 @@ impl Replica {
         }
         if let Some(leader_state) = &mut self.leader_state {
             leader_state.apply_configuration(&configuration, self.me);
-            // A replica that had logged its own removal could neither stand nor back a shorter log.
+            // Do not send a replica its own removal. It could then neither stand for election nor
+            // vote for a shorter log.
             self.raft.msgs.retain(|message| configuration.names(NodeId(message.to as u32)));
         }
     }

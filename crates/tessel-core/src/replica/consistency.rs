@@ -6,15 +6,19 @@
 //! periodically, and as soon as a restarted replica has caught up.
 //!
 //! A replica is **divergent** if a majority of the voters share another digest. If digests differ
-//! and none has a majority, no one can tell which is right, so all those replicas are divergent.
+//! and none has a majority, there is no way to tell which is right, so all those replicas are
+//! divergent.
 //!
 //! - A divergent replica serves nothing, sends no snapshot and moves no replica, so its state
 //!   reaches neither a client nor another disk.
-//! - It still votes and logs, because its log is as good as any. It may even be elected, since it
-//!   may hold the end of the log, and then hands the lead to a sound replica.
-//! - No snapshot replaces its state. A majority can be wrong, so that is for an operator to decide.
-//! - It stays divergent until it is emptied, or a later check finds it with the majority. Every
-//!   replica remembers the verdict, so a restart of the divergent one does not clear it.
+//! - A divergent replica still votes and logs, because its log is as good as any. It may even be
+//!   elected, since it may hold the end of the log. It then transfers the leadership to a sound
+//!   replica.
+//! - No snapshot replaces a divergent replica's state. A majority can be wrong, so an operator
+//!   decides that.
+//! - A replica stays divergent until it is emptied, or a later check finds that it agrees with the
+//!   majority. Every replica remembers the verdict, so restarting the divergent one does not clear
+//!   it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -28,8 +32,8 @@ use crate::disk::DiskJob;
 use crate::node::Effect;
 use crate::timing;
 
-/// A periodic check waits this many times as long as the last hashing took, so that a large state
-/// costs 1% of a core. One that follows a restart waits less.
+/// A periodic check waits this many times as long as the last hashing took, so that checking a
+/// large state costs 1% of a core. A check that follows a restart waits less.
 const REST_FACTOR: u64 = 100;
 const URGENT_REST_FACTOR: u64 = 10;
 
@@ -42,9 +46,9 @@ pub type CheckId = (Term, u64);
 /// See the [module](self).
 #[derive(Default)]
 pub struct Checker {
-    /// Without a period, this replica starts no check.
+    /// The ticks between checks. With `None`, this replica starts no check.
     period_ticks: Option<u64>,
-    /// Since the last check began, and how long this replica then spent hashing.
+    /// The ticks since the last check began, and how long this replica spent hashing for it.
     age_ticks: u64,
     hashing_ticks: u64,
     /// The newest check that this replica has been asked to take part in.
@@ -58,7 +62,7 @@ pub struct Checker {
     divergent: BTreeSet<NodeId>,
     /// The replicas that have restarted since their last check, or that missed it.
     unchecked: BTreeSet<NodeId>,
-    /// How many checks have found this replica with the majority.
+    /// How many checks have found that this replica agrees with the majority.
     passed: u64,
 }
 
@@ -78,7 +82,7 @@ struct Round {
 }
 
 impl Checker {
-    /// `node` has restarted, so it may have another state than the one that was last hashed.
+    /// Notes that `node` has restarted, so its state may differ from the one that was last hashed.
     pub fn note_restart(&mut self, node: NodeId) {
         self.unchecked.insert(node);
         if let Some(round) = &mut self.round {
@@ -87,7 +91,7 @@ impl Checker {
         }
     }
 
-    /// `node` has said that it has no data, so whatever made it divergent is gone.
+    /// Notes that `node` has no data, so whatever made it divergent is gone.
     pub fn note_blank(&mut self, node: NodeId) {
         self.divergent.remove(&node);
     }
@@ -135,7 +139,7 @@ fn judge(
 }
 
 impl Replica {
-    /// Has this replica, whenever it leads, compare its state with the others' this often.
+    /// Makes this replica, whenever it leads, compare its state with the others' this often.
     pub fn check_consistency_every(&mut self, period: Duration) {
         self.checker.period_ticks = Some(period.div_duration_f64(timing::HEARTBEAT) as u64);
     }
@@ -175,12 +179,13 @@ impl Replica {
         self.checker.last_verdict > (self.term(), RELAYED)
     }
 
-    /// A replica that restarts, or that missed a verdict, does not know who is divergent. So the
-    /// followers tell a new leader until it has run a check, and from then on it tells them.
+    /// Spreads the last verdict. A replica that restarts, or that missed a verdict, does not know
+    /// which replicas are divergent. So the followers tell a new leader until it has run a check,
+    /// and from then on the leader tells them.
     fn repeat_verdict(&mut self) {
         let (me, divergent) = (self.me, self.divergent_replicas());
         let Some(leader) = self.leader().filter(|_| !divergent.is_empty()) else { return };
-        // One that an operator has emptied says so in its answer, and can then be rebuilt.
+        // A replica that an operator has emptied says so in its answer, and can then be rebuilt.
         for &node in divergent.iter().filter(|&&node| node != me) {
             self.send(node, self.peers.question(node));
         }
@@ -265,7 +270,8 @@ impl Replica {
         self.answer_if_done();
     }
 
-    /// To be called after each entry is applied.
+    /// Starts to hash the state if a check names the entry that has just been applied. Call this
+    /// after each entry.
     pub(super) fn hash_if_asked(&mut self) {
         let Some((id, Stage::Awaiting(index))) = self.checker.own else { return };
         let applied = self.raft.raft_log.applied;

@@ -1,10 +1,11 @@
-//! When a replica stands for election. Who may win is Raft's business; nothing here bears on safety
-//! except that a restarted replica backs no one below its floor.
+//! Decides when a replica stands for election. Raft decides who may win. Only one rule here affects
+//! safety: a restarted replica votes for no candidate whose log ends below its floor (see
+//! `rejoin`).
 //!
-//! Raft's own timers draw on a thread's randomness, and settle a split vote by waiting out another
-//! timeout. So they are never run. Both followers lose patience after the same silence and poll the
-//! others (Raft's pre-vote). A replica that would make the better leader answers a poll by standing
-//! itself, and "better" is a strict order, so the two do not split the vote.
+//! Raft's own timers are never run, because they use a thread's randomness, and settle a split vote
+//! by waiting for another timeout. Instead, both followers time out after the same silence and
+//! **poll** the others (Raft's pre-vote). A replica that would make the better leader answers a
+//! poll by standing itself. "Better" is a strict order, so the two do not split the vote.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -21,12 +22,15 @@ use super::{Replica, Sizes, codec};
 use crate::timing;
 
 /// A follower stands after this much silence from its leader: 250 to 300 ms. It waits longer by as
-/// much as the failure detector's timeout has risen, so that load alone moves no lead.
+/// much as the failure detector's timeout has risen, so that load alone causes no election.
 pub const ELECTION_TIMEOUT_TICKS: usize = timing::ELECTION_TICKS as usize;
-/// Until this much, it backs no one else. One less, since replicas tick out of step. This rises with
-/// the timeout, so a spare, whose silence begins earlier, cannot depose a leader by itself.
+/// A follower votes for no other candidate until its leader has been silent for this long. It is
+/// one tick less than the election timeout, since replicas tick out of step. It rises with the
+/// failure detector's timeout, so a spare, which hears from its leader less often, cannot depose
+/// the leader by itself.
 const LEADER_LEASE_TICKS: usize = ELECTION_TIMEOUT_TICKS - 1;
-/// How long a candidate waits for votes at first. Slow disks and links need the doublings.
+/// How long a candidate waits for votes at first. The wait doubles with each failed election, for
+/// slow disks and links.
 const CANDIDATE_TICKS: usize = 3;
 const CANDIDATE_DOUBLINGS: u32 = 4;
 /// A replica whose disk has finished nothing for this long answers no poll.
@@ -54,7 +58,7 @@ pub fn member(me: NodeId, log: Log, sizes: Sizes) -> Raft<Log> {
 }
 
 impl Replica {
-    /// Goes by the failure detector's timeout.
+    /// Uses the failure detector's latest timeout.
     pub fn set_timeout(&mut self, timeout: Duration) {
         let extra = timeout.saturating_sub(timing::MIN_TIMEOUT).div_duration_f32(timing::HEARTBEAT);
         self.timeout_ticks = ELECTION_TIMEOUT_TICKS + extra as usize;
@@ -90,7 +94,8 @@ impl Replica {
         }
     }
 
-    /// If `node` leads, stops waiting for it. A false alarm costs one poll, which the others ignore.
+    /// If `node` leads, stops waiting for it and polls the others. A false alarm costs only that
+    /// poll, which they ignore.
     pub(super) fn doubt(&mut self, node: NodeId) {
         if self.leader_state.is_none() && self.leader() == Some(node) {
             self.expire_election_timer();
@@ -105,7 +110,8 @@ impl Replica {
         self.tell_all(&Body::Resign);
         if term > self.term() {
             self.raft.become_follower(term.0, raft::INVALID_ID);
-            // It may have voted in that term and forgotten. A vote for itself can elect no one.
+            // The replica may have voted in that term and forgotten it. Recording a vote for itself
+            // stops it from voting again, and cannot elect anyone.
             self.raft.vote = self.raft.id;
         } else {
             self.raft.become_follower(self.raft.term, raft::INVALID_ID);
@@ -124,7 +130,8 @@ impl Replica {
         kind: ElectionKind,
         end: Point,
     ) {
-        // Encouraging both the others, and then casting no vote, would split theirs.
+        // A replica that granted both the others' pre-votes, and then cast no vote, would split the
+        // election.
         let cannot_vote =
             kind == ElectionKind::PreVote && self.writer.stalled_ticks() >= STALL_TICKS;
         // Raft makes the same check, but its lease is fixed.
@@ -140,14 +147,15 @@ impl Replica {
             return self.campaign();
         }
         self.step(from, term, Body::RequestVote { kind, end });
-        // It has just refused, so the group is likely to need another candidate.
+        // This replica has just refused a candidate, so the group is likely to need another.
         if self.end() > end && self.is_unattached() {
             self.expire_election_timer();
         }
     }
 
-    /// Raft requires a new leader's log to be flushed. A learner may stand too, without a vote of its
-    /// own: it may hold the end of the log, and then a restarted replica will back no one else.
+    /// Whether this replica may stand now. Raft requires a new leader's log to be flushed. A
+    /// learner may stand too, without a vote of its own: it may hold the end of the log, and then a
+    /// restarted replica will vote for no other candidate.
     pub(super) fn may_campaign(&self) -> bool {
         self.rejoin.may_back(self.end())
             && self.configuration().names(self.me)
@@ -163,7 +171,7 @@ impl Replica {
         }
     }
 
-    /// Whether this replica has no leader, or candidate for one, that it has lately had faith in.
+    /// Whether this replica has not recently heard from a leader, or supported a candidate.
     fn is_unattached(&self) -> bool {
         let backs_another = codec::node(self.raft.vote).is_some_and(|node| node != self.me);
         let attached = self.leader().is_some() || backs_another;
@@ -175,8 +183,9 @@ impl Replica {
         }
     }
 
-    /// Zero for the home. It goes by the configuration, which replicas with equal logs agree on,
-    /// except that divergent replicas come last.
+    /// How good a leader `node` would make: lower is better, and the home is zero. The rank follows
+    /// the configuration, which replicas with equal logs agree on, except that divergent replicas
+    /// come last.
     fn rank(&self, node: NodeId) -> usize {
         let nodes = || self.configuration().nodes();
         let penalty = if self.checker.is_divergent(node) { nodes().count() } else { 0 };

@@ -1,4 +1,4 @@
-//! What a leader sends to which follower, and when. Nothing here bears on safety.
+//! Decides what a leader sends to which follower, and when. Nothing here affects safety.
 //!
 //! A commit needs only a majority, so a leader sends each entry and each lead check at once only to
 //! its quickest followers. The other voters are **spares**. A spare gets its entries in batches, in
@@ -22,7 +22,8 @@ use super::{Lead, Replica, codec};
 use crate::{Time, timing};
 
 pub const IDLE_HEARTBEAT_TICKS: usize = timing::IDLE_HEARTBEAT_TICKS as usize;
-/// Unacknowledged appends to one follower, and the same when some of them may be large.
+/// The most unacknowledged appends to one follower. The second limit applies when some of them may
+/// be large.
 pub const APPENDS_IN_FLIGHT: usize = 16;
 const LARGE_APPENDS_IN_FLIGHT: usize = 2;
 /// A spare is sent its batch once it is this large, so that applying it is a short step.
@@ -32,17 +33,17 @@ const SPARE_BATCH_BYTES: usize = 32 << 10;
 #[derive(Default)]
 pub struct Flow {
     is_spare: bool,
-    /// The size of the entries that it has not been sent, while they are being held back.
+    /// The size of the entries that are being held back from the follower, if any are.
     held_bytes: Option<usize>,
-    /// Since it was last sent an entry or a heartbeat.
+    /// The ticks since the follower was last sent an entry or a heartbeat.
     idle_ticks: usize,
-    /// The last round of the lead check that it was sent.
+    /// The last read index round that the follower was sent.
     asked_round: u64,
-    /// The last entry that it was sent.
+    /// The last entry that the follower was sent.
     sent_index: u64,
-    /// The last entry of each append that it has yet to acknowledge, and when that left.
+    /// The last entry of each unacknowledged append, and when the append was sent.
     in_flight: VecDeque<(u64, Time)>,
-    /// A moving average of the time that it takes to acknowledge an append.
+    /// A moving average of the time that the follower takes to acknowledge an append.
     round_trip: Duration,
 }
 
@@ -99,7 +100,7 @@ impl Follower {
     }
 
     fn is_due_a_heartbeat(&self) -> bool {
-        // Appends do not stand in for heartbeats while they wait for a slow link or a slow disk.
+        // Appends do not replace heartbeats while they are waiting for a slow link or a slow disk.
         self.flow.idle_ticks >= IDLE_HEARTBEAT_TICKS || self.silent_ticks > IDLE_HEARTBEAT_TICKS
     }
 }
@@ -204,7 +205,8 @@ impl Replica {
         self.raft.adjust_max_inflight_msgs(codec::id(node), window);
     }
 
-    /// A check that is still open at a tick is sent again, in case it was lost.
+    /// Sends `node` the open read index round. A round that is still open at a tick is sent again,
+    /// in case it was lost.
     fn send_check(&mut self, node: NodeId, ticks: bool) {
         let Some(round) = self.leader_state.as_ref().and_then(LeaderState::open_check) else {
             return;

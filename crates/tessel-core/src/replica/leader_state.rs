@@ -1,15 +1,15 @@
-//! What only a leader does: propose its speculative state's mutations, prove that it still leads, and watch its
-//! followers. All of it is forgotten with the term.
+//! What only a leader does: propose its speculative state's mutations, prove that it still leads,
+//! and watch its followers. All of this state is dropped when the term ends.
 //!
-//! A leader has proven a round once a majority has accepted its term after the round was asked
-//! for, since no later leader existed when it asked. A committed entry shows
-//! that as well as anything, so a round rides on the next entry if there is one to come.
+//! A read index round succeeds once a majority has accepted the leader's term after the round was
+//! requested. That proves that no later leader existed at the time of the request. A committed
+//! entry is such a proof too, so a round uses the next entry if one is about to be sent.
 //!
-//! An entry is committed once any majority of the voters has flushed it, with or without the leader.
-//! Whatever waited for its mutations to be durable is released then. The entry is applied only once it
-//! is flushed here too, so snapshots, digests, trimming and changes of configuration never pass this
-//! replica's own disk. A leader that loses its unflushed entries has restarted, and `rejoin` has it
-//! back no one who lacks them.
+//! An entry is committed once any majority of the voters has flushed it, with or without the
+//! leader. Whatever waited for its mutations to be durable is released then. The entry is applied
+//! only once it is flushed here too, so snapshots, digests, trimming and changes of configuration
+//! never pass this replica's own disk. A leader that loses its unflushed entries has restarted, and
+//! `rejoin` stops it from voting for any candidate that lacks them.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -30,8 +30,8 @@ use crate::{Time, timing};
 
 /// While this many entries are uncommitted, the next batch stays open and grows.
 const ENTRIES_IN_FLIGHT: usize = 2;
-/// Whatever its size, an entry costs two packets and two flushes. So a small one does not follow
-/// an uncommitted one more closely than this.
+/// A batch below this size is small. An entry costs two packets and two flushes whatever its size,
+/// so a small one waits a little while an earlier entry is uncommitted.
 const SMALL_BATCH_BYTES: usize = 2 << 10;
 /// A full batch gains nothing by waiting, so a few more may be uncommitted.
 const FULL_ENTRIES_IN_FLIGHT: usize = 4;
@@ -39,9 +39,9 @@ const FULL_ENTRIES_IN_FLIGHT: usize = 4;
 /// bytes of them. That bounds the memory that they take, and the time that the disk needs to catch up.
 const MAX_UNFLUSHED_ENTRIES: usize = 512;
 const MAX_UNFLUSHED_BYTES: usize = 4 * FULL_BATCH_BYTES;
-/// A leader whose disk finishes nothing for this long, while its followers' do, gives way to them.
+/// A leader steps down if its disk finishes nothing for this long while its followers' disks work.
 const STUCK_DISK_TICKS: usize = 20;
-/// A follower that is silent for this long has nothing more kept for it.
+/// The leader stops keeping entries for a follower that has been silent for this long.
 const ABSENCE_TICKS: usize = 60;
 
 /// See the [module](self).
@@ -50,9 +50,9 @@ pub struct LeaderState {
     /// Whether the entry that opened the term is applied.
     pub serving: bool,
     pub checked_round: u64,
-    /// The highest round that a check or an entry has carried.
+    /// The highest read index round that has been sent, alone or with an entry.
     sent_round: u64,
-    /// The round of the last check. One is out at a time.
+    /// The last round that was sent alone. Only one such round is open at a time.
     asked_round: u64,
     asked_at: Time,
     uncommitted: VecDeque<Proposed>,
@@ -67,9 +67,9 @@ pub struct LeaderState {
     /// Where the log ended at the last few ticks, oldest first.
     last_ends: [u64; IDLE_HEARTBEAT_TICKS],
     pub hedge_delay: HedgeDelay,
-    /// When to turn to the spares, unless a majority answers first.
+    /// When to send to the spares too, unless a majority answers first.
     pub hedge_at: Time,
-    /// Snapshots sent so far.
+    /// How many snapshots have been sent.
     pub streams: u64,
     pub leader_transfer: LeaderTransfer,
 }
@@ -88,23 +88,23 @@ pub struct Follower {
     pub comparison: Comparison,
     pub silent_ticks: usize,
     pub snapshot_transfer: Option<Outgoing>,
-    /// It is not just a learner.
+    /// Whether the follower is a voter, and not only a learner.
     pub votes: bool,
     pub retiring: bool,
-    /// The last round of the lead check that it has answered.
+    /// The last read index round that the follower has answered.
     checked_round: u64,
-    /// As of the last tick.
+    /// Whether the follower was keeping up at the last tick.
     kept_up: bool,
-    /// The last entry that it had acknowledged at the last tick, and for how many ticks it has been
-    /// stuck there with later entries to come.
+    /// The last entry that the follower had acknowledged at the last tick, and for how many ticks
+    /// it has been stuck there while later entries existed.
     pub matched: u64,
     pub stuck_ticks: usize,
-    /// The size so far of the snapshot that it is being sent, or is catching up from.
+    /// The size so far of the snapshot that the follower is being sent, or is catching up from.
     pub snapshot_bytes: usize,
 }
 
 impl Follower {
-    /// Whether it has all that matters, the configuration included, and is still answering.
+    /// Whether the follower has the recent entries and the configuration, and is still answering.
     pub fn is_caught_up(&self) -> bool {
         self.kept_up && self.silent_ticks <= IDLE_HEARTBEAT_TICKS + 1
     }
@@ -156,12 +156,13 @@ impl LeaderState {
         staying.count() >= self.quorum
     }
 
-    /// The followers in order, one at a time, for a loop that changes the replica as it goes.
+    /// The next follower after `node`. This lets a loop visit the followers while it changes the
+    /// replica.
     pub fn follower_after(&self, node: NodeId) -> Option<NodeId> {
         self.followers.keys().copied().find(|&next| next > node)
     }
 
-    /// The round of the lead check that is out, if one is.
+    /// The read index round that is waiting for answers, if there is one.
     pub fn open_check(&self) -> Option<u64> {
         (self.asked_round > self.checked_round).then_some(self.asked_round)
     }
@@ -182,7 +183,7 @@ impl LeaderState {
         self.voters().filter(|follower| follower.silent_ticks < timeout).count() < self.needed
     }
 
-    /// The entries up to `index` are committed.
+    /// Notes that the entries up to `index` are committed.
     pub fn note_committed(&mut self, index: u64, speculative: &mut SpeculativeState) {
         while let Some(proposed) = self.uncommitted.pop_front_if(|it| it.index <= index) {
             speculative.note_durable(proposed.position);
@@ -196,7 +197,7 @@ impl LeaderState {
         }
     }
 
-    /// This term's entry at `index` is committed, and flushed here.
+    /// Notes that this term's entry at `index` is committed, and flushed here.
     pub fn settle(&mut self, index: u64, speculative: &mut SpeculativeState) {
         self.serving = true;
         if let Some(proposed) = self.unapplied.pop_front_if(|proposed| proposed.index == index) {
@@ -287,7 +288,8 @@ impl Replica {
         if leader_state.is_cut_off(self.timeout_ticks)
             || (outrun && self.writer.stalled_ticks() >= STUCK_DISK_TICKS)
         {
-            // If the followers can still hear it, they would otherwise wait out a timeout of their own.
+            // Tell the followers, if they can still hear this leader, so that they need not wait
+            // for their own timeout.
             self.tell_all(&Body::Resign);
             return self.raft.become_follower(self.raft.term, raft::INVALID_ID);
         }
@@ -306,8 +308,8 @@ impl Replica {
     fn note_who_keeps_up(&mut self) {
         let (end, configuration) = (self.end().index, self.configuration().at.index);
         let Some(leader_state) = &mut self.leader_state else { return };
-        // Level with the log as of a spare's last batch, or with what is committed if round trips
-        // are long.
+        // A follower keeps up if it has the log as of a spare's last batch. If round trips are
+        // long, it need only have what is committed.
         let last_end = std::mem::replace(&mut leader_state.last_ends[0], end);
         leader_state.last_ends.rotate_left(1);
         let level = last_end.min(self.raft.raft_log.committed).max(configuration).max(1);
@@ -327,11 +329,12 @@ impl Replica {
             .collect()
     }
 
-    /// A follower has answered a heartbeat.
+    /// Handles a follower's answer to a heartbeat.
     ///
-    /// Raft would take that to mean that its unanswered appends are lost, and send more. But heartbeats
-    /// overtake large appends, so on a slow link each would add another copy to the queue. An empty
-    /// append keeps its place behind the others, and the answer to it shows whether they were lost.
+    /// Raft would take that answer to mean that the unanswered appends are lost, and would send
+    /// them again. But heartbeats overtake large appends, so on a slow link each heartbeat would
+    /// add a duplicate to the queue. The leader sends an empty append instead. That keeps its place
+    /// behind the others, and the answer to it shows whether they were lost.
     pub(super) fn handle_alive(&mut self, node: NodeId) {
         let Some(is_held) = self.follower(node).map(|it| it.flow.is_held()) else { return };
         let (progress, log) = (self.progress(node), self.raft.store());
@@ -342,7 +345,8 @@ impl Replica {
         if lacks_entries && !progress.is_paused() {
             self.raft.send_append(codec::id(node));
         } else if lacks_entries && let Ok(term) = self.raft.raft_log.term(last_sent) {
-            // It goes by way of Raft's outbox, to follow the appends that are still there.
+            // Send the empty append through Raft's outbox, so that it follows the appends that are
+            // still there.
             let after = Point { term: Term(term), index: last_sent };
             let commit = self.raft.raft_log.committed;
             let empty = Body::Append { after, entries: Vec::new(), commit };
@@ -373,7 +377,7 @@ impl Replica {
         self.send_snapshot_if_needed(node);
     }
 
-    /// Goes back to knowing nothing of `node`'s log, as at the start of the term.
+    /// Forgets all that the leader knows of `node`'s log, as at the start of the term.
     pub(super) fn forget_follower(&mut self, node: NodeId) {
         let Some(follower) = self.follower(node) else { return };
         (follower.snapshot_transfer, follower.retiring, follower.kept_up) = (None, false, false);
@@ -383,7 +387,8 @@ impl Replica {
         *self.progress_mut(node) = raft::Progress::new(next, APPENDS_IN_FLIGHT);
     }
 
-    /// The entries after this one are yet to reach some follower that is listening.
+    /// The index after which entries must be kept, because some follower that answers still lacks
+    /// them.
     pub(super) fn oldest_needed(&self) -> u64 {
         let followers = self.leader_state.iter().flat_map(|leader_state| &leader_state.followers);
         let present = followers.filter(|(_, follower)| follower.silent_ticks < ABSENCE_TICKS);

@@ -1,5 +1,6 @@
-//! Giving the lead away: back to the home, where the host's own workers are, or to any other replica
-//! when this one is about to stop or to be removed, or its machine is slow.
+//! Transfers the leadership. An interim leader transfers it back to the home, where the host's own
+//! workers are. A leader transfers it to any other replica when it is about to stop or to be
+//! removed, or when its machine is slow.
 //!
 //! The leader waits until its successor has kept up for a moment, stops taking mutations, lets the last ones
 //! settle, and tells the successor to call an election. No mutation is rolled back, so no transaction is left
@@ -20,7 +21,8 @@ const DOUBLINGS: u32 = 6;
 #[derive(Default)]
 pub struct LeaderTransfer {
     phase: Phase,
-    /// Spent draining, or else with a successor keeping up.
+    /// The ticks spent draining. Before draining starts, the ticks for which a successor has kept
+    /// up.
     ticks: u32,
     failures: u32,
 }
@@ -57,12 +59,13 @@ impl LeaderTransfer {
 }
 
 impl Replica {
-    /// The node is about to stop. From now on this replica gives the lead away, and declines it.
+    /// Notes that the node is about to stop. From now on this replica gives up the leadership, and
+    /// declines to take it.
     pub fn retire(&mut self) {
         self.retiring = true;
     }
 
-    /// Whether this replica leads, and some other could.
+    /// Whether this replica leads, and another replica could.
     pub fn has_lead_to_give(&self) -> bool {
         self.leader_state.as_ref().is_some_and(|leader_state| leader_state.has_successor())
     }

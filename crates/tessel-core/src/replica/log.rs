@@ -1,6 +1,7 @@
 //! The tail of the log, in memory, where Raft reads it. The disk is read only at a start.
 //!
-//! The entries are consecutive, from the one after `base`. Only applied entries are trimmed.
+//! The entries are consecutive, starting with the one after `base`. Only applied entries are
+//! trimmed.
 
 use std::collections::VecDeque;
 
@@ -14,7 +15,8 @@ use super::codec;
 
 /// See the [module](self).
 pub struct Log {
-    /// Raft is started and restored with this replica alone, and then told the configuration.
+    /// A configuration with only this replica. Raft is started and restored with it, and is then
+    /// told the real one.
     alone: ConfState,
     /// The newest configuration that is known to be committed, and the one after it.
     settled: Configuration,
@@ -52,11 +54,13 @@ impl Log {
             bytes: 0,
             last_large: 0,
         };
-        // Entries mean nothing without a snapshot, or after one of a later term than theirs.
+        // Ignore the entries if there is no snapshot, or if the snapshot is of a later term than
+        // they are.
         if !log.is_blank() && entries.first().is_some_and(|first| first.point.term >= base.term) {
             log.append(&entries);
         }
-        // A sole voter's disk is a majority. The replica that it replaced may be gone by now.
+        // A sole voter's disk is a majority, so its configuration is committed. The replica that it
+        // replaced may be gone by now.
         if log.configuration().voters == [me] {
             log.note_applied(log.end().index);
         }
@@ -95,8 +99,9 @@ impl Log {
         &self.settled
     }
 
-    /// A snapshot from before the host's first move has no configuration, so `settled` is then the map's.
-    /// The entries may hold an earlier one, which names replicas that have since left.
+    /// Where the replicas may be, according to this log. A snapshot from before the host's first
+    /// move has no configuration, so `settled` is then the map's. The entries may hold an earlier
+    /// configuration, which names replicas that have since left.
     pub fn known_replicas(&self) -> KnownReplicas {
         let mut known_replicas = KnownReplicas::from(&self.settled);
         let later = self.proposed.iter().filter(|proposed| proposed.at > self.settled.at);

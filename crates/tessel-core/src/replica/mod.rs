@@ -5,19 +5,21 @@
 //! - `peers` pins each message to one incarnation of its sender and one of its receiver;
 //! - `rejoin` keeps a restarted replica, whose disk may be old, from doing harm;
 //! - `witness` does the same for one that was its host's only replica;
-//! - `election` says when to stand, and `leader_transfer` when to give the lead to the home;
-//! - `slowness` has it give the lead to a replica on a much quicker machine;
+//! - `election` decides when to stand, and `leader_transfer` when to give the leadership to the
+//!   home;
+//! - `slowness` moves the leadership to a replica on a much quicker machine;
 //! - `configuration` moves the replicas to where the map wants them;
 //! - `leader_state` proposes a leader's mutations, and checks that it still leads;
 //! - `fanout` decides which follower is sent what, and when;
 //! - `consistency` compares the replicas' states, and keeps one that differs from serving;
 //! - `unpack` reads the mutations in another leader's entries;
 //! - `stall` notices a log that has stopped committing;
-//! - `writer` logs and saves, and holds back whatever speaks for the disk until it is flushed;
+//! - `writer` logs and saves, and holds back votes and acknowledgements until they are flushed;
 //! - `snapshot_transfer` streams a snapshot to a replica that the `log` in memory no longer reaches.
 //!
-//! Between calls, the speculative state's settled part is the log up to the applied entry, and that
-//! entry is both committed and flushed here. Only a leader that has applied its own first entry has more.
+//! Between calls, the settled part of the speculative state equals the log up to the applied entry,
+//! and that entry is both committed and flushed here. Only a leader that has applied its own first
+//! entry has mutations beyond that.
 
 mod codec;
 mod configuration;
@@ -68,11 +70,12 @@ use crate::{Time, timing};
 /// Who leads, as far as this replica knows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lead {
-    /// This replica does, and has applied everything that earlier leaders committed.
+    /// This replica leads, and has applied everything that earlier leaders committed.
     Serving(Term),
-    /// It still does, but is handing back: it takes no new mutations, and may yet serve again.
+    /// This replica leads, but is transferring the leadership. It takes no new mutations, and
+    /// serves again if the transfer fails.
     Draining(Term),
-    /// Another replica does, or none is ready to.
+    /// Another replica leads, or none is ready to.
     Elsewhere(Option<NodeId>),
 }
 
@@ -84,7 +87,8 @@ struct Sizes {
     /// The most kept for a replica that is known to need them, and is catching up. A snapshot
     /// transfer [adds](Replica::kept_for_snapshots) to this.
     catch_up_bytes: usize,
-    /// One append, chunk of a snapshot or spell of applying, unless one entry or mutation is larger.
+    /// The size of one append, one chunk of a snapshot or one step of applying, unless a single
+    /// entry or mutation is larger.
     message_bytes: usize,
 }
 
@@ -106,19 +110,19 @@ pub struct Replica {
     rejoin: Rejoin,
     /// The epoch of the newest map that each node has said is on its disk.
     witness_epochs: BTreeMap<NodeId, u64>,
-    /// The same, of this node.
+    /// The epoch of the map on this node's disk.
     saved_epoch: u64,
     writer: Writer,
     unpacker: Unpacker,
     checker: Checker,
     stall: Stall,
     slowness: Slowness,
-    /// The next entry to apply wakes variables that are still on the disk.
+    /// Whether the next entry to apply loads dormant variables that are still on the disk.
     awaits_fetch: bool,
-    /// Exactly while Raft says that this replica leads.
+    /// It is `Some` exactly while Raft says that this replica leads.
     leader_state: Option<LeaderState>,
     incoming: Option<Incoming>,
-    /// Elections in a row that this replica called and that came to nothing.
+    /// How many elections in a row this replica has called that chose no leader.
     failed_elections: u32,
     /// For how many ticks a leader or its followers may be silent.
     timeout_ticks: usize,
@@ -230,7 +234,8 @@ impl Replica {
         self.keep_up();
     }
 
-    /// Goes on with the entry that was waiting for these, if one was. Returns those still dormant.
+    /// Takes in dormant variables from the disk, and applies the entry that was waiting for them,
+    /// if any. Returns the variables that are still dormant.
     pub fn handle_fetched(&mut self, fetched: Fetched) -> Vec<VarId> {
         let mut vars = self.speculative.end_fetch(fetched);
         self.awaits_fetch = false;
@@ -246,7 +251,7 @@ impl Replica {
 
     /// Stops waiting for `gone` to answer, or for anyone to catch up with it, until the next start.
     ///
-    /// Whatever only `gone` still held is lost, and it must not return with its old disk.
+    /// Any commit that only `gone` still held is lost. That node must not return with its old disk.
     pub fn override_wait(&mut self, gone: NodeId, _now: Time) {
         self.rejoin.waive(gone);
         self.try_to_join();
@@ -274,8 +279,9 @@ impl Replica {
         effects.append(&mut self.outbox);
     }
 
-    /// Says whether anyone is waiting for the mutations and the lead check. If not, they go with the
-    /// next that someone is, or with the next tick, and seldom cost a flush or packet of their own.
+    /// Sets whether a caller is waiting for the pending mutations or the read index. If none is,
+    /// they go with the next entry that a caller waits for, or at the next tick, and so seldom cost
+    /// a flush or a packet of their own.
     pub fn set_awaited(&mut self, awaited: bool) {
         self.awaited = awaited;
     }
@@ -320,7 +326,7 @@ impl Replica {
         &self.speculative
     }
 
-    /// The host's state, to be edited only while [`Lead::Serving`].
+    /// The host's state. It may be changed only while this replica is [`Lead::Serving`].
     pub fn speculative_mut(&mut self) -> &mut SpeculativeState {
         &mut self.speculative
     }
@@ -355,10 +361,11 @@ impl Replica {
         }
     }
 
-    /// Every timeout here counts ticks, and ticks that were missed count as one. So a replica never
-    /// takes its own pause for another's silence.
+    /// Advances every timeout by one tick. Several missed ticks count as one, so a replica never
+    /// mistakes its own pause for another's silence.
     fn tick(&mut self, now: Time) {
-        // On a common grid, so that a node's replicas wake once and share their packets.
+        // Ticks fall on a common grid, so that a node's replicas wake together and share their
+        // packets.
         let period = timing::HEARTBEAT.as_micros() as u64;
         let alone = self.configuration().is_exactly(&[self.me])
             && self.wanted() == [self.me]
@@ -406,7 +413,7 @@ impl Replica {
             Body::TakeOver if self.is_divergent() => {}
             Body::TakeOver if self.retiring || !self.may_campaign() || self.has_backlog() => {}
             Body::Append { .. } if self.writer.is_swamped() => {}
-            // Raft trusts that these name an entry that it has.
+            // Raft assumes that these messages name an entry that it has, so check that first.
             Body::Heartbeat { commit: index } | Body::Appended { index }
                 if term >= self.term() && index > self.end().index => {}
             Body::Alive if current => self.handle_alive(from),
@@ -453,7 +460,8 @@ impl Replica {
         self.has_backlog() && !(self.awaits_fetch && self.speculative.awaits_fetch())
     }
 
-    /// A restarted replica has its whole log to apply, and must not keep its node from other work.
+    /// Applies a bounded amount of the log. A restarted replica has its whole log to apply, and
+    /// must not keep its node from other work.
     fn apply_some(&mut self) {
         let mut bytes = 0;
         while bytes < self.sizes.message_bytes && self.has_backlog() {
@@ -469,7 +477,7 @@ impl Replica {
         }
     }
 
-    /// Says whether it could.
+    /// Applies one entry, and returns whether it could.
     fn apply(&mut self, index: u64) -> bool {
         let entry = self.raft.store().entry(index);
         match &mut self.leader_state {
@@ -479,7 +487,8 @@ impl Replica {
             _ => match self.unpacker.mutations(&entry.data) {
                 Ok(mutations) if !self.speculative.can_wake(&woken_by(&mutations)) => return false,
                 Ok(mutations) => self.speculative.follow(mutations),
-                // It was checked on arrival, so it came from the disk. To go on would split the replicas.
+                // Entries are checked on arrival, so the disk has damaged this one. Skipping it
+                // would make the replicas differ.
                 Err(error) => panic!("entry {index} of host {} is unreadable: {error}", self.host),
             },
         }

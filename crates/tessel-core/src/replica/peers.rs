@@ -1,13 +1,15 @@
-//! Which incarnation of each other replica this one is talking to.
+//! Tracks which incarnation of each other replica this one is talking to. An **incarnation** is one
+//! run of a replica, from a start to the next stop.
 //!
-//! A message can outlast its sender or its receiver. An acknowledgement from a replica's last incarnation may
-//! speak of entries that its disk has since lost, and a heartbeat meant for that incarnation may commit
-//! entries that are not the leader's. So everything but a question and its answer names both lives,
-//! and is dropped unless both are current.
+//! A message can outlast its sender or its receiver. An acknowledgement from a replica's last
+//! incarnation may refer to entries that its disk has since lost. A heartbeat meant for that
+//! incarnation may commit entries that are not the leader's. So every message, except a question
+//! and its answer, names both incarnations, and is dropped unless both are current.
 //!
-//! Lives are random and have no order, and a question can be as stale as anything else. Hearing of a
-//! different incarnation therefore only takes the link down. It comes up when that incarnation answers a question
-//! drawn afterwards, which no earlier incarnation can do.
+//! Incarnations are random numbers with no order, and a question can be as stale as any other
+//! message. So hearing of a different incarnation only takes the link down. The link comes up when
+//! that incarnation answers a question that was drawn afterwards, which no earlier incarnation can
+//! do.
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
@@ -26,10 +28,10 @@ pub struct Peers {
 }
 
 struct Peer {
-    /// The last one heard of.
+    /// The peer's last incarnation that this replica has heard of.
     incarnation: Incarnation,
     question: u64,
-    /// Whether that incarnation has answered that question.
+    /// Whether that incarnation has answered the current question.
     linked: bool,
 }
 
@@ -41,7 +43,7 @@ impl Peers {
         }
     }
 
-    /// This replica's own.
+    /// This replica's own incarnation.
     pub fn incarnation(&self) -> Incarnation {
         self.incarnation
     }
@@ -50,7 +52,8 @@ impl Peers {
         self.link(node).is_some()
     }
 
-    /// Notes that `node` has or had this incarnation. Returns whether that is news.
+    /// Notes that `node` has or had this incarnation. Returns whether it differs from the last one
+    /// heard of.
     pub fn meet(&mut self, node: NodeId, incarnation: Incarnation) -> bool {
         let question = match self.peers.get(&node) {
             Some(peer) if peer.incarnation == incarnation => return false,
@@ -66,7 +69,7 @@ impl Peers {
         Message::Ask { incarnation: self.incarnation, question }
     }
 
-    /// From now on, only an answer to a later question counts.
+    /// Draws a new question for `node`. Answers to earlier questions no longer count.
     pub fn renew_question(&mut self, node: NodeId) {
         self.peers.entry(node).and_modify(|peer| peer.question = peer.question.wrapping_add(1));
     }
@@ -81,7 +84,7 @@ impl Peers {
         self.link(from) == Some(link) || !Rule::OldIncarnationsAreIgnored.kept()
     }
 
-    /// Nothing, if the link is down.
+    /// Addresses a message to the current incarnation of `to`. Returns `None` if the link is down.
     pub fn seal(&self, to: NodeId, term: Term, body: Body) -> Option<Message> {
         Some(Message::Linked { link: self.link(to)?, term, body })
     }

@@ -1,13 +1,15 @@
-//! Moving the lead off a machine that is slow but alive, and back. Nothing here bears on safety.
+//! Moves the leadership off a machine that is slow but alive, and back. Nothing here affects
+//! safety.
 //!
-//! Followers report their machines' [`Delays`] with their answers. A leader whose own machine has been
-//! [`SLOW_FACTOR`] times worse than a follower's for [`timing::SLOW_LEADER_TIMEOUT`] hands over to
-//! that follower, by `leader_transfer`. TiKV evicts leaders from slow stores in the same way. The
-//! comparison is relative, so load that slows every machine moves no lead.
+//! Followers report their machines' [`Delays`] with their answers. A leader whose own machine has
+//! been [`SLOW_FACTOR`] times worse than a follower's for [`timing::SLOW_LEADER_TIMEOUT`] hands
+//! over to that follower, by `leader_transfer`. TiKV evicts leaders from slow stores in the same
+//! way. The comparison is relative, so load that slows every machine moves no leader.
 //!
-//! A home that has given way is on **probation**: it gets the lead back only once it has been about as
-//! quick as the leader for [`timing::PROBATION`]. A machine may be slow only while it leads, so each
-//! probation is twice as long as the last, until the home has led for a long time.
+//! A home that has given up the leadership for being slow is on **probation**: it gets it back only
+//! once it has been about as quick as the leader for [`timing::PROBATION`]. A machine may be slow
+//! only while it leads, so each probation is twice as long as the last, until the home has led for
+//! a long time.
 
 use std::time::Duration;
 
@@ -31,12 +33,14 @@ fn total(delays: Delays) -> Duration {
 }
 
 fn is_much_slower(leader: Delays, follower: Delays) -> bool {
-    // Where machines are short of cores, the busier node waits more. Its lead would take that along.
+    // Where machines are short of cores, the busier node waits more. Moving the leadership would
+    // only move that wait.
     let has_cores = Duration::from_micros(follower.stall_us.into()) < timing::MIN_SLOW_DELAY / 4;
     has_cores && total(leader) >= timing::MIN_SLOW_DELAY.max(SLOW_FACTOR * total(follower))
 }
 
-/// This is well short of [`is_much_slower`], so a machine between the two stays as it is.
+/// This threshold is well short of [`is_much_slower`], so that a machine between the two keeps its
+/// role.
 fn is_about_as_quick(follower: Delays, leader: Delays) -> bool {
     total(follower) <= timing::MIN_SLOW_DELAY.max(SLOW_FACTOR * total(leader)) / 2
 }
@@ -47,12 +51,12 @@ pub struct Slowness {
     delays: Option<Delays>,
     /// The term whose leader has been told those delays.
     reported_in: Option<Term>,
-    /// The last term in which this replica offered the lead to another for being slow, unless it has
-    /// been elected since.
+    /// The last term in which this replica offered the leadership to another because it was slow.
+    /// An election win clears it.
     gave_way_in: Option<Term>,
-    /// How many times it has given way lately.
+    /// How many times this replica has recently given up the leadership for being slow.
     strikes: u32,
-    /// For how long it has led since it last did so.
+    /// For how long this replica has led since it last gave up the leadership.
     led_ticks: u32,
     /// The end of the log at its last tick as a leader, and for how long the log had ended there.
     end: u64,
@@ -64,7 +68,8 @@ pub struct Slowness {
 pub struct Comparison {
     delays: Option<Delays>,
     probation_ticks: u32,
-    /// For how many ticks in a row it has been much quicker, and at least about as quick.
+    /// For how many ticks in a row the follower has been much quicker, and for how many at least
+    /// about as quick.
     better_ticks: u32,
     good_ticks: u32,
 }
@@ -76,12 +81,13 @@ impl Comparison {
 }
 
 impl Replica {
-    /// Goes by the latest measurement of this replica's machine.
+    /// Uses the latest measurement of this replica's machine.
     pub fn set_delays(&mut self, delays: Delays) {
         (self.slowness.delays, self.slowness.reported_in) = (Some(delays), None);
     }
 
-    /// An answer is leaving for `leader`, so a report costs no packet.
+    /// Reports this machine's delays. Call it when an answer is leaving for `leader`, so that the
+    /// report costs no packet.
     pub(super) fn report_slowness(&mut self, leader: NodeId) {
         let (term, slowness) = (self.term(), &mut self.slowness);
         if let Some(delays) = slowness.delays
@@ -99,7 +105,7 @@ impl Replica {
         }
     }
 
-    /// To be called at each of a leader's ticks.
+    /// Compares this machine with each follower's. A leader calls this at each tick.
     pub(super) fn compare_machines(&mut self) {
         let (term, end, slowness) = (self.term(), self.end().index, &mut self.slowness);
         let count = |ticks: u32, holds: bool| if holds { ticks.saturating_add(1) } else { 0 };
@@ -132,7 +138,8 @@ impl Replica {
             .filter_map(|(&node, follower)| Some((total(follower.comparison.delays?), node)))
     }
 
-    /// This leader has offered the lead to `successor`, perhaps because that is much quicker.
+    /// Notes that this leader has offered the leadership to `successor`, perhaps because its
+    /// machine is much quicker.
     pub(super) fn note_offer(&mut self, successor: NodeId) {
         let term = self.term();
         if self.much_quicker_followers().any(|(_, node)| node == successor)

@@ -2,7 +2,7 @@
 //!
 //! The leader reads from a clone of its state and encodes a chunk only when the window has room, so
 //! commits go on meanwhile. The receiver builds a state beside its own, saves it, and only then
-//! takes it on and restarts its log. It counts the last chunk as received after that, so the
+//! switches to it and restarts its log. It counts the last chunk as received after that, so the
 //! leader's usual resending covers the whole exchange.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -17,7 +17,7 @@ use super::{Replica, codec};
 use crate::disk::Snapshot;
 use crate::state::{SpeculativeState, State};
 
-/// Chunks sent and not yet received.
+/// The most chunks that may be sent and not yet acknowledged.
 const WINDOW: usize = 8;
 /// A stalled window is sent again after this long, then at doubling gaps up to the longest.
 const RESEND_TICKS: u32 = 4;
@@ -82,7 +82,7 @@ pub struct Incoming {
     point: Point,
     /// How many chunks are in `state`.
     chunks: u64,
-    /// Those that came out of turn.
+    /// The chunks that arrived out of order.
     early: BTreeMap<u64, Chunk>,
     state: State,
     phase: Phase,
@@ -231,12 +231,14 @@ impl Replica {
         self.incoming.take_if(|incoming| incoming.id.0 < term && incoming.phase != Phase::Saving);
     }
 
-    /// While this is so the replica does not stand, because Raft lets only a follower take a snapshot.
+    /// Whether a snapshot is being installed. The replica does not stand for election meanwhile,
+    /// because Raft lets only a follower take a snapshot.
     pub(super) fn is_installing(&self) -> bool {
         self.incoming.as_ref().is_some_and(|incoming| incoming.phase == Phase::Saving)
     }
 
-    /// The snapshot at `point` has been saved.
+    /// Installs the snapshot at `point`, which has just been saved, if the replica was waiting for
+    /// it.
     pub(super) fn install_if_awaited(&mut self, point: Point) {
         let awaited = |it: &&mut Incoming| it.phase == Phase::Saving && it.point == point;
         let Some(incoming) = self.incoming.as_mut().filter(awaited) else { return };

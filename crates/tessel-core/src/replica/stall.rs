@@ -4,7 +4,8 @@
 //! progress, for [`STALL_TIMEOUT`]. Progress is applying an entry or receiving part of a snapshot. An
 //! election is not progress, so leaders that take turns at failing to commit are noticed too.
 //!
-//! A follower that no entry reaches would not know that it is missing any, so its leader tells it.
+//! A follower that receives no entries would not know that it is missing any, so its leader tells
+//! it.
 
 use tessel_wire::replica::Body;
 
@@ -17,7 +18,7 @@ use crate::timing::STALL_TIMEOUT;
 pub struct Stall {
     /// The applied index and the count of snapshot chunks, as of the last poll.
     progress: (u64, u64),
-    /// Since when there has been something to apply, and no progress.
+    /// Since when the replica has had something to apply and has made no progress.
     waiting_since: Option<Time>,
     is_stalled: bool,
     /// The end of the leader's log, if a leader has said that this replica is behind it.
@@ -53,7 +54,8 @@ impl Replica {
         stall.is_stalled = stall.waiting_since.is_some_and(|since| now - since >= STALL_TIMEOUT);
     }
 
-    /// Tells each follower that has acknowledged nothing for a second, and lacks entries, that it does.
+    /// Tells each follower that lacks entries, and has acknowledged nothing for a second, that it
+    /// is behind.
     pub(super) fn tell_laggards(&mut self) {
         const TICKS: usize = 20;
         let end = self.end().index;

@@ -11,7 +11,8 @@ use tessel_wire::frame::{self, FrameError};
 use tessel_wire::log::Mutation;
 use tessel_wire::replica::Body;
 
-/// More than a follower that keeps up ever has unapplied, though it gets its entries in batches.
+/// This is more than a follower that keeps up ever has unapplied, even if it gets its entries in
+/// batches.
 const KEPT_ENTRIES: usize = 1024;
 const KEPT_BYTES: usize = 2 << 20;
 const KEPT_ENTRY_BYTES: usize = 256 << 10;

@@ -1,14 +1,17 @@
-//! A host's only replica has no other to ask whether its disk is old, and its host may have gained
-//! replicas since. So other nodes are its **witnesses**:
+//! Protects a host with only one replica from an old disk.
 //!
-//! - It starts on an order to move only once everyone whom any of its disks could take for a witness
-//!   has saved the map with that order.
-//! - After a restart it takes no part until it has a map as new as each witness's. That map names
-//!   the other replicas, if there may be any, and `rejoin` goes on from there.
+//! Such a replica has no other to ask whether its disk is old, and its host may have gained
+//! replicas since that disk was written. So other nodes act as its **witnesses**:
 //!
-//! The directory's replicas are witnesses. If the only one is here, so are the permanent nodes, but a
-//! disk may be older than all of those. What it cannot know must come from outside it: the node's
-//! [`Seeds`] are witnesses too, and nothing moves until one of them is a member.
+//! - The replica starts on an order to move only once the map with that order is saved on every
+//!   node that any of the replica's disks, old or new, could take for a witness.
+//! - After a restart, the replica takes no part until its map is as new as each witness's. That map
+//!   names the other replicas, if there may be any, and `rejoin` continues from there.
+//!
+//! The nodes that hold the directory's replicas are witnesses. If the directory's only replica is
+//! on this node, the permanent nodes are witnesses too. But a disk may be older than all of those
+//! nodes, and then the knowledge must come from outside the disk. So the node's [`Seeds`] (its
+//! `--peers`) are also witnesses, and nothing moves until one of them is a member.
 
 use std::collections::BTreeSet;
 
@@ -21,30 +24,30 @@ use crate::rules::Rule;
 /// The addresses of other nodes that this one was started with.
 #[derive(Clone, Debug, Default)]
 pub struct Seeds {
-    /// All of them.
+    /// All the addresses.
     pub named: BTreeSet<String>,
-    /// Those that have yet to show a map, and that no operator has given up on.
+    /// The addresses that have not shown a map yet, and that no operator has given up on.
     pub unheard: BTreeSet<String>,
 }
 
 impl Seeds {
-    /// For a node whose disk may be old.
+    /// The seeds of a node whose disk may be old. None has been heard from yet.
     pub fn unheard(named: impl IntoIterator<Item = String>) -> Self {
         let named: BTreeSet<_> = named.into_iter().collect();
         Self { unheard: named.clone(), named }
     }
 }
 
-/// The witnesses of one node, by one map.
+/// The witnesses of one node, according to one map.
 #[derive(Clone, Debug)]
 pub struct Witnesses {
-    /// Whom a restart waits for.
+    /// The nodes that a restarted replica waits for.
     asked: BTreeSet<NodeId>,
-    /// And the seeds that it waits for, which the map does not know.
+    /// The seeds that it also waits for, which are not in the map.
     strangers: Vec<String>,
-    /// Who must have saved an order.
+    /// The nodes that must have saved an order before the replica starts on it.
     told: BTreeSet<NodeId>,
-    /// The members that are seeds, if it takes one.
+    /// The members that are seeds, if a move needs at least one such member.
     anchors: Option<BTreeSet<NodeId>>,
 }
 
@@ -72,7 +75,7 @@ impl Replica {
         self.configuration().voters == [self.me]
     }
 
-    /// `node` has the map of `epoch` on its disk.
+    /// Notes that `node` has the map of `epoch` on its disk.
     pub(super) fn note_witness_epoch(&mut self, node: NodeId, epoch: u64) {
         let newest = self.witness_epochs.entry(node).or_default();
         *newest = epoch.max(*newest);
@@ -88,7 +91,7 @@ impl Replica {
         self.assignment.witnesses.asked.iter().copied().filter(is_unheard)
     }
 
-    /// The same, of those that are only an address.
+    /// The unheard witnesses that are known only by a seed's address.
     pub(super) fn unheard_seeds(&self) -> &[String] {
         if self.needs_witnesses() { &self.assignment.witnesses.strangers } else { &[] }
     }

@@ -1,9 +1,9 @@
 //! A replica's side of its disk.
 //!
-//! A vote, a request for one, and the answer to an append all speak for the disk, so each waits
-//! until everything written before it is flushed. Nothing else waits: a leader's entries go to its
-//! followers while its own flush runs, and Raft counts the leader only once that is done. Two
-//! followers can therefore commit an entry without it.
+//! A vote, a request for votes, and the answer to an append each make a claim about the disk. So
+//! each waits until everything written before it is flushed. Nothing else waits: a leader's entries
+//! go to its followers while its own flush runs, and Raft counts the leader only once that flush is
+//! done. Two followers can therefore commit an entry without the leader.
 //!
 //! Snapshots are of committed states, and each is later than the one before.
 
@@ -24,17 +24,18 @@ const HELD_LIMIT: usize = 64;
 
 /// See the [module](self).
 pub struct Writer {
-    /// For the next append.
+    /// The records for the next append.
     records: Vec<Record>,
-    /// The last one written.
+    /// The last term and vote that were written.
     ballot: Ballot,
     /// The number of the last append.
     issued: u64,
     /// The unflushed appends, and where each left the end of the log.
     unflushed: VecDeque<(u64, Point)>,
-    /// Since the disk last finished one, if it has any to finish.
+    /// The ticks since the disk last finished an append, while it has any to finish.
     stalled_ticks: usize,
-    /// Each leaves when the append with its number is flushed.
+    /// The messages that wait for the disk. Each is sent when the append with its number is
+    /// flushed.
     held: VecDeque<(u64, NodeId, Message)>,
     /// The newest snapshot given to the disk, and the newest that it has saved.
     saving: Point,
@@ -70,7 +71,7 @@ impl Writer {
         self.held.len() >= HELD_LIMIT
     }
 
-    /// The log goes on from the snapshot at `point`, which is saved.
+    /// Notes that the log continues from the snapshot at `point`, which is saved.
     pub fn restart(&mut self, point: Point) {
         self.records.push(Record::Restart(point));
     }
@@ -108,7 +109,7 @@ impl Replica {
         self.apply_configuration();
     }
 
-    /// Sends or holds Raft's messages. What they speak of must have been written first.
+    /// Sends Raft's messages, or holds them until the flush. Call [`Self::write`] first.
     pub(super) fn dispatch(&mut self) {
         for raw in std::mem::take(&mut self.raft.msgs) {
             let (to, body) = (NodeId(raw.to as u32), codec::from_raft(&raw));
@@ -144,7 +145,8 @@ impl Replica {
             && self.raft.raft_log.unstable_entries().is_empty()
     }
 
-    /// The disk wants to drop the oldest part of the node's log, and this replica has entries there.
+    /// Frees this replica's entries from the oldest part of the node's log, which the disk wants to
+    /// drop.
     ///
     /// A snapshot covers the entries that are applied. A stalled replica cannot apply the rest, and
     /// would keep all that the node's other replicas log meanwhile. So it logs those entries again.

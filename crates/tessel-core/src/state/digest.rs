@@ -33,7 +33,7 @@ impl State {
             enrolled_at,
             exports,
             configuration,
-            // This is derived from the variables.
+            // The index of timers is derived from the variables.
             timers: _,
         } = self;
         let (holders, exports) = (Vec::from_iter(holders), Vec::from_iter(exports));

@@ -1,8 +1,8 @@
-//! Variables that went dormant together.
+//! A **bundle**: variables that went dormant (were spilled to disk) together.
 //!
 //! A bundle never changes, and every clone of a state shares it. It starts out in memory, and the
-//! driver moves it to disk in its own time. Only the references in it stay behind, so that a
-//! collection never reads the disk.
+//! driver moves it to disk in its own time. Only the references that it contains stay in memory, so
+//! that a collection never reads the disk.
 
 use std::fmt;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -32,7 +32,7 @@ enum Body {
 
 /// Records that the driver keeps out of memory, until this is dropped.
 pub trait Spilled: Send + Sync {
-    /// Reads one back. If it cannot, it must stop the node.
+    /// Reads one record back. If the read fails, the driver must stop the node.
     fn read(&self, slot: usize) -> Vec<u8>;
 }
 

@@ -1,7 +1,8 @@
 //! Reading dormant variables back, on any thread but the node's own.
 //!
-//! A fetch changes only which [`Bundle`] a replica keeps its dormant variables in, which is no part of
-//! the replicated state. Waking them is a mutation like any other, and then finds them in memory.
+//! A fetch changes only which [`Bundle`] a replica keeps its dormant variables in, and that is not
+//! part of the replicated state. **Waking** a dormant variable (making it live again) is an
+//! ordinary mutation, which then finds the variable in memory.
 
 use std::sync::Arc;
 
@@ -14,7 +15,7 @@ use super::heap::Sleeper;
 #[derive(Debug)]
 pub struct Fetch(pub(super) Vec<(VarId, Sleeper)>);
 
-/// The same, with a bundle in memory that has them in this order.
+/// Dormant variables that have been read, with a bundle in memory that has them in this order.
 #[derive(Clone, Debug)]
 pub struct Fetched {
     pub(super) sleepers: Vec<(VarId, Sleeper)>,
@@ -22,7 +23,7 @@ pub struct Fetched {
 }
 
 impl Fetch {
-    /// Waits for the disk.
+    /// Reads the variables. It blocks on the disk.
     pub fn read(self) -> Fetched {
         let bundle = Bundle::new(self.0.iter().map(|(_, sleeper)| sleeper.read()).collect());
         Fetched { sleepers: self.0, bundle }

@@ -1,7 +1,7 @@
 //! Where a host's variables are: in memory, or dormant in a [`Bundle`].
 //!
 //! - A variable is in one place or the other, never both.
-//! - Going dormant and waking change neither its content, its versions nor its birth.
+//! - Going dormant and waking do not change a variable's content, versions or time of creation.
 //! - Every change to the variables updates the counts of [`References`].
 
 use std::iter::{from_fn, once};
@@ -19,17 +19,17 @@ use super::{Bundle, Fetch, Fetched, Variable};
 /// How many dormant variables of a snapshot share a bundle when it is read back.
 const BUNDLE_LEN: usize = 256;
 
-/// A variable that weighs this much takes longer to drop than a commit takes.
+/// A variable of this size takes longer to drop than a commit takes.
 const BULKY_BYTES: usize = 32 << 10;
 
 /// Variables, each with a host that is listed as referring to it.
 pub(super) type Referrers = Vec<(VarId, HostId)>;
 
-/// Cheap to clone: the clones share whatever neither has changed.
+/// A host's variables. It is cheap to clone: the clones share whatever neither has changed.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Heap {
     live: Living,
-    /// Under churn a hash trie took over half as much memory again.
+    /// This is a B-tree because, under churn, a hash trie took over half as much memory again.
     dormant: imbl::OrdMap<VarId, Sleeper>,
     pub(super) references: References,
     pub(super) chores: Chores,
@@ -89,12 +89,12 @@ impl Heap {
         self.dormant.contains_key(&var)
     }
 
-    /// How many are in memory. An array, bag, queue or table counts as one.
+    /// How many variables are in memory. An array, bag, queue or table counts as one.
     pub fn live_count(&self) -> usize {
         self.live.len()
     }
 
-    /// How many are not.
+    /// How many variables are dormant.
     pub fn dormant_count(&self) -> usize {
         self.dormant.len()
     }
@@ -136,7 +136,8 @@ impl Heap {
         (rest.len() > SCAN_REFS).then_some(first + SCAN_REFS as u64)
     }
 
-    /// Small variables with higher ids than `var`, or else with lower ones, about the nearest first.
+    /// The small variables whose ids are higher than `var`, or else lower, with roughly the nearest
+    /// first.
     pub fn neighbours(&self, var: VarId, higher: bool) -> Box<dyn Iterator<Item = VarId> + '_> {
         match (self.is_dormant(var), higher) {
             (false, _) => self.live.neighbours(var, higher),
@@ -150,14 +151,15 @@ impl Heap {
         self.dormant.get(&var).is_some_and(|sleeper| sleeper.bundle.is_spilled())
     }
 
-    /// Nothing if none of them is dormant.
+    /// The fetch for those of `vars` that are dormant, or `None` if none is.
     pub(super) fn fetch(&self, vars: impl IntoIterator<Item = VarId>) -> Option<Fetch> {
         let sleepers =
             vars.into_iter().filter_map(|var| Some((var, self.dormant.get(&var)?.clone())));
         Some(Fetch(sleepers.collect())).filter(|fetch| !fetch.0.is_empty())
     }
 
-    /// Returns those that it now has in memory. One that has woken meanwhile may have changed.
+    /// Takes in fetched variables, and returns those that are now in memory. A variable that has
+    /// woken meanwhile may have changed, so its fetched content is not used.
     pub(super) fn take_in(&mut self, Fetched { sleepers, bundle }: Fetched) -> Vec<VarId> {
         let mut taken = Vec::new();
         for (slot, (var, read)) in sleepers.into_iter().enumerate() {
@@ -189,7 +191,7 @@ impl Heap {
         Some(())
     }
 
-    /// Returns what the item was, if its variable exists.
+    /// Sets or removes an item. Returns the old item, if the bag or queue exists.
     pub(super) fn set_item(&mut self, key: Key, new: Option<Value>) -> Option<Option<Value>> {
         let variable = &mut self.live.get_mut(&key.var)?.variable;
         variable.items()?;
@@ -200,12 +202,12 @@ impl Heap {
         Some(old)
     }
 
-    /// Returns what it was, if `var` is a table.
+    /// Sets a table's purge version. Returns the old one, if `var` is a table.
     pub(super) fn set_purged(&mut self, var: VarId, version: Timestamp) -> Option<Timestamp> {
         self.live.get_mut(&var)?.variable.set_purged(version)
     }
 
-    /// Returns the birth that it had.
+    /// Sets a variable's time of creation, and returns the old one.
     pub(super) fn set_birth(&mut self, var: VarId, born: Timestamp) -> Option<Timestamp> {
         self.live.get_mut(&var).map(|live| std::mem::replace(&mut live.born, born))
     }
@@ -217,7 +219,7 @@ impl Heap {
         Some(place)
     }
 
-    /// Returns what it replaces.
+    /// Stores a variable, and returns what it replaces.
     pub(super) fn put(&mut self, var: VarId, place: Place) -> Option<Place> {
         let old = self.residence(var).ne(&Residence::Gone).then(|| self.take(var)).flatten();
         place.for_all_refs(var, |source, refs| self.references.add_initial(var, source, refs));
@@ -232,7 +234,8 @@ impl Heap {
         old
     }
 
-    /// This and the next two return where the variables were.
+    /// Makes variables dormant. This and the next two functions return where the variables were,
+    /// for an undo.
     pub(super) fn sleep(&mut self, vars: Vec<VarId>) -> Vec<(VarId, Place)> {
         let find = |var| Some((var, self.live.get(&var)?.clone()));
         let found: Vec<_> = vars.into_iter().filter_map(find).collect();
@@ -253,7 +256,7 @@ impl Heap {
         vars.into_iter().filter_map(wake).collect()
     }
 
-    /// Also returns the referrers that they had.
+    /// Deletes variables. Also returns the referrers that they had.
     pub(super) fn free(&mut self, vars: Vec<VarId>) -> (Vec<(VarId, Place)>, Referrers) {
         let free = |&var: &VarId| {
             let place = self.take(var)?;
@@ -268,7 +271,7 @@ impl Heap {
         (places, unlisted)
     }
 
-    /// Lets go of where variables were, once they will not be put back.
+    /// Drops the old places of variables, once the mutation that moved them cannot be undone.
     pub(super) fn forget(&mut self, places: Vec<(VarId, Place)>) {
         self.chores.bulky.extend(places.into_iter().filter_map(|(_, place)| match place {
             Place::Live(live) if live.variable.weight() >= BULKY_BYTES => Some(live.variable),

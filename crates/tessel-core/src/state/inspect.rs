@@ -12,7 +12,7 @@ const PAGE: usize = 1024;
 type Page = (Vec<(u64, Value)>, Option<u64>);
 
 impl Variable {
-    /// Its outline, and the values that `inspect` asks for from the index `from` on.
+    /// The variable's outline, and the values that `inspect` asks for from the index `from` on.
     pub fn inspect(&self, from: u64, inspect: Inspect) -> Inspection {
         let is_wanted = |value: &Value| !inspect.only_referring || !value.refs().is_empty();
         let (values, next) = match !inspect.only_referring || self.may_refer() {
@@ -65,7 +65,8 @@ impl Items {
     }
 }
 
-/// The wanted values among the first `most`, and the next index. It ends early once it is large.
+/// Returns the wanted values among the first `most`, and the next index. The page ends early once
+/// it is large.
 fn page<'a>(
     values: impl Iterator<Item = (u64, &'a Value)>,
     most: usize,

@@ -1,7 +1,8 @@
 //! The variables that are in memory, by id.
 //!
-//! Lone variables are many, so they are in a tree of [`Block`]s, which stores no id for each and keeps
-//! those that were made together side by side. Arrays, bags, queues and tables are few and busy, so they are hashed.
+//! Single variables are many, so they are in a tree of [`Block`]s. The tree stores no id for each,
+//! and keeps variables that were created together side by side. Arrays, bags, queues and tables are
+//! few and busy, so they are in a hash map.
 
 use imbl::shared_ptr::DefaultSharedPtr;
 use imbl::{GenericHashMap, OrdMap};
@@ -17,7 +18,7 @@ pub struct Live {
     pub born: Timestamp,
 }
 
-/// An id is in one of the two, never both.
+/// The variables in memory. An id is in one of the two maps, never both.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Living {
     collections: GenericHashMap<VarId, Live, FxBuildHasher, DefaultSharedPtr>,
@@ -25,11 +26,11 @@ pub struct Living {
     lone_count: usize,
 }
 
-/// The lone variables of one block, of which there is at least one.
+/// The single variables of one block. There is at least one.
 #[derive(Clone, Debug, Default, PartialEq)]
 struct Packed {
     bitmap: u64,
-    /// One for each bit that is set, in order.
+    /// One variable for each bit that is set, in order.
     variables: Arc<Vec<Live>>,
 }
 
@@ -79,7 +80,8 @@ impl Living {
         self.collections.into_iter().chain(self.lone.into_iter().flat_map(unpack))
     }
 
-    /// The lone variables with higher ids than `var`, or else with lower ones, the nearest blocks first.
+    /// The single variables whose ids are higher than `var`, or else lower, with the nearest blocks
+    /// first.
     pub fn neighbours(&self, var: VarId, higher: bool) -> Box<dyn Iterator<Item = VarId> + '_> {
         let (block, _) = Block::of(var);
         let vars = |(block, packed): (&Block, &Packed)| block.vars(packed.bitmap);

@@ -49,7 +49,8 @@ use crate::rules::Rule;
 pub struct State {
     variables: Heap,
     timers: ArmedTimers,
-    /// Packed, so that they take little of the cache however many there once were.
+    /// The outcomes are stored densely, so that they take little of the cache however many there
+    /// once were.
     outcomes: IndexMap<TxId, Outcome, FxBuildHasher>,
     subscribers: BTreeSet<NodeId>,
     timestamp_bound: Timestamp,
@@ -119,7 +120,8 @@ impl State {
         }
     }
 
-    /// Says that these will soon be used. Most cells are cold, and memory can fetch many at once.
+    /// Prefetches these keys' cells into the processor's cache. Most cells are cold, and memory can
+    /// fetch many at once.
     pub fn prefetch(&self, keys: impl Iterator<Item = Key>) {
         let elements = keys.filter(|key| key.index != 0);
         let pages = |Key { var, index }| Some((self.variable(var)?.pages()?, index as usize));
@@ -183,17 +185,18 @@ impl State {
         &self.exports
     }
 
-    /// Nothing if the host's replicas have never moved.
+    /// The host's configuration, or `None` if its replicas have never moved.
     pub fn configuration(&self) -> Option<&Configuration> {
         Some(&*self.configuration).filter(|configuration| !configuration.voters.is_empty())
     }
 
-    /// Applies a mutation for good. One that names no existing key does nothing.
+    /// Applies a mutation permanently. A mutation of a key that does not exist does nothing.
     pub fn apply(&mut self, mutation: Mutation) {
         self.exchange(mutation);
     }
 
-    /// Outcomes bear on no other mutation, so they are applied while the cells are being fetched.
+    /// Applies several mutations. Outcomes affect no other mutation, so they are applied first,
+    /// while the cells are being prefetched.
     fn apply_all(&mut self, mut mutations: Vec<Mutation>) {
         let cell = |mutation: &Mutation| {
             if let Mutation::Cell(key, _) = *mutation { Some(key) } else { None }
@@ -329,7 +332,7 @@ impl State {
                     && self.variable(*var).and_then(Variable::timer).is_some() =>
             {
                 if cell.weight() == 0 {
-                    // It is no longer a root.
+                    // A timer that is no longer armed is no longer a root.
                     self.variables.references.suspect_cycle(*var);
                 }
                 self.timers.update(*var, cell)
@@ -338,7 +341,7 @@ impl State {
         }
     }
 
-    /// The mutation that `undo` would take back is there to stay.
+    /// Notes that the mutation which `undo` would take back is now permanent.
     fn settle(&mut self, undo: Undo) {
         if let Undo::Places(old, _) = undo {
             self.variables.forget(old);

@@ -11,7 +11,8 @@ use std::iter::repeat_n;
 use prefetch_index::prefetch_index;
 use smallvec::SmallVec;
 use tessel_wire::Cell;
-// It can tell that it is unshared without locking the count, as the standard one cannot.
+// This `Arc` can tell that it is unshared without a locked instruction, which the standard one
+// cannot.
 use triomphe::Arc;
 
 /// Small, because a write to a page that a snapshot shares copies the page.
@@ -44,7 +45,8 @@ impl Pages {
         self.chapter(number).get(number % CHAPTER_PAGES)?.as_ref()
     }
 
-    /// Where a page of `all` belongs, which no clone shares any more.
+    /// The slot for page `number` of `all`, after copying whatever a clone still shares on the way
+    /// to it.
     pub fn make_mut(&mut self, number: usize, all: usize) -> &mut Option<Page> {
         if self.len <= number {
             self.len = number + 1;
@@ -55,7 +57,8 @@ impl Pages {
         &mut unshare(chapter)[number % CHAPTER_PAGES]
     }
 
-    /// Each with its number. What has been passed is let go of, so writes there copy nothing.
+    /// The written pages, each with its number. The iterator drops each page as it goes, so later
+    /// writes there copy nothing.
     pub fn into_written(self) -> impl Iterator<Item = (usize, Page)> + Send {
         let chapters = (0..).step_by(CHAPTER_PAGES).zip(self.chapters);
         chapters
@@ -70,7 +73,7 @@ impl Pages {
 }
 
 impl Page {
-    /// One with nothing written.
+    /// A page with nothing written.
     pub fn new(fill: &Cell) -> Self {
         Self { written: 0, cells: repeat_n(fill.clone(), 2).collect() }
     }
@@ -108,13 +111,13 @@ impl Page {
         self.written >> place & 1 == 1
     }
 
-    /// How many are written before `place`.
+    /// How many cells are written before `place`.
     fn rank(&self, place: usize) -> usize {
         (self.written & ((1 << place) - 1)).count_ones() as usize
     }
 }
 
-/// Starts to bring these elements into the processor's cache: first the way to each, then the cell.
+/// Prefetches these elements into the processor's cache: first the page of each, then its cell.
 pub fn prefetch<'a>(elements: impl Iterator<Item = (&'a Pages, usize)>) {
     let mut wanted = SmallVec::<[_; 64]>::new();
     for (pages, index) in elements {
@@ -128,7 +131,7 @@ pub fn prefetch<'a>(elements: impl Iterator<Item = (&'a Pages, usize)>) {
     }
 }
 
-/// A write also looks at how many share the slice, which is kept just before it.
+/// A write also reads the slice's reference count, which is stored just before it.
 fn prefetch_shared<T>(shared: &[T], index: usize) {
     prefetch_index(shared, 0);
     prefetch_index(shared, index);

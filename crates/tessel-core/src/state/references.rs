@@ -3,9 +3,9 @@
 //! - The counts are exactly the references that the host's variables hold, to any host's variables.
 //!   They follow from the variables, so they are not logged.
 //! - The list of a variable's referrers only grows, until the variable is deleted.
-//! - A variable becomes a suspect when it is created. It becomes a *cycle suspect* when a reference to
-//!   it is removed, or is added in a way that could close a cycle. What a new variable holds from the
-//!   start can close one only if it refers to a variable that was made after it.
+//! - A variable becomes a suspect when it is created. It becomes a *cycle suspect* when a reference
+//!   to it is removed, or is added in a way that could close a cycle. A reference that a new
+//!   variable holds from the start can close a cycle only if its target was created later.
 //! - Taking a mutation back never removes a suspect, so replicas may differ in having extra ones.
 
 use std::iter::{from_fn, once};
@@ -23,7 +23,7 @@ const MUTATION_LEN: usize = 4096;
 /// Where a reference is stored.
 #[derive(Clone, Copy)]
 pub enum Source {
-    /// In one of the two variables that a host is born with, which are roots.
+    /// In one of the two variables that every host is created with. Both are roots.
     Name,
     Memory,
     Disk,
@@ -39,14 +39,14 @@ impl Source {
 /// See the [module](self).
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct References {
-    /// One for each [`Source`].
+    /// The counts of references, for each [`Source`].
     counts: [Multiset; 3],
     /// For each block of this host's variables and each other host, the variables it has referred to.
     referrers: OrdMap<(Block, HostId), u64>,
     suspects: Suspects,
 }
 
-/// Most variables are referred to once, and then take only a bit.
+/// A count for each variable. Most variables are referred to once, and then take only a bit.
 #[derive(Clone, Debug, Default, PartialEq)]
 struct Multiset {
     members: VarSet,
@@ -56,9 +56,10 @@ struct Multiset {
 #[derive(Clone, Debug, Default)]
 struct Suspects {
     all: VarSet,
-    /// Those that have become suspects since the last collection began, perhaps for a second time.
+    /// The variables that have become suspects since the last collection began, perhaps for a
+    /// second time.
     fresh: VarSet,
-    /// Those that are cycle suspects.
+    /// The cycle suspects.
     cyclic: VarSet,
 }
 
@@ -82,7 +83,7 @@ impl References {
         listed.filter(move |(_, bitmap)| *bitmap & bit != 0).map(|((_, host), _)| *host)
     }
 
-    /// The variables that may be garbage, or lead to some.
+    /// The variables that may be garbage, or may lead to garbage.
     pub(crate) fn suspects(&self) -> &VarSet {
         &self.suspects.all
     }
@@ -183,7 +184,7 @@ impl References {
         None
     }
 
-    /// The lists of referrers, which are all of this that replicas log and must agree on.
+    /// The lists of referrers. They are the only part of this that replicas log and must agree on.
     pub(super) fn into_lists(self) -> impl Iterator<Item = ((Block, HostId), u64)> {
         self.referrers.into_iter()
     }

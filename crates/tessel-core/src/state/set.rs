@@ -34,7 +34,7 @@ impl VarSet {
         std::iter::successors(from(HostId(0)), next).collect()
     }
 
-    /// Returns whether it is new.
+    /// Adds a variable, and returns whether it is new.
     pub fn insert(&mut self, var: VarId) -> bool {
         let before = self.len;
         self.insert_block(Block::of(var));
@@ -58,7 +58,7 @@ impl VarSet {
         }
     }
 
-    /// Adds the members of `other`, in time that follows the smaller set.
+    /// Adds the members of `other`. The time taken is proportional to the smaller set.
     pub fn append(&mut self, mut other: Self) {
         if other.blocks.len() > self.blocks.len() {
             std::mem::swap(self, &mut other);

@@ -25,17 +25,17 @@ pub struct Position(u64);
 #[derive(Clone, Debug, Default)]
 pub struct SpeculativeState {
     state: State,
-    /// For the mutations after `settled`, oldest first.
+    /// The inverses of the mutations after `settled`, oldest first.
     undo: VecDeque<Undo>,
     settled: Position,
     durable: Position,
     /// The batches that are full and have not been handed to the log, oldest first, and their size.
     full: VecDeque<(Vec<u8>, Position)>,
     full_bytes: usize,
-    /// The encoded mutations after those, and how many they are.
+    /// The encoded mutations after the full batches, and their number.
     batch: Vec<u8>,
     batched: usize,
-    /// The dormant variables for the next fetch. One is out at a time.
+    /// The dormant variables for the next fetch. Only one fetch is under way at a time.
     wanted: BTreeSet<VarId>,
     is_fetching: bool,
     /// The outcomes recorded here, once a simulator has asked for them. It has no other way to learn
@@ -107,12 +107,13 @@ impl SpeculativeState {
         Some((data, self.head()))
     }
 
-    /// The batch that reached `position` is durable, though perhaps not on this replica's disk.
+    /// Notes that the batch that reached `position` is durable, though perhaps not on this
+    /// replica's disk.
     pub fn note_durable(&mut self, position: Position) {
         self.durable = self.durable.max(position);
     }
 
-    /// The batch that reached `position` is durable, and on this replica's disk.
+    /// Notes that the batch that reached `position` is durable, and on this replica's disk.
     pub fn settle(&mut self, position: Position) {
         let settled = self.undo.drain(..(position.0 - self.settled.0) as usize);
         settled.for_each(|undo| self.state.settle(undo));
@@ -144,7 +145,8 @@ impl SpeculativeState {
     pub fn can_wake(&mut self, vars: &[VarId]) -> bool {
         let is_spilled = vars.iter().any(|&var| self.state.variables.is_spilled(var));
         if is_spilled {
-            // All of them, or the rest could be shelved by the time that these are back.
+            // Fetch all of them. Otherwise those that are in memory now could be spilled by the
+            // time the rest arrive.
             self.wanted.extend(vars);
         }
         !is_spilled
@@ -171,7 +173,7 @@ impl SpeculativeState {
         self.state.variables.take_in(fetched)
     }
 
-    /// For those of them that are not to be woken after all.
+    /// Sends back to the disk the fetched variables that are not to be woken after all.
     pub fn spill_again(&mut self, vars: &[VarId]) {
         vars.iter().for_each(|&var| self.state.variables.spill_again(var));
     }

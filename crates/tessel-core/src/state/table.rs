@@ -1,9 +1,9 @@
 //! The layout in memory of a table: an array with an element at every index there is.
 //!
-//! Only the elements that have been written take room. One that is emptied again stays for a while as
-//! a *tombstone*, so that readers and parked transactions can tell when it changed. The leader then
-//! purges it, which leaves it as if it had never been written. So of an element that takes no room, it
-//! is known only that it has been empty since the last tombstone that was purged.
+//! Only the elements that have been written take room. An element that is emptied again stays for a
+//! while as a *tombstone*, so that readers and parked transactions can tell when it changed. The
+//! leader then purges it, which leaves it as if it had never been written. So if an element takes
+//! no room, the table knows only that it has been empty since the last purged tombstone.
 
 use std::iter::once;
 
@@ -45,12 +45,13 @@ impl Table {
         self.tombstones.iter().copied()
     }
 
-    /// Whether there are any.
+    /// Whether the table has any tombstones.
     pub fn has_tombstones(&self) -> bool {
         !self.tombstones.is_empty()
     }
 
-    /// The latest version that a value may have had, if it takes no room and any has been purged.
+    /// The latest version that the value at `index` may have had. It is `None` unless the value
+    /// takes no room and the table has purged a tombstone.
     pub fn purged(&self, index: u64) -> Option<Timestamp> {
         (self.purged != Timestamp::NEVER && self.is_unwritten(index)).then_some(self.purged)
     }
@@ -89,7 +90,8 @@ impl Table {
         self.written.get(&index).unwrap_or_else(|| self.unwritten(index))
     }
 
-    /// Returns what was there. Taking back an element's first write leaves no trace of it.
+    /// Replaces an element, and returns the old one. Undoing an element's first write leaves no
+    /// trace of it.
     pub(super) fn replace(&mut self, index: u64, new: Cell) -> Cell {
         let takes_room = new != *self.unwritten(index);
         let tombstone =

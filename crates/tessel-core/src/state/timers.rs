@@ -20,14 +20,14 @@ pub struct Deadline {
     pub timer: VarId,
 }
 
-/// What the index has of an armed timer.
+/// The index's entry for an armed timer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Armed {
-    /// When it is due.
+    /// When the timer is due.
     pub time: WallTime,
-    /// When its delay started, or zero if it was given a time.
+    /// When the timer's delay started, or zero if the timer was given an absolute time.
     pub started: WallTime,
-    /// Where its item goes.
+    /// The bag or queue that gets the timer's item.
     pub target: VarId,
 }
 
@@ -37,7 +37,7 @@ impl Armed {
         self.time <= now || self.is_ahead(now)
     }
 
-    /// Whether its delay started by a clock that was well ahead of the one that shows `now`.
+    /// Whether the timer's delay was started by a clock well ahead of the one that shows `now`.
     pub fn is_ahead(self, now: WallTime) -> bool {
         now + timing::WALL_CLOCK_TOLERANCE < self.started && Rule::DelaysRestart.kept()
     }

@@ -13,16 +13,16 @@ use super::pages::{PAGE_CELLS, Page, Pages};
 /// One step of a [scan](Variable::scan) ends once it has found this many references.
 pub const SCAN_REFS: usize = 4096;
 
-/// Cheap to clone: the clones share whatever neither has changed.
+/// One variable of any kind. It is cheap to clone: the clones share whatever neither has changed.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Variable {
-    /// A lone variable or counter.
+    /// A single value or counter.
     One(Cell),
-    /// Many of them.
+    /// An array of values or counters.
     Array(Arc<Array>),
     /// A bag or a queue.
     Items(Arc<Items>),
-    /// What a map is kept in.
+    /// A table, which is what a map is stored in.
     Table(Arc<Table>, Refers),
     /// A timer. Its cell is boxed, since a second variant of that size would make every variable larger.
     Timer(Arc<Cell>),
@@ -44,7 +44,8 @@ pub struct Items {
     pub shape: Shape,
     /// The count of the items.
     pub head: Cell,
-    /// By index, which is the head's version when the item was put, so the oldest comes first.
+    /// The items, by index. An item's index is the head's version when it was put, so the oldest
+    /// comes first.
     pub items: OrdMap<u64, Value>,
     refers: Refers,
 }
@@ -53,7 +54,7 @@ pub struct Items {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Refers(bool);
 
-/// It is only a hint, on which replicas may differ.
+/// The flag is only a hint, on which replicas may differ.
 impl PartialEq for Refers {
     fn eq(&self, _: &Self) -> bool {
         true
@@ -68,7 +69,7 @@ impl Items {
 }
 
 impl Variable {
-    /// As it is when created at `version`.
+    /// A new variable of this shape, created at `version`.
     pub fn new(shape: Shape, version: Timestamp) -> Self {
         match shape {
             Shape::One(content) => Self::One(Cell { version, content }),
@@ -109,17 +110,17 @@ impl Variable {
         }
     }
 
-    /// Its items, if it is a bag or a queue.
+    /// The variable's items, if it is a bag or a queue.
     pub fn items(&self) -> Option<&Items> {
         if let Self::Items(items) = self { Some(items) } else { None }
     }
 
-    /// Its elements, if it is a table.
+    /// The variable's elements, if it is a table.
     pub fn table(&self) -> Option<&Table> {
         if let Self::Table(table, _) = self { Some(table) } else { None }
     }
 
-    /// What its cell holds, if it is a timer.
+    /// What the variable's cell holds, if it is a timer.
     pub fn timer(&self) -> Option<&Value> {
         match self {
             Self::Timer(cell) if let Content::Value(value) = &cell.content => Some(value),
@@ -135,7 +136,8 @@ impl Variable {
         }
     }
 
-    /// Shows `found` the references in a page or so of it, from `first` on. Says where to go on.
+    /// Passes `found` the references in about one page of the variable, from index `first` on.
+    /// Returns the index at which to continue.
     pub fn scan(&self, first: u64, mut found: impl FnMut(&[VarId])) -> Option<u64> {
         match self {
             Self::One(cell) => found(cell.content.refs()),
@@ -183,7 +185,7 @@ impl Variable {
         }
     }
 
-    /// A quick guess at how many bytes it takes.
+    /// A quick estimate of how many bytes the variable takes.
     pub fn weight(&self) -> usize {
         match self {
             Self::One(cell) => size_of::<Cell>() + cell.content.weight(),
@@ -235,7 +237,7 @@ impl Variable {
         Some(())
     }
 
-    /// Returns what it was, if this is a table.
+    /// Sets the purge version. Returns the old one, if this is a table.
     pub(super) fn set_purged(&mut self, version: Timestamp) -> Option<Timestamp> {
         let Self::Table(table, _) = self else { return None };
         Some(std::mem::replace(&mut Arc::make_mut(table).purged, version))
@@ -281,7 +283,8 @@ impl Variable {
     }
 }
 
-/// Shows `found` some of these values' references. Returns the index of the first that it leaves.
+/// Passes `found` the references of some of these values. Returns the index of the first value that
+/// it skips.
 fn scan_page<'a>(
     values: impl Iterator<Item = (u64, &'a [VarId])>,
     mut found: impl FnMut(&[VarId]),
@@ -297,7 +300,7 @@ fn scan_page<'a>(
     None
 }
 
-/// One mutation for each run, unless that would make a huge one.
+/// One mutation for each run of written cells. A run that would make a huge mutation is split.
 fn page_mutations(var: VarId, start: u64, page: &Page) -> Vec<Mutation> {
     let mut mutations = Vec::new();
     for (place, run) in page.runs() {

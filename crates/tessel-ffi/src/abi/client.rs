@@ -41,7 +41,7 @@ pub struct Client {
 
 struct Connection {
     tessel: Tessel,
-    /// While this lasts, the connection holds the variables that the process has handles on.
+    /// Keeps this connection among the holders of the variables that the process has handles on.
     _holder: Arc<Holder>,
 }
 

@@ -1,8 +1,9 @@
 //! The queue through which a busy client's requests reach its own thread.
 //!
-//! A transaction's state is large, and to move it between two processors' caches costs more than to
-//! run it. So while a client has many jobs, a request that may wait crosses as plain bytes, and the
-//! client's thread parses and runs it. While it has few, that handoff would only add latency.
+//! A transaction's state is large, and moving it between two processors' caches costs more than
+//! running it. So while a client has many jobs, a request that may wait is passed as plain bytes,
+//! and the client's thread parses and runs it. While the client has few jobs, that handoff would
+//! only add latency.
 //!
 //! Requests that may wait start in the order that they were submitted, whichever way they go.
 
@@ -61,7 +62,8 @@ impl Inbox {
         mem::take(&mut self.queue.lock().frames)
     }
 
-    /// Opens or shuts the queue to suit the number of jobs. Every taken request must have started.
+    /// Opens or closes the queue to suit the number of jobs. Every request that was taken must have
+    /// started.
     pub fn adjust(&self, jobs: usize) {
         let mut queue = self.queue.lock();
         queue.is_open = jobs > BUSY_JOBS || !queue.frames.is_empty();

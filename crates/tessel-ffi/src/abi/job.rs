@@ -57,7 +57,7 @@ impl Job {
     }
 }
 
-/// A job that one thread has to itself.
+/// A job that one thread has locked.
 pub struct Locked<'a> {
     job: &'a Arc<Job>,
     state: MutexGuard<'a, State>,
@@ -123,7 +123,7 @@ impl Locked<'_> {
         Poll::Ready(reply)
     }
 
-    /// Answers every waiting request, now that the client is closed and the limit thus reached.
+    /// Answers every waiting request, because the client has been closed.
     pub fn close(&mut self) {
         for token in self.state.waiting.keys().copied().collect::<Vec<_>>() {
             match self.poll(token) {

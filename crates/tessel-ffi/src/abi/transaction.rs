@@ -37,7 +37,8 @@ struct Body {
     scope: u64,
     /// The open branches with their scopes, from the outermost in.
     branches: Vec<(u64, Branch)>,
-    /// The branches that failed. Tasks that they started may still be running, through no mistake.
+    /// The branches that failed. Tasks that they started may still be running, which is not the
+    /// program's mistake.
     failed: Vec<u64>,
 }
 

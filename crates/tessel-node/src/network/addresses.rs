@@ -16,7 +16,7 @@ const REFRESH: Duration = Duration::from_secs(1);
 
 struct Lookup {
     found: Vec<SocketAddr>,
-    /// Nothing while a thread is at it.
+    /// When to look the name up again. It is `None` while a lookup is running.
     refresh_at: Option<Instant>,
 }
 
@@ -53,7 +53,7 @@ impl Addresses {
         lookup.found.get(tries.checked_rem(lookup.found.len())?).copied()
     }
 
-    /// A lookup that failed leaves the last answer standing.
+    /// Records the result of a lookup. If it failed, the last addresses are kept.
     pub fn resolved(&mut self, peer: NodeId, found: Vec<SocketAddr>, now: Instant) {
         let lookup = self.lookups.get_mut(&peer).expect("only lookups that began can end");
         lookup.refresh_at = Some(now + REFRESH);

@@ -1,12 +1,14 @@
 //! Keeping large answers from piling up for a worker.
 //!
-//! A read costs its asker a few bytes, and may bring megabytes. A worker that is far behind is
-//! [spared](spare) such answers, and asks again once it has caught up.
+//! A read is a few bytes, and its answer may be megabytes. A worker that is far behind in reading
+//! its responses is sent a [short reply](spare) instead of a large answer, and asks again once it
+//! has caught up.
 
 use tessel_wire::worker::{Response, ToWorker};
 use tessel_wire::{Answer, Seen};
 
-/// All the lighter answers that a worker may be owed come to a few tens of megabytes.
+/// A response over this size is heavy. All the smaller responses that a worker may be owed come to
+/// a few tens of megabytes.
 const HEAVY_BYTES: usize = 4 << 10;
 
 fn weight(answer: &Answer) -> usize {

@@ -4,8 +4,9 @@
 //! partition heals. So a dial starts a fresh connect every tenth of a second. It also keeps its
 //! oldest one going, for a peer that is merely far away.
 //!
-//! That haste would swamp a network that is only congested. So these times follow the round trips
-//! that the core measures, many dials share the pace of a few, and the wait for a greeting backs off.
+//! So many connects would swamp a network that is only congested. So the intervals follow the round
+//! trips that the core measures, many dials share the rate of a few, and the wait for a greeting
+//! backs off.
 //!
 //! Messages are held here, and none is written before the peer's greeting. Giving up a dial in
 //! favour of the peer's own therefore loses nothing.
@@ -28,10 +29,10 @@ use crate::reactor::{Owner, Registry};
 
 const CONNECT_EVERY: Duration = Duration::from_millis(100);
 const RETRY_AFTER: Duration = Duration::from_millis(50);
-/// How long a connect may take, or a greeting. A busy peer is slow to greet, but the network's own
-/// faults show sooner, by [`STALL`].
+/// How long a connect may take, or a greeting. A busy peer is slow to greet. Faults of the network
+/// show sooner, after [`STALL`].
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long a message is held, and how long dialling goes on after the last.
+/// How long a message waits for a link, and how long dialling continues after the last message.
 const HOLD: Duration = Duration::from_secs(1);
 /// How long a retransmission may go unacknowledged before a link is given up. It is the peer's
 /// kernel that acknowledges, so a peer that is only busy does not trip this.
@@ -48,7 +49,7 @@ pub struct Dialler {
     pub registry: Registry,
     pub identity: Option<&'static Identity>,
     pub last_link: LinkId,
-    /// The core's timeout, as a multiple of its least.
+    /// The failure detector's timeout, as a multiple of its minimum.
     pub slowdown: u32,
     /// How many dials are under way.
     pub dials: usize,
@@ -72,7 +73,8 @@ impl Dialler {
     fn connect(&self, peer: NodeId, address: SocketAddr) -> io::Result<Connection> {
         let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
         socket.set_tcp_nodelay(true)?;
-        // The port that this draws may be one that a stopped node is about to listen on again.
+        // The source port that this socket gets may be one that a stopped node is about to listen
+        // on again.
         socket.set_reuse_address(true)?;
         if let Err(error) = socket.connect(&address.into())
             && error.raw_os_error() != Some(rustix::io::Errno::INPROGRESS.raw_os_error())
@@ -96,12 +98,13 @@ pub enum Progress {
 
 pub struct Dial {
     peer: NodeId,
-    /// At most two, each with its deadline: the oldest and the newest.
+    /// The connects under way, each with its deadline. There are at most two: the oldest and the
+    /// newest.
     connecting: Vec<(Connection, Instant)>,
-    /// One that has connected and said hello. There are then no others.
+    /// A connection that has sent its hello. While there is one, `connecting` is empty.
     awaiting_greeting: Option<Connection>,
     tries: usize,
-    /// How many hellos it has sent.
+    /// How many hellos this dial has sent.
     hellos: u32,
     /// When to connect again.
     pub due: Instant,
@@ -145,7 +148,7 @@ impl Dial {
         }
     }
 
-    /// The peer's name has been looked up, which may be all that this was waiting for.
+    /// Notes that the peer's name has been looked up, so the dial may now be able to connect.
     pub fn resolved(&mut self, now: Instant) {
         if self.tries == 0 {
             self.due = now;
@@ -224,7 +227,8 @@ impl Dial {
                 return Err(error.into());
             }
             let Ok(remote) = socket.peer_addr() else { continue };
-            // A connect to a closed port on this machine can draw that very port, and meet itself.
+            // A connect to a closed port on this machine can be given that same port as its source,
+            // and so connect to itself.
             if remote == socket.local_addr()? {
                 return Err(Broken::Closed);
             }

@@ -11,7 +11,8 @@ use tessel_wire::peer::PeerMessage;
 
 use crate::connection::{Broken, Connection};
 
-/// With this much unsent, the peer is taking not even its small messages, and the link is broken.
+/// If this much is unsent, the peer is not even reading small messages, and the link counts as
+/// broken.
 const BACKLOG_BYTES: usize = 64 << 20;
 /// The most that one turn of the event loop adds in pieces to what is unsent.
 const TURN_BYTES: usize = 256 << 10;

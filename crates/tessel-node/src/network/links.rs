@@ -6,8 +6,8 @@
 //! - Whenever a message may have been lost, the core is told that the link broke. It repeats
 //!   nothing otherwise.
 //! - A peer has a link, or a dial, or neither. With neither, or with an idle link, it costs nothing.
-//! - When dials cross, the lower node's wins if it has said hello, and otherwise the higher's.
-//!   Neither side has sent a message by then.
+//! - When two nodes dial each other at once, the lower node's dial wins if it has sent its hello,
+//!   and otherwise the higher node's does. Neither side has sent a message by then.
 //! - A peer dials only when it has no link, so its hello replaces the link that we have, unless the
 //!   hello is the older of the two.
 
@@ -35,17 +35,19 @@ use crate::reactor::{Owner, Registry};
 use crate::system;
 
 const READ_BYTES: usize = 256 << 10;
-/// Between dials that no message is waiting for. Every node may expect every other at one moment.
+/// The interval between dials that no message is waiting for. Every node may start to expect every
+/// other at the same moment.
 const DIAL_AHEAD_EVERY: Duration = Duration::from_millis(8);
-/// None is begun while this many are under way, so a slow network sets the pace.
+/// No such dial starts while this many dials are under way, so a slow network sets the pace.
 const FEW_DIALS: usize = 4;
 
 struct Link {
     connection: Connection,
     framing: Framing,
-    /// The peer's name for it.
+    /// The peer's id for this link.
     theirs: LinkId,
-    /// Whether the peer is known to use it. If not, it may be a dial that the peer had given up.
+    /// Whether the peer is known to use this link. If not, it may be a dial that the peer had given
+    /// up.
     confirmed: bool,
     /// The [`Dialler::slowdown`] that the kernel was last told of.
     slowdown: u32,
@@ -67,7 +69,7 @@ pub struct Links {
     /// Peers to dial ahead of need, and when the next may be.
     expected: BTreeSet<NodeId>,
     dial_ahead_at: Instant,
-    /// Peers whose sockets have news.
+    /// The peers whose sockets are ready.
     ready: BTreeSet<NodeId>,
     unflushed: BTreeSet<NodeId>,
     buffer: Box<[u8]>,
@@ -111,10 +113,11 @@ impl Links {
         self.dialler.addresses.map = map;
     }
 
-    /// Goes by the timeout that the core has derived from its round trips.
+    /// Uses the timeout that the core has derived from its round trips.
     pub fn set_timeout(&mut self, timeout: Duration) {
         let slowdown = (timeout.div_duration_f32(timing::MIN_TIMEOUT) as u32).next_power_of_two();
-        // A link that is stalling already must hear of a rise at once. A fall can wait for its next write.
+        // A longer timeout must reach every link at once, since one may be stalling already. A
+        // shorter timeout can wait for the link's next write.
         if mem::replace(&mut self.dialler.slowdown, slowdown) < slowdown {
             let behind = self.links.iter().filter(|(_, link)| link.slowdown < slowdown);
             self.unflushed.extend(behind.map(|(&peer, _)| peer));
@@ -226,7 +229,8 @@ impl Links {
         }
     }
 
-    /// Each node goes round the others from its own place.
+    /// Dials the next expected peer. Each node goes through the peers in order, starting from its
+    /// own number.
     fn dial_ahead(&mut self, now: Instant) {
         if self.dial_ahead_at <= now
             && let Some(&peer) = self.expected.range(self.dialler.me..).chain(&self.expected).next()
@@ -281,7 +285,7 @@ impl Links {
             Broken::Closed if link.confirmed => Input::PeerLost(peer),
             _ => Input::LinkBroken(peer),
         });
-        // It stalled with messages on their way, and the core will want to repeat them.
+        // The link stalled with messages on their way, and the core will want to repeat them.
         if let Broken::Failed(_) = why {
             self.dial(peer, now);
         }

@@ -110,7 +110,8 @@ impl Network {
         }
     }
 
-    /// A shared-memory channel takes a second descriptor, so none is given out once half of them are in use.
+    /// Admits a worker. A shared-memory channel takes a second descriptor, so none is given out
+    /// once half of the descriptors are in use.
     fn admit_worker(&mut self, hello: Hello, caller: Caller) {
         let (used, room) = (self.workers.descriptors(), self.acceptor.room_for_workers());
         if used >= room || self.workers.len() >= limits::CONNECTIONS {
@@ -120,7 +121,8 @@ impl Network {
         self.workers.admit(caller, wants_shm, self.acceptor.unix_name(), &mut self.inputs);
     }
 
-    /// Hands over what has arrived, with the time. It is an error if the node must stop.
+    /// Passes `handle` each input that has arrived, with the time. Returns an error if the node
+    /// must stop.
     pub fn receive(&mut self, mut handle: impl FnMut(Input, Instant)) -> Result<(), NodeError> {
         let mut hand_over = |inputs: &mut Vec<Input>| {
             let now = Instant::now();

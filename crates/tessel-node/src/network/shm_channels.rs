@@ -1,7 +1,9 @@
-//! The shared-memory channels of the workers on this machine: who has which seat, and waking them.
+//! The shared-memory channels of the workers on this machine: which worker has which seat (a
+//! channel's number), and how they are woken.
 //!
-//! To wake a worker on an idle core takes longer than to commit its transaction. So when many are
-//! to be woken at once, a thread of their own rings the bells, and the event loop goes on.
+//! Waking a worker on an idle core takes longer than committing its transaction. So when many
+//! workers are to be woken at once, a separate thread (the **ringer**) rings their bells, and the
+//! event loop carries on.
 
 use std::sync::mpsc::{self, SyncSender, TrySendError};
 use std::time::{Duration, Instant};
@@ -14,15 +16,15 @@ use tessel_wire::handshake::{self, Greeting};
 
 use crate::reactor::Callers;
 
-/// The ringer has to be woken itself, so this few are rung sooner without it.
+/// The event loop rings up to this many bells itself, since waking the ringer would take longer.
 const FEW_BELLS: usize = 2;
 /// If the ringer is this many turns behind, the loop rings for itself.
 const RINGER_BACKLOG: usize = 64;
 
-/// A loop that has not turned for this long has stalled, as far as its workers are told.
+/// Workers are told that the node has stalled once its loop has not turned for this long.
 const STALL: Duration = Duration::from_millis(120);
-/// It holds off the watchdog no more often than the first, and no less than the second. A node with
-/// followers turns that often anyway.
+/// The loop resets the watchdog at most once in the first of these intervals, and at least once in
+/// the second. A node with followers turns that often anyway.
 const HOLD_OFF_AFTER: Duration = Duration::from_millis(20);
 const HOLD_OFF_BY: Duration = Duration::from_millis(60);
 
@@ -32,7 +34,7 @@ pub struct ShmChannels {
     vacant: Vec<usize>,
     held_off: Instant,
     to_ring: Vec<Bell>,
-    /// None on a machine with few cores.
+    /// The queue to the ringer. A machine with few cores has no ringer.
     ringer: Option<SyncSender<Vec<Bell>>>,
 }
 
@@ -105,7 +107,7 @@ impl ShmChannels {
     }
 }
 
-/// Its thread ends when the sender is dropped.
+/// Starts the ringer's thread, which ends when the sender is dropped.
 fn start_ringer() -> io::Result<SyncSender<Vec<Bell>>> {
     let (ringer, batches) = mpsc::sync_channel::<Vec<Bell>>(RINGER_BACKLOG);
     let ring_all = move || batches.into_iter().flatten().for_each(|bell| bell.ring());

@@ -2,7 +2,8 @@
 //!
 //! - Workers are read and written in rotation, a bounded amount each, so none starves another and a
 //!   turn can end with some still waiting.
-//! - A worker that is not reading its responses is not read from, so it can ask for no more.
+//! - The node does not read from a worker that is not reading its responses, so that worker cannot
+//!   ask for more.
 //! - Each `WorkerJoined` is followed by exactly one `WorkerLeft`.
 
 use std::collections::VecDeque;
@@ -23,24 +24,26 @@ use crate::connection::{Broken, Connection};
 use crate::reactor::{Owner, Registry};
 
 const READ_BYTES: usize = 32 << 10;
-/// A little over the limit, so that a near miss gets the gateway's answer and keeps its connection.
+/// The largest request frame. It is a little over the limit, so that a worker which is just over
+/// gets the gateway's error and keeps its connection.
 const REQUEST_BYTES: usize = limits::TRANSACTION_BYTES + (64 << 10);
 /// With this much unsent, a worker's requests are left unread.
 const PAUSE_BYTES: usize = 1 << 20;
-/// With this much, in answer to what had been read already, it is to ask again for large values.
+/// With this much unsent, in answer to requests that were read already, a worker is told to ask
+/// again for large values.
 const SPARE_BYTES: usize = limits::TRANSACTION_BYTES;
-/// With this much even so, it is dropped.
+/// With this much unsent, a worker's connection is closed.
 const DROP_BYTES: usize = 16 * limits::TRANSACTION_BYTES;
 
 struct Worker {
     connection: Connection,
-    /// If it has a shared-memory channel.
+    /// The worker's seat, if it has a shared-memory channel.
     seat: Option<usize>,
     in_readers: bool,
     in_writers: bool,
 }
 
-/// Whose turn it is.
+/// The workers that are waiting to be read from and written to, in order.
 #[derive(Default)]
 struct RoundRobin {
     readers: VecDeque<ConnId>,
@@ -48,7 +51,7 @@ struct RoundRobin {
 }
 
 impl RoundRobin {
-    /// Lines a worker up for whatever it can do now.
+    /// Queues a worker for whatever it can do now.
     fn enter(&mut self, id: ConnId, worker: &mut Worker) {
         let connection = &worker.connection;
         if !worker.in_readers && connection.can_receive() && connection.unsent() < PAUSE_BYTES {
@@ -87,7 +90,7 @@ impl Workers {
         &self.shm_channels
     }
 
-    /// A worker that cannot be given a shared-memory channel is served on its socket.
+    /// Admits a worker. If it cannot be given a shared-memory channel, it is served on its socket.
     pub fn admit(
         &mut self,
         caller: Caller,
@@ -194,7 +197,8 @@ impl Workers {
         match flushed {
             Ok(()) => self.round_robin.enter(id, worker),
             Err(why) => {
-                // A worker's last words release its commits, and it need not wait for an answer.
+                // Read what the worker sent before it left. Its last messages release its commits,
+                // and it need not wait for an answer.
                 _ = receive(id, worker, &mut self.buffer, inputs);
                 self.remove(id, &why, inputs);
             }

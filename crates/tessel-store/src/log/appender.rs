@@ -1,4 +1,5 @@
-//! The log's hot path. It never waits for the maintainer: with no segment ready, the one in use grows.
+//! The log's hot path. It never waits for the maintainer: if no new segment is ready, the current
+//! one grows.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -14,7 +15,8 @@ use crate::file::{self, OwnedDir};
 /// The most memory that is kept from one batch to the next.
 const BUFFER_BYTES: usize = 1 << 20;
 
-/// After an error it must not be used again: a second flush can succeed though the data is gone.
+/// Appends batches to the log. After an error it must not be used again, because a second flush can
+/// succeed although the data is gone.
 pub struct Appender {
     dir: OwnedDir,
     ledger: SharedLedger,
@@ -29,7 +31,8 @@ impl Appender {
         let ((segment, end), next_batch) = (ledger.tail(), ledger.next_batch());
         let tail = Tail::open(dir, segment, end)?;
         if !unsealed.is_empty() {
-            // Written again, since a failed flush leaves pages that can be read but count as clean.
+            // Write the unsealed batch again, since a failed flush leaves pages that can be read
+            // but that the kernel treats as clean.
             tail.write(&unsealed, end - unsealed.len() as u64)?;
             tail.flush()?;
         }

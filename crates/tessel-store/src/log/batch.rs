@@ -4,9 +4,9 @@
 //! salt:8  number:8  length:8  body's crc:4  header's crc:4  body  padding
 //! ```
 //!
-//! A segment draws a new salt for each of its lives, so nothing left from an earlier one, and
-//! nothing that a program stores, can pass for a header. Headers are aligned to their own size, so
-//! none is ever torn across two sectors.
+//! A segment draws a new salt each time that its file is reused. So neither old contents nor a
+//! program's own data can be mistaken for a header. Headers are aligned to their own size, so none
+//! is ever torn across two sectors.
 
 use tessel_wire::log::Record;
 use tessel_wire::{HostId, frame};

@@ -1,7 +1,7 @@
-//! What is in which segment, and so which segments can go.
+//! The **ledger** records what is in each segment, and so which segments can be dropped.
 //!
-//! The ledger hears of a batch or a snapshot only once it is durable. Segments leave from the old
-//! end only, and no one does I/O while holding the ledger.
+//! The ledger is told of a batch or a snapshot only once that is durable. Segments are dropped only
+//! from the old end. No thread does I/O while it holds the ledger's lock.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -27,9 +27,10 @@ impl SharedLedger {
 }
 
 pub struct Ledger {
-    /// Oldest first. Batches go to the last, so there is always one.
+    /// The segments that have batches, oldest first. New batches go to the last, so there is always
+    /// one.
     used: VecDeque<Used>,
-    /// Listed, and still empty.
+    /// The segments that are in the manifest and still empty.
     ready: VecDeque<Segment>,
     next_batch: u64,
     hosts: BTreeMap<HostId, Account>,
@@ -40,7 +41,7 @@ struct Used {
     first_batch: u64,
     /// Where its last batch ends.
     end: u64,
-    /// Each host's last entry in it that nothing has since replaced.
+    /// Each host's last entry in this segment that has not been replaced since.
     tops: BTreeMap<HostId, Point>,
 }
 
@@ -61,7 +62,7 @@ struct Account {
 }
 
 impl Ledger {
-    /// As it stands before the manifest's first batch.
+    /// The ledger as it was before the manifest's first batch.
     pub fn new(manifest: &Manifest) -> Self {
         let account = |(&host, &ballot)| (host, Account { ballot, ..Account::default() });
         Self {
@@ -129,7 +130,8 @@ impl Ledger {
             }
             Record::Entries(entries) => {
                 let Some((first, last)) = entries.first().zip(entries.last()) else { return };
-                // The term of what is left on top is unknown, and no snapshot has term 0.
+                // The term of the last remaining entry is unknown. Use term 0, which matches no
+                // snapshot.
                 let left = Point { term: Term(0), index: first.point.index.saturating_sub(1) };
                 let tops = self.used.iter_mut().rev().filter_map(|used| used.tops.get_mut(&host));
                 tops.take_while(|top| top.index > left.index).for_each(|top| *top = left);
@@ -178,8 +180,8 @@ impl Ledger {
         self.pinning(&self.used[0]).filter(idle)
     }
 
-    /// An entry that disagrees with the snapshot at the snapshot's own index is kept: it is all
-    /// that shows that the entries after it are void.
+    /// The hosts that still need this segment. An entry that disagrees with the snapshot at the
+    /// snapshot's own index is needed, because only it shows that the entries after it are void.
     fn pinning(&self, used: &Used) -> impl Iterator<Item = HostId> {
         used.tops.iter().filter_map(|(&host, &top)| {
             let saved = self.hosts.get(&host).map_or(Point::default(), |it| it.saved.point);

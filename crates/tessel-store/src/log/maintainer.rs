@@ -1,5 +1,5 @@
-//! The log's slow chores: readying the next segment, retiring old ones, and asking for the
-//! snapshots that let them go. While the log runs, only the maintainer writes the manifest.
+//! The log's slow background work: preparing the next segment, retiring old ones, and asking for
+//! the snapshots that allow that. While the log runs, only the maintainer writes the manifest.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -20,8 +20,9 @@ const SPARE_SLOTS: u64 = 8;
 /// How large the log may grow before snapshots are asked for.
 #[derive(Clone, Copy, Debug, Default)]
 pub enum Limit {
-    /// Four times the snapshots, since the log's flushes are slower while one is being written. But
-    /// not so small that they are frequent, nor so large that a restart is slow.
+    /// Four times the size of the snapshots, since the log's flushes are slower while a snapshot is
+    /// being written. It is bounded, so that snapshots are not too frequent and a restart is not
+    /// too slow.
     #[default]
     Balanced,
     Fixed(u64),
@@ -79,7 +80,8 @@ impl Maintainer {
         ledger.closed_bytes() > self.limit.bytes(&ledger) + 2 * ledger.rewritten_bytes()
     }
 
-    /// The hosts to ask for a snapshot now. None is asked twice within `gap` about one segment.
+    /// The hosts to ask for a snapshot now. No host is asked twice within `gap` about the same
+    /// segment.
     pub fn snapshot_requests(&mut self, gap: Duration) -> Vec<HostId> {
         if !self.is_over_limit() {
             return Vec::new();

@@ -19,7 +19,7 @@ const MANIFEST: &str = "manifest";
 const SEGMENT_PREFIX: &str = "segment-";
 /// Where a segment's batches begin, past the block that says what it is.
 pub const FIRST_OFFSET: u64 = 4096;
-/// The size of a new log, and the least of any segment.
+/// The size of a new log, which is also the minimum size of a segment.
 pub const SMALLEST_SEGMENT: u64 = 32 << 10;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -30,7 +30,7 @@ pub struct Manifest {
     pub first_batch: u64,
     /// Every batch before this one was durable when the manifest was written.
     pub next_batch: u64,
-    /// Each host's latest, which may have been logged in a segment that is gone.
+    /// Each host's latest term and vote, which may have been logged in a segment that is gone.
     pub ballots: BTreeMap<HostId, Ballot>,
     /// The entry that each host's snapshot had reached.
     pub floors: BTreeMap<HostId, u64>,
@@ -51,7 +51,7 @@ impl Manifest {
     }
 }
 
-/// One life of a segment's file.
+/// One use of a segment file. A file is reused for many segments.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Segment {
     /// Which file it is.
@@ -62,7 +62,8 @@ pub struct Segment {
 }
 
 impl Segment {
-    /// Gives a file that is not listed a new life, keeping whatever blocks it has.
+    /// Makes a new segment in a file that is not in the manifest, and keeps the blocks that the
+    /// file already has.
     pub fn prepare(dir: &OwnedDir, slot: u64, size: u64) -> Result<Self> {
         let segment = Self { slot, size, salt: file::draw_for(&dir.path)? };
         let path = dir.path.join(segment.name());

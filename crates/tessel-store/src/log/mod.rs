@@ -4,10 +4,10 @@
 //! is filled before it is needed and reused afterwards, so a flush has no metadata to write. The
 //! *manifest* lists the segments, so the loss of any is noticed.
 //!
-//! A batch is written only when the one before is durable. So a batch that cannot be read is a torn
-//! write if nothing with a later number is on the disk, and damage if something is. To give the last
-//! batch such a witness, an empty one, the *seal*, is written after each flush. It has no flush of
-//! its own unless the log falls idle, and the next batch overwrites it.
+//! A batch is written only when the one before it is durable. So a batch that cannot be read is a
+//! torn write if nothing with a later number is on the disk, and is damage otherwise. So that this
+//! also works for the last batch, an empty batch, the *seal*, is written after each flush. The seal
+//! has no flush of its own unless the log falls idle, and the next batch overwrites it.
 
 mod appender;
 mod batch;

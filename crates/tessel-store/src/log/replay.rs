@@ -62,7 +62,7 @@ impl Replay {
         Self { histories, ledger: Ledger::new(manifest), unsealed: Vec::new() }
     }
 
-    /// Takes the batches that carry the log on, and returns the bytes after them.
+    /// Reads the consecutive batches that continue the log, and returns the bytes after them.
     fn take_batches<'a>(
         &mut self,
         dir: &OwnedDir,

@@ -117,7 +117,7 @@ impl Shared {
     }
 }
 
-/// Each life starts from a cut in the middle of the one before, torn writes and all.
+/// Each run starts from a power cut in the middle of the run before, with its torn writes.
 #[test]
 fn a_power_cut_at_any_flush_loses_nothing_that_was_reported() {
     for seed in 0..6 {

@@ -7,7 +7,8 @@ use tessel_wire::{HostId, Key, VarId};
 
 use crate::{Error, Result};
 
-/// The sorts of thing that a handle can point at. The numbers are those stored inside values.
+/// The kinds of variable that a handle can point at. The numbers are stored inside values, so they
+/// never change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[non_exhaustive]
 pub enum Kind {
@@ -119,7 +120,7 @@ pub struct Id {
 }
 
 impl Id {
-    /// What sort of thing it is.
+    /// The kind of the variable.
     pub fn kind(self) -> Kind {
         self.kind
     }

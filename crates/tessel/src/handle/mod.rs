@@ -55,7 +55,7 @@ impl AnyHandle {
         Self { cluster, id, _hold: Some(worker.hold(id.var)) }
     }
 
-    /// One that keeps nothing from being reclaimed.
+    /// A handle that does not keep its variable from being reclaimed.
     pub(crate) fn unheld(cluster: ClusterId, id: Id) -> Self {
         Self { cluster, id, _hold: None }
     }
@@ -64,7 +64,7 @@ impl AnyHandle {
         Self { _hold: holding::hold(self.cluster, self.id.var), ..self }
     }
 
-    /// What sort of thing it points at.
+    /// The kind of the variable that the handle points at.
     pub fn kind(&self) -> Kind {
         self.id.kind
     }
@@ -89,8 +89,8 @@ impl AnyHandle {
         }
     }
 
-    /// The handle that `value` is, if it is one. Only this holds its variable, and the value does
-    /// not, so call it in the transaction that read the value.
+    /// The handle that `value` is, if it is one. A [`Dynamic`] does not keep the variable alive and
+    /// the returned handle does, so call this in the transaction that read the value.
     pub fn from_dynamic(value: &Dynamic) -> Option<Self> {
         let (_, data) = value.as_ext().filter(|&(tag, _)| tag == EXTENSION)?;
         Self::unpack(data).map(Self::held)
@@ -197,8 +197,8 @@ impl<'de> Deserialize<'de> for AnyHandle {
     }
 }
 
-/// Gives a struct of `any: AnyHandle` and `holds: PhantomData` all that handles have in common.
-/// Deriving would put needless bounds on the type of what it holds.
+/// Implements what all handles have in common, for a struct with the fields `any: AnyHandle` and
+/// `holds: PhantomData`. Deriving the traits would put needless bounds on the type of the content.
 macro_rules! typed_handle {
     ([$($generics:tt)*] $type:ty, $kind:expr) => {
         const _: () = {

@@ -13,9 +13,9 @@ use crate::{AnyHandle, Attempt, Kind, Result, Tessel, Tx};
 
 /// Items that many transactions can put and take at once.
 ///
-/// Each taker is lent a different item, the oldest that is free, so takers almost never conflict.
-/// For a strict order there is [`TQueue`](crate::TQueue), and for jobs that must outlive their
-/// workers there is [`TWorkQueue`](crate::TWorkQueue).
+/// Each consumer reserves a different item, the oldest that is free, so consumers almost never
+/// conflict. For a strict order there is [`TQueue`](crate::TQueue), and for jobs that must outlive
+/// their workers there is [`TWorkQueue`](crate::TWorkQueue).
 ///
 /// ```
 /// # #[tokio::main(flavor = "current_thread")]

@@ -16,7 +16,7 @@ use crate::handle::typed_handle;
 use crate::{AnyHandle, Attempt, Error, Kind, Result, TVar, Tessel, Tx};
 
 const TAIL: u64 = 0;
-/// It holds nothing in a channel that is only for writing.
+/// The index of the reader's next link. It holds nothing in a channel that is only for writing.
 const PLACE: u64 = 1;
 
 /// A link holds an `Option<(T, Link)>`.

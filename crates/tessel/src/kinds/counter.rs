@@ -50,8 +50,8 @@ impl TCounter {
     /// As [`take`](Self::take), but it saves a round trip by not asking whether there is enough.
     ///
     /// The commit checks instead. If the count is short, the body runs again and this time retries
-    /// here, so the transaction comes to the same end either way. But that it returns tells a first
-    /// attempt nothing about the count, so the rest of the body must not depend on that.
+    /// here, so the transaction has the same result either way. But on a first attempt this returns
+    /// even if the count is short, so the rest of the body must not conclude that there was enough.
     pub fn deduct(&self, tx: &Tx, amount: i64) -> impl Future<Output = Attempt<()>> {
         tx.operation("`TCounter::deduct`", async move {
             Ok(tx.core.deduct(tx.admit(self)?.key(), amount).await?)

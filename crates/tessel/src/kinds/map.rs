@@ -18,17 +18,18 @@ use twox_hash::XxHash64;
 use crate::handle::typed_handle;
 use crate::{AnyHandle, Attempt, Dynamic, Id, Kind, Result, Tessel, Tx, readdress};
 
-/// The index of the count of the keys that have been added or removed, which is the head.
+/// The index of the counter of keys that have been added or removed. It is the table's head.
 const TURNOVER: u64 = 0;
-/// The index of the count of those that have been removed.
+/// The index of the counter of keys that have been removed.
 const REMOVALS: u64 = 1;
 
 /// Millions of entries on one host, under one reference.
 ///
-/// Transactions conflict only if they use the same key, and one that parks on a missing key is
-/// woken by no other. Two keys are the same if they are encoded alike, whatever the order of their
-/// fields or of the entries in their maps. A set is encoded as a sequence, so a key may hold a
-/// `BTreeSet` but not a `HashSet`. A removed key keeps a few dozen bytes for about a minute.
+/// Transactions conflict only if they use the same key, and a transaction that parks on a missing
+/// key is not woken by changes to other keys. Two keys are the same if they are encoded alike,
+/// whatever the order of their fields or of the entries in their maps. A set is encoded as a
+/// sequence, so a key may hold a `BTreeSet` but not a `HashSet`. A removed key keeps a few dozen
+/// bytes for about a minute.
 ///
 /// ```
 /// # #[tokio::main(flavor = "current_thread")]

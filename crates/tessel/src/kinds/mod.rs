@@ -1,4 +1,4 @@
-//! The kinds of variable, a module each.
+//! The kinds of variable, with one module for each. `CONTRIBUTING.md` says how to add one.
 
 mod array;
 mod bag;

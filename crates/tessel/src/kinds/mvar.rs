@@ -1,4 +1,4 @@
-//! Boxes that are full or empty. One is a plain variable, which holds no bytes while it is empty.
+//! Boxes that are full or empty. A box is a plain variable, which holds no bytes while it is empty.
 
 use std::borrow::Borrow;
 use std::marker::PhantomData;

@@ -1,4 +1,4 @@
-//! Semaphores. One is a counter of the units that are free.
+//! Semaphores. A semaphore is a counter of the units that are free.
 
 use std::marker::PhantomData;
 
@@ -8,9 +8,10 @@ use super::counter::starting_at;
 use crate::handle::typed_handle;
 use crate::{AnyHandle, Attempt, Kind, Result, Tessel, Tx};
 
-/// Units of something, which transactions wait for and give back. They conflict only over the last.
+/// A semaphore: units that transactions wait for and give back. Transactions conflict only over the
+/// last few units.
 ///
-/// A unit belongs to no one, so one that a process takes and then dies with is lost.
+/// A unit has no owner, so if a process takes a unit and then dies, the unit is lost.
 ///
 /// ```
 /// # #[tokio::main(flavor = "current_thread")]

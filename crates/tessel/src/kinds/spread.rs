@@ -1,8 +1,9 @@
 //! A map and an array that are spread over several hosts.
 //!
-//! Each is a *directory*: a variable that lists its *parts*, which are ordinary maps or arrays. A
-//! directory never changes, so a connection reads it once and remembers it. From then on an
-//! operation involves only the host of the part that it uses.
+//! Each is a variable that lists its *parts*, which are ordinary maps or arrays. Here that list is
+//! called its *directory*, which has nothing to do with the cluster's directory host. It never
+//! changes, so a connection reads it once and remembers it. From then on an operation involves only
+//! the host of the part that it uses.
 
 use std::borrow::Borrow;
 use std::collections::HashMap;
@@ -148,7 +149,8 @@ fn first_index(place: usize, parts: usize) -> Option<u64> {
     ((place as u128) << u64::BITS).div_ceil(parts as u128).try_into().ok()
 }
 
-/// A [`TArray`] whose elements are dealt in turn to several hosts, so that neighbours are apart.
+/// A [`TArray`] whose elements are spread round-robin over several hosts, so that neighbours are on
+/// different hosts.
 ///
 /// The hosts are fixed when the array is created.
 ///

@@ -1,4 +1,4 @@
-//! Work queues. This is the typed face of [`worker::WorkQueue`], which has the logic.
+//! Work queues. This is the typed wrapper of [`worker::WorkQueue`], which has the logic.
 
 use std::borrow::Borrow;
 use std::fmt;

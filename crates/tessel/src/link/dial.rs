@@ -1,8 +1,8 @@
 //! Choosing a node to connect to.
 //!
-//! A dead node refuses at once, but a paused one accepts and says nothing, and a swamped one is
-//! merely slow. So no dial is cut short. The next address joins in when one fails or has had its
-//! head start, and the first node to answer wins.
+//! A dead node refuses at once, but a paused node accepts and says nothing, and an overloaded node
+//! is merely slow. So no dial is cut short. The next address is dialled too when one fails or has
+//! had its head start, and the first node to answer wins.
 
 use std::collections::HashSet;
 use std::io;
@@ -20,7 +20,7 @@ use super::scout::dial_reaching;
 use super::socket::Connection;
 use crate::{Error, Result};
 
-/// The head start at first, when locality matters more than haste.
+/// The head start on the first connection, when using the preferred node matters more than speed.
 const FIRST_HEAD_START: Duration = Duration::from_secs(1);
 /// The head start after a connection is lost. A parked transaction has a second to be woken in.
 const HEAD_START: Duration = Duration::from_millis(100);
@@ -78,7 +78,7 @@ impl<A: Addresses + ?Sized> Addresses for &A {
     }
 }
 
-/// The ways into a cluster, best first.
+/// The nodes through which a worker can reach its cluster, best first.
 #[derive(Default)]
 pub(crate) struct Routes {
     /// The node inside this process, which is used for as long as it runs.
@@ -112,8 +112,9 @@ impl Routes {
         }
     }
 
-    /// Tries until it succeeds. The node that was `lost` goes first, as a dead one costs no time,
-    /// unless it is `suspect` of accepting connections and not serving them.
+    /// Dials until it succeeds. The node that was `lost` is tried first, since a dead node refuses
+    /// at once. It is not tried first if it is `suspect` of accepting connections without serving
+    /// them.
     pub(super) async fn redial(
         &self,
         fallbacks: &[String],
@@ -135,7 +136,8 @@ impl Routes {
 
     /// Each known address once, in order of preference.
     pub(super) fn all(&self, first: Option<String>, fallbacks: &[String]) -> Vec<String> {
-        // A node's workers spread over its fallbacks, rather than all fall on the first.
+        // Spread a failed node's workers over its fallbacks, so that they do not all move to the
+        // first.
         let (later, sooner) = fallbacks.split_at(random() as usize % fallbacks.len().max(1));
         let mut addresses = [first.as_slice(), &self.given, sooner, later].concat();
         let mut seen = HashSet::new();

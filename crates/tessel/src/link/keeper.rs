@@ -1,8 +1,9 @@
-//! The library's one thread, which speaks for workers whose own threads are busy.
+//! The **keeper** is the library's one thread. It sends a worker's messages while the worker's own
+//! threads are busy.
 //!
-//! A body that computes for a second blocks its runtime, and a blocking program does not run its
-//! runtime between calls. The first should keep its turns, and the second release its commits,
-//! say what it has dropped, and reconnect.
+//! A body that computes for a second blocks its runtime, but should keep its locks. A blocking
+//! program does not run its runtime between calls, but should still release its commits, report
+//! dropped handles, and reconnect.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
@@ -20,7 +21,7 @@ const TEND_EVERY: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Errand {
-    /// Keep the turns of the bodies that are running.
+    /// Keep the locks of the bodies that are running.
     KeepAlive,
     /// Run the worker's timers until it has none.
     RunTimers,
@@ -28,7 +29,8 @@ pub(super) enum Errand {
 
 type Job = (Errand, Weak<Link>);
 
-/// A process's keeper. A forked child inherits this but not the thread, so it appends its own.
+/// A process's keeper. A forked child inherits this struct but not the thread, so it appends a
+/// keeper of its own.
 struct Keeper {
     process: u32,
     jobs: Sender<Job>,
@@ -48,7 +50,7 @@ impl Keeper {
     }
 }
 
-/// The first call starts the thread.
+/// Gives the keeper a job. The first call starts the thread.
 pub(super) fn ask(errand: Errand, link: Weak<Link>) {
     static FIRST: LazyLock<Keeper> = LazyLock::new(Keeper::start);
     let mut keeper = &*FIRST;
@@ -68,7 +70,7 @@ fn run(jobs: &Receiver<Job>) {
     }
 }
 
-/// The jobs to come back to, by when, and then by a serial number to tell them apart.
+/// The jobs to repeat later, by time and then by a serial number.
 #[derive(Default)]
 struct Agenda {
     jobs: BTreeMap<(Instant, u64), Job>,
@@ -108,8 +110,8 @@ fn run_timers(link: &Link) -> Option<Time> {
     (timer != Time::NEVER && !link.minded.swap(true, Ordering::SeqCst)).then_some(timer)
 }
 
-/// Gives the task a turn if it needs one. A program that is idle when its node restarts would
-/// otherwise not come back, and everything that it might hold would be kept for it.
+/// Runs the link's task briefly if it has work. Otherwise a program that is idle when its node
+/// restarts would not reconnect, and the cluster would keep every variable that it might hold.
 fn tend(link: &Link) -> Time {
     let Some(runtime) = link.idle_runtime.get().and_then(Weak::upgrade) else { return Time::NEVER };
     if !link.needs_task() {

@@ -2,9 +2,9 @@
 //!
 //! - [`task`] runs on the caller's runtime. It reads, reconnects, and keeps time.
 //! - Any thread may write, through [`Link::flush`]. So a round trip needs no handoff between
-//!   threads, and [`keeper`] can speak for a worker whose runtime is busy.
-//! - A call writes to a [`shm`] for itself. A write to a socket is dear, and is left to the task, so
-//!   that the calls that are ready together share one.
+//!   threads, and the [`keeper`] can send for a worker whose runtime is busy.
+//! - A call writes to [shared memory](shm) itself. A write to a socket is expensive, so it is left
+//!   to the task, and the calls that are ready together share one write.
 //!
 //! The worker is polled, and told of a connection's start and end, only under the outbox's lock.
 //! What it sends on one connection therefore goes out in order, and never on another.
@@ -49,16 +49,16 @@ thread_local! {
     static FLUSHING: Cell<*const Link> = const { Cell::new(ptr::null()) };
 }
 
-/// A worker, and its connection of the moment.
+/// A worker, and its current connection.
 pub(crate) struct Link {
     pub(crate) worker: Worker,
     /// Shows the nodes on this machine that the session lasts.
     pub(crate) liveness: Option<Arc<LivenessLock>>,
     started: Instant,
     outbox: Mutex<Outbox>,
-    /// There is something to send, or the timer has moved.
+    /// Notified when there is something to send, or the timer has moved.
     stirred: Notify,
-    /// The socket would not take all there was to send.
+    /// Notified when the socket did not accept all there was to send.
     clogged: Notify,
     /// The host that a node last said it could not reach.
     unreachable: watch::Sender<HostId>,
@@ -106,12 +106,12 @@ impl Link {
         self.outbox.lock().address.clone()
     }
 
-    /// The other nodes that the latest one named.
+    /// The other nodes that the last node's welcome named.
     fn fallbacks(&self) -> Vec<String> {
         self.worker.welcome().map(|welcome| welcome.fallbacks.clone()).unwrap_or_default()
     }
 
-    /// Runs `work`, and then sends from this thread whatever that gave the worker to say.
+    /// Runs `work`, and then sends from this thread the messages that it produced.
     pub(crate) fn then_flush<T>(&self, work: impl FnOnce() -> T) -> T {
         let outer = FLUSHING.replace(self);
         scopeguard::defer! {
@@ -134,7 +134,7 @@ impl Link {
         !outbox.closing && (outbox.socket.is_none() || outbox.has_unread())
     }
 
-    /// Ends the session. The task sends its last words, and ends when the node has read them.
+    /// Ends the session. The task sends the last messages, and ends when the node has read them.
     pub(crate) fn close(&self) {
         self.then_flush(|| {
             self.worker.close();
@@ -148,7 +148,8 @@ impl Link {
         self.flush_locked(&mut self.outbox.lock())
     }
 
-    /// The lock may be this very thread's, if a flush has dropped something of the worker's.
+    /// Flushes now, or has the task do so. This thread may hold the lock already, if a flush has
+    /// dropped something of the worker's.
     fn flush_soon(&self) {
         match self.outbox.try_lock().filter(|outbox| outbox.shm.is_some()) {
             Some(mut outbox) => drop(self.flush_locked(&mut outbox)),
@@ -159,7 +160,8 @@ impl Link {
     fn flush_locked(&self, outbox: &mut Outbox) -> Time {
         let next = self.worker.poll(&mut outbox.requests);
         outbox.encode();
-        // While a body blocks the runtime, the node's answers lie unread. That is no stall.
+        // While a body blocks the runtime, the node's answers lie unread. That does not mean that
+        // the node has stalled.
         if next.hang_up && !outbox.has_unread() {
             outbox.stalled = true;
             outbox.shut_down(Shutdown::Both);
@@ -213,7 +215,8 @@ impl Outbox {
         }
     }
 
-    /// Returns false if the socket is full. If it has failed, the task will meet its end.
+    /// Writes the outbox. Returns false if the socket is full. If the socket has failed, the task
+    /// finds that out when it reads.
     fn write(&mut self) -> bool {
         while let Some(socket) = self.socket.as_deref()
             && self.written < self.bytes.len()
@@ -236,7 +239,7 @@ impl Outbox {
         true
     }
 
-    /// The connection's end counts.
+    /// Whether there is input to read. The end of the connection counts as input.
     fn has_unread(&self) -> bool {
         let has_news = |socket: &Arc<Socket>| {
             let peeked = socket.peek(&mut [MaybeUninit::uninit()]);
@@ -259,7 +262,7 @@ impl Outbox {
     }
 }
 
-/// How the worker reaches out to its link.
+/// The callbacks by which the core's worker reaches its link.
 struct Hooks {
     link: Weak<Link>,
     started: Instant,

@@ -1,7 +1,8 @@
-//! Leaving a node that answers, but cannot reach a host.
+//! Moves a worker away from a node that answers but cannot reach a host.
 //!
-//! Most often the host is down, and moving would only upset the worker's other calls. So it stays
-//! until the host has answered through some other node, on a connection made just to ask.
+//! Most often the host is down, and moving would only disturb the worker's other calls. So the
+//! worker stays until the host has answered a probe through some other node, on a connection made
+//! just for that.
 
 use std::io;
 use std::time::Duration;
@@ -15,7 +16,8 @@ use super::socket::Connection;
 use super::{Link, Routes};
 
 const PATIENCE: Duration = Duration::from_secs(2);
-/// The rest after a search that finds nothing. It doubles, since every worker may be searching.
+/// The pause after a search that finds nothing. It doubles each time, since every worker may be
+/// searching.
 const LEAST_REST: Duration = Duration::from_secs(2);
 const MOST_REST: Duration = Duration::from_secs(60);
 
@@ -47,7 +49,7 @@ pub(super) async fn dial_reaching(address: &str, host: HostId) -> io::Result<Con
     timeout(PATIENCE, dial).await?
 }
 
-/// Only a leader that a majority follows answers this.
+/// Has `host` confirm an empty transaction. Only a leader that a majority follows can do that.
 async fn confirm_nothing(mut scout: Connection, host: HostId) -> io::Result<()> {
     let queries = vec![(host, Query::Confirm { conditions: Vec::new(), at: Timestamp::NEVER })];
     let request = Request::Query { priority: Priority::default(), attempt: 1, queries };

@@ -50,8 +50,8 @@ impl ShmChannel {
         self.outlet.clone()
     }
 
-    /// How many bytes were read, or nothing if the node has stalled. As on a socket, all that the node
-    /// wrote comes before its stall or its end.
+    /// Returns how many bytes were read, or `None` if the node has stalled. As on a socket, all
+    /// that the node wrote is read before its stall or its end is reported.
     pub(super) fn poll_read(
         &mut self,
         cx: &mut Context,

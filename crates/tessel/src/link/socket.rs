@@ -26,21 +26,21 @@ const FIRST_BYTES: usize = 4 << 10;
 /// If this is set, a worker stays on TCP even on its node's machine.
 const TCP_VARIABLE: &str = "TESSEL_TCP";
 
-/// The task opens what it reads with this, and whoever flushes seals with it.
+/// A TLS session. The task decrypts with it, and whichever thread flushes encrypts with it.
 pub(super) type SharedSession = Arc<Mutex<Session>>;
 
-/// What a read came to.
+/// The result of a read.
 #[derive(PartialEq)]
 pub(super) enum Heard {
-    /// Perhaps none, if there is only room to write.
+    /// Some bytes were read. There may be none, if the wakeup was only for room to write.
     Bytes,
     Stall,
 }
 
 /// A socket whose node has accepted this worker.
 pub(super) struct Connection {
-    /// Watched for input alone. A Unix socket reports room to write whenever its peer reads, which
-    /// would be a second wakeup in every round trip.
+    /// The socket is watched only for input. A Unix socket reports room to write whenever its peer
+    /// reads, which would be a second wakeup in every round trip.
     socket: AsyncFd<Arc<Socket>>,
     session: Option<SharedSession>,
     /// If there is one, the frames come through it.
@@ -82,7 +82,8 @@ impl Connection {
             }
             tokio::time::sleep(super::dial::backoff(2)).await;
         }
-        // Anyone can listen under a name. A node takes only its own user, so no other is the node.
+        // Any user can listen under an abstract name. A node accepts only its own user, so a
+        // listener that belongs to another user is not the node.
         if socket_peercred(&socket)?.uid != geteuid() {
             return Err(ErrorKind::PermissionDenied.into());
         }
@@ -179,7 +180,7 @@ impl Connection {
         }
     }
 
-    /// Counts in the bytes that have just been read, or with TLS puts what they say in their place.
+    /// Adds the bytes that have just been read to the buffer. With TLS, it decrypts them first.
     fn accept(&mut self, mut count: usize) -> io::Result<()> {
         if let Some(session) = &self.session {
             let mut plain = Vec::new();

@@ -1,4 +1,5 @@
-//! The task that serves a link: it reads, reconnects, keeps time, and clears a clogged socket.
+//! The task that serves a link: it reads, reconnects, runs the timers, and finishes writes that
+//! found the socket full.
 
 use std::convert::Infallible;
 use std::io;
@@ -41,7 +42,7 @@ pub(crate) async fn start(link: Arc<Link>, routes: Routes) -> Result<JoinHandle<
     }))
 }
 
-/// Flushes after the tasks that were ready to run have had their say, so that they share a write.
+/// Flushes after the tasks that were ready have run, so that their messages share a write.
 async fn flush_when_due(link: &Link) -> Infallible {
     let mut timer = pin!(sleep(Duration::ZERO));
     let mut armed = Time::default();
@@ -130,8 +131,8 @@ async fn reconnect(
     routes.redial(&link.fallbacks(), lost, stalled || failures > 0).await
 }
 
-/// Polls `work` only when it has itself been woken. A worker has slept since its last response, so
-/// each thing that it looks at for the next is a miss in the cache.
+/// Polls `work` only when `work` itself has been woken. A worker sleeps between responses, so
+/// everything that it polls needlessly is a cache miss.
 async fn seldom<T>(work: impl Future<Output = T>) -> T {
     FuturesUnordered::from_iter([work]).next().await.expect("there is one")
 }

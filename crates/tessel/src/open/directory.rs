@@ -35,8 +35,8 @@ pub(super) async fn apply(
     change(tessel, place).await
 }
 
-/// Calls the nodes that would follower a new host, and others in place of those that do not answer.
-/// A node often joins because another has just died, which the map is yet to say.
+/// Returns the silent nodes among those that would hold a new host's followers, and calls others in
+/// their place. A node often joins because another has just died, which the map does not show yet.
 fn silent_followers(map: &ClusterMap, me: &Member) -> Vec<NodeId> {
     let mut silent = Vec::new();
     loop {
@@ -50,7 +50,7 @@ fn silent_followers(map: &ClusterMap, me: &Member) -> Vec<NodeId> {
     }
 }
 
-/// Makes the map say `member` of `node`, and returns it.
+/// Sets the map's entry for `node` to `member`, and returns the map.
 pub(super) async fn record(tessel: &Tessel, node: NodeId, member: &Member) -> Result<ClusterMap> {
     let update = |map: &mut ClusterMap| {
         if map.has_dismissed(node) {
@@ -90,7 +90,7 @@ async fn change<T>(
     tessel: &Tessel,
     edit: impl Fn(&mut ClusterMap) -> Attempt<T>,
 ) -> Result<(T, ClusterMap)> {
-    // If the directory turns out to be empty, no node had any map but the first when we asked.
+    // If the directory turns out to be empty, the map has never changed, so this one is current.
     let first = tessel.map().await?;
     let body = async |tx: &crate::Tx| {
         let mut map = match tx.core.read(ClusterMap::KEY).await?.bytes() {

@@ -110,8 +110,9 @@ impl NodeOptions {
     /// Joins the cluster of these nodes instead of founding one. The new host gets two followers if
     /// the cluster has two permanent nodes. A folder that has joined no longer needs its seeds.
     ///
-    /// A founder's hosts are given more replicas only once it is opened with other members here, and
-    /// it must be from then on. They would tell it if its folder were from when it was alone.
+    /// A founder's hosts get more replicas only once it is opened with other members listed here,
+    /// and it must list some from then on. Those members would tell it if its folder dated from
+    /// when it was alone.
     pub fn join(self, seeds: impl Addresses) -> Self {
         Self { seeds: seeds.to_list(), ..self }
     }

@@ -62,7 +62,7 @@ impl Coordinator {
         }
     }
 
-    /// Takes a worker's word that it will never ask about this commit again.
+    /// Records a worker's promise that it will never ask about this commit again.
     pub fn release(
         &mut self,
         id: TxId,

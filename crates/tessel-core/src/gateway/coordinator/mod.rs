@@ -114,7 +114,8 @@ impl Coordinator {
         &self.stats
     }
 
-    /// Whether the hosts are owed nothing. A release that is yet to come can go to any gateway.
+    /// Whether the coordinator has nothing left to send to any host. Releases that have not arrived
+    /// do not count, since a worker can send them through any gateway.
     pub fn is_idle(&self) -> bool {
         let mut phases = self.rounds.values().map(|round| &round.phase);
         phases.all(|phase| matches!(phase, Phase::Decided { .. })) && self.forgetting.is_sent()
@@ -152,7 +153,7 @@ impl Coordinator {
         self.try_prepare(id, transport, now);
     }
 
-    /// What is named by the commits that store references, and whose outcome is not known yet.
+    /// The variables named by the commits that store references and whose outcome is not known yet.
     pub fn undecided_refs(&self) -> impl Iterator<Item = VarId> {
         let undecided = self.rounds.values().filter(|round| round.phase.committed_at().is_none());
         undecided.flat_map(|round| &round.refs).copied()
@@ -215,8 +216,8 @@ impl Coordinator {
         None
     }
 
-    /// Sends an unsent round's prepares, unless a participant seems to be down. In that case they
-    /// would leave intents on the other participants until it came back.
+    /// Sends an unsent round's prepares, unless a participant seems to be down. Prepares sent then
+    /// would leave intents on the other participants until the missing one came back.
     fn try_prepare(&mut self, id: TxId, transport: &mut Transport, now: Time) {
         let Some(round) = self.rounds.get_mut(&id) else { return };
         let Phase::Unsent { proposals, since } = &mut round.phase else { return };

@@ -30,7 +30,8 @@ impl Coordinator {
         let Some(round) = self.rounds.get_mut(&id).filter(is_due) else { return };
         for &host in round.hosts.iter() {
             if !transport.is_sound(host, now) {
-                // A replica that has been asked keeps trying, so this matters only if it was lost.
+                // A replica that has been asked keeps trying, so asking again helps only if the
+                // request was lost.
                 round.seek_help_at = now + timing::LOST_AFTER;
                 transport.tell_replicas(host, PeerMessage::Recover(id, round.hosts.to_vec()));
             }

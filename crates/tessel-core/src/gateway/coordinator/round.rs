@@ -15,7 +15,8 @@ pub struct Round {
     pub hosts: Arc<[HostId]>,
     pub phase: Phase,
     pub origin: Origin,
-    /// The variables that are named by its parts that store references, if its worker sent it here.
+    /// The variables named by the parts that store references. It is empty unless the worker sent
+    /// the commit to this gateway.
     pub refs: Vec<VarId>,
     /// The workers' requests that are waiting for the outcome.
     pub callers: Vec<Caller>,

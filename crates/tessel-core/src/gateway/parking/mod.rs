@@ -187,7 +187,8 @@ impl Parking {
         self.events.pop_front()
     }
 
-    /// `changed` is the earliest time at which the change may have been made, if the host knows it.
+    /// Sets the time by which a due park must be woken. `changed` is the earliest time at which the
+    /// change may have been made, if the host knows it.
     fn set_deadline(&mut self, due: Due, changed: Option<Time>) {
         let Due { park: id, interest, reason, max_delay } = due;
         let park = self.parks.get_mut(&id).expect("a watch holds only current parks");

@@ -32,8 +32,8 @@ const WAVES: u32 = 3;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Interest {
     pub key: Key,
-    /// Whether the park is a consumer, which found a bag or queue empty. The host knows how many
-    /// consumers can proceed. Any other park is a reader.
+    /// Whether the park is a consumer, which found a bag or queue empty. Every other park is a
+    /// reader. The host knows how many consumers can proceed, but not how many readers.
     pub wants_item: bool,
 }
 
@@ -136,7 +136,7 @@ struct Watch {
     report: Report,
     /// The last report for which a canary was woken.
     canary_sent_for: Report,
-    /// The ids by which the host knows this watch and this subscription.
+    /// The request ids by which the host knows this watch and this subscription.
     set_by: Option<RequestId>,
     subscription: Option<RequestId>,
     /// When to set the watch, if it is not set.

@@ -30,7 +30,7 @@ pub enum Cause {
     Deadline,
 }
 
-/// How the attempts of a call came to an end.
+/// How a woken call ended.
 #[derive(Clone, Copy, Debug)]
 pub enum Ending<'a> {
     Finished,
@@ -118,8 +118,8 @@ impl Waves {
         for &(priority, Caller { conn, .. }) in &members {
             self.reruns.insert(priority, WokenCall { wave: id, conn, changes_key: false });
         }
-        // Consumers that were woken by their deadline were offered no item, so have none to pass
-        // on.
+        // Consumers that were woken by their deadline were offered no item, so they have none to
+        // pass on.
         let may_wake_more = cause == Cause::Likely || !interest.wants_item;
         let running = members.len();
         let wave = Wave {
@@ -171,7 +171,7 @@ impl Waves {
         let next = self.waves.range_mut(self.awaited..).next();
         let (&id, wave) = next.filter(|(_, wave)| wave.began + timing::WAVE_TIMEOUT <= now)?;
         self.awaited = WaveId(id.0 + 1);
-        // A wave of slow readers suggests a busy host, so they count as one between them.
+        // Slow readers suggest a busy host, so all the unfinished readers of a wave count as one.
         let unfinished = if wave.interest.wants_item { wave.running } else { wave.running.min(1) };
         let successors = wave.wake_more(wave.passed + wave.inconclusive + unfinished);
         let callers = wave.members.iter().map(|&(_, caller)| caller).collect();

@@ -18,7 +18,8 @@ use crate::gateway::ids::{Caller, FetchId, WaveId};
 use crate::io::ConnId;
 use crate::rules::Rule;
 
-/// The most fetches that one wave shares. Calls that ask more different things have little in common.
+/// The most fetches that one wave shares. Calls that need more distinct fetches have little in
+/// common.
 const MAX_SHARED: usize = 16;
 
 /// A woken call that may share fetches.

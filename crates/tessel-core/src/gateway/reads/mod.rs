@@ -39,7 +39,7 @@ pub enum Event {
     Gathered(Gathered),
     /// The request has failed, because one of its hosts cannot be reached.
     Unreachable(Caller, HostId),
-    /// A [straddle] gives back its lock on this key.
+    /// A [straddle] releases its lock on this key.
     Unlock(Priority, Key),
     /// A [straddle] needs a fresh answer. Pass this to [`Reads::refetch`].
     Refetch(Priority, Refetch),
@@ -54,7 +54,7 @@ struct Fetch {
     wave: Option<WaveId>,
 }
 
-/// A worker's request, with a fetch and a place for the answer for each of its queries.
+/// A worker's request. Each of its queries has a fetch, and a slot for the answer.
 #[derive(Clone, Debug)]
 struct Gather {
     priority: Priority,

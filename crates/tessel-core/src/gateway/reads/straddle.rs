@@ -1,11 +1,11 @@
 //! A **straddle** is a rerun's first read, when it queues for locks on several hosts at once.
 //!
-//! It is granted its quiet keys at once. If it kept them while it waited for a busy key, other calls
-//! would queue behind it there, and its own answers would be stale by the time its last lock came. So
-//! after a moment it **yields**: it releases each lock that it is granted, except for the last, and
-//! then reads the other keys afresh.
+//! Such a read is granted its uncontended keys at once. If it kept those locks while it waited for
+//! a busy key, other calls would queue behind it, and its own answers would be stale by the time
+//! its last lock came. So after a moment the read **yields**: it releases each lock that it is
+//! granted except the last, and then reads the other keys again.
 //!
-//! A read yields at most once and keeps its priority, so it loses no place. Only speed rests on this.
+//! A read yields at most once, and keeps its priority. Straddles affect only speed, never safety.
 
 use std::collections::VecDeque;
 
@@ -19,7 +19,8 @@ use crate::gateway::transport::Transport;
 enum Stage {
     Holding,
     Yielding,
-    /// Every host has answered once. To ask again for each stale answer could go on for ever.
+    /// Every host has answered once, and the stale answers are being fetched again. That is done
+    /// only once, or it could go on for ever.
     Ending,
 }
 
@@ -33,7 +34,8 @@ pub struct Straddle {
 type Answers<'a> = &'a [Option<Answer>];
 
 impl Straddle {
-    /// Returns `None` for any other request. A later read may rely on the locks that its call has.
+    /// Returns `None` unless the queries are a rerun's first read on several hosts. A later read
+    /// must not yield, because it may rely on the locks that its call holds.
     pub fn of(queries: &[(HostId, Query)]) -> Option<Self> {
         let part = |(host, query): &(HostId, Query)| Some((*host, first_asks(query)?.to_vec()));
         let parts = is_straddle(queries).then(|| queries.iter().map(part).collect()).flatten()?;
@@ -50,13 +52,13 @@ impl Straddle {
         granted.flat_map(|slot| self.to_give_back(slot)).collect()
     }
 
-    /// The keys to give back, now that this part has been answered and some other has not.
+    /// The keys to release when the part at `slot` has been answered and another part has not.
     pub fn to_give_back(&self, slot: usize) -> impl Iterator<Item = Key> {
         self.parts[slot].1.iter().map(|ask| ask.key).filter(|_| self.stage == Stage::Yielding)
     }
 
-    /// The part at `last` has been answered. If all now have, returns those that are to be asked
-    /// again, each with its place.
+    /// Notes that the part at `last` has been answered. If every part now has an answer, returns
+    /// the stale parts that must be fetched again, each with its index.
     pub fn freshen(&mut self, answers: Answers, last: usize) -> Vec<(usize, HostId, Query)> {
         if self.stage == Stage::Ending || answers.iter().any(Option::is_none) {
             return Vec::new();
@@ -78,7 +80,7 @@ fn is_straddle(queries: &[(HostId, Query)]) -> bool {
     queries.len() > 1 && queries.iter().all(|(_, query)| first_asks(query).is_some())
 }
 
-/// The asks of a first read, if each takes a lock that it could give back.
+/// The asks of a first read, if each takes a lock that the read could release.
 fn first_asks(query: &Query) -> Option<&[Ask]> {
     let Query::Read { asks, at: Timestamp::NEVER } = query else { return None };
     let stands = |ask: &Ask| ask.lock != Lock::None && !matches!(ask.want, Want::Item { .. });
@@ -99,7 +101,7 @@ pub struct Refetch {
     query: Query,
 }
 
-/// One part of a request has been answered.
+/// Moves a straddle on, after one part of its request has been answered.
 pub(super) fn steer(gather: &mut Gather, (caller, index): Slot, events: &mut VecDeque<Event>) {
     let Gather { priority, answers, straddle: Some(straddle), .. } = gather else { return };
     let again = straddle.freshen(answers, index);
@@ -111,7 +113,7 @@ pub(super) fn steer(gather: &mut Gather, (caller, index): Slot, events: &mut Vec
 }
 
 impl Reads {
-    /// Has the straddles that have waited long enough start to yield.
+    /// Makes the straddles that have waited long enough start to yield.
     pub fn poll_straddles(&mut self, now: Time) {
         while let Some((_, caller)) = self.straddles.pop_front_if(|(at, _)| *at <= now) {
             if let Some(Gather { priority, answers, straddle: Some(straddle), .. }) =

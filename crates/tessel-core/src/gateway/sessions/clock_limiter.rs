@@ -5,8 +5,8 @@
 //! any length, so a worker that is far ahead of its gateway may be honest.
 //!
 //! No honest clock reaches [`TRUSTED_UP_TO`], and any timestamp below that is accepted, since a
-//! jump does no harm. Above it, a token bucket limits the rate of advance, which keeps the limit
-//! generations away. A worker that is too far ahead is told to try again while the gateway catches
+//! jump does no harm. Above it, a token bucket limits the rate of advance, which puts the limit
+//! many decades away. A worker that is too far ahead is told to try again while the gateway catches
 //! up.
 
 use tessel_wire::Timestamp;

@@ -9,8 +9,8 @@ use crate::io::ConnId;
 impl Sessions {
     /// Records the references that a worker has taken and dropped.
     ///
-    /// The worker is likely to use a variable that it holds. So the driver is told to expect
-    /// traffic for the variable's host.
+    /// A worker is likely to use a variable that it holds, so the driver is told to prepare a link
+    /// to the variable's host.
     pub fn change_holds(
         &mut self,
         conn: ConnId,

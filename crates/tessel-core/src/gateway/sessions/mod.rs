@@ -183,8 +183,8 @@ impl Sessions {
         Some(open)
     }
 
-    /// Queues a response. It carries the gateway's clock, which the worker's follows. Its credits
-    /// are filled in as it leaves.
+    /// Queues a response. It carries the gateway's clock, which the worker's clock follows. The
+    /// session's credits are filled in when the response is sent.
     pub fn respond(&mut self, to: Caller, response: Response, transport: &Transport, now: Time) {
         let clock = transport.clock.read(now);
         self.responses.push((to.conn, ToWorker { id: to.id, clock, credits: 0, response }));

@@ -4,8 +4,8 @@
 //! that grows too long breaks the link. So the transport keeps the excess. A commit that is kept here
 //! has had no effect, and costs the link nothing if it is cancelled.
 //!
-//! A commit's bytes count until its node has replied to it or the link has broken. To cancel the
-//! commit does not end that, because its bytes stay in the stream.
+//! A commit's bytes count until its node has replied or the link has broken. They still count after
+//! the commit is cancelled, because they stay in the stream.
 
 use std::collections::BTreeSet;
 
@@ -15,7 +15,8 @@ use tessel_wire::{NodeId, RequestId, limits};
 
 use crate::pieces::SMALL_BYTES;
 
-/// No more is sent to a node that has this much unanswered. Any one commit may still be added to it.
+/// No more commits are sent to a node that has this many bytes unanswered. The last commit that is
+/// sent may take the total above this.
 const MAX_BYTES: usize = 2 * limits::TRANSACTION_BYTES;
 
 /// See the [module](self).

@@ -1,8 +1,9 @@
 //! Telling workers that this node may be cut off, so that they look for a better one.
 //!
-//! A park sends nothing, so its gateway would never notice. But a node's replicas hear their leaders
-//! all the time. Only while one of them does not are the hosts that are parked on asked for a word,
-//! so a healthy node spends nothing on this, and a dead host does not set every worker searching.
+//! A parked call sends no requests, so its gateway would never notice a partition. But a node's
+//! replicas hear from their leaders all the time. While one of them does not, the gateway probes
+//! the hosts that its workers are parked on. A healthy node therefore spends nothing on this, and
+//! one dead host does not make every worker look for another node.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,14 +15,16 @@ use crate::{Time, timing};
 
 #[derive(Clone, Debug, Default)]
 pub struct CutOffCheck {
-    /// When to see whether the hosts that are parked on can be reached.
+    /// When to check whether the hosts that workers are parked on can be reached.
     next_look: Option<Time>,
-    /// Whether its node was adrift when last asked. Nothing until it first was not.
+    /// Whether the node seemed to be partitioned at the last check. It is `None` until the node has
+    /// first been in touch with the cluster.
     was_partitioned: Option<bool>,
 }
 
 impl CutOffCheck {
-    /// Records whether the node has any reason to think that it is cut off. Says if that changed.
+    /// Records whether the node has any reason to think that it is cut off. Returns whether that
+    /// changed.
     pub fn set_partitioned(&mut self, is_partitioned: bool, has_parks: bool, now: Time) -> bool {
         let has_changed = self.was_partitioned == Some(!is_partitioned);
         self.was_partitioned =

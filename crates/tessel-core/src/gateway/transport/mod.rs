@@ -5,10 +5,10 @@
 //! or the leader hands the request back. Delay alone repeats nothing, so it cannot add to the load
 //! that caused it.
 //!
-//! A commit is special. A refusal is not logged, so a second copy of a commit could be accepted
-//! after the first was refused. A commit is therefore sent again only when a replica says that it
-//! did nothing with it. In any other doubt it becomes a status query, which either finds the commit
-//! or fences it out.
+//! Commits are the exception. A refusal is not logged, so a duplicate of a commit could be accepted
+//! after the original was refused. A commit is therefore sent again only when a replica says that
+//! it did nothing with it. Whenever else a commit may have been lost, the transport sends a status
+//! query instead, which either finds the commit or fences it out.
 
 mod bulk;
 mod cut_off;
@@ -31,7 +31,7 @@ use crate::rules::Rule;
 use crate::timing::{self, TokenBucket};
 use crate::{Clock, Time};
 
-/// How many hosts may be searched for at once, before the searches share one pace.
+/// How many leaders may be searched for at once before the probes are rate limited.
 const PROBE_BURST: u32 = 16;
 /// How many members are asked at a time whether they have a newer map.
 const ASKED_FOR_MAP: usize = 4;
@@ -45,12 +45,13 @@ pub enum Purpose {
     Vote(TxId),
     Decide(TxId),
     Watch,
-    /// Only to know that the request need not be sent again.
+    /// The reply only shows that the request need not be sent again.
     Tidy,
 }
 
 impl Purpose {
-    /// Whether the reply is more than an acknowledgement, which hosts are in no hurry to send.
+    /// Whether a caller is waiting for the reply. Otherwise it is a bare acknowledgement, which a
+    /// host may delay.
     fn is_awaited(self) -> bool {
         !matches!(self, Self::Decide(_) | Self::Tidy)
     }
@@ -66,11 +67,13 @@ pub enum Event {
         reply: Reply,
     },
     News(Term, Vec<Change>),
-    /// The host has long kept locks for these priorities.
+    /// The host has kept locks for these priorities for a long time, and asks whether they are
+    /// still wanted.
     Holding(HostId, Vec<Priority>),
-    /// A participant has long been waiting for this transaction's decision.
+    /// A participant has been waiting a long time for this transaction's decision.
     Undecided(TxId, Vec<HostId>),
-    /// Whatever the host's last leader held in memory is gone.
+    /// The host has a new leader, so the locks and watches that the last leader kept in memory are
+    /// gone.
     NewTerm(HostId),
     Unreachable(FetchId, HostId),
 }
@@ -78,11 +81,12 @@ pub enum Event {
 /// A gateway's message for a node, which may be its own.
 #[derive(Clone, Debug)]
 pub struct Outgoing {
-    /// Where it goes.
+    /// The receiving node.
     pub to: NodeId,
-    /// What it says.
+    /// The message.
     pub message: PeerMessage,
-    /// If not, it may wait a little for a packet that is going there anyway.
+    /// Whether to send it at once. Otherwise it may wait a little for a packet that is going to
+    /// that node anyway.
     pub urgent: bool,
 }
 
@@ -93,12 +97,12 @@ struct Pending {
     request: Request,
     purpose: Purpose,
     made: Time,
-    /// The replica that has it.
+    /// The replica to which the request was last sent.
     holder: Option<NodeId>,
 }
 
 impl Pending {
-    /// The request may or may not have taken effect.
+    /// Notes that the request may or may not have taken effect.
     fn doubt(&mut self) {
         self.holder = None;
         if let Request::Commit(proposal) = &self.request
@@ -122,8 +126,8 @@ pub struct Transport {
     bulk: Bulk,
     /// When some route is next to be checked.
     check_at: Time,
-    /// When many hosts are silent at once the fault is the network's, and to probe them all again
-    /// and again would keep it congested.
+    /// Limits the rate of probes. When many hosts are silent at once the network is at fault, and
+    /// repeated probes would keep it congested.
     probes: TokenBucket,
     ask_for_map_at: Time,
     members_asked: usize,
@@ -154,7 +158,7 @@ impl Transport {
         }
     }
 
-    /// Sends a request, and keeps at it until it is answered or cancelled.
+    /// Sends a request, and sends it again when necessary until it is answered or cancelled.
     pub fn ask(
         &mut self,
         host: HostId,
@@ -179,7 +183,8 @@ impl Transport {
         self.remove(id);
     }
 
-    /// Sends a request that has no reply. If it is lost, the host asks about what it left behind.
+    /// Sends a request that has no reply. If it is lost, the host later asks about the lock or
+    /// intent that the request would have removed.
     pub fn tell(&mut self, host: HostId, request: Request) {
         if let Some(leader) = self.leader(host) {
             self.post(leader, host, RequestId::default(), request);
@@ -235,8 +240,8 @@ impl Transport {
         self.route(host).leader
     }
 
-    /// The node that leads `host`, unless none is known to or it is suspected. In that case the
-    /// leader is searched for.
+    /// The node that leads `host`. If no leader is known, or the leader is suspected, starts a
+    /// search and returns `None`.
     pub fn sound_leader(&mut self, host: HostId, now: Time) -> Option<NodeId> {
         self.change_route(host, |route| {
             let leader = route.leader.filter(|_| route.is_sound());
@@ -251,7 +256,8 @@ impl Transport {
         self.sound_leader(host, now).is_some()
     }
 
-    /// Finds out whether the leader of `host` answers requests, though none may be waiting for it.
+    /// Probes the leader of `host`, to find out whether it still answers even though no request is
+    /// waiting.
     pub fn sound_out(&mut self, host: HostId, now: Time) {
         if self.change_route(host, |route| route.sound_out(now)) {
             self.tell(host, Request::Probe);
@@ -378,7 +384,7 @@ impl Transport {
             Reply::Undecided(id, hosts) => Event::Undecided(id, hosts),
             Reply::NotLeader | Reply::Busy => return self.take_back(id, from, false, now),
             Reply::Unknown | Reply::Dropped => return self.take_back(id, from, true, now),
-            // A watch is only as good as the leader that holds it.
+            // A watch ends with its leader, so one that an earlier leader set must be set again.
             Reply::Versions(_) if !is_current => return self.take_back(id, from, false, now),
             reply => match self.remove(id) {
                 Some(purpose) => Event::Reply { purpose, host, term, reply },
@@ -388,8 +394,8 @@ impl Transport {
         self.events.push_back(event);
     }
 
-    /// A replica has handed a request back. If the replica is still taken for the leader, the
-    /// request goes to it again after a pause.
+    /// Handles a request that a replica has handed back. If the gateway still believes that the
+    /// replica leads, it sends the request there again after a pause.
     fn take_back(&mut self, id: RequestId, from: NodeId, is_in_doubt: bool, now: Time) {
         let Some(pending) = self.pending.get_mut(&id).filter(|it| it.holder == Some(from)) else {
             return;
@@ -402,7 +408,7 @@ impl Transport {
         self.postponed.insert((now + pause, id));
     }
 
-    /// Sends a host's new leader, in their order, all the requests that it does not have.
+    /// Sends a host's new leader every unanswered request that it does not have, oldest first.
     fn redirect(&mut self, host: HostId, leader: NodeId) {
         let mut stray = Vec::new();
         for (&id, pending) in &mut self.pending {

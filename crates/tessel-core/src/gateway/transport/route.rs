@@ -1,12 +1,13 @@
 //! What a gateway believes about who leads one host, and how it searches for that leader.
 //!
-//! The gateway believes only a leader's own word. A follower's would often name a node that has just
-//! died, and a commit that was sent there could never be sent again.
+//! The gateway believes that a node leads only when that node says so itself. A follower would
+//! often name a leader that has just died, and a commit that was sent there could never be sent
+//! again.
 //!
-//! Only a host's own replicas judge whether its leader is alive. A gateway that has lost the leader,
-//! or suspects it, probes the replicas. A replica that does not lead keeps the probe, and answers it
-//! again if it is elected. So a failover is announced to those who are waiting for it, and the
-//! repeats of a probe matter only if it was lost.
+//! Only a host's own replicas decide whether its leader is alive. A gateway that has lost the
+//! leader, or suspects it, probes the replicas. A replica that does not lead keeps the probe, and
+//! answers it again if it is elected. So a new leader announces itself to the gateways that are
+//! waiting for it, and a probe is repeated only in case it was lost.
 
 use std::time::Duration;
 
@@ -20,12 +21,13 @@ use crate::{Time, timing};
 pub struct Route {
     pub leader: Option<NodeId>,
     pub term: Term,
-    /// The unanswered requests that someone is waiting for, and those that only get acknowledged.
+    /// How many unanswered requests a caller is waiting for, and how many only need an
+    /// acknowledgement.
     awaited: u32,
     unacknowledged: u32,
-    /// From when on the leader owes an answer.
+    /// The time from which the leader has owed an answer.
     owed_from: Option<Time>,
-    /// Until then the gateway counts as holding something back for this host.
+    /// The search for a leader goes on until this time, even if no request is outstanding.
     wanted_until: Time,
     /// When the leader was sent a probe that it has yet to answer.
     sounded_at: Option<Time>,
@@ -55,13 +57,14 @@ impl Route {
         *self.count(purpose) -= 1;
     }
 
-    /// Keeps the search for the leader going, though no request is out.
+    /// Keeps the search for the leader going, although no request is outstanding.
     pub fn want(&mut self, now: Time) {
         self.wanted_until = now + timing::MAX_TIMEOUT;
         self.owed_from.get_or_insert(now);
     }
 
-    /// Has the leader suspected unless it answers a probe. Returns whether one is to be sent.
+    /// Starts to expect an answer to a probe, so that a silent leader is suspected. Returns whether
+    /// to send the probe.
     pub fn sound_out(&mut self, now: Time) -> bool {
         self.owed_from.get_or_insert(now);
         let is_new = self.sounded_at.is_none();
@@ -84,14 +87,14 @@ impl Route {
         };
     }
 
-    /// `node` has said that it does not lead, as of `term`.
+    /// Notes that `node` has said that it does not lead, as of `term`.
     pub fn hear_denial(&mut self, node: NodeId, term: Term) {
         if self.leader == Some(node) || (term > self.term && self.term != Term(0)) {
             self.leader = None;
         }
     }
 
-    /// Has the next check probe the replicas, if a search is under way.
+    /// Makes the next check probe the replicas, if a search is under way.
     pub fn probe_again(&mut self, now: Time) {
         if let Some(search) = &mut self.search {
             search.probe_at = search.probe_at.min(now);

@@ -25,7 +25,7 @@ impl KeyAccess {
     }
 }
 
-/// A state, with the variables that a part creates.
+/// A view of the state that includes the variables which a part creates.
 pub struct Preview<'a> {
     state: &'a State,
     created: Vec<(VarId, Variable)>,

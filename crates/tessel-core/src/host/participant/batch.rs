@@ -2,9 +2,11 @@
 //!
 //! A batch is validated, voted on and decided like any transaction. Workers know only its members.
 //!
-//! - A batch is accepted only if each of its members could be. So a fence keeps a member out.
-//! - While a batch is undecided so are its members, and any request about a member is deferred. A yes
-//!   would be wrong, because the member's own hosts are not all of the batch's.
+//! - A batch is accepted only if each of its members could be. So a fence on one member keeps the
+//!   whole batch out.
+//! - While a batch is undecided, its members are undecided too, and any request about a member is
+//!   deferred. To answer yes would be wrong, because the member's own hosts are only some of the
+//!   batch's participants.
 //! - Once a batch is applied each member has its own record, as if it had committed alone.
 //! - No worker releases a batch's record. If its gateway has not done so in time, its participants do.
 
@@ -70,7 +72,7 @@ impl BatchMembers {
         }
     }
 
-    /// Drops the deferred requests, and returns who sent them.
+    /// Drops the deferred requests, and returns their senders.
     pub fn drain(&mut self) -> impl Iterator<Item = Asker> {
         std::mem::take(&mut self.deferred).into_keys()
     }

@@ -26,7 +26,8 @@ pub struct HostClock {
     durable_bound: Timestamp,
     /// The bounds that are logged but not yet durable.
     pending_bounds: VecDeque<(Position, Timestamp)>,
-    /// The lowest version among the commits up to each position that are not yet durable, rising.
+    /// The commits that are not yet durable: for each log position, the lowest version given up to
+    /// there.
     unflushed: VecDeque<(Position, Timestamp)>,
 }
 
@@ -46,7 +47,7 @@ impl HostClock {
         self.first
     }
 
-    /// No version is above this.
+    /// The clock's reading. No version on this host is above it.
     pub fn last(&self) -> Timestamp {
         self.timestamp
     }
@@ -73,7 +74,8 @@ impl HostClock {
         self.timestamp <= self.durable_bound || !Rule::ClockUnderBound.kept()
     }
 
-    /// A timestamp for a commit: above `after`, and above all that this host has shown.
+    /// Returns a timestamp for a commit. It is above `after`, and above every timestamp that this
+    /// host has shown to a reader.
     pub fn next(&self, after: Timestamp, now: Time) -> Timestamp {
         self.timestamp.max(after).max(self.cluster_time(now)).next()
     }
@@ -84,7 +86,8 @@ impl HostClock {
         self.extend_bound(timestamp, step);
     }
 
-    /// Notes that a commit has just given keys this version, or later ones.
+    /// Notes that a commit, which is not yet durable, has just given its keys this version or later
+    /// ones.
     pub fn note_unflushed(&mut self, version: Timestamp, step: &Step) {
         while self.unflushed.pop_back_if(|(_, other)| *other >= version).is_some() {}
         self.unflushed.push_back((step.speculative.head(), version));
@@ -102,7 +105,7 @@ impl HostClock {
         }
     }
 
-    /// Logs a new bound if `timestamp` is getting near the last.
+    /// Logs a new bound if `timestamp` is getting near the current bound.
     fn extend_bound(&mut self, timestamp: Timestamp, step: &mut Step) {
         if timestamp.0 + HEADROOM / 2 > step.state().timestamp_bound().0 {
             let bound = Timestamp(timestamp.0 + HEADROOM);

@@ -13,7 +13,7 @@ use crate::rules::Rule;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
     Fits,
-    /// The answer depends on undecided transactions.
+    /// The answer depends on how undecided transactions end.
     Unsure,
     Outside,
     Overflow,

@@ -7,11 +7,12 @@
 //!   and wait for any undecided transaction that has read or written the cell.
 //! - A timer does not fire before this leader's wall clock shows its due time.
 //!
-//! A delay that started by a clock far ahead of this one could take any time to end. Its firing only
-//! writes the cell again, which starts the delay afresh. So no timer is much further off than its delay.
+//! If a delay was started by a wall clock far ahead of this leader's, the timer could take any time
+//! to come due. Firing such a timer only writes its cell again, which restarts the delay. So no
+//! timer is ever much further from firing than its delay.
 //!
-//! No one will ask about a firing, so it leaves no outcome. If it is lost with its leader, the timer
-//! is still armed at the next leader, which fires it again.
+//! No worker will ask about a firing, so the host keeps no outcome for it. If a firing is lost with
+//! its leader, the timer is still armed at the next leader, which fires it again.
 
 use std::sync::Arc;
 

@@ -1,7 +1,8 @@
 //! The undecided transactions, and their intents.
 //!
-//! An intent records how a prepared transaction uses one key. It keeps conflicting transactions out
-//! from the moment of the prepare. Some readers wait for it only once it has [voted](super::vote).
+//! An intent records how a prepared transaction uses one key. It keeps conflicting commits out from
+//! the moment of the prepare. A reader of a count waits for the intent only once the transaction
+//! has [voted](super::vote).
 //!
 //! - A transaction is prepared at most once, and only a decision removes its intents.
 //! - No two intents on a key conflict.

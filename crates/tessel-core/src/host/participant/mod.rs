@@ -1,8 +1,9 @@
 //! The commit kernel: a host's side of reading and of the one-round commit protocol.
 //!
-//! A query goes through [`read`]. A commit goes through [`access`], [`validate`] and [`commit`]. If it
-//! has other participants it leaves [`intents`], and goes on to [`vote`] and [`outcome`]. Every
-//! reply leaves by the [`outbox`]. A [`batch`] is one transaction to all of these, and so is a timer's [`firing`].
+//! A query goes through [`read`]. A commit goes through [`access`], [`validate`] and [`commit`]. If
+//! it has other participants it leaves [`intents`], and goes on to [`vote`] and [`outcome`]. Every
+//! reply leaves by the [`outbox`]. A [`batch`] goes through the same steps as one transaction, and
+//! so does a timer's [`firing`].
 //!
 //! The scheduler is consulted through [`ReadPolicy`], [`CommitPolicy`] and the argument of
 //! [`Participant::vote`]. These invariants hold whatever it answers:
@@ -119,14 +120,16 @@ impl Participant {
     fn inherit(&mut self, step: &Step) {
         for (id, outcome) in step.state().outcomes() {
             match outcome {
-                // These records age by the clock, which on an idle host nothing else would set.
+                // These records are swept once the clock has passed them, and on an idle host
+                // nothing else would advance the clock.
                 Outcome::Fenced | Outcome::Arrived(_) => self.clock.observe(id.born, step.now),
                 Outcome::Prepared(proposal) => {
                     let part = &proposal.part;
                     let accesses = Preview::new(step.state(), part).accesses(part);
                     let accesses = accesses.expect("a prepared part stays valid");
                     self.add_prepared(Prepared::inherited(proposal.clone(), accesses, step.now));
-                    // The last leader may have sent its yes.
+                    // The last leader may have sent this prepare's yes, so treat it as having
+                    // voted.
                     self.cast_vote(id, step.now);
                 }
                 Outcome::Committed(_) => {}
@@ -165,7 +168,7 @@ impl Participant {
         &mut self.outbox
     }
 
-    /// Whether a key's current version, which is this, is durable.
+    /// Whether `version`, which is some key's current version, is durable.
     pub fn is_durable(&self, version: Timestamp) -> bool {
         self.clock.is_durable(version)
     }

@@ -1,8 +1,9 @@
-//! Replies, each held until it is true whatever happens next.
+//! Holds each reply until no crash or failover can make it false.
 //!
-//! Most replies wait until the mutations before them are durable. A reply that rests on what the
-//! leader has *not* seen also waits for a read index round (Raft's check that a leader still leads)
-//! that began after it, since a deposed leader may have missed things.
+//! Most replies wait until the mutations before them are durable. Some replies rest on what the
+//! leader has *not* seen, such as "no newer version" or "no record". A deposed leader may have
+//! missed things, so those replies also wait for a read index round (Raft's check that a leader
+//! still leads) that began after the reply was made.
 
 use std::collections::VecDeque;
 
@@ -56,7 +57,8 @@ impl Outbox {
         self.for_disk.push_back((step.speculative.head(), (asker, reply)));
     }
 
-    /// Sends the reply once `position` is durable and this replica is known to have led after now.
+    /// Sends the reply once `position` is durable, and a read index round that begins after this
+    /// call has succeeded.
     pub(super) fn after_read_index(&mut self, asker: Asker, reply: Reply, position: Position) {
         self.wants_round = true;
         self.for_read_index.push_back((self.round + 1, position, (asker, reply)));

@@ -1,10 +1,12 @@
 //! What a host remembers of transactions, and when it may forget.
 //!
-//! - A transaction with no record here is not committed, or else every participant has decided it
-//!   and its worker has learnt that or is gone. Gateways say `Forget` only in the first case, and
-//!   collectors see to the second (`reclaim/outcomes.rs`).
+//! - A host drops the record of a committed transaction only when every participant has decided it,
+//!   and its worker has learnt the outcome or is gone. So whoever may still ask can take "no
+//!   record" to mean "not committed". A gateway sends `Forget` when the worker has released the
+//!   commit, and the collector drops the records of workers that are gone (`reclaim/outcomes.rs`).
 //! - Before answering that it has no record, the host makes sure that it will never accept the
-//!   transaction. It logs a fence, unless the transaction was born below the watermark.
+//!   transaction. It logs a fence, unless the transaction's id is older than the watermark, below
+//!   which it refuses everything.
 //! - A deposed leader may have missed a decision that has since been forgotten everywhere else. So
 //!   a leader acts on the absence of a record, its own or another host's, only after a read index.
 

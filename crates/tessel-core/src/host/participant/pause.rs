@@ -1,7 +1,9 @@
-//! The two pauses that a [backup](crate::backup) asks of a leader: of forgetting, and of commits.
+//! The two pauses that a [backup](crate::backup) asks of a leader: it stops forgetting outcomes,
+//! and then it stops committing.
 //!
-//! Both pauses expire by themselves, so a backup that dies stops no one for long. They also end with
-//! the leader, so a backup that finds them in force knows that they were never interrupted.
+//! Both pauses expire by themselves, so a backup that dies does not block the host for long. They
+//! also end with the leader, so a backup that finds them in force knows that they were never
+//! interrupted.
 
 use crate::node::ConnId;
 use crate::rules::Rule;
@@ -28,7 +30,7 @@ impl Pause {
         is_free
     }
 
-    /// Pauses commits too, if forgetting will stay paused throughout. Returns whether it did.
+    /// Pauses commits too, if forgetting will stay paused for as long. Returns whether it did.
     pub fn hold(&mut self, conn: ConnId, now: Time) -> bool {
         let may = self.owner == Some(conn)
             && now + timing::COMMIT_PAUSE_TIMEOUT < self.forgetting_paused_until;

@@ -1,11 +1,13 @@
 //! Purging the tombstones of tables, so that a map frees what is removed from it.
 //!
-//! A purged value is as if it had never been written, so its version goes back to its table's first.
-//! A commit that relies on that version relies only on the value being empty, which is all that it saw.
-//! But a validity interval needs the value to have stayed empty, and that is known only since the
-//! table's last purge. Gateways are told the same, and [compare](crate::gateway) what parks saw.
+//! A purged value is as if it had never been written, so its version goes back to the version with
+//! which its table was created. A commit that relies on that version relies only on the value being
+//! empty, which is all that it saw. But a validity interval claims that the value stayed empty, and
+//! that is known only since the table's last purge. Gateways are told of purges too, so that they
+//! can [check](crate::gateway) what parked calls saw.
 //!
-//! Age is counted in rounds rather than by any clock, so that one jump cannot have a new tombstone purged.
+//! A tombstone's age is counted in rounds of purging, so that one jump of a clock cannot get a new
+//! tombstone purged.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -120,15 +122,16 @@ impl Participant {
     pub(super) fn unchanged_since(&self, key: Key, version: Timestamp, view: View) -> Timestamp {
         let table = (key.index != 0).then(|| view.state.table(key.var)).flatten();
         let Some(table) = table.filter(|_| Rule::EmptySincePurge.kept()) else { return version };
-        // Starting later than need be leaves the reader time to finish before a purge gets that far.
+        // Start the interval later than is necessary, so that the reader can finish before a purge
+        // passes its start.
         let margin = (timing::PURGE_INTERVAL * ROUNDS as u32 / 2).as_micros() as u64;
         let recent = Timestamp(self.clock.last().0.saturating_sub(margin));
         let recent = (table.has_tombstones() && table.is_unwritten(key.index)).then_some(recent);
         table.purged(key.index).into_iter().chain(recent).fold(version, Timestamp::max)
     }
 
-    /// Whether a purge has left it unknown if one of these conditions has held from `at` on. If so,
-    /// tombstones are kept twice as long from now on, so that no reader is too slow to finish.
+    /// Whether a purge makes it impossible to tell if one of these conditions has held since `at`.
+    /// If so, tombstones are kept twice as long from now on, so that even a slow reader can finish.
     pub(super) fn is_overtaken_by_purge(
         &mut self,
         conditions: &[ReadCondition],
@@ -138,7 +141,7 @@ impl Participant {
         let purged = |key: Key| state.table(key.var)?.purged(key.index);
         let keys = conditions.iter().map(|condition| condition.key()).filter(|key| key.index != 0);
         let is_overtaken = keys.filter_map(purged).any(|purged| at < purged);
-        // Readers that are overtaken together count once.
+        // Several readers that one purge has overtaken double the time only once.
         if is_overtaken && self.purger.rounds.len() >= self.purger.kept_rounds {
             self.purger.kept_rounds *= 2;
         }

@@ -18,9 +18,11 @@ use crate::host::request::{Asker, Wait};
 use crate::rules::Rule;
 use crate::state::{Items, Position, Variable};
 
-/// The scheduler's say in a read. It can take locks, make the read wait, and choose a bag's item.
+/// How the scheduler takes part in a read. It can take locks, make the read wait, and choose a
+/// bag's item.
 pub trait ReadPolicy {
-    /// Called before each ask is read. An error makes the whole query wait, even for a guess.
+    /// Called before each ask is read. An error makes the whole query wait, even if the ask is a
+    /// speculative take.
     fn before(&mut self, ask: &Ask, view: View) -> Result<(), Wait>;
 
     /// Called before `ask` is given an answer that uses its key with `access`.
@@ -38,7 +40,7 @@ pub trait ReadPolicy {
     /// Chooses an item of `bag` that is not in `taken`. There is at least one.
     fn choose(&mut self, ask: &Ask, bag: &Items, taken: &Taken, view: View) -> Result<u64, Wait>;
 
-    /// Chooses an item of `bag` that is in `window` and not in `taken`, if one is to be had at once.
+    /// Chooses an item of `bag` that is in `window` and not in `taken`, if one is free now.
     fn choose_in(
         &mut self,
         ask: &Ask,
@@ -148,7 +150,8 @@ impl Participant {
         }
     }
 
-    /// Since when the count is known to be within `bounds`, whichever way undecided transactions go.
+    /// The timestamp since which the count has been within `bounds`, whichever way undecided
+    /// transactions go.
     fn within_since(&self, key: Key, bounds: Bounds, view: View) -> Option<Timestamp> {
         let (version, range) = escrow::range(key, view)?;
         bounds.covers(range).then_some(version)
@@ -206,7 +209,8 @@ impl Participant {
         // The transaction that creates the variable may be undecided here, though it has committed.
         let head = key.var.head();
         block_if(self.intents.conflict_with(head, Access::READ), head)?;
-        // The variable may have existed until the last sweep, which the clock is past.
+        // The variable may have existed until the host last deleted garbage. The clock is past that
+        // time.
         let since =
             if Rule::MissingSinceSweep.kept() { self.clock.last() } else { Timestamp::NEVER };
         Ok(Seen { found: Found::Missing, version: Timestamp::NEVER, since, durable: true })
@@ -337,8 +341,9 @@ fn block_if_taken(item: Key, view: View) -> Result<(), Wait> {
     block_if(view.intents.any_on(item) && Rule::ItemReadWaitsForIntents.kept(), item)
 }
 
-/// Whether an exact read passes the intents of transactions that have not voted. Any read safely
-/// could, but one that is not of a count would then most likely have to rerun.
+/// Whether an exact read may pass the intents of transactions that have not voted. That is safe for
+/// any read, but only a read of a count gains by it: any other read would most likely have to
+/// rerun.
 pub fn passes_unvoted(want: &Want, content: &Content) -> bool {
     match (want, content) {
         (Want::Exact | Want::Listing(_), Content::Count(_)) => true,

@@ -1,10 +1,10 @@
 //! What a participant does when a decision is late.
 //!
-//! A participant never aborts on a timeout, since the transaction may be committed already. While the
-//! gateway that sent the prepare answers pings, the participant only reminds it, which costs one
-//! message and changes nothing if that gateway is still at work. Once that gateway is suspected, or
-//! if an earlier leader took the prepare, the participant turns to its own node's gateway. That one
-//! queries the other participants and finishes the protocol.
+//! A participant never aborts on a timeout, since the transaction may be committed already. While
+//! the gateway that sent the prepare answers pings, the participant only sends it a reminder, which
+//! changes nothing if that gateway is still at work. Once that gateway is suspected, or if an
+//! earlier leader took the prepare, the participant turns to the gateway on its own node. That
+//! gateway queries the other participants and finishes the protocol.
 
 use tessel_wire::NodeId;
 use tessel_wire::host::Reply;
@@ -14,7 +14,7 @@ use crate::detector::Detector;
 use crate::host::request::Asker;
 use crate::{Time, timing};
 
-/// Whom to ask for one transaction's decision, and when.
+/// Which gateway to ask for one transaction's decision, and when.
 #[derive(Clone, Copy, Debug)]
 pub struct Recovery {
     /// The node that sent the prepare, unless it is unknown or has been suspected.
@@ -64,7 +64,8 @@ impl Participant {
             {
                 let (id, hosts) = (prepared.proposal.id, prepared.proposal.hosts.clone());
                 self.outbox.now(Asker::unprompted(node), Reply::Undecided(id, hosts));
-                // A gateway does not say when it abandons a request, so deferred ones would pile up.
+                // A gateway does not say when it abandons a request, so deferred requests would
+                // pile up unless they were handed back.
                 self.members.drain().for_each(|asker| self.outbox.now(asker, Reply::Busy));
             }
         }

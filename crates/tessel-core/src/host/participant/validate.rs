@@ -19,7 +19,8 @@ use crate::host::request::{Asker, Wait};
 use crate::rules::Rule;
 use crate::state::State;
 
-/// The scheduler's say in a commit. It can only hold back a part that would otherwise be accepted.
+/// How the scheduler takes part in a commit. It can only hold back a part that would otherwise be
+/// accepted.
 pub trait CommitPolicy {
     /// Whether to refuse the whole part with `Conflict`.
     fn refuses(&self, accesses: &[KeyAccess]) -> bool;
@@ -143,11 +144,13 @@ impl Participant {
         }
         match escrow::judge(access, preview.count(key)?, self.intents.on(key)) {
             Verdict::Fits => Ok(()),
-            // In the queue it keeps out the younger transactions that only rely on the count.
+            // By waiting in the queue, the part keeps out younger transactions that only rely on
+            // the count.
             Verdict::Unsure if self.intents.writers(key).next().is_none() => {
                 Err(Obstacle::Wait(Wait::Queued(key, access.access)))
             }
-            // There it would also hold up the changes that could make it fit.
+            // The part waits outside the queue, where it cannot hold up the changes that could make
+            // it fit.
             Verdict::Unsure => Err(Obstacle::Wait(Wait::Blocked(key))),
             Verdict::Outside => Err(Refusal::Conflict.into()),
             Verdict::Overflow => Err(Refusal::Overflow(key).into()),

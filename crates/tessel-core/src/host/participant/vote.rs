@@ -43,7 +43,8 @@ impl Participant {
     /// Sends a yes if `may_vote` allows it. Otherwise the caller keeps the vote, to offer it again.
     pub fn vote(&mut self, vote: DurableVote, now: Time, may_vote: impl FnOnce(&Prepared) -> bool) {
         let Some(prepared) = self.intents.get_mut(vote.id) else {
-            // It has been decided meanwhile. A gateway that does not know how will ask.
+            // The transaction has been decided meanwhile. A gateway that does not know the outcome
+            // will ask for it.
             return self.outbox.now(vote.asker, Reply::Dropped);
         };
         if may_vote(prepared) {

@@ -44,16 +44,16 @@ struct Subscriber {
     last_used: Time,
     /// The node is durably a subscriber once this position is durable.
     logged_at: Position,
-    /// Whether it has news to acknowledge, and the failure detector suspects it.
+    /// Whether the node has news to acknowledge, and the failure detector suspects it.
     unresponsive: bool,
-    /// Whether its link has broken since its unacknowledged news was sent.
+    /// Whether the link to the node has broken since its unacknowledged news was sent.
     may_have_missed_news: bool,
 }
 
 #[derive(Clone, Debug)]
 struct Unacked {
     changes: Vec<Fired>,
-    /// When it is to be sent, or else when it last was.
+    /// When the news is to be sent, or when it was last sent.
     at: Time,
     is_sent: bool,
 }
@@ -200,7 +200,8 @@ impl Watches {
     /// Offers to the next subscribers the items that earlier ones have not reserved.
     fn offer_again(&mut self, is_reserved: impl Fn(Key) -> bool, step: &Step) {
         while let Some(key) = self.offers.next_review(step.now) {
-            // An offer that is still waiting for the disk has not had its chance.
+            // An offer that is still waiting for the disk has not been sent, so it is too early to
+            // repeat it.
             let unsent = self.for_disk.iter().any(|(.., (it, _))| it.key == key && it.offer > 0);
             let indexes = items(key, step).into_iter().flat_map(|items| items.items.keys());
             let free = indexes.filter(|&&index| !is_reserved(key.var.at(index)));
@@ -221,8 +222,9 @@ impl Watches {
         }
     }
 
-    /// Has news sent again to each subscriber that is up, and may not have it. An acknowledgement can
-    /// also be turned away while the leadership is being transferred, so very old news is sent too.
+    /// Sends news again to each subscriber that is up and may have missed it. Very old news is sent
+    /// again too, because an acknowledgement can be turned away while the leadership is being
+    /// transferred.
     fn check_subscribers(&mut self, detector: &mut Detector, now: Time) {
         if self.check_at.take_if(|at| *at <= now).is_none() {
             return;
@@ -275,9 +277,10 @@ impl Watches {
             return;
         }
         self.swept_at = step.now;
-        // A watch is left behind if its gateway restarts, or if its withdrawal overtakes it. News of
-        // the same version wakes no one, and makes the gateway set again the watches that it wants.
-        // A dormant variable's versions are on the disk, so its watches wait for it to wake or go.
+        // A watch is left behind if its gateway restarts, or if its withdrawal overtakes it. So
+        // every watch is ended with news of the same version. That wakes no call, and makes the
+        // gateway set again the watches that it still wants. A dormant variable's versions are on
+        // the disk, so its watches stay until it is loaded or deleted.
         let is_awake = |key: &Key| !step.state().heap().is_dormant(key.var);
         for key in self.watchers.keys().copied().filter(is_awake).collect::<Vec<_>>() {
             self.end_watches(key, None, step);

@@ -32,7 +32,7 @@ impl Rig {
         self.count(|input| matches!(input, Input::PeerLost(_)))
     }
 
-    /// Plays node 2, and takes a dial that is still open. The rig's patience may have run out.
+    /// Acts as node 2, and accepts a dial that is still open. Earlier dials may have timed out.
     fn answer(&mut self, listener: &Listener, serial: u64) -> Remote {
         let (linked, mut answered) = (self.linked(), Vec::new());
         until(|| {

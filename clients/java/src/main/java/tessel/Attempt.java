@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 
-/** One run of a body. It belongs to the body's thread, so one branch at most is innermost. */
+/** One run of a body. Only the body's thread uses it, so there is at most one innermost branch. */
 final class Attempt {
   final int number;
   final String reason;
@@ -79,7 +79,10 @@ final class Attempt {
     actions.add(action);
   }
 
-  /** A failure goes no further, as the caller would take it that nothing was applied. */
+  /**
+   * Runs the after-commit actions. A failure is only logged, because an exception would tell the
+   * caller that nothing was applied.
+   */
   void runActions() {
     for (Runnable action : actions) {
       try {

@@ -41,7 +41,7 @@ final class Connection {
     try {
       Native.submit(client, newToken(), Encoder.request("cancel", job)); // No one needs the reply.
     } catch (TesselException closedAlready) {
-      // Closing has ended every wait too.
+      // Closing the connection has ended every wait too.
     }
   }
 

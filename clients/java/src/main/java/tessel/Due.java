@@ -11,7 +11,7 @@ import java.util.Optional;
  * so a clock that is wrong moves it. The item is still delivered exactly once.
  */
 public final class Due {
-  /** As the native library takes it. */
+  /** The due time in the form that the native library takes. */
   final List<Object> argument;
 
   private Due(String base, Duration span) {

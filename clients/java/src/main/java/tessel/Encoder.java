@@ -16,10 +16,12 @@ import java.util.function.Function;
 
 /** Turns Java's values into MessagePack. */
 final class Encoder {
-  /** This is past the native library's exact limit. It stops a value that holds itself. */
+  /**
+   * This limit is above the native library's exact one. It only stops a value that contains itself.
+   */
   private static final int MAX_DEPTH = 300;
 
-  /** A handle as values store it. It holds nothing. */
+  /** A handle as values store it. It does not keep the variable alive. */
   record Packed(byte[] bytes) {}
 
   private final Packer packer = new Packer();

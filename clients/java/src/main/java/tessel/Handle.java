@@ -29,7 +29,7 @@ public abstract sealed class Handle implements AutoCloseable
         TSpreadArray {
   private static final Cleaner CLEANER = Cleaner.create();
 
-  /** By the number that a stored handle starts with. */
+  /** The constructor for each kind, indexed by the number that a stored handle starts with. */
   private static final List<BiFunction<byte[], Type, Handle>> KINDS =
       List.of(
           TVar::new,

@@ -37,7 +37,7 @@ final class Native {
   private static final MethodHandle NEXT =
       function("next", JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_INT);
 
-  /** It never blocks, so it may be lent arrays on the heap. */
+  /** This function never blocks, so it may be passed arrays on the Java heap. */
   private static final MethodHandle SUBMIT =
       link(
           "submit",

@@ -14,7 +14,10 @@ import java.util.Arrays;
 final class Packer {
   static final byte HANDLE_EXTENSION = 84;
 
-  /** This is past the native library's exact limit. It stops a value that repeats its parts. */
+  /**
+   * This limit is above the native library's exact one. It only stops a value that repeats its
+   * parts.
+   */
   private static final int MAX_BYTES = 16 << 20;
 
   private ByteBuffer buffer = ByteBuffer.allocate(160);

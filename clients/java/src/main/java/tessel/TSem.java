@@ -2,7 +2,10 @@ package tessel;
 
 import java.lang.reflect.Type;
 
-/** Units that transactions wait for and give back. A unit whose taker dies is lost. */
+/**
+ * A semaphore: units that transactions wait for and give back. If a process takes a unit and then
+ * dies, the unit is lost.
+ */
 public final class TSem extends Handle {
   TSem(byte[] bytes, Type type) {
     super(bytes, type);

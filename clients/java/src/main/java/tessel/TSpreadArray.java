@@ -2,7 +2,7 @@ package tessel;
 
 import java.lang.reflect.Type;
 
-/** Like a {@link TArray}, but its elements are dealt in turn to several hosts. */
+/** Like a {@link TArray}, but its elements are spread round-robin over several hosts. */
 public final class TSpreadArray<E extends Handle> extends Handle {
   TSpreadArray(byte[] bytes, Type type) {
     super(bytes, type);

@@ -49,7 +49,7 @@ import tessel.TypeOf;
 /** Runs the conformance suite's expressions on this package. clients/conformance defines them. */
 @SuppressWarnings({"unchecked", "rawtypes"})
 public final class Driver {
-  /** The error of a body's own. */
+  /** An error that a body throws itself. */
   static final class Thrown extends RuntimeException {}
 
   private static final ObjectMapper JSON =
