@@ -1,56 +1,63 @@
 # The journal
 
-Why Tessel is as it is. Each entry gives a problem, the options with what they measured, the choice, and
-the wrong guesses. Figures are of the commit and the machine that the entry names, and may have been overtaken.
-[The architecture](../docs/architecture.md) says how things work now.
+The journal says why Tessel is as it is. Each entry gives a problem, the options with what they
+measured, the choice, and the wrong guesses. [The architecture](../docs/architecture.md) says how
+things work now.
 
-| the protocols | |
-| --- | --- |
-| [commit](commit.md) | one round across hosts, edits in the log, clocks, and when a host may forget |
-| [host-split](host-split.md) | separating a host's commit kernel from its scheduler |
-| [overload](overload.md) | repeating on events, measured timeouts, one budget, and which mechanisms could go |
-| [jobs](jobs.md) | batches of pops, ordered queues, and a queue that everyone tries first |
-| [exact-reads](exact-reads.md) | reading a counter that is never at rest |
-| [progress](progress.md) | turns, convoys and queues, and the speed of hot data |
-| [plain](plain.md) | why plain variables collapsed on many machines, and their ceiling |
-| [parking](parking.md) | waking thousands on time, without a herd |
-| [reclaiming](reclaiming.md) | reference lists against tracing, and what churn costs its neighbours |
-| [replication](replication.md) | Raft when a disk may be old, and quick elections |
-| [quorum](quorum.md) | a spare follower, committing on any two disks, and leaving a slow machine |
-| [membership](membership.md) | moving copies while that is so |
-| [backup](backup.md) | one state of a running cluster, and seeing inside a node |
-| [divergence](divergence.md) | old folders after a restore, and comparing the replicas' states |
-| [timers](timers.md) | timers as variables, leases on them, clocks that jump, and maps that free what is removed |
-| [security](security.md) | TLS, and forged ids and stamps |
+An entry is **current** if the code still follows its choice, **partly** current if a later entry
+replaced some of it, and **history** if it only records what was once measured. In every entry, the
+figures are of the commit and the machine that it names. Older entries use older words, such as
+*turn*, *mark*, *convoy* and *mirror*, which [the glossary](../docs/glossary.md) translates.
 
-| around them | |
-| --- | --- |
-| [log](log.md) | a quick flush, and telling a torn write from damage |
-| [wire](wire.md) | the encoding, the links between nodes, the event loop, and founding |
-| [pieces](pieces.md) | large messages on slow links, logs that stop, and a log that one replica pinned |
-| [worker](worker.md) | one retry loop for the library, Python and the simulator |
-| [library](library.md) | what a round trip costs |
-| [python](python.md) | the package, and the kinds of variable that came with it |
-| [mistakes](mistakes.md) | forgotten awaits, unions, unknown fields, equal keys and dangling handles |
-| [installing](installing.md) | the wheel and the second program, paths to variables, and the stored forms of dates and bytes |
-| [clients](clients.md) | Go, Java and TypeScript on one C ABI, and one conformance suite |
-| [local-clusters](local-clusters.md) | ports, orphans and readiness |
+| the protocols | about | status |
+| --- | --- | --- |
+| [commit](commit.md) | one round across hosts, mutations in the log, clocks, and when a host may forget | current |
+| [host-split](host-split.md) | separating a host's commit kernel from its scheduler | current |
+| [overload](overload.md) | repeating on events, measured timeouts, one budget, and which mechanisms could go | current |
+| [jobs](jobs.md) | batches of pops, ordered queues, and a queue that everyone tries first | current |
+| [exact-reads](exact-reads.md) | reading a counter that is always changing | partly: gaps and bars are now one read barrier, and its admission was replaced by [overload](overload.md) |
+| [progress](progress.md) | locks, batches and queues, and the speed of hot data | partly: lease renewals and the old admission were replaced by [overload](overload.md) |
+| [plain](plain.md) | why plain variables collapsed on many machines, and their ceiling | partly: its windows were replaced by [overload](overload.md) |
+| [parking](parking.md) | waking thousands on time, without a stampede | current |
+| [reclaiming](reclaiming.md) | reference lists against tracing, and what churn costs its neighbours | current, except for its first design |
+| [replication](replication.md) | Raft when a disk may be old, and quick elections | partly: see [quorum](quorum.md) for who is sent what, and [overload](overload.md) for timeouts |
+| [quorum](quorum.md) | a spare follower, committing on any two disks, and leaving a slow machine | current |
+| [membership](membership.md) | moving replicas when a disk may be old | current |
+| [backup](backup.md) | one state of a running cluster, and seeing inside a node | current |
+| [divergence](divergence.md) | old folders after a restore, and comparing the replicas' states | current |
+| [timers](timers.md) | timers as variables, leases on them, clocks that jump, and maps that free what is removed | current |
+| [security](security.md) | TLS, and forged ids and timestamps | current |
 
-| checking and measuring | |
-| --- | --- |
-| [bugs](bugs.md) | every bug that was found, and how |
-| [simulator](simulator.md) | judging a seeded run in milliseconds |
-| [model-check](model-check.md) | every order of a commit, on the shipped code |
-| [torture](torture.md) | checking the promises from outside |
-| [fault-runs](fault-runs.md) | lines for locks under overload, large commits, and a late enrolment |
-| [benchmark-harness](benchmark-harness.md) | how the benchmarks keep their books |
-| [baseline](baseline.md) | the first version that ran, and its figures |
-| [dispatch](dispatch.md) | making the main benchmark fast |
-| [lanes](lanes.md) | shared memory for local workers, and what it costs to wake one |
-| [cores](cores.md) | giving event loops and workers their cores, and a cheaper wake |
-| [cold start](cold-start.md) | slow handshakes, storms of probes, congestion and bare acknowledgements |
-| [scale](scale.md) | tens of machines and a thousand nodes: packets, stragglers and a collapse |
-| [quiet nodes](quiet-nodes.md) | when to spin, idle work that grew with the cluster, and several nodes on a large machine |
-| [acknowledgements](acknowledgements.md) | fewer bare acknowledgements, and a trial of QUIC |
-| [tail](tail.md) | reading in one round trip, and what each change did to the p99 on 80 machines |
-| [node-cost](node-cost.md) | what a commit costs a node, and waiting less for memory |
+| around them | about | status |
+| --- | --- | --- |
+| [log](log.md) | a quick flush, and telling a torn write from damage | current |
+| [wire](wire.md) | the encoding, the links between nodes, the event loop, and founding | partly: timed repeats were replaced by [overload](overload.md) |
+| [pieces](pieces.md) | large messages on slow links, logs that stop, and a log that one replica pinned | current |
+| [worker](worker.md) | one retry loop for the library, Python and the simulator | current |
+| [library](library.md) | what a round trip costs | current |
+| [python](python.md) | the package, and the kinds of variable that came with it | partly: the native half is now shared with the other [clients](clients.md) |
+| [mistakes](mistakes.md) | forgotten awaits, unions, unknown fields, equal keys and dangling handles | current |
+| [installing](installing.md) | the wheel and the second program, paths to variables, and the stored forms of dates and bytes | current |
+| [clients](clients.md) | Go, Java and TypeScript on one C ABI, and one conformance suite | current |
+| [local-clusters](local-clusters.md) | ports, orphans and readiness | current |
+
+| checking and measuring | about | status |
+| --- | --- | --- |
+| [bugs](bugs.md) | every bug that was found, and how | current; its last section lists what is open |
+| [simulator](simulator.md) | judging a seeded run in milliseconds | current |
+| [model-check](model-check.md) | every order of a commit, on the shipped code | current |
+| [torture](torture.md) | checking the promises from outside | current |
+| [first-checks](first-checks.md) | the first runs of the checks, on one machine and on seventeen | history |
+| [fault-runs](fault-runs.md) | wait queues for locks under overload, large commits, and a late enrolment | current |
+| [benchmark-harness](benchmark-harness.md) | how the benchmarks keep their books | current |
+| [baseline](baseline.md) | the first version that ran, and its figures | history |
+| [dispatch](dispatch.md) | making the main benchmark fast | partly: its admission and recall were removed by [overload](overload.md) |
+| [lanes](lanes.md) | shared memory for local workers, and what it costs to wake one | current |
+| [cores](cores.md) | giving event loops and workers their cores, and a cheaper wake | current |
+| [cold start](cold-start.md) | slow handshakes, storms of probes, congestion and bare acknowledgements | partly: see [overload](overload.md) and [acknowledgements](acknowledgements.md) |
+| [scale](scale.md) | tens of machines and a thousand nodes: packets, stragglers and a collapse | history: its collapses led to [overload](overload.md) |
+| [quiet nodes](quiet-nodes.md) | when to spin, idle work that grew with the cluster, and several nodes on a large machine | current |
+| [acknowledgements](acknowledgements.md) | fewer bare acknowledgements, and a trial of QUIC | current |
+| [tail](tail.md) | reading in one round trip, and what each change did to the p99 on 80 machines | current |
+| [first-figures](first-figures.md) | every run behind the first full performance page | history |
+| [node-cost](node-cost.md) | what a commit costs a node, and waiting less for memory | current |

@@ -23,7 +23,7 @@ One run of 3 s each at 150,000 a second, with 8 million bins, in a `--release` b
 | a core each | the same, at niceness 19 | 73 | 7% |
 | **a core each** | **the same, and `SCHED_BATCH`** (kept) | 56 | 11% |
 
-The node's part is `tessel node --core`. The rest is the benchmark's, and [anyone can do the same](../docs/operating.md#sizing).
+The node's part is `tessel node --core`. The rest is the benchmark's, and [anyone can do the same](../docs/operating.md#size-the-machines).
 Setting two or three more cores aside for the disk's threads and the ringers gained nothing that could be told from noise.
 
 **It needs the machine to itself.** What is pinned cannot get away from another program. Beside someone else's load a loop had 57% of
@@ -86,7 +86,7 @@ cores was tried only on a machine too busy to tell.
 Near 200,000 a second the busiest node's loop seems to be the limit, since calls queue while cores are idle. [Its profile is flat](node-cost.md#what-is-left).
 
 **Pinning seems to cost the tail at lower rates**, which the runs above, all at 120,000 and more, could not show. In
-[the final figures](../docs/performance.md#latency-against-load), 100,000 a second had a p99 of 103, 38 and 136 ms pinned, and 24, 105 and 21 neither pinned nor forked.
+[the final figures](first-figures.md#latency-against-load), 100,000 a second had a p99 of 103, 38 and 136 ms pinned, and 24, 105 and 21 neither pinned nor forked.
 At 50,000 it was 55, 35 and 13 with nothing stolen, where `f9f24f2` had 5 to 10.
 
 **So pinning is now opt-in** (`--pinned`), as the figure that matters most is the rate within 20 ms. Forked but not pinned, on another machine, 100,000 a second had

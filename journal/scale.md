@@ -92,7 +92,7 @@ five times as long, and looks, the slowest kind already, wait for marks.
 
 ## Two hundred thousand a second
 
-With those changes 80 machines keep up with the peak; [the figures](../docs/performance.md#on-real-machines) are with the others. What
+With those changes 80 machines keep up with the peak; [the figures](first-figures.md#on-real-machines) are with the others. What
 that batch of runs taught:
 
 - **Starting is the hardest moment.** While 300 processes start beside it, a node on a slow machine can stall for over half a second. Its
@@ -137,7 +137,7 @@ any one of them as the only one that is waiting, and P4 leaves it little time to
 
 ## A thousand nodes
 
-**On 250 machines of 2 cores it collapsed**; [the figures](../docs/performance.md#a-thousand-nodes) are with the others. Three things are known.
+**On 250 machines of 2 cores it collapsed**; [the figures](first-figures.md#a-thousand-nodes) are with the others. Three things are known.
 
 - **The load is beyond those machines.** At 40,000 a second they had 0.56 of a core idle, and packets and the kernel took most of the rest.
 - **Past capacity it does not slow down, but stops.** Round trips pass the times after which requests are repeated and commits recovered, and a machine then sends

@@ -1,4 +1,4 @@
-"""The examples, as the processes that they are, and the Python in the README and the guide."""
+"""The examples, as the processes that they are, and the Python in the guide."""
 
 import os
 import re
@@ -71,10 +71,10 @@ def test_the_guides_own_tests_pass_with_no_cluster(tmp_path):
     assert "2 passed" in run("-m", "pytest", tmp_path, TESSEL_ADDRESS="")
 
 
-def test_the_readme_claims_a_job_and_moves_its_stock(t, cluster):
+def test_the_readme_example_in_python_claims_a_job_and_moves_its_stock(t, cluster):
     source, target, routine = t.counter(10), t.counter(), t.work_queue(3)
     t.register("dock-7/rush", t.work_queue(3))
     t.register("dock-7/routine", routine)
     t.atomically(routine.put, {"from": source, "to": target, "count": 3})
-    run("-c", "import tessel\n" + python_in("README.md").replace("127.0.0.1:7400", cluster.address))
+    run(ROOT / "examples/dock.py", TESSEL_ADDRESS=cluster.address)
     assert t.atomically(lambda tx: tx.read_many([source, target])) == [7, 3]

@@ -1,0 +1,22 @@
+"""The README's example in Python: claims one job at dock 7, and moves its stock exactly once."""
+
+import tessel
+
+t = tessel.connect()
+rush, routine = t.lookup("dock-7/rush"), t.lookup("dock-7/routine")
+
+
+def claim_one(tx):
+    return tx.or_else(lambda tx: rush.claim(tx, 60), lambda tx: routine.claim(tx, 60))
+
+
+def pick(tx, claim):
+    def move(tx):
+        claim.lease.finish(tx)
+        claim.job["from"].take(tx, claim.job["count"])
+        claim.job["to"].add(tx, claim.job["count"])
+
+    tx.or_else(move, lambda tx: claim.lease.put_back(tx, 60))
+
+
+t.atomically(pick, t.atomically(claim_one))
