@@ -1,0 +1,329 @@
+//! The life of every job, pieced together from the records of those who submitted, claimed and
+//! picked it, in whatever order they come.
+
+use std::ops::Range;
+
+use rustc_hash::FxHashMap;
+
+use super::late::LateWake;
+use super::queue::{OVERFLOW, RUSH};
+use crate::clock::{Micros, SECOND};
+use crate::harness::Latency;
+use crate::harness::ledger::{Ledger, Wait};
+use crate::order;
+use crate::order::{Commit, Stay};
+use crate::record::{Call, Operation, Outcome, Park, QueueId, Serial};
+use crate::report::{Check, Second};
+
+/// A backlog this small is chance.
+const SLACK: i64 = 100;
+
+#[derive(Default)]
+pub struct Jobs {
+    /// By the two halves of the serial.
+    lives: Vec<Vec<Life>>,
+    parks: Vec<Park>,
+    submitted: u64,
+    picked: u64,
+}
+
+#[derive(Clone, Default)]
+struct Life {
+    /// Where it was put, once that is acknowledged.
+    queue: Option<QueueId>,
+    claims: u8,
+    picks: u8,
+    /// How many of its leases lapsed, and how many claims followed those.
+    lapses: u8,
+    redeliveries: u8,
+    /// When its submit was due.
+    due: Micros,
+    submit: Commit,
+    claim: Commit,
+}
+
+impl Ledger for Jobs {
+    fn enter(&mut self, call: &Call) -> Option<Wait> {
+        let commit = Commit::from(call.timing);
+        let serial = match call.operation {
+            _ if call.outcome == Outcome::Never => return None,
+            Operation::Submit(serial, queue) => {
+                self.submitted += 1;
+                let life = self.life(serial);
+                (life.queue, life.due, life.submit) = (Some(queue), call.timing.due, commit);
+                serial
+            }
+            Operation::Claim(serial, _) => {
+                let life = self.life(serial);
+                (life.claims, life.claim) = (life.claims.saturating_add(1), commit);
+                serial
+            }
+            Operation::ClaimAgain(serial, _) => {
+                let life = self.life(serial);
+                life.redeliveries = life.redeliveries.saturating_add(1);
+                return None;
+            }
+            Operation::Pick(serial, _) => {
+                self.picked += 1;
+                let life = self.life(serial);
+                life.picks = life.picks.saturating_add(1);
+                return None;
+            }
+            _ => return None,
+        };
+        // The longest that the wait can have been.
+        let Life { queue, claims, submit, claim, .. } = *self.life(serial);
+        let host = queue.filter(|_| claims > 0)?.host;
+        Some(Wait { from: submit.sent, until: claim.ended, submitter: serial.worker, host })
+    }
+
+    fn enter_park(&mut self, park: Park) {
+        self.parks.push(park);
+    }
+
+    fn enter_lapse(&mut self, job: Serial) {
+        let life = self.life(job);
+        life.lapses = life.lapses.saturating_add(1);
+    }
+
+    fn is_settled(&self) -> bool {
+        self.picked >= self.submitted
+    }
+
+    fn unclaimed(&self) -> Vec<Micros> {
+        let waiting = self.lives().filter(|(_, life)| life.queue.is_some() && life.claims == 0);
+        waiting.map(|(_, life)| life.submit.sent).collect()
+    }
+}
+
+impl Jobs {
+    fn life(&mut self, serial: Serial) -> &mut Life {
+        grown_to(grown_to(&mut self.lives, serial.worker), serial.count)
+    }
+
+    fn lives(&self) -> impl Iterator<Item = (Serial, &Life)> {
+        (0..).zip(&self.lives).flat_map(|(worker, lives)| {
+            (0..).zip(lives).map(move |(count, life)| (Serial { worker, count }, life))
+        })
+    }
+
+    pub fn submitted(&self) -> u64 {
+        self.submitted
+    }
+
+    pub fn redelivered(&self) -> u64 {
+        self.lives().map(|(_, life)| u64::from(life.redeliveries)).sum()
+    }
+
+    pub fn check_once(&self) -> Check {
+        let faults = self.lives().filter_map(|(serial, life)| {
+            let Life { queue, claims, picks, lapses, redeliveries, .. } = *life;
+            let submits = u8::from(queue.is_some());
+            (claims != submits || picks != submits || redeliveries != lapses).then(|| {
+                format!(
+                    "job {serial} had {submits} submits, {claims} claims and {picks} picks, \
+                     and was claimed {redeliveries} more times after {lapses} lapsed leases"
+                )
+            })
+        });
+        Check::none_of("every job was claimed once and picked once", faults)
+    }
+
+    /// Checks that each queue was first in and first out, and held `capacity` jobs at most.
+    pub fn check_queues(&self, capacity: u64, clock_error: Micros) -> [Check; 2] {
+        let mut queues = FxHashMap::<QueueId, Vec<_>>::default();
+        for (item, life) in self.lives() {
+            let stay =
+                Stay { item, put: life.submit, take: (life.claims > 0).then_some(life.claim) };
+            life.queue.inspect(|&queue| queues.entry(queue).or_default().push(stay));
+        }
+        let overtakers = queues.values().flat_map(|stays| order::overtakers(stays, clock_error));
+        let peaks = queues.values().map(|stays| order::peak_length(stays, clock_error));
+        let overfull = peaks.filter(|peak| peak.cast_unsigned() > capacity);
+        [
+            Check::none_of(
+                "jobs left each queue in the order that they came",
+                overtakers.map(|job| format!("job {job} passed an older job")),
+            ),
+            Check::none_of(
+                "no queue held more jobs than it has room for",
+                overfull.map(|peak| format!("a queue held {peak}")),
+            ),
+        ]
+    }
+
+    /// For the rush jobs that were due in `window`, the time from then until their claims. A job
+    /// that was never claimed counts as claimed `now`.
+    pub fn rush_latency(&self, window: &Range<Micros>, now: Micros) -> Latency {
+        let lives = self.lives().map(|(_, life)| life);
+        let rushed = lives.filter(|life| life.queue == Some(RUSH) && window.contains(&life.due));
+        rushed.map(|life| if life.claims > 0 { life.claim.ended } else { now } - life.due).collect()
+    }
+
+    /// Counts only the time in which a job was certainly there.
+    pub fn late_wakes(&self, clock_error: Micros) -> Vec<LateWake> {
+        let mut lingerers = FxHashMap::<QueueId, Vec<_>>::default();
+        for (serial, life) in self.lives() {
+            let there =
+                life.submit.ended..if life.claims > 0 { life.claim.sent } else { Micros::MAX };
+            if let Some(queue) = life.queue.filter(|_| there.end > there.start + SECOND) {
+                lingerers.entry(queue).or_default().push((serial, there));
+            }
+        }
+        let late = |&park: &Park| {
+            let queues = [park.queue, QueueId { index: OVERFLOW, ..park.queue }, RUSH];
+            let jobs = queues.iter().filter_map(|queue| lingerers.get(queue)).flatten();
+            let wakes = jobs.map(|(job, there)| {
+                let from = park.since.max(there.start);
+                LateWake { park, job: *job, from, beside: park.until.min(there.end) - from }
+            });
+            wakes.max_by_key(|wake| wake.beside).filter(|wake| wake.beside > SECOND + clock_error)
+        };
+        self.parks.iter().filter_map(late).collect()
+    }
+}
+
+fn grown_to<T: Default>(items: &mut Vec<T>, index: u32) -> &mut T {
+    items.resize_with(items.len().max(index as usize + 1), T::default);
+    &mut items[index as usize]
+}
+
+/// The backlog of jobs may grow by chance, and by the jobs that a closed loop keeps `in_flight`.
+pub fn check_backlog(timeline: &[Second], in_flight: i64) -> Check {
+    let backlog: Vec<_> = timeline.iter().map(|second| second.backlog).collect();
+    let picked: u64 = timeline.iter().map(|second| second.jobs).sum();
+    let allowed = in_flight + SLACK.max(picked as i64 / 100);
+    check_growth("the backlog of jobs did not keep growing", &backlog, allowed)
+}
+
+/// Submits that wait make no jobs, so an open loop can fall behind while its queues stay short.
+pub fn check_calls_waiting(waiting: &[i64], commits: u64) -> Check {
+    let allowed = SLACK.max(commits as i64 / 100);
+    check_growth("the backlog of calls did not keep growing", waiting, allowed)
+}
+
+/// A backlog keeps growing if its lowest point rises from each third of the run to the next, by more
+/// than is `allowed` in all.
+fn check_growth(claim: &'static str, backlog: &[i64], allowed: i64) -> Check {
+    let floor = |third: usize| {
+        backlog[backlog.len() * third / 3..backlog.len() * (third + 1) / 3].iter().min()
+    };
+    let fault = match [0, 1, 2].map(floor) {
+        [Some(a), Some(b), Some(c)] if a < b && b < c && c - a > allowed => {
+            Some(format!("it never fell below {a}, then {b}, then {c}"))
+        }
+        _ => None,
+    };
+    Check { is_of_backlog: true, ..Check::none_of(claim, fault) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const JOB: Serial = Serial { worker: 1, count: 2 };
+    const QUEUE: QueueId = QueueId { host: 0, index: 3 };
+    const SUBMIT: Operation = Operation::Submit(JOB, QUEUE);
+    const CLAIM: Operation = Operation::Claim(JOB, 0);
+    const PICK: Operation = Operation::Pick(JOB, Vec::new());
+
+    /// The operations are two seconds apart.
+    fn after(operations: &[Operation]) -> Jobs {
+        let mut jobs = Jobs::default();
+        for (step, operation) in (0..).zip(operations) {
+            jobs.enter(&Call::at(2 * step * SECOND, 0, operation.clone()));
+        }
+        jobs
+    }
+
+    #[test]
+    fn a_job_that_is_lost_doubled_or_invented_is_a_fault() {
+        assert!(after(&[CLAIM, PICK, SUBMIT]).check_once().ok());
+        let wrong: [&[Operation]; 5] = [
+            &[SUBMIT],
+            &[SUBMIT, CLAIM],
+            &[SUBMIT, CLAIM, CLAIM, PICK],
+            &[SUBMIT, CLAIM, PICK, PICK],
+            &[CLAIM, PICK],
+        ];
+        for operations in wrong {
+            assert!(!after(operations).check_once().ok(), "{operations:?}");
+        }
+    }
+
+    #[test]
+    fn a_job_must_come_again_exactly_when_its_lease_has_lapsed() {
+        let again = Operation::ClaimAgain(JOB, 0);
+        let mut jobs = after(&[SUBMIT, CLAIM, again, PICK]);
+        for is_ok in [false, true, false] {
+            assert_eq!(jobs.check_once().ok(), is_ok);
+            jobs.enter_lapse(JOB);
+        }
+    }
+
+    #[test]
+    fn a_job_out_of_order_or_a_queue_over_its_bound_is_a_fault() {
+        let other = Serial { count: 3, ..JOB };
+        let passes = |queue, claims: [Serial; 2], capacity| {
+            let [first, second] = claims.map(|job| Operation::Claim(job, 0));
+            let jobs = after(&[SUBMIT, Operation::Submit(other, queue), first, second]);
+            jobs.check_queues(capacity, 0).map(|check| check.ok())
+        };
+        assert_eq!(passes(QUEUE, [JOB, other], 2), [true, true]);
+        assert_eq!(passes(QUEUE, [other, JOB], 2), [false, true]);
+        assert_eq!(passes(QUEUE, [JOB, other], 1), [true, false]);
+        assert_eq!(passes(RUSH, [other, JOB], 1), [true, true], "they are in different queues");
+    }
+
+    #[test]
+    fn a_claim_is_timed_from_its_job_whichever_record_comes_first() {
+        let (submit, claim) = (Call::at(10, 1, SUBMIT), Call::at(25, 0, CLAIM));
+        for [first, second] in [[&submit, &claim], [&claim, &submit]] {
+            let mut jobs = Jobs::default();
+            assert_eq!(jobs.enter(first), None);
+            assert_eq!(
+                jobs.enter(second),
+                Some(Wait { from: 10, until: 25, submitter: 1, host: 0 })
+            );
+        }
+    }
+
+    #[test]
+    fn parking_for_a_second_beside_a_job_is_a_fault() {
+        let passes = |operations: &[Operation], index, since| {
+            let mut jobs = after(operations);
+            let queue = QueueId { index, ..QUEUE };
+            jobs.enter_park(Park {
+                worker: 0,
+                queue,
+                since,
+                until: 9 * SECOND,
+                without_core: None,
+            });
+            crate::dispatch::late::check(&jobs.late_wakes(0)).ok()
+        };
+        assert!(!passes(&[SUBMIT, CLAIM], 3, 0));
+        assert!(!passes(&[SUBMIT], 3, 7 * SECOND), "the job is never claimed");
+        assert!(!passes(&[Operation::Submit(JOB, QueueId { index: OVERFLOW, ..QUEUE })], 4, 0));
+        assert!(!passes(&[Operation::Submit(JOB, RUSH)], 4, 0));
+        assert!(passes(&[SUBMIT, CLAIM], 4, 0), "the job is in another's queue");
+        assert!(passes(&[SUBMIT, CLAIM], 3, SECOND + 1), "another took the job in time");
+    }
+
+    #[test]
+    fn calls_that_fall_ever_further_behind_are_a_fault() {
+        assert!(!check_calls_waiting(&[100, 200, 300], 1_000).ok());
+        assert!(check_calls_waiting(&[1, 9_000, 2], 1_000).ok(), "it recovered");
+    }
+
+    #[test]
+    fn a_backlog_that_keeps_growing_is_a_fault() {
+        let passes = |backlogs: [i64; 6], in_flight| {
+            let second = |backlog| Second { second: 0, tps: 0, jobs: 1_000, p99_ms: 0.0, backlog };
+            check_backlog(&backlogs.map(second), in_flight).ok()
+        };
+        assert!(!passes([50, 100, 150, 200, 250, 300], 0));
+        assert!(passes([50, 100, 150, 200, 250, 300], 512), "a closed loop is filling");
+        assert!(passes([1, 2, 3, 9_000, 4, 5], 0), "it recovered");
+    }
+}

@@ -1,0 +1,183 @@
+//! `tessel bench dispatch`: the main job. Workers submit jobs to one another's queues, park until
+//! they can claim one, pick the stock that it names, and meanwhile move stock and look at it.
+
+mod jobs;
+mod late;
+pub(crate) mod long_call;
+mod options;
+mod queue;
+mod work;
+
+use anyhow::{Result, anyhow, ensure};
+
+use self::jobs::Jobs;
+pub use self::options::Options;
+use self::queue::Queue;
+pub(crate) use self::work::Work;
+use crate::clock::{Micros, in_ms, now};
+use crate::harness::ledger::{Ledger, Wait};
+use crate::harness::{Harness, Load, Tally};
+use crate::plan::{EncodedWork, Scenario};
+use crate::record::{Call, Kind, Park, Serial};
+use crate::report::{Check, Event, Observer, Report};
+use crate::testbed::Testbed;
+pub use crate::warehouse::Skew;
+use crate::warehouse::{Bins, Picker, Shape, Stock};
+
+/// The units in each bin at the start.
+pub const START: i64 = 1_000;
+
+/// Runs the scenario. Dropping the future ends its processes.
+pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
+    let Options { kill_at, restart_at, burst, ref common, .. } = *options;
+    if let Some(kill_at) = kill_at {
+        let seconds = f64::from(common.seconds);
+        ensure!(common.nodes >= 3, "--kill-at needs 3 nodes, for a host to have mirrors");
+        ensure!((0.0..seconds).contains(&kill_at), "--kill-at must be within --seconds");
+        let is_in_order = restart_at.is_none_or(|at| kill_at < at && at < seconds);
+        ensure!(is_in_order, "--restart-at must be after --kill-at and within --seconds");
+    }
+    let leaves_time = burst.is_none_or(|burst| burst.until < common.seconds);
+    ensure!(leaves_time, "--burst must end before --seconds do, to leave time for the recovery");
+    let mut dispatch = Dispatch::start(options, observer).await?;
+    let load = Load { kill_at, restart_at, burst, ..Load::of(common) };
+    let tally = dispatch.harness.round(load).await?;
+    let mut report = dispatch.finish("dispatch", &tally, common.rate).await?;
+    if let Some((burst, rate)) = burst.zip(common.rate) {
+        burst.report(rate, tally.p99_of_first_ms(burst.from), &tally.calls_waiting(), &mut report);
+    }
+    Ok(report)
+}
+
+/// A warehouse with its workers at their posts.
+pub(crate) struct Dispatch<'a> {
+    pub harness: Harness<'a, Ledgers>,
+    options: &'a Options,
+    bins: Bins,
+    /// Held so that they stay alive.
+    _queues: Vec<Vec<Queue>>,
+    loading: Micros,
+}
+
+pub(crate) struct Ledgers {
+    stock: Stock,
+    jobs: Jobs,
+}
+
+/// Gives the live page something better than ids to show.
+async fn name_all(testbed: &Testbed, bins: &Bins, queues: &[Vec<Queue>]) -> Result<()> {
+    for ((host, bins), queues) in testbed.hosts.iter().zip(bins.ids()).zip(queues) {
+        let queues = queues.iter().enumerate().map(|(at, it)| (format!("jobs/{at}"), it.id()));
+        for (name, id) in queues.chain([("bins".to_owned(), bins)]) {
+            let handle = testbed.tessel.handle(id.parse()?)?;
+            testbed.tessel.register(&format!("hall-{}/{name}", host.id), &handle).await?;
+        }
+    }
+    Ok(())
+}
+
+impl<'a> Dispatch<'a> {
+    pub async fn start(options: &'a Options, observer: Observer<'a>) -> Result<Self> {
+        let testbed = Testbed::open_laid_out(&options.common, observer).await?;
+        let shape = Shape::new(options.bins, &testbed)?;
+        observer(Event::Stage(format!("loading {} bins", options.bins)));
+        let began = now();
+        let bins = Bins::create(&testbed, shape, options.plain, START).await?;
+        let queues = Queue::create_all(&testbed, options).await?;
+        let loading = now() - began;
+        if options.common.page && testbed.is_local() {
+            name_all(&testbed, &bins, &queues).await?;
+        }
+
+        let picker = Picker { shape, skew: options.skew, seed: testbed.seed };
+        let mut work =
+            EncodedWork::new(Scenario::Dispatch, &Work::new(picker, &bins, &queues, options))?;
+        work.bystanders = options.bystanders;
+        let ledgers = Ledgers { stock: Stock::new(shape, START), jobs: Jobs::default() };
+        let harness = Harness::start(&options.common, testbed, work, ledgers, observer).await?;
+        Ok(Self { harness, options, bins, _queues: queues, loading })
+    }
+
+    /// Stops the workers, and reports the round that ran at `rate` and made `tally`.
+    pub async fn finish(self, scenario: &str, tally: &Tally, rate: Option<f64>) -> Result<Report> {
+        let Self { mut harness, options, .. } = self;
+        let unstopped = harness.halt().await?;
+        let mut report = harness.report(scenario, tally)?;
+        let row = |kind| report.kinds.get(&kind).copied();
+        let (claim, pick) = (row(Kind::Claim), row(Kind::Pick));
+        let others = [Kind::Submit, Kind::Pick, Kind::Move, Kind::Transfer, Kind::Look];
+        let worst = others.into_iter().filter_map(row).map(|row| row.p99_ms).reduce(f64::max);
+        report.set("worst_kind_p99_ms", worst);
+        report.set("claim_p99_ms", claim.map(|row| row.p99_ms));
+        report.set("jobs_per_s", pick.map_or(0.0, |row| row.tps + row.short_per_s));
+        let rss_bytes = harness.rss_bytes_per_copy(tally);
+        report.set_ratio("node_rss_bytes_per_bin", rss_bytes, options.bins as f64);
+        report.set("load_ms", in_ms(self.loading));
+        report.set("bins", options.bins);
+        report.set("flood", options.flood);
+        report.set("bystanders", options.bystanders);
+        report.set("skew", options.skew);
+        report.set("variables", if options.plain { "plain" } else { "counters and bags" });
+        report.set("ordered", options.ordered);
+        if options.leases {
+            report.set("redelivered", harness.ledger.jobs.redelivered());
+            report.set("workers_killed", harness.killed);
+        }
+        if options.rush {
+            let latency = harness.ledger.jobs.rush_latency(&tally.window, now());
+            report.set("rush_jobs", latency.count());
+            report.set("rush_p50_ms", latency.quantile_ms(0.5));
+            report.set("rush_p99_ms", latency.quantile_ms(0.99));
+        }
+
+        harness.stage("reading every bin back");
+        let clock_error = harness.clock_error();
+        let late = harness.ledger.jobs.late_wakes(clock_error);
+        late::explain(&late, harness.load_began, |worker| harness.place_of(worker), &mut report);
+        let Ledgers { stock, jobs } = harness.ledger;
+        report.set("jobs", jobs.submitted());
+        report
+            .checks
+            .push(Check::none_of("every worker reported all its calls", unstopped.clone()));
+        let audit = match unstopped {
+            None => stock.check(&harness.testbed, &self.bins).await,
+            Some(_) => Err(anyhow!("the outcomes of some moves are unknown")),
+        };
+        report.checks.push(audit.unwrap_or_else(|error| Stock::unchecked(&error)));
+        report.checks.push(jobs.check_once());
+        if options.ordered {
+            report.checks.extend(jobs.check_queues(queue::CAPACITY, clock_error));
+        }
+        report.checks.push(late::check(&late));
+        let in_flight = if rate.is_none() { work::CREDITS * options.common.workers } else { 0 };
+        report.checks.push(jobs::check_backlog(&report.timeline, in_flight.into()));
+        // A flood's own calls wait by design, and their number rises as it starts.
+        if rate.is_some() && options.flood == 0 {
+            report.checks.push(jobs::check_calls_waiting(&tally.calls_waiting(), tally.commits()));
+        }
+        Ok(report)
+    }
+}
+
+impl Ledger for Ledgers {
+    fn enter(&mut self, call: &Call) -> Option<Wait> {
+        self.stock.enter(call);
+        self.jobs.enter(call)
+    }
+
+    fn enter_park(&mut self, park: Park) {
+        self.jobs.enter_park(park);
+    }
+
+    fn enter_lapse(&mut self, job: Serial) {
+        self.jobs.enter_lapse(job);
+    }
+
+    fn is_settled(&self) -> bool {
+        self.jobs.is_settled()
+    }
+
+    fn unclaimed(&self) -> Vec<Micros> {
+        self.jobs.unclaimed()
+    }
+}

@@ -1,0 +1,133 @@
+//! Jobs, and the queues that they wait in.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures_util::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use tessel::{Abort, Attempt, Claim, Kind, Lease, TBag, TQueue, TVar, TWorkQueue, Tessel, Tx};
+
+use super::options::Options;
+use crate::record::{Bin, Change, HostIndex, QueueId, Serial};
+use crate::testbed::{Host, Testbed};
+use crate::warehouse::share_out;
+
+/// The ordinary queues of a host.
+pub const QUEUES: u8 = 16;
+/// The index of the queue that all of a host's workers take from when their own is empty.
+pub const OVERFLOW: u8 = QUEUES;
+/// With `--rush`, the one queue that every worker of every host tries first.
+pub const RUSH: QueueId = QueueId { host: 0, index: OVERFLOW + 1 };
+/// With `--ordered`, the most jobs that a queue holds.
+pub const CAPACITY: u64 = 256;
+/// With `--leases`, how long a claim lasts, and how many a job may have.
+const LEASE: Duration = Duration::from_secs(3);
+const MAX_TRIES: u32 = 100;
+
+/// An order to move `units` between two bins of one host.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Job {
+    pub serial: Serial,
+    pub from: u32,
+    pub to: u32,
+    pub units: i8,
+    /// The bins' host, for a rush job. Any other job is queued on that host.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub host: Option<HostIndex>,
+}
+
+impl Job {
+    pub fn changes(&self, own: HostIndex) -> Vec<Change> {
+        let host = self.host.unwrap_or(own);
+        share_out(&[self.from, self.to].map(|index| Bin { host, index }), || self.units)
+    }
+}
+
+/// A job that a worker has taken.
+pub struct Taken {
+    pub job: Job,
+    /// With `--leases`, its lease and its number of tries.
+    pub lease: Option<Lease>,
+    pub tries: u32,
+}
+
+pub enum Queue {
+    Plain(TVar<VecDeque<Job>>),
+    Bag(TBag<Job>),
+    Ordered(TQueue<Job>),
+    Leased(TWorkQueue<Job>),
+}
+
+impl Queue {
+    /// Makes every host's queues, in the order of their indexes.
+    pub async fn create_all(testbed: &Testbed, options: &Options) -> Result<Vec<Vec<Self>>> {
+        let create = async |host: &Host| {
+            let body = async |tx: &Tx| {
+                let tx = tx.on(host.id);
+                let create = |_| match options {
+                    Options { leases: true, .. } => tx.work_queue(MAX_TRIES).map(Self::Leased),
+                    Options { ordered: true, .. } => tx.bounded_queue(CAPACITY).map(Self::Ordered),
+                    Options { plain: true, .. } => tx.var(VecDeque::new()).map(Self::Plain),
+                    _ => tx.bag().map(Self::Bag),
+                };
+                let has_rush = options.rush && host.id == testbed.hosts[usize::from(RUSH.host)].id;
+                (0..=if has_rush { RUSH.index } else { OVERFLOW }).map(create).collect()
+            };
+            testbed.tessel.atomically(body).await
+        };
+        Ok(try_join_all(testbed.hosts.iter().map(create)).await?)
+    }
+
+    pub fn id(&self) -> String {
+        match self {
+            Self::Plain(jobs) => jobs.id().to_string(),
+            Self::Bag(jobs) => jobs.id().to_string(),
+            Self::Leased(jobs) => jobs.id().to_string(),
+            Self::Ordered(jobs) => jobs.id().to_string(),
+        }
+    }
+
+    pub fn open(tessel: &Tessel, id: &str) -> Result<Self> {
+        let handle = tessel.handle(id.parse()?)?;
+        Ok(match handle.kind() {
+            Kind::Bag => Self::Bag(handle.cast()?),
+            Kind::WorkQueue => Self::Leased(handle.cast()?),
+            Kind::Queue => Self::Ordered(handle.cast()?),
+            _ => Self::Plain(handle.cast()?),
+        })
+    }
+
+    /// Retries while an ordered queue is full.
+    pub async fn put(&self, tx: &Tx, job: Job) -> Attempt<()> {
+        match self {
+            Self::Bag(jobs) => jobs.put(tx, job),
+            Self::Leased(jobs) => jobs.put(tx, job),
+            Self::Ordered(jobs) => jobs.push(tx, job).await,
+            Self::Plain(jobs) => {
+                let mut waiting = jobs.read(tx).await?;
+                waiting.push_back(job);
+                jobs.write(tx, waiting)
+            }
+        }
+    }
+
+    /// Retries while there is no job.
+    pub async fn take(&self, tx: &Tx) -> Attempt<Taken> {
+        let job = match self {
+            Self::Bag(jobs) => jobs.take(tx).await?,
+            Self::Ordered(jobs) => jobs.pop(tx).await?,
+            Self::Plain(jobs) => {
+                let mut waiting = jobs.read(tx).await?;
+                let Some(job) = waiting.pop_front() else { return tx.retry() };
+                jobs.write(tx, waiting).map(|()| job)?
+            }
+            Self::Leased(jobs) => {
+                let Claim { job, tries, lease } = jobs.claim(tx, LEASE).await?;
+                let job = job.map_err(|undecodable| Abort::new(undecodable.0))?;
+                return Ok(Taken { job, lease: Some(lease), tries });
+            }
+        };
+        Ok(Taken { job, lease: None, tries: 1 })
+    }
+}
