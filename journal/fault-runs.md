@@ -41,9 +41,15 @@ durable version at once**, as news if the reply itself must wait (`DurableVersio
 With three packets in ten lost, each loss counted as a broken link. Each piece of news that arrived then had the gateway repeat its unanswered watches, and each repeat
 made more news, so the traffic grew without bound. Only a watch that is new to the leader now makes news.
 
-**Open:** a decision logs its writes a second time, and cannot be made to wait. So P4 still needs a link that carries two of the
-largest entries in well under a second. To send news of a decision before it is durable would remove that need. But its
-version may change in a failover, and the gateway would then wake a call for nothing.
+With that, 2 seeds in 4,000 were late, each for another reason:
+
+- In seed 3510 a commit across hosts had returned, and its decision waited in the log behind two entries of 8 MB. The commit was certain by then, but a failover could
+  still change its version, and to report that version could wake a call for nothing. So the leader now reports only that the version is **above the last durable one**
+  (`DecisionsGoAhead`). It does so only while large entries are in the log, so other commits cost no further message.
+- In seed 3450 a new leader had to copy large entries to a follower before it could serve. An empty append overtook the first, and Raft then sent that entry again,
+  which cost 0.7 s (`ProbeIsSentOnce`).
+
+A new leader still cannot serve until a majority has its log. So in a failover P4 needs a link that carries the large entries which are in flight in well under a second.
 
 ## A late enrolment
 

@@ -49,6 +49,10 @@ rules! {
     WakeWaitsForDisk,
     /// A new watch is told of a durable version at once, whatever else is waiting for the log.
     DurableVersionsGoAhead,
+    /// A commit across hosts wakes calls as soon as it is decided, if its record waits behind large entries.
+    DecisionsGoAhead,
+    /// A large entry is not sent to a follower again because an empty append has overtaken it.
+    ProbeIsSentOnce,
     /// A confirmation waits until the leader knows that it still leads.
     ConfirmUsesReadIndex,
     /// A body's own error is confirmed like a read-only transaction.

@@ -28,11 +28,11 @@ mod watch;
 use std::sync::Arc;
 
 use tessel_wire::host::{FromHost, Proposal, Reply, Request, ToHost};
-use tessel_wire::log::Arrival;
+use tessel_wire::log::{Arrival, Outcome};
 use tessel_wire::status::LeaderStatus;
 use tessel_wire::{
     Answer, ClusterMap, HostId, Key, NodeId, Priority, Query, Term, Timestamp, TxId, VarId,
-    WallTime,
+    WallTime, Write,
 };
 
 pub(crate) use self::participant::wake_dormant;
@@ -262,7 +262,9 @@ impl Leader {
                 }
             }
             Request::Decide(id, decision) => {
+                let before = self.versions_before_slow_decision(id, step);
                 if let Some(resolved) = self.participant.decide(asker, id, decision, step) {
+                    self.watches.foretell(before, resolved.prepared.since, step);
                     self.on_resolved(resolved, step);
                 }
             }
@@ -289,6 +291,18 @@ impl Leader {
             Request::Return(priority, key) => self.scheduler.release_key(priority, key),
             Request::Probe => self.reply(asker, Reply::Serving),
         }
+    }
+
+    /// The durable versions of the keys that an undecided transaction writes, if the record of its
+    /// decision would be slow to become durable.
+    fn versions_before_slow_decision(&self, id: TxId, step: &Step) -> Vec<(Key, Timestamp)> {
+        let Some(Outcome::Prepared(proposal)) = step.state().outcome(id) else { return Vec::new() };
+        if !self.scheduler.large.would_delay(proposal) || !Rule::DecisionsGoAhead.kept() {
+            return Vec::new();
+        }
+        let keys = proposal.part.writes.iter().map(Write::cell);
+        let versions = keys.map(|key| (key, step.state().version(key)));
+        versions.filter(|&(_, version)| self.participant.is_durable(version)).collect()
     }
 
     fn submit(&mut self, asker: Asker, work: Work, step: &mut Step) {

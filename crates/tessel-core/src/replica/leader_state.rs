@@ -359,10 +359,16 @@ impl Replica {
         if self.follower(node).is_none() {
             return;
         }
-        // Raft ends a probe only on news of a later entry, which an empty append does not bring.
+        let is_large = self.raft.store().has_large_entry_after(index);
         let progress = self.progress_mut(node);
-        let is_found = progress.matched == index && progress.next_idx == index + 1;
-        if progress.state == ProgressState::Probe && is_found {
+        let is_probed = progress.state == ProgressState::Probe && progress.next_idx == index + 1;
+        if is_probed && progress.paused && is_large && Rule::ProbeIsSentOnce.kept() {
+            // An empty append has overtaken the probe. Raft would send the probe's entry again, ahead of
+            // all later ones. If the probe was lost after all, the next append will show that.
+            progress.become_replicate();
+            progress.optimistic_update(index + 1);
+        } else if is_probed && progress.matched == index {
+            // Raft ends a probe only on news of a later entry, which an empty append does not bring.
             progress.become_replicate();
             self.raft.send_append(codec::id(node));
         }

@@ -1,7 +1,10 @@
 //! The largest legal values and transactions, on links of limited speed.
 
+use tessel_core::Time;
 use tessel_core::reclaim::Pace;
+use tessel_core::rules::Rule;
 use tessel_sim::Hardware;
+use tessel_wire::replica::{Body, Message};
 use tessel_wire::{Term, limits};
 
 use super::*;
@@ -86,6 +89,60 @@ fn a_wakeup_does_not_wait_behind_the_large_commits_of_many_gateways() {
     world.run_for(ms(4000));
     let took = the_call(&world, parked).ended() - the_call(&world, writer).ended();
     assert!(took < ms(1000), "{took:?}");
+}
+
+/// The link takes over a second to carry the decision, which logs the commit's writes again.
+#[test]
+fn decisions_go_ahead() {
+    let delay_of_wakeup = || {
+        let (mbit_per_second, flag) = (Some(50), A.var.at(1));
+        let mut world = World::new(Hardware { mbit_per_second, ..Hardware::plain(3, 3) }, 1);
+        world.run_for(ms(1000));
+        let parked = world.call(2, [AwaitChange(flag)]);
+        world.run_for(ms(100));
+        let writer = world.complete(0, [largest(A, 0), vec![Set(B)]].concat()).unwrap();
+        world.run_for(ms(4000));
+        the_call(&world, parked).attempts[1].began - the_call(&world, writer).ended()
+    };
+    assert!(delay_of_wakeup() < ms(1000));
+    assert!(Rule::DecisionsGoAhead.broken_in(delay_of_wakeup) > ms(1000));
+}
+
+/// A follower comes back without a large entry. An empty append reaches it just before that does.
+#[test]
+fn probe_is_sent_once() {
+    fn body(packet: &Packet) -> Option<&Body> {
+        let PeerMessage::Replica(HostId(1), Message::Linked { body, .. }) = &packet.message else {
+            return None;
+        };
+        [packet.from, packet.to].contains(&NodeId(2)).then_some(body)
+    }
+    fn is_large(packet: &Packet) -> bool {
+        let Some(Body::Append { entries, .. }) = body(packet) else { return false };
+        entries.iter().any(|entry| entry.data.len() > limits::VALUE_BYTES)
+    }
+    let copies_resent = || {
+        let mut world = World::ready(3, 3, 1).unwrap();
+        world.run_for(ms(500));
+        world.inflict(Fault::Kill(NodeId(2)));
+        world.complete(0, largest(A, 0)).unwrap();
+        world.hold(|it| is_large(it) || matches!(body(it), Some(Body::Appended { .. })));
+        world.inflict(Fault::Restart(NodeId(2), Comeback::Intact));
+        while !world.held().iter().any(is_large) {
+            // The leader has yet to find where the follower's log ends.
+            std::mem::take(world.held()).into_iter().for_each(|packet| world.pass(packet));
+            world.step(Time::NEVER);
+        }
+        while world.held().iter().all(is_large) {
+            world.step(Time::NEVER);
+        }
+        world.release();
+        world.hold(is_large);
+        world.run_for(ms(500));
+        world.held().len()
+    };
+    assert_eq!(copies_resent(), 0);
+    assert!(Rule::ProbeIsSentOnce.broken_in(copies_resent) > 0);
 }
 
 #[test]

@@ -66,6 +66,11 @@ impl LargeCommits {
         self.waiting.keys().map(|&(_, asker)| asker)
     }
 
+    /// Whether this proposal's writes, if they were logged now, would be large or wait behind large ones.
+    pub fn would_delay(&self, proposal: &Proposal) -> bool {
+        !self.undurable.is_empty() || proposal.part.weight() >= LARGE_BYTES
+    }
+
     /// Notes that a proposal's writes have been logged, up to `position`.
     pub fn on_logged(&mut self, proposal: &Proposal, position: Position) {
         if let bytes @ LARGE_BYTES.. = proposal.part.weight() {

@@ -5,7 +5,8 @@
 //! subscribers, so that the next leader can announce itself to them and they can watch again.
 //!
 //! - A node is told that its watch is set only once it is durably a subscriber.
-//! - No version is reported before it is durable, and a new watch is told of a durable version at once.
+//! - No change is reported before it is certain, and no version before it is durable.
+//! - A new watch is told of a durable version at once, whatever else is waiting for the log.
 //! - A key's many watchers are notified one after another, so that neither the news nor the reads
 //!   that follow it come in a burst. The last is notified within [`timing::MAX_NOTIFY_SPREAD`] of the commit.
 //!
@@ -160,9 +161,7 @@ impl Watches {
         if is_subscriber && durable.clone().count() == versions.len() {
             return participant.outbox().now(asker, Reply::Versions(versions));
         }
-        // This news names no watch, and so ends none.
-        let unnamed = |&it| (Change { watch: RequestId::default(), stands: false, ..it }, None);
-        let news: Vec<_> = durable.map(unnamed).collect();
+        let news: Vec<_> = durable.map(|&change| (unnamed(change), None)).collect();
         if is_new && !news.is_empty() && Rule::DurableVersionsGoAhead.kept() {
             self.post(asker.node, news, step.now);
         }
@@ -185,6 +184,24 @@ impl Watches {
         if let Some(new) = self.offers.note_change(key, || length(key, step)) {
             *self.changed.entry(key).or_default() += new;
         }
+    }
+
+    /// Tells watchers at once which of these keys a decision has changed from these durable versions.
+    ///
+    /// The commit will happen whatever becomes of this leader, since every vote for it is durable. But
+    /// the next leader may give it another version. So the news has only the least that it could be.
+    pub fn foretell(&mut self, before: Vec<(Key, Timestamp)>, began: Option<Time>, step: &Step) {
+        let mut news = BTreeMap::<NodeId, Vec<Fired>>::new();
+        for (key, old) in before {
+            // To report the key's current version would tell gateways that it is durable.
+            if step.state().version(key) > old.next() {
+                for &asker in self.watchers.get(&key).into_iter().flatten() {
+                    let change = Change { version: old.next(), ..current(key, asker, step) };
+                    news.entry(asker.node).or_default().push((unnamed(change), began));
+                }
+            }
+        }
+        news.into_iter().for_each(|(node, changes)| self.post(node, changes, step.now));
     }
 
     /// Offers the free items to subscribers, and runs the timers.
@@ -413,6 +430,11 @@ impl Watches {
     fn subscriber(&mut self, node: NodeId) -> &mut Subscriber {
         self.subscribers.get_mut(&node).expect("a watcher is a subscriber")
     }
+}
+
+/// The same change, as news that names no watch and so ends none.
+fn unnamed(change: Change) -> Change {
+    Change { watch: RequestId::default(), stands: false, ..change }
 }
 
 fn current(key: Key, asker: Asker, step: &Step) -> Change {
