@@ -190,6 +190,23 @@ fn a_body_that_returns_with_an_operation_running_applies_nothing() {
 }
 
 #[test]
+fn an_operation_that_a_failed_branch_left_running_changes_nothing() {
+    let client = Client::connect();
+    let counter = client.make("counter", 50.into());
+    // The take may be answered before the branch ends, so this is tried several times.
+    for _ in 0..20 {
+        let (call, scope) = client.begin();
+        let branch = client.ask(request!["branch", call, scope]).unwrap();
+        let take = client.start(request!["counter.take", call, branch, counter, 1]);
+        let left = client.ask(request!["leave", call, branch, "failed", "if_failed"]);
+        assert_eq!(left, Ok(true.into()));
+        _ = client.finish(take);
+        assert_eq!(client.ask(request!["end", call, scope, "returned"]), Ok(NIL));
+    }
+    assert_eq!(client.read("counter.get", &counter), 50.into());
+}
+
+#[test]
 fn a_body_that_uses_an_outer_scope_inside_a_branch_cannot_commit() {
     let client = Client::connect();
     let (counter, (call, scope)) = (client.make("counter", 0.into()), client.begin());

@@ -1,7 +1,10 @@
 //! Both ends of a shared-memory channel, in two threads that sleep on the real bells.
 
 use std::os::unix::net::UnixStream;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::thread;
+use std::time::Instant;
 
 use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
 
@@ -81,6 +84,46 @@ fn an_echo_of_pieces_of_every_size_comes_back_whole() {
         assert!(wrote.bytes + read.bytes > 0 || worker_bell.hears(MINUTE));
     }
     echo.join().unwrap();
+}
+
+/// The ring is full, and one byte is read at the moment when another is written.
+#[test]
+fn a_writer_that_finds_no_room_is_alerted_though_it_races_with_the_reader() {
+    let (_hub, mut node, mut worker) = channel();
+    let (started, finished, alerted) = <(AtomicU64, AtomicU64, AtomicBool)>::default();
+    let wait_for = |counter: &AtomicU64, round| {
+        for spins in 0_u32.. {
+            match counter.load(SeqCst) {
+                reached if reached >= round => return,
+                _ if spins > 1000 => thread::yield_now(),
+                _ => {}
+            }
+        }
+    };
+    let (began, mut was_left_waiting) = (Instant::now(), false);
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            for round in 1.. {
+                wait_for(&started, round);
+                if started.load(SeqCst) == u64::MAX {
+                    return;
+                }
+                alerted.store(node.requests.read(&mut [0]).alert, SeqCst);
+                finished.store(round, SeqCst);
+            }
+        });
+        let (mut room, filler) = (RING_BYTES, [0; RING_BYTES]);
+        for round in (1..200_000).take_while(|_| began.elapsed() < Duration::from_secs(2)) {
+            _ = worker.requests.write(&filler[..room]);
+            started.store(round, SeqCst);
+            (0..round % 500).for_each(|step| _ = std::hint::black_box(step));
+            room = 1 - worker.requests.write(&[0]).bytes;
+            wait_for(&finished, round);
+            was_left_waiting |= room == 1 && !alerted.load(SeqCst);
+        }
+        started.store(u64::MAX, SeqCst);
+    });
+    assert!(!was_left_waiting);
 }
 
 #[test]

@@ -109,3 +109,15 @@ impl Spilled for Records {
         record
     }
 }
+
+#[test]
+#[should_panic(expected = "the disk has lost a dormant variable")]
+fn a_record_with_a_flipped_bit_is_not_read_back() {
+    let file = Arc::new(SpillFile(tempfile::tempfile().ok()));
+    file.get().write_all_at(b"stock", 0).unwrap();
+    file.get().write_all_at(&crc32fast::hash(b"stock").to_le_bytes(), 5).unwrap();
+    let records = Records { file, bounds: [0, 9].into() };
+    assert_eq!(records.read(0), b"stock");
+    records.file.get().write_all_at(b"r", 0).unwrap();
+    records.read(0);
+}

@@ -30,6 +30,7 @@ mod worker;
 mod world;
 
 pub use self::faults::proxy;
+pub use self::faults::shim::Shim;
 pub use self::run_queue::RunQueue;
 
 use std::process::ExitCode;

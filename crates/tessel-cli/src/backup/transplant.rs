@@ -122,3 +122,12 @@ impl Transplant {
         tessel::readdress(old, self.map.cluster, |host| self.host(host))
     }
 }
+
+#[test]
+fn a_new_hosts_clock_starts_above_that_of_every_old_host() {
+    let map = ClusterMap { name_hosts: vec![HostId(1)], ..ClusterMap::default() };
+    let mut transplant = Transplant::new(map.into());
+    let bound = |at| Mutation::TimestampBound(Timestamp(at));
+    transplant.mutations(vec![bound(5), bound(9), bound(7)]);
+    assert!(transplant.timestamp_bounds().eq([(HostId(1), bound(9))]));
+}

@@ -3,6 +3,7 @@
 mod backup;
 mod bad_input;
 mod browser;
+mod clocks;
 mod commands;
 mod divergence;
 mod hostile;

@@ -127,3 +127,10 @@ fn split_tries(item: &Value) -> (Value, u32) {
     let (job, tries) = split.unwrap_or((item.bytes(), &[0; TRIES_BYTES]));
     (Value::new(job, item.refs().to_vec()), u32::from_be_bytes(*tries))
 }
+
+/// While a job is claimed, only its lease keeps the variables that the job refers to.
+#[test]
+fn a_job_keeps_its_references_from_one_try_to_the_next() {
+    let job = Value::new(b"job", vec![VarId { host: HostId(1), maker: 2, serial: 3 }]);
+    assert_eq!(split_tries(&with_tries(&job, 7)), (job, 7));
+}

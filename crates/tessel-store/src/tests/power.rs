@@ -15,6 +15,7 @@ use tessel_wire::{ClusterId, ClusterMap, Member, NodeId};
 
 use super::disk::Disk;
 use super::workload::{HOSTS, Workload};
+use crate::archive::{self, Archive, Contents};
 use crate::error::Result;
 use crate::{Folder, Identity, Store, StoreError};
 
@@ -234,5 +235,19 @@ fn a_power_cut_during_a_repair_never_brings_part_of_a_replica_back() {
                 assert_eq!(copy.entries.is_empty(), lost.contains(&host), "{victim}, host {host}");
             }
         }
+    }
+}
+
+#[test]
+fn a_backup_is_whole_or_absent_after_a_power_cut() {
+    let disk = Disk::new(TempDir::new().unwrap(), 0);
+    let contents = Contents { cluster: ClusterId(1), hosts: HOSTS.into(), taken_at: 0 };
+    let parts = (0..500).map(|_| Ok::<_, StoreError>((HOSTS[0], Vec::new())));
+    let write = || _ = archive::write(&disk.path().join("backup"), &contents, parts).unwrap();
+    let (during, after) = cuts_during(&disk, write);
+    let files = during.iter().map(|image| image.path().join("backup")).filter(|it| it.exists());
+    for file in files.chain(after.iter().map(|image| image.path().join("backup"))) {
+        let mut archive = Archive::open(&file).unwrap();
+        assert_eq!(std::iter::from_fn(|| archive.next_part().unwrap()).count(), 500);
     }
 }

@@ -16,11 +16,13 @@ use rand::seq::IndexedRandom;
 const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/shim.so"));
 const YEAR_S: i64 = 365 * 24 * 3600;
 
+/// The library, and the folder of the files that set each process's clocks.
 pub struct Shim {
     folder: PathBuf,
 }
 
 impl Shim {
+    /// Writes the library into a new folder under `run`.
     pub fn install(run: &Path) -> io::Result<Self> {
         let folder = run.join("clocks");
         fs::create_dir(&folder)?;
@@ -35,6 +37,12 @@ impl Shim {
             ("LD_PRELOAD".into(), format!("{folder}/shim.so")),
             ("TESSEL_SKEW_FOLDER".into(), folder.to_string()),
         ]
+    }
+
+    /// Sets the wall clock of a process this far ahead of the true time.
+    pub fn set_wall_clock(&self, pid: u32, ahead_s: i64) -> io::Result<()> {
+        let file = File::options().write(true).open(self.folder.join(pid.to_string()))?;
+        file.write_all_at(&ahead_s.to_ne_bytes(), size_of::<i64>() as u64)
     }
 
     /// Makes both clocks of a process jump. Fails if the library is not in it.

@@ -13,6 +13,8 @@
 mod bulk;
 mod cut_off;
 mod route;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;

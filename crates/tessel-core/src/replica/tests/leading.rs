@@ -179,6 +179,21 @@ fn every_round_is_checked_whatever_is_lost() {
     }
 }
 
+/// The followers accepted the entry before the round was asked for, and may since have elected another.
+#[test]
+fn an_entry_does_not_confirm_a_round_that_was_asked_for_after_it_was_sent() {
+    let mut group = Group::running(1);
+    [B, C].into_iter().for_each(|member| group.machines[member].disk.stalled = true);
+    let number = group.write(A);
+    group.run(20);
+    group.block(|packet| matches!(body(packet), Some(Body::Check { .. })));
+    let round = group.request_read_index(A);
+    group.run(5);
+    [B, C].into_iter().for_each(|member| group.machines[member].disk.stalled = false);
+    group.run_until(|group| group.history.len() == number);
+    assert!(group.replica(A).checked() < round);
+}
+
 #[test]
 fn a_follower_that_does_not_answer_is_sent_only_so_much() {
     let mut group = Group::running(1);

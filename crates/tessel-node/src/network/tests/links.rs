@@ -164,6 +164,15 @@ fn a_newer_dial_replaces_the_link_and_a_belated_one_does_not() {
     assert_eq!((one.linked(), one.lost()), (3, 0));
 }
 
+/// The core repeats a request only if it is told that its link broke.
+#[test]
+fn a_link_that_is_replaced_is_reported_as_broken() {
+    let mut one = Rig::first(&[""]);
+    let _links = [1, 2].map(|serial| one.greet(hello_from_two(1, serial)));
+    until(|| one.turn().linked() == 2);
+    assert!(matches!(one.inputs[..], [_, Input::LinkBroken(TWO), Input::PeerLinked(TWO)]));
+}
+
 #[test]
 fn a_dial_for_another_cluster_or_node_is_refused() {
     let mut one = Rig::first(&[""]);

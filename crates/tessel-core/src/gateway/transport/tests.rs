@@ -1,0 +1,65 @@
+//! A transport on its own, and the replies of one host's replicas.
+
+use tessel_wire::host::Proposal;
+use tessel_wire::{Part, SessionId, Value, VarId, Write, limits};
+
+use super::*;
+
+const HOST: HostId = HostId(1);
+const HOME: NodeId = NodeId(1);
+const OTHER: NodeId = NodeId(2);
+
+fn transport() -> Transport {
+    let map = ClusterMap { hosts: [(HOST, vec![HOME, OTHER])].into(), ..ClusterMap::default() };
+    Transport::new(NodeId(9), map.into(), 0)
+}
+
+fn hear(transport: &mut Transport, from: NodeId, term: u64, id: RequestId, reply: Reply) {
+    let message = FromHost { host: HOST, id, term: Term(term), clock: Timestamp(1), reply };
+    transport.handle(from, message, Time(0));
+}
+
+/// Where each request that has left since the last call went, and its id.
+fn sent(transport: &mut Transport) -> Vec<(NodeId, RequestId)> {
+    let request = |Outgoing { to, message, .. }| match message {
+        PeerMessage::ToHost(message) => Some((to, message.id)),
+        _ => None,
+    };
+    transport.out.drain(..).filter_map(request).collect()
+}
+
+#[test]
+fn a_watch_that_a_deposed_leader_answers_is_still_set_at_the_next() {
+    let mut transport = transport();
+    let id = transport.ask(HOST, Request::Watch(Vec::new()), Purpose::Watch, Time(0));
+    hear(&mut transport, OTHER, 3, RequestId::default(), Reply::Serving);
+    hear(&mut transport, HOME, 2, id, Reply::Versions(Vec::new()));
+    assert_eq!(sent(&mut transport), [(HOME, id), (OTHER, id)]);
+
+    // The link to the new leader loses it, so it is sent again only if it is still unanswered.
+    transport.handle_broken_link(OTHER, false, Time(0));
+    hear(&mut transport, OTHER, 3, RequestId::default(), Reply::Serving);
+    assert_eq!(sent(&mut transport), [(OTHER, id)]);
+}
+
+#[test]
+fn large_commits_that_a_broken_link_lost_do_not_hold_back_later_ones() {
+    let mut transport = transport();
+    let commit = |transport: &mut Transport| {
+        let value = Value::from(&vec![0; limits::VALUE_BYTES][..]);
+        let writes = vec![Write::Set(VarId::root(HOST).head(), value); 8];
+        let id = TxId::new(Timestamp(1), SessionId(1), [HOST]);
+        let part = Part { writes, ..Part::default() };
+        let (priority, hosts, members) = (Priority::default(), vec![HOST], Vec::new());
+        let request = Request::Commit(Proposal { id, priority, hosts, part, members }.into());
+        transport.ask(HOST, request, Purpose::Vote(id), Time(0))
+    };
+    let ids = [(); 3].map(|()| commit(&mut transport));
+    assert_eq!(sent(&mut transport), [(HOME, ids[0]), (HOME, ids[1])]);
+
+    // Their calls give up, so no reply will ever name them.
+    ids[..2].iter().for_each(|&id| transport.cancel(id));
+    transport.handle_broken_link(HOME, false, Time(0));
+    hear(&mut transport, HOME, 2, RequestId::default(), Reply::Serving);
+    assert_eq!(sent(&mut transport), [(HOME, ids[2])]);
+}
