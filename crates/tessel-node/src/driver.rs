@@ -97,6 +97,9 @@ impl Driver {
             let timer = started.checked_add(self.core.next_timer() - Time(0));
             let deadline = self.check_ending(now)?;
             wake_at = timer.into_iter().chain(deadline).chain(stalls.next_timer()).min();
+            if self.core.expects_input() {
+                self.network.stay_awake();
+            }
             self.network.wait(wake_at)?;
             self.network.receive(|input, now| self.core.handle(input, time(now)))?;
         }

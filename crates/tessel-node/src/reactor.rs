@@ -132,6 +132,8 @@ pub struct Reactor {
     linger: Duration,
     /// Whether the node may spend CPU to save time.
     pub has_cores_to_spare: bool,
+    /// Whether the next wait is expected to be short, even though the loop may not be busy.
+    pub expects_input: bool,
 }
 
 impl Reactor {
@@ -141,7 +143,8 @@ impl Reactor {
         let events = Events::with_capacity(EVENTS);
         let has_cores_to_spare = system::has_cores_to_spare();
         let workload = Workload::new(Instant::now());
-        Ok(Self { poll, events, mailbox, workload, linger: Duration::ZERO, has_cores_to_spare })
+        let (linger, expects_input) = Default::default();
+        Ok(Self { poll, events, mailbox, workload, linger, has_cores_to_spare, expects_input })
     }
 
     pub fn registry(&self) -> io::Result<Registry> {
@@ -156,7 +159,8 @@ impl Reactor {
     ) -> io::Result<impl Iterator<Item = (Owner, &'a Event)> + use<'a>> {
         let (began, mailbox) = (Instant::now(), self.mailbox.clone());
         let callers = || others.into_iter().chain([&*mailbox as &dyn Callers]);
-        let linger = if self.workload.is_busy { self.linger } else { Duration::ZERO };
+        let may_linger = std::mem::take(&mut self.expects_input) || self.workload.is_busy;
+        let linger = if may_linger { self.linger } else { Duration::ZERO };
         let until = deadline.into_iter().fold(began + linger, Instant::min);
         if !self.linger(until, || callers().any(Callers::have_called))? {
             let timeout = deadline.map(|at| at.saturating_duration_since(Instant::now()));

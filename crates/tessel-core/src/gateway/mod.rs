@@ -242,6 +242,11 @@ impl Gateway {
             .min(self.parking.next_timer())
     }
 
+    /// Whether a hot key is held until some worker's body ends, which should take microseconds.
+    pub fn awaits_body(&self) -> bool {
+        self.combiner.awaits_body()
+    }
+
     /// Moves the messages for other nodes, and for this node's own replicas, to `out`.
     pub fn take_outgoing(&mut self, now: Time, out: &mut Vec<Outgoing>) {
         self.transport.take_outgoing(now, out);

@@ -227,6 +227,12 @@ impl Node {
         replicas.fold(self.gateway.next_timer().min(self.outbox.next_timer()), Time::min)
     }
 
+    /// Whether an input that many calls are waiting for is about to come from a worker. A driver
+    /// with a core to spare should then not sleep.
+    pub fn expects_input(&self) -> bool {
+        self.gateway.awaits_body()
+    }
+
     /// How long an answer from a peer may take before that means anything, by recent round trips.
     pub fn timeout(&self, now: Time) -> Duration {
         self.detector.timeout(now)

@@ -82,6 +82,11 @@ impl Network {
         Ok(())
     }
 
+    /// Has the next [`Self::wait`] keep looking for a moment before it sleeps.
+    pub fn stay_awake(&mut self) {
+        self.reactor.expects_input = true;
+    }
+
     fn next_timer(&self) -> Option<Instant> {
         let now = Instant::now();
         if !self.inputs.is_empty() || self.workers.readers() + self.workers.writers() > 0 {

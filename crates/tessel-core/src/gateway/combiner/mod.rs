@@ -33,7 +33,7 @@ use tessel_wire::*;
 
 use self::snapshot::Snapshot;
 pub use self::waiting::is_batchable;
-use self::waiting::{Entry, Scope, WaitingCalls, asks};
+use self::waiting::{Entry, Scope, WaitingCall, WaitingCalls, asks};
 use super::coordinator::{BatchCommit, Commit};
 use super::ids::Caller;
 use super::transport::{Purpose, Transport};
@@ -67,7 +67,7 @@ pub struct Finished {
 
 #[derive(Clone, Debug)]
 struct Batch {
-    /// The calls that it has yet to answer, oldest first. Some may have stopped waiting.
+    /// The calls that it has reserved, oldest first. Some may have stopped waiting.
     calls: Vec<Entry>,
     scope: Scope,
     /// The hosts at which it may hold locks.
@@ -98,15 +98,41 @@ struct Running {
     snapshot: Snapshot,
     /// The calls whose bodies are running, and the keys that each has read.
     bodies: BTreeMap<Priority, Vec<Ask>>,
+    /// The calls to answer next, unless a running body is in the way.
+    ready: VecDeque<Entry>,
+    /// For each key of a running body, the calls that wait for that body to end, oldest first.
+    behind: FxHashMap<Key, VecDeque<Entry>>,
+    /// The keys in `behind` whose body has ended.
+    freed: Vec<Key>,
     commit: BatchCommit,
 }
 
 impl Running {
-    /// Whether a call that asks for this would conflict with a running body.
-    fn conflicts_with(&self, ask: &Ask) -> bool {
-        let conflicts =
-            |other: &Ask| other.key == ask.key && ask.lock.max(other.lock) >= Lock::Exclusive;
-        self.bodies.values().flatten().any(conflicts)
+    /// A key on which this call would conflict with a running body.
+    fn conflict(&self, call: &WaitingCall) -> Option<Key> {
+        let conflicts = |ask: &&Ask| {
+            let mut others = self.bodies.values().flatten();
+            others.any(|other| other.key == ask.key && ask.lock.max(other.lock) >= Lock::Exclusive)
+        };
+        asks(&call.queries).find(conflicts).map(|ask| ask.key)
+    }
+
+    /// The next call that no running body is in the way of. The calls behind a hot key are not
+    /// examined one by one, so passing that key on takes the same time however many are waiting.
+    fn next_free<'a>(&mut self, waiting: &'a WaitingCalls) -> Option<(Entry, &'a WaitingCall)> {
+        loop {
+            let freed = self.freed.last().copied();
+            let queue = freed.map_or(Some(&mut self.ready), |key| self.behind.get_mut(&key));
+            let Some(entry) = queue.and_then(VecDeque::pop_front) else {
+                self.freed.pop()?;
+                continue;
+            };
+            let Some(call) = waiting.get(entry) else { continue };
+            let Some(key) = self.conflict(call) else { return Some((entry, call)) };
+            let queue = self.behind.entry(key).or_default();
+            queue.insert(queue.partition_point(|&older| older < entry), entry);
+            self.freed.pop_if(|freed| *freed == key);
+        }
     }
 }
 
@@ -207,6 +233,11 @@ impl Combiner {
         self.due.extend(self.batches.extract_if(.., is_due));
     }
 
+    /// Whether a batch is waiting for a body, with its locks held.
+    pub fn awaits_body(&self) -> bool {
+        !self.batch_of.is_empty()
+    }
+
     pub fn next_timer(&self) -> Time {
         let due = |batch: &Batch| if batch.is_notified { Time(0) } else { batch.deadline };
         self.batches.values().map(due).min().unwrap_or(Time::NEVER)
@@ -230,7 +261,8 @@ impl Combiner {
     fn end_body(&mut self, priority: Priority) -> Option<&mut Running> {
         let batch = self.batches.get_mut(&self.batch_of.remove(&priority)?)?;
         let Stage::Running(running) = &mut batch.stage else { return None };
-        running.bodies.remove(&priority);
+        let asks = running.bodies.remove(&priority).into_iter().flatten();
+        running.freed.extend(asks.map(|ask| ask.key));
         batch.is_notified = true;
         Some(running)
     }
@@ -278,13 +310,14 @@ impl Combiner {
                 return true;
             }
             self.waiting.drop_unanswerable(&mut batch.calls, priority, |key| snapshot.has(key));
-            let (bodies, commit) = Default::default();
-            batch.stage = Stage::Running(Running { snapshot, bodies, commit });
+            let (bodies, behind, freed, commit) = Default::default();
+            let ready = batch.calls.iter().copied().collect();
+            batch.stage = Stage::Running(Running { snapshot, bodies, ready, behind, freed, commit });
             batch.deadline = now + timing::BATCH_RUN_TIME + timing::BATCH_DRAIN_TIMEOUT;
         }
         let Stage::Running(running) = &mut batch.stage else { unreachable!("it has its snapshot") };
         if now + timing::BATCH_DRAIN_TIMEOUT < batch.deadline && !running.commit.is_full() {
-            batch.calls.retain(|&entry| self.try_answer(entry, priority, running));
+            self.start_bodies(priority, running);
         }
         !running.bodies.is_empty()
     }
@@ -318,19 +351,15 @@ impl Combiner {
         batch.stage = Stage::Reading(Reading { reads, parts });
     }
 
-    /// Answers a call from the snapshot, which starts its body. Returns whether the call must
-    /// first wait for a running body to end.
-    fn try_answer(&mut self, entry: Entry, batch: Priority, running: &mut Running) -> bool {
-        let Some(call) = self.waiting.get(entry) else { return false };
-        if asks(&call.queries).any(|ask| running.conflicts_with(ask)) {
-            return true;
+    /// Answers each call that no running body is in the way of, which starts its body.
+    fn start_bodies(&mut self, batch: Priority, running: &mut Running) {
+        while let Some((entry, call)) = running.next_free(&self.waiting) {
+            let Some(answers) = running.snapshot.answer(&call.queries) else { continue };
+            running.bodies.insert(call.priority, asks(&call.queries).cloned().collect());
+            self.batch_of.insert(call.priority, batch);
+            self.waiting.remove(entry.caller);
+            self.events.push_back(Event::Answer(entry.caller, answers));
         }
-        let Some(answers) = running.snapshot.answer(&call.queries) else { return false };
-        running.bodies.insert(call.priority, asks(&call.queries).cloned().collect());
-        self.batch_of.insert(call.priority, batch);
-        self.waiting.remove(entry.caller);
-        self.events.push_back(Event::Answer(entry.caller, answers));
-        false
     }
 
     fn finish(&mut self, priority: Priority, batch: Batch, transport: &mut Transport, now: Time) {
@@ -345,6 +374,7 @@ impl Combiner {
                 Default::default()
             }
             Stage::Running(Running { bodies, commit, .. }) => {
+                bodies.keys().for_each(|call| _ = self.batch_of.remove(call));
                 (commit, bodies.into_keys().collect())
             }
         };

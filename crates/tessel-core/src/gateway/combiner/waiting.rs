@@ -10,7 +10,7 @@ use tessel_wire::*;
 use crate::gateway::ids::Caller;
 
 /// The most calls in one batch.
-const MAX_CALLS: usize = 128;
+const MAX_CALLS: usize = 256;
 /// A key is the cluster's bottleneck if one in this many of the waiting multi-host calls writes it.
 const BOTTLENECK_IS_ONE_IN: usize = 4;
 
