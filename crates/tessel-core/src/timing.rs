@@ -120,12 +120,23 @@ pub const PUSH_DELAY_EACH: Duration = part(MAX_PUSH_DELAY, 1, 1500);
 
 // Batches of calls on hot variables.
 
-/// How long a batch may take to read its snapshot.
-pub const BATCH_SNAPSHOT_TIMEOUT: Duration = MIN_TIMEOUT;
-/// For how long a batch with a snapshot starts new calls.
-pub const BATCH_RUN_TIME: Duration = part(KEEPALIVE, 3, 4);
-/// How much longer it waits for the commits of the calls that it has started.
-pub const BATCH_DRAIN_TIMEOUT: Duration = BATCH_RUN_TIME;
+/// The stages of a batch's life.
+#[derive(Clone, Copy, Debug)]
+pub struct BatchTimes {
+    /// How long it may take to read its snapshot.
+    pub snapshot: Duration,
+    /// For how long it then starts new calls.
+    pub run: Duration,
+    /// How much longer it waits for the commits of the calls that it has started.
+    pub drain: Duration,
+}
+
+impl BatchTimes {
+    /// They follow the failure detector's `timeout`, so a batch on a slow machine takes as many calls.
+    pub const fn new(timeout: Duration) -> Self {
+        Self { snapshot: timeout, run: part(timeout, 3, 10), drain: part(timeout, 3, 10) }
+    }
+}
 
 // Read barriers on busy counters.
 
@@ -238,8 +249,8 @@ const _: () = {
     // A body keeps its locks though three of its worker's keepalives are late.
     assert!(fits(&[times(KEEPALIVE, 3)], INITIAL_IDLE_TIMEOUT));
     // A batch is over before a host asks whether its locks are still wanted.
-    let batch = [BATCH_SNAPSHOT_TIMEOUT, BATCH_RUN_TIME, BATCH_DRAIN_TIMEOUT];
-    assert!(fits(&batch, times(MIN_TIMEOUT, 2)));
+    let BatchTimes { snapshot, run, drain } = BatchTimes::new(MIN_TIMEOUT);
+    assert!(fits(&[snapshot, run, drain], times(MIN_TIMEOUT, 2)));
     // A reader has every remedy before its query is dropped.
     assert!(fits(&[HOLD_STAGE_TIMEOUT, MAX_VOTE_HOLD], BLOCKED_QUERY_TIMEOUT));
     assert!(fits(&[UNLOCKED_READ_TIMEOUT], BLOCKED_QUERY_TIMEOUT));

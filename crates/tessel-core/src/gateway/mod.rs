@@ -220,7 +220,7 @@ impl Gateway {
         while let Some((caller, request)) = self.scheduler.next_rested(now) {
             self.start(caller, request, now);
         }
-        self.combiner.poll(now);
+        self.combiner.poll(detector.timeout(now), now);
         self.drain_combiner(now);
         self.reads.poll_straddles(now);
         self.drain_reads(now);
@@ -400,7 +400,7 @@ impl Gateway {
         let Self { sessions, transport, coordinator, scheduler, combiner, parking, .. } = self;
         let Commit { caller, id, call: priority, ref parts } = commit;
         sessions.open(caller, Open::Commit { priority, id, since: now });
-        scheduler.on_commit(priority, parts);
+        scheduler.on_commit(priority, parts, transport);
         parking.on_commit(priority, parts);
         if coordinator.has_round(id) {
             // The commit was delayed, and its worker has already resolved it on another connection.

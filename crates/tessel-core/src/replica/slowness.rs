@@ -6,7 +6,8 @@
 //! comparison is relative, so load that slows every machine moves no lead.
 //!
 //! A home that has given way is on **probation**: it gets the lead back only once it has been about as
-//! quick as the leader for [`timing::PROBATION`]. A machine may be slow only while it leads, so each
+//! quick as the leader for [`timing::PROBATION`] longer than it has been slower. Measurements are noisy,
+//! so one bad moment does not restart that time. A machine may be slow only while it leads, so each
 //! probation is twice as long as the last, until the home has led for a long time.
 
 use std::time::Duration;
@@ -64,8 +65,9 @@ pub struct Slowness {
 pub struct Comparison {
     delays: Option<Delays>,
     probation_ticks: u32,
-    /// For how many ticks in a row it has been much quicker, and at least about as quick.
+    /// For how many ticks in a row it has been much quicker.
     better_ticks: u32,
+    /// The ticks in which it has been at least about as quick, less those in which it has not.
     good_ticks: u32,
 }
 
@@ -120,7 +122,9 @@ impl Replica {
             let is_better = comparison.delays.is_some_and(|its| is_much_slower(own, its));
             let is_good = comparison.delays.is_some_and(|its| is_about_as_quick(its, own));
             comparison.better_ticks = count(comparison.better_ticks, is_better && is_used);
-            comparison.good_ticks = count(comparison.good_ticks, is_good);
+            let good_ticks =
+                comparison.good_ticks.saturating_add_signed(if is_good { 1 } else { -1 });
+            comparison.good_ticks = good_ticks.min(comparison.probation_ticks);
         }
     }
 

@@ -13,13 +13,13 @@ use std::pin::{Pin, pin};
 use std::task::Poll;
 
 use tessel_wire::worker::{Park, Reason, Request, Response};
-use tessel_wire::{Answer, HostId, Part, Query, ReadCondition, Refusal, Timestamp};
+use tessel_wire::{Answer, HostId, Key, Part, Query, ReadCondition, Refusal, Timestamp};
 
 use super::attempt::Attempt;
 use super::fetch::Asks;
 use super::locks::Locks;
 use super::pending::Pending;
-use super::prefetch::{Pattern, Prefetch};
+use super::prefetch::Prefetch;
 use super::tx::State;
 use super::view::View;
 use super::{Error, Failure, InDoubt, Kind, Stop, Tx, Worker};
@@ -137,11 +137,9 @@ impl Call {
             self.worker.await_credit(self.kind).await;
         }
         let locks = self.locks.take().unwrap_or_else(|| self.draw_priority());
-        let expected = match self.worker.session().patterns.of(self.kind) {
-            Pattern::ReadOnly if self.attempts > 0 => Pattern::Other,
-            pattern if locks.attempt == 1 => pattern,
-            _ => Pattern::Other,
-        };
+        let mut expected = self.worker.session().patterns.of(self.kind);
+        expected.is_read_only &= self.attempts == 0;
+        let expected = (locks.attempt == 1).then_some(expected);
         let tx = Tx::new(self.worker.clone(), self.reason, home, locks, expected);
         let tx = self.tx.insert(tx);
         if self.attempts > 0 {
@@ -171,10 +169,11 @@ impl Call {
         {
             return Err(error);
         }
-        let State { attempt, locks, noted, asked, .. } = self.tx.take().expect("as above").end();
+        let State { attempt, locks, noted, asked, first_pop, .. } =
+            self.tx.take().expect("as above").end();
         self.locks = Some(locks);
         (self.prefetch, self.retried) = (asked, matches!(noted, Some(Stop::Retry)));
-        self.learn_from(&attempt, succeeded, noted.as_ref());
+        self.learn_from(&attempt, first_pop, succeeded && noted.is_none());
         let presumed = !attempt.presumed.is_empty();
         let finish = match &noted {
             Some(Stop::Error(error)) => return Err(error.clone()),
@@ -245,20 +244,18 @@ impl Call {
     }
 
     /// Tells the session what to expect of the calls that follow this one.
-    fn learn_from(&self, attempt: &Attempt, succeeded: bool, noted: Option<&Stop>) {
+    fn learn_from(&self, attempt: &Attempt, first_pop: Option<Key>, ran_to_end: bool) {
         let (view, session) = (&attempt.view, &mut *self.worker.session());
-        let pattern = match (succeeded && noted.is_none(), attempt.changes.is_empty()) {
-            (true, true) if view.is_one_answer() && !attempt.is_holding() => {
-                Some(Pattern::ReadOnly)
-            }
-            (true, false) if view.is_one_round() && !attempt.changes.has_refs() => {
-                Some(Pattern::OneRound)
-            }
-            // A consumer that has found nothing to take has not shown what it does with an item.
-            (false, _) if noted == Some(&Stop::Retry) && !view.has_speculative_value() => None,
-            _ => Some(Pattern::Other),
-        };
-        pattern.inspect(|&pattern| session.patterns.learn(self.kind, pattern));
+        let mut pattern = session.patterns.of(self.kind);
+        pattern.is_read_only = ran_to_end
+            && attempt.changes.is_empty()
+            && view.is_one_answer()
+            && !attempt.is_holding();
+        // A consumer that has found nothing to take has not shown what it does with an item.
+        if first_pop.is_some_and(|head| !view.known(head).is_some_and(|known| known.had_no_item)) {
+            pattern.pops_alone = !ran_to_end || !view.is_one_round() || attempt.changes.has_refs();
+        }
+        session.patterns.learn(self.kind, pattern);
         if let [first, rest @ ..] = self.prefetch.takes()
             && view.known(*first).is_some_and(|known| known.had_no_item)
         {

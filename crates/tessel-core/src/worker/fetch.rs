@@ -4,7 +4,6 @@
 //! hold of the lock, it finds that every interval overlaps and admits them.
 
 use std::collections::BTreeMap;
-use std::mem;
 use std::sync::Arc;
 
 use futures_util::lock::Mutex as AsyncMutex;
@@ -43,18 +42,22 @@ impl Asks {
         self.by_host.iter().map(|(&host, asks)| (host, query(asks.clone()))).collect()
     }
 
-    /// Adapts an attempt's first round to what the attempt is expected to do after it.
-    fn adapt(&mut self, expected: Pattern, wants_queue: bool) {
+    /// Adapts an attempt's first round to what the attempt is expected to do after it. Returns the
+    /// queue that the round pops from, if it does.
+    fn adapt(&mut self, expected: Pattern, wants_queue: bool) -> Option<Key> {
         let is_one_host = self.by_host.len() == 1;
-        let Some(asks) = self.by_host.values_mut().next().filter(|_| is_one_host) else { return };
-        match (expected, &mut asks[..]) {
-            (Pattern::ReadOnly, asks) => {
-                self.is_confirmed = asks.iter().all(|ask| ask.want == Want::Exact)
+        match &mut self.by_host.values_mut().next().filter(|_| is_one_host)?[..] {
+            [Ask { key, want: Want::Item { .. }, lock }, ..] if wants_queue => {
+                if !expected.pops_alone {
+                    *lock = Lock::Batch;
+                }
+                Some(*key)
             }
-            (Pattern::OneRound, [Ask { want: Want::Item { .. }, lock, .. }, ..]) if wants_queue => {
-                *lock = Lock::Batch
+            asks => {
+                self.is_confirmed =
+                    expected.is_read_only && asks.iter().all(|ask| ask.want == Want::Exact);
+                None
             }
-            _ => {}
         }
     }
 }
@@ -171,9 +174,9 @@ impl Tx {
         }
         let mut asks = Asks::new(asks);
         let at = self.with(|state| {
-            let expected = mem::replace(&mut state.expected, Pattern::Other);
-            if state.attempt.view.is_empty() {
-                asks.adapt(expected, state.wants_queue);
+            if let Some(expected) = state.expected.take().filter(|_| state.attempt.view.is_empty())
+            {
+                state.first_pop = asks.adapt(expected, state.wants_queue);
             }
             Ok(state.attempt.view.start())
         })?;

@@ -78,15 +78,14 @@ impl TakeHistory {
     }
 }
 
-/// How a kind of transaction read when it last ran.
+/// How a kind of transaction has lately read. The default is what a new kind is expected to do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Pattern {
-    /// It wrote nothing, and needed one answer from one host. That answer can come confirmed.
-    ReadOnly,
-    /// It committed after at most one round of reads. A batch can answer its pop.
-    #[default]
-    OneRound,
-    Other,
+pub struct Pattern {
+    /// Its last call wrote nothing, and needed one answer from one host. That answer can come confirmed.
+    pub is_read_only: bool,
+    /// The last of its calls that began by popping an item could not have been a member of a batch,
+    /// usually because it went on to read more.
+    pub pops_alone: bool,
 }
 
 /// The pattern of each kind of transaction that the session has run.

@@ -52,7 +52,9 @@ pub(super) struct State {
     /// What to fetch ahead once the body first reads.
     pub deferred: Option<Arc<AsyncMutex<Option<Prefetch>>>>,
     /// What the attempt is expected to do. Only its first round of reads depends on this.
-    pub expected: Pattern,
+    pub expected: Option<Pattern>,
+    /// The queue that this first round popped from, if it did.
+    pub first_pop: Option<Key>,
     /// Whether the body has turned to a queue for an item.
     pub wants_queue: bool,
     pub rounds_done: u32,
@@ -208,7 +210,7 @@ impl Tx {
         reason: Reason,
         home: HostId,
         locks: Locks,
-        expected: Pattern,
+        expected: Option<Pattern>,
     ) -> Self {
         let priority = locks.priority;
         let state = State {
@@ -224,6 +226,7 @@ impl Tx {
             wants_queue: false,
             rounds_done: 0,
             rounds_open: 0,
+            first_pop: None,
             running: None,
             consumers: BTreeMap::new(),
         };

@@ -26,6 +26,7 @@ mod waiting;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tessel_wire::host::Request;
@@ -37,7 +38,8 @@ use self::waiting::{Entry, Scope, WaitingCall, WaitingCalls, asks};
 use super::coordinator::{BatchCommit, Commit};
 use super::ids::Caller;
 use super::transport::{Purpose, Transport};
-use crate::{Time, timing};
+use crate::Time;
+use crate::timing::{self, BatchTimes};
 
 /// How many times a batch may read its snapshot.
 const MAX_READS: u32 = 3;
@@ -148,13 +150,15 @@ pub struct Combiner {
     batch_of: FxHashMap<Priority, Priority>,
     /// Each batch is a session of its own, whose secret no worker can guess.
     last_secret: Secret,
+    times: BatchTimes,
     events: VecDeque<Event>,
 }
 
 impl Combiner {
     pub fn new(seed: u64) -> Self {
         let (waiting, batches, due, batch_of, events) = Default::default();
-        Self { waiting, batches, due, batch_of, last_secret: Secret(seed), events }
+        let times = BatchTimes::new(timing::MIN_TIMEOUT);
+        Self { waiting, batches, due, batch_of, last_secret: Secret(seed), times, events }
     }
 
     /// Lists a [batchable](is_batchable) query that is about to queue at its hosts.
@@ -200,7 +204,7 @@ impl Combiner {
             scope,
             locked: Vec::new(),
             stage: Stage::Reading(Reading::default()),
-            deadline: now + timing::BATCH_SNAPSHOT_TIMEOUT,
+            deadline: now + self.times.snapshot,
             is_notified: false,
         };
         self.read_snapshot(priority, &mut batch, 1, transport, now);
@@ -228,7 +232,8 @@ impl Combiner {
     }
 
     /// Finds the batches that can advance or have timed out. Drain [`Self::next_event`] afterwards.
-    pub fn poll(&mut self, now: Time) {
+    pub fn poll(&mut self, timeout: Duration, now: Time) {
+        self.times = BatchTimes::new(timeout);
         let is_due = |_: &_, batch: &mut Batch| batch.is_notified || batch.deadline <= now;
         self.due.extend(self.batches.extract_if(.., is_due));
     }
@@ -312,11 +317,12 @@ impl Combiner {
             self.waiting.drop_unanswerable(&mut batch.calls, priority, |key| snapshot.has(key));
             let (bodies, behind, freed, commit) = Default::default();
             let ready = batch.calls.iter().copied().collect();
-            batch.stage = Stage::Running(Running { snapshot, bodies, ready, behind, freed, commit });
-            batch.deadline = now + timing::BATCH_RUN_TIME + timing::BATCH_DRAIN_TIMEOUT;
+            batch.stage =
+                Stage::Running(Running { snapshot, bodies, ready, behind, freed, commit });
+            batch.deadline = now + self.times.run + self.times.drain;
         }
         let Stage::Running(running) = &mut batch.stage else { unreachable!("it has its snapshot") };
-        if now + timing::BATCH_DRAIN_TIMEOUT < batch.deadline && !running.commit.is_full() {
+        if now + self.times.drain < batch.deadline && !running.commit.is_full() {
             self.start_bodies(priority, running);
         }
         !running.bodies.is_empty()

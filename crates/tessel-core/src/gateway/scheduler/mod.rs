@@ -143,11 +143,22 @@ impl Scheduler {
         }
     }
 
-    /// Records that a call's commit is about to be sent.
-    pub fn on_commit(&mut self, claimed: Priority, parts: &[(HostId, Part)]) {
-        if let Some(call) = self.calls.get_mut(&claimed) {
-            call.send(parts.iter().map(|&(host, _)| host));
+    /// Records that a call's commit is about to be sent. Locks that only its earlier attempts needed,
+    /// at other hosts, are released now rather than after the commit.
+    pub fn on_commit(
+        &mut self,
+        claimed: Priority,
+        parts: &[(HostId, Part)],
+        transport: &mut Transport,
+    ) {
+        let Some(call) = self.calls.get_mut(&claimed) else { return };
+        let hosts = parts.iter().map(|&(host, _)| host);
+        for unused in
+            call.locks.hosts.extract_if(.., |&mut it| !hosts.clone().any(|host| host == it))
+        {
+            transport.tell(unused, host::Request::Leave(call.priority));
         }
+        call.send(hosts);
     }
 
     /// Records that a query or a commit, which started at `since`, was answered or cancelled.

@@ -82,6 +82,19 @@ fn a_home_that_is_slow_only_while_it_leads_tries_ever_less_often() {
 }
 
 #[test]
+fn a_home_that_is_slower_only_now_and_then_gets_its_lead_back() {
+    let mut group = loaded();
+    let slow_home = |member, _| [SLOW_DISK, QUICK, QUICK][member];
+    assert_ne!(run(&mut group, 4, slow_home).last(), Some(&A));
+    let mut has_led = false;
+    for _ in 0..8 {
+        has_led |= run(&mut group, 4, |_, _| QUICK).contains(&A);
+        run(&mut group, 1, slow_home);
+    }
+    assert!(has_led);
+}
+
+#[test]
 fn a_home_on_probation_still_stands_in() {
     let mut group = loaded();
     run(&mut group, 4, |member, _| [SLOW_DISK, QUICK, SLOW_DISK][member]);
