@@ -1,0 +1,419 @@
+//! What the workers did, sent and got: all that the promises are judged by.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use tessel_core::Time;
+use tessel_core::worker::{Error, Resolution};
+use tessel_wire::log::Outcome;
+use tessel_wire::worker::{FromWorker, Park, Parked, Reason, Request, Response, ToWorker};
+use tessel_wire::*;
+
+use crate::model::Op;
+use crate::timer_events::TimerEvent;
+
+/// See the [module](self). Times are true times.
+#[derive(Clone, Debug, Default)]
+pub struct History {
+    /// Every answer that `resolve` has given, in order.
+    pub resolutions: Vec<(TxId, Resolution)>,
+    /// In the order they began.
+    pub calls: Vec<Call>,
+    /// Every commit that left a worker.
+    pub commits: BTreeMap<TxId, Commit>,
+    /// The commits that each node's leaders applied, in the order in which they did.
+    pub applied: BTreeMap<NodeId, Vec<TxId>>,
+    /// Every handle that a program has kept.
+    pub handles: Vec<Handle>,
+    /// When each variable was deleted. It is all that is here that no worker saw.
+    pub freed: BTreeMap<VarId, Time>,
+    /// When the promises about time were not owed.
+    pub troubles: Troubles,
+    /// When a worker last ran.
+    pub now: Time,
+    /// Every priority that an attempt ran with.
+    pub draws: BTreeMap<Priority, Draw>,
+    /// The batch and the place of each commit that was prepared in one.
+    pub members: BTreeMap<TxId, (TxId, u64)>,
+    /// The pops in batches that left their queue's next item to another call.
+    pub batched_pops: BTreeSet<TxId>,
+    /// The order in which commits first reached a gateway. A batch applies its members in that order.
+    pub arrivals: FxHashMap<TxId, usize>,
+    /// When some host last had a new leader, or a node last started.
+    pub elected: Time,
+    /// What each attempt of the programs on timers did. The model knows nothing of those attempts.
+    pub timer_events: Vec<(AttemptId, TimerEvent)>,
+    /// Their calls.
+    pub timer_calls: BTreeSet<usize>,
+    /// Whether some node's wall clock has ever been wrong.
+    pub has_wrong_wall_clock: bool,
+    /// The latest term in which each host has had a leader.
+    terms: FxHashMap<HostId, Term>,
+    /// When each worker was last sent anything.
+    heard: FxHashMap<usize, Time>,
+    /// The latest attempt with each priority.
+    priorities: FxHashMap<Priority, AttemptId>,
+    /// The attempts whose bodies have begun and not returned.
+    running: FxHashSet<AttemptId>,
+    /// The commit that each worker's unanswered request is about.
+    asked: FxHashMap<(usize, RequestId), TxId>,
+    /// The priority of each worker's unanswered query.
+    queried: FxHashMap<(usize, RequestId), Priority>,
+    /// Those of the queries whose answers come confirmed.
+    confirmed_reads: FxHashSet<(usize, RequestId)>,
+    /// The speculative values that were fetched ahead, for attempts that have not yet begun.
+    speculative_values: FxHashMap<Priority, Vec<TxId>>,
+}
+
+/// A call's place in the history, and an attempt's place in the call.
+pub type AttemptId = (usize, usize);
+
+/// A reference that a program had, from the end of the call that gave it.
+#[derive(Clone, Copy, Debug)]
+#[allow(missing_docs)]
+pub struct Handle {
+    pub worker: usize,
+    pub var: VarId,
+    pub from: Time,
+    /// When it was dropped or its worker was killed, or [`Time::NEVER`].
+    pub until: Time,
+}
+
+/// How a priority came to be.
+#[derive(Clone, Copy, Debug)]
+pub struct Draw {
+    /// Its first attempt.
+    pub attempt: AttemptId,
+    /// When its worker had last heard from a node, and so set its clock.
+    pub heard: Time,
+}
+
+/// One call of `atomically`.
+#[derive(Clone, Debug)]
+pub struct Call {
+    /// Who made it.
+    pub worker: usize,
+    /// When.
+    pub began: Time,
+    /// Each run of its body.
+    pub attempts: Vec<Attempt>,
+    /// When and how it ended, if it has.
+    pub end: Option<(Time, End)>,
+}
+
+/// What a caller was told.
+#[derive(Clone, Debug, PartialEq)]
+pub enum End {
+    /// It committed.
+    Done,
+    /// The body's own error.
+    Failed,
+    /// Nothing was applied.
+    Error(Error),
+    /// It gave up in mid-commit.
+    InDoubt(TxId),
+    /// Nothing: the caller was killed, or dropped the call.
+    Abandoned,
+}
+
+/// One run of a body.
+#[derive(Clone, Debug)]
+pub struct Attempt {
+    /// Why it was told that it runs.
+    pub reason: Reason,
+    /// When the body began.
+    pub began: Time,
+    /// What the body did and saw.
+    pub ops: Vec<Op>,
+    /// When the body retried, if it ended so.
+    pub retried: Option<Time>,
+    /// The timestamp at which it asked to have its reads confirmed.
+    pub confirmed: Option<Timestamp>,
+    /// What it asked to park on.
+    pub parked: Vec<Parked>,
+    /// The commits whose speculative values its worker was sent for it.
+    pub speculative_values: Vec<TxId>,
+}
+
+/// One request to commit.
+#[derive(Clone, Debug)]
+pub struct Commit {
+    /// Whose writes it carries.
+    pub attempt: AttemptId,
+    /// Its participants.
+    pub hosts: Vec<HostId>,
+    /// When it left the worker.
+    pub sent: Time,
+    /// Each time that any worker was told its outcome: its timestamp, or that it will never commit.
+    pub verdicts: Vec<(Time, Option<Timestamp>)>,
+    /// The lowest timestamp with which some leader applied it, perhaps only ahead of its log.
+    pub shown: Option<Timestamp>,
+}
+
+impl Commit {
+    /// Its place in the serial order, if a worker was told that it committed. A new leader votes
+    /// afresh, so one that spans hosts may have several timestamps, and must fit in at the lowest.
+    pub fn timestamp(&self) -> Option<Timestamp> {
+        self.verdicts.first()?.1?;
+        self.verdicts.iter().filter_map(|(_, timestamp)| *timestamp).chain(self.shown).min()
+    }
+
+    fn show(&mut self, timestamp: Timestamp) {
+        self.shown = Some(self.shown.map_or(timestamp, |earlier| earlier.min(timestamp)));
+    }
+}
+
+impl Call {
+    /// When it ended, or [`Time::NEVER`].
+    pub fn ended(&self) -> Time {
+        self.end.as_ref().map_or(Time::NEVER, |(time, _)| *time)
+    }
+
+    /// Whether it is still open, with a body that last retried.
+    pub fn is_parked(&self) -> bool {
+        self.end.is_none() && self.attempts.last().is_some_and(|last| last.retried.is_some())
+    }
+}
+
+impl History {
+    /// The attempt with this id.
+    pub fn attempt(&self, (call, attempt): AttemptId) -> &Attempt {
+        &self.calls[call].attempts[attempt]
+    }
+
+    /// Every attempt of every call.
+    pub fn attempts(&self) -> impl Iterator<Item = (AttemptId, &Attempt)> {
+        self.calls.iter().enumerate().flat_map(|(number, call)| {
+            call.attempts.iter().enumerate().map(move |(nth, attempt)| ((number, nth), attempt))
+        })
+    }
+
+    pub(crate) fn attempt_mut(&mut self, (call, attempt): AttemptId) -> &mut Attempt {
+        &mut self.calls[call].attempts[attempt]
+    }
+
+    pub(crate) fn begin_call(&mut self, worker: usize) -> usize {
+        self.calls.push(Call { worker, began: self.now, attempts: Vec::new(), end: None });
+        self.calls.len() - 1
+    }
+
+    pub(crate) fn begin_attempt(
+        &mut self,
+        call: usize,
+        priority: Priority,
+        reason: Reason,
+    ) -> AttemptId {
+        let attempts = &mut self.calls[call].attempts;
+        let (ops, retried, confirmed, parked) = Default::default();
+        let speculative_values = self.speculative_values.remove(&priority).unwrap_or_default();
+        attempts.push(Attempt {
+            reason,
+            began: self.now,
+            ops,
+            retried,
+            confirmed,
+            parked,
+            speculative_values,
+        });
+        let id = (call, attempts.len() - 1);
+        self.priorities.insert(priority, id);
+        self.running.insert(id);
+        let heard = self.heard.get(&self.calls[call].worker).copied().unwrap_or_default();
+        self.draws.entry(priority).or_insert(Draw { attempt: id, heard });
+        id
+    }
+
+    pub(crate) fn end_body(&mut self, id: AttemptId) {
+        self.running.remove(&id);
+    }
+
+    pub(crate) fn end_call(&mut self, call: usize, end: End) {
+        self.calls[call].end = Some((self.now, end));
+    }
+
+    pub(crate) fn killed(&mut self, worker: usize, now: Time) {
+        for handle in self.handles.iter_mut().filter(|handle| handle.worker == worker) {
+            handle.until = handle.until.min(now);
+        }
+        for call in self.calls.iter_mut().filter(|call| call.worker == worker) {
+            call.end.get_or_insert((now, End::Abandoned));
+        }
+    }
+
+    pub(crate) fn sent(&mut self, worker: usize, message: &FromWorker) {
+        match &message.request {
+            Request::Commit { id, priority, parts } => {
+                let hosts = parts.iter().map(|(host, _)| *host).collect();
+                let (attempt, sent) = (self.priorities[priority], self.now);
+                let commit = Commit { attempt, hosts, sent, verdicts: Vec::new(), shown: None };
+                self.commits.entry(*id).or_insert(commit);
+                self.asked.insert((worker, message.id), *id);
+            }
+            // A refusal of another worker's commit may only mean that its record was dropped.
+            Request::Resolve { id, .. } if self.committer(*id) == Some(worker) => {
+                self.asked.insert((worker, message.id), *id);
+            }
+            Request::Query { priority, queries, .. } => {
+                self.queried.insert((worker, message.id), *priority);
+                match queries.first() {
+                    Some((_, Query::Confirm { at, .. })) => {
+                        self.attempt_mut(self.priorities[priority]).confirmed = Some(*at)
+                    }
+                    Some((_, Query::ConfirmedRead(_))) => {
+                        self.confirmed_reads.insert((worker, message.id));
+                    }
+                    _ => {}
+                }
+            }
+            Request::Park(Park { priority, reads, .. }) => {
+                self.attempt_mut(self.priorities[priority]).parked.clone_from(reads);
+            }
+            _ => {}
+        }
+    }
+
+    pub(crate) fn arrived(&mut self, id: TxId) {
+        let place = self.arrivals.len();
+        self.arrivals.entry(id).or_insert(place);
+    }
+
+    pub(crate) fn got(&mut self, worker: usize, message: &ToWorker) {
+        self.heard.insert(worker, self.now);
+        if let Some(priority) = self.queried.remove(&(worker, message.id))
+            && let Response::Answers(answers) = &message.response
+        {
+            let seen = speculative_values_in(answers);
+            let items = seen.iter().filter(|it| matches!(it, Found::SpeculativeItem { .. }));
+            self.batched_pops.extend(items.filter_map(|found| found.left_by()));
+            let writers = seen.iter().filter_map(|found| found.left_by());
+            // A rerun's reads are fetched before it begins, unless the attempt before it retried.
+            match self.priorities.get(&priority).filter(|id| self.running.contains(id)) {
+                Some(&id) => self.attempt_mut(id).speculative_values.extend(writers),
+                None => _ = self.speculative_values.insert(priority, writers.collect()),
+            }
+            if self.confirmed_reads.remove(&(worker, message.id))
+                && let [Answer::Read { seen, .. }] = &answers[..]
+            {
+                let start = seen.iter().map(|seen| seen.since).max();
+                self.attempt_mut(self.priorities[&priority]).confirmed = start;
+            }
+        }
+        let verdict = match &message.response {
+            Response::Committed(timestamp) => Some(*timestamp),
+            Response::Refused(_) | Response::Unreachable(_) => None,
+            Response::Invalid(why) => panic!("a worker's request was invalid: {why}"),
+            _ => return,
+        };
+        if let Some(id) = self.asked.remove(&(worker, message.id)) {
+            self.told(id, verdict);
+        }
+    }
+
+    /// Notes what a worker was told of a commit, unless that commit never left its own worker.
+    pub(crate) fn told(&mut self, id: TxId, verdict: Option<Timestamp>) {
+        match self.commits.get_mut(&id) {
+            Some(commit) => commit.verdicts.push((self.now, verdict)),
+            None => assert!(verdict.is_none(), "a commit that was never sent has a stamp"),
+        }
+        verdict.inspect(|&timestamp| self.timestamp_batch_of(id, timestamp));
+    }
+
+    /// The worker that sent a commit, if one has.
+    pub(crate) fn committer(&self, id: TxId) -> Option<usize> {
+        self.commits.get(&id).map(|commit| self.calls[commit.attempt.0].worker)
+    }
+
+    pub(crate) fn resolved(&mut self, id: TxId, resolution: Resolution) {
+        self.resolutions.push((id, resolution));
+        let verdict = match resolution {
+            Resolution::Committed(timestamp) => Some(timestamp),
+            Resolution::NotApplied => None,
+            // If it had committed, it has had a verdict since its record was dropped.
+            Resolution::Forgotten => self.commits.get(&id).and_then(Commit::timestamp),
+        };
+        self.told(id, verdict);
+    }
+
+    /// A host drops the record of a commit that no one may have heard of. The replay needs it too.
+    pub(crate) fn forgotten(&mut self, id: TxId, now: Time) {
+        self.now = now;
+        // A commit that no worker sent is a change to the cluster's map.
+        self.told(id, self.commits.get(&id).and_then(|commit| commit.shown));
+    }
+
+    pub(crate) fn led(&mut self, host: HostId, term: Term, now: Time) {
+        let latest = self.terms.entry(host).or_default();
+        if term > *latest {
+            (*latest, self.elected) = (term, now);
+        }
+    }
+
+    pub(crate) fn recorded(&mut self, node: NodeId, id: TxId, outcome: &Outcome) {
+        match outcome {
+            &Outcome::Committed(timestamp) => self.shown(node, id, timestamp),
+            Outcome::Prepared(proposal) => {
+                self.members
+                    .extend(proposal.members.iter().map(|it| (it.id, (id, it.place.into()))));
+            }
+            Outcome::Arrived(_) | Outcome::Fenced => {}
+        }
+    }
+
+    /// A batch is one commit to its hosts, so a timestamp for one member is a timestamp for them all.
+    fn timestamp_batch_of(&mut self, member: TxId, timestamp: Timestamp) {
+        let Some(&(batch, place)) = self.members.get(&member) else { return };
+        for (id, &(_, other)) in self.members.iter().filter(|(_, it)| it.0 == batch) {
+            let commit = self.commits.get_mut(id).expect("a rider has left its worker");
+            commit.show(Timestamp(timestamp.0 - place + other));
+        }
+    }
+
+    fn shown(&mut self, node: NodeId, id: TxId, timestamp: Timestamp) {
+        let Some(commit) = self.commits.get_mut(&id) else { return };
+        self.applied.entry(node).or_default().push(id);
+        commit.show(timestamp);
+        self.timestamp_batch_of(id, timestamp);
+    }
+}
+
+/// Those of the answers that follow from a commit in a batch.
+fn speculative_values_in(answers: &[Answer]) -> Vec<&Found> {
+    let seen = answers.iter().flat_map(|answer| match answer {
+        Answer::Read { seen, .. } => &seen[..],
+        _ => &[],
+    });
+    seen.map(|seen| &seen.found).filter(|found| found.left_by().is_some()).collect()
+}
+
+/// For the whole cluster (`None`) and for each worker, the spans of time in which it was in trouble.
+#[derive(Clone, Debug, Default)]
+pub struct Troubles(BTreeMap<Option<usize>, Vec<(Time, Time)>>);
+
+impl Troubles {
+    /// Notes whether there is trouble from `now` on.
+    pub fn set(&mut self, whose: Option<usize>, troubled: bool, now: Time) {
+        let spans = self.0.entry(whose).or_default();
+        match spans.last_mut().filter(|(_, end)| *end == Time::NEVER) {
+            Some((_, end)) if !troubled => *end = now,
+            None if troubled => spans.push((now, Time::NEVER)),
+            _ => {}
+        }
+    }
+
+    /// The end of the first stretch of `length`, from `start` on, that is calm for `worker`.
+    pub fn calm_by(&self, worker: usize, mut start: Time, length: Duration) -> Time {
+        let spans = || [None, Some(worker)].into_iter().filter_map(|w| self.0.get(&w)).flatten();
+        while let Some(&(_, end)) =
+            spans().find(|(from, to)| *from <= start + length && *to > start)
+        {
+            start = end;
+        }
+        start + length
+    }
+
+    /// Whether `worker` met no trouble between the two times.
+    pub fn is_calm(&self, worker: usize, from: Time, to: Time) -> bool {
+        self.calm_by(worker, from, to - from) == to
+    }
+}

@@ -1,0 +1,270 @@
+//! A node's machine: runs the shipped [`Node`] as its real driver does, a batch of inputs at a time.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tessel_core::Time;
+use tessel_core::disk::{DiskEvent, DiskJob};
+use tessel_core::node::{Effect, Input, Node};
+use tessel_wire::peer::PeerMessage;
+use tessel_wire::{NodeId, WallTime};
+
+use super::agenda::{LocalClock, Schedule};
+use super::disk::{Disk, DurableState};
+use super::{Event, World};
+use crate::dice::{ms, us};
+
+/// What a wall clock that is right shows as a run begins.
+const EPOCH_US: u64 = 1_800_000_000_000_000;
+
+pub struct Machine {
+    pub process: Option<Process>,
+    /// How many times it has started. Events meant for an earlier life are dropped.
+    pub life: u32,
+    pub disk: Disk,
+    /// Nothing is flushed or saved before this.
+    pub disk_stalled_until: Time,
+    /// How much longer each flush takes than the hardware's.
+    pub extra_flush: Duration,
+    /// The machine runs its node for this long, then stops it for as long, and so on.
+    pub time_slice: Duration,
+    /// What an old disk comes back as.
+    pub backup: DurableState,
+    /// It has lost part of its disk, and has not yet caught up.
+    pub suspect: bool,
+    /// An order to declare it gone has been given, and may have taken effect.
+    pub condemned: bool,
+    /// The nodes whose addresses it is started with.
+    pub seeds: Vec<NodeId>,
+    pub wall_clock_ahead_ms: i64,
+}
+
+pub struct Process {
+    pub node: Node,
+    pub clock: LocalClock,
+    pub schedule: Schedule,
+    /// The peers that it knows it has a connection to.
+    pub linked: BTreeSet<NodeId>,
+    inbox: Vec<Input>,
+    /// When the running flush began, and the stall that the node is in.
+    flush_began: Time,
+    stall_began: Option<Time>,
+}
+
+impl Machine {
+    pub fn new(disk: Disk) -> Self {
+        let backup = disk.durable_state.clone();
+        Self {
+            process: None,
+            life: 0,
+            disk,
+            disk_stalled_until: Time(0),
+            extra_flush: Duration::ZERO,
+            time_slice: Duration::ZERO,
+            backup,
+            suspect: false,
+            condemned: false,
+            seeds: Vec::new(),
+            wall_clock_ahead_ms: 0,
+        }
+    }
+
+    pub fn is_slow(&self) -> bool {
+        !(self.extra_flush + self.time_slice).is_zero()
+    }
+
+    /// When it will next run its node, if it is not doing so `now`.
+    fn next_slice(&self, now: Time) -> Option<Time> {
+        let slice = now.0.checked_div(self.time_slice.as_micros() as u64)?;
+        (slice % 2 == 1).then(|| now.floor(self.time_slice) + self.time_slice)
+    }
+}
+
+impl World {
+    pub(super) fn machine(&mut self, node: NodeId) -> &mut Machine {
+        &mut self.machines[node.0 as usize - 1]
+    }
+
+    pub(super) fn process(&mut self, node: NodeId) -> Option<&mut Process> {
+        self.machine(node).process.as_mut()
+    }
+
+    pub(super) fn boot(&mut self, id: NodeId) {
+        let (now, map, seed) =
+            (self.now(), self.machine(id).disk.durable_state.map.clone(), self.dice.seed());
+        if map.has_dismissed(id) {
+            return;
+        }
+        let clock = LocalClock::start(now, &mut self.dice);
+        let (pace, name) = (self.pace(), map.members[&id].machine.clone());
+        let retention = self.hardware.retention;
+        let seeds = self.seeds(id);
+        self.history.borrow_mut().elected = now;
+        self.ends.reset(id);
+        let machine = self.machine(id);
+        machine.life += 1;
+        machine.process = Some(Process {
+            node: Node::start(id, map, machine.disk.recover(), seeds, seed, clock.read(now))
+                .reclaiming(pace, retention, name),
+            clock,
+            schedule: Schedule::new(),
+            linked: BTreeSet::new(),
+            inbox: Vec::new(),
+            flush_began: now,
+            stall_began: None,
+        });
+        self.run_node_at(id, now);
+    }
+
+    /// Hands `input` to the node, if it is up. Inputs that come close together make one batch.
+    pub(super) fn feed(&mut self, id: NodeId, input: Input) {
+        let soon = self.now() + us(self.dice.within(1..=40));
+        if let Some(process) = self.process(id) {
+            process.inbox.push(input);
+            self.run_node_at(id, soon);
+        }
+    }
+
+    pub(super) fn run_node_at(&mut self, id: NodeId, time: Time) {
+        let time = time.max(self.occupancy.core_free_at(id));
+        if self.process(id).is_some_and(|process| process.schedule.book(time)) {
+            self.agenda.at(time, Event::RunNode(id));
+        }
+    }
+
+    pub(super) fn run_node(&mut self, id: NodeId) {
+        let now = self.now();
+        let next_slice = self.machine(id).next_slice(now);
+        let wall =
+            (EPOCH_US + now.0).saturating_add_signed(1000 * self.machine(id).wall_clock_ahead_ms);
+        let Some(process) = &mut self.machines[id.0 as usize - 1].process else { return };
+        if !process.schedule.claim(now) {
+            return;
+        }
+        if let Some(next_slice) = next_slice {
+            process.stall_began.get_or_insert(now);
+            return self.run_node_at(id, next_slice);
+        }
+        if let Some(began) = process.stall_began.take() {
+            process.node.note_stall(Duration::ZERO, now - began);
+        }
+        let (local, had_input) = (process.clock.read(now), !process.inbox.is_empty());
+        // A round-trip measurement is a few bytes in another message's packet.
+        let is_work = |input: &&Input| !matches!(input, Input::Peer(_, PeerMessage::Timing(_)));
+        let work = process.inbox.iter().filter(is_work).count();
+        self.occupancy.begin_turn(id, work, self.hardware.costs, now);
+        let reads = self.dormant_reads.all();
+        for input in process.inbox.drain(..) {
+            self.trace.note(now, format_args!("node {id} takes {input:?}"));
+            process.node.handle(input, local);
+        }
+        let mut effects = Vec::new();
+        process.node.set_wall_clock(WallTime(wall), local);
+        process.node.poll(local, &mut effects);
+        self.dormant_reads.by_nodes += self.dormant_reads.all() - reads;
+        let timer = process.clock.reaches(process.node.next_timer());
+        process.schedule.watch_for_spin(had_input, timer, now);
+        self.note_shown_commits(id);
+        for effect in effects {
+            self.carry_out(id, effect);
+        }
+        self.start_flush(id);
+        self.run_node_at(id, timer.max(now + us(1)));
+        self.stop_if_retired(id);
+    }
+
+    fn carry_out(&mut self, id: NodeId, effect: Effect) {
+        match effect {
+            Effect::Peer(to, message) => self.transmit(id, to, message),
+            Effect::Worker(conn, message) => self.send_down(conn, message),
+            Effect::Disk(DiskJob::Append { host, number, records }) => {
+                self.note_sweeps(&records);
+                self.machine(id).disk.append(host, number, records);
+            }
+            Effect::Disk(DiskJob::Snapshot(host, snapshot)) => {
+                self.probes.hit("snapshot saved");
+                let (encodes, takes) = (self.hardware.encodes, self.dice.span(us(200), ms(30)));
+                self.machine(id).disk.start_save(host, *snapshot, encodes);
+                self.after_disk(id, takes, Event::Saved);
+            }
+            Effect::Disk(DiskJob::Spill(bundle)) => self.spill(&bundle),
+            Effect::Disk(DiskJob::Fetch(host, fetch)) => {
+                let takes = self.dice.span(us(200), ms(30));
+                let event = DiskEvent::Fetched(host, fetch.read());
+                self.after_disk(id, takes, |id, life| Event::Fetched(id, life, event));
+            }
+            Effect::Disk(DiskJob::Digest(host, check, state)) => self.hash(id, host, check, *state),
+            Effect::Disk(DiskJob::Dispose(_)) | Effect::Expect(_) => {}
+            Effect::Suspect(holder) => self.look_for(id, &holder),
+            Effect::Disk(DiskJob::Map(map)) => {
+                self.machine(id).disk.next_map = Some(map.clone());
+                self.start_chores(id);
+                self.note_map(id, map);
+            }
+            Effect::Disk(DiskJob::Discard(host)) => {
+                self.sight("copy discarded", id, id);
+                self.machine(id).disk.discards.push(host);
+                self.start_chores(id);
+            }
+        }
+    }
+
+    fn start_chores(&mut self, id: NodeId) {
+        let takes = self.dice.span(us(200), ms(30));
+        self.after_disk(id, takes, Event::Chores);
+    }
+
+    pub(super) fn finish_chores(&mut self, id: NodeId) {
+        for event in self.machine(id).disk.finish_chores() {
+            self.feed(id, Input::Disk(event));
+        }
+        if !self.machine(id).disk.discards.is_empty() {
+            self.start_chores(id);
+        }
+    }
+
+    fn start_flush(&mut self, id: NodeId) {
+        if self.machine(id).disk.start_flush() {
+            let (now, extra) = (self.now(), self.machine(id).extra_flush);
+            self.process(id).into_iter().for_each(|process| process.flush_began = now);
+            let takes = self.dice.span(self.hardware.flush / 4, self.hardware.flush) + extra;
+            self.after_disk(id, takes, Event::Flushed);
+        }
+    }
+
+    pub(super) fn after_disk(
+        &mut self,
+        id: NodeId,
+        takes: Duration,
+        event: impl FnOnce(NodeId, u32) -> Event,
+    ) {
+        let Machine { life, disk_stalled_until, .. } = *self.machine(id);
+        self.agenda.at(self.now().max(disk_stalled_until) + takes, event(id, life));
+    }
+
+    pub(super) fn finish_flush(&mut self, id: NodeId) {
+        let (now, log_limit) = (self.now(), self.hardware.log_limit);
+        if let Some(process) = self.process(id) {
+            process.node.note_flush(now - process.flush_began);
+        }
+        for event in self.machine(id).disk.finish_flush(log_limit) {
+            self.feed(id, Input::Disk(event));
+        }
+        self.start_flush(id);
+    }
+
+    pub(super) fn finish_save(&mut self, id: NodeId) {
+        if let Some(event) = self.machine(id).disk.finish_save() {
+            self.feed(id, Input::Disk(event));
+        }
+    }
+
+    /// Records the commits that this node's leaders have applied. An attempt may see one that is
+    /// later taken back, and no worker is ever told its timestamp.
+    pub(super) fn note_shown_commits(&mut self, id: NodeId) {
+        let Some(process) = &mut self.machines[id.0 as usize - 1].process else { return };
+        for (tx, outcome) in process.node.take_shown() {
+            self.history.borrow_mut().recorded(id, tx, &outcome);
+        }
+    }
+}
