@@ -173,7 +173,7 @@ impl Call {
             self.tx.take().expect("as above").end();
         self.locks = Some(locks);
         (self.prefetch, self.retried) = (asked, matches!(noted, Some(Stop::Retry)));
-        self.learn_from(&attempt, first_pop, succeeded && noted.is_none());
+        let may_pop_in_batch = self.learn_from(&attempt, first_pop, succeeded && noted.is_none());
         let presumed = !attempt.presumed.is_empty();
         let finish = match &noted {
             Some(Stop::Error(error)) => return Err(error.clone()),
@@ -188,7 +188,7 @@ impl Call {
             None => Finish::Done,
         };
         if finish == Finish::Rerun {
-            self.plan_rerun(&attempt, noted.is_none());
+            self.plan_rerun(&attempt, noted.is_none(), may_pop_in_batch);
         } else if finish == Finish::Done && attempt.is_holding() {
             self.worker.session().holds.confirm(attempt.obtained());
         }
@@ -225,8 +225,12 @@ impl Call {
         }
     }
 
-    fn plan_rerun(&mut self, attempt: &Attempt, saw_the_end: bool) {
+    fn plan_rerun(&mut self, attempt: &Attempt, saw_the_end: bool, may_pop_in_batch: bool) {
         self.reason = Reason::Conflict;
+        if may_pop_in_batch && self.locks().try_pop_again() {
+            self.prefetch = Prefetch::default();
+            return;
+        }
         // One that presumed most likely met no rival, and locks would only hold up a busy count.
         if attempt.presumed.is_empty() {
             let changes: Vec<_> = attempt.changes.accesses().collect();
@@ -243,8 +247,9 @@ impl Call {
         Locks::new(self.worker.drive(|session, now| session.names.priority(now)))
     }
 
-    /// Tells the session what to expect of the calls that follow this one.
-    fn learn_from(&self, attempt: &Attempt, first_pop: Option<Key>, ran_to_end: bool) {
+    /// Tells the session what to expect of the calls that follow this one. Returns whether the
+    /// attempt was a pop that a batch can answer.
+    fn learn_from(&self, attempt: &Attempt, first_pop: Option<Key>, ran_to_end: bool) -> bool {
         let (view, session) = (&attempt.view, &mut *self.worker.session());
         let mut pattern = session.patterns.of(self.kind);
         pattern.is_read_only = ran_to_end
@@ -252,7 +257,8 @@ impl Call {
             && view.is_one_answer()
             && !attempt.is_holding();
         // A consumer that has found nothing to take has not shown what it does with an item.
-        if first_pop.is_some_and(|head| !view.known(head).is_some_and(|known| known.had_no_item)) {
+        let has_popped = first_pop.is_some_and(|head| !view.known(head).is_some_and(|known| known.had_no_item));
+        if has_popped {
             pattern.pops_alone = !ran_to_end || !view.is_one_round() || attempt.changes.has_refs();
         }
         session.patterns.learn(self.kind, pattern);
@@ -261,6 +267,7 @@ impl Call {
         {
             session.take_history.learn(*first, rest);
         }
+        has_popped && !pattern.pops_alone
     }
 
     fn locks(&mut self) -> &mut Locks {

@@ -17,6 +17,8 @@ const SOLE_BOUNDS_FROM: u32 = 8;
 const SOLE_CHANGES_FROM: u32 = 12;
 /// From this attempt on, it joins no batch.
 const ALONE_FROM: u32 = 7;
+/// How many times a pop that is offered to batches may lose before its call takes other locks.
+const MAX_POPS_LOST: u32 = 2;
 
 /// One priority's standing, passed from each of its attempts to the next.
 pub struct Locks {
@@ -29,14 +31,15 @@ pub struct Locks {
     changed: FxHashSet<Key>,
     /// Whether one of them ran to its end, so that `changed` is a fair guess.
     saw_the_end: bool,
+    pops_lost: u32,
     /// What this attempt has been granted. Older grants may have been lost since.
     held: FxHashMap<Key, Access>,
 }
 
 impl Locks {
     pub fn new(priority: Priority) -> Self {
-        let (changed, held) = Default::default();
-        Self { priority, attempt: 1, may_hold: false, changed, saw_the_end: false, held }
+        let (changed, pops_lost, held) = Default::default();
+        Self { priority, attempt: 1, may_hold: false, changed, saw_the_end: false, pops_lost, held }
     }
 
     /// Moves on to the next attempt, after a conflict.
@@ -45,6 +48,14 @@ impl Locks {
         self.changed.extend(changes.iter().map(|&(key, _)| key));
         self.saw_the_end |= saw_the_end;
         self.held.clear();
+    }
+
+    /// Whether a consumer that has lost a conflict may run as a first attempt once more, so that a
+    /// batch can answer its pop. If the consumers of a failed batch each went alone, the queue would
+    /// move at a fraction of its pace.
+    pub fn try_pop_again(&mut self) -> bool {
+        self.pops_lost += 1;
+        self.attempt == 1 && self.pops_lost <= MAX_POPS_LOST
     }
 
     /// Makes an ask that is about to be sent.
