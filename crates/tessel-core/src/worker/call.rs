@@ -257,7 +257,8 @@ impl Call {
             && view.is_one_answer()
             && !attempt.is_holding();
         // A consumer that has found nothing to take has not shown what it does with an item.
-        let has_popped = first_pop.is_some_and(|head| !view.known(head).is_some_and(|known| known.had_no_item));
+        let has_popped =
+            first_pop.is_some_and(|head| !view.known(head).is_some_and(|known| known.had_no_item));
         if has_popped {
             pattern.pops_alone = !ran_to_end || !view.is_one_round() || attempt.changes.has_refs();
         }

@@ -69,6 +69,10 @@ struct Fetched {
     conflict: bool,
 }
 
+fn is_speculative(answer: &Answer) -> bool {
+    matches!(answer, Answer::Read { seen, .. } if seen.iter().any(|it| it.found.left_by().is_some()))
+}
+
 impl Tx {
     /// Brings the answers to at least some of these questions into the view.
     pub(super) async fn learn(&self, mut wants: Vec<(Key, Want)>) -> Result<(), Stop> {
@@ -219,7 +223,11 @@ impl Tx {
             Ok((state.locks.priority, state.locks.attempt))
         })?;
         let _waiting = Waiting(self);
-        Ok(self.worker().query(priority, attempt, queries, Vec::new()).await?)
+        let answers = self.worker().query(priority, attempt, queries, Vec::new()).await?;
+        self.with(|state| {
+            state.is_in_batch |= answers.iter().any(is_speculative);
+            Ok(answers)
+        })
     }
 
     /// Tells the session if, with these rounds over, the body runs with locks or reservations to keep.
@@ -227,7 +235,8 @@ impl Tx {
         // An attempt that has ended, or is about to, has nothing left to keep.
         let _ = self.with(|state| {
             state.rounds_open -= rounds_over;
-            if state.rounds_open == 0 && state.locks.may_hold && state.running.is_none() {
+            let has_locks = state.locks.may_hold && !state.is_in_batch;
+            if state.rounds_open == 0 && has_locks && state.running.is_none() {
                 state.running = Some(Running::new(self.worker()));
             }
             Ok(())

@@ -60,6 +60,9 @@ pub(super) struct State {
     pub rounds_done: u32,
     pub rounds_open: u32,
     pub running: Option<Running>,
+    /// Whether a batch has answered it. The batch then holds the locks, and is waiting for the body, so
+    /// no time is spent on waking the keeper.
+    pub is_in_batch: bool,
     /// Each ask for an item lists those before it, so a bag has one such ask out at a time.
     consumers: BTreeMap<Items, Arc<AsyncMutex<()>>>,
 }
@@ -228,6 +231,7 @@ impl Tx {
             rounds_open: 0,
             first_pop: None,
             running: None,
+            is_in_batch: false,
             consumers: BTreeMap::new(),
         };
         Self(Arc::new(Shared { worker, reason, priority, home, state: Mutex::new(Some(state)) }))

@@ -106,6 +106,9 @@ impl Snapshot {
             }
             for write in &part.writes {
                 let key = write.cell();
+                if !changed.contains_key(&key) && self.changes_nothing(write) {
+                    continue;
+                }
                 let change = changed.entry(key).or_insert_with(|| self.change(key));
                 self.apply(id, write, change)?;
                 if let Write::Add(..) = write {
@@ -116,6 +119,14 @@ impl Snapshot {
         }
         self.changes.extend(changed);
         Some(conditions)
+    }
+
+    /// Whether a write sets the value that the snapshot has read, and that no member has changed.
+    /// Later members are not given a speculative answer for it. They could not park on that answer,
+    /// and would so be rerun by a write of the same bytes.
+    fn changes_nothing(&self, write: &Write) -> bool {
+        matches!((write, self.found(write.cell())), (Write::Set(_, new), Some(Found::Value(old))) if new == old)
+            && !self.changes.contains_key(&write.cell())
     }
 
     fn change(&self, key: Key) -> Change {
@@ -224,4 +235,22 @@ impl Snapshot {
             }
         }
     }
+}
+
+#[test]
+fn a_write_of_the_same_bytes_makes_no_answer_speculative() {
+    let (host, value) = (HostId(1), |byte| Value::new(&[byte], Vec::new()));
+    let ask = Ask { key: VarId::root(host).head(), want: Want::Exact, lock: Lock::Batch };
+    let (found, version) = (Found::Value(value(1)), Timestamp(5));
+    let seen = Seen { found, version, since: version, durable: true };
+    let answer = Answer::Read { seen: vec![seen.clone()], clock: version, term: Term(1) };
+    let (mut snapshot, _) = Snapshot::of([(vec![ask.clone()], answer)].into_iter()).unwrap();
+    let mut answer_after_writing = |byte| {
+        let part = Part { writes: vec![Write::Set(ask.key, value(byte))], ..Part::default() };
+        snapshot.commit(TxId::new(version, SessionId(1), [host]), &[(host, part)]).unwrap();
+        snapshot.get(&ask).unwrap()
+    };
+    assert_eq!(answer_after_writing(1), seen);
+    assert!(answer_after_writing(2).found.left_by().is_some());
+    assert!(answer_after_writing(1).found.left_by().is_some());
 }

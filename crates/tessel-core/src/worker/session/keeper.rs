@@ -1,16 +1,16 @@
 //! When to tell the gateway that a slow body is running, not paused.
 //!
 //! The keeper is a thread of the driver's. Once woken it keeps ticking for as long as bodies keep
-//! starting, so a busy worker does not wake it for each. To wake it takes longer than a quick body
-//! does, and other calls are waiting for that body's locks. So the keeper is left asleep until a body
-//! turns out to be slow. That one may lose its locks, and have to rerun.
+//! starting, so a busy worker does not wake it for each. Even those ticks cost thousands of workers
+//! dear, so after a run of quick bodies it is left asleep until one turns out to be slow. That one
+//! may lose its locks, and have to rerun.
 
 use std::mem;
 use std::time::Duration;
 
 use crate::{Time, timing};
 
-/// How many quick bodies in a row show that the keeper is no longer needed.
+/// How many quick bodies in a row show that the keeper is not needed.
 const QUICK_RUN: u32 = 4;
 
 #[derive(Default)]
@@ -20,22 +20,21 @@ pub struct Keeper {
     awake: bool,
     /// Whether a body has started since the last tick.
     needed: bool,
-    /// How many more quick bodies it takes before the keeper is left asleep again.
-    wary_for: u32,
+    quick_in_a_row: u32,
 }
 
 impl Keeper {
     /// Returns whether the keeper must be woken.
     pub fn body_started(&mut self) -> bool {
         self.bodies += 1;
-        self.needed |= self.wary_for > 0;
+        self.needed |= self.quick_in_a_row < QUICK_RUN;
         self.needed && !mem::replace(&mut self.awake, true)
     }
 
     pub fn body_stopped(&mut self, ran: Duration) {
         self.bodies -= 1;
-        self.wary_for =
-            if ran < timing::KEEPALIVE { self.wary_for.saturating_sub(1) } else { QUICK_RUN };
+        self.quick_in_a_row =
+            if ran < timing::KEEPALIVE { self.quick_in_a_row.saturating_add(1) } else { 0 };
     }
 
     /// Returns whether to speak now, and when to tick again.

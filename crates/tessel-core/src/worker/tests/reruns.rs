@@ -190,15 +190,12 @@ fn a_panic_applies_nothing_and_leaves_its_loans() {
 }
 
 #[test]
-fn after_one_slow_body_the_next_keeps_its_reservation_alive_and_the_keeper_then_sleeps() {
+fn a_slow_body_keeps_its_loan_alive_and_the_keeper_sleeps_afterwards() {
     let mut s = start!(async |tx| {
         tx.pop(Items::Bag(X.var)).await?;
         tx.read(Y).await?;
         pending::<Result<(), Stop>>().await
     });
-    s.worker.session().keeper.body_started();
-    s.worker.session().keeper.body_stopped(crate::timing::KEEPALIVE);
-    assert_eq!(s.world.keeper_wakes.load(Relaxed), 0);
     borrow_an_item(&mut s);
     let tick = |s: &mut Script<()>| {
         s.wait_ms(20);
