@@ -22,6 +22,17 @@ marked **(safety)**. Most of those were found by reading; the worst took the sim
 | Once additions shared their turns until the twelfth attempt, one that might overflow, or break a mark's bound, was refused for as long as that mark was stuck. | P6; 2 in 16,000 | Its turn is then sole, and so waits for the mark. |
 | A write that was taken back left a page behind, so equal copies compared unequal. | copies must converge | Arrays are compared by their elements. |
 | The kernel showed a bag's or queue's item without looking for an undecided take of it. Only the scheduler's reservation looked, so P2 depended on the scheduler. The real scheduler always did look. | with `--random-scheduler`, a body saw an inconsistent state; 15 seeds in 1,000 | The kernel waits for the item's intent itself (`ItemReadWaitsForIntents`). |
+| **(safety)** An old enrolment of a dead worker arrived after its commit's record was dropped, and seemed to prove that nothing had been. So `resolve` called a committed transaction not applied. | P3; 2 in 90,000 | Hosts log [when each enrolment began](fault-runs.md#a-late-enrolment). |
+| A timer's delay was started by a reading of the wall clock that was older than one already used, so the timer was passed over and fired late. | 1 seed, with `--timers --reshape` | A leader keeps its latest reading. |
+
+With `--large`, where commits of 8 MB cross slow links. [Fault runs](fault-runs.md#large-commits) has the details.
+
+| what was wrong | how it showed | the fix |
+| --- | --- | --- |
+| The news of a commit across hosts waited for its decision to be logged, behind large entries. | P4; seeds 809, 1477 and 3510 | A leader admits large commits one at a time, and tells watchers of a decision before it is logged. |
+| The reply to a new watch waited for the whole log, though the version in it was durable sooner. | P4; seeds 1814 and 2661 | Each version goes ahead as news as soon as it is durable. |
+| A new leader sent a large entry twice to a follower that it was probing. | P4; seed 3450 | A probe is sent once. |
+| Large commits that held locks, or had been cancelled, were not counted, so over 64 MiB waited for one link. | seed 1022 | The transport counts them for each link. |
 
 With `--reshape`, where nodes come and go:
 
@@ -102,6 +113,8 @@ At `6b9bb07` the third seed failed again, with 101 violations, all of takers in 
 
 Once [pops could go in batches](jobs.md), and with the rest of that machine busy too, the third seed passed. The first failed with 234 violations, of takers that stood still for up to 3.2 s.
 The second was stopped before its verdict. These takers read more after their pop, or pop in a later branch, so they still go one at a time.
+| Names that shared a bucket woke each other's waiters. | the second check, while `tessel torture` changed names on the same cluster (P4). That very collision was not shown. | The buckets are gone, and each name has its own key. |
+| The launcher assumed that outgoing ports start at 32768. | five of eight torture runs could not start a node, where they start at 16384 | It reads the kernel's range. |
 
 ## Benchmarks
 
@@ -165,6 +178,9 @@ requests, either.
 | A dead host's line moved one window in 400 ms, so a long one delayed `Unreachable` without bound. | Nothing waits for a host that is unreachable. |
 | A local worker could fill its bell and make it blocking, and the node's event loop then waited for ever to ring it. | A ring adds nothing to the count, so it always has room. |
 | On more than nine nodes, a route for marks that might not open yet left its timer in the past. The event loop spun through every rest of the marking. | It sets no timer until it may open. |
+| A call that was parked on a missing key, and cut off while the key was added, removed and purged, was not rerun (P4). | It [pins the key](timers.md#a-key-that-comes-and-goes-while-its-waiter-is-cut-off). |
+| **(safety)** Go dropped a struct's fields if two had the same name, or if it embedded a type that marshals itself as text. | Both are errors. |
+| A worker's outbox freed what it had written only when it was empty, so it grew without bound on a link that never quite caught up. | It frees the written part as it goes. |
 
 ## In the checkers
 
@@ -186,6 +202,10 @@ eight it was too late, so that nothing went wrong with the rule off. It now begi
 The simulator wanted one stamp for every commit on one host. But such a rider may be in a convoy of several, on which a new leader
 votes afresh; 2 seeds in 20,000 failed for that. A second stamp is now allowed only for what was prepared, and only after a change of leader.
 
+Three seeds failed `Consistent` on a batch's speculative values, and the checker was wrong twice. It
+gave a value that was fetched at a body's first read to the next attempt. And it replayed members in
+the order in which they were sent, not that in which they arrived.
+
 The second check's first try at an old folder passed with `--peers` taken away, since a program that had joined was still running
 and told the node at once. That program is now paused meanwhile, and without `--peers` the run fails.
 
@@ -194,26 +214,22 @@ had forgotten passed the tests of forgetting and of digests, though `resolve` th
 
 No test of a leader noticed if a resting crowd set no timer, since they polled it every millisecond. They now poll only when it asks.
 
+[Planted bugs](planted-bugs.md) lists what the tests caught and missed outside the simulator.
+
 ## Not explained
 
 | what was seen | what is known |
 | --- | --- |
-| The [second check](../docs/promises.md) saw one wake in about 27,000 take 1.28 s (P4). One of three nodes was down, and the other two each gave up their leads for want of an answer from the other. | **Open.** By the logs, each one's event loop stood still in turn, for 0.4 and 1.3 s, on a machine with a load average of about 80. The check's own meters saw no stall. A node then wrote its log lines from that loop, so a blocked write is one suspect, now removed, and the scheduler another. Two more runs of that seed did not repeat it. |
-| On real machines, the second check saw a call that waited for a name woken before the name was registered (P4). | `tessel torture` was changing names on the same cluster, and names that shared a bucket did wake each other. That is fixed, but the collision could not be shown afterwards. |
-| In one run of the second check (`--seed 3931881778`), the ten workers that had been paused throughout all ended as they were resumed. | **Open.** They wrote nothing and the kernel logged no fault, which suggests a signal. Stopped workers elsewhere were seen to get `SIGHUP` when the shell that had started them ended. The same seed then passed. The check now gives the exit code. |
+| The [second check](../docs/promises.md) saw one wake in about 27,000 take 1.28 s (P4). One of three nodes was down, and the other two each gave up their leads for want of an answer from the other. | **Open.** By the logs, each one's event loop stood still in turn, for 0.4 and 1.3 s, on a machine with a load average of about 80. The check's own meters saw no stall. A node then wrote its log lines from that loop, so a blocked write is one suspect, now removed, and the scheduler another. Two more runs of that seed did not repeat it, and a later reading of the event loop found no other call that can block. |
+| In one run of the second check (`--seed 3931881778`), the ten workers that had been paused throughout all ended as they were resumed. | **Open.** They wrote nothing and the kernel logged no fault, which suggests a signal. Stopped workers elsewhere were seen to get `SIGHUP` when the shell that had started them ended. That does not fit here: the check's workers share its process group, so the signal would have ended the running ones and the check too. The same seed then passed. The check now gives the exit code. |
 | `dispatch --nodes 8 --bins 16000 --skew global --workers 1024 --workers-per-process 32 --rate 200000 --seconds 15 --kill-at 5 --restart-at 10` left about 300,000 calls unended a minute after the load, twice, at `f9f24f2` (P6). Every bin was right. | **Open.** It looks like a backlog and not a hang, but those two runs were not watched. In two that were, the cluster did 100,000 to 130,000 a second until the kill and about half that afterwards, even with the node back; one node's commits never stopped, and the backlog drained in time. The rate stays low because transfers that have lost eight times take a hot bin alone, which has others refused until they do the same ([exact-reads.md](exact-reads.md#one-bin-that-everyone-uses)). Before bars it sank to 1,000. At 60,000 a second the same run passes. At `31999dd` it failed in one run of two, and fell to 29,000 and 60,000 a second. |
 | On 80 machines, `dispatch --plain` in a closed loop had 2, 4, 8 and 1 wakes of 1,007 to 1,454 ms in four runs (P4). | **Open.** Three were of workers that had been woken and had no core. The last two runs woke parks [100 ms sooner](parking.md), so the deadline is not the cause. One suspect, from reading: a call whose read proves stale as it is about to park reruns with turns, and stands in its queue's line before its body starts, which the benchmark counts as parked. The hundreds that every run once had came from [slow handshakes](cold-start.md) and [a storm of recoveries](scale.md#a-storm-of-recoveries). |
 | On one machine, one run of three at 200,000 a second, which is past its capacity, had 14 late wakes at `31999dd` (P4). | **Open.** It was not traced. |
 | `tessel torture --overload` fails P6: after a fault, the usual workers stand still for up to 4 s. One run also evicted garbage late (P5). No answer was wrong. | P6 is kept with [a shorter queue](fault-runs.md#lines-for-locks-under-overload). **Open:** P5 still fails in one run of three. See also [the first runs](torture.md#holding-the-cluster-overloaded). |
-| At `7b86353`, `tessel-sim --large` woke a call after 1.1 s in seeds 809 and 1477 (P4), of 2,000. | Both have links of 200 Mbit/s. In seed 809 the news of a commit across hosts waited for its decision to be logged, behind several entries of 8 MB. A leader now admits large commits [one at a time](fault-runs.md#large-commits). **Open:** one seed in 3,200 is still late, after a broken link. |
-| In seed 1022 of those, a gateway had more than 64 MiB of requests waiting for one link, which would break it. | Large commits that held locks, or had been cancelled, were not counted. The transport now counts them for each link. |
-| In two seeds of 90,000, `resolve` said that a committed transaction was not applied (P3). | Its worker was dead and its record dropped. Then an old enrolment of that worker arrived, which seemed to prove that nothing had been dropped. Hosts now log [when each enrolment began](fault-runs.md#a-late-enrolment). |
-| Three seeds failed `Consistent` on a batch's speculative values. | The checker was wrong, twice. It gave a value that was fetched at a body's first read to the next attempt. And it replayed members in the order in which they were sent, not that in which they arrived. |
-| On machines whose outgoing ports start at 16384, five of eight torture runs could not start a node. | The launcher assumed the usual 32768. It now reads the kernel's range. |
 | 1,000 nodes that were offered more than their machines could carry committed almost nothing, and did not catch up. | [The causes](overload.md) are removed, and 100 nodes on a congested network no longer collapse. **Open** until it has been run on 1,000 nodes again. |
 | Past capacity on 80 machines, with `--skew global`, a busy node's loop still takes up to 0.6 s over a turn, and may lose its lead. | **Open.** Those turns were not profiled. |
 | On 80 machines, `dispatch --skew global` in a closed loop swings between 15,000 and 150,000 a second, and averages three quarters of `c7ac247`'s rate. | **Open.** See [the runs](overload.md#the-counting-of-crowds-came-back-too). |
 | On 80 machines at 200,000 a second, the p99 rose to about a second twice, 22 s apart. | **Open.** [Collections are suspected](tail.md#a-second-set-of-machines-and-reference-lists). |
-| Six tests of real processes, neighbours in their order, failed together once, at a load average of about 50. | **Open.** Their messages were not kept. They passed in the next two runs. |
+| Six tests of real processes, neighbours in their order, failed together once, at a load average of about 50. | **Open.** Their messages were not kept. They passed in the next two runs. The code that claims ports, which they all share, was read for a race, and none was found. |
 | `dispatch_passes_while_the_cluster_grows_replaces_a_node_and_restarts` and `killing_every_process_in_mid_load_loses_nothing_and_leaves_nothing_partial` failed once, just after [pieces](pieces.md) were added, at a load average of about 190. | **Open.** Their messages were not kept. Six more runs of each, at about 120, did not show it again. |
 | One benchmark with TLS ended after 3 s with no result. | **Open.** Its error was not kept. |

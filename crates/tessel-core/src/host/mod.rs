@@ -274,9 +274,19 @@ impl Leader {
             {
                 self.reply(asker, Reply::Busy)
             }
-            Request::Watch(keys) => self.watches.watch(asker, keys, step, &mut self.participant),
+            Request::Watch(keys) => {
+                let is_log_slow = self.scheduler.large.is_in_log();
+                self.watches.watch(asker, keys, is_log_slow, step, &mut self.participant)
+            }
             Request::StandBy(keys) => {
-                self.watches.subscribe_to_items(asker, keys, step, &mut self.participant)
+                let is_log_slow = self.scheduler.large.is_in_log();
+                self.watches.subscribe_to_items(
+                    asker,
+                    keys,
+                    is_log_slow,
+                    step,
+                    &mut self.participant,
+                )
             }
             Request::Unwatch(watches) => {
                 self.watches.withdraw(asker.node, watches, now);

@@ -108,6 +108,29 @@ fn decisions_go_ahead() {
     assert!(Rule::DecisionsGoAhead.broken_in(delay_of_wakeup) > ms(1000));
 }
 
+/// A watch arrives when its key's change is not yet durable, and has a large entry behind it.
+#[test]
+fn a_new_watch_waits_only_for_its_own_keys_change() {
+    let delay_of_wakeup = || {
+        let (mbit_per_second, flag) = (Some(50), A.var.at(1));
+        let mut world = World::new(Hardware { mbit_per_second, ..Hardware::plain(3, 3) }, 1);
+        world.run_for(ms(1000));
+        world.hold(|packet| matches!(packet.request(), Some(Request::Watch(_))));
+        let parked = world.call(2, [AwaitChange(flag)]);
+        world.run_for(ms(50));
+        [ONE, TWO].into_iter().for_each(|node| world.inflict(Fault::StallDisk(node, ms(100))));
+        let writer = world.call(0, [Set(flag)]);
+        world.run_for(ms(10));
+        world.call(0, largest(A, 0));
+        world.run_for(ms(50));
+        world.release();
+        world.run_for(ms(4000));
+        the_call(&world, parked).attempts[1].began - the_call(&world, writer).ended()
+    };
+    assert!(delay_of_wakeup() < ms(1000));
+    assert!(Rule::DurableVersionsGoAhead.broken_in(delay_of_wakeup) > ms(1000));
+}
+
 /// A follower comes back without a large entry. An empty append reaches it just before that does.
 #[test]
 fn probe_is_sent_once() {

@@ -98,6 +98,12 @@ impl HostClock {
         self.unflushed.front().is_none_or(|&(_, lowest)| version < lowest)
     }
 
+    /// A position by which this version, if it is a current one and not yet durable, will be.
+    pub fn durable_at(&self, version: Timestamp) -> Option<Position> {
+        let at_or_below = self.unflushed.partition_point(|&(_, lowest)| lowest <= version);
+        Some(self.unflushed[at_or_below.checked_sub(1)?].0)
+    }
+
     pub fn settle(&mut self, durable: Position) {
         while self.unflushed.pop_front_if(|(at, _)| *at <= durable).is_some() {}
         while let Some((_, bound)) = self.pending_bounds.pop_front_if(|(at, _)| *at <= durable) {

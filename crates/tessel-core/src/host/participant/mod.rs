@@ -173,6 +173,11 @@ impl Participant {
         self.clock.is_durable(version)
     }
 
+    /// See [`HostClock::durable_at`].
+    pub fn durable_at(&self, version: Timestamp) -> Option<Position> {
+        self.clock.durable_at(version)
+    }
+
     pub fn pause(&mut self) -> &mut Pause {
         &mut self.pause
     }

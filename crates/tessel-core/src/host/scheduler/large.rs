@@ -66,9 +66,14 @@ impl LargeCommits {
         self.waiting.keys().map(|&(_, asker)| asker)
     }
 
+    /// Whether the log holds large entries that are not yet durable.
+    pub fn is_in_log(&self) -> bool {
+        !self.undurable.is_empty()
+    }
+
     /// Whether this proposal's writes, if they were logged now, would be large or wait behind large ones.
     pub fn would_delay(&self, proposal: &Proposal) -> bool {
-        !self.undurable.is_empty() || proposal.part.weight() >= LARGE_BYTES
+        self.is_in_log() || proposal.part.weight() >= LARGE_BYTES
     }
 
     /// Notes that a proposal's writes have been logged, up to `position`.

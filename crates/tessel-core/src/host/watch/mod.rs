@@ -100,6 +100,7 @@ impl Watches {
         &mut self,
         asker: Asker,
         keys: Vec<Key>,
+        is_log_slow: bool,
         step: &mut Step,
         participant: &mut Participant,
     ) {
@@ -113,7 +114,10 @@ impl Watches {
                 self.subscriber(asker.node).watches += 1;
             }
         }
-        let versions = keys.into_iter().map(|key| current(key, asker, step)).collect();
+        let versions: Vec<_> = keys.into_iter().map(|key| current(key, asker, step)).collect();
+        if is_new && is_log_slow {
+            self.announce_when_durable(asker.node, &versions, step.now, participant);
+        }
         self.reply_with_versions(asker, versions, is_new, step, participant);
     }
 
@@ -122,6 +126,7 @@ impl Watches {
         &mut self,
         asker: Asker,
         keys: Vec<Key>,
+        is_log_slow: bool,
         step: &mut Step,
         participant: &mut Participant,
     ) {
@@ -134,8 +139,28 @@ impl Watches {
             }
         }
         let version = |key| Change { stands: true, ..current(key, asker, step) };
-        let versions = keys.into_iter().map(version).collect();
+        let versions: Vec<_> = keys.into_iter().map(version).collect();
+        if is_new && is_log_slow {
+            self.announce_when_durable(asker.node, &versions, step.now, participant);
+        }
         self.reply_with_versions(asker, versions, is_new, step, participant);
+    }
+
+    /// Makes news of each version that is not yet durable, to be sent as soon as it is. The reply waits
+    /// for the whole log, and so for the large entries that came after the version's own.
+    fn announce_when_durable(
+        &mut self,
+        node: NodeId,
+        versions: &[Change],
+        now: Time,
+        participant: &Participant,
+    ) {
+        for &change in versions.iter().filter(|_| Rule::DurableVersionsGoAhead.kept()) {
+            if let Some(position) = participant.durable_at(change.version) {
+                let place = self.for_disk.partition_point(|it| it.0 <= position);
+                self.for_disk.insert(place, (position, node, now, (unnamed(change), None)));
+            }
+        }
     }
 
     /// Replies once these versions and the node's subscription to this host are durable. If that means
