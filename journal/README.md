@@ -44,6 +44,7 @@ figures are of the commit and the machine that it names. Older entries use older
 | checking and measuring | about | status |
 | --- | --- | --- |
 | [bugs](bugs.md) | every bug that was found, and how | current; its last section lists what is open |
+| [planted-bugs](planted-bugs.md) | 24 bugs planted outside the commit protocol, and which tests caught them | current |
 | [simulator](simulator.md) | judging a seeded run in milliseconds | current |
 | [model-check](model-check.md) | every order of a commit, on the shipped code | current |
 | [torture](torture.md) | checking the promises from outside | current |

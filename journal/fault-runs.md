@@ -49,6 +49,12 @@ With that, 2 seeds in 4,000 were late, each for another reason:
 - In seed 3450 a new leader had to copy large entries to a follower before it could serve. An empty append overtook the first, and Raft then sent that entry again,
   which cost 0.7 s (`ProbeIsSentOnce`).
 
+With those, 1 seed in 4,000 was late. In seed 2661 a watch arrived just before its key's change became
+durable, and the reply waited for the large entries that had been logged since. While large entries
+are in the log, such a version now goes ahead as soon as its own entry is durable.
+
+FIGURES
+
 A new leader still cannot serve until a majority has its log. So in a failover P4 needs a link that carries the large entries which are in flight in well under a second.
 
 ## A late enrolment
