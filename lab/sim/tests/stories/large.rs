@@ -118,7 +118,7 @@ fn a_new_watch_waits_only_for_its_own_keys_change() {
         world.hold(|packet| matches!(packet.request(), Some(Request::Watch(_))));
         let parked = world.call(2, [AwaitChange(flag)]);
         world.run_for(ms(50));
-        [ONE, TWO].into_iter().for_each(|node| world.inflict(Fault::StallDisk(node, ms(100))));
+        [ONE, NodeId(2)].into_iter().for_each(|node| world.inflict(Fault::StallDisk(node, ms(100))));
         let writer = world.call(0, [Set(flag)]);
         world.run_for(ms(10));
         world.call(0, largest(A, 0));
