@@ -202,6 +202,20 @@ rules! {
     EnrolInEachTerm,
     /// A call that uses a host first has it log the holds that the session has adopted on its variables.
     CallsEnrolAdoptions,
+    /// A host acknowledges an adoption only once it has shown that it still leads.
+    AdoptionProvesLead,
+    /// A host logs the sponsors of a connection that gets references there without being enrolled there.
+    SponsorsAreListed,
+    /// A connection relies on its sponsors only once both have logged it.
+    SponsorsComeFirst,
+    /// A sponsor accounts for its sessions only once it has shown that it still leads.
+    SponsorProvesLead,
+    /// If neither sponsor answers, their sessions may hold anything of the hosts that list them.
+    AbsentSponsorsKeep,
+    /// A silent session may hold anything that was born before its horizon at a host that lists its sponsors.
+    SilentSponsoredKeep,
+    /// A host unlists sponsors only if none of their sessions has enrolled since the collection's snapshot.
+    SponsorsInUseStay,
     /// A call adopts a variable that it uses, if only unconfirmed attempts have given the session its hold.
     UnconfirmedHoldsAreAdopted,
     /// A session keeps what it held at a fork until the child has enrolled or is gone.

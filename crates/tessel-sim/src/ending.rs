@@ -27,7 +27,12 @@ const TRACES_TO_RECLAIM: u32 = 15;
 impl World {
     /// A cluster of [plain](Hardware::plain) machines, once every host is led by its home.
     pub fn ready(nodes: usize, workers: usize, seed: u64) -> Verdict<Self> {
-        let mut world = Self::new(Hardware::plain(nodes, workers), seed);
+        Self::ready_on(Hardware::plain(nodes, workers), seed)
+    }
+
+    /// The same on any machines.
+    pub fn ready_on(hardware: Hardware, seed: u64) -> Verdict<Self> {
+        let mut world = Self::new(hardware, seed);
         world.await_homes()?;
         Ok(world)
     }

@@ -54,6 +54,8 @@ pub struct Options {
     pub large: bool,
     /// Whether programs on timers and leases run too. It cannot be combined with `restores`.
     pub timers: bool,
+    /// Whether workers pass many handles about, and take sponsors as they would in a large cluster.
+    pub sponsors: bool,
 }
 
 /// Runs one seed. The same seed always gives the same report.
@@ -69,6 +71,11 @@ pub fn run(seed: u64, options: Options) -> Report {
     if options.random_scheduler && dice.chance(0.5) {
         // The scheduler has most say over items, and ordinary seeds seldom contend for them.
         plan.themes = vec![Theme::Bags, Theme::Queues, Theme::Joins, dice.pick(Theme::ALL)];
+    }
+    if options.sponsors {
+        plan.hardware.nodes = plan.hardware.nodes.max(dice.pick(&[2, 4, 5, 6]));
+        plan.hardware.direct_enrolments = Some(dice.pick(&[0, 0, 1, 2]));
+        plan.themes.extend([Theme::Handles; 3]);
     }
     let plan = if options.large { plan.enlarged(&mut dice) } else { plan };
     let mut world = World::new(plan.hardware.clone(), dice.seed());

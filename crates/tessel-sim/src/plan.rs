@@ -38,6 +38,8 @@ pub struct Hardware {
     pub costs: Costs,
     /// For how many periods a dead worker's outcomes are kept. With few, they go amid the faults.
     pub retention: Retention,
+    /// How many hosts a worker may need before it takes sponsors, if fewer than as shipped.
+    pub direct_enrolments: Option<usize>,
 }
 
 impl Hardware {
@@ -55,6 +57,7 @@ impl Hardware {
             pace: Pace::default(),
             costs: Costs::default(),
             retention: Retention::default(),
+            direct_enrolments: None,
         }
     }
 }
@@ -106,6 +109,7 @@ impl Plan {
             pace: Pace(dice.pick(&[ms(200), ms(200), ms(400), ms(1000)])),
             costs: Costs::default(),
             retention: Retention(dice.pick(&[0, 0, 1, 10])),
+            direct_enrolments: None,
         };
         let (hazards, lull) = match dice.below(10) {
             0 => (Vec::new(), ms(1000)),

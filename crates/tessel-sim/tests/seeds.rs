@@ -3,7 +3,7 @@
 use rayon::prelude::*;
 use tessel_sim::{Options, Probes, run};
 
-/// For each of four tests. Some planted bugs took 10,000 seeds to show.
+/// For each of five tests. Some planted bugs took 10,000 seeds to show.
 const SEEDS: u64 = 5_000;
 
 /// If a change to the simulator or the protocols makes one of these unreachable, the seeds that
@@ -73,6 +73,12 @@ fn so_do_they_in_a_cluster_restored_from_a_backup_taken_amid_faults() {
         "restore: an old folder came back",
     ];
     check_seeds(Options { restores: true, ..Options::default() }, &paths);
+}
+
+#[test]
+fn so_do_they_when_workers_have_sponsors() {
+    let paths = ["reclaim: sponsors listed", "reclaim: sponsors unlisted", "reclaim: went dormant"];
+    check_seeds(Options { sponsors: true, ..Options::default() }, &paths);
 }
 
 fn check_seeds(options: Options, rare_paths: &[&str]) {

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::host::Proposal;
-use crate::reclaim::Holder;
+use crate::reclaim::{Holder, Sponsors};
 use crate::*;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -54,6 +54,10 @@ pub enum Mutation {
     Suspects(Suspicion),
     /// The host's clock when a session enrolled, for as long as it stays enrolled on any connection.
     EnrolledAt(SessionId, Option<Timestamp>),
+    /// Makes this host, with the other of the two, the sponsor of a session that is enrolled here.
+    Sponsored(SessionId, Option<Sponsors>),
+    /// Lists or unlists sponsors whose sessions may have got references here.
+    Sponsors(Sponsors, bool),
 }
 
 /// A change to the set of variables that a host suspects of being garbage. A variable joins the set

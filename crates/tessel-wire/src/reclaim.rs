@@ -32,6 +32,35 @@ pub struct Holder {
     pub process: Arc<Process>,
 }
 
+/// Two hosts that each keep the enrolments of some sessions, so that other hosts need not. Either
+/// can say who those sessions are.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Sponsors(pub [HostId; 2]);
+
+impl Sponsors {
+    pub fn includes(self, host: HostId) -> bool {
+        self.0.contains(&host)
+    }
+}
+
+/// Tells a host that a connection may have references that it got there.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Enrolment {
+    pub holder: Holder,
+    /// Variables of the host that the connection has come to hold outside any transaction.
+    pub adopted: Vec<VarId>,
+    /// A sponsor logs the connection, and that it sponsors the session. Any other host logs only
+    /// the sponsors, both of which must have logged the connection already.
+    pub sponsors: Option<Sponsors>,
+}
+
+impl Enrolment {
+    /// Whether `host` is to log the connection itself.
+    pub fn is_direct_at(&self, host: HostId) -> bool {
+        self.sponsors.is_none_or(|sponsors| sponsors.includes(host))
+    }
+}
+
 /// A set of variables, as a bitmap for each block.
 pub type Bitmaps = Vec<(Block, u64)>;
 
@@ -74,11 +103,13 @@ pub enum Request {
     Validate(CollectionId, Missing),
     /// Gets `Done` once it is durable.
     Sweep(Sweep),
-    /// Does for a worker what [`Query::Enrol`] does. Gets `Done` once it is durable.
-    Enrol(Vec<(Holder, Vec<VarId>)>),
+    /// Does for a worker what [`Query::Enrol`] does. Gets `Done` once the host has shown that it still leads.
+    Enrol(Vec<Enrolment>),
     /// Asks which of these sessions are enrolled at the host, or have a transaction prepared there.
     /// The host first moves its clock past the timestamp, by which their commits were born.
     Sessions(Vec<SessionId>, Timestamp),
+    /// Asks one of these sponsors what their sessions hold of these hosts' variables.
+    Sponsored(Sponsors, Vec<HostId>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -100,6 +131,10 @@ pub struct Missing {
     pub ended: Vec<SessionId>,
     /// The host revokes the registrations of these. They are in order.
     pub silent: Vec<SessionId>,
+    /// The silent sessions of the host's sponsors, if those were asked. It keeps a horizon for each.
+    pub silent_sponsored: Option<Vec<SessionId>>,
+    /// The sponsors that have no sessions left. The host unlists these.
+    pub vacant: Vec<Sponsors>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -116,20 +151,42 @@ pub enum Sweep {
 pub enum Reply {
     Examined(Examined),
     Roots(Roots),
-    /// Sent once the host has shown that it still leads, as is `Sessions`.
+    /// Sent once the host has shown that it still leads, as are `Sessions` and `Sponsored`.
     Validated(Validated),
     Done,
     /// With the epoch of the map, if the host is the directory.
     Sessions(Vec<SessionId>, u64),
+    Sponsored(Sponsored),
+}
+
+/// A sponsor's account of its sessions. It answers for those that are connected to its leader's node.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Sponsored {
+    /// How many sessions there are.
+    pub sessions: u64,
+    /// The leader's node, and what its gateway reports.
+    pub node: NodeId,
+    pub roots: Roots,
+    /// The connections that this gateway does not account for.
+    pub others: Vec<Holder>,
+}
+
+/// Who may have got references at a host.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Enrolled {
+    /// Each connection with its horizon. It has got no reference here to a variable that was born later.
+    pub holders: Vec<(Holder, Timestamp)>,
+    pub sponsors: Vec<Sponsors>,
+    /// The horizons of those sponsored sessions that have been found silent, in order.
+    pub horizons: Vec<(SessionId, Timestamp)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Examined {
     /// The snapshot, named by the request that took it.
     pub snapshot: RequestId,
-    /// Only in reply to the first questions: the connections that are enrolled at the host, each with
-    /// its horizon. It has got no reference here to a variable that was born later.
-    pub enrolled: Option<Vec<(Holder, Timestamp)>>,
+    /// Only in reply to the first questions.
+    pub enrolled: Option<Enrolled>,
     /// Those asked for, in order, and then the neighbours. It stops short if the reply grows large.
     pub descriptions: Vec<Description>,
     /// One for each of [`Questions::count`].
@@ -167,6 +224,7 @@ pub struct Roots {
     /// One for each connection that was asked about.
     pub statuses: Vec<Status>,
     /// What those connections hold that have been heard lately, and what undecided commits store.
+    /// It includes what any sponsored connection holds, if that has been heard lately.
     pub live: Bitmaps,
     /// What the others hold.
     pub possibly_live: Bitmaps,

@@ -5,7 +5,7 @@ use std::ops::{Deref, RangeInclusive};
 use serde::{Deserialize, Serialize};
 
 use crate::inspect::{Inspect, Inspection};
-use crate::reclaim::Holder;
+use crate::reclaim::Enrolment;
 use crate::{HostId, Key, Shape, Term, Timestamp, TxId, Value, VarId};
 
 bitflags::bitflags! {
@@ -363,9 +363,8 @@ pub enum Query {
     /// As `Extend`, but answers only once all that this leader has shown is durable and it is confirmed
     /// by a read index to be the leader still. It ends a transaction that writes nothing.
     Confirm { conditions: Vec<ReadCondition>, at: Timestamp },
-    /// Logs that this holder may have references that it got at the host. It has come to hold the
-    /// listed variables of the host outside any transaction. Gets `Holds` once that is durable.
-    Enrol(Holder, Vec<VarId>),
+    /// Logs that a connection may have references that it got at the host. Gets `Holds` as `Confirm` does.
+    Enrol(Box<Enrolment>),
     /// Keeps a variable for at least this many milliseconds. Gets `Holds` once that is durable.
     Export(VarId, u64),
     /// Is this variable's export still in force? Gets `Holds` as `Confirm` does, or else `Conflict`.

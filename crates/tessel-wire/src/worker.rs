@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::reclaim::{Holder, Residence, Why};
+use crate::reclaim::{Holder, Residence, Sponsors, Why};
 use crate::status::NodeStatus;
 use crate::*;
 
@@ -67,8 +67,10 @@ pub enum Request {
     /// Identifies the worker. It is sent once this connection has been told of all the worker's
     /// holds.
     Attach(Holder),
-    /// Has the gateway do a [`Query::Enrol`] of this connection at the host, with no one waiting.
-    Enrol(HostId, Vec<VarId>),
+    /// Has the gateway do a [`Query::Enrol`] of this connection at the host, together with those of
+    /// other connections. It keeps trying, and says `Enrolled` in the end. A connection has at most
+    /// one of these open for each host.
+    Enrol(HostId, Vec<VarId>, Option<Sponsors>),
     /// Ends the session, which holds no references from now on.
     Goodbye,
     /// Asks what keeps a variable alive, without taking a hold on it. The response is `Why`.
@@ -164,6 +166,8 @@ pub enum Response {
     Later,
     /// Unprompted, and says nothing but its [`ToWorker::credits`].
     Credits,
+    /// This host has accepted the connection's [`Request::Enrol`]. It has no id.
+    Enrolled(HostId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -178,6 +182,8 @@ pub struct Welcome {
     pub fallbacks: Vec<String>,
     /// How often a worker that holds references is to report the ones that it has dropped.
     pub heartbeat_ms: u64,
+    /// Where this node's workers are to enrol if they get references at many hosts.
+    pub sponsors: Sponsors,
 }
 
 /// Why an attempt runs.

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use fastrand::Rng;
-use tessel_wire::reclaim::Holder;
+use tessel_wire::reclaim::{Enrolment, Holder, Sponsors};
 use tessel_wire::worker::{Park, Parked, Receipt, Request};
 use tessel_wire::*;
 
@@ -138,7 +138,11 @@ impl Babbler {
             0 => Query::Extend { conditions, at },
             1 => Query::Confirm { conditions, at },
             2 => Query::Export(self.var(host), self.number() as u64),
-            3 => Query::Enrol(self.holder(), self.some(2, |it| it.var(host))),
+            3 => {
+                let (holder, adopted) = (self.holder(), self.some(2, |it| it.var(host)));
+                let sponsors = self.sponsors();
+                Query::Enrol(Enrolment { holder, adopted, sponsors }.into())
+            }
             _ => self.read(host),
         }
     }
@@ -146,6 +150,10 @@ impl Babbler {
     fn holder(&mut self) -> Holder {
         let (connection, node) = (self.number() as u32, NodeId(self.number() as u32));
         Holder { session: SECRET.session(), connection, node, process: Arc::default() }
+    }
+
+    fn sponsors(&mut self) -> Option<Sponsors> {
+        self.rng.bool().then(|| Sponsors([(); 2].map(|()| HostId(self.number() as u32))))
     }
 
     fn park(&mut self, hosts: &[HostId]) -> Park {
@@ -187,7 +195,7 @@ impl Babbler {
             19 => {
                 let others = [
                     Request::Attach(self.holder()),
-                    Request::Enrol(hosts[0], self.some(2, |it| it.var(hosts[0]))),
+                    Request::Enrol(hosts[0], self.some(2, |it| it.var(hosts[0])), self.sponsors()),
                     Request::Why(self.var(hosts[0])),
                     Request::Goodbye,
                 ];

@@ -137,7 +137,9 @@ impl Gateway {
                 sessions.change_holds(conn, taken, dropped, transport)
             }
             Request::Attach(holder) => sessions.holds.attach(conn, holder),
-            Request::Enrol(host, adopted) => sessions.holds.enrol_later(conn, host, adopted),
+            Request::Enrol(host, adopted, sponsors) => {
+                sessions.holds.enrol_later(conn, host, adopted, sponsors)
+            }
             Request::Goodbye => sessions.holds.goodbye(conn),
             Request::Alive
             | Request::Status
@@ -311,6 +313,13 @@ impl Gateway {
         self.sessions.holds.note_asked(holders, now);
         let heard = |conn| self.sessions.last_heard(conn, now);
         self.holds().roots(holders, hosts, self.coordinator.undecided_refs(), heard, now)
+    }
+
+    /// Tells a worker that `host` has accepted its enrolment, if it is still on that connection.
+    pub(crate) fn confirm_enrolment(&mut self, holder: &Holder, host: HostId, now: Time) {
+        if let Some(conn) = self.holds().connection_of(holder) {
+            self.sessions.notify(conn, Response::Enrolled(host), &self.transport, now);
+        }
     }
 
     /// Ends the quiet connections of a machine that is gone for good. A worker that is still on one

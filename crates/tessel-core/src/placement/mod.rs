@@ -7,6 +7,7 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tessel_wire::reclaim::Sponsors;
 use tessel_wire::{ClusterId, ClusterMap, HostId, Member, NodeId};
 
 pub use self::plan::{arrive, plan};
@@ -44,6 +45,16 @@ pub fn join_avoiding(map: &mut ClusterMap, member: Member, silent: &[NodeId]) ->
 /// The host that was made for `node`, where its workers create variables. The map says where it is.
 pub fn home_host(node: NodeId) -> HostId {
     HostId(node.0)
+}
+
+/// The sponsors of the workers of `node`: its own host, and the one half way round from that. Replicas
+/// are placed on neighbours, so the two are unlikely to be away together.
+pub fn sponsors(map: &ClusterMap, node: NodeId) -> Sponsors {
+    let home = home_host(node);
+    let round = map.hosts.range(home..).chain(map.hosts.range(..home)).map(|(&host, _)| host);
+    let mut round = round.filter(|&host| host != HostId::DIRECTORY).peekable();
+    let first = round.peek().copied().unwrap_or(home);
+    Sponsors([first, round.nth(map.hosts.len().saturating_sub(1) / 2).unwrap_or(first)])
 }
 
 /// The addresses of a few nodes for the workers of `node` to turn to. They are the next ones round,

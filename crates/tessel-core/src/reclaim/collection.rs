@@ -11,14 +11,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use tessel_wire::reclaim::{
-    CollectionId, Examined, Holder, Missing, Party, Questions, Reply, Request, Residence, Status,
-    Sweep,
+    CollectionId, Enrolled, Examined, Party, Questions, Reply, Request, Residence, Sweep,
 };
-use tessel_wire::{ClusterMap, HostId, RequestId, SessionId, Timestamp, VarId};
+use tessel_wire::{ClusterMap, HostId, RequestId, Timestamp, VarId};
 
 use super::exchange::{Exchange, Response};
 use super::graph::{Graph, Index, Mark, Vertex};
-use super::roots::{RootSet, Turn, Union};
+use super::roots::{Absentee, RootSet, Turn, Union};
 use crate::rules::Rule;
 use crate::state::VarSet;
 
@@ -34,13 +33,6 @@ const CAUTIOUS_DEPTH: u32 = 3;
 const MAX_FRONTIER: usize = 1024;
 /// How many times a host is asked about only a few variables before prefetching starts.
 const ROUNDS_BEFORE_PREFETCH: u32 = 4;
-
-/// Someone whose references are unknown.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Absentee {
-    Host(HostId),
-    Session(SessionId),
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Stage {
@@ -67,7 +59,7 @@ struct Peer {
     small_rounds: u32,
     last_described: Option<VarId>,
     snapshot: Option<RequestId>,
-    enrolled: Vec<(Holder, Timestamp)>,
+    enrolled: Enrolled,
     is_lost: bool,
     /// The least marks of the variables that it may refer to, each for those born up to a timestamp.
     horizons: BTreeMap<Mark, Timestamp>,
@@ -166,7 +158,7 @@ impl Collection {
 
     /// How many hosts and gateways it has asked.
     pub fn parties(&self) -> usize {
-        self.peers.len() + self.roots.gateways
+        self.peers.len() + self.roots.parties
     }
 
     pub fn lost_hosts(&self) -> impl Iterator<Item = HostId> {
@@ -261,7 +253,12 @@ impl Collection {
 
     /// Returns how many variables the response was about.
     fn handle(&mut self, response: Response, exchange: &mut Exchange) -> usize {
-        let (Party::Host(host), request, reply) = response else {
+        let (
+            Party::Host(host),
+            request @ (Request::Examine(..) | Request::Validate(..) | Request::Sweep(_)),
+            reply,
+        ) = response
+        else {
             self.roots.handle(response, exchange);
             return MIN_SLICE / 2;
         };
@@ -394,7 +391,9 @@ impl Collection {
     fn take_in(&mut self, host: HostId, asked: Questions, counting: Vec<Index>, reply: Examined) {
         let peer = self.peers.entry(host).or_default();
         peer.snapshot = Some(reply.snapshot);
-        peer.enrolled.extend(reply.enrolled.into_iter().flatten());
+        if let Some(enrolled) = reply.enrolled {
+            peer.enrolled = enrolled;
+        }
         for &(var, first) in asked.describe.iter().skip(reply.descriptions.len()) {
             peer.describe.push_front((self.graph.find_or_add(var), first));
         }
@@ -451,11 +450,14 @@ impl Collection {
     fn ask_gateways(&mut self, exchange: &mut Exchange) {
         let is_doubtful = |it: &Vertex| it.is_candidate() && it.mark < Mark::Stored;
         if self.graph.vertices().any(is_doubtful) {
-            let holders = self.peers.values().flat_map(|peer| &peer.enrolled).map(|it| &it.0);
             let hosts = Vec::from_iter(self.peers.keys().copied());
             let turn = Turn { host: self.id.0, period: self.id.1 as u32 as usize };
-            let (suspects, map) = (self.suspects.clone(), self.map.clone());
-            self.roots = RootSet::ask(holders, &hosts, suspects, (map, turn), exchange);
+            self.roots = RootSet::new(hosts, self.suspects.clone(), self.map.clone(), turn);
+            let enrolled = self.peers.values().map(|peer| &peer.enrolled);
+            let holders = enrolled.clone().flat_map(|it| &it.holders).map(|it| &it.0);
+            self.roots.ask(holders, None, exchange);
+            self.roots
+                .ask_sponsors(enrolled.flat_map(|it| &it.sponsors).copied().collect(), exchange);
         }
     }
 
@@ -463,13 +465,8 @@ impl Collection {
         for (&host, peer) in
             self.peers.iter().filter(|(_, it)| it.snapshot.is_some() && !it.is_lost)
         {
-            let sessions = |status| {
-                let holders = peer.enrolled.iter().map(|(holder, _)| holder);
-                let matching = holders.filter(|it| self.roots.status(it) == Some(status));
-                matching.map(|it| it.session).collect()
-            };
-            let (ended, silent) = (sessions(Status::Ended), sessions(Status::Unknown));
-            exchange.ask(Party::Host(host), Request::Validate(self.id, Missing { ended, silent }));
+            let missing = self.roots.missing_from(&peer.enrolled);
+            exchange.ask(Party::Host(host), Request::Validate(self.id, missing));
         }
     }
 
@@ -478,13 +475,9 @@ impl Collection {
             if peer.is_lost && Rule::AbsentReferrerKeeps.kept() {
                 peer.horizons.insert(mark_for(Absentee::Host(host)), Timestamp(u64::MAX));
             }
-            let is_silent = |holder| self.roots.status(holder) == Some(Status::Unknown);
-            for (holder, horizon) in peer.enrolled.iter().filter(|(holder, _)| is_silent(holder)) {
-                if Rule::SilentKeepsHorizon.kept() {
-                    let mark = mark_for(Absentee::Session(holder.session));
-                    let known = peer.horizons.entry(mark).or_default();
-                    *known = (*horizon).max(*known);
-                }
+            for (absentee, horizon) in self.roots.absentees_among(&peer.enrolled) {
+                let known = peer.horizons.entry(mark_for(absentee)).or_default();
+                *known = horizon.max(*known);
             }
         }
     }

@@ -14,11 +14,11 @@ use tessel_wire::log::{Mutation, Suspicion};
 use tessel_wire::reclaim::{Holder, Progress, Status};
 use tessel_wire::{HostId, NodeId, SessionId, VarId};
 
-use super::collection::{Absentee, Collection};
+use super::collection::Collection;
 use super::exchange::Exchange;
 use super::graph::Mark;
 use super::outcomes::Orphans;
-use super::roots::{RootSet, Turn};
+use super::roots::{Absentee, RootSet, Turn};
 use super::{Outbox, Pace, Retention, Site};
 use crate::state::State;
 use crate::{Time, timing};
@@ -172,10 +172,10 @@ impl Collector {
                 let gateways = self.choose_gateways(state, &condemned);
                 let holders = state.holders().values().filter(|it| gateways.contains(&it.node));
                 let suspects = state.heap().references().suspects().clone();
-                let (hosts, turn) =
-                    (suspects.hosts(), Turn { host: self.host, period: self.periods as usize });
-                let roots =
-                    RootSet::ask(holders, &hosts, suspects, (map, turn), &mut self.exchange);
+                let turn = Turn { host: self.host, period: self.periods as usize };
+                let mut roots = RootSet::new(suspects.hosts(), suspects, map, turn);
+                let witnesses = self.witnesses.iter().copied().chain([out.me]);
+                roots.ask(holders, witnesses, &mut self.exchange);
                 Stage::AskingGateways(Box::new(roots), condemned)
             }
             Stage::AskingGateways(roots, condemned) => {

@@ -10,8 +10,10 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use tessel_wire::reclaim::{Holder, Presence, Request, Roots, Status};
+use tessel_wire::reclaim::{Enrolment, Holder, Presence, Roots, Sponsors, Status};
 use tessel_wire::{Block, HostId, SessionId, VarId, limits};
+
+use super::enrolling::Unsent;
 
 use super::Pace;
 use crate::Time;
@@ -28,19 +30,19 @@ const MAX_BLOCKS: usize = limits::FRAME_BYTES / 32;
 struct Held {
     vars: VarSet,
     holder: Option<Holder>,
+    is_sponsored: bool,
     /// Once the connection has closed: when it was last heard, and when a host last asked about it.
     heard: Time,
     asked: Time,
 }
-
-/// For each host, the connections to enrol there and the variables that they have adopted.
-type Enrolments = BTreeMap<HostId, BTreeMap<SessionId, (Holder, Vec<VarId>)>>;
 
 /// See the [module](self).
 #[derive(Clone, Debug, Default)]
 pub struct Holds {
     pub pace: Pace,
     open: BTreeMap<ConnId, Held>,
+    /// The open connections that have said who they are.
+    attached: BTreeMap<(SessionId, u32), ConnId>,
     closed: BTreeMap<(SessionId, u32), Held>,
     next_expiry: Time,
     /// The sessions that have said goodbye or been proven dead, and the same in that order.
@@ -48,9 +50,7 @@ pub struct Holds {
     ended_in_order: VecDeque<SessionId>,
     /// The most that one connection has held.
     most: usize,
-    /// The enrolments that are yet to be sent, and those that have failed and wait to be tried again.
-    unsent: Enrolments,
-    postponed: Enrolments,
+    pub(super) unsent: Unsent,
 }
 
 /// What workers do.
@@ -72,21 +72,37 @@ impl Holds {
     }
 
     pub fn attach(&mut self, conn: ConnId, holder: Holder) {
-        self.open.entry(conn).or_default().holder.get_or_insert(holder);
+        let holder = self.open.entry(conn).or_default().holder.get_or_insert(holder);
+        self.attached.insert(key(holder), conn);
     }
 
-    pub fn enrol_later(&mut self, conn: ConnId, host: HostId, adopted: Vec<VarId>) {
-        self.holder(conn).into_iter().zip([adopted]).for_each(|it| add(&mut self.unsent, host, it));
+    pub fn enrol_later(
+        &mut self,
+        conn: ConnId,
+        host: HostId,
+        adopted: Vec<VarId>,
+        sponsors: Option<Sponsors>,
+    ) {
+        if let Some(Held { holder: Some(holder), is_sponsored, .. }) = self.open.get_mut(&conn) {
+            *is_sponsored |= sponsors.is_some();
+            self.unsent.add(host, Enrolment { holder: holder.clone(), adopted, sponsors });
+        }
+    }
+
+    fn detach(&mut self, conn: ConnId) -> Option<Held> {
+        let held = self.open.remove(&conn)?;
+        self.attached.remove(&key(held.holder.as_ref()?));
+        Some(held)
     }
 
     pub fn goodbye(&mut self, conn: ConnId) {
-        if let Some(holder) = self.open.remove(&conn).and_then(|held| held.holder) {
+        if let Some(holder) = self.detach(conn).and_then(|held| held.holder) {
             self.end(holder.session);
         }
     }
 
     pub fn close(&mut self, conn: ConnId, heard: Time) {
-        let Some(held) = self.open.remove(&conn) else { return };
+        let Some(held) = self.detach(conn) else { return };
         let Some(Holder { session, connection, .. }) = held.holder else { return };
         if !self.ended.contains(&session) {
             let closed = self.closed.entry((session, connection)).or_default();
@@ -118,19 +134,20 @@ impl Holds {
         heard: impl Fn(ConnId) -> Time,
         now: Time,
     ) -> Roots {
-        let key = |holder: &Holder| (holder.session, holder.connection);
         let mut statuses: BTreeMap<_, _> =
             holders.iter().map(|it| (key(it), Status::Unknown)).collect();
         let open = self.open.iter().map(|(&conn, held)| (held, heard(conn), true));
         let closed = holders.iter().filter_map(|holder| self.closed.get(&key(holder)));
         let [mut live, mut possibly_live] = [(); 2].map(|()| BTreeMap::<Block, u64>::new());
         for (held, heard, is_open) in closed.map(|held| (held, held.heard, false)).chain(open) {
-            let Some(status) = held.holder.as_ref().and_then(|it| statuses.get_mut(&key(it)))
-            else {
-                continue;
-            };
             let is_quiet = now - heard > self.pace.silence();
-            *status = if is_open && !is_quiet { Status::Heard } else { Status::Unheard };
+            match held.holder.as_ref().and_then(|it| statuses.get_mut(&key(it))) {
+                Some(status) if is_open && !is_quiet => *status = Status::Heard,
+                Some(status) => *status = Status::Unheard,
+                // A host cannot name the sponsored connections that hold its suspects.
+                None if held.is_sponsored && !is_quiet => {}
+                None => continue,
+            }
             let union = if is_quiet { &mut possibly_live } else { &mut live };
             let blocks = hosts.iter().flat_map(|&host| held.vars.blocks_of(host));
             for (block, bits) in blocks.filter(|_| !is_quiet || Rule::QuietKeepsHolds.kept()) {
@@ -156,7 +173,7 @@ impl Holds {
 
     pub fn note_asked(&mut self, holders: &[Holder], now: Time) {
         for holder in holders {
-            self.closed.entry((holder.session, holder.connection)).and_modify(|it| it.asked = now);
+            self.closed.entry(key(holder)).and_modify(|it| it.asked = now);
         }
     }
 
@@ -179,30 +196,12 @@ impl Holds {
         conns.filter(|&conn| now - heard(conn) > self.pace.silence()).collect()
     }
 
-    /// The next request that enrols some connections at a host.
-    pub(super) fn next_enrolments(&mut self) -> Option<(HostId, Request)> {
-        let mut first = self.unsent.first_entry()?;
-        let (host, mut all, mut size) = (*first.key(), Vec::new(), 0);
-        while size < limits::BATCH
-            && let Some((session, (holder, adopted))) = first.get_mut().pop_first()
-        {
-            size += 1 + adopted.len();
-            all.extend((!self.ended.contains(&session)).then_some((holder, adopted)));
-        }
-        if first.get().is_empty() {
-            first.remove();
-        }
-        if all.is_empty() { self.next_enrolments() } else { Some((host, Request::Enrol(all))) }
+    pub(super) fn has_ended(&self, session: SessionId) -> bool {
+        self.ended.contains(&session)
     }
 
-    pub(super) fn postpone_enrolments(&mut self, host: HostId, all: Vec<(Holder, Vec<VarId>)>) {
-        all.into_iter().for_each(|enrolment| add(&mut self.postponed, host, enrolment));
-    }
-
-    pub(super) fn retry_enrolments(&mut self) {
-        for (host, all) in std::mem::take(&mut self.postponed) {
-            all.into_values().for_each(|enrolment| add(&mut self.unsent, host, enrolment));
-        }
+    pub fn connection_of(&self, holder: &Holder) -> Option<ConnId> {
+        self.attached.get(&key(holder)).copied()
     }
 
     pub fn holder(&self, conn: ConnId) -> Option<Holder> {
@@ -226,13 +225,6 @@ impl Holds {
     }
 }
 
-/// The adopted variables only close a race with a collection that is under way, so while the host is
-/// away there is no need to keep more than one message's worth.
-fn add(enrolments: &mut Enrolments, host: HostId, (holder, adopted): (Holder, Vec<VarId>)) {
-    let sessions = enrolments.entry(host).or_default();
-    let (known, vars) = sessions.entry(holder.session).or_insert((holder.clone(), Vec::new()));
-    if known.connection < holder.connection {
-        *known = holder;
-    }
-    vars.extend(adopted.into_iter().take(limits::BATCH.saturating_sub(vars.len())));
+fn key(holder: &Holder) -> (SessionId, u32) {
+    (holder.session, holder.connection)
 }

@@ -11,12 +11,10 @@ use std::collections::BTreeMap;
 use imbl::OrdMap;
 use tessel_wire::log::Mutation;
 use tessel_wire::reclaim::{
-    CollectionId, Counts, Description, Examined, Missing, Questions, Reply, Request, Sweep,
-    Validated,
+    CollectionId, Counts, Description, Examined, Missing, Questions, Reply, Request, Sponsored,
+    Sponsors, Status, Sweep, Validated,
 };
-use tessel_wire::{
-    ClusterMap, Content, HostId, NodeId, RequestId, SessionId, Timestamp, VarId, frame,
-};
+use tessel_wire::{ClusterMap, Content, HostId, NodeId, RequestId, Timestamp, VarId, frame};
 
 use super::{Outbox, Site, outcomes};
 use crate::Time;
@@ -64,6 +62,12 @@ impl Server {
         out: &mut Outbox,
     ) {
         let expires = site.now + site.pace().expiry();
+        let sponsored = match &request {
+            Request::Sponsored(sponsors, hosts) => {
+                account_for(*sponsors, host, hosts, out.me, site)
+            }
+            _ => None,
+        };
         let Some((leader, step)) = &mut site.leader(host) else { return out.reply(caller, None) };
         let reply = match request {
             Request::Examine(collection, questions) => {
@@ -73,9 +77,9 @@ impl Server {
                 let examined = Examined { enrolled, ..snapshot.answer(&questions) };
                 return out.reply(caller, Some(Reply::Examined(examined)));
             }
-            Request::Validate(collection, Missing { ended, silent }) => {
-                leader.participant().retire(&ended, step);
-                match self.validate(host, collection, &silent, leader, step, out) {
+            Request::Validate(collection, missing) => {
+                leader.participant().retire(&missing.ended, step);
+                match self.validate(host, collection, &missing, leader, step, out) {
                     reply if !Rule::ValidationProvesLead.kept() => return out.reply(caller, reply),
                     reply => reply,
                 }
@@ -85,8 +89,9 @@ impl Server {
                 Some(Reply::Done)
             }
             Request::Enrol(all) => {
-                for (holder, adopted) in all {
-                    leader.participant().enrol(&holder, &adopted, step);
+                all.iter().for_each(|it| _ = leader.participant().enrol(it, step));
+                if Rule::AdoptionProvesLead.kept() {
+                    leader.participant().log_time(step);
                 }
                 Some(Reply::Done)
             }
@@ -99,6 +104,12 @@ impl Server {
                     leader.participant().log_time(step);
                 }
                 Some(Reply::Sessions(needed, epoch))
+            }
+            Request::Sponsored(..) => {
+                if Rule::SponsorProvesLead.kept() {
+                    leader.participant().log_time(step);
+                }
+                sponsored.map(Reply::Sponsored)
             }
             Request::Roots(..) => None,
         };
@@ -170,14 +181,14 @@ impl Server {
         &mut self,
         host: HostId,
         collection: CollectionId,
-        silent: &[SessionId],
+        missing: &Missing,
         leader: &mut Leader,
         step: &mut Step,
         out: &mut Outbox,
     ) -> Option<Reply> {
         self.snapshots.get(&collection.0).filter(|it| it.collection == collection)?;
         let snapshot = self.snapshots.remove(&collection.0)?;
-        leader.participant().revoke_unreported(snapshot.id, silent, step);
+        leader.participant().note_missing(snapshot.id, missing, step);
         let (id, used) = (snapshot.id, VarSet::from_iter(snapshot.end(leader, out)?));
         let clock = leader.participant().log_time(step);
         let (used, epoch) = (used.blocks(..).collect(), epoch(host, step.speculative.state()));
@@ -231,6 +242,28 @@ impl Snapshot {
         let is_root = var.is_inborn() || self.exports.contains_key(&var) || is_armed;
         Counts { named: counts.named + u64::from(is_root), ..counts }
     }
+}
+
+/// What the sessions of `sponsors` hold of the variables of `hosts`, if `host` is led here.
+fn account_for(
+    sponsors: Sponsors,
+    host: HostId,
+    hosts: &[HostId],
+    node: NodeId,
+    site: &mut Site,
+) -> Option<Sponsored> {
+    let (_, step) = site.leader(host)?;
+    let state = step.speculative.state();
+    let sessions = state.sponsored().iter().filter(|(_, by)| **by == sponsors);
+    let holders = sessions.filter_map(|(session, _)| state.holders().get(session).cloned());
+    let (local, mut others): (Vec<_>, Vec<_>) = holders.partition(|holder| holder.node == node);
+    let sessions = (local.len() + others.len()) as u64;
+    let mut roots = site.gateway.roots(&local, hosts, site.now);
+    let statuses = roots.statuses.drain(..).chain(std::iter::repeat(Status::Unknown));
+    others.extend(
+        local.into_iter().zip(statuses).filter(|it| it.1 == Status::Unknown).map(|it| it.0),
+    );
+    Some(Sponsored { sessions, node, roots, others })
 }
 
 fn carry_out(sweep: Sweep, leader: &mut Leader, step: &mut Step) {

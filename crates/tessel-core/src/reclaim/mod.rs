@@ -74,6 +74,7 @@
 
 mod collection;
 mod collector;
+mod enrolling;
 mod exchange;
 mod graph;
 mod holds;
@@ -90,6 +91,7 @@ use tessel_wire::reclaim::{Body, Message, Party, Progress, Reply, Request, Statu
 use tessel_wire::{HostId, NodeId, RequestId, Term};
 
 use self::collector::Collector;
+use self::enrolling::Enrolling;
 use self::exchange::Exchange;
 pub(crate) use self::holds::Holds;
 use self::host::{Caller, Server};
@@ -100,7 +102,7 @@ use crate::host::{Leader, Step};
 use crate::io::Effect;
 use crate::node::HostedReplica;
 use crate::replica::Lead;
-use crate::{Time, timing};
+use crate::{Time, placement, timing};
 
 /// The time from one of a host's collections to the next. Every other interval follows from it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -217,9 +219,7 @@ pub(crate) struct Reclaimer {
     /// The machine whose processes the driver can look for.
     pub machine: String,
     led: BTreeMap<HostId, Led>,
-    /// The enrolments that the gateway makes for its workers, and when to try the failed ones again.
-    enrolling: Exchange,
-    enrol_again: Time,
+    enrolling: Enrolling,
     /// How many collections have ended here, and how many of those lost touch with a host.
     ended: (u64, u64),
     inbox: VecDeque<(NodeId, Message)>,
@@ -229,9 +229,10 @@ pub(crate) struct Reclaimer {
 impl Reclaimer {
     /// `seed` must be drawn afresh at every start.
     pub fn new(me: NodeId, seed: u64) -> Self {
-        let (retention, machine, led, enrolling, ended, inbox) = Default::default();
+        let (retention, machine, led, ended, inbox) = Default::default();
+        let enrolling = Enrolling::new(placement::home_host(me));
         let out = Outbox { me, last_id: seed, messages: Vec::new(), effects: Vec::new() };
-        Self { retention, machine, led, enrolling, enrol_again: Time::NEVER, ended, inbox, out }
+        Self { retention, machine, led, enrolling, ended, inbox, out }
     }
 
     /// Passes an operator's word on to every node.
@@ -262,7 +263,7 @@ impl Reclaimer {
                     self.ended = (self.ended.0 + 1, self.ended.1 + u64::from(was_interrupted));
                 }
             }
-            self.enrol(site);
+            self.enrolling.poll(site, &mut self.out);
             effects.append(&mut self.out.effects);
             for (to, message) in self.out.messages.drain(..) {
                 match to == self.out.me {
@@ -278,7 +279,7 @@ impl Reclaimer {
 
     pub fn next_timer(&self) -> Time {
         let led = self.led.values().map(|it| it.collector.next_timer().min(it.server.next_timer()));
-        led.fold(self.enrolling.next_timer().min(self.enrol_again), Time::min)
+        led.fold(self.enrolling.next_timer(), Time::min)
     }
 
     /// Nothing until every host that is led here has been through a collection.
@@ -292,7 +293,10 @@ impl Reclaimer {
     }
 
     fn exchanges(&mut self) -> impl Iterator<Item = &mut Exchange> {
-        self.led.values_mut().map(|led| &mut led.collector.exchange).chain([&mut self.enrolling])
+        self.led
+            .values_mut()
+            .map(|led| &mut led.collector.exchange)
+            .chain([&mut self.enrolling.exchange])
     }
 
     /// A hand-over may come to nothing, so a host's part lasts until its term does.
@@ -369,27 +373,5 @@ impl Reclaimer {
             }
         }
         Some(Reply::Roots(roots))
-    }
-
-    /// Delivers the enrolments that no worker is waiting for.
-    fn enrol(&mut self, site: &mut Site) {
-        let (now, pace) = (site.now, site.pace());
-        if self.enrol_again <= now {
-            self.enrol_again = Time::NEVER;
-            site.gateway.holds_mut().retry_enrolments();
-        }
-        loop {
-            while self.enrolling.has_room()
-                && let Some((host, request)) = site.gateway.holds_mut().next_enrolments()
-            {
-                self.enrolling.ask(Party::Host(host), request);
-            }
-            self.enrolling.poll(site, &mut self.out);
-            let Some(response) = self.enrolling.take() else { return };
-            if let (Party::Host(host), Request::Enrol(all), None) = response {
-                site.gateway.holds_mut().postpone_enrolments(host, all);
-                self.enrol_again = self.enrol_again.min(now + pace.retry());
-            }
-        }
     }
 }

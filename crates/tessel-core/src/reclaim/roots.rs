@@ -1,17 +1,22 @@
 //! The root set: what some enrolled connections hold, according to their gateways.
 //!
 //! - A connection whose gateway does not answer, or no longer knows it, is *silent*.
+//! - Sponsors answer for their sessions, or name the connections whose gateways have to be asked.
 //! - A session ends only by its goodbye, by proof that its process is gone, or by an operator's word.
 //!   So some nodes on the machine of each unheard connection are asked too, and they look for it.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use tessel_wire::reclaim::{Holder, Party, Reply, Request, Status};
-use tessel_wire::{Block, ClusterMap, HostId, NodeId, SessionId, VarId};
+use tessel_wire::reclaim::{
+    Enrolled, Holder, Missing, Party, Reply, Request, Roots, Sponsored, Sponsors, Status,
+};
+use tessel_wire::{Block, ClusterMap, HostId, NodeId, SessionId, Timestamp, VarId};
 
 use super::exchange::{Exchange, Response};
+use crate::rules::Rule;
 use crate::state::VarSet;
 
 /// How many nodes are asked whether an unheard connection's process is gone.
@@ -38,6 +43,13 @@ impl Union {
     }
 }
 
+/// Someone whose references are unknown.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Absentee {
+    Host(HostId),
+    Session(SessionId),
+}
+
 /// Who asks, and when. Each host starts at its own home, so that no node is asked by every host.
 #[derive(Clone, Copy, Default)]
 pub struct Turn {
@@ -51,8 +63,12 @@ pub struct RootSet {
     pub possibly_live: Union,
     /// Gateways that between them hold all the suspects that are in `live`.
     pub witnesses: BTreeSet<NodeId>,
-    /// How many gateways were asked.
-    pub gateways: usize,
+    /// How many gateways and sponsors were asked.
+    pub parties: usize,
+    /// The answer of each pair of sponsors that has given one, less its roots.
+    sponsored: BTreeMap<Sponsors, Sponsored>,
+    /// The hosts whose variables are being asked about.
+    hosts: Vec<HostId>,
     statuses: BTreeMap<(SessionId, u32), Status>,
     ended: BTreeSet<SessionId>,
     pub suspects: VarSet,
@@ -61,39 +77,130 @@ pub struct RootSet {
 }
 
 impl RootSet {
-    /// Asks what `holders` hold of the variables of `hosts`.
+    /// An empty set of roots among the variables of `hosts`.
+    pub fn new(hosts: Vec<HostId>, suspects: VarSet, map: Arc<ClusterMap>, turn: Turn) -> Self {
+        Self { hosts, suspects, map, turn, ..Self::default() }
+    }
+
+    /// Asks the gateways of `holders` about them, and the `others` about their sponsored connections.
     pub fn ask<'a>(
+        &mut self,
         holders: impl Iterator<Item = &'a Holder>,
-        hosts: &[HostId],
-        suspects: VarSet,
-        (map, turn): (Arc<ClusterMap>, Turn),
+        others: impl IntoIterator<Item = NodeId>,
         exchange: &mut Exchange,
-    ) -> Self {
-        let mut set = Self { suspects, map, turn, ..Self::default() };
-        let mut gateways = BTreeMap::<_, Vec<_>>::new();
+    ) {
+        let others = others.into_iter().filter(|_| !self.hosts.is_empty());
+        let mut gateways = BTreeMap::from_iter(others.map(|node| (node, Vec::new())));
         for holder in holders {
-            if set.statuses.insert((holder.session, holder.connection), Status::Unknown).is_none() {
+            if let Entry::Vacant(status) = self.statuses.entry((holder.session, holder.connection))
+            {
+                status.insert(Status::Unknown);
                 gateways.entry(holder.node).or_default().push(holder.clone());
             }
         }
-        set.gateways = gateways.len();
-        for (node, holders) in gateways.split_off(&NodeId(turn.host.0)).into_iter().chain(gateways)
-        {
-            exchange.ask(Party::Gateway(node), Request::Roots(holders, hosts.to_vec()));
+        self.parties += gateways.len();
+        let later = gateways.split_off(&NodeId(self.turn.host.0));
+        for (node, holders) in later.into_iter().chain(gateways) {
+            exchange.ask(Party::Gateway(node), Request::Roots(holders, self.hosts.clone()));
         }
-        set
+    }
+
+    /// Asks the first of each pair of sponsors. The second is asked only if that fails.
+    pub fn ask_sponsors(&mut self, mut all: BTreeSet<Sponsors>, exchange: &mut Exchange) {
+        self.parties += all.len();
+        for sponsors in all.split_off(&Sponsors([self.turn.host, HostId(0)])).into_iter().chain(all)
+        {
+            exchange
+                .ask(Party::Host(sponsors.0[0]), Request::Sponsored(sponsors, self.hosts.clone()));
+        }
     }
 
     pub fn handle(&mut self, response: Response, exchange: &mut Exchange) {
-        let (Party::Gateway(node), Request::Roots(holders, _), reply) = response else { return };
-        let roots = if let Some(Reply::Roots(roots)) = reply { roots } else { Default::default() };
-        for (block, bits) in roots.live {
+        match response {
+            (Party::Gateway(node), Request::Roots(holders, _), reply) => {
+                let roots = if let Some(Reply::Roots(it)) = reply { it } else { Roots::default() };
+                self.add(node, &roots);
+                self.note_statuses(node, holders, roots.statuses, exchange);
+            }
+            (_, Request::Sponsored(sponsors, _), Some(Reply::Sponsored(mut sponsored))) => {
+                self.add(sponsored.node, &std::mem::take(&mut sponsored.roots));
+                self.ask(sponsored.others.iter(), None, exchange);
+                self.sponsored.insert(sponsors, sponsored);
+            }
+            (asked, request @ Request::Sponsored(Sponsors([_, second]), _), _)
+                if asked != Party::Host(second) =>
+            {
+                exchange.ask(Party::Host(second), request)
+            }
+            _ => {}
+        }
+    }
+
+    /// What a host with these enrolments is to be told as it validates.
+    pub fn missing_from(&self, enrolled: &Enrolled) -> Missing {
+        let sessions = |status| {
+            let holders = enrolled.holders.iter().map(|(holder, _)| holder);
+            holders.filter(|it| self.status(it) == Some(status)).map(|it| it.session).collect()
+        };
+        let sponsors = enrolled.sponsors.iter().copied();
+        let silent = sponsors.clone().filter_map(|it| self.silent_of(it)).flatten();
+        let is_vacant = |it: &Sponsors| self.sponsored.get(it).is_some_and(|it| it.sessions == 0);
+        Missing {
+            ended: sessions(Status::Ended),
+            silent: sessions(Status::Unknown),
+            silent_sponsored: (self.parties > 0).then(|| silent.collect()),
+            vacant: sponsors.filter(is_vacant).collect(),
+        }
+    }
+
+    /// Those of a host's enrolments whose holds are unknown, each with its horizon there.
+    pub fn absentees_among(&self, enrolled: &Enrolled) -> Vec<(Absentee, Timestamp)> {
+        const UNBOUNDED: Timestamp = Timestamp(u64::MAX);
+        let silent =
+            enrolled.holders.iter().filter(|it| self.status(&it.0) == Some(Status::Unknown));
+        let silent = silent.map(|(holder, horizon)| (Absentee::Session(holder.session), *horizon));
+        let mut absentees = Vec::from_iter(silent.filter(|_| Rule::SilentKeepsHorizon.kept()));
+        let with_horizon = |session| {
+            let found = enrolled.horizons.binary_search_by_key(&session, |it| it.0);
+            (Absentee::Session(session), found.map_or(UNBOUNDED, |at| enrolled.horizons[at].1))
+        };
+        for &sponsors in enrolled.sponsors.iter().filter(|_| self.parties > 0) {
+            match self.silent_of(sponsors) {
+                Some(silent) if Rule::SilentSponsoredKeep.kept() => {
+                    absentees.extend(silent.map(with_horizon))
+                }
+                None if Rule::AbsentSponsorsKeep.kept() => {
+                    absentees.push((Absentee::Host(sponsors.0[0]), UNBOUNDED))
+                }
+                _ => {}
+            }
+        }
+        absentees
+    }
+
+    /// The silent sessions of these sponsors, or nothing if neither sponsor answered.
+    fn silent_of(&self, sponsors: Sponsors) -> Option<impl Iterator<Item = SessionId>> {
+        let others = self.sponsored.get(&sponsors)?.others.iter();
+        Some(others.filter(|it| self.status(it) == Some(Status::Unknown)).map(|it| it.session))
+    }
+
+    fn add(&mut self, node: NodeId, roots: &Roots) {
+        for &(block, bits) in &roots.live {
             if self.live.add((block, bits)) & self.suspects.bitmap(block) != 0 {
                 self.witnesses.insert(node);
             }
         }
-        roots.possibly_live.into_iter().for_each(|bitmap| _ = self.possibly_live.add(bitmap));
-        let statuses = roots.statuses.into_iter().chain(std::iter::repeat(Status::Unknown));
+        roots.possibly_live.iter().for_each(|&bitmap| _ = self.possibly_live.add(bitmap));
+    }
+
+    fn note_statuses(
+        &mut self,
+        node: NodeId,
+        holders: Vec<Holder>,
+        statuses: Vec<Status>,
+        exchange: &mut Exchange,
+    ) {
+        let statuses = statuses.into_iter().chain(std::iter::repeat(Status::Unknown));
         let mut unheard = BTreeMap::<_, Vec<_>>::new();
         for (holder, status) in holders.into_iter().zip(statuses) {
             if status == Status::Ended {

@@ -31,6 +31,8 @@ impl State {
             led_ms,
             holders,
             enrolled_at,
+            sponsored,
+            sponsors,
             exports,
             configuration,
             // This is derived from the variables.
@@ -52,6 +54,8 @@ impl State {
         let outcomes = outcomes.into_iter().map(|outcome| hash(frame::encode(&outcome)));
         let lists = variables.references().clone().into_lists();
         let outcomes = outcomes.chain(lists.map(|list| hash(frame::encode(&list))));
+        let outcomes = outcomes.chain(sponsored.into_iter().map(|it| hash(frame::encode(&it))));
+        let outcomes = outcomes.chain(sponsors.into_iter().map(|it| hash(frame::encode(&it))));
         let mut buffer = Vec::new();
         let variables = variables.into_variables().map(|(var, born, residence, variable)| {
             frame::encode_into(&(var, born, residence), &mut buffer);

@@ -20,11 +20,11 @@ mod variable;
 
 use std::collections::BTreeSet;
 
-use imbl::OrdMap;
+use imbl::{OrdMap, OrdSet};
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 use tessel_wire::log::{Configuration, Mutation, Outcome};
-use tessel_wire::reclaim::Holder;
+use tessel_wire::reclaim::{Holder, Sponsors};
 use tessel_wire::{
     Cell, Content, HostId, Key, NodeId, Recollection, Schedule, SessionId, Shape, Timestamp, TxId,
     Value, VarId,
@@ -58,6 +58,8 @@ pub struct State {
     led_ms: u64,
     holders: OrdMap<SessionId, Holder>,
     enrolled_at: OrdMap<SessionId, Timestamp>,
+    sponsored: OrdMap<SessionId, Sponsors>,
+    sponsors: OrdSet<Sponsors>,
     exports: OrdMap<VarId, u64>,
     configuration: Box<Configuration>,
 }
@@ -178,6 +180,16 @@ impl State {
         &self.holders
     }
 
+    /// See [`Mutation::Sponsored`].
+    pub fn sponsored(&self) -> &OrdMap<SessionId, Sponsors> {
+        &self.sponsored
+    }
+
+    /// See [`Mutation::Sponsors`].
+    pub fn sponsors(&self) -> &OrdSet<Sponsors> {
+        &self.sponsors
+    }
+
     /// See [`Mutation::Export`].
     pub fn exports(&self) -> &OrdMap<VarId, u64> {
         &self.exports
@@ -232,6 +244,8 @@ impl State {
         .chain([Mutation::Led(0, self.led_ms)])
         .chain(self.holders.into_iter().map(|(id, holder)| Mutation::Holder(id, Some(holder))))
         .chain(self.enrolled_at.into_iter().map(|(id, at)| Mutation::EnrolledAt(id, Some(at))))
+        .chain(self.sponsored.into_iter().map(|(id, by)| Mutation::Sponsored(id, Some(by))))
+        .chain(self.sponsors.into_iter().map(|sponsors| Mutation::Sponsors(sponsors, true)))
         .chain(self.exports.into_iter().map(|(var, until)| Mutation::Export(var, Some(until))))
         .chain(self.subscribers.into_iter().map(|node| Mutation::Subscriber(node, true)))
         .chain(outcomes)
@@ -295,6 +309,18 @@ impl State {
             }
             Mutation::EnrolledAt(id, None) => {
                 Some(Mutation::EnrolledAt(id, self.enrolled_at.remove(&id)))
+            }
+            Mutation::Sponsored(id, Some(new)) => {
+                Some(Mutation::Sponsored(id, self.sponsored.insert(id, new)))
+            }
+            Mutation::Sponsored(id, None) => {
+                Some(Mutation::Sponsored(id, self.sponsored.remove(&id)))
+            }
+            Mutation::Sponsors(new, true) => {
+                Some(Mutation::Sponsors(new, self.sponsors.insert(new).is_some()))
+            }
+            Mutation::Sponsors(old, false) => {
+                Some(Mutation::Sponsors(old, self.sponsors.remove(&old).is_some()))
             }
             Mutation::Export(var, Some(new)) => {
                 Some(Mutation::Export(var, self.exports.insert(var, new)))

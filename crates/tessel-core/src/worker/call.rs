@@ -6,7 +6,7 @@
 //! - However a call ends, it leaves no request, lock or reservation behind.
 
 use std::cell::Cell;
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::mem;
 use std::pin::{Pin, pin};
@@ -20,8 +20,8 @@ use super::fetch::Asks;
 use super::locks::Locks;
 use super::pending::Pending;
 use super::prefetch::{Pattern, Prefetch};
+use super::session::Use;
 use super::tx::State;
-use super::view::View;
 use super::{Error, Failure, InDoubt, Kind, Stop, Tx, Worker};
 use crate::rules::Rule;
 
@@ -278,16 +278,17 @@ impl Call {
         }
         self.worker.refuse_dangling(&attempt.changes, parts.values())?;
         self.worker.session().holds.note_commit();
-        let (first, mut enrolled_at) = (parts.keys().next().copied(), attempt.sources());
+        let first = parts.keys().next().copied();
         attempt.register(&mut parts);
-        enrolled_at.extend(parts.iter().filter(|it| it.1.registration.is_some()).map(|it| *it.0));
+        let stores =
+            parts.iter().filter(|it| it.1.registration.is_some()).map(|it| *it.0).collect();
         let used = parts.values().flat_map(Part::used).chain(attempt.view.vars());
         self.worker.adopt_unconfirmed(attempt, used);
         self.enrol_adopted(parts.keys().copied().chain(attempt.view.hosts())).await?;
-        let enrolled_at = self.enrol(&attempt.view, enrolled_at, first).await?;
+        let enrolled_at = self.enrol(attempt, stores, first).await?;
         for (&host, part) in &mut parts {
             if let Some(registration) = &mut part.registration {
-                let clock = self.worker.session().holds.enrolled_at(host);
+                let clock = self.worker.session().holds.enrolments.registration(host);
                 registration.enrolled_at = clock.unwrap_or_default();
             }
         }
@@ -302,7 +303,8 @@ impl Call {
                 .conditions
                 .push(ReadCondition::Within(key, bounds));
         }
-        let after = attempt.view.start().max(self.worker.session().holds.first_enrolled_at);
+        let enrolled = self.worker.session().holds.enrolments.first_enrolled_at;
+        let after = attempt.view.start().max(enrolled.unwrap_or_default());
         let hosts = parts.keys().copied();
         let id = self.worker.drive(|session, now| session.names.commit(after, hosts, now));
         let (priority, parts) = (self.locks().priority, parts.into_iter().collect());
@@ -322,7 +324,9 @@ impl Call {
                 Ok(Finish::Done)
             }
             Response::Refused(Refusal::NotEnrolled) => {
-                enrolled_at.into_iter().for_each(|host| self.worker.session().holds.unenrol(host));
+                enrolled_at
+                    .into_iter()
+                    .for_each(|host| self.worker.session().holds.enrolments.revoke(host));
                 Ok(Finish::Rerun)
             }
             Response::Refused(refusal) => self.refused(attempt, refusal).await,
@@ -349,7 +353,7 @@ impl Call {
     async fn confirm(&mut self, attempt: &Attempt) -> Result<Finish, Error> {
         self.worker.adopt_unconfirmed(attempt, attempt.view.vars());
         self.enrol_adopted(attempt.view.hosts()).await?;
-        self.enrol(&attempt.view, attempt.sources(), attempt.view.hosts().next()).await?;
+        self.enrol(attempt, Vec::new(), attempt.view.hosts().next()).await?;
         // One answer came from one state, so only that state's durability is open to question,
         // unless a reference in it may have been reclaimed on its way here.
         let has_refs = attempt.is_holding() && Rule::RefsAreConfirmed.kept();
@@ -364,30 +368,35 @@ impl Call {
     async fn enrol_adopted(&mut self, hosts: impl Iterator<Item = HostId>) -> Result<(), Error> {
         let &mut Locks { priority, attempt, .. } = self.locks();
         for host in hosts.filter(|_| Rule::CallsEnrolAdoptions.kept()) {
-            if self.worker.session().holds.has_adopted_at(host) {
+            if self.worker.session().holds.enrolments.has_adopted_at(host, u64::MAX) {
                 Box::pin(self.worker.enrol_adopted(host, priority, attempt)).await?;
             }
         }
         Ok(())
     }
 
-    /// Enrols the connection at `hosts`, and returns them. If there are none, and no host has heard
-    /// of a session that needs it, it enrols at `any`.
+    /// Enrols the connection where the attempt got references and where it `stores` them, and returns
+    /// those hosts. If no host has logged a session that needs it, one of them does, or else `any`.
     async fn enrol(
         &mut self,
-        view: &View,
-        hosts: BTreeSet<HostId>,
+        attempt: &Attempt,
+        stores: Vec<HostId>,
         any: Option<HostId>,
     ) -> Result<Vec<HostId>, Error> {
-        let hosts = Vec::from_iter(hosts);
-        for (host, term) in hosts.iter().filter_map(|&host| Some((host, view.term(host)?))) {
-            self.worker.session().holds.note_term(host, term);
+        let mut uses =
+            BTreeMap::from_iter(attempt.sources().into_iter().map(|host| (host, Use::Get)));
+        uses.extend(stores.into_iter().map(|host| (host, Use::Store)));
+        let hosts = Vec::from_iter(uses.keys().copied());
+        for (host, term) in hosts.iter().filter_map(|&host| Some((host, attempt.view.term(host)?)))
+        {
+            self.worker.session().holds.enrolments.note_term(host, term);
         }
-        let any = any.filter(|_| hosts.is_empty() && self.worker.session().holds.are_unlogged());
-        let needed = if any.is_some() { any.as_slice() } else { &hosts };
-        if !needed.is_empty() {
+        if self.worker.session().holds.are_unlogged() {
+            uses.extend(hosts.first().copied().or(any).map(|host| (host, Use::Store)));
+        }
+        if !uses.is_empty() {
             let &mut Locks { priority, attempt, .. } = self.locks();
-            self.worker.enrol(needed, priority, attempt).await?;
+            self.worker.enrol(&Vec::from_iter(uses), priority, attempt).await?;
         }
         Ok(hosts)
     }

@@ -13,10 +13,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tessel_wire::{Answer, HostId, Part, Priority, Query, VarId, limits};
+use tessel_wire::{Answer, HostId, Part, Priority, Query, VarId};
 
 use super::attempt::Attempt;
 use super::changes::Changes;
+use super::session::Use;
 use super::{Error, Forking, Hold, Worker};
 use crate::rules::Rule;
 
@@ -52,33 +53,34 @@ impl Worker {
     /// they are kept whatever becomes of the gateway, or of the process that they came from.
     pub async fn enrol_holds(&self) -> Result<(), Error> {
         self.ready().await?;
-        let (priority, hosts) =
-            self.drive(|session, now| (session.names.priority(now), session.holds.adopt_all()));
+        let (priority, hosts) = self.update(|session, now| {
+            session.holds.adopt_all();
+            (session.names.priority(now), session.holds.enrolments.adopted_hosts())
+        });
         for host in hosts {
             self.enrol_adopted(host, priority, 1).await?;
         }
         Ok(())
     }
 
-    /// Has `host` log the latest connection, and note the holds that were adopted on its variables.
+    /// Has `host` acknowledge the holds that have been adopted on its variables so far.
     pub(super) async fn enrol_adopted(
         &self,
         host: HostId,
         priority: Priority,
         attempt: u32,
     ) -> Result<(), Error> {
-        let adopted = self.session().holds.adopted_at(host);
-        for vars in adopted.chunks(limits::BATCH) {
-            // The request may name a connection that has ended, and that never declared these holds.
-            loop {
-                self.enrol_once(vec![(host, vars.to_vec())], priority, attempt).await?;
-                if self.session().holds.enrolled_at(host).is_some() {
-                    break;
-                }
-            }
-            self.session().holds.settle_adoptions(vars);
+        let count = self.session().holds.enrolments.adoptions();
+        while self.session().holds.enrolments.has_adopted_at(host, count) {
+            self.enrol_once(&[(host, Use::Get)], count, priority, attempt).await?;
         }
         Ok(())
+    }
+
+    /// Has the session take sponsors once it needs more hosts than this. Tests use it to meet
+    /// sponsors in a small cluster.
+    pub fn limit_direct_enrolments(&self, hosts: usize) {
+        self.session().holds.enrolments.direct_limit = hosts;
     }
 
     /// Puts one query to one host, outside any transaction.
@@ -117,42 +119,43 @@ impl Worker {
             .for_each(|var| self.session().holds.set_uncommitted(var, uncommitted));
     }
 
-    /// Has each of `hosts` log this connection, unless it has. The attempt needs those hosts anyway.
+    /// Enrols this connection for each of these uses, unless it is. The attempt needs those hosts anyway.
     pub(super) async fn enrol(
         &self,
-        hosts: &[HostId],
+        uses: &[(HostId, Use)],
         priority: Priority,
         attempt: u32,
     ) -> Result<(), Error> {
         while Rule::EnrolFirst.kept() {
-            let is_missing = |host: &&HostId| self.session().holds.enrolled_at(**host).is_none();
-            let missing = hosts.iter().filter(is_missing).map(|&host| (host, Vec::new()));
-            match Vec::from_iter(missing) {
+            let is_missing =
+                |&(host, usage): &_| !self.session().holds.enrolments.allows(host, usage);
+            match Vec::from_iter(uses.iter().copied().filter(is_missing)) {
                 missing if missing.is_empty() => break,
-                missing => self.enrol_once(missing, priority, attempt).await?,
+                missing => self.enrol_once(&missing, 0, priority, attempt).await?,
             }
         }
         Ok(())
     }
 
+    /// One round of enrolments, which also tell of some of the first `adoptions`.
     async fn enrol_once(
         &self,
-        adopted: Vec<(HostId, Vec<VarId>)>,
+        uses: &[(HostId, Use)],
+        adoptions: u64,
         priority: Priority,
         attempt: u32,
     ) -> Result<(), Error> {
-        let hosts: Vec<_> = adopted.iter().map(|(host, _)| *host).collect();
-        let holder = {
-            let holds = &mut self.session().holds;
-            hosts.iter().for_each(|&host| holds.note_enrolling(host));
-            holds.holder.clone()
-        };
-        let query = |(host, vars)| (host, Query::Enrol(holder.clone(), vars));
-        let queries = adopted.into_iter().map(query).collect();
-        let answers = self.query(priority, attempt, queries, Vec::new()).await?;
-        for (host, answer) in hosts.into_iter().zip(answers) {
+        let apply =
+            |&(host, usage): &_| self.session().holds.enrolments.apply(host, usage, adoptions);
+        let applications = Vec::from_iter(uses.iter().map(apply));
+        let queries =
+            applications.iter().map(|it| (it.host, Query::Enrol(it.enrolment.clone().into())));
+        let answers = self.query(priority, attempt, queries.collect(), Vec::new()).await?;
+        for (application, answer) in applications.into_iter().zip(answers) {
             if let Answer::Holds { clock, term } = answer {
-                self.session().holds.note_enrolled(host, holder.connection, term, clock);
+                self.update(|session, _| {
+                    session.holds.enrolments.note_answer(application, term, clock)
+                });
             }
         }
         Ok(())

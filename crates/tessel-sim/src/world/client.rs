@@ -11,10 +11,10 @@ use futures_executor::LocalPool;
 use futures_util::task::LocalSpawnExt;
 use tessel_core::Time;
 use tessel_core::node::ConnId;
-use tessel_core::worker::{Driver, Next, Worker};
-use tessel_wire::NodeId;
+use tessel_core::worker::{Driver, Hold, Next, Worker};
 use tessel_wire::reclaim::Process;
 use tessel_wire::worker::{FromWorker, ToWorker};
+use tessel_wire::{NodeId, VarId};
 
 use super::agenda::{LocalClock, Schedule};
 use super::{Event, World};
@@ -111,6 +111,7 @@ impl World {
         let process = Process { machine, pid: number as u32, ..Process::default() };
         let hooks = Arc::new(Hooks { now: clock.read(now).0.into(), process, ..Hooks::default() });
         let worker = Worker::new(self.dice.seed(), hooks.clone());
+        self.hardware.direct_enrolments.inspect(|&hosts| worker.limit_direct_enrolments(hosts));
         let share = Arc::new(());
         self.clients.push(Client {
             context: Context::new(number, worker, self.history.clone()),
@@ -158,6 +159,13 @@ impl World {
     pub fn send_handles(&mut self, from: usize, to: usize) {
         self.clients[to].context.inherit(&self.clients[from].context, self.now());
         self.run_worker_at(to, self.now());
+    }
+
+    /// Has a worker hold any number of variables, for as long as the result lasts. No checker knows of them.
+    pub fn adopt(&mut self, worker: usize, vars: &[VarId]) -> Vec<Hold> {
+        let holds = vars.iter().map(|&var| self.clients[worker].context.worker.hold(var)).collect();
+        self.run_worker_at(worker, self.now());
+        holds
     }
 
     /// Ends a worker's process. If it `closes` its session first, its node reads its last words.

@@ -89,6 +89,8 @@ impl World {
                     vars.into_iter()
                         .for_each(|var| _ = freed.entry(var).or_insert(self.agenda.now()));
                 }
+                Mutation::Sponsors(_, true) => self.probes.hit("reclaim: sponsors listed"),
+                Mutation::Sponsors(_, false) => self.probes.hit("reclaim: sponsors unlisted"),
                 Mutation::Sleep(_) => self.probes.hit("reclaim: went dormant"),
                 Mutation::Wake(_) => self.probes.hit("reclaim: woke"),
                 _ => {}

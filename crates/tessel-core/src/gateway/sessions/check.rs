@@ -54,8 +54,9 @@ impl Demand {
                 demand.max_timestamp = demand.max_timestamp.max(receipt.timestamp);
             }
             Request::Attach(holder) => check_holder(holder)?,
-            Request::Enrol(host, adopted) => {
-                (demand.max_host, demand.keys) = (*host, adopted.len())
+            Request::Enrol(host, adopted, sponsors) => {
+                demand.max_host = *host;
+                demand.add_enrolment(adopted, *sponsors)
             }
             Request::Return(_, key) => demand.max_host = key.host(),
             _ => {}
@@ -114,14 +115,19 @@ impl Demand {
                 Query::Extend { conditions, .. } | Query::Confirm { conditions, .. } => {
                     self.keys += conditions.len();
                 }
-                Query::Enrol(holder, adopted) => {
-                    self.keys += adopted.len();
-                    check_holder(holder)?
+                Query::Enrol(enrolment) => {
+                    self.add_enrolment(&enrolment.adopted, enrolment.sponsors);
+                    check_holder(&enrolment.holder)?
                 }
                 Query::Export(..) | Query::Import(_) | Query::Recollect(_) => {}
             }
         }
         self.add_hosts(queries.iter().map(|(host, _)| *host))
+    }
+
+    fn add_enrolment(&mut self, adopted: &[VarId], sponsors: Option<reclaim::Sponsors>) {
+        self.keys += adopted.len();
+        self.max_host = sponsors.into_iter().flat_map(|it| it.0).fold(self.max_host, HostId::max);
     }
 
     fn add_ask(&mut self, ask: &Ask) -> Verdict {

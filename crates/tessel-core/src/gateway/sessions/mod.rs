@@ -84,6 +84,7 @@ impl Sessions {
             name_hosts: map.name_hosts.clone(),
             fallbacks: placement::fallbacks(map, node),
             heartbeat_ms: self.holds.pace.heartbeat().as_millis() as u64,
+            sponsors: placement::sponsors(map, node),
         };
         self.notify(conn, Response::Welcome(Box::new(welcome)), transport, now);
     }

@@ -18,6 +18,7 @@ mod access;
 mod batch;
 mod clock;
 mod commit;
+mod enrolment;
 mod escrow;
 mod firing;
 mod intents;
@@ -33,15 +34,15 @@ mod vote;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use rustc_hash::FxHashMap;
 use tessel_wire::host::{FromHost, Reply, Request};
 use tessel_wire::log::Outcome;
-use tessel_wire::{HostId, NodeId, SessionId, Term, Timestamp, TxId, WallTime};
+use tessel_wire::{HostId, NodeId, Term, Timestamp, TxId, WallTime};
 
 pub use self::access::KeyAccess;
 use self::access::Preview;
 use self::batch::BatchMembers;
 use self::clock::HostClock;
+use self::enrolment::Enrolments;
 pub use self::firing::Unfired;
 pub use self::intents::{Intents, Prepared};
 pub use self::outbox::Outbox;
@@ -49,7 +50,7 @@ pub use self::outcome::Resolved;
 pub use self::pause::Pause;
 use self::purge::Purger;
 pub use self::read::{ReadPolicy, passes_unvoted};
-use self::reclaim::{Barrier, Enrolment};
+use self::reclaim::Barrier;
 pub use self::reclaim::{wake_dormant, wake_dormant_for};
 pub use self::validate::{CommitPolicy, Objection, Obstacle};
 pub use self::vote::DurableVote;
@@ -80,7 +81,7 @@ pub struct Participant {
     outbox: Outbox,
     pause: Pause,
     barrier: Barrier,
-    enrolments: FxHashMap<SessionId, Enrolment>,
+    enrolments: Enrolments,
     purger: Purger,
     /// No later than the earliest time at which an undecided transaction is due for recovery.
     recover_at: Time,
@@ -104,7 +105,7 @@ impl Participant {
             outbox: Outbox::new(round),
             pause: Pause::default(),
             barrier: Barrier::default(),
-            enrolments: FxHashMap::default(),
+            enrolments: Enrolments::default(),
             purger: Purger::new(step.state()),
             recover_at: Time::NEVER,
             sweep_at: step.now,

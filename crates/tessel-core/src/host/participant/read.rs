@@ -73,6 +73,13 @@ impl Participant {
             | Query::ConfirmedRead(_)
             | Query::Import(_)
             | Query::Recollect(_) => self.confirm(asker, reply, step),
+            // A deposed leader would miss what the true one's barrier has to record, or has unlisted.
+            Query::Enrol(it)
+                if (!it.adopted.is_empty() || it.sponsors.is_some())
+                    && Rule::AdoptionProvesLead.kept() =>
+            {
+                self.confirm(asker, reply, step)
+            }
             Query::Read { .. } | Query::Extend { .. } if self.clock.is_under_bound() => {
                 self.outbox.now(asker, reply)
             }
@@ -130,7 +137,7 @@ impl Participant {
                 }
                 Ok(Answer::Holds { clock: self.clock.show(step).max(at), term })
             }
-            Query::Enrol(ref holder, ref adopted) => Ok(self.enrol(holder, adopted, step)),
+            Query::Enrol(ref enrolment) => Ok(self.enrol(enrolment, step)),
             Query::Export(var, life_ms) => Ok(self.export(var, life_ms, step)),
             Query::Import(var) => Ok(self.import(var, step)),
             Query::Recollect(id) => Ok(Answer::Recollection(step.state().recollect(id))),

@@ -1,17 +1,14 @@
-//! A participant's part in [garbage collection](crate::reclaim): its barrier, its enrolments, and
+//! A participant's part in [garbage collection](crate::reclaim): its barrier, its exports, and
 //! what it may delete.
 //!
 //! - Every variable that a request names is in memory before the request is attempted. Until then
 //!   the request is answered `Busy`. An inspection is the exception: no transaction relies on it.
 //! - Whatever an undecided transaction uses is live, and stays so.
 //! - An open barrier misses no use of a variable by a commit, a confirmation or an export.
-//! - A registration is accepted only if this leader issued it, under the enrolment that now stands,
-//!   and only if every collection that has been validated since then heard from its gateway.
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use tessel_wire::host::Proposal;
 use tessel_wire::log::Mutation;
-use tessel_wire::reclaim::Holder;
 use tessel_wire::{Answer, Query, ReadCondition, RequestId, SessionId, Timestamp, VarId, Want};
 
 use super::Participant;
@@ -31,22 +28,21 @@ pub struct Barrier {
 }
 
 impl Barrier {
-    fn record(&mut self, vars: impl IntoIterator<Item = VarId>) {
+    /// How many snapshots have been taken.
+    pub(super) fn taken(&self) -> u64 {
+        self.taken
+    }
+
+    /// That count when an open snapshot was taken, itself included.
+    pub(super) fn taken_at(&self, snapshot: RequestId) -> u64 {
+        self.open.get(&snapshot).copied().unwrap_or_default()
+    }
+
+    pub(super) fn record(&mut self, vars: impl IntoIterator<Item = VarId>) {
         if !self.open.is_empty() {
             self.used.extend(vars.into_iter().map(|var| (var, self.taken)));
         }
     }
-}
-
-/// What this leader knows of an enrolled connection.
-#[derive(Clone, Copy, Debug)]
-pub struct Enrolment {
-    /// How many snapshots had been taken when it enrolled. Their collections do not know of it.
-    snapshots_before: u64,
-    /// A registration from before this timestamp has been revoked, or is of an earlier enrolment.
-    since: Timestamp,
-    /// The connection has got no reference here to a variable that was born later.
-    horizon: Timestamp,
 }
 
 impl Participant {
@@ -57,32 +53,6 @@ impl Participant {
         if Rule::UndecidedAreRoots.kept() {
             self.barrier.record(self.in_doubt());
         }
-    }
-
-    /// Revokes the registrations of the connections whose commits in flight a collection cannot know
-    /// of: those that enrolled after its snapshot, and those of the `silent` sessions.
-    pub fn revoke_unreported(
-        &mut self,
-        snapshot: RequestId,
-        silent: &[SessionId],
-        step: &mut Step,
-    ) {
-        let opened = self.barrier.open.get(&snapshot).copied().unwrap_or_default();
-        let since = self.next_registration(step);
-        for (session, enrolment) in &mut self.enrolments {
-            if enrolment.snapshots_before >= opened && Rule::LateEnrolmentsAreRevoked.kept()
-                || silent.binary_search(session).is_ok() && Rule::SilentAreRevoked.kept()
-            {
-                enrolment.since = since;
-            }
-        }
-    }
-
-    /// Moves the clock past every registration that has been issued, and returns it.
-    fn next_registration(&mut self, step: &mut Step) -> Timestamp {
-        let since = self.clock.next(Timestamp::NEVER, step.now);
-        self.clock.raise(since, step);
-        since
     }
 
     /// Returns the variables that have been used since the snapshot was taken, if that was here.
@@ -104,11 +74,6 @@ impl Participant {
         self.clock.last()
     }
 
-    /// Makes sure that any session which enrols from now on does so after `born`.
-    pub fn enrol_after(&mut self, born: Timestamp, step: &mut Step) {
-        self.clock.raise(born, step);
-    }
-
     /// The variables that undecided transactions use.
     pub fn in_doubt(&self) -> FxHashSet<VarId> {
         self.intents.transactions().flat_map(|prepared| prepared.proposal.part.used()).collect()
@@ -120,62 +85,13 @@ impl Participant {
         step.speculative.mutation(Mutation::Free(vars));
     }
 
-    /// Enrols a connection that has come to hold `adopted`. The answer has the clock to register with.
-    pub fn enrol(&mut self, holder: &Holder, adopted: &[VarId], step: &mut Step) -> Answer {
-        let known = step.state().holders().get(&holder.session);
-        if known.is_none_or(|known| known.connection < holder.connection) {
-            let is_new = known.is_none();
-            step.speculative.mutation(Mutation::Holder(holder.session, Some(holder.clone())));
-            let (snapshots_before, since) = (self.barrier.taken, self.next_registration(step));
-            if is_new {
-                step.speculative.mutation(Mutation::EnrolledAt(holder.session, Some(since)));
-            }
-            self.enrolments
-                .insert(holder.session, Enrolment { snapshots_before, since, horizon: since });
-        }
-        if Rule::BarrierRecordsAdoptions.kept() {
-            self.barrier.record(adopted.iter().copied());
-        }
-        let clock = self.clock.show(step);
-        self.move_horizon(holder.session);
-        // An old connection's enrolment may arrive after a later one's, and is good for nothing.
-        let stands = step.state().holders()[&holder.session].connection == holder.connection;
-        Answer::Holds { clock: if stands { clock } else { Timestamp::NEVER }, term: self.term }
-    }
-
-    /// Ends the enrolments of sessions that have ended.
-    pub fn retire(&mut self, sessions: &[SessionId], step: &mut Step) {
-        for &session in sessions {
-            self.enrolments.remove(&session);
-            if step.state().holders().contains_key(&session) {
-                step.speculative.mutation(Mutation::Holder(session, None));
-                step.speculative.mutation(Mutation::EnrolledAt(session, None));
-            }
-        }
-    }
-
-    /// The enrolled connections, each with its horizon.
-    pub fn enrolled(&self, step: &Step) -> Vec<(Holder, Timestamp)> {
-        let holders = step.state().holders().values();
-        holders.map(|holder| (holder.clone(), self.enrolment(holder.session).horizon)).collect()
-    }
-
-    /// Whether the proposal has no registration, or one that is still good.
-    pub(super) fn is_registered(&self, Proposal { id, part, .. }: &Proposal, step: &Step) -> bool {
-        part.registration.as_ref().is_none_or(|registration| {
-            step.state().holders().contains_key(&id.session)
-                && self.enrolment(id.session).since <= registration.enrolled_at
-                || !(Rule::LateRefsAreRefused.kept() && Rule::EnrolFirst.kept())
-        })
-    }
-
     /// Records a proposal that has just been accepted.
     pub(super) fn record_commit(&mut self, proposal: &Proposal) {
         if Rule::BarrierRecordsCommits.kept() {
             self.barrier.record(proposal.part.used());
         }
-        self.move_horizon(proposal.id.session);
-        proposal.members.iter().for_each(|member| self.move_horizon(member.id.session));
+        self.note_contact(proposal.id.session);
+        proposal.members.iter().for_each(|member| self.note_contact(member.id.session));
     }
 
     /// Records that a session's reads are about to be confirmed.
@@ -183,27 +99,7 @@ impl Participant {
         if Rule::BarrierRecordsReads.kept() {
             self.barrier.record(conditions.iter().map(|condition| condition.key().var));
         }
-        self.move_horizon(session);
-    }
-
-    fn enrolment(&self, session: SessionId) -> Enrolment {
-        let first = self.clock.first();
-        let inherited = Enrolment { snapshots_before: 0, since: first, horizon: first };
-        self.enrolments.get(&session).copied().unwrap_or(inherited)
-    }
-
-    fn move_horizon(&mut self, session: SessionId) {
-        if let Some(enrolment) = self.enrolments.get_mut(&session)
-            && Rule::ContactMovesHorizon.kept()
-        {
-            enrolment.horizon = self.clock.last();
-        }
-    }
-
-    /// Takes over the enrolments that earlier leaders logged.
-    pub(super) fn inherit_enrolments(&mut self, step: &Step) {
-        let sessions = step.state().holders().keys();
-        self.enrolments = sessions.map(|&session| (session, self.enrolment(session))).collect();
+        self.note_contact(session);
     }
 
     pub(super) fn export(&mut self, var: VarId, life_ms: u64, step: &mut Step) -> Answer {

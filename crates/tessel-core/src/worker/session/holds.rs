@@ -1,17 +1,15 @@
 //! The variables that a session holds, and what its gateway has been told of them.
 //!
 //! - A new hold is declared ahead of the next request, and so before a program can rely on it.
-//! - Each connection is told everything afresh, and then who the worker is. Its gateway then
-//!   enrols it wherever an earlier connection may be enrolled.
-//! - A hold that comes from no attempt is *adopted*. The gateway tells the variable's host of it, but
-//!   may fail to. So the next call that uses that host tells it too, and waits for the answer.
+//! - Each connection is told everything afresh, and then who the worker is.
+//! - A hold that comes from no attempt is *adopted*, and the variable's host [is told of it](super::enrolments).
 //! - A hold that comes from an attempt is *unconfirmed* until the attempt commits or is confirmed. A
 //!   program may get the same reference elsewhere meanwhile, so any other call that uses it adopts it.
 //! - Dropping a [`Hold`] does nothing but let a count fall. The next heartbeat notices.
 //! - A forked child has the program's handles before it has a session. Until it has enrolled one, or
 //!   is gone, this session keeps what it held at the fork, even after it has closed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -19,8 +17,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tessel_wire::limits::BATCH;
 use tessel_wire::reclaim::{Holder, Process};
 use tessel_wire::worker::{Request, Welcome};
-use tessel_wire::{HostId, SessionId, Term, Timestamp, VarId};
+use tessel_wire::{SessionId, VarId};
 
+use super::enrolments::Enrolments;
 use crate::rules::Rule;
 use crate::{Time, timing};
 
@@ -46,20 +45,8 @@ struct Child {
 }
 
 pub struct Holds {
-    /// Who the worker is on its latest connection.
-    pub holder: Holder,
-    /// The last connection that any host is known to have logged.
-    pub enrolled: u32,
-    /// The clock in the first answer to an enrolment. The session's commits are born after it.
-    pub first_enrolled_at: Timestamp,
-    /// The hosts that may have the session enrolled. Those that are known to have logged the latest
-    /// connection have the term in which they did, and the clock to register commits with.
-    hosts: BTreeMap<HostId, Option<(Term, Timestamp)>>,
-    /// The hosts at which the gateway has yet to be told to enrol it, with the variables it adopted.
-    untold_hosts: BTreeMap<HostId, Vec<VarId>>,
+    pub enrolments: Enrolments,
     held: FxHashMap<VarId, Arc<()>>,
-    /// Those of `held` that were adopted, and whose hosts have yet to acknowledge that.
-    adopted: BTreeMap<HostId, BTreeSet<VarId>>,
     /// Those of `held` that came from attempts, none of which has committed or been confirmed.
     unconfirmed: FxHashSet<VarId>,
     /// Those of `held` that this session created, and that no commit can have brought to exist.
@@ -77,19 +64,11 @@ pub struct Holds {
 
 impl Holds {
     pub fn new(session: SessionId, process: Process) -> Self {
+        let holder =
+            Holder { session, connection: 0, node: Default::default(), process: process.into() };
         Self {
-            holder: Holder {
-                session,
-                connection: 0,
-                node: Default::default(),
-                process: process.into(),
-            },
-            enrolled: 0,
-            first_enrolled_at: Timestamp::NEVER,
-            hosts: BTreeMap::new(),
-            untold_hosts: BTreeMap::new(),
+            enrolments: Enrolments::new(holder),
             held: FxHashMap::default(),
-            adopted: BTreeMap::new(),
             unconfirmed: FxHashSet::default(),
             uncommitted: FxHashSet::default(),
             untold: Vec::new(),
@@ -131,17 +110,15 @@ impl Holds {
         let is_new = !self.held.get(&var).is_some_and(is_used) && !var.is_inborn();
         let hold = self.take(var);
         if is_new {
-            self.hosts.entry(var.host).or_default();
-            self.untold_hosts.entry(var.host).or_default().push(var);
             self.adopt_held(var);
         }
         hold
     }
 
-    /// Has the next call that uses the variable's host tell it of this hold.
+    /// Has the variable's host told of this hold.
     pub fn adopt_held(&mut self, var: VarId) {
         self.unconfirmed.remove(&var);
-        self.adopted.entry(var.host).or_default().insert(var);
+        self.enrolments.adopt(var);
     }
 
     /// Those of `vars` whose holds are unconfirmed.
@@ -156,60 +133,11 @@ impl Holds {
         vars.for_each(|var| _ = self.unconfirmed.remove(&var));
     }
 
-    /// Counts every variable that is in use as adopted. Returns their hosts.
-    pub fn adopt_all(&mut self) -> Vec<HostId> {
-        for (&var, _) in self.held.iter().filter(|(_, count)| is_used(count)) {
-            self.adopted.entry(var.host).or_default().insert(var);
-        }
-        self.adopted.keys().copied().collect()
-    }
-
-    pub fn has_adopted_at(&self, host: HostId) -> bool {
-        self.adopted.get(&host).is_some_and(|vars| !vars.is_empty())
-    }
-
-    /// The adoptions that `host` has yet to acknowledge.
-    pub fn adopted_at(&self, host: HostId) -> Vec<VarId> {
-        self.adopted.get(&host).into_iter().flatten().copied().collect()
-    }
-
-    /// Notes that these variables' hosts have acknowledged their adoption, or no longer need to.
-    pub fn settle_adoptions(&mut self, vars: &[VarId]) {
-        for var in vars {
-            self.adopted.entry(var.host).and_modify(|adopted| _ = adopted.remove(var));
-        }
-    }
-
-    /// The clock to register commits with at `host`, if the latest connection is enrolled there.
-    pub fn enrolled_at(&self, host: HostId) -> Option<Timestamp> {
-        self.hosts.get(&host)?.map(|(_, clock)| clock)
-    }
-
-    /// Notes that `host` has answered in `term`. An enrolment from another term is to be repeated.
-    pub fn note_term(&mut self, host: HostId, term: Term) {
-        if let Some(enrolment) = self.hosts.get_mut(&host) {
-            enrolment.take_if(|(known, _)| *known != term && Rule::EnrolInEachTerm.kept());
-        }
-    }
-
-    /// Notes that `host` is about to be asked to enrol the latest connection.
-    pub fn note_enrolling(&mut self, host: HostId) {
-        self.hosts.entry(host).or_default();
-    }
-
-    /// Notes that `host` may no longer take the clock that it gave.
-    pub fn unenrol(&mut self, host: HostId) {
-        self.hosts.insert(host, None);
-    }
-
-    pub fn note_enrolled(&mut self, host: HostId, connection: u32, term: Term, clock: Timestamp) {
-        self.enrolled = self.enrolled.max(connection);
-        if self.first_enrolled_at == Timestamp::NEVER {
-            self.first_enrolled_at = clock;
-        }
-        if connection == self.holder.connection {
-            self.hosts.insert(host, Some((term, clock)));
-        }
+    /// Counts every variable that is in use as adopted.
+    pub fn adopt_all(&mut self) {
+        let mut used = Vec::from_iter(self.held.iter().filter(|it| is_used(it.1)).map(|it| *it.0));
+        used.sort_unstable();
+        used.into_iter().for_each(|var| self.enrolments.adopt(var));
     }
 
     pub fn fork(&mut self, is_dependent: Box<dyn Fn() -> bool + Send>) -> Forking {
@@ -233,35 +161,35 @@ impl Holds {
 
     /// Hosts keep a session's outcomes only while it is enrolled, so a commit counts as a hold.
     pub fn note_commit(&mut self) {
-        self.has_held |= self.enrolled == 0 && Rule::CommittersEnrol.kept();
+        self.has_held |=
+            self.enrolments.first_enrolled_at.is_none() && Rule::CommittersEnrol.kept();
     }
 
     /// Whether it has holds that came of no attempt, and no host has yet heard of it.
     pub fn are_unlogged(&self) -> bool {
-        self.has_held && self.enrolled == 0
+        self.has_held && self.enrolments.first_enrolled_at.is_none()
     }
 
     pub fn welcomed(&mut self, welcome: &Welcome) {
-        (self.holder.connection, self.holder.node) = (self.holder.connection + 1, welcome.node);
+        let holder = &mut self.enrolments.holder;
+        (holder.connection, holder.node) = (holder.connection + 1, welcome.node);
         (self.attached, self.heartbeat) =
             (false, Duration::from_millis(welcome.heartbeat_ms.max(1)));
-        self.held.retain(|_, count| is_used(count));
+        self.held
+            .extract_if(|_, count| !is_used(count))
+            .for_each(|it| self.enrolments.forget(it.0));
         self.uncommitted.retain(|var| self.held.contains_key(var));
         self.unconfirmed.retain(|var| self.held.contains_key(var));
-        self.adopted.values_mut().for_each(|vars| vars.retain(|var| self.held.contains_key(var)));
         self.unused.clear();
         self.untold = self.held.keys().copied().collect();
-        for (&host, clock) in &mut self.hosts {
-            *clock = None;
-            self.untold_hosts.entry(host).or_default();
-        }
+        self.enrolments.reconnect(welcome.sponsors);
     }
 
     /// When it has something to say even if no request leaves.
     pub fn due(&self) -> Time {
         match (self.has_held, self.attached) {
             (true, false) => Time(0),
-            (true, true) if !self.untold_hosts.is_empty() => Time(0),
+            (true, true) => self.next_beat.min(self.enrolments.due()),
             _ => self.next_beat,
         }
     }
@@ -279,13 +207,12 @@ impl Holds {
         let is_first = self.has_held && !std::mem::replace(&mut self.attached, true);
         if is_first {
             self.next_beat = now + self.heartbeat;
-            say(Request::Attach(self.holder.clone()));
+            say(Request::Attach(self.enrolments.holder.clone()));
         }
-        for (host, adopted) in std::mem::take(&mut self.untold_hosts) {
-            let chunks = adopted.chunks(BATCH).chain(adopted.is_empty().then_some(&[][..]));
-            chunks.for_each(|chunk| say(Request::Enrol(host, chunk.to_vec())));
+        if self.attached {
+            self.enrolments.tell(now, self.heartbeat, &mut say);
         }
-        if is_first || now < self.due() {
+        if is_first || now < self.next_beat {
             return;
         }
         self.next_beat = now + self.heartbeat;
@@ -311,8 +238,8 @@ impl Holds {
             self.held.remove(var);
             self.uncommitted.remove(var);
             self.unconfirmed.remove(var);
+            self.enrolments.forget(*var);
         }
-        self.settle_adoptions(&dropped);
         if self.held.capacity() > 8 * self.held.len() {
             self.held.shrink_to_fit();
             self.uncommitted.shrink_to_fit();

@@ -7,6 +7,7 @@
 
 mod credits;
 mod deferred;
+mod enrolments;
 mod health;
 mod holds;
 mod keeper;
@@ -28,6 +29,7 @@ use tessel_wire::{HostId, RequestId};
 use self::credits::Credits;
 pub use self::credits::{Kind, Place};
 use self::deferred::DeferredReads;
+pub use self::enrolments::Use;
 use self::health::Health;
 use self::holds::Holds;
 pub use self::holds::{Forking, Hold};
@@ -280,6 +282,7 @@ impl Session {
         }
         match (self.link, response) {
             (Link::Greeting, Response::Welcome(welcome)) => self.greet(*welcome)?,
+            (Link::Up, Response::Enrolled(host)) => self.holds.enrolments.note_enrolled(host),
             (Link::Up, response) => self.respond(id, response, now)?,
             (_, Response::Invalid(why)) => return Err(Error::Invalid(why)),
             _ => return Err(Error::Invalid("the node spoke before its welcome".into())),

@@ -6,6 +6,7 @@ use std::task::Waker;
 use tessel_wire::worker::{Request, Response};
 use tessel_wire::{Answer, HostId, Query, Refusal, TxId};
 
+use super::Use;
 use super::holds::Holds;
 use crate::rules::Rule;
 use crate::worker::Error;
@@ -61,7 +62,12 @@ impl Open {
 
     /// What it comes to, rather than go out on a connection that is not enrolled.
     pub fn unenrolled(&self, holds: &Holds) -> Option<Response> {
-        let is_enrolled = self.enrolled_at.iter().all(|&host| holds.enrolled_at(host).is_some());
+        let parts =
+            if let Request::Commit { parts, .. } = &self.request { &parts[..] } else { &[] };
+        let is_enrolled = self.enrolled_at.iter().all(|&host| {
+            let stores = parts.iter().any(|(at, part)| *at == host && part.registration.is_some());
+            holds.enrolments.allows(host, if stores { Use::Store } else { Use::Get })
+        });
         match &self.request {
             _ if is_enrolled || !Rule::EnrolFirst.kept() => None,
             Request::Commit { .. } if self.left.is_none() => {

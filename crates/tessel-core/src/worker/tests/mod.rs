@@ -204,6 +204,7 @@ impl<T> Script<T> {
             name_hosts,
             fallbacks,
             heartbeat_ms: 10_000,
+            sponsors: Default::default(),
         };
         self.deliver(RequestId(0), Response::Welcome(Box::new(welcome)))
     }
@@ -317,7 +318,16 @@ impl<T> Script<T> {
     fn enrol(&mut self) -> Vec<VarId> {
         let Request::Holds { taken, .. } = self.request() else { panic!("expected holds") };
         let Request::Attach(holder) = self.request() else { panic!("expected a holder") };
-        assert_eq!(self.queries(), [(A, Query::Enrol(holder, Vec::new()))]);
+        assert_eq!(
+            self.queries(),
+            [(
+                A,
+                Query::Enrol(
+                    tessel_wire::reclaim::Enrolment { holder, adopted: Vec::new(), sponsors: None }
+                        .into()
+                )
+            )]
+        );
         self.answer([Answer::Holds { clock: Timestamp(0), term: TERM }]);
         taken
     }

@@ -1,0 +1,181 @@
+//! Who may have got references at a host, for [garbage collection](crate::reclaim).
+//!
+//! - A connection is enrolled *directly*, or the host lists its *sponsors*. The host keeps nothing for a
+//!   sponsored connection unless a collection finds it silent.
+//! - A registration is accepted only if this leader issued it, under the direct enrolment that now stands,
+//!   and only if every collection that has been validated since then heard from its gateway.
+
+use std::collections::BTreeMap;
+
+use rustc_hash::FxHashMap;
+use tessel_wire::host::Proposal;
+use tessel_wire::log::Mutation;
+use tessel_wire::reclaim::{Enrolled, Enrolment, Holder, Missing, Sponsors};
+use tessel_wire::{Answer, RequestId, SessionId, Timestamp};
+
+use super::Participant;
+use crate::host::Step;
+use crate::rules::Rule;
+
+/// What this leader knows of the enrolments, besides what is logged.
+#[derive(Clone, Debug, Default)]
+pub struct Enrolments {
+    direct: FxHashMap<SessionId, Direct>,
+    /// How many snapshots had been taken when a session of these sponsors last enrolled.
+    sponsors: BTreeMap<Sponsors, u64>,
+    /// The horizons of the sponsored sessions that are silent. Any other may have got anything.
+    silent: BTreeMap<SessionId, Timestamp>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Direct {
+    /// How many snapshots had been taken when it enrolled. Their collections do not know of it.
+    snapshots_before: u64,
+    /// A registration from before this timestamp has been revoked, or is of an earlier enrolment.
+    since: Timestamp,
+    /// The connection has got no reference here to a variable that was born later.
+    horizon: Timestamp,
+}
+
+impl Participant {
+    /// The answer has the clock to register with, if the connection is now enrolled directly.
+    pub fn enrol(&mut self, enrolment: &Enrolment, step: &mut Step) -> Answer {
+        let &Enrolment { ref holder, ref adopted, sponsors } = enrolment;
+        let is_direct = enrolment.is_direct_at(self.host);
+        match sponsors {
+            Some(sponsors) if !is_direct => self.list_sponsors(sponsors, step),
+            _ => self.enrol_directly(holder, sponsors, step),
+        }
+        if Rule::BarrierRecordsAdoptions.kept() {
+            self.barrier.record(adopted.iter().copied());
+        }
+        let clock = self.clock.show(step);
+        self.note_contact(holder.session);
+        // An old connection's enrolment may arrive after a later one's, and is good for nothing.
+        let stands =
+            is_direct && step.state().holders()[&holder.session].connection == holder.connection;
+        Answer::Holds { clock: if stands { clock } else { Timestamp::NEVER }, term: self.term }
+    }
+
+    fn enrol_directly(&mut self, holder: &Holder, sponsors: Option<Sponsors>, step: &mut Step) {
+        let (session, known) = (holder.session, step.state().holders().get(&holder.session));
+        if known.is_none_or(|known| known.connection < holder.connection) {
+            let is_new = known.is_none();
+            step.speculative.mutation(Mutation::Holder(session, Some(holder.clone())));
+            let (snapshots_before, since) = (self.barrier.taken(), self.next_registration(step));
+            if is_new {
+                step.speculative.mutation(Mutation::EnrolledAt(session, Some(since)));
+            }
+            self.enrolments
+                .direct
+                .insert(session, Direct { snapshots_before, since, horizon: since });
+        }
+        if sponsors.is_some() && !step.state().sponsored().contains_key(&session) {
+            step.speculative.mutation(Mutation::Sponsored(session, sponsors));
+        }
+    }
+
+    fn list_sponsors(&mut self, sponsors: Sponsors, step: &mut Step) {
+        self.enrolments.sponsors.insert(sponsors, self.barrier.taken());
+        if !step.state().sponsors().contains(&sponsors) && Rule::SponsorsAreListed.kept() {
+            step.speculative.mutation(Mutation::Sponsors(sponsors, true));
+        }
+    }
+
+    /// Makes sure that any session which enrols from now on does so after `born`.
+    pub fn enrol_after(&mut self, born: Timestamp, step: &mut Step) {
+        self.clock.raise(born, step);
+    }
+
+    /// Ends the enrolments of sessions that have ended.
+    pub fn retire(&mut self, sessions: &[SessionId], step: &mut Step) {
+        for &session in sessions {
+            self.enrolments.direct.remove(&session);
+            if step.state().holders().contains_key(&session) {
+                step.speculative.mutation(Mutation::Holder(session, None));
+                step.speculative.mutation(Mutation::EnrolledAt(session, None));
+            }
+            if step.state().sponsored().contains_key(&session) {
+                step.speculative.mutation(Mutation::Sponsored(session, None));
+            }
+        }
+    }
+
+    pub fn enrolled(&self, step: &Step) -> Enrolled {
+        let holders = step.state().holders().values();
+        Enrolled {
+            holders: holders.map(|it| (it.clone(), self.direct(it.session).horizon)).collect(),
+            sponsors: step.state().sponsors().iter().copied().collect(),
+            horizons: self.enrolments.silent.iter().map(|(&session, &at)| (session, at)).collect(),
+        }
+    }
+
+    /// Acts on what the collection with this snapshot has learnt from gateways and sponsors.
+    pub fn note_missing(&mut self, snapshot: RequestId, missing: &Missing, step: &mut Step) {
+        let opened = self.barrier.taken_at(snapshot);
+        self.revoke_unreported(opened, &missing.silent, step);
+        let Enrolments { sponsors, silent, .. } = &mut self.enrolments;
+        if let Some(sessions) = &missing.silent_sponsored {
+            let horizon = |session| silent.get(session).copied().unwrap_or(self.clock.last());
+            *silent = sessions.iter().map(|session| (*session, horizon(session))).collect();
+        }
+        for vacant in &missing.vacant {
+            if sponsors.get(vacant).is_none_or(|&at| at < opened) || !Rule::SponsorsInUseStay.kept()
+            {
+                sponsors.remove(vacant);
+                step.speculative.mutation(Mutation::Sponsors(*vacant, false));
+            }
+        }
+    }
+
+    /// Revokes the registrations of the connections whose commits in flight a collection cannot know
+    /// of: those that enrolled after its snapshot, and those of the `silent` sessions.
+    fn revoke_unreported(&mut self, opened: u64, silent: &[SessionId], step: &mut Step) {
+        let since = self.next_registration(step);
+        for (session, direct) in &mut self.enrolments.direct {
+            if direct.snapshots_before >= opened && Rule::LateEnrolmentsAreRevoked.kept()
+                || silent.binary_search(session).is_ok() && Rule::SilentAreRevoked.kept()
+            {
+                direct.since = since;
+            }
+        }
+    }
+
+    /// Moves the clock past every registration that has been issued, and returns it.
+    fn next_registration(&mut self, step: &mut Step) -> Timestamp {
+        let since = self.clock.next(Timestamp::NEVER, step.now);
+        self.clock.raise(since, step);
+        since
+    }
+
+    /// Whether the proposal has no registration, or one that is still good.
+    pub(super) fn is_registered(&self, Proposal { id, part, .. }: &Proposal, step: &Step) -> bool {
+        part.registration.as_ref().is_none_or(|registration| {
+            step.state().holders().contains_key(&id.session)
+                && self.direct(id.session).since <= registration.enrolled_at
+                || !(Rule::LateRefsAreRefused.kept() && Rule::EnrolFirst.kept())
+        })
+    }
+
+    /// Moves a session's horizon up to the clock, since it may be getting references.
+    pub(super) fn note_contact(&mut self, session: SessionId) {
+        if Rule::ContactMovesHorizon.kept() {
+            let Enrolments { direct, silent, .. } = &mut self.enrolments;
+            let horizons =
+                [direct.get_mut(&session).map(|it| &mut it.horizon), silent.get_mut(&session)];
+            horizons.into_iter().flatten().for_each(|horizon| *horizon = self.clock.last());
+        }
+    }
+
+    /// Takes over the enrolments that earlier leaders logged.
+    pub(super) fn inherit_enrolments(&mut self, step: &Step) {
+        let sessions = step.state().holders().keys();
+        self.enrolments.direct = sessions.map(|&session| (session, self.direct(session))).collect();
+    }
+
+    fn direct(&self, session: SessionId) -> Direct {
+        let first = self.clock.first();
+        let inherited = Direct { snapshots_before: 0, since: first, horizon: first };
+        self.enrolments.direct.get(&session).copied().unwrap_or(inherited)
+    }
+}

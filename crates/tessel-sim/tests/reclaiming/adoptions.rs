@@ -1,0 +1,140 @@
+//! Handles that come from no transaction: by a pickle, a fork or an import.
+
+use crate::*;
+
+/// Worker 2 gets a handle in a pickle, and uses it. Its gateway's word of that never reaches the
+/// variable's host, and the worker is paused before it can tell another gateway.
+fn use_pickled_handle(world: &mut World, steps: &[Step]) -> Verdict {
+    transact(world, 2, [Set(B)])?;
+    make(world, 0, 1)?;
+    world.hold(|packet| matches!(packet.collecting(), Some(reclaim::Request::Enrol(_))));
+    world.send_handles(0, 2);
+    transact(world, 2, steps)?;
+    transact(world, 0, [Discard(0)])?;
+    world.inflict(Fault::PauseWorker(2));
+    world.run_for(2 * MINUTE);
+    Ok(())
+}
+
+#[test]
+fn a_call_enrols_what_was_adopted() {
+    needs(Rule::CallsEnrolAdoptions, 3, |world| use_pickled_handle(world, &[Visit(0)]));
+    needs(Rule::CallsEnrolAdoptions, 3, |world| use_pickled_handle(world, &[Visit(0), Set(B)]));
+}
+
+/// Worker 2 gets a handle in a pickle and uses it, while one of its calls is parked with the same
+/// reference. That call read it from `B` without enrolling there, and will never be confirmed.
+#[test]
+fn a_hold_of_a_discarded_attempt_does_not_stand_in_for_an_adoption() {
+    needs(Rule::UnconfirmedHoldsAreAdopted, 3, |world| {
+        transact(world, 2, [Set(VarId::root(HostId(3)).at(0))])?;
+        make(world, 0, 1)?;
+        transact(world, 0, [Pass(0, B)])?;
+        world.call(2, [AwaitChange(B)]);
+        world.run_for(ms(20));
+        world.send_handles(0, 2);
+        transact(world, 2, [Visit(0)])?;
+        transact(world, 0, [Set(B), Discard(0)])?;
+        world.run_for(2 * MINUTE);
+        Ok(())
+    });
+}
+
+/// Forks worker 1, and stops the child before it has run at all.
+fn fork_and_stop(world: &mut World) -> usize {
+    let child = world.fork_worker(1, ms(1000));
+    world.inflict(Fault::PauseWorker(child));
+    child
+}
+
+#[test]
+fn fork_keeps_holds() {
+    needs(Rule::ForkKeepsHolds, 2, |world| {
+        make(world, 1, 1)?;
+        fork_and_stop(world);
+        let later = make(world, 1, 1)?;
+        transact(world, 1, [Discard(0), Discard(1)])?;
+        world.run_for(PROMISED);
+        assert_eq!(world.residence(later), Residence::Gone);
+        Ok(())
+    });
+}
+
+#[test]
+fn goodbye_waits_for_children() {
+    needs(Rule::GoodbyeWaitsForChildren, 2, |world| {
+        make(world, 1, 1)?;
+        fork_and_stop(world);
+        let later = make(world, 1, 1)?;
+        world.inflict(Fault::ExitWorker(1));
+        world.run_for(PROMISED);
+        assert_eq!(world.residence(later), Residence::Gone);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_stopped_child_outlives_its_parent_and_their_node_and_then_holds_its_own() {
+    holds(2, |world| {
+        let var = make(world, 1, 1)?;
+        let child = fork_and_stop(world);
+        world.inflict(Fault::KillWorker(1));
+        for _ in 0..2 {
+            world.inflict(Fault::PauseWorker(child));
+            world.inflict(Fault::Kill(TWO));
+            world.inflict(Fault::Restart(TWO, Comeback::Intact));
+            world.run_for(PROMISED);
+            assert_eq!(world.residence(var), Residence::Dormant);
+            world.inflict(Fault::ResumeWorker(child));
+            world.run_for(2 * MINUTE);
+        }
+        world.inflict(Fault::KillWorker(child));
+        world.run_for(PROMISED);
+        assert_eq!(world.residence(var), Residence::Gone);
+        Ok(())
+    });
+}
+
+/// An importer whose clock is behind reads an export that a collection has found expired, after the
+/// collection has been validated at the export's host and before it sweeps.
+#[test]
+fn host_confirms_import() {
+    needs(Rule::HostConfirmsImport, 2, |world| {
+        let (voucher, var) = (make(world, 0, 2)?, make(world, 0, 1)?);
+        world.export(0, voucher, 2 * MINUTE);
+        transact(world, 0, [Tie(1, 0), Discard(0), Discard(1)])?;
+        world.run_for(MINUTE);
+        world.import(2, voucher);
+        world.run_for(ms(50));
+        assert_eq!(world.history().handles.last().map(|it| (it.worker, it.var)), Some((2, var)));
+        transact(world, 2, [Discard(0)])?;
+
+        world.run_for(MINUTE);
+        assert_eq!(world.residence(var), Residence::Live);
+        hold_next(world, |packet| {
+            matches!(packet.collecting(), Some(reclaim::Request::Validate(..)))
+        });
+        world.import(1, voucher);
+        world.run_for(ms(50));
+        world.release();
+        world.run_for(MINUTE);
+        assert_eq!(world.residence(var), Residence::Gone);
+        Ok(())
+    });
+}
+
+#[test]
+fn an_export_outlasts_snapshots_and_restarts() {
+    let mut world = World::new(Hardware { log_limit: 4, ..Hardware::plain(2, 3) }, 0);
+    world.settle().unwrap();
+    let var = make(&mut world, 0, 2).unwrap();
+    world.export(0, var, 60 * MINUTE);
+    transact(&mut world, 0, [Discard(0)]).unwrap();
+    (0..20).for_each(|_| transact(&mut world, 0, [Append(B)]).unwrap());
+    world.inflict(Fault::Kill(TWO));
+    world.settle().unwrap();
+    world.run_for(PROMISED);
+    assert_eq!(world.residence(var), Residence::Live);
+    world.run_for(60 * MINUTE);
+    assert_eq!(world.residence(var), Residence::Gone);
+}

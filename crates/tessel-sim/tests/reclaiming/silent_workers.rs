@@ -1,0 +1,159 @@
+//! What is owed to a worker that is paused or cut off.
+
+use crate::*;
+
+/// The workers of a node stay where they are, cut off with it.
+fn cut_off(world: &mut World, node: NodeId) {
+    world.inflict(Fault::Isolate(node));
+    world.inflict(Fault::PauseWorker(node.0 as usize - 1));
+}
+
+/// An operator's override loses the end of host 1's log, with the enrolment of a worker on node 4. No
+/// promise covers that, but what the worker reads there afterwards is still kept for it.
+#[test]
+fn enrol_in_each_term() {
+    let story = || {
+        let mut world = World::ready(5, 5, 0)?;
+        let var = plant(&mut world, 4, 1, A)?;
+        world.inflict(Fault::BackUp(ONE));
+        world.inflict(Fault::Kill(TWO));
+        transact(&mut world, 3, [Grab(A)])?;
+        transact(&mut world, 3, [Discard(0)])?;
+        world.inflict(Fault::Kill(THREE));
+        world.inflict(Fault::Kill(ONE));
+        world.inflict(Fault::Restart(ONE, Comeback::Old));
+        world.inflict(Fault::Restart(TWO, Comeback::Intact));
+        for host in (0..=5).map(HostId) {
+            world.tell_nodes(&tessel_wire::worker::Request::Override { host, gone: THREE });
+        }
+        world.run_for(ms(5000));
+        transact(&mut world, 3, [Grab(A)])?;
+        transact(&mut world, 4, [Set(A)])?;
+        world.run_for(2 * MINUTE);
+        Verdict::Ok(world.residence(var))
+    };
+    assert_eq!(story().unwrap(), Residence::Live);
+    assert_eq!(Rule::EnrolInEachTerm.broken_in(story).unwrap(), Residence::Gone);
+}
+
+/// A worker is paused while its node restarts, so nothing but a log can say that it exists.
+fn outlive_node(world: &mut World) -> Verdict {
+    let var = make(world, 1, 1)?;
+    world.inflict(Fault::PauseWorker(1));
+    world.inflict(Fault::Kill(TWO));
+    world.inflict(Fault::Restart(TWO, Comeback::Intact));
+    world.run_for(PROMISED);
+    assert_ne!(world.residence(var), Residence::Live);
+    Ok(())
+}
+
+#[test]
+fn enrol_first() {
+    needs(Rule::EnrolFirst, 2, outlive_node);
+}
+
+#[test]
+fn silent_keeps_horizon() {
+    needs(Rule::SilentKeepsHorizon, 2, outlive_node);
+}
+
+#[test]
+fn quiet_keeps_holds() {
+    needs(Rule::QuietKeepsHolds, 2, |world| {
+        make(world, 1, 1)?;
+        world.inflict(Fault::PauseWorker(1));
+        world.inflict(Fault::Disconnect(1));
+        world.run_for(PROMISED);
+        Ok(())
+    });
+}
+
+/// Node 3 answers no collector, but its worker goes on making variables on host 2.
+#[test]
+fn contact_moves_horizon() {
+    needs(Rule::ContactMovesHorizon, 3, |world| {
+        make(world, 2, 2)?;
+        world.hold(|packet| is_request(packet, Party::Gateway(THREE), |_| true));
+        world.run_for(2 * MINUTE);
+        make(world, 2, 2)?;
+        world.run_for(2 * MINUTE);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_worker_paused_for_an_hour_finds_what_it_held_and_meanwhile_that_is_dormant() {
+    holds(2, |world| {
+        let held = make(world, 1, 1)?;
+        let behind = make(world, 1, 2)?;
+        transact(world, 1, [Tie(1, 0), Discard(1)])?;
+        world.call(1, [AwaitChange(held.head())]);
+        world.run_for(ms(20));
+        world.inflict(Fault::PauseWorker(1));
+        let killed = make(world, 2, 2)?;
+        world.inflict(Fault::KillWorker(2));
+        for wait in [PROMISED, 55 * MINUTE] {
+            world.run_for(wait);
+            assert_eq!([held, behind].map(|var| world.residence(var)), [Residence::Dormant; 2]);
+            assert_eq!(world.residence(killed), Residence::Gone);
+        }
+        world.inflict(Fault::ResumeWorker(1));
+        transact(world, 1, [Visit(0)])?;
+        transact(world, 1, [Visit(1)])
+    });
+}
+
+/// They are woken by a new leader's watch, by a read, by a commit and by a collection, on every replica.
+#[test]
+fn no_node_waits_for_its_disk_to_wake_a_variable() {
+    holds(3, |world| {
+        let vars = [make(world, 2, 2)?, make(world, 2, 2)?, make(world, 2, 2)?, make(world, 2, 2)?];
+        world.call(2, [AwaitChange(vars[0].head())]);
+        world.run_for(ms(20));
+        world.inflict(Fault::PauseWorker(2));
+        world.run_for(PROMISED);
+        world.inflict(Fault::Kill(TWO));
+        world.inflict(Fault::Restart(TWO, Comeback::Intact));
+        world.run_for(PROMISED);
+        assert_eq!(vars.map(|var| world.residence(var)), [Residence::Dormant; 4]);
+        world.inflict(Fault::ResumeWorker(2));
+        transact(world, 2, [Visit(1)])?;
+        transact(world, 2, [Tie(1, 2)])?;
+        world.run_for(MINUTE);
+        assert_eq!(vars.map(|var| world.residence(var)), [Residence::Live; 4]);
+        assert_eq!(world.dormant_stalls(), 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_machine_cut_off_for_an_hour_keeps_what_it_held_but_no_later_garbage() {
+    holds(3, |world| {
+        let held = make(world, 2, 1)?;
+        cut_off(world, THREE);
+        world.run_for(MINUTE);
+        let cycle = litter(world, 0, [1, 3])?;
+        for wait in [PROMISED, 55 * MINUTE] {
+            world.run_for(wait);
+            assert_eq!(world.residence(held), Residence::Dormant);
+            assert_eq!(cycle.map(|var| world.residence(var)), [Residence::Gone; 2]);
+        }
+        world.settle()?;
+        transact(world, 2, [Visit(0)])
+    });
+}
+
+#[test]
+fn only_an_operator_ends_the_holds_of_a_machine_that_never_returns() {
+    holds(3, |world| {
+        let held = make(world, 2, 1)?;
+        world.inflict(Fault::PowerOff(THREE));
+        world.inflict(Fault::KillWorker(2));
+        world.run_for(2 * PROMISED);
+        assert_eq!(world.residence(held), Residence::Dormant);
+        world.condemn("machine3");
+        world.run_for(PROMISED);
+        assert_eq!(world.residence(held), Residence::Gone);
+        Ok(())
+    });
+}
