@@ -86,6 +86,7 @@ fn more_workers_cost_a_few_enrolments_each_however_many_hosts_they_hold() -> Ver
     let (few, many) = (measure(Hardware::plain(24, 48))?, measure(Hardware::plain(24, 240))?);
     let [start, _, littered, _] = many;
     assert!(start.enrolments - few[0].enrolments <= 2 * (240 - 48), "{few:?} {many:?}");
+    assert!(start.messages < 2 * few[0].messages, "{few:?} {many:?}");
     assert!(littered.bytes < 2 * few[2].bytes, "{few:?} {many:?}");
     Ok(())
 }

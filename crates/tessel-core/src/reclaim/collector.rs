@@ -15,7 +15,7 @@ use tessel_wire::reclaim::{Holder, Progress, Status};
 use tessel_wire::{HostId, NodeId, SessionId, VarId};
 
 use super::collection::Collection;
-use super::exchange::Exchange;
+use super::exchange::{Exchange, Urgency};
 use super::graph::Mark;
 use super::outcomes::Orphans;
 use super::roots::{Absentee, RootSet, Turn};
@@ -120,12 +120,12 @@ impl Collector {
     /// Returns whether the period's collection was interrupted, if the period's work has just ended.
     pub fn poll(&mut self, site: &mut Site, out: &mut Outbox) -> Option<bool> {
         let (now, pace) = (site.now, site.pace());
-        self.exchange.poll(site, out);
+        self.exchange.poll(self.urgency(pace, now), site, out);
         if now < self.next_work() {
             return None;
         }
         self.rests_until = now
-            + if site.gateway.has_spare_budget() {
+            + if site.gateway.has_spare_budget() || self.urgency(pace, now) == Urgency::Due {
                 timing::COLLECTOR_REST
             } else {
                 timing::COLLECTOR_LONG_REST
@@ -136,8 +136,14 @@ impl Collector {
         }
         self.has_work = false;
         while self.advance(site, out) {}
-        self.exchange.poll(site, out);
+        self.exchange.poll(self.urgency(pace, now), site, out);
         matches!(self.stage, Stage::Resting).then(|| std::mem::take(&mut self.was_interrupted))
+    }
+
+    /// Garbage may need several collections in a row, so each gives way for only half of its period.
+    fn urgency(&self, pace: Pace, now: Time) -> Urgency {
+        let is_late = now - self.began > pace.0 / 2 || now < self.hurried_until;
+        if is_late { Urgency::Due } else { Urgency::Early }
     }
 
     fn next_work(&self) -> Time {

@@ -1,24 +1,39 @@
 //! Delivering the enrolments that no call is waiting for.
 //!
-//! All the enrolments that a gateway has for one host go in one request, so a crowd of workers that
-//! start together costs each host a few messages from each node.
+//! All the enrolments that a gateway has for one host go in one request. Those that rely on sponsors are
+//! many, so they leave in rounds. A crowd of workers that start together then costs each host only a
+//! few messages from each node.
 
 use std::collections::BTreeMap;
 
 use tessel_wire::reclaim::{Enrolment, Party, Request};
 use tessel_wire::{HostId, SessionId, limits};
 
-use super::exchange::Exchange;
+use super::exchange::{Exchange, Urgency};
 use super::{Outbox, Site};
 use crate::Time;
 
+/// A gateway's enrolments that are yet to be sent.
+#[derive(Clone, Debug, Default)]
+pub struct Unsent {
+    ready: Queue,
+    /// Those that wait for the next round, because they rely on sponsors or have failed.
+    waiting: Queue,
+}
+
 /// At most one enrolment for each host and session.
 #[derive(Clone, Debug, Default)]
-pub struct Unsent(BTreeMap<(HostId, SessionId), Enrolment>);
+struct Queue(BTreeMap<(HostId, SessionId), Enrolment>);
 
 impl Unsent {
-    /// A later connection tells again all that an earlier one had not had acknowledged.
     pub fn add(&mut self, host: HostId, new: Enrolment) {
+        if new.is_direct_at(host) { &mut self.ready } else { &mut self.waiting }.add(host, new);
+    }
+}
+
+impl Queue {
+    /// A later connection tells again all that an earlier one had not had acknowledged.
+    fn add(&mut self, host: HostId, new: Enrolment) {
         let key = (host, new.holder.session);
         if self.0.get(&key).is_none_or(|old| old.holder.connection < new.holder.connection) {
             self.0.insert(key, new);
@@ -44,48 +59,55 @@ pub struct Enrolling {
     pub exchange: Exchange,
     /// Hosts take turns, and each gateway starts at its own.
     next_host: HostId,
-    /// The enrolments that have failed, and when to try them again.
-    postponed: Unsent,
-    retry_at: Time,
+    /// The earliest start of the next round, and whether any enrolment waits for it.
+    next_round: Time,
+    is_round_wanted: bool,
 }
 
 impl Enrolling {
     pub fn new(home: HostId) -> Self {
-        let (exchange, postponed) = Default::default();
-        Self { exchange, next_host: home, postponed, retry_at: Time::NEVER }
+        let exchange = Exchange::default();
+        Self { exchange, next_host: home, next_round: Time(0), is_round_wanted: false }
     }
 
     pub fn next_timer(&self) -> Time {
-        self.exchange.next_timer().min(self.retry_at)
+        self.exchange.next_timer().min(if self.is_round_wanted {
+            self.next_round
+        } else {
+            Time::NEVER
+        })
     }
 
     pub fn poll(&mut self, site: &mut Site, out: &mut Outbox) {
-        if self.retry_at <= site.now {
-            self.retry_at = Time::NEVER;
-            for ((host, _), enrolment) in std::mem::take(&mut self.postponed).0 {
-                site.gateway.holds_mut().unsent.add(host, enrolment);
-            }
+        let after_pause = site.now + site.pace().retry() / 2;
+        let Unsent { ready, waiting } = &mut site.gateway.holds_mut().unsent;
+        if self.next_round <= site.now && !waiting.0.is_empty() {
+            self.next_round = after_pause;
+            std::mem::take(waiting).0.into_iter().for_each(|((host, _), it)| ready.add(host, it));
         }
         loop {
             self.ask(site);
-            self.exchange.poll(site, out);
-            let Some(response) = self.exchange.take() else { return };
+            self.exchange.poll(Urgency::Due, site, out);
+            let Some(response) = self.exchange.take() else { break };
             let (Party::Host(host), Request::Enrol(all), reply) = response else { continue };
             for enrolment in all {
                 if reply.is_some() {
                     site.gateway.confirm_enrolment(&enrolment.holder, host, site.now);
                 } else {
-                    self.postponed.add(host, enrolment);
-                    self.retry_at = self.retry_at.min(site.now + site.pace().retry());
+                    site.gateway.holds_mut().unsent.waiting.add(host, enrolment);
+                    if self.next_round <= site.now {
+                        self.next_round = after_pause;
+                    }
                 }
             }
         }
+        self.is_round_wanted = !site.gateway.holds().unsent.waiting.0.is_empty();
     }
 
     fn ask(&mut self, site: &mut Site) {
         let holds = site.gateway.holds_mut();
         while self.exchange.has_room()
-            && let Some((host, mut all)) = holds.unsent.take(self.next_host)
+            && let Some((host, mut all)) = holds.unsent.ready.take(self.next_host)
         {
             self.next_host = HostId(host.0.saturating_add(1));
             all.retain(|it| !holds.has_ended(it.holder.session));

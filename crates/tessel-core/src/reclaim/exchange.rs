@@ -4,8 +4,8 @@
 //! link breaks, or no reply comes for a long time, it goes to another node, which passes it on. It
 //! fails when a few have been tried. Nothing is repeated after that: the next collection starts afresh.
 //!
-//! These requests come after the workers' calls. While the gateway's budget is spent, one is outstanding, and
-//! it may take longer. So garbage collection has a small share under any load, and adds little to it.
+//! While the gateway's budget is spent, a reply may take longer, and work that is ahead of its schedule has
+//! only one request outstanding. Work that is due does not give way, since overload must not delay P5.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -19,6 +19,13 @@ use crate::{Time, timing};
 const WINDOW: usize = 8;
 /// How many other nodes are tried when a gateway cannot be reached.
 const DETOURS: usize = 2;
+
+/// Whether work gives way to the workers' calls under overload.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Urgency {
+    Early,
+    Due,
+}
 
 /// A request, and its reply unless it failed.
 pub type Response = (Party, Request, Option<Reply>);
@@ -90,17 +97,25 @@ impl Exchange {
         self.bounced.extend(broken.map(|(_, call)| call));
     }
 
-    pub fn poll(&mut self, site: &Site, out: &mut Outbox) {
-        if !self.is_idle() {
-            let window = if site.gateway.has_spare_budget() { WINDOW } else { 1 };
-            self.send(window, site.gateway.map(), site.pace(), site.now, out);
+    pub fn poll(&mut self, urgency: Urgency, site: &Site, out: &mut Outbox) {
+        if self.is_idle() {
+            return;
+        }
+        let is_overloaded = !site.gateway.has_spare_budget();
+        if is_overloaded {
+            self.extend_deadlines(site.pace(), site.now);
+        }
+        let window = if is_overloaded && urgency == Urgency::Early { 1 } else { WINDOW };
+        self.send(window, site.gateway.map(), site.pace(), site.now, out);
+    }
+
+    fn extend_deadlines(&mut self, pace: Pace, now: Time) {
+        for call in self.sent.values_mut() {
+            call.deadline = call.last_deadline.min(now + pace.reply_timeout());
         }
     }
 
     fn send(&mut self, window: usize, map: &ClusterMap, pace: Pace, now: Time, out: &mut Outbox) {
-        for call in self.sent.values_mut().filter(|_| window < WINDOW) {
-            call.deadline = call.last_deadline.min(now + pace.reply_timeout());
-        }
         let late = self.sent.extract_if(.., |_, call| call.deadline <= now);
         self.bounced.extend(late.map(|(_, call)| call));
         while let Some(mut call) = self.bounced.pop().or_else(|| self.start(window, map, out.me)) {
@@ -168,6 +183,9 @@ fn under_overload_one_request_is_out_and_is_not_soon_repeated() {
     (2..6).for_each(|node| exchange.ask(Party::Gateway(NodeId(node)), Request::Enrol(Vec::new())));
     let late = Time(0) + Pace::default().reply_timeout() * 2;
     for (window, now, sent) in [(1, Time(0), 1), (1, late, 1), (WINDOW, late, 4)] {
+        if window < WINDOW {
+            exchange.extend_deadlines(Pace::default(), now);
+        }
         exchange.send(window, &ClusterMap::default(), Pace::default(), now, &mut out);
         assert_eq!(out.messages.len(), sent);
     }

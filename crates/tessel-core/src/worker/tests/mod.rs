@@ -170,7 +170,8 @@ impl<T> Script<T> {
         };
         // The session enrolled on an earlier connection, so a commit of no reference need not.
         let mut session = script.worker.session();
-        (session.holds.holder.connection, session.holds.enrolled) = (1, 1);
+        session.holds.enrolments.holder.connection = 1;
+        session.holds.enrolments.first_enrolled_at = Some(Timestamp::NEVER);
         drop(session);
         script.connect(ClusterId(1), watched).unwrap();
         script
