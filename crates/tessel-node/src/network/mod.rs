@@ -82,6 +82,11 @@ impl Network {
         Ok(())
     }
 
+    /// Has the next [`Self::wait`] keep looking for a moment before it sleeps.
+    pub fn stay_awake(&mut self) {
+        self.reactor.expects_input = true;
+    }
+
     fn next_timer(&self) -> Option<Instant> {
         let now = Instant::now();
         if !self.inputs.is_empty() || self.workers.readers() + self.workers.writers() > 0 {
@@ -110,7 +115,8 @@ impl Network {
         }
     }
 
-    /// A shared-memory channel takes a second descriptor, so none is given out once half of them are in use.
+    /// Admits a worker. A shared-memory channel takes a second descriptor, so none is given out
+    /// once half of the descriptors are in use.
     fn admit_worker(&mut self, hello: Hello, caller: Caller) {
         let (used, room) = (self.workers.descriptors(), self.acceptor.room_for_workers());
         if used >= room || self.workers.len() >= limits::CONNECTIONS {
@@ -120,7 +126,8 @@ impl Network {
         self.workers.admit(caller, wants_shm, self.acceptor.unix_name(), &mut self.inputs);
     }
 
-    /// Hands over what has arrived, with the time. It is an error if the node must stop.
+    /// Passes `handle` each input that has arrived, with the time. Returns an error if the node
+    /// must stop.
     pub fn receive(&mut self, mut handle: impl FnMut(Input, Instant)) -> Result<(), NodeError> {
         let mut hand_over = |inputs: &mut Vec<Input>| {
             let now = Instant::now();

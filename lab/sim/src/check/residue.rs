@@ -1,0 +1,95 @@
+//! Once all is quiet, a host's replicas are equal and nothing is left behind.
+
+use tessel_core::state::State;
+use tessel_wire::TxId;
+use tessel_wire::log::{Mutation, Outcome};
+use tessel_wire::status::NodeStatus;
+
+use crate::history::End;
+use crate::verdict::{Promise, Verdict};
+use crate::world::World;
+
+/// Whether fences and dead workers' outcomes, which are swept only now and then, count as left behind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub enum Fences {
+    MayStay,
+    MustGo,
+}
+
+/// How far one replica's count of the time that its host has been led may trail another's.
+const MAX_LED_LAG_MS: u64 = 500;
+
+/// Whether two replicas are equal, but for the newest entries that only log the time. Collections may
+/// log those so often that a follower always lacks one. The replicas' digests compare them exactly.
+fn are_alike((one, other): (&State, &State)) -> bool {
+    let caught_up = || {
+        let mut other = other.clone();
+        other.apply(Mutation::Led(0, one.led_ms()));
+        other
+    };
+    match one.led_ms().abs_diff(other.led_ms()) {
+        0 => one == other,
+        lag => lag <= MAX_LED_LAG_MS && *one == caught_up(),
+    }
+}
+
+/// See the [module](self). Every node must be up.
+pub fn check(world: &World, fences: Fences) -> Verdict {
+    let node = |id| world.node(id).expect("every node is up");
+    if let Some(host) = world.diverged() {
+        return Promise::Tidy.broken(format!("the replicas of host {host} had different digests"));
+    }
+    for id in world.nodes() {
+        is_idle(&node(id).status())?;
+    }
+    for id in world.nodes() {
+        let mut replicas = node(id).status().copies.into_iter();
+        if let Some(stray) =
+            replicas.find(|replica| !world.map().hosts[&replica.host].contains(&id))
+        {
+            return Promise::Tidy.broken(format!("node {id} still has host {}", stray.host));
+        }
+    }
+    for (&host, replicas) in &world.map().hosts {
+        let states: Vec<_> =
+            replicas.iter().map(|&id| Some(node(id).state(host)?.state())).collect();
+        let is_alike = |other: &Option<&State>| states[0].zip(*other).is_some_and(are_alike);
+        let Some(state) = states[0].filter(|_| states.iter().all(is_alike)) else {
+            return Promise::Tidy.broken(format!("the copies of host {host} differ"));
+        };
+        let may_stay = |(id, outcome): &(TxId, &Outcome)| match outcome {
+            Outcome::Prepared(..) | Outcome::Arrived(_) => false,
+            Outcome::Committed(_) if fences == Fences::MustGo && is_orphan(world, *id) => false,
+            Outcome::Committed(_) => may_be_asked_about(world, *id),
+            Outcome::Fenced => fences == Fences::MayStay,
+        };
+        if let Some((id, outcome)) = state.outcomes().find(|record| !may_stay(record)) {
+            return Promise::Tidy.broken(format!("host {host} still has {id:?} as {outcome:?}"));
+        }
+    }
+    Ok(())
+}
+
+fn is_idle(status: &NodeStatus) -> Verdict {
+    let gateway = [status.gateway.parked, status.gateway.watches, status.gateway.rounds];
+    let leaders = status.copies.iter().filter_map(|replica| replica.leader.as_ref());
+    let held = leaders.flat_map(|leader| [leader.watches, leader.waiting]).chain(gateway);
+    match held.sum() {
+        0u64 => Ok(()),
+        _ => Promise::Tidy.broken(format!("a node is not idle: {status:?}")),
+    }
+}
+
+fn is_orphan(world: &World, id: TxId) -> bool {
+    world.history().committer(id).is_some_and(|worker| !world.workers().contains(&worker))
+}
+
+/// Whether, for all that the cluster knows, someone has yet to learn this commit's outcome.
+fn may_be_asked_about(world: &World, id: TxId) -> bool {
+    let history = world.history();
+    let Some(commit) = history.commits.get(&id) else { return false };
+    let call = &history.calls[commit.attempt.0];
+    let unanswered = matches!(call.end, Some((_, End::InDoubt(_) | End::Abandoned)));
+    !world.holds_release(id) && (unanswered || world.was_disconnected(call.worker))
+}

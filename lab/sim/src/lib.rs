@@ -1,0 +1,111 @@
+//! Runs Tessel's shipped protocols, the worker's side and Raft included, under seeded faults, and
+//! holds what happens to every promise.
+//!
+//! [`run`] turns a seed into a cluster, a workload and faults. A test can also drive a [`World`] by
+//! hand, to tell one story. `docs/testing.md` has more.
+
+pub mod check;
+mod dice;
+mod ending;
+mod hazard;
+pub mod history;
+mod mix;
+pub mod model;
+mod nemesis;
+mod plan;
+mod play;
+mod report;
+mod restore;
+mod timer_events;
+mod timer_load;
+mod verdict;
+mod work;
+mod world;
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::rc::Rc;
+
+use tessel_core::rules::Rule;
+
+pub use self::dice::{ms, us};
+pub use self::report::{Probes, Report};
+pub use self::work::{Patience, Step};
+pub use self::world::Hardware;
+pub use self::world::{Backup, Comeback, Costs, Fault, Order, Packet, Weather, World};
+use crate::dice::Dice;
+use crate::mix::Mix;
+use crate::plan::{Plan, Theme};
+use crate::play::play;
+use crate::verdict::{Promise, Verdict};
+
+/// How to run a seed.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Options {
+    /// A rule to switch off.
+    pub broken: Option<Rule>,
+    /// Whether to fill in [`Report::trace`].
+    pub trace: bool,
+    /// Whether to run for hours of simulated time, rather than seconds.
+    pub hours: bool,
+    /// Whether nodes also join, drain and leave.
+    pub reshapes: bool,
+    /// Whether the hosts' schedulers misbehave at random for as long as there are faults.
+    pub random_scheduler: bool,
+    /// Whether a backup is taken amid the faults, and the run goes on in a cluster restored from it.
+    pub restores: bool,
+    /// Whether some values and transactions are of the largest size, and links of limited speed.
+    pub large: bool,
+    /// Whether programs on timers and leases run too. It cannot be combined with `restores`.
+    pub timers: bool,
+    /// Whether workers pass many handles about, and take sponsors as they would in a large cluster.
+    pub sponsors: bool,
+}
+
+/// Runs one seed. The same seed always gives the same report.
+pub fn run(seed: u64, options: Options) -> Report {
+    if let Some(rule) = options.broken {
+        return rule.broken_in(|| run(seed, Options { broken: None, ..options }));
+    }
+    let mut dice = Dice::new(seed);
+    let plan = if options.hours { Plan::draw_hours(&mut dice) } else { Plan::draw(&mut dice) };
+    let mut plan =
+        Plan { reshapes: options.reshapes, random_scheduler: options.random_scheduler, ..plan };
+    plan.has_timers = options.timers;
+    if options.random_scheduler && dice.chance(0.5) {
+        // The scheduler has most say over items, and ordinary seeds seldom contend for them.
+        plan.themes = vec![Theme::Bags, Theme::Queues, Theme::Joins, dice.pick(Theme::ALL)];
+    }
+    if options.sponsors {
+        plan.hardware.nodes = plan.hardware.nodes.max(dice.pick(&[2, 4, 5, 6]));
+        plan.hardware.direct_enrolments = Some(dice.pick(&[0, 0, 1, 2]));
+        plan.themes.extend([Theme::Handles; 3]);
+    }
+    let plan = if options.large { plan.enlarged(&mut dice) } else { plan };
+    let mut world = World::new(plan.hardware.clone(), dice.seed());
+    world.trace.lines = options.trace.then(|| format!("{plan:?}\n{:?}\n", world.map().hosts));
+    let verdict = catching(|| {
+        let mix = lay_out(&mut world, &plan, &mut dice)?;
+        match options.restores {
+            true => restore::play(&mut world, &plan, &mix, &mut dice),
+            false => play(&mut world, &plan, &mix, &mut dice, |_, _| {}),
+        }
+    });
+    let (trace, digest) = (world.trace.lines.unwrap_or_default(), world.trace.digest);
+    Report { verdict, probes: world.probes, trace, digest }
+}
+
+/// Turns a failed assertion into a verdict.
+pub fn catching(story: impl FnOnce() -> Verdict) -> Verdict {
+    catch_unwind(AssertUnwindSafe(story)).unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str);
+        let text = text.or(panic.downcast_ref::<&str>().copied());
+        Promise::NoPanic.broken(text.unwrap_or("a panic").to_owned())
+    })
+}
+
+/// Creates the variables that the run works on.
+fn lay_out(world: &mut World, plan: &Plan, dice: &mut Dice) -> Verdict<Rc<Mix>> {
+    world.settle()?;
+    let hosts = dice.some_of(&[&world.map().name_hosts[..]; 2].concat());
+    Mix::new(plan.clone(), hosts, dice, |steps| world.create(0, steps)).map(Rc::new)
+}

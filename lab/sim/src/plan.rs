@@ -1,0 +1,156 @@
+//! What a seed stands for.
+//!
+//! Each seed turns on its own few kinds of fault and of transaction. A run with everything on
+//! spends its time recovering, and seldom reaches the states that one kind alone piles up.
+
+use std::time::Duration;
+
+use tessel_core::reclaim::{Pace, Retention};
+
+use crate::dice::{Dice, ms, us};
+use crate::hazard::Hazard;
+use crate::world::{Costs, Hardware};
+
+/// Everything that is drawn before a run starts.
+#[derive(Clone, Debug)]
+pub(crate) struct Plan {
+    pub hardware: Hardware,
+    /// How long calls keep starting, and faults with them.
+    pub length: Duration,
+    /// The tasks of each worker. Now and then they are enough to make a crowd.
+    pub tasks: usize,
+    /// About how many calls all the tasks make together.
+    pub calls: usize,
+    pub themes: Vec<Theme>,
+    /// How many variables there are of each kind. One makes it hot.
+    pub spread: usize,
+    /// The chance that a call has a deadline short enough to strike in mid-commit.
+    pub haste: f64,
+    /// Empty for a calm run.
+    pub hazards: Vec<Hazard>,
+    /// The longest time between faults.
+    pub lull: Duration,
+    /// The longest that a fault lasts.
+    pub outage: Duration,
+    /// Whether to idle at the end until the fences have been swept too.
+    pub lingers: bool,
+    /// Whether nodes also join, drain and leave.
+    pub reshapes: bool,
+    /// Whether the hosts' schedulers misbehave at random.
+    pub random_scheduler: bool,
+    /// Whether some transactions are of the largest size.
+    pub is_large: bool,
+    /// Whether programs on timers and leases run too.
+    pub has_timers: bool,
+}
+
+impl Plan {
+    pub fn draw(dice: &mut Dice) -> Self {
+        let hardware = Hardware {
+            nodes: dice.pick(&[1, 2, 2, 3, 3, 3, 3, 3, 4, 4, 5, 6]),
+            workers: dice.within(2..=5) as usize,
+            latency: dice.span(us(100), ms(3)),
+            flush: dice.span(us(100), ms(4)),
+            log_limit: dice.pick(&[4, 20, 100, 1000]),
+            encodes: dice.chance(0.2),
+            reorders: dice.chance(0.6),
+            mbit_per_second: None,
+            pace: Pace(dice.pick(&[ms(200), ms(200), ms(400), ms(1000)])),
+            costs: Costs::default(),
+            retention: Retention(dice.pick(&[0, 0, 1, 10])),
+            direct_enrolments: None,
+        };
+        let (hazards, lull) = match dice.below(10) {
+            0 => (Vec::new(), ms(1000)),
+            // Failovers far enough apart that each must fit in a parked call's second.
+            1 | 2 => (Hazard::FAILOVERS.to_vec(), ms(3000)),
+            3..6 => {
+                ((0..3).map(|_| dice.pick(Hazard::ALL)).collect(), dice.span(ms(100), ms(1600)))
+            }
+            _ => (dice.some_of(Hazard::ALL), dice.span(ms(50), ms(800))),
+        };
+        let mut plan = Self {
+            hardware,
+            length: dice.span(ms(500), ms(4000)),
+            tasks: if dice.chance(0.05) { 16 } else { dice.within(1..=4) as usize },
+            calls: dice.pick(&[40, 100, 200, 300]),
+            themes: if dice.chance(0.3) {
+                vec![dice.pick(Theme::ALL), dice.pick(Theme::ALL)]
+            } else {
+                dice.some_of(Theme::ALL)
+            },
+            spread: dice.pick(&[1, 2, 2, 3, 4, 8]),
+            haste: dice.pick(&[0.0, 0.0, 0.05, 0.3]),
+            hazards,
+            lull,
+            outage: dice.pick(&[ms(100), ms(800), ms(800), ms(3000)]),
+            lingers: dice.chance(0.01),
+            reshapes: false,
+            random_scheduler: false,
+            is_large: false,
+            has_timers: false,
+        };
+        if plan.hazards == Hazard::FAILOVERS {
+            // Some calls must be parked, and the node away for longer than they may wait.
+            plan.themes.extend([Theme::Watching; 3]);
+            plan.outage = ms(6000);
+        }
+        plan
+    }
+
+    /// Adds the largest values and transactions, and links on which they take time.
+    pub fn enlarged(mut self, dice: &mut Dice) -> Self {
+        self.hardware.mbit_per_second = Some(dice.pick(&[200, 1000, 10_000]));
+        Self { calls: 40, is_large: true, ..self }
+    }
+
+    /// A run of hours at the shipped pace, in which a fault may last for one.
+    pub fn draw_hours(dice: &mut Dice) -> Self {
+        let (mut plan, hour) = (Self::draw(dice), Duration::from_secs(3600));
+        plan.hardware.pace = Pace::default();
+        plan.themes.extend([Theme::Handles; 4]);
+        let hazards = dice.some_of(Hazard::LASTING);
+        Self { length: 2 * hour, calls: 600, hazards, lull: hour / 2, outage: hour, ..plan }
+    }
+}
+
+/// A kind of thing for a transaction to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Theme {
+    Appends,
+    /// Reads one list and appends to another, which is how write skew begins.
+    Skew,
+    Transfers,
+    Reads,
+    BlindWrites,
+    DependentReads,
+    References,
+    /// Keeps handles, passes them on, ties them in cycles, and drops them.
+    Handles,
+    Watching,
+    Counters,
+    /// A counter close to overflowing.
+    Brim,
+    Bags,
+    Queues,
+    BoundedQueues,
+    Maps,
+    /// Operations of every kind side by side, so that their rounds cross.
+    Joins,
+    Branches,
+    Failures,
+    SlowBodies,
+    Long,
+}
+
+impl Theme {
+    #[rustfmt::skip]
+    pub const ALL: &[Self] = {
+        use Theme::*;
+        &[
+            Appends, Skew, Transfers, Reads, BlindWrites, DependentReads, References, Watching,
+            Counters, Brim, Bags, Queues, BoundedQueues, Joins, Branches, Failures, SlowBodies, Long,
+            Maps, Handles, Handles, Handles,
+        ]
+    };
+}
