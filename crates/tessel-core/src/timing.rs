@@ -177,6 +177,8 @@ pub const RELEASE_TIMEOUT: Duration = times(RELEASE_LINGER, 2);
 pub const RELEASE_KEPT: Duration = times(RELEASE_LINGER, 3);
 /// How far the watermark trails the clock. A commit delayed by more than this may have to rerun.
 pub const FENCE_LIFETIME: Duration = UNREACHABLE_AFTER;
+/// The longest that the watermark waits for that rerun.
+pub const MAX_WATERMARK_PAUSE: Duration = times(FENCE_LIFETIME, 12);
 /// The longest that a backup keeps a host from forgetting.
 pub const FORGET_PAUSE_TIMEOUT: Duration = UNREACHABLE_AFTER;
 /// The longest that a backup keeps a host from committing.

@@ -216,7 +216,8 @@ impl Tessel {
     /// connection that made the commit is gone, the outcome is kept for a
     /// [limited time](NodeOptions::keep_outcomes), and is then [`Outcome::Forgotten`].
     pub async fn resolve(&self, id: &DoubtId) -> Result<Outcome> {
-        Ok(match self.worker().resolve(&id.0).await.map_err(Error::from_core)? {
+        // This is boxed so that it does not enlarge every future that might need it.
+        Ok(match Box::pin(self.worker().resolve(&id.0)).await.map_err(Error::from_core)? {
             Resolution::Committed(_) => Outcome::Committed,
             Resolution::NotApplied => Outcome::NotApplied,
             Resolution::Forgotten => Outcome::Forgotten,

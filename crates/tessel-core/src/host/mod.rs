@@ -375,7 +375,7 @@ impl Leader {
             }
             Err(Obstacle::Wait(wait)) if policy.may_wait(arrived, step.now) => return Err(wait),
             Err(obstacle) => {
-                self.participant.refuse(asker, obstacle, step);
+                self.participant.refuse(asker, proposal.id, obstacle, step);
                 return Ok(());
             }
         }

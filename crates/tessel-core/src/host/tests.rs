@@ -423,3 +423,22 @@ fn a_watch_waits_for_the_log_only_if_its_own_version_or_subscriber_is_not_durabl
     assert!(is_answered_at_once(&mut b, 3, Request::Watch(vec![COUNT])));
     assert!(!is_answered_at_once(&mut b, 4, Request::Watch(vec![COUNT, VALUE])));
 }
+
+#[test]
+fn a_commit_that_is_slower_than_the_watermark_gets_through_when_it_is_rerun() {
+    let (mut bench, second) = (Bench::new(), 1_000_000);
+    let mut is_accepted_after_twelve_seconds = || {
+        let born = bench.now.0 + 1;
+        for _ in 0..12 {
+            bench.send(0, Request::QueryAndFence(id(bench.now.0 + second / 10)));
+            bench.wait_ms(1000);
+        }
+        bench.prepare(born, Write::Add(COUNT, 1));
+        matches!(
+            bench.speculative.state().outcome(id(born)),
+            Some(tessel_wire::log::Outcome::Prepared(_))
+        )
+    };
+    assert!(!is_accepted_after_twelve_seconds());
+    assert!(is_accepted_after_twelve_seconds());
+}

@@ -56,6 +56,8 @@ pub struct Call {
     worker: Worker,
     kind: Kind,
     reason: Reason,
+    /// Whether it has waited for its credit, which it does only once.
+    has_credit: bool,
     attempts: u32,
     timestamp: Option<Timestamp>,
     /// The attempt that has begun. It has the locks meanwhile.
@@ -89,16 +91,26 @@ impl Worker {
         body: impl AsyncFnOnce(&Tx) -> Result<T, E> + Clone,
         cancel: impl Future<Output = ()>,
     ) -> Outcome<T, E> {
-        let mut call = self.call(kind);
-        let result = call.run(body, pin!(cancel)).await;
-        let (attempts, timestamp) = (call.attempts, call.timestamp);
-        let result = match result {
-            Err(Failure::Error(Error::Timeout)) => {
-                Err(call.give_up().map_or(Error::Timeout.into(), Failure::InDoubt))
-            }
-            result => result,
-        };
-        Outcome { result, attempts, timestamp }
+        let mut cancel = pin!(cancel);
+        // A backlog of millions may wait here, so the state of a running call is allocated only later.
+        // To touch that much new memory would take the CPU that the running calls need.
+        if let Err(error) = until(cancel.as_mut(), pin!(self.await_credit(kind))).await {
+            return Outcome { result: Err(error.into()), attempts: 0, timestamp: None };
+        }
+        Box::pin(async {
+            let mut call = self.call(kind);
+            call.has_credit = true;
+            let result = call.run(body, cancel).await;
+            let (attempts, timestamp) = (call.attempts, call.timestamp);
+            let result = match result {
+                Err(Failure::Error(Error::Timeout)) => {
+                    Err(call.give_up().map_or(Error::Timeout.into(), Failure::InDoubt))
+                }
+                result => result,
+            };
+            Outcome { result, attempts, timestamp }
+        })
+        .await
     }
 
     /// A transaction to step by hand.
@@ -107,6 +119,7 @@ impl Worker {
             worker: self.clone(),
             kind,
             reason: Reason::First,
+            has_credit: false,
             attempts: 0,
             timestamp: None,
             tx: None,
@@ -133,8 +146,9 @@ impl Call {
             return Err(Error::Nested);
         }
         let home = self.worker.ready().await?.home;
-        if self.attempts == 0 {
+        if !self.has_credit {
             self.worker.await_credit(self.kind).await;
+            self.has_credit = true;
         }
         let locks = self.locks.take().unwrap_or_else(|| self.draw_priority());
         let mut expected = self.worker.session().patterns.of(self.kind);

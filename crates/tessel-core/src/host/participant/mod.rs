@@ -88,6 +88,8 @@ pub struct Participant {
     recover_at: Time,
     /// When to look for old fences and batch records.
     sweep_at: Time,
+    /// Until when no fence is swept, so that the watermark does not rise.
+    keep_fences_until: Time,
     /// When the host's total time under a leader was last logged.
     led_logged_at: Time,
 }
@@ -110,6 +112,7 @@ impl Participant {
             purger: Purger::new(step.state()),
             recover_at: Time::NEVER,
             sweep_at: step.now,
+            keep_fences_until: step.now,
             led_logged_at: step.now,
         };
         participant.inherit(step);

@@ -10,6 +10,8 @@
 //! - A deposed leader may have missed a decision that has since been forgotten everywhere else. So
 //!   a leader acts on the absence of a record, its own or another host's, only after a read index.
 
+use std::time::Duration;
+
 use tessel_wire::host::{Decision, Proposal, Reply, Vote};
 use tessel_wire::log::{Mutation, Outcome};
 use tessel_wire::{Key, Timestamp, TxId};
@@ -141,6 +143,17 @@ impl Participant {
         self.outbox.after_read_index(asker, Reply::Done, step.speculative.head());
     }
 
+    /// If the watermark refuses this transaction, it stays where it is for twice the transaction's age.
+    /// A large commit may wait that long for a slow link, and its rerun would otherwise be too old again.
+    pub(super) fn allow_for_rerun(&mut self, id: TxId, step: &Step) {
+        if id.born < step.state().watermark() {
+            let age = self.clock.cluster_time(step.now).0.saturating_sub(id.born.0);
+            let allowance = Duration::from_micros(age.saturating_mul(2));
+            let until = step.now + allowance.min(timing::MAX_WATERMARK_PAUSE);
+            self.keep_fences_until = self.keep_fences_until.max(until);
+        }
+    }
+
     pub(super) fn sweep_later(&mut self, now: Time) {
         self.sweep_at = self.sweep_at.min(now + timing::FENCE_LIFETIME);
     }
@@ -157,7 +170,9 @@ impl Participant {
         let mut swept = Vec::new();
         for (id, outcome) in step.state().outcomes() {
             match outcome {
-                Outcome::Fenced if id.born < old => swept.push(id),
+                Outcome::Fenced if id.born < old && self.keep_fences_until <= step.now => {
+                    swept.push(id)
+                }
                 Outcome::Arrived(arrival) if id.born < old => {
                     out.push(Output::Release(id, arrival.clone()));
                     self.sweep_later(step.now);

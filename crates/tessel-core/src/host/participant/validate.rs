@@ -104,7 +104,8 @@ impl Participant {
     }
 
     /// Tells the gateway that its part was not accepted.
-    pub fn refuse(&mut self, asker: Asker, obstacle: Obstacle, step: &Step) {
+    pub fn refuse(&mut self, asker: Asker, id: TxId, obstacle: Obstacle, step: &Step) {
+        self.allow_for_rerun(id, step);
         let no = |refusal| Reply::Vote(Vote::No(refusal));
         match obstacle {
             Obstacle::Paused => self.outbox.now(asker, Reply::Busy),
