@@ -1,4 +1,4 @@
-"""Which bodies count as the same code. clients/conformance shows that codes take turns."""
+"""Which bodies count as the same code. clients/conformance tests the fairness between them."""
 
 from functools import partial
 

@@ -1,4 +1,4 @@
-//! Every benchmark, run tiny. They must pass their own checks, however slowly.
+//! Runs every benchmark at a tiny size. Each must pass its own checks, however slowly.
 
 mod verdict;
 
@@ -44,7 +44,8 @@ fn passes_alone(flags: &str, figures: &str) -> Value {
     result
 }
 
-/// Waits for the first measured second. Keep what it returns, for the run to go on writing to.
+/// Waits for the first measured second. The caller must keep the reader, so that the run can go on
+/// writing to it.
 fn under_way(run: &mut Child) -> BufReader<ChildStderr> {
     let mut progress = BufReader::new(run.stderr.take().unwrap());
     assert!(progress.by_ref().lines().any(|line| line.unwrap().contains("a second")));
@@ -265,7 +266,7 @@ fn an_interrupted_run_leaves_nothing_behind() {
     assert_eq!(dir.path().read_dir().unwrap().count(), 0);
 }
 
-/// Their folders in `/proc`.
+/// The `/proc` folders of a process's children.
 fn children_of(parent: u32) -> Vec<PathBuf> {
     let is_child = |process: &PathBuf| {
         let status = std::fs::read_to_string(process.join("status")).unwrap_or_default();

@@ -41,7 +41,7 @@ fn byte(at: usize) -> u8 {
     (at % 251) as u8
 }
 
-/// Each side sleeps whenever it can do nothing, so one lost alert would stop both.
+/// Each side sleeps whenever it can do nothing, so one lost wakeup would stop both.
 #[test]
 fn an_echo_of_pieces_of_every_size_comes_back_whole() {
     const TOTAL: usize = 200 * RING_BYTES;

@@ -12,12 +12,13 @@ use tessel_wire::{frame, handshake, host, limits, log, peer, replica, worker};
 /// A decoded byte can become a whole struct, in a vector that is nested in two others.
 const BYTES_PER_BYTE: usize = 512;
 
-/// Tags, flags and lengths are all small numbers, so soup of these is full of valid messages.
+/// Tags, flags and lengths are all small numbers, so a random string of small bytes contains many
+/// valid messages.
 fn soup() -> impl Strategy<Value = Vec<u8>> {
     vec(prop_oneof![12 => 0..2_u8, 4 => 0..16_u8, 1 => any::<u8>()], 512)
 }
 
-/// The longest message of this type that is anywhere in the soup.
+/// The longest message of this type that can be decoded anywhere in `soup`.
 fn fish<T: DeserializeOwned>(soup: &[u8]) -> Option<T> {
     let catches = (0..soup.len()).filter_map(|start| {
         let (message, rest) = postcard::take_from_bytes(&soup[start..]).ok()?;

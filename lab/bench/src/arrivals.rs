@@ -1,4 +1,5 @@
-//! When calls are made: one after another, or at random moments whatever became of the last.
+//! Decides when calls are made. A closed loop makes each call when the last one ends. An open loop
+//! makes calls at random times, whether or not earlier ones have ended.
 
 use std::ops::Range;
 use std::pin::Pin;
@@ -15,7 +16,7 @@ use crate::burst::Burst;
 use crate::clock::{Alarm, Micros, SECOND, now};
 use crate::record::Offered;
 
-/// Makes one call after another during `span`, telling each when it began.
+/// Makes one call after another during `span`, and passes each its start time.
 pub async fn closed_loop<F>(span: Range<Micros>, mut call: impl FnMut(Micros) -> F) -> Result<()>
 where
     F: Future<Output = Result<()>>,
@@ -39,7 +40,8 @@ where
     Alarm::new()?.wait(span.start).await?;
     let mut open = Open::new();
     while now() < span.end {
-        // Several begin for each that ends, or a busy process would never reach the count.
+        // Several calls start for each one that ends. Otherwise a busy process would never reach
+        // the count.
         for _ in 0..(count - open.len()).min(16) {
             open.push(call(now()));
         }
@@ -53,16 +55,17 @@ where
     open.finish().await
 }
 
-/// The arrivals of an open loop: a Poisson process, whatever became of the earlier calls.
+/// The arrivals of an open loop. They are a Poisson process, independent of earlier calls.
 pub struct Arrivals {
     pub span: Range<Micros>,
     pub per_second: f64,
     /// Counted from the start of `span`.
     pub burst: Option<Burst>,
-    /// What the timer's moments are rounded up to. Calls are still timed from when they were due.
+    /// Timer deadlines are rounded up to a multiple of this. Latency still counts from when a call
+    /// was due.
     pub grain: Micros,
-    /// While this many calls are open, later ones are held back. A call that is held back has not
-    /// been drawn yet, so it takes no memory. It too is timed from when it was due.
+    /// While this many calls are open, later ones are held back. A held-back call takes no memory,
+    /// since it has not been generated yet. Its latency also counts from when it was due.
     pub max_open: usize,
 }
 
@@ -71,7 +74,7 @@ impl Arrivals {
         Self { span, per_second, burst: None, grain: 1, max_open }
     }
 
-    /// Makes each call, telling it when it was due, and returns when all have ended.
+    /// Makes each call, passing it the time at which it was due. Returns when all calls have ended.
     pub async fn offer<F>(
         self,
         mut rng: SmallRng,
@@ -115,7 +118,7 @@ impl Arrivals {
     }
 }
 
-/// A steady open loop in which a slow call holds up no other until several seconds' worth are open.
+/// A steady open loop. Slow calls delay later ones only when several seconds' worth are open.
 pub async fn open_loop<F>(
     span: Range<Micros>,
     per_second: f64,
@@ -133,7 +136,7 @@ where
 
 /// The open calls of one task. A call that waits costs nothing but its memory.
 struct Open<F> {
-    /// Boxed, or each would be copied three times, and it is some kilobytes.
+    /// A call's future takes some kilobytes, and would be copied three times if it were not boxed.
     calls: FuturesUnordered<Pin<Box<F>>>,
     /// The calls begun or ended since the task last yielded.
     steps: u32,
@@ -158,8 +161,8 @@ impl<F: Future<Output = Result<()>>> Open<F> {
 
     /// Drives the calls until one ends. Cancel safe.
     async fn next(&mut self) -> Option<Result<()>> {
-        // Once tokio's own budget is spent, it has every ready call polled in vain. With thousands
-        // ready at once, that takes quadratic time.
+        // Once a task has spent tokio's cooperative budget, every ready call is polled without
+        // making progress. With thousands ready at once, that would take quadratic time.
         let ended = unconstrained(self.calls.next()).await;
         self.steps += 1;
         ended

@@ -1,4 +1,5 @@
-//! A burst: a few seconds in which calls arrive faster, and how long the cluster takes to get over it.
+//! A burst is a few seconds in which calls arrive faster. This module also measures how long the
+//! cluster takes to recover from it.
 
 use std::ops::Range;
 use std::str::FromStr;
@@ -36,7 +37,7 @@ impl FromStr for Burst {
 }
 
 impl Burst {
-    /// The same burst, counted from `seconds` earlier.
+    /// The same burst, with its times counted from `seconds` earlier.
     pub(crate) fn after(self, seconds: u32) -> Self {
         Self { from: self.from + seconds, until: self.until + seconds, ..self }
     }
@@ -55,8 +56,8 @@ impl Burst {
         }
     }
 
-    /// Reports the recovery, in seconds after the burst's end. A figure is null if the measured
-    /// time ended first.
+    /// Reports the recovery times, in seconds after the burst's end. A figure is null if the
+    /// measurement ended before the cluster recovered.
     ///
     /// `calls_waiting` has the calls that were due and had not ended, at the end of each second.
     pub(crate) fn report(self, rate: f64, p99_ms: f64, calls_waiting: &[i64], report: &mut Report) {
@@ -105,7 +106,7 @@ mod tests {
         assert_eq!(arrivals, [100, 400, 100]);
     }
 
-    /// Each second is its commits, its p99 and the calls that wait at its end.
+    /// Each second is given as its commits, its p99 and the calls that are waiting at its end.
     fn recovery(seconds: &[(u64, f64, i64)]) -> [Option<f64>; 3] {
         let mut report = Report::default();
         let second = |&(tps, p99_ms, _)| Second { second: 0, tps, jobs: 0, p99_ms, backlog: 0 };

@@ -67,7 +67,7 @@ impl Count {
     }
 }
 
-/// A call must see every commit that was acknowledged before it began, and whole.
+/// A call must see all of every commit that was acknowledged before it began.
 fn check(seen: &[u64], possible: RangeInclusive<u64>) -> Result<()> {
     let is_right = possible.contains(&seen[0]) && seen.iter().all(|&count| count == seen[0]);
     ensure!(is_right, "a bystander read {seen:?} after {possible:?} commits");

@@ -1,4 +1,5 @@
-//! Time that all the processes of a machine share, and how two machines' times compare.
+//! The clock that all the processes of a machine share, and the offset between two machines'
+//! clocks.
 
 use std::collections::VecDeque;
 use std::io;
@@ -30,10 +31,10 @@ pub fn in_ms(time: Micros) -> f64 {
     time as f64 / MILLISECOND as f64
 }
 
-/// A timer good to microseconds. Tokio's round up to the next millisecond, and a call is timed
-/// from when it was due, so they would add more to its latency than a commit takes.
+/// A timer with microsecond resolution. Tokio's timers round up to the next millisecond. Latency
+/// counts from when a call was due, so that rounding would add more than a commit takes.
 pub struct Alarm {
-    /// A timer file, which becomes readable just as a pipe does.
+    /// A timerfd, which becomes readable just as a pipe does.
     timer: pipe::Receiver,
     set_for: Micros,
 }
@@ -52,7 +53,7 @@ impl Alarm {
                 self.set(moment)?;
             }
             self.timer.readable().await?;
-            // Each expiry is a new edge, so this one can be forgotten without reading the timer.
+            // Each expiry is a new edge, so readiness can be cleared without reading the timer.
             _ = self.timer.try_io(|| Err::<(), _>(io::ErrorKind::WouldBlock.into()));
         }
         Ok(())
@@ -67,13 +68,14 @@ impl Alarm {
     }
 }
 
-/// How far another machine's clock is ahead of this one's, by the quickest recent round trip.
+/// How far another machine's clock is ahead of this one's, estimated from the quickest recent round
+/// trip.
 ///
 /// The other clock was read at some point during the trip, so the error is at most half of it.
 /// Clocks drift, so a trip counts as longer the older it is.
 #[derive(Default)]
 pub struct Offset {
-    /// Each with the time at which it ended.
+    /// Recent round trips, each with the time at which it ended.
     trips: VecDeque<(Micros, Trip)>,
 }
 

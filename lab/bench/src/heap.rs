@@ -1,8 +1,9 @@
-//! `tessel bench heap`: very many small variables that names reach, with a little garbage beside them.
+//! `tessel bench heap`: very many small variables that are reachable from names, and a little
+//! garbage.
 //!
-//! It shows what a variable costs to keep, and whether garbage goes in time however large the heap is.
-//! Half of the variables are in maps of short chains, and half in one list that alternates between
-//! hosts. At the end the list loses its name.
+//! It shows what a variable costs to keep, and whether garbage is reclaimed in time however large
+//! the heap is. Half of the variables are in maps of short chains, and half in one list that
+//! alternates between hosts. At the end the list loses its name.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -26,7 +27,7 @@ use crate::options::Common;
 use crate::report::{Check, Event, Observer, Report, rounded};
 use crate::testbed::{Testbed, survey};
 
-/// P5's five minutes.
+/// The five minutes that P5 allows for reclaiming.
 const PROMISED: Micros = 300 * SECOND;
 const CHAIN: u64 = 8;
 /// How many variables one transaction makes.
@@ -34,7 +35,8 @@ const BATCH: u64 = 1024;
 /// Calls a second. One in ten leaves a cycle across two hosts as garbage.
 const RATE: f64 = 100.0;
 const LOOK_EVERY: Duration = Duration::from_secs(2);
-/// The heap has been examined once no host's last collection took this many milliseconds.
+/// The heap counts as fully examined once every host's last collection took less than this many
+/// milliseconds.
 const QUICK_MS: u64 = 1000;
 
 /// The flags of `tessel bench heap`. Its `--seconds` is how long the idle cluster is measured for, and
@@ -42,7 +44,7 @@ const QUICK_MS: u64 = 1000;
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "heap")]
 pub struct Options {
-    /// How many variables names reach
+    /// How many variables are reachable from names
     #[arg(long, default_value_t = 1_000_000)]
     pub variables: u64,
     /// Kill and restart some node this often, once the idle cluster has been measured
@@ -67,7 +69,8 @@ struct Heap {
     /// The length of the list, and how many chains each host's map has.
     list_len: u64,
     chains: u64,
-    /// The garbage that has not been seen to be gone, and since when it has been garbage.
+    /// The garbage that has not yet been seen to be deleted, with the time at which it became
+    /// garbage.
     garbage: RefCell<BTreeMap<VarId, Micros>>,
     damage: RefCell<Vec<String>>,
     latency: RefCell<Latency>,
@@ -163,8 +166,9 @@ impl Run<'_> {
         Ok(())
     }
 
-    /// Says what is wrong if the cluster does not come to have `count` variables. Others may be using
-    /// one that the run did not start, so there it is enough that it has no more.
+    /// Waits for the cluster to have `count` variables, and returns a complaint if it does not. If
+    /// the run did not start the cluster, others may be using it, so it is enough that the count
+    /// has not grown.
     async fn await_count(&mut self, count: u64) -> Result<Option<String>> {
         let is_done = |run: &Self| {
             let has_no_more = run.survey.is_served() && variables(&run.survey) <= count;

@@ -1,4 +1,4 @@
-//! What the kernel says of this machine.
+//! Counters that the operating system keeps for this machine.
 
 use std::fs::read_to_string;
 

@@ -1,7 +1,8 @@
-//! Who runs on which core, when a crowd of worker processes shares a large machine with its nodes.
+//! Assigns processes to cores, when many worker processes share a large machine with the nodes.
 //!
-//! Left to itself the kernel has workers queue on some cores, often behind a node's event loop,
-//! while others are idle. So each loop gets a core to itself, and each worker stays on one of the rest.
+//! By default the operating system lets workers queue on some cores, often behind a node's event
+//! loop, while other cores are idle. So each event loop gets a core to itself, and each worker is
+//! pinned to one of the rest.
 
 use std::{fs, thread};
 
@@ -11,10 +12,11 @@ use rustix::thread::{CpuSet, sched_getaffinity};
 
 use crate::options::{Common, Cores};
 
-/// With more worker processes than this for each core, being nice no longer leaves a node its core.
+/// With more worker processes than this per core, lowering their priority no longer leaves a node
+/// its core.
 const CROWD: usize = 16;
-/// With fewer cores than this for each node, or on a small machine, the nodes cannot be given all
-/// that they want: a worker could wait seconds for a core.
+/// With fewer cores than this per node, or on a small machine, the nodes cannot be given absolute
+/// priority, because a worker could wait seconds for a core.
 const FAIR_CORES: usize = 4;
 
 pub fn is_crowded(processes: usize, nodes: usize) -> Result<bool> {
@@ -24,14 +26,15 @@ pub fn is_crowded(processes: usize, nodes: usize) -> Result<bool> {
 
 #[derive(Clone, Debug)]
 pub struct Layout {
-    /// One for each node.
+    /// The core of each node's event loop.
     pub loops: Vec<usize>,
-    /// For the workers, the nodes' other threads and the controller.
+    /// The cores for the workers, the nodes' other threads and the controller.
     pub rest: Cores,
 }
 
 impl Layout {
-    /// None unless it is asked for, or if there is no crowd, or other flags say where things run.
+    /// Returns `None` if no layout was asked for, if there are few workers, or if other flags
+    /// assign cores.
     pub fn choose(common: &Common) -> Result<Option<Self>> {
         let processes = (common.workers as usize).div_ceil(common.workers_per_process);
         let is_told = common.node_cores.is_some() || common.worker_cores.is_some();
@@ -45,7 +48,7 @@ impl Layout {
         Ok(Some(Self { loops, rest }))
     }
 
-    /// Moves this process off the loops' cores, and so the processes that it starts.
+    /// Moves this process, and hence the processes that it starts, off the event loops' cores.
     pub fn make_way(&self) -> Result<()> {
         for task in fs::read_dir("/proc/self/task")? {
             let id = task?.file_name().to_string_lossy().parse()?;
@@ -55,8 +58,9 @@ impl Layout {
         Ok(())
     }
 
-    /// Workers are dealt to the nodes in turn, and some nodes' have more to do. So each node's are
-    /// dealt round all the cores, from where the last node's left off.
+    /// Workers are assigned to the nodes in rotation, and some nodes' workers have more to do. So
+    /// each node's workers are spread over all the cores, continuing from where the previous node's
+    /// ended.
     pub fn core_of(&self, process: usize, processes: usize) -> usize {
         let nodes = self.loops.len();
         let (node, rank) = (process % nodes, process / nodes);

@@ -1,9 +1,9 @@
 //! Tessel's benchmarks: workloads that check their own answers.
 //!
 //! A scenario has two halves. Its **workers** are processes that make calls through the public
-//! library and write down what each call did. Its **controller** starts them at one moment, folds
-//! their records into figures and a ledger, and at the end holds the ledger against what the cluster
-//! says. `docs/benchmarks.md` describes each scenario.
+//! library and record what each call did. Its **controller** starts them together, and turns their
+//! records into figures and a ledger. At the end it compares the ledger with the cluster's
+//! contents. `docs/benchmarks.md` describes each scenario.
 
 pub mod churn;
 pub mod dispatch;
@@ -95,7 +95,7 @@ pub fn run(command: Command) -> Result<ExitCode> {
     }
 }
 
-/// Runs `scenario` at place 0. Any other place only lends it workers.
+/// Runs `scenario` if this is place 0. Any other place only runs workers for place 0.
 fn control(common: &Common, scenario: impl Future<Output = Result<Report>>) -> Result<ExitCode> {
     common.validate()?;
     if common.place != 0 {
@@ -123,7 +123,8 @@ pub fn interruptible<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
             biased;
             _ = interrupt.recv() => bail!("interrupted"),
             _ = terminate.recv() => bail!("terminated"),
-            // As text, or a broken link to a worker would pass for a closed standard output.
+            // The error is converted to text. Otherwise a broken link to a worker would be mistaken
+            // for a closed standard output.
             result = work => result.map_err(|error| anyhow!("{error:#}")),
         }
     })

@@ -21,7 +21,7 @@ pub struct Options {
     /// Bins, on all hosts together
     #[arg(long, default_value_t = 1_000_000)]
     pub bins: u64,
-    /// The flags that every scenario takes. `rate` stands in for half the top rate.
+    /// The flags that every scenario takes. `rate`, if given, replaces half the top rate.
     #[command(flatten)]
     pub common: Common,
 }

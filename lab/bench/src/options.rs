@@ -55,7 +55,8 @@ pub struct Common {
     /// Keep the workers on these cores, such as 8-15,24-31
     #[arg(long, value_name = "CORES", help_heading = "This machine")]
     pub worker_cores: Option<Cores>,
-    /// Give a crowd of workers and their nodes a core each: a higher top rate, but a longer tail below it
+    /// Pin each node and each worker to a core, if there are many workers. It raises the top rate,
+    /// but lengthens the tail at lower rates
     #[arg(long, help_heading = "This machine")]
     pub pinned: bool,
     /// The memory that this machine's open calls may take. Later calls are held back, and counted
@@ -69,7 +70,7 @@ pub struct Common {
     /// How many machines this same command is started on
     #[arg(long, default_value_t = 1, requires = "address", help_heading = "A running cluster")]
     pub machines: usize,
-    /// Which of them this is, from 0. Place 0 prints the result
+    /// This machine's index among them, from 0. Place 0 prints the result
     #[arg(long, default_value_t = 0, help_heading = "A running cluster")]
     pub place: usize,
     /// Where place 0 listens for the others [default: port 7399 on the machine of node 1]
@@ -89,7 +90,7 @@ impl Common {
         Ok(())
     }
 
-    /// What the open calls of all this machine's workers may take.
+    /// The memory that the open calls of all this machine's workers may use.
     pub(crate) fn backlog_bytes(&self) -> u64 {
         let quarter = || crate::kernel::memory_bytes().map_or(1 << 30, |bytes| bytes / 4);
         self.backlog_memory.map_or_else(quarter, |mib| mib << 20)
@@ -101,7 +102,7 @@ impl Common {
     }
 }
 
-/// What `T` is when no flag is given.
+/// The value of `T` when no flag is given.
 pub(crate) fn defaults<T: clap::Args>() -> T {
     let matches = T::augment_args(clap::Command::new("bench")).get_matches_from(["bench"]);
     T::from_arg_matches(&matches).expect("no flag is required")
@@ -117,7 +118,7 @@ impl Cores {
         self.pin_process(None)
     }
 
-    /// The same for another process, before it starts any.
+    /// Confines another process to these cores. Call it before that process starts any threads.
     pub(crate) fn pin_process(&self, pid: Option<rustix::process::Pid>) -> Result<()> {
         let mut set = CpuSet::new();
         self.0.iter().for_each(|&core| set.set(core));

@@ -16,7 +16,7 @@ impl From<Timing> for Commit {
     }
 }
 
-/// One item's stay in a queue.
+/// The time that one item spent in a queue.
 #[derive(Clone, Copy, Debug)]
 pub struct Stay {
     pub item: Serial,
@@ -31,7 +31,7 @@ impl Stay {
     }
 }
 
-/// The items that left out of order: an item that was certainly put before was certainly taken after.
+/// The items that overtook another: one that was certainly put earlier was certainly taken later.
 pub fn overtakers(stays: &[Stay], clock_error: Micros) -> Vec<Serial> {
     let mut earlier: Vec<_> = stays.iter().map(|stay| (stay.put.ended, stay.until())).collect();
     earlier.sort_unstable();

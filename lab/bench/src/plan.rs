@@ -17,11 +17,12 @@ pub struct Plan {
     pub configuration: Configuration,
 }
 
-/// Who sits where. Workers are dealt to the endpoints in turn.
+/// Which node each worker is attached to. Workers are assigned to the endpoints in rotation.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Configuration {
     pub workers: u32,
-    /// They are numbered after the workers. The first sits with the first worker, and so on.
+    /// Bystanders are numbered after the workers. The first uses the first worker's node, and so
+    /// on.
     pub bystanders: u32,
     /// For each endpoint, the host that its node is the home of.
     pub homes: Vec<HostIndex>,
@@ -33,19 +34,19 @@ pub struct Assignment {
     pub workers: Vec<(u32, Endpoint)>,
     pub cores: Option<Vec<usize>>,
     pub cpu_policy: CpuPolicy,
-    /// What the open calls of each of these workers may take.
+    /// The memory that the open calls of each of these workers may use.
     pub backlog_bytes: u64,
     /// How many serials were used by the workers that this process replaces.
     pub used_serials: u32,
 }
 
-/// How far a worker process gives way to others.
+/// The scheduling policy with which a worker process yields to others.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum CpuPolicy {
     Nice,
-    /// As with `nice -n 19 chrt --batch`: when it wakes, it lets whoever has its core finish.
+    /// Like `nice -n 19 chrt --batch`: a worker that wakes does not preempt the running process.
     Batch,
-    /// As with `chrt --idle`: a node that wakes takes its core as if that were free.
+    /// Like `chrt --idle`: a node that wakes takes a worker's core as if it were free.
     Idle,
 }
 
@@ -56,7 +57,7 @@ pub enum Order {
     Stop,
 }
 
-/// A stretch of load.
+/// A period of load.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Round {
     pub number: u32,
@@ -84,12 +85,13 @@ impl Configuration {
         self.homes[self.endpoint_of(worker)]
     }
 
-    /// How many workers were dealt to the same endpoint before this one.
+    /// How many workers were assigned to the same endpoint before this one.
     pub fn rank_of(&self, worker: u32) -> usize {
         worker as usize / self.homes.len()
     }
 
-    /// How often a worker sends its records: the more workers, the less they may disturb the run.
+    /// How often a worker sends its records. With more workers each reports less often, so that
+    /// reporting does not disturb the run.
     pub fn report_period(&self) -> Micros {
         (Micros::from(self.workers) * MILLISECOND).clamp(SECOND / 10, SECOND)
     }

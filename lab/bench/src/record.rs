@@ -1,6 +1,7 @@
-//! What workers write down, and the controller reads.
+//! The records that workers write and the controller reads.
 //!
-//! Times are on the clock of the machine that wrote them, until its relay moves them to place 0's.
+//! Times are on the clock of the machine that wrote them, until its relay converts them to place
+//! 0's.
 
 use std::fmt;
 
@@ -49,13 +50,13 @@ pub enum Record {
         node: NodeId,
         noticed: Micros,
     },
-    /// The round trip by which a relay is correcting its clock.
+    /// The round trip from which a relay estimates its clock's offset.
     RoundTrip(Micros),
     /// How long each of a machine's bare commits took, or why it could not make them.
     BareCommits(Result<Vec<Micros>, String>),
 }
 
-/// One call to `atomically`, with as many more as it took to get past unreachable hosts.
+/// One call to `atomically`, together with any repeats after `Unreachable`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Call {
     pub worker: u32,
@@ -81,7 +82,7 @@ pub struct Timing {
     pub ended: Micros,
     /// Runs of its body, for whatever reason.
     pub attempts: u32,
-    /// Those of them that followed a park.
+    /// The attempts that followed a park.
     pub wakes: u32,
     /// Times that it failed with `Unreachable` and was made again.
     pub errors: u32,
@@ -153,7 +154,7 @@ pub struct Park {
     pub queue: QueueId,
     pub since: Micros,
     pub until: Micros,
-    /// For how much of that, under load, it was ready to run and had no core.
+    /// How much of that time the worker was ready to run but had no core, under load.
     pub without_core: Option<Micros>,
 }
 
@@ -183,7 +184,7 @@ pub struct Lead {
 }
 
 impl Record {
-    /// Puts its times on a clock that is `ahead` of theirs.
+    /// Converts the record's times to a clock that is `ahead` of theirs.
     pub fn shift(&mut self, ahead: Micros) {
         let shift = |times: &mut [&mut Micros]| times.iter_mut().for_each(|time| **time += ahead);
         match self {
@@ -223,7 +224,7 @@ impl Operation {
         }
     }
 
-    /// What it does to the bins, if it is done.
+    /// The changes to the bins, if the operation commits.
     pub fn changes(&self) -> &[Change] {
         match self {
             Self::Pick(_, changes)
@@ -255,7 +256,7 @@ impl fmt::Display for Serial {
     }
 }
 
-/// How faithfully an open loop made its calls.
+/// How closely an open loop kept to its schedule.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Offered {
     pub most_open: u64,
@@ -265,7 +266,7 @@ pub struct Offered {
     pub longest_lag: Micros,
 }
 
-/// Batches of records that may wait for their reader. Beyond that, they wait in the workers.
+/// How many batches of records may wait for their reader. Further batches wait in the workers.
 pub const WAITING_BATCHES: usize = 4096;
 
 pub type RecordSender = mpsc::Sender<Vec<Record>>;

@@ -9,7 +9,7 @@ use tessel::NodeId;
 
 use crate::record::Kind;
 
-/// Is told of a run's progress.
+/// A callback that is told of a run's progress.
 pub type Observer<'a> = &'a mut dyn FnMut(Event);
 
 /// A step of a run.
@@ -34,7 +34,7 @@ pub struct Second {
     pub tps: u64,
     /// Jobs picked.
     pub jobs: u64,
-    /// Of the calls that ended in it.
+    /// The p99 latency of the calls that ended in this second.
     pub p99_ms: f64,
     /// Jobs submitted and not yet claimed, at its end.
     pub backlog: i64,
@@ -43,9 +43,9 @@ pub struct Second {
 /// Something that must be true of a run.
 #[derive(Clone, Debug)]
 pub struct Check {
-    /// In plain words.
+    /// What the check claims, in plain words.
     pub claim: &'static str,
-    /// How it was false, if it was.
+    /// Why the claim was false, if it was.
     pub failure: Option<String>,
     /// Whether it is bound to fail when more is offered than the cluster can commit.
     pub is_of_backlog: bool,
@@ -60,7 +60,7 @@ impl Serialize for Check {
 }
 
 impl Check {
-    /// True if there are no `faults`. Otherwise it quotes one, and counts the rest.
+    /// A check that passes if there are no `faults`. Otherwise it quotes one, and counts the rest.
     pub(crate) fn none_of(claim: &'static str, faults: impl IntoIterator<Item = String>) -> Self {
         let mut faults = faults.into_iter();
         let failure = faults.next().map(|first| match faults.count() {
@@ -145,7 +145,7 @@ impl Report {
     }
 }
 
-/// To three decimal places: no figure here means more.
+/// Rounds to three decimal places. No figure here is more precise than that.
 pub(crate) fn rounded(figure: f64) -> f64 {
     (figure * 1000.0).round() / 1000.0
 }

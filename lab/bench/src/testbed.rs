@@ -34,8 +34,9 @@ pub struct Endpoint {
 }
 
 impl Endpoint {
-    /// A node names others to fall back on, and one that stalls while hundreds of processes start
-    /// beside it loses some to those. They try again, so that the run is the one that was planned.
+    /// A node gives its workers other addresses to fall back on. If it stalls while hundreds of
+    /// processes start, some of them connect elsewhere. Those connect again, so that workers are
+    /// placed as planned.
     pub async fn connect(&self) -> Result<Tessel> {
         let give_up = Instant::now() + SEATING;
         loop {
@@ -59,8 +60,8 @@ pub struct Host {
 
 pub struct Testbed {
     pub tessel: Tessel,
-    /// Scenarios send the most to the first. It is the last node's, so that killing the busiest
-    /// node on a fleet spares the controller's machine.
+    /// Scenarios send the most load to the first host. That is the last node's host, so that
+    /// killing the busiest node on a fleet spares the controller's machine.
     pub hosts: Vec<Host>,
     pub seed: u64,
     pub layout: Option<Layout>,
@@ -82,12 +83,12 @@ impl Testbed {
         Self::open_behind(None, None, common, observer).await
     }
 
-    /// The same, but a crowd of worker processes and their nodes are given their cores.
+    /// Like `open`, but also pins many worker processes and their nodes to cores.
     pub async fn open_laid_out(common: &Common, observer: Observer<'_>) -> Result<Self> {
         Self::open_behind(None, Layout::choose(common)?, common, observer).await
     }
 
-    /// The same, but the nodes of a local cluster talk through proxies that can be made to fail.
+    /// Like `open`, but the nodes of a local cluster talk through proxies that can inject faults.
     pub async fn open_with_proxies(
         common: &Common,
         observer: Observer<'_>,
@@ -102,7 +103,7 @@ impl Testbed {
         common: &Common,
         observer: Observer<'_>,
     ) -> Result<Self> {
-        // Short enough to pass through any reader of JSON unharmed.
+        // The seed has 32 bits, so that every JSON reader preserves it.
         let seed = common.seed.unwrap_or_else(|| rand::random::<u32>().into());
         observer(Event::Stage(format!("seed {seed}")));
         let dir = common.parent_dir();
@@ -134,12 +135,12 @@ impl Testbed {
         self.local.is_some()
     }
 
-    /// Where each host's home is reached.
+    /// The address of each host's home.
     pub fn addresses(&self) -> Vec<String> {
         self.hosts.iter().map(|host| host.home.address.clone()).collect()
     }
 
-    /// What the named files of a local cluster take.
+    /// The total size of a local cluster's files.
     pub fn disk_bytes(&self) -> Option<u64> {
         self.local.as_ref().map(|local| size_of_folder(local.folder.path()))
     }
@@ -218,7 +219,7 @@ impl Local {
     }
 }
 
-/// Asks every node of a running cluster how it is.
+/// Asks every node of a running cluster for its status.
 pub async fn survey(addresses: &[String]) -> Result<Survey> {
     let addresses = addresses.to_vec();
     Ok(spawn_blocking(move || Survey::take(&addresses, SURVEYING)).await??)
@@ -247,7 +248,7 @@ fn hosts_of(map: &ClusterMap) -> Vec<Host> {
     hosts
 }
 
-/// Files come and go meanwhile, and one that has gone counts for nothing.
+/// Files are created and deleted during the scan. A deleted file counts as empty.
 fn size_of_folder(folder: &Path) -> u64 {
     let size = |entry: std::fs::DirEntry| match entry.metadata() {
         Ok(file) if file.is_dir() => size_of_folder(&entry.path()),

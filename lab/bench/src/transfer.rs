@@ -13,7 +13,7 @@ use crate::testbed::Testbed;
 use crate::warehouse::{Bins, Picker, Shape, Skew, Stock, share_out};
 use crate::worker::Worker;
 
-/// So many that no bin runs short.
+/// The bins start with so many units that none runs short.
 const START: i64 = 1_000_000;
 
 /// The flags of `tessel bench transfer`.

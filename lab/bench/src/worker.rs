@@ -1,4 +1,4 @@
-//! A worker process: it makes calls as it is ordered to, and writes down what each one did.
+//! A worker process. It makes calls as it is ordered to, and records what each one did.
 //!
 //! It keeps no figures, so it stays small however long it runs. Every call that it records has a
 //! known outcome: one that is in doubt when the run stops is resolved first.
@@ -33,8 +33,8 @@ use crate::testbed::Endpoint;
 
 /// How long to wait before trying an unreachable host again.
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
-/// The timers of the workers on one core go off together, since each interrupt is dear. A call may
-/// therefore be made this much after it is due, and is still timed from when it was.
+/// The timers of the workers on one core fire together, since each interrupt is expensive. A call
+/// may therefore start this much after it is due. Its latency still counts from when it was due.
 const CROWD_GRAIN: Micros = 500;
 /// What an open call holds on the heap, beside its future. Dispatch's were measured at 2.5 KiB.
 const CALL_HEAP_BYTES: u64 = 3 << 10;
@@ -55,7 +55,8 @@ struct Process {
     seed: u64,
     configuration: Configuration,
     records: RefCell<Vec<Record>>,
-    /// There are records. A worker with none sets no timer, and so costs nothing while it waits.
+    /// Signals that there are records. A worker with none sets no timer, and so costs nothing while
+    /// it waits.
     written: Notify,
     /// The controller is waiting for one of the records.
     urgent: Notify,
@@ -63,7 +64,7 @@ struct Process {
     stop: CancellationToken,
     run_queue: RunQueue,
     grain: Micros,
-    /// What the open calls of each worker may take.
+    /// The memory that the open calls of each worker may use.
     backlog_bytes: u64,
     used_serials: u32,
 }
@@ -92,7 +93,7 @@ pub fn main<W: Workload>() -> Result<()> {
         for (number, endpoint) in assignment.workers {
             spawn_local(process.clone().work(workload.clone(), number, endpoint));
         }
-        // Either ends only when the controller has gone, and then no one is left to tell.
+        // Either future ends only when the controller has gone, so there is no one to report to.
         tokio::select! {
             _ = process.obey(from) => Ok(()),
             _ = process.report(to, first) => Ok(()),
@@ -147,7 +148,7 @@ impl Process {
         }
     }
 
-    /// Each process reports at its own point in the period, so that they do not all at once.
+    /// Each process reports at a different point in the period, so that the reports are spread out.
     async fn report(&self, mut to: OwnedWriteHalf, first_worker: u32) -> Result<()> {
         let configuration = &self.configuration;
         let period = configuration.report_period();
@@ -223,15 +224,16 @@ impl Worker {
         choose(&mut self.rng.borrow_mut())
     }
 
-    /// A name for a job or an item that no other has.
+    /// A unique name for a job or an item.
     pub fn serial(&self) -> Serial {
         Serial { worker: self.number, count: self.serials.replace(self.serials.get() + 1) }
     }
 
-    /// Says that it is ready, and then plays each round that is ordered, until the run stops.
+    /// Reports that the worker is ready, and then runs each round that is ordered, until the run
+    /// stops.
     pub async fn rounds(&self, play: impl AsyncFn(&Round) -> Result<()>) -> Result<()> {
         let mut rounds = self.process.round.subscribe();
-        // A replacement is sent its round at once, and may have been slower to connect.
+        // A replacement worker is sent its round at once, which may arrive before it has connected.
         if rounds.borrow().is_some() {
             rounds.mark_changed();
         }
@@ -244,7 +246,8 @@ impl Worker {
         Ok(())
     }
 
-    /// Makes this worker's calls of `round`. All workers' together are `share` of its rate.
+    /// Makes this worker's calls of `round`. All the workers together make `share` of the round's
+    /// rate.
     pub async fn offer<F>(
         &self,
         round: &Round,
@@ -271,7 +274,7 @@ impl Worker {
         body: impl AsyncFnOnce(&Tx) -> Attempt<T> + Clone,
     ) -> Result<(Option<T>, Timing)> {
         let timing = &RefCell::new(Timing { due, sent: due, ..Timing::default() });
-        // Kept on the side, because a commit that was in doubt returns no value.
+        // The result is saved here, because a commit that was in doubt returns no value.
         let last = &Cell::new(None);
         let observed = async move |tx: &Tx| {
             timing.borrow_mut().attempts += 1;
@@ -314,7 +317,7 @@ impl Worker {
         self.process.write(record);
     }
 
-    /// Records a call that ended with `outcome`, or else never.
+    /// Records a call that ended with `outcome`, or that never committed.
     pub fn record_call(&self, operation: Operation, outcome: Option<Outcome>, timing: Timing) {
         let outcome = outcome.unwrap_or(Outcome::Never);
         self.record(Record::Call(Call { worker: self.number, operation, outcome, timing }));

@@ -2,7 +2,7 @@
 
 A validator cannot tell that a flag or a metric does not exist. So the nodes of the Compose file,
 the StatefulSet and the systemd unit are also started as plain processes, with their names and
-folders replaced by local ones. A test whose tool is missing is skipped, and says so.
+folders replaced by local ones. A test whose tool is missing is skipped with a message.
 """
 
 import json
@@ -109,7 +109,7 @@ def test_the_kubernetes_files_fit_their_schemas():
 
 
 def start_stateful_set(machines):
-    """Returns the environment of each pod."""
+    """Starts the StatefulSet's pods, and returns the environment of each."""
 
     def container_of(name):
         *_, last = yaml.safe_load_all((DEPLOY / "kubernetes" / name).read_text())
@@ -166,7 +166,7 @@ def test_the_stateful_set_grows_as_the_documentation_says(machines):
 def test_the_systemd_unit_passes_systemd_analyze(tmp_path):
     unit = (DEPLOY / "systemd/tessel.service").read_text()
     (tmp_path / "tessel.service").write_text(unit.replace("/usr/local/bin/tessel", str(TESSEL)))
-    # It only warns of a key that it does not know.
+    # systemd-analyze only warns about an unknown key, and does not fail.
     assert "tessel.service" not in run("systemd-analyze", "verify", tmp_path / "tessel.service")
 
 

@@ -1,6 +1,6 @@
-"""A second check of Tessel's promises, which knows only the documents and the public package.
+"""A second, independent check of Tessel's promises. It uses only the docs and the Python package.
 
-`load` and `specialists` are what clients do, `worker` the processes that do it, and `faults`,
-`growth` and `backups` what happens meanwhile. All of it goes into a `record`, which is all that
-`safety`, `rounds` and `timing` see.
+`load` and `specialists` define what clients do, and `worker` is the process that does it. `faults`,
+`growth` and `backups` run meanwhile. Everything goes into a `record`, which is the only input of
+the checks in `safety`, `rounds` and `timing`.
 """

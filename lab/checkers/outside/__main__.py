@@ -133,7 +133,7 @@ class Run:
         workers = self.workers
         workers.finish([it for it in workers.live if not it.node], TIMEOUT if self.nodes else 600)
         for program in [it for it in workers.live if it.node]:
-            # The others needed its host to the end, and the audit needs it too.
+            # The other workers and the audit need this program's host, so it finishes last.
             workers.finish([program], TIMEOUT)
             line_from(workers.start("serve", program.node))
 

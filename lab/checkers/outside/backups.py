@@ -1,4 +1,4 @@
-"""Backups taken among the faults. Each is recorded as one call that read everything."""
+"""Takes backups during the faults. Each is recorded as one call that read everything."""
 
 import json
 import subprocess
@@ -27,7 +27,7 @@ class Backups:
 
     @contextmanager
     def taking(self):
-        """A fault may spoil any of them but the last, which comes after the faults."""
+        """A fault may make any backup fail except the last, which is taken after the faults."""
 
         def keep_trying():
             while not stop.wait(EVERY):

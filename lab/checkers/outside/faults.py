@@ -1,7 +1,8 @@
-"""The processes of a run, and what is done to them.
+"""The processes of a run, and the faults that are injected into them.
 
 Faults stay within what the promises allow: one disk is bad at a time, and the cluster is healthy
-again before the next. Each is recorded with whom it excuses from the limits on time.
+again before the next fault. Each fault is recorded with the processes that it excuses from the time
+limits.
 """
 
 import json
@@ -48,7 +49,7 @@ def holding(worker):
 
 
 def ask(binary, addresses, *words):
-    """What the `tessel` command says, or nothing if no node answers."""
+    """The output of the `tessel` command, or None if no node answers."""
     command = [binary, *words, "--json", "--address", ",".join(addresses)]
     return json.loads(subprocess.run(command, capture_output=True).stdout or "{}")
 
@@ -62,7 +63,7 @@ def is_running(pid):
 
 
 class Faults:
-    """A deck of faults, shuffled and dealt until time is up and each has had its turn."""
+    """A shuffled list of faults, injected until time is up and each has occurred."""
 
     def __init__(self, journal, seed):
         self.journal, self.rng = journal, random.Random(seed)
@@ -80,7 +81,7 @@ class Faults:
                 owed -= 1
 
     def linger(self):
-        """Longer than a wake may take, so that it is not the fault's end that saves one."""
+        """This is longer than a wakeup may take, so that the fault's end cannot hide a late one."""
         sleep(self.rng.uniform(1.5, 3))
 
     def freeze(self, pid):
@@ -99,7 +100,7 @@ class Nodes(Faults):
         #: The worker that has joined as one more node.
         self.program = None
         command = [binary, "up", "--json", "--nodes", str(count), "--dir", folder / "cluster"]
-        # Frequent traces and snapshots, so that faults land in the middle of them.
+        # Collections and snapshots are frequent, so that faults land in the middle of them.
         os.environ.update(TESSEL_RECLAIM_EVERY="2", TESSEL_LOG_LIMIT="16MiB")
         # The audit resolves every doubt, long after some of their workers were killed.
         os.environ.update(TESSEL_KEEP_OUTCOMES="1000000")
@@ -125,7 +126,7 @@ class Nodes(Faults):
         until(healthy, "becoming healthy")
 
     def save_folders(self):
-        """Kills each node in turn, to copy what its old disk will hold."""
+        """Kills each node, one at a time, and copies its folder for later use as an old disk."""
         for node in self.nodes:
             with self.down([node], signal.SIGKILL):
                 shutil.copytree(node["dir"], node["dir"] + ".old")
@@ -235,7 +236,7 @@ class Workers(Faults):
         ]
 
     def start(self, role, node=None):
-        """Half stay on TCP, but no specialist. With `node`, it is a program that opens a folder."""
+        """Half of the ordinary workers stay on TCP. With `node`, the worker embeds a node."""
         number, self.started = self.started, self.started + 1
         addresses = self.rng.sample(self.addresses, len(self.addresses))
         settings = {"folder": str(self.folder), "number": number, "addresses": addresses}
@@ -273,7 +274,7 @@ class Workers(Faults):
         return [worker.number]
 
     def specialist(self):
-        """One of those that are most often in the middle of a message or of a shared commit."""
+        """One of the workers that are most often in the middle of a message or of a batch."""
         return self.rng.choice(
             [it for it in self.live if it.role in ("crowd", "bulk_sender", "rereader")]
         )
@@ -288,7 +289,7 @@ class Workers(Faults):
         return [worker.number]
 
     def kill_program_node(self):
-        """Its host may have no other copy, so all that needs that host waits for it."""
+        """Its host may have no other replica, so every call that needs that host waits for it."""
         (program,) = (it for it in self.live if it.node)
         self.kill(program)
         self.linger()

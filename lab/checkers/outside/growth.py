@@ -1,8 +1,7 @@
-"""A cluster that was founded as one node, and whose copies keep moving.
+"""A cluster that was founded as one node, and whose replicas keep moving.
 
-The folder from when that node was alone names no one else, so only its `--peers` can tell it that
-the folder is old. The variable named `elder` is the one variable that the folder has, and could
-wrongly serve.
+The folder from when that node was alone names no other node, so only its `--peers` can tell it that
+the folder is old. That folder holds one named variable, which the node must not serve.
 """
 
 import shutil
@@ -22,7 +21,7 @@ class GrownNodes(Nodes):
 
     def grow(self):
         founder = self.founder
-        # By a process that exits: a goodbye is lost with a node that is killed before it traces.
+        # A process that exits does this, since a killed node could lose a session's close.
         ask(self.binary, self.addresses, "set", FIRST_VARIABLE, "null")
         with self.down([founder], signal.SIGKILL):
             shutil.copytree(founder["dir"], founder["dir"] + ".alone")

@@ -1,7 +1,7 @@
 """The shared variables, and the transactions that contend for them.
 
 A body is given `seen`, its attempt's entry in the record, and notes there what it read and wrote.
-All that it writes carries the attempt's id, so whatever is read names its writer.
+Every value that it writes carries the attempt's id, so every value read identifies its writer.
 """
 
 import itertools
@@ -87,7 +87,7 @@ def receipt(world, slot):
 
 
 def sign(tx, world, seen, slot):
-    """Leaves proof of how often the call was applied, and as which attempt. It reads nothing."""
+    """Records how often the call was applied, and as which attempt. It reads nothing."""
     seen["receipt"] = slot
     receipt(world, slot).add(tx, RECEIPT + tx.attempt)
 
@@ -141,7 +141,8 @@ def elder(tx, world, seen, rng, slot):
 
 
 def kinds(tx, world, seen, rng, slot):
-    """Any operations on any kinds. Each call takes the turn, which gives their order away."""
+    """Any operations on any kinds. Each call also updates a shared variable, to show their
+    order."""
     steps = seen["steps"] = []
 
     def step(tx, undone=False):
@@ -234,8 +235,7 @@ def put(tx, world, container, item):
 
 
 def containers(tx, world, seen, rng, slot):
-    """Takes from one container, and may put in another. Only the kinds themselves keep order
-    here."""
+    """Takes from one container, and may put in another. No other variable orders these calls."""
     source, target = rng.sample(sorted(CONTAINERS), 2)
     seen["took"] = [source, take(tx, world, source)]
     if rng.random() < (0.4 if "reader" in target else 0.8):

@@ -1,4 +1,4 @@
-"""Each documented operation twice: on Tessel, and on plain Python values."""
+"""Each documented operation, implemented twice: on Tessel, and on plain Python values."""
 
 import tessel
 
@@ -8,7 +8,7 @@ KEYS = "abcd"
 
 
 def make(tx, host, prefix):
-    """One variable of each kind, on the hosts that `host` deals."""
+    """One variable of each kind, on the hosts that `host` returns."""
     return {
         "counter": tx.counter(host=host()),
         "sem": tx.sem(2, host=host()),
@@ -28,7 +28,7 @@ def empty():
 
 def choose(rng, item):
     key, amount = rng.choice(KEYS), rng.randint(1, 3)
-    # What empties an unbounded kind is listed twice, so that it is often found empty.
+    # Operations that empty an unbounded kind are listed twice, so that it is often empty.
     kinds = {
         "counter": [("add", amount), ("take", amount), ("take", 1), ("get",)],
         "sem": [("signal", amount), ("wait", amount), ("wait", 1), ("available",)],

@@ -1,7 +1,7 @@
 """What clients sent and got back.
 
-A call is written down before it begins, and each attempt before it can commit, so the record
-survives its writer's death. All times are on the monotonic clock of one machine.
+A call is recorded before it begins, and each attempt before it can commit, so the record survives
+its writer's death. All times are on the monotonic clock of one machine.
 """
 
 import json

@@ -1,7 +1,7 @@
 """The exact check of counters and bags: a search for one order that explains a round.
 
-A move is a list of steps, each `[verb, key, operand]`. What a counter or bag holds depends only on
-which moves have been made, so the search visits each set of moves once.
+A move is a list of steps, each `[verb, key, operand]`. The contents of a counter or bag depend only
+on which moves have been made, so the search visits each set of moves once.
 """
 
 from collections import defaultdict

@@ -1,4 +1,4 @@
-"""The checks that no delay can excuse. Each yields what is wrong with a record."""
+"""The safety checks, which no delay can excuse. Each yields the violations in a record."""
 
 import copy
 import graphlib
@@ -86,7 +86,7 @@ def order(record):
         if "read" in call.last
         and (call.outcome in ("ok", "raised") or call.last["id"] in applied(record))
     ]
-    # Node n is the moment at which the nth call ended, which keeps the edges of time linear.
+    # Graph node n is the end of the nth call. This keeps the number of real-time edges linear.
     calls.sort(key=lambda call: call.settled)
     ends, graph = [call.settled for call in calls], graphlib.TopologicalSorter()
     for n, call in enumerate(calls):

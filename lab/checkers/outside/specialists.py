@@ -1,7 +1,7 @@
-"""Workers that each lean on one of Tessel's short cuts, which a mixed load seldom takes.
+"""Workers that each exercise one of Tessel's fast paths, which a mixed load seldom takes.
 
-All of them sit on one node, the *seat*, and reach it through shared memory if it is on their
-machine. Each is a generator of the actions that its process repeats, side by side.
+All of them attach to one node, the *seat*, through shared memory if it is on their machine. Each is
+a generator of the actions that its process repeats concurrently.
 """
 
 import asyncio
@@ -35,7 +35,7 @@ def updating(reads, writes=(), size=None):
 
 
 def rereader(worker):
-    """Writes a variable and at once uses it again, though a rival may have come between."""
+    """Writes a variable and at once uses it again, although another writer may have intervened."""
 
     def loop(t, rivals, own, twin):
         def parking(tx, world, seen, rng, slot):
@@ -146,7 +146,8 @@ def count(tx, counters, rng, item, patience):
 
 
 def claim(tx, bags, rng, item, patience):
-    """A move on bags that stay nearly empty. Taking from one says that those before it are."""
+    """A move on bags that stay nearly empty. Taking from one shows that the earlier ones are
+    empty."""
     keys = rng.sample(sorted(bags), len(bags))
     if (chance := rng.random()) < 0.45:
         bags[keys[0]].put(tx, item)
@@ -199,7 +200,8 @@ def scarce_taker(worker):
 
 
 def idle_parker(worker):
-    """Connections that only park, and so send nothing by which to find their node paused."""
+    """Connections that only park. They send nothing, so they cannot notice a paused node that
+    way."""
 
     def stand(other):
         with seated(worker) as t:

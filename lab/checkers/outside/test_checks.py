@@ -1,4 +1,4 @@
-"""Each check passes a small true record, and fails one with a single flaw planted in it."""
+"""Each check passes a small correct record, and fails one with a single planted flaw."""
 
 import pytest
 
@@ -55,7 +55,7 @@ def moved(balances):
 
 
 def filled(container, *taken, left=()):
-    """Two items are put in turn, and then each of `taken` is got."""
+    """Two items are put one after the other, and then each of `taken` is taken."""
     calls = [
         call(id, "containers", n, n + 0.5, took=["", None], put=[container])
         for n, id in enumerate("ab")
@@ -67,7 +67,7 @@ def filled(container, *taken, left=()):
 
 
 def woken(at, *parts, probes=()):
-    """A call parks at 0, and is rung for at 10."""
+    """A call parks at 0, and the change that must wake it is made at 10."""
     runs = [[0, "first"], [at, "woken"]]
     facts = {"kind": "name", "name": "a", "worker": 0, "via": "a:1", "rang": 10, "acked": 10.1}
     return record(note("wake", runs=runs, parks=[0.1], probes=probes, **facts), *parts)
@@ -99,7 +99,8 @@ def played(*moves, lasting=0.5):
 
 
 def roused(began, ended):
-    """A call parks at 10 on what `a` wrote, and is woken at 12. Then or not, `b` replaces that."""
+    """A call parks at 10 on what `a` wrote, and wakes at 12. `b` overwrites that at the given
+    time."""
     events = call("c", "parking", 10, 13, attempts=2, read={"x": "a.1"}, reason="woken", at=12)
     writers = write("a", 0, 1, "x", x=None), write("b", began, ended, "x", x="a.1")
     return record(*writers, events, registers={"x": "b.1"})

@@ -1,7 +1,8 @@
 """The checks of waking and of progress.
 
-A limit starts afresh after a fault that the promise excuses. What was late by less than the machine
-held up a thread that never touches Tessel is `Starved`: neither passed nor failed.
+A time limit starts afresh after a fault that the promise excuses. A thread that never touches
+Tessel measures the machine's stalls. A delay that exceeds its limit by less than those is
+`Starved`, which neither passes nor fails.
 """
 
 import itertools
@@ -31,7 +32,7 @@ def excuses(record, began, ended, worker, via):
 
 
 def uncovered(began, ended, spans):
-    """The stretches of an interval that sorted spans leave."""
+    """The parts of an interval that the sorted spans do not cover."""
     for start, end in [*spans, (ended, ended)]:
         if start > began:
             yield began, min(start, ended)
@@ -49,7 +50,7 @@ def lateness(record, what, limit, began, ended, worker, via):
 
 
 def reruns(record):
-    """Each wake that found its call parked, with the time at which that was run again."""
+    """Each change that found its call parked, with the time at which the call was rerun."""
     for wake in record.notes["wake"]:
         earlier = [at for at, _ in wake["runs"] if at < wake["rang"]]
         if earlier and any(earlier[-1] < at < wake["rang"] for at in wake["parks"]):

@@ -26,7 +26,7 @@ FLOOD = 10_000
 
 
 def meter(journal, worker, hold_up):
-    """Notes when the machine keeps waiting a thread that never touches Tessel."""
+    """Records the machine's stalls, as seen by a thread that never touches Tessel."""
     while True:
         began = monotonic()
         hold_up()
@@ -134,7 +134,8 @@ class Worker:
         sleep(random.random() / 100)
 
     def wake(self, t, other, idle=False):
-        """Parks on a new variable. Another connection does what must not wake it, then rings.
+        """Parks on a new variable. Another connection does what must not wake it, and then wakes
+        it.
 
         An idle connection sends no probes, and a pause of its node does not excuse it.
         """

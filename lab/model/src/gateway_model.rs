@@ -1,7 +1,7 @@
 //! The shipped [`Gateway`], with its timeouts fired on demand instead of by a clock.
 //!
-//! Its search for a leader is left out. Probes are dropped, and the word of a leader, past or
-//! present, is instead an input that may come at any moment.
+//! The gateway's search for a leader is left out. Probes are dropped. Instead, an announcement from
+//! any past or present leader is an input that may arrive at any moment.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -35,7 +35,7 @@ pub enum Input {
     Deliver(Interned<Message>),
     /// The leader of this term says that it leads.
     Hear(HostId, Term),
-    /// The gateway gives up on what it has sent to that leader, and then hears from it.
+    /// The gateway gives up on its requests to that leader, and then hears from the leader.
     Timeout(HostId, Term),
     Recover(Interned<(TxId, Vec<HostId>)>),
     Release(Interned<(TxId, Vec<HostId>)>, Timestamp),
@@ -46,7 +46,7 @@ pub enum Input {
 
 pub enum Output {
     Send(Interned<Message>),
-    /// A commit's timestamp, or nothing for an error.
+    /// A commit's timestamp, or `None` for an error.
     Tell(ConnId, Option<Timestamp>),
 }
 
@@ -82,7 +82,7 @@ impl GatewayModel {
         }
     }
 
-    /// A connection has one request open at a time, so it can as well begin with this one.
+    /// A connection has one request open at a time, so it can be opened together with this request.
     fn receive(&mut self, message: Message) -> (ConnId, FromWorker) {
         let Message::FromWorker(_, conn, request) = message else {
             unreachable!("it is a worker's")
@@ -113,7 +113,7 @@ impl GatewayModel {
 impl Machine for GatewayModel {
     type Input = Input;
     type Output = Output;
-    /// Its clock goes only into messages, where it is wiped.
+    /// The gateway's clock only goes into messages, from which it is erased.
     const IDLE_FIELDS: &[&str] = &["commits:", "conflicts:", "clock: Clock"];
 
     fn step(&mut self, input: Input) -> Vec<Output> {
@@ -137,7 +137,8 @@ impl Machine for GatewayModel {
             }
         }
         let mut outputs = self.take_outputs();
-        // Time passes only when something comes of it, or there would be no end of states.
+        // Time advances only if that has an effect. Otherwise the number of states would be
+        // infinite.
         let mut later = Self { now: self.now + MOMENT, ..self.clone() };
         later.gateway.poll(&mut Detector::new(self.node), later.now);
         let gathered = later.take_outputs();

@@ -1,10 +1,11 @@
-//! Running each machine's steps only once.
+//! Interns the states of the state machines, and memoises their steps.
 //!
-//! Millions of states of the cluster are made of a few thousand states of its machines. So each of
-//! those is kept once, for the life of the process, and so is the result of each step from it.
+//! Millions of cluster states are combinations of a few thousand states of its state machines. So
+//! each machine state is stored once for the life of the process, with the result of each step from
+//! it.
 //!
-//! A state is known by its `Debug` text, which asks nothing of the shipped types. A field that is
-//! added to them is part of the state at once, so the check can grow slower but not blind.
+//! A state is identified by its `Debug` text, so the shipped types need no extra traits. A new
+//! field becomes part of the state automatically, so it can slow the check but cannot escape it.
 
 use std::cmp::Ordering;
 use std::fmt::{self, Debug};
@@ -18,7 +19,7 @@ use rustc_hash::FxBuildHasher;
 pub trait Machine: Clone + Debug + 'static {
     type Input: Copy + Eq + Hash;
     type Output: 'static;
-    /// Fields that have no bearing on any output, so that states which differ only there are one.
+    /// Fields that affect no output. States that differ only in these are treated as equal.
     const IDLE_FIELDS: &[&str];
 
     fn step(&mut self, input: Self::Input) -> Vec<Self::Output>;
@@ -69,8 +70,8 @@ fn fingerprint(value: &impl Debug, idle: &[&str]) -> u64 {
     hash_items(&mut format!("{value:?}").as_bytes(), false, idle)
 }
 
-/// Hashes up to the closing bracket. Between braces are maps, sets and named fields, whose order
-/// means nothing.
+/// Hashes the text up to the closing bracket. Braces enclose maps, sets and named fields, whose
+/// order is ignored.
 fn hash_items(text: &mut &[u8], unordered: bool, idle: &[&str]) -> u64 {
     let mut items = Vec::new();
     loop {

@@ -1,9 +1,9 @@
-//! The shipped [`Leader`] and [`SpeculativeState`] for one term, over a stand-in for Raft.
+//! The shipped [`Leader`] and [`SpeculativeState`] for one term, on top of a model of Raft.
 //!
-//! A leader that is in touch with its followers flushes and passes its lead checks at once. Doing so
-//! later would only delay its replies, which the network does anyway. Once it is *cut off* it does
-//! neither, but goes on taking requests, and any prefix of what it then logs may reach its
-//! successor. It lingers under that successor for as long as it likes.
+//! A leader that is in touch with its followers flushes and completes each read index at once.
+//! Doing so later would only delay its replies, which the network does anyway. A leader that is
+//! *cut off* does neither, but keeps taking requests. Any prefix of what it then logs may reach its
+//! successor, and it may keep running beside that successor indefinitely.
 
 use std::time::Duration;
 
@@ -26,7 +26,7 @@ const LONG: Duration = Duration::from_secs(6);
 pub struct LeaderModel {
     pub host: HostId,
     pub term: Term,
-    /// Nothing once it has resigned.
+    /// `None` once the leader has resigned.
     leader: Option<Leader>,
     speculative: SpeculativeState,
     now: Time,
@@ -36,7 +36,7 @@ pub struct LeaderModel {
     pub log: Log,
 }
 
-/// What is durable, and for the checker's eyes only, the first yes to each transaction.
+/// The durable state. The first yes vote on each transaction is also kept, only for the checker.
 #[derive(Clone, Debug)]
 pub struct Log {
     pub state: State,
@@ -99,7 +99,7 @@ impl LeaderModel {
         leader_model
     }
 
-    /// Does all that it can without another message.
+    /// Runs the leader until it needs another message.
     fn run(&mut self, out: &mut Vec<host::Output>) {
         let Some(leader) = &mut self.leader else { return };
         if let Some(round) = leader.start_check().filter(|_| !self.cut_off) {
@@ -120,7 +120,8 @@ impl LeaderModel {
         self.note_votes();
     }
 
-    /// The log does not hold the timestamp that a yes proposes, so a copy of the leader is asked.
+    /// The log does not hold the timestamp that a yes vote proposes, so a clone of the leader is
+    /// asked.
     fn note_votes(&mut self) {
         let is_prepared = |(_, outcome): &(_, &Outcome)| matches!(outcome, Outcome::Prepared(_));
         let prepared = self.log.state.outcomes().filter(is_prepared).map(|(id, _)| id);
@@ -161,7 +162,7 @@ impl LeaderModel {
         self.run(out);
     }
 
-    /// What a reader would be shown now, if it is not kept waiting. It leaves no trace.
+    /// What a reader would be shown now, unless it would have to wait. The leader is not changed.
     fn show(&self, query: Query) -> Option<Output> {
         match self.clone().ask(Request::Query(Priority::default(), query.into()))? {
             Reply::Answer(Answer::Read { seen, .. }) => match seen[0].found {
@@ -216,7 +217,8 @@ impl Machine for LeaderModel {
             }
         }
         let output = |output| match output {
-            // The model has any gateway take it up, and not only the one that the leader asks.
+            // In the model any gateway may start the recovery, and not only the one that the leader
+            // asks.
             host::Output::Send(_, FromHost { reply: Reply::Undecided(id, hosts), .. }) => {
                 Output::Recover(Interned::new((id, hosts)))
             }

@@ -37,21 +37,21 @@ pub struct Check {
 /// A run that breaks promises.
 #[derive(Debug)]
 pub struct Counterexample {
-    /// Those that its last state breaks.
+    /// The promises that its last state breaks.
     pub promises: Vec<Promise>,
     actions: Vec<Action>,
 }
 
 impl Check {
-    /// Of every run of `workload` within `budget`, with the rule `broken` switched off.
+    /// A check of every run of `workload` within `budget`, with the rule `broken` switched off.
     pub fn new(workload: Workload, budget: Budget, broken: Option<Rule>) -> Self {
         let (leader_models, gateway_models, workers) = (Table::new(), Table::new(), Table::new());
         let scenario = Scenario::new(workload, budget);
         Self { setting: Setting { scenario, leader_models, gateway_models, workers }, broken }
     }
 
-    /// Says how many states there are, if all keep every promise. The search is breadth first, so a
-    /// counterexample is short.
+    /// Returns the number of states, if all of them keep every promise. The search is breadth
+    /// first, so a counterexample is short.
     pub fn run(self, threads: usize) -> Result<usize, Counterexample> {
         let search = self.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures);
         let search = search.spawn_bfs().join();
@@ -68,7 +68,7 @@ impl Check {
         self.sabotaged(|| Promise::ALL.into_iter().filter(is_broken).collect())
     }
 
-    /// A rule is off only on one thread, and the search has threads of its own.
+    /// A rule is switched off per thread, and the search has its own threads.
     fn sabotaged<T>(&self, work: impl FnOnce() -> T) -> T {
         match self.broken {
             Some(rule) => rule.broken_in(work),

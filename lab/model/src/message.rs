@@ -1,7 +1,7 @@
-//! What is on the network.
+//! The messages on the modelled network.
 //!
-//! The clocks that messages carry only keep hosts' timestamps close, so they are wiped. Otherwise every
-//! order of delivery would leave different numbers behind.
+//! The clocks that messages carry only keep hosts' timestamps close together, so the model erases
+//! them. Otherwise every order of delivery would lead to a different state.
 
 use tessel_core::node::ConnId;
 use tessel_wire::host::{FromHost, ToHost};
@@ -13,9 +13,9 @@ use crate::interned::Interned;
 /// A message, with its sender and its receiver.
 #[derive(Clone, Debug)]
 pub enum Message {
-    /// From this gateway, to the copy that leads or led in this term.
+    /// From this gateway, to the replica that leads or led in this term.
     ToHost(NodeId, Term, ToHost),
-    /// To this gateway, from the copy that leads or led in this term.
+    /// To this gateway, from the replica that leads or led in this term.
     FromHost(NodeId, Term, FromHost),
     /// To this gateway, on this connection.
     FromWorker(NodeId, ConnId, Request),

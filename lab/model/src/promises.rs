@@ -1,4 +1,4 @@
-//! What must be true in every state.
+//! The properties that must hold in every state.
 //!
 //! The truth about a transaction comes from the logs alone: it is committed once every participant
 //! has ever durably voted yes. A check of "not committed" in every later state means "never".
@@ -13,9 +13,10 @@ use crate::script::FIRST;
 use crate::worker::Worker;
 use crate::world::{Action, Setting, World};
 
-/// More steps than any run without faults needs. One that goes on has a livelock.
+/// More steps than any run without faults needs. A longer run has a livelock.
 const ENDLESS: usize = 1000;
-/// Rounds of timeouts. One gets requests to the new leaders, one recovers, and one sweeps.
+/// The rounds of timeouts that healing takes: one sends requests to the new leaders, one recovers,
+/// and one sweeps.
 const HEALING_ROUNDS: usize = 3;
 
 /// Something that the protocol promises.
@@ -25,8 +26,8 @@ pub enum Promise {
     Atomic,
     /// A success is of a committed transaction and has its timestamp. An error means never.
     Truthful,
-    /// No leader, past or present, shows a cross-host transaction that is not committed, or a state
-    /// at or after its timestamp without one that is.
+    /// No leader, past or present, shows a cross-host transaction that is not committed. Nor does
+    /// it omit a committed one from a state at or after its timestamp.
     ShownWhole,
     /// Once a worker has been told of success, no leader confirms a read from before it.
     Fresh,
@@ -55,7 +56,7 @@ impl Promise {
             Self::ShownWhole => workers.all(|worker| is_shown_whole(worker, world, setting)),
             Self::Fresh => workers.all(|worker| is_fresh(worker, world, setting)),
             Self::Serializable => workers.all(|worker| is_in_order(worker, world)),
-            // Every run comes to an empty network, so it is enough to go on from there.
+            // Every run reaches an empty network, so it is enough to check those states.
             Self::Settles => !world.network.is_empty() || settles(world.clone(), setting),
         }
     }
@@ -69,7 +70,7 @@ fn is_its_timestamp(claimed: Option<Timestamp>, worker: &Worker, world: &World) 
     claimed == first || (may_be_later && claimed > first)
 }
 
-/// Its place in the serial order. Nothing unless it is committed.
+/// The transaction's position in the serial order, if it is committed.
 fn timestamp(worker: &Worker, world: &World) -> Option<Timestamp> {
     let mut proposals = worker.script.voters().map(|it| world.latest(it).log.proposed[worker.tx]);
     proposals.try_fold(Timestamp::NEVER, |highest, proposed| Some(highest.max(proposed?)))
@@ -95,7 +96,7 @@ fn is_atomic(worker: &Worker, world: &World) -> bool {
 }
 
 fn is_shown_whole(worker: &Worker, world: &World, setting: &Setting) -> bool {
-    // A one-host commit is shown before it is durable, and its reader is held to that when it ends.
+    // A one-host commit is shown before it is durable. The reader's confirmation checks that later.
     if worker.script.voters().count() == 1 {
         return true;
     }
@@ -132,7 +133,7 @@ fn is_in_order(worker: &Worker, world: &World) -> bool {
         .all(|other| timestamp(other, world).is_none_or(|later| own < later))
 }
 
-/// Lets every timer fire in turn, and loses nothing.
+/// Fires every timer in rotation, and loses no message.
 fn settles(mut world: World, setting: &Setting) -> bool {
     let hosts = || setting.scenario.hosts();
     for host in hosts() {

@@ -4,22 +4,22 @@ use tessel_wire::HostId;
 
 use crate::script::Script;
 
-/// Something that may happen only so often in one run.
+/// A fault, of which one run may have only a limited number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Fault {
     /// A message between a gateway and a host is lost.
     Loss,
     /// A gateway gives up on its requests to a leader, which may yet get them.
     Timeout,
-    /// A participant has a gateway seek a decision.
+    /// A participant asks a gateway to recover a transaction.
     Recovery,
     /// A gateway restarts.
     Crash,
     /// A worker goes to the other gateway.
     Move,
-    /// A leader is cut off from its followers, and in time succeeded.
+    /// A leader is cut off from its followers, and is eventually replaced.
     Failover,
-    /// A leader that is cut off notices.
+    /// A leader that is cut off notices it, and resigns.
     Resignation,
     /// A host sweeps its fences, and has its batches released.
     Sweep,
@@ -54,7 +54,7 @@ impl Budget {
     pub(crate) fn spend(&mut self, fault: Fault) {
         self.each[fault as usize] -= 1;
         self.total -= 1;
-        // Budgets that allow the same are then equal.
+        // This makes budgets that allow the same faults compare equal.
         self.each = self.each.map(|left| left.min(self.total));
     }
 }
@@ -70,7 +70,7 @@ pub enum Workload {
     ThreeHosts,
     /// Two on two hosts, each of which writes what the other only read.
     WriteSkew,
-    /// One on two hosts, and a one-host commit that writes what it read.
+    /// One on two hosts, and a one-host commit that writes what the first one read.
     Overtaken,
     /// Two that read and write the same value, each with another host of its own.
     LostUpdate,

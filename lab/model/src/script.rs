@@ -15,11 +15,12 @@ pub const FIRST: Timestamp = Timestamp(1);
 /// A transaction, by the numbers of its hosts.
 #[derive(Clone, Copy, Debug)]
 pub struct Script {
-    /// Those whose value it has read.
+    /// The hosts whose value it has read.
     pub reads: &'static [u32],
-    /// Those whose value it sets.
+    /// The hosts whose value it sets.
     pub writes: &'static [u32],
-    /// Those of its batch, if it is member in one. Its number is then its place.
+    /// The hosts of its batch, if it is a member of one. Its number is then its position in the
+    /// batch.
     pub batch: &'static [u32],
 }
 
@@ -66,7 +67,8 @@ pub fn id(tx: usize, script: Script) -> TxId {
     TxId::new(FIRST.next(), secret(tx).session(), script.hosts())
 }
 
-/// The transactions that `id` stands for, each with its place: its own, or all of them if it is a batch's.
+/// The transactions that `id` stands for, each with its position. For a batch's id, those are all
+/// its members.
 pub fn members(id: TxId) -> Vec<(usize, u64)> {
     match (0..TRANSACTIONS).find(|&tx| secret(tx).session() == id.session) {
         Some(tx) => vec![(tx, 0)],

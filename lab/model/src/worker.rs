@@ -1,5 +1,5 @@
-//! A worker's side of one commit: it sends it once, asks after it on each new connection until it
-//! is answered, and then releases it.
+//! A worker's side of one commit. The worker sends the commit once, asks for its outcome on each
+//! new connection until it is answered, and then releases it.
 
 use tessel_core::node::ConnId;
 use tessel_wire::worker::{Receipt, Request};
@@ -16,14 +16,14 @@ pub struct Worker {
     pub tx: usize,
     pub script: Script,
     moves: usize,
-    /// Once it has been answered: its commit's timestamp, or nothing for an error.
+    /// The answer, once there is one: the commit's timestamp, or `None` for an error.
     pub told: Option<Option<Timestamp>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Input {
     Commit,
-    /// It goes to the next gateway. What it sent to the last may still arrive.
+    /// The worker moves to the next gateway. What it sent to the last one may still arrive.
     Move,
     Told(Option<Timestamp>),
 }

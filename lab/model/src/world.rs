@@ -1,7 +1,7 @@
 //! A whole cluster, and everything that can happen to it next.
 //!
-//! Any message may be delivered at any time, or in a run that ends sooner, never. Every other
-//! source of trouble draws on a [`Budget`], so the states are finite.
+//! Any message may be delivered at any time, or never. Every other fault is limited by a
+//! [`Budget`], so the number of states is finite.
 
 use tessel_wire::{HostId, NodeId, Term};
 
@@ -43,13 +43,13 @@ pub enum Action {
         host: HostId,
         term: Term,
     },
-    /// A gateway tires of waiting for a leader.
+    /// A gateway's wait for a leader times out.
     Timeout {
         gateway: usize,
         host: HostId,
         term: Term,
     },
-    /// A leader tires of waiting for a decision, and has a gateway seek it.
+    /// A leader's wait for a decision times out, and it asks a gateway to recover the transaction.
     Recover {
         gateway: usize,
         host: HostId,
@@ -59,7 +59,7 @@ pub enum Action {
     Crash {
         gateway: usize,
     },
-    /// A worker leaves its gateway, which carries on, for the other.
+    /// A worker moves to the other gateway. Its old gateway keeps running.
     Move {
         tx: usize,
     },
@@ -126,7 +126,7 @@ impl World {
             .expect("a host has a leader")
     }
 
-    /// All that the budget allows. Some of it may turn out to have no effect.
+    /// Every action that the budget allows. Some may have no effect.
     pub fn actions(&self, actions: &mut Vec<Action>) {
         for &message in &self.network {
             actions.push(Action::Deliver(message));
@@ -155,7 +155,7 @@ impl World {
         actions.retain(|action| action.fault().is_none_or(|fault| self.budget.allows(fault)));
     }
 
-    /// Nothing if the action has no effect.
+    /// The next state, or `None` if the action has no effect.
     pub fn after(&self, action: Action, setting: &Setting) -> Option<Self> {
         let mut next = self.clone();
         next.take(action, setting);
@@ -247,7 +247,7 @@ impl World {
         }
     }
 
-    /// Acts on what the leader would ask for if it waited, without moving its clock.
+    /// Starts the recovery that the leader would ask for if it waited, without moving its clock.
     fn recover(&mut self, gateway: usize, host: HostId, term: Term, setting: &Setting) {
         let (_, outputs) = setting
             .leader_models
@@ -294,7 +294,8 @@ impl World {
         }
     }
 
-    /// A worker hears at once. To miss a response is the same as to have moved before it.
+    /// A response reaches its worker at once. Missing a response is equivalent to having moved
+    /// before it.
     fn step_gateway_model(
         &mut self,
         gateway: usize,

@@ -47,7 +47,7 @@ fn batches_survive_any_fault() {
     holds(Batch, Budget::any(1));
 }
 
-/// Each rule, the least that shows why it is there, and a promise that is broken without it.
+/// Each rule, with the smallest scenario that needs it and a promise that is broken without it.
 const NEEDED: &[(Rule, Workload, &[Fault], Promise)] = &[
     (Rule::ReadWaitsForIntents, TwoHosts, &[], Promise::ShownWhole),
     (Rule::ConfirmWaitsForIntents, TwoHosts, &[], Promise::Fresh),

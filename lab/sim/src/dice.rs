@@ -1,4 +1,4 @@
-//! The only source of chance in a run.
+//! The only source of randomness in a run.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -21,7 +21,8 @@ impl Dice {
         Self(fastrand::Rng::with_seed(seed))
     }
 
-    /// Dice for one part of the run, whose draws then leave the other parts' alone.
+    /// A separate generator for one part of the run, so that its draws do not affect the other
+    /// parts'.
     pub fn fork(&mut self) -> Self {
         Self::new(self.seed())
     }
@@ -46,13 +47,13 @@ impl Dice {
         choices[self.below(choices.len())].clone()
     }
 
-    /// Each choice or not, by a toss, but at least one.
+    /// A random non-empty subset of `choices`.
     pub fn some_of<T: Clone>(&mut self, choices: &[T]) -> Vec<T> {
         let chosen: Vec<T> = choices.iter().filter(|_| self.chance(0.5)).cloned().collect();
         if chosen.is_empty() { vec![self.pick(choices)] } else { chosen }
     }
 
-    /// A span that is as likely to fall in any doubling between the two bounds.
+    /// A duration between the two bounds, uniform on a logarithmic scale.
     pub fn span(&mut self, shortest: Duration, longest: Duration) -> Duration {
         let (shortest, longest) = (shortest.as_micros() as u64, longest.as_micros() as u64);
         let doublings = (longest / shortest).ilog2().max(1);

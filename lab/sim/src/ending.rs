@@ -1,4 +1,4 @@
-//! How every run ends: the faults stop, everything must finish, and the checkers have their say.
+//! The end of every run: the faults stop, every call must finish, and the checkers run.
 
 use std::time::Duration;
 
@@ -18,11 +18,11 @@ use crate::work::Step;
 use crate::world::{Hardware, World};
 use crate::{check, model};
 
-/// How long a cluster with no faults may take over anything.
+/// The longest that anything may take in a cluster with no faults.
 const AMPLE: Duration = Duration::from_secs(30);
-/// How long an idle one may take to forget what it can.
+/// How long an idle cluster may take to forget what it can.
 const LONG_IDLE: Duration = Duration::from_secs(300);
-/// Five minutes, at the shipped pace.
+/// Five minutes' worth of collections, at the default period.
 const COLLECTIONS_TO_RECLAIM: u32 = 15;
 
 impl World {
@@ -42,7 +42,7 @@ impl World {
         })
     }
 
-    /// Lets time pass until `done`, which is `what` should happen.
+    /// Lets time pass until `done`. `what` describes that condition, for the failure message.
     pub fn run_until(&mut self, what: &str, done: impl Fn(&Self) -> bool) -> Verdict {
         let (limit, mut pace) = (self.now() + AMPLE, ms(1) / 8);
         while !done(self) {
@@ -101,7 +101,7 @@ impl World {
         self.await_calls("each call to end or park", |call| call.end.is_some() || call.is_parked())
     }
 
-    /// Settles, and holds all that has happened to every promise.
+    /// Settles, and checks the history against every promise.
     pub fn judge(&mut self, fences: Fences) -> Verdict {
         let auditor = self.conclude()?;
         reclaimed::never_early(&self.history(), &Serial::replay(&self.history())?)?;
@@ -129,7 +129,8 @@ impl World {
         self.run_until(what, |world| world.history().calls.iter().all(&ready))
     }
 
-    /// Gives the calls that are still parked the second that they may be owed, then cancels them.
+    /// Gives the calls that are still parked the second in which they may have to wake, and then
+    /// cancels them.
     fn end_calls(&mut self) -> Verdict {
         let start = self.now();
         self.run_until("a calm second", |world| {
@@ -178,8 +179,8 @@ impl World {
     fn idle_until_tidy(&mut self, fences: Fences) -> Verdict {
         let limit = self.now() + LONG_IDLE;
         while residue::check(self, fences).is_err() && self.now() < limit {
-            // Traces may log every 200 ms, and followers apply an entry up to 100 ms after their
-            // leader. Longer steps can fall in with that rhythm, and miss every quiet moment.
+            // Collections may log every 200 ms, and followers apply an entry up to 100 ms after
+            // their leader. Longer steps could fall into that rhythm, and miss every quiet moment.
             self.run_for(ms(10));
         }
         residue::check(self, fences)

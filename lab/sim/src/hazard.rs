@@ -1,4 +1,5 @@
-//! The kinds of trouble that a seed can meet, each a few faults and their endings.
+//! A **hazard** is a kind of failure that a seed can inject. Each consists of a few faults and
+//! their ends.
 
 use std::time::Duration;
 
@@ -26,13 +27,13 @@ pub enum Hazard {
     Partition,
     OneWayCut,
     Weather,
-    /// Bad weather for one step of a protocol alone.
+    /// The messages of one protocol step are lost or delayed.
     Clog,
     SlowDisk,
     /// A machine has a slow disk or half its CPU, often for long enough to lose its leads.
     SlowMachine,
     Skew,
-    /// One host's clock leaps ahead, and the others do not hear of it in passing.
+    /// One host's clock jumps ahead, and requests stop carrying clocks to the other hosts.
     ClockLeap,
     Rumour,
     WorkerKill,
@@ -47,9 +48,9 @@ pub enum Hazard {
     Remove,
     /// A node is declared gone, though it may be running or come back.
     DeclareGone,
-    /// A node is taken for lost, as if it had been silent for long. Perhaps it is.
+    /// A node is marked absent, as if it had long been silent. It may or may not be.
     Absence,
-    /// A node is stopped gently, and started again.
+    /// A node is stopped cleanly, and started again.
     CleanRestart,
 }
 
@@ -63,7 +64,7 @@ impl Hazard {
             WorkerKill, WorkerFork, WorkerPause, WorkerSkew, Disconnect, Stall, SlowMachine,
         ]
     };
-    /// Those that make someone silent.
+    /// The hazards that make a node or a worker silent.
     pub const LASTING: &[Self] = {
         use Hazard::*;
         &[Kill, PowerOff, Pause, Isolation, Partition, WorkerKill, WorkerFork, WorkerPause, Stall]
@@ -76,11 +77,11 @@ impl Hazard {
     pub const FAILOVERS: &[Self] = &[Self::Kill, Self::PowerOff, Self::Pause, Self::Isolation];
 }
 
-/// One hazard about to befall one node.
+/// One hazard that is about to be injected at one node.
 pub struct Strike<'a> {
     pub world: &'a mut World,
     pub dice: &'a mut Dice,
-    /// The steps of protocols that there are to clog.
+    /// The protocol steps that can be clogged.
     pub moments: &'a [&'static str],
     pub node: NodeId,
     pub lasts: Duration,
@@ -184,7 +185,7 @@ impl Strike<'_> {
         }
     }
 
-    /// The node is out of the way while its replicas are rebuilt, and then comes back.
+    /// The node is cut off while its replicas are rebuilt elsewhere, and then comes back.
     fn replace(&mut self, order: Order) {
         let node = self.node;
         self.world.inflict_after(ms(400), Fault::Order(order));

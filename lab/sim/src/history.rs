@@ -1,4 +1,4 @@
-//! What the workers did, sent and got: all that the promises are judged by.
+//! The history of what the workers did, sent and received. The promises are checked against it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -26,9 +26,9 @@ pub struct History {
     pub applied: BTreeMap<NodeId, Vec<TxId>>,
     /// Every handle that a program has kept.
     pub handles: Vec<Handle>,
-    /// When each variable was deleted. It is all that is here that no worker saw.
+    /// When each variable was deleted. No worker sees this.
     pub freed: BTreeMap<VarId, Time>,
-    /// When the promises about time were not owed.
+    /// The periods in which the promises' time limits did not apply.
     pub troubles: Troubles,
     /// When a worker last ran.
     pub now: Time,
@@ -44,7 +44,7 @@ pub struct History {
     pub elected: Time,
     /// What each attempt of the programs on timers did. The model knows nothing of those attempts.
     pub timer_events: Vec<(AttemptId, TimerEvent)>,
-    /// Their calls.
+    /// The calls of those programs.
     pub timer_calls: BTreeSet<usize>,
     /// Whether some node's wall clock has ever been wrong.
     pub has_wrong_wall_clock: bool,
@@ -60,9 +60,9 @@ pub struct History {
     asked: FxHashMap<(usize, RequestId), TxId>,
     /// The priority of each worker's unanswered query.
     queried: FxHashMap<(usize, RequestId), Priority>,
-    /// Those of the queries whose answers come confirmed.
+    /// The queries whose answers are already confirmed.
     confirmed_reads: FxHashSet<(usize, RequestId)>,
-    /// The speculative values that were fetched ahead, for attempts that have not yet begun.
+    /// The speculative values that were prefetched for attempts that have not yet begun.
     speculative_values: FxHashMap<Priority, Vec<TxId>>,
 }
 
@@ -80,7 +80,7 @@ pub struct Handle {
     pub until: Time,
 }
 
-/// How a priority came to be.
+/// The circumstances in which a priority was drawn.
 #[derive(Clone, Copy, Debug)]
 pub struct Draw {
     /// Its first attempt.
@@ -92,9 +92,9 @@ pub struct Draw {
 /// One call of `atomically`.
 #[derive(Clone, Debug)]
 pub struct Call {
-    /// Who made it.
+    /// The worker that made it.
     pub worker: usize,
-    /// When.
+    /// When it began.
     pub began: Time,
     /// Each run of its body.
     pub attempts: Vec<Attempt>,
@@ -113,14 +113,14 @@ pub enum End {
     Error(Error),
     /// It gave up in mid-commit.
     InDoubt(TxId),
-    /// Nothing: the caller was killed, or dropped the call.
+    /// The caller was told nothing, because it was killed or dropped the call.
     Abandoned,
 }
 
 /// One run of a body.
 #[derive(Clone, Debug)]
 pub struct Attempt {
-    /// Why it was told that it runs.
+    /// The reason for this run that the body was given.
     pub reason: Reason,
     /// When the body began.
     pub began: Time,
@@ -139,7 +139,7 @@ pub struct Attempt {
 /// One request to commit.
 #[derive(Clone, Debug)]
 pub struct Commit {
-    /// Whose writes it carries.
+    /// The attempt whose writes it carries.
     pub attempt: AttemptId,
     /// Its participants.
     pub hosts: Vec<HostId>,
@@ -152,8 +152,8 @@ pub struct Commit {
 }
 
 impl Commit {
-    /// Its place in the serial order, if a worker was told that it committed. A new leader votes
-    /// afresh, so one that spans hosts may have several timestamps, and must fit in at the lowest.
+    /// Its position in the serial order, if a worker was told that it committed. A new leader votes
+    /// afresh, so a cross-host commit may have several timestamps. It must fit in at the lowest.
     pub fn timestamp(&self) -> Option<Timestamp> {
         self.verdicts.first()?.1?;
         self.verdicts.iter().filter_map(|(_, timestamp)| *timestamp).chain(self.shown).min()
@@ -377,7 +377,7 @@ impl History {
     }
 }
 
-/// Those of the answers that follow from a commit in a batch.
+/// The answers that result from an earlier member of a batch.
 fn speculative_values_in(answers: &[Answer]) -> Vec<&Found> {
     let seen = answers.iter().flat_map(|answer| match answer {
         Answer::Read { seen, .. } => &seen[..],
@@ -386,7 +386,7 @@ fn speculative_values_in(answers: &[Answer]) -> Vec<&Found> {
     seen.map(|seen| &seen.found).filter(|found| found.left_by().is_some()).collect()
 }
 
-/// For the whole cluster (`None`) and for each worker, the spans of time in which it was in trouble.
+/// The periods in which a fault affected the whole cluster (`None`) or one worker.
 #[derive(Clone, Debug, Default)]
 pub struct Troubles(BTreeMap<Option<usize>, Vec<(Time, Time)>>);
 
@@ -401,7 +401,8 @@ impl Troubles {
         }
     }
 
-    /// The end of the first stretch of `length`, from `start` on, that is calm for `worker`.
+    /// The end of the first period of `length`, from `start` on, in which no fault affects
+    /// `worker`.
     pub fn calm_by(&self, worker: usize, mut start: Time, length: Duration) -> Time {
         let spans = || [None, Some(worker)].into_iter().filter_map(|w| self.0.get(&w)).flatten();
         while let Some(&(_, end)) =
@@ -412,7 +413,7 @@ impl Troubles {
         start + length
     }
 
-    /// Whether `worker` met no trouble between the two times.
+    /// Whether no fault affected `worker` between the two times.
     pub fn is_calm(&self, worker: usize, from: Time, to: Time) -> bool {
         self.calm_by(worker, from, to - from) == to
     }

@@ -1,8 +1,8 @@
-//! Runs Tessel's shipped protocols, the worker's side and Raft included, under seeded faults, and
-//! holds what happens to every promise.
+//! The deterministic simulator. It runs Tessel's shipped protocols, including the worker's side and
+//! Raft, under seeded faults, and checks every promise.
 //!
 //! [`run`] turns a seed into a cluster, a workload and faults. A test can also drive a [`World`] by
-//! hand, to tell one story. `docs/testing.md` has more.
+//! hand, which is called a **story**. `docs/testing.md` has more.
 
 pub mod check;
 mod dice;
@@ -70,7 +70,7 @@ pub fn run(seed: u64, options: Options) -> Report {
         Plan { reshapes: options.reshapes, random_scheduler: options.random_scheduler, ..plan };
     plan.has_timers = options.timers;
     if options.random_scheduler && dice.chance(0.5) {
-        // The scheduler has most say over items, and ordinary seeds seldom contend for them.
+        // The scheduler has most influence over items, and ordinary seeds seldom contend for them.
         plan.themes = vec![Theme::Bags, Theme::Queues, Theme::Joins, dice.pick(Theme::ALL)];
     }
     let plan = if options.large { plan.enlarged(&mut dice) } else { plan };

@@ -17,7 +17,7 @@ struct Arguments {
     /// How many seeds to run
     #[arg(long, default_value_t = 1000)]
     seeds: u64,
-    /// The first of them
+    /// The first seed
     #[arg(long, default_value_t = 0)]
     start: u64,
     /// Run this one seed instead
@@ -89,7 +89,7 @@ fn run_watched(seed: u64, options: Options) -> Report {
     report
 }
 
-/// Made-up time stands still inside one step, so only real time can show that a step never ends.
+/// Simulated time stands still inside one step, so only real time can show that a step never ends.
 fn stop_runaways(limit: Duration) {
     loop {
         std::thread::sleep(RUNAWAY / 20);

@@ -1,4 +1,4 @@
-//! Makes up transactions.
+//! Generates random transactions.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -205,7 +205,7 @@ impl Mix {
                 let (mut first, second) =
                     (self.steps(dice, depth - 1), self.steps(dice, depth - 1));
                 first.extend(dice.pick(&[None, Some(Step::Retry), Some(Step::Fail)]));
-                // What it read first is something to park on, if both branches retry.
+                // The first read gives the call something to park on, if both branches retry.
                 let branch = dice.pick(&[Step::OrElse as fn(_, _) -> _, Step::OrElse, Step::Catch]);
                 let fallback = vec![branch(first, second)];
                 vec![Step::Read(list), Step::OrElse(fallback, self.clause(dice, 0))]
@@ -308,7 +308,7 @@ fn traffic(items: Items, capacity: Option<i64>, dice: &mut Dice) -> Vec<Step> {
     }
 }
 
-/// A step that may retry: as it is, or so that the transaction goes on without it.
+/// A step that may retry, either as it is or wrapped so that the transaction continues without it.
 fn perhaps_waiting(step: Step, dice: &mut Dice) -> Vec<Step> {
     if dice.chance(0.4) { vec![step] } else { vec![Step::OrElse(vec![step], Vec::new())] }
 }

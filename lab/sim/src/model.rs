@@ -1,6 +1,6 @@
-//! What variables mean, to one transaction at a time.
+//! The sequential model of variables: what each operation means to one transaction at a time.
 //!
-//! This is the specification that runs are held to. It shares no logic with the hosts.
+//! This is the specification that runs are checked against. It shares no logic with the hosts.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -15,13 +15,13 @@ pub const SLOTS: Range<u64> = Shape::TABLE_COUNTERS..Shape::TABLE_COUNTERS + 4;
 pub enum Thing {
     /// Not yet created.
     Missing,
-    /// A variable's.
+    /// A variable's value.
     Value(Value),
-    /// A counter's. Only what is committed must fit in 64 bits.
+    /// A counter's count. Only a committed count must fit in 64 bits.
     Count(i128),
-    /// In no order.
+    /// A bag's items, in no order.
     Bag(Vec<Value>),
-    /// Front first, with its capacity.
+    /// A queue's items, front first, and its capacity.
     Queue(VecDeque<Value>, Option<i64>),
 }
 
@@ -41,7 +41,7 @@ pub enum Op {
 /// An operation on one key.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Act {
-    /// Made it.
+    /// Created the key with these contents.
     Create(Thing),
     /// Read this.
     Read(Value),
@@ -100,7 +100,8 @@ impl Thing {
         }
     }
 
-    /// What `ops` leave in `key` if it held this, or nothing if they could not have seen what they did.
+    /// What `key` holds after `ops` if it held this before, or `None` if their observations are
+    /// impossible.
     pub fn after(&self, key: Key, ops: &[Op]) -> Option<Self> {
         let (mut thing, mut branches) = (self.clone(), Vec::new());
         for op in ops {
@@ -130,7 +131,7 @@ impl Thing {
         !matches!(self, Self::Count(count) if *count > i64::MAX.into())
     }
 
-    /// Does `act`, and says whether it could have gone as it did.
+    /// Applies `act`, and returns whether its observation was possible.
     fn allows(&mut self, act: &Act) -> bool {
         let is_full = |len: usize, capacity: Option<i64>| capacity.is_some_and(|c| len as i64 >= c);
         match (&mut *self, act) {

@@ -1,7 +1,8 @@
-//! Chooses faults, and the worst moments for them.
+//! Chooses faults, and the worst moments at which to inject them.
 //!
-//! A fault at a random time nearly always lands between transactions. So most wait in ambush for
-//! one step of a protocol, rare steps as often as common ones, and strike a node that took part.
+//! A fault at a random time nearly always lands between transactions. So most faults wait for one
+//! protocol step as their trigger, and hit a node that took part in it. Rare steps are chosen as
+//! often as common ones.
 
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use crate::hazard::{Hazard, Strike};
 use crate::plan::Plan;
 use crate::world::{Sighting, World};
 
-/// How long an ambush waits for its moment.
+/// How long a fault waits for its trigger.
 const TRIGGER_TIMEOUT: Duration = ms(150);
 
 pub(crate) struct Nemesis<'a> {

@@ -1,7 +1,7 @@
-//! What a seed stands for.
+//! The plan that a seed is expanded into.
 //!
-//! Each seed turns on its own few kinds of fault and of transaction. A run with everything on
-//! spends its time recovering, and seldom reaches the states that one kind alone piles up.
+//! Each seed enables only a few kinds of fault and of transaction. A run with everything enabled
+//! spends its time recovering, and seldom reaches the states that need many faults of one kind.
 
 use std::time::Duration;
 
@@ -17,7 +17,7 @@ pub(crate) struct Plan {
     pub hardware: Hardware,
     /// How long calls keep starting, and faults with them.
     pub length: Duration,
-    /// The tasks of each worker. Now and then they are enough to make a crowd.
+    /// How many tasks each worker has. Occasionally it is a large number.
     pub tasks: usize,
     /// About how many calls all the tasks make together.
     pub calls: usize,
@@ -26,7 +26,7 @@ pub(crate) struct Plan {
     pub spread: usize,
     /// The chance that a call has a deadline short enough to strike in mid-commit.
     pub haste: f64,
-    /// Empty for a calm run.
+    /// Empty for a run without faults.
     pub hazards: Vec<Hazard>,
     /// The longest time between faults.
     pub lull: Duration,
@@ -61,7 +61,8 @@ impl Plan {
         };
         let (hazards, lull) = match dice.below(10) {
             0 => (Vec::new(), ms(1000)),
-            // Failovers far enough apart that each must fit in a parked call's second.
+            // The failovers are far enough apart that a parked call must still wake within a second
+            // of each.
             1 | 2 => (Hazard::FAILOVERS.to_vec(), ms(3000)),
             3..6 => {
                 ((0..3).map(|_| dice.pick(Hazard::ALL)).collect(), dice.span(ms(100), ms(1600)))
@@ -103,7 +104,7 @@ impl Plan {
         Self { calls: 40, is_large: true, ..self }
     }
 
-    /// A run of hours at the shipped pace, in which a fault may last for one.
+    /// A run of hours at the default collection period, in which a fault may last an hour.
     pub fn draw_hours(dice: &mut Dice) -> Self {
         let (mut plan, hour) = (Self::draw(dice), Duration::from_secs(3600));
         plan.hardware.pace = Pace::default();
@@ -134,7 +135,7 @@ pub enum Theme {
     Queues,
     BoundedQueues,
     Maps,
-    /// Operations of every kind side by side, so that their rounds cross.
+    /// Concurrent operations of every kind, so that their requests interleave.
     Joins,
     Branches,
     Failures,

@@ -1,4 +1,4 @@
-//! What a run leaves to be read.
+//! The results of a run.
 
 use std::collections::BTreeMap;
 use std::fmt::{self, Write};
@@ -20,7 +20,7 @@ pub struct Report {
     pub digest: u64,
 }
 
-/// How often each rare path was taken. Faults that reach none of them prove nothing.
+/// How often each rare code path was taken. Faults that reach none of them prove nothing.
 #[derive(Clone, Debug, Default)]
 pub struct Probes(pub BTreeMap<&'static str, u64>);
 

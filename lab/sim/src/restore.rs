@@ -1,6 +1,6 @@
-//! A run in two halves. Backups are taken amid the first half's load and faults, and each is
-//! checked. The last is restored, and the load and faults go on in the new cluster, on the same
-//! variables, while a folder from before the restore comes back.
+//! A run in two halves. Backups are taken during the first half's load and faults, and each is
+//! checked. The last is restored, and the load and faults continue in the new cluster on the same
+//! variables. Meanwhile a node comes back with a folder from before the restore.
 
 use std::rc::Rc;
 
@@ -19,7 +19,8 @@ pub(crate) fn play(world: &mut World, plan: &Plan, mix: &Rc<Mix>, dice: &mut Dic
     *world = restored;
     mix.forget_doubts();
 
-    // It does most harm early, while the others' logs still reach back to their start.
+    // An old folder does most harm early, while the other nodes' logs still reach back to their
+    // start.
     let node = dice.pick(&world.nodes());
     let comeback = dice.pick(&[Comeback::Unenrolled, Comeback::Refounded]);
     world.run_for(dice.span(us(100), ms(1000)));
@@ -51,7 +52,8 @@ fn back_up_amid_faults(
         backups.extend(taken);
     })?;
     if backups.is_empty() {
-        // A leader that is still handing back to its home would rightly spoil the one try.
+        // A leader that is still transferring the lead to its home would rightly make the single
+        // try fail.
         world.await_homes()?;
         let failed = |why| Promise::Progress.broken(format!("a calm backup failed: {why}"));
         backups.push(world.back_up(|_| {}).or_else(failed)?);

@@ -1,5 +1,5 @@
-//! Programs that arm, move and cancel timers, and work through a queue of jobs under leases. They run
-//! beside the others, on variables of their own, and write down [`TimerEvent`]s.
+//! Programs that arm, move and cancel timers, and work through a queue of jobs under leases. They
+//! run beside the others, on variables of their own, and record [`TimerEvent`]s.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;

@@ -1,6 +1,6 @@
-//! The promises that a run is checked against, and what a checker says of a broken one.
+//! The promises that a run is checked against, and how a checker reports a broken one.
 
-/// What a run is held to.
+/// A property that every run must have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
     /// P1 and P3: a success is applied once and whole, and an error not at all.
@@ -9,7 +9,7 @@ pub enum Promise {
     InOrder,
     /// P2: every attempt sees one state.
     Consistent,
-    /// P4: parked calls rerun in time, and never for nothing.
+    /// P4: parked calls rerun in time, and never without a change.
     Woken,
     /// P5: what can be reached is kept, and nothing else is for long.
     Reclaimed,
@@ -25,13 +25,13 @@ pub enum Promise {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{promise:?}: {evidence}")]
 pub struct Violation {
-    /// Which.
+    /// The promise that was broken.
     pub promise: Promise,
-    /// How it shows.
+    /// A description of the evidence.
     pub evidence: String,
 }
 
-/// What a checker says.
+/// A checker's result.
 pub type Verdict<T = ()> = Result<T, Violation>;
 
 impl Promise {

@@ -1,4 +1,4 @@
-//! Each checker passes a small sound history, and fails the same one with a flaw put in.
+//! Each checker passes a small correct history, and fails the same history with a planted flaw.
 
 use tessel_core::Time;
 use tessel_core::worker::Error;
@@ -84,7 +84,7 @@ impl Story {
     }
 }
 
-/// `tell` writes a sound history, or with `true` one that breaks `promise`.
+/// `tell` writes a correct history or, when given `true`, one that breaks `promise`.
 #[track_caller]
 fn tells_apart(promise: Promise, tell: impl Fn(&mut Story, bool)) {
     for (flawed, expected) in [(false, None), (true, Some(promise))] {

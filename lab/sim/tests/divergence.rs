@@ -97,7 +97,8 @@ fn a_divergent_home_is_reported_and_serves_nothing_until_it_is_rebuilt() {
         await_verdict(world, &[ONE, TWO, THREE], &[ONE])?;
         run_unserved_by(world, &[ONE], 2 * SECOND);
         use_host(world)?;
-        // It forgets the verdict, and its state is kept for an operator to look at.
+        // The node forgets that it was found divergent. Its state is kept for an operator to
+        // inspect.
         restart(world, ONE, Comeback::Intact);
         run_unserved_by(world, &[ONE], 2 * SECOND);
         assert_eq!(replica(world, ONE).divergent, [ONE]);
@@ -209,7 +210,7 @@ fn a_replica_that_is_founded_empty_in_a_restored_cluster_loses_nothing() {
 }
 
 /// The directory's replicas are on nodes 1 to 3. Host 4 has two of its own on nodes 4 and 5, and
-/// loses nothing, so it is still owed every promise.
+/// loses nothing, so every promise still applies to it.
 #[test]
 fn garbage_is_still_collected_after_an_override_has_lowered_the_directorys_term() {
     let mut world = World::new(Hardware { pace: Pace(ms(200)), ..Hardware::plain(5, 5) }, 0);

@@ -1,4 +1,5 @@
-//! The outcome records of workers that are gone: each rule for dropping them, at the shipped pace.
+//! Tests each rule for dropping the outcome records of workers that are gone, at the default
+//! collection period.
 //!
 //! There are two nodes, so each host has one replica and is away whenever its node is. Workers 0 and 2
 //! start on node 1, and worker 1 on node 2.
@@ -228,8 +229,8 @@ fn a_live_workers_doubt_is_never_called_forgotten() {
     });
 }
 
-/// A backup takes a missing record to mean that its commit is out. Traces are frequent here, so the
-/// record falls due while the backup has forgetting paused.
+/// A backup takes a missing record to mean that its commit is not included. Collections are
+/// frequent here, so the record falls due while the backup has paused forgetting.
 #[test]
 fn nothing_is_forgotten_during_a_backup() {
     let is_kept = |seed| -> Verdict<bool> {

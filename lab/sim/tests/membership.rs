@@ -1,4 +1,4 @@
-//! Stories of nodes that come and go, most of them longer than a seed.
+//! Stories of nodes that join and leave. Most are longer than a seeded run.
 
 use std::time::Duration;
 

@@ -44,8 +44,8 @@ impl Warehouse {
         self.bins[host % NODES].at(self.random.u64(..BINS))
     }
 
-    /// Draws a move on one host, a transfer among up to six, or a look.
-    fn timer_op(&mut self) -> Vec<Step> {
+    /// Draws a move on one host, a transfer among up to six hosts, or a look.
+    fn draw_call(&mut self) -> Vec<Step> {
         let host = self.random.usize(..NODES);
         let (hosts, stride) = match self.random.u32(..12) {
             0 => return vec![Count(self.bin_on(host))],
@@ -68,8 +68,8 @@ impl Warehouse {
         while self.world.now() < start + 3 * SECOND {
             for (worker, call) in calls.iter_mut().enumerate() {
                 if self.world.history().calls[*call].end.is_some() {
-                    let timer_op = self.timer_op();
-                    *call = self.world.call(worker, timer_op);
+                    let steps = self.draw_call();
+                    *call = self.world.call(worker, steps);
                 }
             }
             self.world.run_for(ms(1));
@@ -85,8 +85,8 @@ impl Warehouse {
     fn offer_for(&mut self, rate: usize, span: Duration) -> usize {
         let start = self.world.now();
         while self.world.now() < start + span {
-            let (worker, timer_op) = (self.random.usize(..WORKERS), self.timer_op());
-            self.world.call(worker, timer_op);
+            let (worker, steps) = (self.random.usize(..WORKERS), self.draw_call());
+            self.world.call(worker, steps);
             self.world.run_for(SECOND / rate as u32);
         }
         self.commits(start..start + span)
@@ -117,7 +117,7 @@ fn assert_keeps_up(seconds: &[usize], capacity: usize) {
 fn keeps_its_rate_and_its_leaders(costs: Costs) -> Verdict {
     let mut warehouse = Warehouse::new(costs)?;
     let (capacity, terms) = (warehouse.capacity(), warehouse.terms());
-    // Long enough for a collection, at the shipped pace.
+    // Long enough for a collection, at the default period.
     assert_keeps_up(&warehouse.offer(4 * capacity, 12)[1..], capacity);
     assert_eq!(warehouse.terms(), terms, "load alone caused an election");
     Ok(())

@@ -1,4 +1,5 @@
-//! What parking costs, and what it owes beyond the second, which every run is held to anyway.
+//! The cost of parking, and its guarantees beyond the one-second limit that every run checks
+//! anyway.
 //!
 //! Worker `i` starts on node `i + 1`, and hosts are led by their homes.
 
@@ -24,7 +25,7 @@ const TWO: NodeId = NodeId(2);
 /// Well short of the deadline at which every due park is woken in any case.
 const PROMPTLY: Duration = Duration::from_millis(250);
 
-/// Tells a story on nodes that each have a worker, and holds it to every promise.
+/// Runs a story on nodes that each have a worker, and checks every promise.
 fn tell(nodes: usize, story: impl Fn(&mut World) -> Verdict) {
     for seed in 0..3 {
         let verdict = World::ready(nodes, nodes, seed).and_then(|mut world| {
@@ -53,7 +54,7 @@ fn messages(world: &World) -> u64 {
         .messages
 }
 
-/// Counts the messages between nodes that `picks` does, until the world is next mended.
+/// Counts the messages between nodes that `picks` selects, until the world is next mended.
 fn count(world: &mut World, picks: fn(&Packet) -> bool) -> Rc<Cell<u64>> {
     let count = Rc::new(Cell::new(0));
     let counter = count.clone();

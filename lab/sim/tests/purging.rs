@@ -15,7 +15,7 @@ use tessel_wire::{HostId, Key, NodeId, Shape, VarId};
 const PURGED: Duration = ms(75_000);
 const ELSEWHERE: Key = VarId::root(HostId(2)).at(0);
 
-/// Tells a story about two slots of a table on host 1.
+/// Runs a story about two slots of a table on host 1.
 fn tell(seed: u64, story: impl Fn(&mut World, [Key; 2]) -> Verdict) -> Verdict {
     let mut world = World::ready(3, 3, seed)?;
     let table = world.create(0, [Create(HostId(1), Shape::Table)])?[0];

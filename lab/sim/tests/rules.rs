@@ -1,6 +1,6 @@
 //! Each safety rule, and a run that keeps every promise only while the rule is on.
 //!
-//! Where random faults soon show that a rule is off, the test searches seeds. The others are
+//! Where random faults soon expose a missing rule, the test searches seeds. The other tests are
 //! stories. Worker `i` starts on node `i + 1`, and hosts are led by their homes.
 
 use std::time::Duration;
@@ -21,10 +21,10 @@ const A2: Key = VarId::root(HostId(1)).at(1);
 const B: Key = VarId::root(HostId(2)).at(0);
 const ONE: NodeId = NodeId(1);
 const TWO: NodeId = NodeId(2);
-/// Further than any two clocks start apart.
+/// More than any two clocks differ by at the start.
 const FAR: Duration = Duration::from_secs(1_000_000);
 
-/// A story that merely went astray would break some other promise.
+/// A story that merely failed to set up its situation would break some other promise.
 fn is_wrong_answer(verdict: &Verdict) -> bool {
     use Promise::*;
     verdict.as_ref().is_err_and(|it| matches!(it.promise, Saved | InOrder | Consistent | Woken))
@@ -42,7 +42,7 @@ fn seeds_with_options_need(rule: Rule, sound: Options) {
     run(seed, sound).verdict.unwrap_or_else(|it| panic!("seed {seed}: {it}"));
 }
 
-/// The story goes the same way whatever the delays, so it is told with several.
+/// The story does not depend on the delays, so it is run with several.
 fn story_needs(rule: Rule, nodes: usize, story: impl Fn(&mut World) -> Verdict) {
     for seed in 0..8 {
         let tell = || {
@@ -74,20 +74,21 @@ fn power_cycle(world: &mut World, node: NodeId) {
     world.inflict(Fault::Restart(node, Comeback::Intact));
 }
 
-/// Puts host 2's clock far ahead of the others', which do not hear of it in passing.
+/// Puts host 2's clock far ahead of the others', and stops requests from carrying it to them.
 fn set_host_two_ahead(world: &mut World) -> Verdict {
     world.inflict(Fault::Weather(Weather { muffles_clocks: true, ..Weather::default() }));
     world.inflict(Fault::Skew(TWO, FAR, 1000));
     transact(world, 1, [Set(B.var.at(9))])
 }
 
-/// Stops node 1's clock almost dead, so that it believes that it leads for as long as we like.
+/// Almost stops node 1's clock, so that it believes that it leads for as long as the story needs.
 fn slow_node_one(world: &mut World, leap: Duration) {
     world.inflict(Fault::Skew(ONE, leap, 10));
 }
 
-/// Host 1's first leader lives on, cut off, while the next one changes `A`. Worker 0's last call
-/// is `reads`. If that takes one round, the first read of its next call comes confirmed.
+/// Host 1's first leader keeps running, cut off, while the next one changes `A`. Worker 0's last
+/// call is `reads`. If that takes one round, the first read of its next call arrives already
+/// confirmed.
 fn depose_unawares(world: &mut World, reads: &[Step]) -> Verdict {
     transact(world, 0, [Set(A)])?;
     world.run_for(ms(1200));
@@ -138,7 +139,7 @@ fn intervals_overlap() {
     seeds_need(Rule::IntervalsOverlap);
 }
 
-/// Host 1 vouches for `A` up to `B`'s far later version, and then lets a commit in below that.
+/// Host 1 confirms `A` up to `B`'s far later version, and then accepts a commit below that.
 #[test]
 fn confirm_raises_clock() {
     story_needs(Rule::ConfirmRaisesClock, 2, |world| {
@@ -151,7 +152,8 @@ fn confirm_raises_clock() {
     });
 }
 
-/// The write of `A` must follow the commit that read it. With a lower timestamp it is seen without.
+/// The write of `A` must follow the commit that read `A`. With a lower timestamp, a reader could
+/// see the write without that commit.
 #[test]
 fn decision_raises_clock() {
     story_needs(Rule::DecisionRaisesClock, 3, |world| {
@@ -166,7 +168,7 @@ fn decision_raises_clock() {
     });
 }
 
-/// Host 1 vouches for `A` up to a high timestamp, restarts with a low clock, and commits below it.
+/// Host 1 confirms `A` up to a high timestamp, restarts with a low clock, and commits below it.
 #[test]
 fn clock_under_bound() {
     story_needs(Rule::ClockUnderBound, 2, |world| {
@@ -263,7 +265,7 @@ fn error_is_confirmed() {
         begin(world, 0, [Read(A), Fail]);
         Ok(())
     });
-    // Here the read comes confirmed, so the error rests on that instead.
+    // Here the read arrives already confirmed, so the error depends on that confirmation instead.
     story_needs(Rule::ConfirmUsesReadIndex, 3, |world| {
         depose_unawares(world, &[Read(A)])?;
         begin(world, 0, [Read(A), Fail]);
@@ -317,7 +319,7 @@ fn remember_for_hosts() {
 }
 
 /// A deposed leader still holds a prepare that has long been committed and forgotten. It asks, is
-/// told that there is no record, and would drop its marks and show `A` without the commit.
+/// told that there is no record, and would drop its intents and show `A` without the commit.
 #[test]
 fn absence_uses_read_index() {
     story_needs(Rule::AbsenceUsesReadIndex, 3, |world| {
@@ -333,7 +335,8 @@ fn absence_uses_read_index() {
             among_replicas && [packet.from, packet.to].contains(&ONE)
         });
         world.run_for(ms(4000));
-        // It stops hearing the commit's gateway, pings that in vain, and then asks for itself.
+        // The old leader stops hearing from the commit's gateway, pings it in vain, and then asks
+        // by itself.
         world.hold(|it| it.to == ONE && it.from == NodeId(3) && it.reply().is_none());
         for _ in 0..2 {
             slow_node_one(world, tessel_core::timing::MAX_TIMEOUT);
@@ -351,7 +354,7 @@ fn escrow() {
 
 // Batches. The model check has the rules for their members.
 
-/// Has these calls of node 3 all lose `A` to a slow one. They then go as a batch.
+/// Makes these calls of node 3 all lose `A` to a slow call. They then commit as a batch.
 fn line_up(world: &mut World, bodies: &[Vec<Step>]) -> Verdict {
     let holder = world.call(0, [Read(A), Sleep(ms(60)), Append(A)]);
     // This sets the worker's clock, so that its priorities are the younger. It takes two rounds, so
@@ -364,13 +367,13 @@ fn line_up(world: &mut World, bodies: &[Vec<Step>]) -> Verdict {
         world.call(2, steps.clone());
         world.run_for(ms(1));
     }
-    // They are in line by now, and the slow one is still well short of its commit.
+    // The calls are queued by now, and the slow one is still far from its commit.
     world.run_for(ms(40));
     Ok(())
 }
 
-/// An older call commits on two hosts while the batch has read only one. The last call is then shown
-/// a speculative value that came of the old value, beside the new one.
+/// An older call commits on two hosts while the batch has read only one. The last call is then
+/// shown a speculative value that was computed from the old value, beside the new one.
 #[test]
 fn snapshot_is_one_state() {
     const C: Key = VarId::root(HostId(3)).at(0);
@@ -417,7 +420,7 @@ fn speculative_value_is_checked() {
     });
 }
 
-// Coming back. The replica has stories of its own for these rules and the rest.
+// Rejoining. The replica's own tests have stories for these rules and the rest.
 
 #[test]
 fn ask_before_voting() {

@@ -1,4 +1,4 @@
-//! A node's share of keeping a cluster together is the same among hundreds of nodes as among tens.
+//! A node's work in keeping a cluster together is the same among hundreds of nodes as among tens.
 //!
 //! These count messages, so they do not depend on the machine. Replication and reclaiming have
 //! their own tests, and their messages are left out.

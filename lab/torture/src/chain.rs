@@ -1,13 +1,15 @@
-//! What the reclaiming workload makes, passes round and drops.
+//! The linked variables that the reclaiming workload creates, passes between workers and drops.
 //!
-//! A **chain** is a few **links** on different hosts, each referring to the next, and the last
-//! often to the first. It has one owner at a time, which refers only to its first link: a worker,
-//! or a **root** that a name leads to. So the journals tell when it became garbage.
+//! A **chain** is a few variables (its **links**) on different hosts. Each refers to the next, and
+//! the last often refers to the first. A chain has one owner at a time, which refers only to its
+//! first link. The owner is a worker, or a named variable (a **root**). So the journals show when a
+//! chain became garbage.
 
 use serde::{Deserialize, Serialize};
 use tessel::{Attempt, Error, HostId, TBag, TQueue, TVar, Tx};
 
-/// Enough that a chain hangs through several collections before someone takes it down.
+/// There are enough roots that a chain stays in one for several collections before a worker takes
+/// it.
 const ROOTS: usize = 64;
 
 pub type Chain = TVar<Link>;
@@ -17,7 +19,7 @@ pub struct Link {
     next: Option<Chain>,
 }
 
-/// Each holds one chain at most.
+/// A named variable that holds at most one chain.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Root {
     Name(String),
@@ -27,18 +29,18 @@ pub enum Root {
     Queue(TQueue<Chain>),
 }
 
-/// What a process did with a chain, which is known by the id of its first link.
+/// What a process did with a chain. A chain is identified by its first link's id.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Action {
     /// An attempt created these links. It may never commit.
     Built(Vec<String>),
     /// The process owns it.
     Held,
-    /// The process is about to try to hang it on a root.
+    /// The process is about to try to store it in a root.
     Offered,
-    /// Its owner has let go of it.
+    /// Its owner has dropped it.
     Dropped,
-    /// Its owner followed it, and met these links or this error.
+    /// Its owner followed its links, and found these ids or this error.
     Walked(Result<Vec<String>, String>),
 }
 
@@ -83,7 +85,7 @@ impl Root {
         (0..ROOTS).map(create).collect()
     }
 
-    /// Hangs `new` here in place of what was, which it returns without having looked inside.
+    /// Stores `new` in this root, and returns the previous chain without reading its links.
     pub async fn swap(&self, tx: &Tx, new: Option<&Chain>) -> Attempt<Option<Chain>> {
         let nothing = async |_: &Tx| Ok(None);
         match self {

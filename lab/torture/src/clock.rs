@@ -11,7 +11,7 @@ pub const MILLISECOND: Nanos = 1_000_000;
 
 pub const SECOND: Nanos = 1_000 * MILLISECOND;
 
-/// The one clock that all processes share. No fault moves it.
+/// The clock that all processes share. Injected clock jumps do not affect it.
 pub fn now() -> Nanos {
     let time = clock_gettime(ClockId::Boottime);
     time.tv_sec as Nanos * SECOND + time.tv_nsec as Nanos

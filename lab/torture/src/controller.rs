@@ -1,4 +1,5 @@
-//! The run's own client, process 0. It makes the world before the load and reads it all afterwards.
+//! The run's own client, process 0. It creates the variables before the load, and reads them all
+//! afterwards.
 
 use std::path::Path;
 use std::time::Duration;
@@ -23,7 +24,7 @@ use crate::world::{CONTAINERS, TRIGGERS_PER_HOST, World};
 pub struct Controller<'a> {
     runtime: &'a Runtime,
     client: Client,
-    /// What to start workers with.
+    /// The arguments with which workers are started.
     pub orders: Worker,
 }
 
@@ -38,7 +39,7 @@ impl<'a> Controller<'a> {
         workers: usize,
     ) -> Result<Self> {
         let name = format!("torture/{:016x}", rand::random::<u64>());
-        // A run may overstay, and then takes up to twice as long.
+        // A run may overrun, and then takes up to twice as long.
         let (seconds, processes) = (2 * seconds + 10, workers + 2 * seconds as usize + 20);
         let (tessel, world) = runtime.block_on(async {
             let tessel = Tessel::connect(addresses).await?;
@@ -128,7 +129,7 @@ impl<'a> Controller<'a> {
                 }
                 Ok(found)
             };
-            // Whatever is still open is missing from the record, where the check finds it.
+            // Anything that is not drained is missing from the record, which the check reports.
             timer_group.drain(&client.tessel, clear).await?;
         }
         for era in 0..client.world.eras {

@@ -1,4 +1,4 @@
-//! What can happen to a data folder. All but [`fill`] and [`copy`] need its node to be down.
+//! Faults of a data folder. All but [`fill`] and [`copy`] need its node to be down.
 
 use std::fs::{self, File};
 use std::io;
@@ -29,7 +29,7 @@ pub fn copy(from: &Path, to: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// Harms one file of the folder, and says how.
+/// Damages one file of the folder, and returns a description of the damage.
 pub fn damage(folder: &Path, rng: &mut impl Rng) -> io::Result<String> {
     let mut files = files(&folder.join("store"))?;
     files.retain(|file| file.parent().is_some_and(|parent| parent.ends_with("store")));

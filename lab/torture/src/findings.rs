@@ -12,14 +12,14 @@ pub enum Promise {
     P4,
     P5,
     P6,
-    /// The run itself proved too little.
+    /// The run exercised too little to prove anything.
     Run,
 }
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Violation {
     pub promise: Promise,
-    /// Whether it is about how long something took, so that a slow enough machine could cause it.
+    /// Whether the violation is of a time limit, so that a slow enough machine could cause it.
     pub timed: bool,
     pub what: String,
 }
@@ -35,7 +35,7 @@ pub struct Findings {
     pub violations: Vec<Violation>,
     /// Things that were late, but by less than the machine itself had stalled meanwhile.
     pub starved: Vec<String>,
-    /// How much was checked, and how close it came.
+    /// How much was checked, and how close the run came to each limit.
     pub figures: BTreeMap<&'static str, u64>,
 }
 

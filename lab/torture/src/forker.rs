@@ -1,8 +1,9 @@
 //! Workers that fork, and whose children use the handles that they inherited.
 //!
-//! A forker builds a chain and forks. The child does nothing at all until the run closes its standard
-//! input, several collections later. Meanwhile the parent exits, is killed, or drops the chain. The child
-//! then connects and enrols, as the Python package does for its children, and walks the chain.
+//! A **forker** builds a chain and forks. The child does nothing until the run closes its standard
+//! input, several collections later. Meanwhile the parent exits, is killed, or drops the chain. The
+//! child then connects and enrols, as the Python package does for its children, and walks the
+//! chain.
 
 #![allow(unsafe_code)]
 
@@ -113,7 +114,7 @@ impl Forker {
         let chain: Chain = tessel.handle(inherited.id())?.cast()?;
         persist(|| tessel.block_on(binding::enrol(tessel.as_async())))?;
         release_parent();
-        // From here only its own session keeps the chain.
+        // From here on, only the child's own session keeps the chain alive.
         thread::sleep(Duration::from_nanos(COLLECT_EVERY * 4));
         Ok(persist(|| tessel.atomically(|tx| chain::walk(tx, &chain).wait()))?)
     }

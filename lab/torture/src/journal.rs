@@ -1,7 +1,8 @@
-//! What a process writes down as it goes.
+//! The journal, in which a process records its calls as it makes them.
 //!
-//! Each event is one line and one `write`, made before whatever it announces can take effect. So a
-//! process that is killed leaves every call that it began, and every attempt that may have committed.
+//! Each event is one line and one `write`, made before the action that it describes can take
+//! effect. So a killed process has recorded every call that it began, and every attempt that may
+//! have committed.
 
 use std::fs::File;
 use std::io::{self, Write};
@@ -15,7 +16,7 @@ use crate::chain::Action;
 use crate::clock::Nanos;
 use crate::timer_group::{Effect, TimerCall};
 
-/// What a call sets out to do. The numbers are places in the [`World`](crate::world::World).
+/// What a call sets out to do. The numbers are indexes into the [`World`](crate::world::World).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Job {
     Lists(Vec<Step>),
@@ -42,16 +43,16 @@ pub enum Job {
     Count {
         container: usize,
     },
-    /// Raises each trigger's count by one.
+    /// Increments each trigger's count.
     Raise {
         triggers: Vec<usize>,
     },
-    /// Changes nothing: it writes what is there, or raises and then fails.
+    /// Changes nothing. It writes the value that is already there, or increments and then fails.
     NonChange {
         trigger: usize,
         fails: bool,
     },
-    /// Parks until the triggers have raised a few times.
+    /// Parks until the triggers have been incremented a few times.
     Wait {
         triggers: Vec<usize>,
     },
@@ -86,7 +87,7 @@ pub struct Saw {
     pub lists: Vec<Vec<i64>>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub balances: Vec<(usize, i64)>,
-    /// Of a container, the hot variable, or each trigger, before any change.
+    /// The count of a container, of the hot variable or of each trigger, before any change.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub counts: Vec<i64>,
     /// A container and an item.
@@ -109,7 +110,7 @@ pub enum Ending {
     InDoubt(String),
 }
 
-/// A task makes one call at a time.
+/// An entry in a journal. Each task makes one call at a time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Event {
     Begin {
@@ -135,9 +136,10 @@ pub enum Event {
         at: Nanos,
         node: NodeId,
     },
-    /// The kernel counts this much time, ending now, in which the process waited for a core.
+    /// The operating system reports that the process waited this long for a core. The span ends
+    /// now.
     WithoutCore(Range<Nanos>),
-    /// The process stops itself, holding the turn on the hot variable.
+    /// The process stops itself while it holds the lock on the hot variable.
     Halted {
         at: Nanos,
     },
@@ -166,7 +168,7 @@ impl Journal {
         (&self.0).write_all(&line).expect("a run cannot go on without its record");
     }
 
-    /// A process's events, without a last line that its death cut short.
+    /// Reads a process's events, except for a last line that was cut short when it died.
     pub fn read(run: &Path, process: usize) -> io::Result<Vec<Event>> {
         let text = std::fs::read_to_string(path(run, process))?;
         let whole = text.split_inclusive('\n').filter(|line| line.ends_with('\n'));

@@ -15,7 +15,7 @@ pub struct Options {
     /// How long the load lasts. From 60 up, it goes on until every kind of fault has fired
     #[arg(long, default_value_t = 60, value_parser = value_parser!(u64).range(1..=3600))]
     pub seconds: u64,
-    /// What decides the faults and the jobs [default: a fresh one]
+    /// The seed that decides the faults and the jobs [default: a fresh one]
     #[arg(long)]
     pub seed: Option<u64>,
     /// Keep the cluster overloaded throughout, with one flooding client for each node
@@ -44,7 +44,7 @@ impl Options {
         if self.overload { nodes } else { 0 }
     }
 
-    /// How long the usual workers may be kept at work.
+    /// The longest that the usual workers may have to run.
     pub fn seconds_of_work(&self) -> u64 {
         self.seconds + if self.overload { crate::flood::EXTRA_SECONDS } else { 0 }
     }

@@ -111,7 +111,8 @@ impl Slot {
         _ = kill_process(Pid::from_child(&self.child), signal);
     }
 
-    /// Orders it to stop itself while it holds a turn, and says whether it has within `timeout`.
+    /// Orders the worker to stop itself while it holds a lock. Returns whether it did so within
+    /// `timeout`.
     pub fn halt(&mut self, timeout: Duration) -> bool {
         let deadline = Instant::now() + timeout;
         _ = self.child.stdin.as_mut().map(|orders| writeln!(orders, "{HALT}"));

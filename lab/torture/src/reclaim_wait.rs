@@ -1,4 +1,5 @@
-//! Asking the hosts, as an operator would, what has become of links. Asking keeps none alive.
+//! Asks the hosts, as an operator would, whether links have been reclaimed. Asking holds no
+//! reference.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -19,18 +20,19 @@ const ASKED_AT_ONCE: usize = 1_000;
 #[derive(Clone, Debug)]
 pub struct ReclaimWait {
     pub goal: Goal,
-    /// Until the last look that found one left.
+    /// The wait, up to the last poll that found a link left.
     pub span: Range<Nanos>,
     /// How many were asked about, and how many had been deleted before the wait began.
     pub links: usize,
     pub deleted_before: usize,
-    /// Those that were still there when it gave up.
+    /// The links that still existed when the wait gave up.
     pub left: Vec<VarId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Goal {
-    /// All that is owed while some process is silent.
+    /// The links are dormant or deleted, which is all that is promised while some process is
+    /// silent.
     OutOfMemory,
     Deleted,
 }
@@ -63,7 +65,7 @@ impl ReclaimWait {
     }
 }
 
-/// Without those whose leaders did not answer.
+/// Where each of `vars` is kept. Variables whose leaders did not answer are left out.
 fn residences(cluster: &Cluster, vars: &[VarId]) -> Result<BTreeMap<VarId, Residence>> {
     let (map, mut found) = (cluster.survey()?.map, BTreeMap::new());
     for (&node, member) in &map.members {

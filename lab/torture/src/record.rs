@@ -1,4 +1,4 @@
-//! All that a run leaves for the checks: every call, and when each fault was on.
+//! The record that a run leaves for the checks: every call, and the period of each fault.
 
 use std::collections::HashMap;
 use std::ops::Range;
@@ -21,20 +21,20 @@ pub struct Record {
     pub resolutions: HashMap<String, Vec<(Nanos, bool)>>,
     /// When each process moved to each node, in order.
     pub attachments: HashMap<usize, Vec<(Nanos, NodeId)>>,
-    /// When a process stopped while it held the hot variable's turn.
+    /// The times at which a process stopped while it held the hot variable's lock.
     pub halts: Vec<Nanos>,
     pub actions: Vec<ChainRecord>,
     pub reclaim_waits: Vec<ReclaimWait>,
-    /// Nothing if the faults came from outside, in which case nothing can be called late.
+    /// `None` if the faults came from outside, in which case no time limit is checked.
     pub troubles: Option<Vec<Trouble>>,
     pub stalls: Vec<Range<Nanos>>,
     /// When each process was ready to run and had no core.
     pub without_core: HashMap<usize, Vec<Range<Nanos>>>,
-    /// Nothing unless the run was overloaded.
+    /// `None` unless the run was overloaded.
     pub flood: Option<FloodRecord>,
-    /// Nothing if the run did not get as far as its last reading.
+    /// `None` if the run did not get as far as its last reading.
     pub final_read: Option<FinalRead>,
-    /// Nothing if no backup was restored.
+    /// `None` if no backup was restored.
     pub restored: Option<Restored>,
 }
 
@@ -62,11 +62,11 @@ pub struct Call {
     pub job: Job,
     pub start: Nanos,
     pub attempts: Vec<Attempt>,
-    /// Nothing if its process was killed first.
+    /// `None` if the call's process was killed first.
     pub returned: Option<(Nanos, Ending)>,
-    /// What became of it, as far as is known.
+    /// The call's outcome, as far as it is known.
     pub fate: Fate,
-    /// When someone first knew its fate, or else never.
+    /// When any process first knew the call's fate, or the maximum time if none did.
     pub known: Nanos,
 }
 
@@ -169,7 +169,7 @@ impl Call {
         self.returned.as_ref().map_or(Nanos::MAX, |&(at, _)| at)
     }
 
-    /// What its last attempt saw, which is the only one that can have committed.
+    /// What the call's last attempt saw. No other attempt can have committed.
     pub fn saw(&self) -> &Saw {
         static NOTHING: std::sync::LazyLock<Saw> = std::sync::LazyLock::new(Saw::default);
         self.attempts.last().map_or(&NOTHING, |attempt| &attempt.saw)

@@ -24,7 +24,7 @@ pub struct Report {
     /// The outside checkers that judged the history.
     checkers: Vec<&'static str>,
     figures: BTreeMap<&'static str, u64>,
-    /// What was late by less than the machine had stalled.
+    /// The waits that exceeded their limit by less than the machine had stalled.
     starved: Vec<String>,
     violations: Vec<Violation>,
 }

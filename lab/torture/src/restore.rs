@@ -1,7 +1,8 @@
-//! Backups taken amid the load and the faults, and a new cluster restored from the last of them.
+//! Takes backups during the load and the faults, and restores a new cluster from the last one.
 //!
-//! One node of the new cluster then comes back with its folder from before the restore, and asks
-//! to join. All that the run wrote is read before that, after it, and with that node dead.
+//! One node of the new cluster then comes back with its folder from before the restore, and asks to
+//! join. Everything that the run wrote is read three times: before that, after it, and with that
+//! node dead.
 
 use std::collections::HashMap;
 use std::ops::Range;
@@ -36,14 +37,14 @@ pub struct Backup {
 pub struct Contents {
     /// For each timer group, how many more items and jobs had gone in than came out.
     pub left_at_timer_groups: Vec<i64>,
-    /// By key, unless it is empty.
+    /// The non-empty lists, by key.
     pub lists: HashMap<u64, Vec<i64>>,
     pub balances: Vec<i64>,
     /// By process and task.
     pub tallies: HashMap<(usize, usize), i64>,
 }
 
-/// What came of a restore.
+/// The result of a restore.
 pub struct Restored {
     /// When its backup was taken.
     pub span: Range<Nanos>,
@@ -51,12 +52,12 @@ pub struct Restored {
     pub readings: Vec<(&'static str, Contents)>,
 }
 
-/// Takes backups until `stop` hangs up. Returns those that succeeded, of which only the last is
-/// still on the disk.
+/// Takes backups until `stop` is closed. Returns those that succeeded. Only the last is still on
+/// disk.
 pub fn keep_backing_up(addresses: &[String], run: &Path, stop: Receiver<()>) -> Vec<Backup> {
     let mut taken = Vec::<Backup>::new();
     while stop.recv_timeout(BACK_UP_EVERY) == Err(RecvTimeoutError::Timeout) {
-        // A fault may well spoil one.
+        // A fault may make a backup fail.
         if let Ok(backup) = Backup::take(addresses, run, Duration::from_secs(1)) {
             taken.last().inspect(|earlier| _ = fs::remove_file(&earlier.file));
             taken.push(backup);
@@ -73,7 +74,7 @@ impl Backup {
         Ok(Self { file, span: start..now() })
     }
 
-    /// Restores it into `nodes` new nodes, and reads the world named `name`.
+    /// Restores the backup into `nodes` new nodes, and reads the world named `name`.
     pub fn restore(
         &self,
         runtime: &Runtime,

@@ -29,7 +29,7 @@ use crate::stalls::Meter;
 use crate::testbed::{Testbed, route};
 use crate::{check, restore};
 
-/// How long hosts get to forget, once the load has ended.
+/// How long hosts get to forget finished transactions, once the load has ended.
 const FORGETTING: Duration = Duration::from_secs(20);
 
 pub struct Run<'a> {
@@ -128,7 +128,7 @@ impl Run<'_> {
         self.check_forgetting(&cluster)?;
         pool.slots[paused_worker].signal(Signal::CONT);
         injector.trouble(Scope::Process(pool.slots[paused_worker].process), asleep);
-        // Long enough to show whether its parked transactions wake.
+        // This is long enough to show whether the resumed worker's parked transactions wake.
         thread::sleep(Duration::from_millis(1_500));
         pool.finish(paused_worker..paused_worker + 1, HEALED_TIMEOUT)?;
         self.close(&controller, &mut pool)?;
@@ -199,7 +199,8 @@ impl Run<'_> {
         Ok(())
     }
 
-    /// While the load goes on and the paused worker sleeps, waits for what no running process owns.
+    /// Waits for the chains that no running process owns to leave memory, while the load continues
+    /// and one worker is paused.
     fn await_eviction(
         &mut self,
         cluster: &Cluster,
@@ -219,7 +220,8 @@ impl Run<'_> {
     fn check_forgetting(&mut self, cluster: &Cluster) -> Result<()> {
         let doubts = fs::read_to_string(self.folder.join("doubts"))?.lines().count() as u64;
         let doubts = doubts + self.record.flood.as_ref().map_or(0, FloodRecord::doubts);
-        // A forker makes one commit, so it can leave no more behind than a doubt does.
+        // A forker makes one commit, so it leaves at most one outcome behind, as a commit in doubt
+        // does.
         let (all, forks) = (self.faults.values().sum::<u64>(), self.faults[&Fault::ForkWorker]);
         let allowed = fates::outcomes_allowed(doubts + forks, all - forks);
         let deadline = Instant::now() + FORGETTING;
@@ -265,7 +267,7 @@ impl Run<'_> {
             self.options.history.clone().unwrap_or_else(|| self.folder.join("history.jsonl"));
         history::write(&entries, &path)?;
         let mut checkers = vec!["adya"];
-        // Without the last reading, it would take the latest appends for lost.
+        // Without the last reading, Porcupine would take the latest appends to be lost.
         let program = self.options.porcupine.clone().or_else(built_porcupine);
         if let Some(program) = program.filter(|_| self.record.final_read.is_some()) {
             outside::porcupine(&program, &path, &mut self.findings)?;

@@ -1,4 +1,4 @@
-//! The kernel's count of how long a thread has been ready to run, and waiting for a core.
+//! The operating system's count of how long a thread has been ready to run, and waiting for a core.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -13,7 +13,7 @@ impl RunQueue {
         Self(File::open("/proc/thread-self/schedstat").ok())
     }
 
-    /// Since the thread began. Not every kernel keeps the count.
+    /// The total wait since the thread began. Not every kernel keeps the count.
     pub fn waited(&self) -> Option<Duration> {
         let mut line = [0; 64];
         let len = self.0.as_ref()?.read_at(&mut line, 0).ok()?;

@@ -1,7 +1,7 @@
-//! Telling a starved machine from a broken promise.
+//! Detects stalls of the machine, so that they are not mistaken for broken promises.
 //!
-//! Two threads do trivial things over and over: one sleeps, and one flushes a byte to the disk that
-//! the nodes use. Neither touches Tessel, so when one is held up, the machine is to blame.
+//! Two threads repeat trivial work: one sleeps, and one flushes a byte to the disk that the nodes
+//! use. Neither touches Tessel, so if one is delayed, the machine has stalled.
 
 use std::fs::File;
 use std::io;
@@ -31,7 +31,7 @@ impl Meter {
         Ok(Self { probes: [probe(&running, || ()), probe(&running, flush)], running })
     }
 
-    /// When the machine stalled.
+    /// Stops the probes, and returns the periods in which the machine stalled.
     pub fn stop(self) -> Vec<Range<Nanos>> {
         drop(self.running);
         self.probes.into_iter().flat_map(|probe| probe.join().expect("it does not panic")).collect()

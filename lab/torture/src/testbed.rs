@@ -1,4 +1,4 @@
-//! A local cluster, set up so that every fault can be done to it.
+//! A local cluster, set up so that every kind of fault can be injected into it.
 
 use std::path::Path;
 use std::sync::Arc;

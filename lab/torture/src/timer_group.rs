@@ -1,7 +1,8 @@
 //! Timers and leases. A **timer group** has a work queue, a few timers and a bounded bag on one host.
 //!
-//! Whoever arms a timer with a new item or submits a job also adds to an `opened` counter, and whoever
-//! takes that item or job for good adds to a `closed` one. So the last reading knows how much to wait for.
+//! A call that arms a timer with a new item, or submits a job, also adds to an `opened` counter. A
+//! call that finally takes that item or job adds to a `closed` counter. So the last reading knows
+//! how many to wait for.
 
 use std::time::{Duration, Instant};
 
@@ -55,7 +56,8 @@ pub enum TimerOp {
         job: i64,
     },
     Claim,
-    /// These three use the lease of the task's last claim, which had this job try.
+    /// These three operations use the lease of the task's last claim, which was for this try of a
+    /// job.
     Extend(JobTry),
     PutBack(JobTry),
     Finish(JobTry),
@@ -69,7 +71,7 @@ pub struct JobTry {
     pub tries: u32,
 }
 
-/// What came of a timer op that found something to do.
+/// The effect of a timer operation that found something to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Effect {
     Armed(i64),
@@ -84,7 +86,7 @@ pub enum Effect {
     DeadLetter(i64),
 }
 
-/// A timer op, with how to do it.
+/// A timer operation and its parameters.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct TimerCall {
     pub timer_group: usize,
@@ -119,7 +121,7 @@ impl TimerGroup {
         })
     }
 
-    /// Does a timer op. A claim leaves its lease in `lease`, where later timer ops find it.
+    /// Performs a timer operation. A claim leaves its lease in `lease` for later operations.
     pub async fn serve(
         &self,
         tx: &Tx,
@@ -193,8 +195,8 @@ impl TimerGroup {
         }))
     }
 
-    /// Repeats `clear`, which says whether it found anything, until all that was opened has been
-    /// closed or patience runs out. Returns how many more were opened than closed.
+    /// Repeats `clear`, which returns whether it found anything, until everything that was opened
+    /// has been closed or the wait times out. Returns how many more were opened than closed.
     pub async fn drain(
         &self,
         tessel: &Tessel,

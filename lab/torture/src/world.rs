@@ -1,4 +1,4 @@
-//! The variables that a run works on, spread over all hosts.
+//! The **world** is the set of variables that a run works on, spread over all hosts.
 
 use std::collections::HashMap;
 
@@ -10,7 +10,8 @@ use crate::clock::{Nanos, SECOND};
 use crate::retry::persist;
 use crate::timer_group::{TIMER_GROUPS, TimerGroup};
 
-/// Lists are used for one era and then left, which keeps them short and their history easy to judge.
+/// Each list is used for one period (an **era**) and then abandoned, which keeps lists short and
+/// their history easy to check.
 pub const ERA: Nanos = SECOND / 2;
 pub const LISTS_PER_HOST: u64 = 2;
 
@@ -49,7 +50,8 @@ pub struct World {
     lists: Vec<TArray<TVar<Vec<i64>>>>,
     pub accounts: Vec<Cell>,
     pub containers: Vec<Cell>,
-    /// Their counts only rise, and seldom, so that a wakeup by nothing shows.
+    /// Triggers are variables that waiters park on. Their counts only rise, and seldom, so a wakeup
+    /// without a cause stands out.
     pub triggers: Vec<Cell>,
     pub hot: Cell,
     /// On each host, a counter for each task, which counts its commits.
@@ -68,7 +70,7 @@ pub enum Cell {
 }
 
 impl World {
-    /// Makes room for `seconds` of load by `processes` processes.
+    /// Creates enough variables for `seconds` of load by `processes` processes.
     pub fn create(
         tx: &Tx,
         name: &str,

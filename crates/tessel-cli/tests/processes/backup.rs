@@ -199,7 +199,8 @@ async fn a_backup_that_meets_a_dying_leader_is_right_or_leaves_no_file() {
         let (file, before) = (dir.path().join(round.to_string()), ledger.acknowledged());
         let mut backup = command(&["backup", text(&file), "-a", &rig.addresses().join(",")]);
         let mut backup = backup.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
-        // Later each time, so as to meet its survey, its cut and its reading.
+        // The delay grows each round, so that the kill hits the backup's survey, its cut and its
+        // reading.
         thread::sleep(Duration::from_millis(3 * round as u64));
         rig.node_mut(round % 4).restart().unwrap();
         assert_eq!(backup.wait().unwrap().success(), file.exists());

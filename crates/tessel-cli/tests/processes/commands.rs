@@ -1,4 +1,4 @@
-//! Looking at and touching a running cluster.
+//! The commands that read and change a running cluster.
 
 use serde_json::{Value, json};
 use tessel::{HostId, TCounter, TVar};

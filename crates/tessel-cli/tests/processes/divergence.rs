@@ -122,7 +122,7 @@ async fn a_replica_that_differs_is_reported_everywhere_and_serves_nothing_until_
     assert_eq!(status["hosts"][2]["copies"][0]["divergent"], true);
     restored.audit().await;
 
-    // As the status advises.
+    // This is what `tessel status` advises.
     let node = restored.cluster.node_mut(1);
     node.kill();
     fs::rename(node.dir(), restored.dir.path().join("kept")).unwrap();

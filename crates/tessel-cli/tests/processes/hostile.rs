@@ -85,7 +85,7 @@ pub fn is_unharmed(rig: &mut Rig) {
     }
 }
 
-/// One forger keeps a single priority, and the other makes up an older one for each lock.
+/// One forger keeps a single priority, and the other invents an older one for each lock.
 #[test]
 fn forged_priorities_and_attempts_keep_no_one_from_a_variable() {
     let rig = Rig::new(1);
@@ -143,7 +143,7 @@ fn no_timestamp_drags_the_clocks_to_their_end() {
     }
     assert!(raw.clock.0 < Timestamp::LIMIT.0 / 1000);
     is_unharmed(&mut rig);
-    // Gateways that start at zero must still come to believe honest workers.
+    // Gateways whose clocks restart at zero must still come to accept honest workers' priorities.
     rig.kill_all();
     rig.start().unwrap();
     is_unharmed(&mut rig);

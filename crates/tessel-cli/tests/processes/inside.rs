@@ -1,4 +1,4 @@
-//! Seeing inside: what `status`, the metrics and the live page say of a cluster whose doings are known.
+//! What `tessel status`, the metrics and the live page report of a cluster with a known workload.
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -38,7 +38,8 @@ pub fn get(node: &Node, path: &str) -> (u16, String) {
     eventually("the node answers HTTP", || fetch(&http_address(node), &head, None))
 }
 
-/// Heats one counter, parks five takers on a queue, and keeps one body running with a lent item.
+/// Makes one counter hot, parks five consumers on a queue, and keeps one body running with a
+/// reserved item.
 async fn keep_busy(worker: Tessel) -> JoinSet<()> {
     let mut tasks = JoinSet::new();
     let stock = worker.on(HostId(2)).counters(100, 0).await.unwrap();
@@ -105,7 +106,7 @@ fn health_readiness_metrics_and_logs_follow_a_node() {
 
     cluster.start().unwrap();
     eventually("it is ready", || (get(cluster.node(0), "/ready").0 == 200).then_some(()));
-    // Visitors who never finish their requests hold up neither the node nor other visitors.
+    // HTTP clients that never finish their requests block neither the node nor other clients.
     let _idlers = [(); 20].map(|()| TcpStream::connect(http_address(cluster.node(0))).unwrap());
     for value in ["1", "2", "3"] {
         tessel(&["set", "dock", value, "--address", cluster.node(0).address()]).ok();

@@ -1,9 +1,9 @@
 //! A load whose every transaction spans hosts, and can be accounted for exactly afterwards.
 //!
-//! Each clerk moves stock between bins that all clerks share, and in the same transaction adds one
-//! to a tally of its own on each of two hosts. So a partial transaction shows as tallies that differ
-//! or stock that does not add up, and a lost or repeated one as tallies that are not the number of
-//! commits which the clerk was told of.
+//! Each **teller** moves stock between bins that all tellers share. In the same transaction it adds
+//! one to its own tally on each of two hosts. A partial transaction shows as tallies that differ,
+//! or stock that does not add up. A lost or repeated one shows as tallies that differ from the
+//! number of commits that the teller was told of.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};

@@ -1,5 +1,5 @@
-//! Requests that are well formed and make no sense. They draw on so few ids, priorities and keys that
-//! they keep meeting each other.
+//! Requests that are well formed but make no sense. They use so few ids, priorities and keys that
+//! they keep colliding.
 
 use std::sync::Arc;
 
@@ -16,7 +16,7 @@ const SECRET: Secret = Secret(7);
 
 struct Babbler {
     rng: Rng,
-    /// The latest of any gateway.
+    /// The latest clock that any gateway has sent.
     clock: Timestamp,
 }
 
@@ -215,7 +215,7 @@ fn no_nonsense_stops_a_node() {
             is_holder[index] |= matches!(request, Request::Attach(_));
             workers[index].send_as(id, request);
         }
-        // A trace may have a gateway forget a holder's connection, which then gets no pong.
+        // A collection may make a gateway drop a holder's connection, which then gets no pong.
         workers[index].ask(if is_holder[index] { Request::Status } else { Request::Ping });
         babbler.clock = babbler.clock.max(workers[index].clock);
         if babbler.rng.u8(..20) == 0 {

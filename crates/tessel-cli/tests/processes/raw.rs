@@ -21,7 +21,7 @@ pub struct Raw {
 }
 
 impl Raw {
-    /// A refusal is an error.
+    /// Connects and sends `hello`. A refusal is an error.
     pub fn hail(address: &str, identity: Option<&Identity>, hello: Hello) -> io::Result<Self> {
         let socket = TcpStream::connect(address)?;
         socket.set_read_timeout(Some(PATIENCE))?;

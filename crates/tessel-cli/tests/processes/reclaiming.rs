@@ -21,7 +21,8 @@ fn why(rig: &Rig, id: Id) -> Value {
     rig.tessel(&["why", "--json", &id.to_string()]).json()
 }
 
-/// Unlike the command, this takes a failover for one more reason to look again.
+/// Waits for a variable to reach `state`. Unlike the command, this keeps polling through a
+/// failover.
 #[track_caller]
 fn becomes(rig: &Rig, id: Id, state: Residence) {
     eventually(&format!("{id} is {state:?}"), || {

@@ -20,7 +20,8 @@ async fn killing_every_process_in_mid_load_loses_nothing_and_leaves_nothing_part
     for _ in 0..3 {
         let ledger = Ledger::start(&up.addresses()).await;
         ledger.expect_progress();
-        // Frozen first, or `up` would see the deaths, and the nodes would see its.
+        // The processes are frozen first. Otherwise `up` would see the nodes die, and they would
+        // see it die.
         signal(up.process.pid(), Signal::STOP);
         up.nodes.iter().for_each(|node| signal(node.pid, Signal::KILL));
         drop(up);

@@ -1,10 +1,10 @@
-//! What a test asks of a benchmark.
+//! Checks a benchmark's result for a test.
 
 use std::process::Output;
 
 use serde_json::Value;
 
-/// Its result, in which every check has passed.
+/// Returns a benchmark's result, and asserts that every check passed.
 pub fn of_benchmark(output: &Output) -> Value {
     let [out, errors] = [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
     let result = out.lines().last().and_then(|line| serde_json::from_str::<Value>(line).ok());

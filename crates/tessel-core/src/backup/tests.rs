@@ -1,5 +1,5 @@
-//! Tests of cuts on real leaders. Transactions' messages are delivered in any order between the
-//! messages of a cut.
+//! Tests of a backup's cut, on real leaders. Transactions' messages are delivered in any order
+//! between the messages of a cut.
 //!
 //! Each transaction adds one to a counter of its own on each of its hosts, so an image shows
 //! exactly which parts it has.

@@ -24,7 +24,8 @@ thread_local! {
 struct Bench {
     speculative: SpeculativeState,
     leader: Leader,
-    /// It is that of the gateway's own node, and so never suspects the gateway, unless it is replaced.
+    /// The detector belongs to the gateway's own node, so it never suspects the gateway unless a
+    /// test replaces it.
     detector: Detector,
     now: Time,
     out: Vec<Output>,

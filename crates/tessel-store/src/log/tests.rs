@@ -1,4 +1,4 @@
-//! The ledger's rules, and hostile bytes behind checksums that are right.
+//! Tests of the rules for deleting segments, and of hostile bytes behind valid checksums.
 
 use std::fs;
 use std::os::unix::fs::FileExt;

@@ -1,4 +1,4 @@
-//! Tests that need to stand between the store and its flushes. Those in `tests/` use real ones.
+//! Tests that intercept the store's flushes. Those in `tests/` use real flushes.
 
 pub mod disk;
 mod power;

@@ -68,7 +68,7 @@ impl Shared {
     /// Checks what a cut leaves against what had been reported before it.
     fn check(&self, cut: impl FnOnce() -> TempDir) -> TempDir {
         let (workload, image) = self.with(|run| (run.workload.clone(), cut()));
-        // Reading back seals and tidies, and the image is wanted as it is.
+        // Recovery changes the folder, so it runs on a scratch copy of the image.
         let scratch = Disk::new(image, 0);
         let (image, stored) = (scratch.cut_power(), read_back(scratch.path()));
         let stored = stored.map_err(|error| error.to_string());

@@ -13,7 +13,7 @@ pub const HOSTS: [HostId; 2] = [HostId(0), HostId(1)];
 #[derive(Clone)]
 pub struct Workload(BTreeMap<HostId, Story>);
 
-/// What one replica has asked for, and been told.
+/// What one replica has asked the store for, and what the store has reported.
 #[derive(Clone)]
 struct Story {
     /// How its log stood after each append, by the append's number.

@@ -19,7 +19,8 @@ fn history(map: &ClusterMap) -> [Files; 2] {
             break;
         }
     }
-    // Reading files one by one is a fair picture of a kill only if none of them changed meanwhile.
+    // Reading files one by one gives what a kill would leave only if none of them changed
+    // meanwhile.
     let killed = loop {
         let files = contents(&root);
         sleep(Duration::from_millis(20));
@@ -46,7 +47,8 @@ fn summary(stored: Stored) -> Vec<(Option<Point>, Ballot, Vec<Entry>)> {
         .collect()
 }
 
-/// Whether the harm was noticed. If so nothing may have changed, and if not nothing may be lost.
+/// Whether recovery noticed the damage. If it did, no file may have changed. If it did not, no data
+/// may be lost.
 fn is_noticed(files: &Files, harm: impl FnOnce(&mut Files)) -> bool {
     let mut harmed = files.clone();
     harm(&mut harmed);

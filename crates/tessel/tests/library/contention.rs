@@ -116,7 +116,7 @@ async fn a_bounded_queue_keeps_each_producers_order() {
     .await;
 }
 
-/// The body holds up its whole runtime, so only the library's own thread can keep its turn.
+/// The body blocks its whole runtime, so only the library's own thread can renew its lock.
 #[tokio::test]
 async fn a_slow_body_that_blocks_its_thread_finishes_among_quick_ones() {
     let cluster = Cluster::start();

@@ -9,7 +9,8 @@ use tokio::time::sleep;
 
 use crate::support::*;
 
-/// A worker behind a cable, another that is not, and a variable on each of two hosts.
+/// A worker behind a [`Cable`], a worker that connects directly, and a variable on each of two
+/// hosts.
 async fn cabled(cluster: &Cluster) -> (Cable, Tessel, Tessel, [TVar<u32>; 2]) {
     cluster.settle().await;
     let cable = Cable::to(cluster.address(0)).await;

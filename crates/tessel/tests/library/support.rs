@@ -1,4 +1,4 @@
-//! Clusters for tests, and a cable that can be cut.
+//! Clusters for tests, and a connection that can be cut.
 
 use std::sync::Arc;
 use std::time::Duration;

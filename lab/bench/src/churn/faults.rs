@@ -1,6 +1,6 @@
-//! The holders' processes, and what is done to them and to the network.
+//! The holders' processes, and the faults that are injected into them and into the network.
 //!
-//! Each kind of fault comes round on a clock of its own, so they overlap in every combination.
+//! Each kind of fault has its own period, so the kinds overlap in every combination.
 
 use std::collections::BTreeMap;
 use std::process::Child;
@@ -22,7 +22,7 @@ use crate::options::{Common, Cores};
 use crate::pool::{child, receive, send};
 use crate::report::Report;
 
-/// In seconds: how often each comes, and for how long. The longer ones outlast a minute's silence.
+/// The period and the duration of each fault, in seconds. The longer faults last over a minute.
 const KILL_EVERY: Micros = 7;
 const PAUSE_EVERY: Micros = 19;
 const PAUSES: [Micros; 3] = [100, 5, 30];
@@ -31,14 +31,14 @@ const LOSS_LASTS: Micros = 6;
 const CUT_EVERY: Micros = 110;
 const CUTS: [Micros; 2] = [25, 70];
 const FIRST_CUT: Micros = 40;
-/// The share of messages between nodes that are lost meanwhile.
+/// The fraction of messages between nodes that are lost during that fault.
 const LOSS: f64 = 0.02;
 
 /// Dropping it kills and reaps the processes.
 pub struct Holders {
     assignment: Assignment,
     cores: Option<Cores>,
-    /// By number, each with its endpoint.
+    /// The running holders by number, each with its endpoint.
     running: BTreeMap<u32, (usize, Child)>,
     notes: mpsc::UnboundedSender<(u32, Note)>,
 }
@@ -89,7 +89,7 @@ impl Holders {
         Ok(())
     }
 
-    /// Returns the endpoint that it had.
+    /// Kills a holder, and returns its endpoint.
     fn kill(&mut self, number: u32) -> Option<usize> {
         let (endpoint, mut process) = self.running.remove(&number)?;
         // These fail only for a process that has ended already.
@@ -110,7 +110,7 @@ impl Drop for Holders {
 }
 
 pub struct Faults {
-    /// Only on a cluster that the run has started.
+    /// Present only if the run started the cluster itself.
     network: Option<Network>,
     nodes: usize,
     rng: SmallRng,
@@ -135,7 +135,7 @@ impl Faults {
         }
     }
 
-    /// Does what has fallen due, and says what that was.
+    /// Injects the faults that are due, and returns their descriptions.
     pub async fn strike(
         &mut self,
         holders: &mut Holders,
@@ -202,7 +202,7 @@ impl Faults {
         })
     }
 
-    /// Returns how many there had been.
+    /// Counts a fault, and returns how many of its kind came before.
     fn count(&mut self, name: &'static str) -> usize {
         let count = self.counts.entry(name).or_default();
         std::mem::replace(count, *count + 1)

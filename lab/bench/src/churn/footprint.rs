@@ -1,4 +1,4 @@
-//! What the nodes use, second by second, and whether it has stopped growing.
+//! Records the nodes' resource use each second, and checks that it has stopped growing.
 
 use std::ops::Range;
 
@@ -42,7 +42,8 @@ impl Footprint {
         }
     }
 
-    /// Memory and disk rise and fall with each collection, so it gives their peak in each quarter.
+    /// Memory and disk use rise and fall with each collection, so this reports their peaks in each
+    /// quarter of the run.
     pub fn report(&self, report: &mut Report, commits: u64) {
         let ([first, .., last] | [first @ last]) = self.samples[..] else { return };
         report.set_ratio(

@@ -1,7 +1,8 @@
-//! A holder: a process that makes parcels of new variables for other nodes, and keeps theirs a while.
+//! A **holder** is a process that creates **parcels** (groups of new variables) and sends them to
+//! holders on other nodes. It keeps the parcels that it receives for a while.
 //!
-//! It reads every variable just before it lets go, which is when one that was freed early is
-//! likeliest to show.
+//! A holder reads every variable just before dropping it, when a variable that was reclaimed too
+//! early is most likely to be noticed.
 
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
@@ -23,12 +24,13 @@ use crate::pool::{child, receive, send};
 
 /// How many references travel together.
 pub const PARCEL: usize = 16;
-/// The shares of parcels whose variables are each in a cycle across hosts, and that are passed on.
+/// The fraction of parcels whose variables are each in a cycle across hosts, and the fraction that
+/// are passed on to another holder.
 const CYCLIC: f64 = 0.25;
 const PASSED_ON: f64 = 0.25;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
-/// What a holder is told. Inboxes and addresses are by endpoint, which is a node and its host.
+/// A holder's instructions. Inboxes and addresses are indexed by endpoint (a node and its host).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Assignment {
     pub inboxes: Vec<String>,
@@ -41,7 +43,7 @@ pub struct Assignment {
     pub endpoint: usize,
 }
 
-/// What it tells the controller. A parcel goes by its first variable.
+/// A holder's message to the controller. A parcel is identified by its first variable.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Note {
     Committed {
@@ -62,7 +64,7 @@ pub enum Note {
         parcel: VarId,
         at: Micros,
     },
-    /// A variable that it held was missing, or was not what had been put in it.
+    /// A variable that the holder held was missing, or had the wrong value.
     Lost(String),
     Finished,
     Failed(String),
@@ -78,7 +80,7 @@ pub struct Parcel {
 #[derive(Serialize, Deserialize)]
 struct Token {
     secret: u64,
-    /// One on another host, which refers back.
+    /// A variable on another host, which refers back to this one.
     partner: Option<TVar<Token>>,
 }
 
@@ -117,7 +119,7 @@ pub fn main() -> Result<()> {
 }
 
 impl Holder {
-    /// It stays connected when it has finished, so that only its death lets go of its inboxes.
+    /// A holder stays connected when it has finished, so that only its death releases its inboxes.
     async fn run(
         assignment: Assignment,
         notes: mpsc::UnboundedSender<Note>,
@@ -207,7 +209,7 @@ impl Holder {
         Ok(())
     }
 
-    /// Runs `body` until it commits. One that was not due at any moment is timed from its last attempt.
+    /// Runs `body` until it commits. If `due` is `None`, latency counts from the last attempt.
     async fn call<T>(
         &self,
         due: Option<Micros>,

@@ -1,4 +1,5 @@
-//! Who has each parcel, when its last holder let go, and when it was first seen to be gone.
+//! Tracks who holds each parcel, when its last holder dropped it, and when it was first seen to be
+//! deleted.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -17,7 +18,7 @@ use crate::harness::Latency;
 use crate::report::{Check, Report, rounded};
 
 const PROBING: Duration = Duration::from_secs(5);
-/// Looking is work for the nodes. Doing it seldom can only make reclaiming seem slower.
+/// Polling makes work for the nodes. Polling seldom can only make reclaiming seem slower.
 const LOOK_EVERY: Micros = 4 * SECOND;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -30,7 +31,8 @@ enum Custody {
 #[derive(Default)]
 pub struct Ledger {
     window: Range<Micros>,
-    /// With how often each has been passed on, since holders' notes overtake each other.
+    /// Each parcel has a count of how often it was passed on, since holders' notes can arrive out
+    /// of order.
     parcels: FxHashMap<VarId, (u32, Custody)>,
     finished: FxHashSet<u32>,
     killed: FxHashMap<u32, Micros>,
@@ -40,7 +42,7 @@ pub struct Ledger {
     attempts: u64,
     latency: Latency,
     second: (u64, Latency),
-    /// From when a parcel had no holder until it was seen to be gone.
+    /// The time from a parcel's losing its last holder until it was seen to be deleted.
     reclaiming: Latency,
     next_look: Micros,
 }
@@ -94,7 +96,7 @@ impl Ledger {
         }
     }
 
-    /// Asks the hosts' leaders which of the parcels that no holder has are gone, if it is time to.
+    /// If a poll is due, asks the hosts' leaders which of the unheld parcels have been deleted.
     pub async fn look(&mut self, survey: &Survey) -> Result<()> {
         if now() < self.next_look {
             return Ok(());
@@ -135,7 +137,7 @@ impl Ledger {
         self.commits
     }
 
-    /// The commits since this was last asked, and their 99th percentile.
+    /// The number of commits since the last call, and their p99 latency.
     pub fn last_second(&mut self) -> (u64, f64) {
         let (commits, latency) = std::mem::take(&mut self.second);
         (commits, latency.quantile_ms(0.99))
@@ -171,7 +173,7 @@ pub fn gone(survey: &Survey, host: HostId, vars: Vec<VarId>) -> Vec<VarId> {
     found.filter(|(_, residence)| *residence == Some(Residence::Gone)).map(|(var, _)| var).collect()
 }
 
-/// P5's five minutes.
+/// The five minutes that P5 allows for reclaiming.
 pub const PROMISED: Micros = 300 * SECOND;
 
 #[cfg(test)]

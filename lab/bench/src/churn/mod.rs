@@ -1,7 +1,8 @@
 //! `tessel bench churn`: references are made, passed on and dropped, while their holders fail.
 //!
-//! Holders are killed and paused, so they are processes of this scenario's own, outside the pool
-//! that the others share. At the end every one is killed, and all that they made must go.
+//! Holders are killed and paused, so this scenario starts its own processes and does not use the
+//! worker pool. At the end all holders are killed, and everything that they created must be
+//! reclaimed.
 
 mod faults;
 mod footprint;
@@ -30,7 +31,7 @@ use crate::options::Common;
 use crate::report::{Check, Event, Observer, Report, Second};
 use crate::testbed::{Testbed, survey};
 
-/// A fifth over a million a minute, since paused and cut-off holders make none.
+/// This is 20% more than a million a minute, since paused and cut-off holders create no references.
 const RATE: f64 = 20_000.0;
 /// How long holders have to check what they still hold, once the load has ended.
 const FINISH_TIMEOUT: Micros = 120 * SECOND;
@@ -43,18 +44,18 @@ pub struct Options {
     #[arg(long, default_value_t = 60, value_name = "SECONDS")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     pub hold: u32,
-    /// What is made to fail
+    /// Which faults to inject
     #[arg(long, value_enum, default_value_t = FaultSet::All)]
     pub faults: FaultSet,
     /// The flags that every scenario takes.
     #[command(flatten)]
     pub common: Common,
-    /// What runs beside it, if anything.
+    /// The workload that runs beside churn, if any.
     #[command(flatten)]
     pub neighbour: NeighbourOptions,
 }
 
-/// What churn makes fail.
+/// The faults that churn injects.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum FaultSet {
     /// Holders are killed and paused, messages are lost and nodes are cut off
@@ -92,7 +93,7 @@ pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
         return churn(options, &testbed, network, starting(common), observer).await;
     };
 
-    // The line for each second is the neighbour's.
+    // The neighbour prints the progress line for each second.
     let observer = RefCell::new(observer);
     let all = &mut |event| observer.borrow_mut()(event);
     let stages = &mut |event| {
@@ -110,7 +111,7 @@ pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
     Ok(report)
 }
 
-/// When the measured time starts, if the holders are hired now.
+/// When the measurement starts, if the holders are started now.
 fn starting(common: &Common) -> Micros {
     now() + Micros::from(1 + common.warm_up) * SECOND
 }
@@ -165,12 +166,12 @@ impl Run<'_> {
         (self.observer)(Event::Stage(stage.into()));
     }
 
-    /// Takes in the holders' notes until `moment`, and then looks at the cluster.
+    /// Receives the holders' notes until `moment`, and then polls the cluster.
     async fn pass(&mut self, moment: Micros) -> Result<()> {
         while let Ok(Some((holder, note))) = timeout(until(moment), self.notes.recv()).await {
             self.ledger.enter(holder, note)?;
         }
-        // If the last look overran, these would otherwise wait until it had caught up.
+        // If the last poll overran, these notes would otherwise wait until polling had caught up.
         while let Ok((holder, note)) = self.notes.try_recv() {
             self.ledger.enter(holder, note)?;
         }
@@ -190,8 +191,8 @@ impl Run<'_> {
         Ok(())
     }
 
-    /// Returns how many variables are left when the time is up. On a cluster that others may be
-    /// using, only the one that is watched in each parcel can be counted.
+    /// Returns how many variables are left at the deadline. On a cluster that others may be using,
+    /// only the watched variable of each parcel can be counted.
     async fn await_reclaiming(&mut self) -> Result<u64> {
         self.stage("every holder is killed; waiting for all that they made to go");
         let deadline = now() + PROMISED;

@@ -26,16 +26,16 @@ pub struct Options {
     /// Run dispatch with this many workers on the same cluster, first alone and then beside churn
     #[arg(long, value_name = "WORKERS", value_parser = clap::value_parser!(u32).range(1..))]
     pub beside_dispatch: Option<u32>,
-    /// Its bins
+    /// The number of bins for that dispatch run
     #[arg(long, default_value_t = 30_000_000, requires = "beside_dispatch")]
     pub bins: u64,
-    /// Its calls a second [default: half of what a closed loop gives]
+    /// The calls a second of that dispatch run [default: half of what a closed loop gives]
     #[arg(long, value_name = "RATE", requires = "beside_dispatch")]
     pub dispatch_rate: Option<f64>,
 }
 
 impl Options {
-    /// What `tessel bench dispatch` would be told, if there is to be a neighbour.
+    /// The options for `tessel bench dispatch`, if there is to be a neighbour.
     pub(super) fn on(&self, testbed: &Testbed, churn: &Common) -> Option<dispatch::Options> {
         let mut options = dispatch::Options { bins: self.bins, ..Default::default() };
         options.common = Common {
@@ -81,8 +81,9 @@ impl<'a> Neighbour<'a> {
 
     /// Runs the last round, and returns what is to be added to churn's report.
     ///
-    /// It is measured from a second before `start`, so as to be over when the load on the holders
-    /// ends. They then read all that they hold at once, which is a check and no part of churn.
+    /// Its measurement starts a second before `start`, so that it ends before the holders' load
+    /// does. The holders then read everything that they hold, which is a check and not part of the
+    /// workload.
     pub async fn run_beside(mut self, start: Micros) -> Result<Report> {
         sleep(until(start - Micros::from(1 + self.common.warm_up) * SECOND)).await;
         let (beside, stolen) = with_stolen_percent(self.dispatch.harness.round(self.load)).await?;
@@ -103,8 +104,8 @@ impl<'a> Neighbour<'a> {
     }
 }
 
-/// Also says how much of this machine's CPU its host took meanwhile. A few percent of that do more
-/// to a p99 than churn does.
+/// Runs a round, and also returns the percentage of CPU time that the hypervisor stole during it. A
+/// few percent of stolen time raise a p99 more than churn does.
 async fn with_stolen_percent(
     round: impl Future<Output = Result<Tally>>,
 ) -> Result<(Tally, Option<f64>)> {
@@ -117,7 +118,7 @@ async fn with_stolen_percent(
 
 fn stolen_and_all_ticks() -> Option<[f64; 2]> {
     let stat = std::fs::read_to_string("/proc/stat").ok()?;
-    // The eighth is the stolen time, and those after it are counted in the first two.
+    // The eighth field is the stolen time. The fields after it are included in the first two.
     let ticks: Vec<f64> = stat.split_whitespace().skip(1).take(8).flat_map(str::parse).collect();
     Some([*ticks.get(7)?, ticks.iter().sum()])
 }

@@ -1,5 +1,5 @@
-//! The life of every job, pieced together from the records of those who submitted, claimed and
-//! picked it, in whatever order they come.
+//! The history of every job. It is assembled from the records of the workers that submitted,
+//! claimed and picked the job, which may arrive in any order.
 
 use std::ops::Range;
 
@@ -15,12 +15,12 @@ use crate::order::{Commit, Stay};
 use crate::record::{Call, Operation, Outcome, Park, QueueId, Serial};
 use crate::report::{Check, Second};
 
-/// A backlog this small is chance.
+/// A backlog this small can arise by chance.
 const SLACK: i64 = 100;
 
 #[derive(Default)]
 pub struct Jobs {
-    /// By the two halves of the serial.
+    /// Indexed by the serial's worker, and then by its count.
     lives: Vec<Vec<Life>>,
     parks: Vec<Park>,
     submitted: u64,
@@ -29,7 +29,7 @@ pub struct Jobs {
 
 #[derive(Clone, Default)]
 struct Life {
-    /// Where it was put, once that is acknowledged.
+    /// The queue that the job was put in, once the submit is acknowledged.
     queue: Option<QueueId>,
     claims: u8,
     picks: u8,
@@ -71,7 +71,7 @@ impl Ledger for Jobs {
             }
             _ => return None,
         };
-        // The longest that the wait can have been.
+        // The upper bound on the wait.
         let Life { queue, claims, submit, claim, .. } = *self.life(serial);
         let host = queue.filter(|_| claims > 0)?.host;
         Some(Wait { from: submit.sent, until: claim.ended, submitter: serial.worker, host })
@@ -160,7 +160,7 @@ impl Jobs {
         rushed.map(|life| if life.claims > 0 { life.claim.ended } else { now } - life.due).collect()
     }
 
-    /// Counts only the time in which a job was certainly there.
+    /// Finds the parks that were woken late. Only time in which a job was certainly queued counts.
     pub fn late_wakes(&self, clock_error: Micros) -> Vec<LateWake> {
         let mut lingerers = FxHashMap::<QueueId, Vec<_>>::default();
         for (serial, life) in self.lives() {
@@ -202,8 +202,8 @@ pub fn check_calls_waiting(waiting: &[i64], commits: u64) -> Check {
     check_growth("the backlog of calls did not keep growing", waiting, allowed)
 }
 
-/// A backlog keeps growing if its lowest point rises from each third of the run to the next, by more
-/// than is `allowed` in all.
+/// A backlog counts as growing if its minimum rises from each third of the run to the next, by more
+/// than `allowed` in total.
 fn check_growth(claim: &'static str, backlog: &[i64], allowed: i64) -> Check {
     let floor = |third: usize| {
         backlog[backlog.len() * third / 3..backlog.len() * (third + 1) / 3].iter().min()

@@ -1,4 +1,4 @@
-//! What is known of the wakes that came late. It explains a failure, and never excuses one.
+//! Diagnostics for late wakeups. They help to explain a failed check, and never excuse it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -6,17 +6,17 @@ use crate::clock::{Micros, SECOND, in_ms};
 use crate::record::{Park, Serial};
 use crate::report::{Check, Report};
 
-/// A park that went on for over a second beside a job.
+/// A park that lasted over a second while a job was available to it.
 pub struct LateWake {
     pub park: Park,
-    /// The job that it was longest beside, from when, and for how long.
+    /// The job that was available for longest, from when, and for how long.
     pub job: Serial,
     pub from: Micros,
     pub beside: Micros,
 }
 
 impl LateWake {
-    /// Whether it would have been in time, had its worker never had to wait for a core.
+    /// Whether the wakeup would have been in time if its worker had never waited for a core.
     fn lacked_a_core(&self) -> bool {
         self.park.without_core.is_some_and(|waited| waited > self.beside - SECOND)
     }

@@ -16,7 +16,8 @@ use crate::worker::Worker;
 
 pub const READS: usize = 500;
 
-/// Makes this worker's long transactions of `round`. The workers take the seconds in turn.
+/// Runs this worker's long transactions of `round`. One starts each second, from each worker in
+/// rotation.
 pub(crate) async fn play(
     worker: &Worker,
     round: &Round,
@@ -45,8 +46,9 @@ pub(crate) async fn play(
     try_join_all(own.map(|(second, due)| start(second, due))).await.map(drop)
 }
 
-/// A long transaction. It goes round the hosts, reading first the busiest bin of each and then bins
-/// chosen as the short transactions choose them, and adds a unit to the busiest of all.
+/// A long transaction. It visits the hosts in rotation. It reads the busiest bin of each host
+/// first, and then bins chosen as the short transactions choose them. It adds a unit to the busiest
+/// bin of all.
 pub struct LongCall<'a> {
     bins: &'a Bins,
     picker: &'a Picker,

@@ -49,12 +49,12 @@ pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
     Ok(report)
 }
 
-/// A warehouse with its workers at their posts.
+/// A warehouse whose workers have started.
 pub(crate) struct Dispatch<'a> {
     pub harness: Harness<'a, Ledgers>,
     options: &'a Options,
     bins: Bins,
-    /// Held so that they stay alive.
+    /// These handles keep the queues from being reclaimed.
     _queues: Vec<Vec<Queue>>,
     loading: Micros,
 }
@@ -64,7 +64,7 @@ pub(crate) struct Ledgers {
     jobs: Jobs,
 }
 
-/// Gives the live page something better than ids to show.
+/// Names the variables, so that the live page shows names and not ids.
 async fn name_all(testbed: &Testbed, bins: &Bins, queues: &[Vec<Queue>]) -> Result<()> {
     for ((host, bins), queues) in testbed.hosts.iter().zip(bins.ids()).zip(queues) {
         let queues = queues.iter().enumerate().map(|(at, it)| (format!("jobs/{at}"), it.id()));
@@ -151,7 +151,7 @@ impl<'a> Dispatch<'a> {
         report.checks.push(late::check(&late));
         let in_flight = if rate.is_none() { work::CREDITS * options.common.workers } else { 0 };
         report.checks.push(jobs::check_backlog(&report.timeline, in_flight.into()));
-        // A flood's own calls wait by design, and their number rises as it starts.
+        // A flood's calls wait by design, and their number rises as the flood starts.
         if rate.is_some() && options.flood == 0 {
             report.checks.push(jobs::check_calls_waiting(&tally.calls_waiting(), tally.commits()));
         }

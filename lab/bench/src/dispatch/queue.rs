@@ -44,7 +44,7 @@ impl Job {
     }
 }
 
-/// A job that a worker has taken.
+/// A job that a worker has claimed.
 pub struct Taken {
     pub job: Job,
     /// With `--leases`, its lease and its number of tries.

@@ -1,8 +1,8 @@
 //! One worker's part in dispatch: a claim-then-pick loop, beside requests that arrive at random.
 //!
-//! Submits are a third of the requests and each leads to one claim and one pick, which gives the mix.
-//! In a closed loop nothing would stop submits from outrunning the busiest host's pickers, so there
-//! a submit costs a **credit** and a pick earns one. That bounds the backlog and keeps the mix.
+//! Submits are a third of the requests, and each leads to one claim and one pick, which gives the
+//! benchmark's mix. In a closed loop, submits could outrun the busiest host's pickers. So there a
+//! submit costs a **credit** and a pick earns one, which bounds the backlog and keeps the mix.
 
 use std::cell::Cell;
 use std::future::pending;
@@ -26,7 +26,7 @@ use crate::record::{Bin, HostIndex, Operation, Outcome, Park, QueueId, Record, S
 use crate::warehouse::{Bins, Picker, share_out};
 use crate::worker::Worker;
 
-/// What each worker starts a closed loop with.
+/// The credits with which each worker starts a closed loop.
 pub const CREDITS: u32 = 2;
 /// Requests are 60 calls in 100. The rest are claims and picks.
 const REQUESTS: u32 = 60;
@@ -52,8 +52,8 @@ enum Request {
     Look(Vec<Bin>),
 }
 
-/// A worker is killed at the worst time for its job, just after claiming it. It first lets its requests
-/// end, so that the outcome of every call is known.
+/// A worker is killed at the worst time for its job, just after claiming it. The worker first lets
+/// its requests end, so that the outcome of every call is known.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Fate {
     Working,
@@ -74,9 +74,10 @@ struct Dispatcher {
     fate: Cell<Fate>,
     hand: TVar<Option<Job>>,
     credits: Semaphore,
-    /// How many calls it keeps open beside its share of the load.
+    /// How many calls the worker keeps open in addition to its share of the load.
     flood: usize,
-    /// The worker's wait for a core as of its last park, or the start of the round if that is later.
+    /// The worker's total wait for a core, as read at its last park or at the start of the round,
+    /// whichever is later.
     waited_for_core: Cell<Option<Micros>>,
 }
 
@@ -192,7 +193,7 @@ impl Dispatcher {
         &self.queues[usize::from(host)][usize::from(index)]
     }
 
-    /// Plays a round, unless the worker is killed first.
+    /// Runs a round, unless the worker is killed first.
     async fn live(&self, round: &Round) -> Result<()> {
         if self.death_rate == 0.0 {
             return self.play(round).await;
@@ -330,7 +331,8 @@ impl Dispatcher {
         let own = self.queue(self.own.host, self.own.index);
         let overflow = self.queue(self.own.host, OVERFLOW);
         if let Queue::Plain(jobs) = own {
-            // A plain variable is read before it is written. Together, the two take one round.
+            // A plain variable is read before it is written. Reading both at once takes one round
+            // trip.
             tokio::try_join!(self.hand.read(tx), jobs.read(tx))?;
         }
         let routine = async |tx: &Tx| {
@@ -338,7 +340,7 @@ impl Dispatcher {
         };
         let rush = async |tx: &Tx| self.queue(RUSH.host, RUSH.index).take(tx).await;
         let taken = if self.rush { tx.or_else(rush, routine).await? } else { routine(tx).await? };
-        // A lease is what remembers a job in hand, if there is one.
+        // With leases, the lease records the claimed job, so the worker's own variable need not.
         if taken.lease.is_none() {
             self.hand.write(tx, Some(taken.job))?;
         }

@@ -1,11 +1,11 @@
-//! A distribution of waits.
+//! A histogram of latencies.
 
 use hdrhistogram::Histogram;
 
 use crate::clock::{Micros, in_ms};
 use crate::report::Report;
 
-/// Good to three figures, and never under.
+/// Values are accurate to three significant figures, and are never underestimated.
 #[derive(Clone)]
 pub struct Latency(Histogram<u64>);
 
@@ -16,7 +16,7 @@ impl Default for Latency {
 }
 
 impl Latency {
-    /// A wait that spans two clocks may come out just below zero, and counts as none.
+    /// A latency that spans two clocks may come out just below zero. It is recorded as zero.
     pub fn record(&mut self, took: Micros) {
         self.0.record(took.max(0) as u64).expect("the histogram grows to fit");
     }

@@ -3,16 +3,16 @@
 use crate::clock::Micros;
 use crate::record::{Call, HostIndex, Park, Serial};
 
-/// A scenario's account of what its workers did.
+/// A scenario's record of what its workers did, from which it checks their answers.
 pub trait Ledger {
-    /// Returns a claim's wait if `call` was the last of the two records that it takes to know it.
+    /// Records a call. If it completes a job's submit and claim, returns the wait between the two.
     fn enter(&mut self, call: &Call) -> Option<Wait>;
 
     fn enter_park(&mut self, _: Park) {}
 
     fn enter_lapse(&mut self, _: Serial) {}
 
-    /// Whether the calls entered leave workers nothing more to do.
+    /// Whether the recorded calls leave the workers nothing more to do.
     fn is_settled(&self) -> bool {
         true
     }

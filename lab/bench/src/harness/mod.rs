@@ -1,5 +1,6 @@
-//! The controller's part of every scenario that has worker processes: it orders rounds of load,
-//! and hands each record to the tally, which makes figures, and the ledger, which checks answers.
+//! The controller's side of every scenario that has worker processes. It orders rounds of load, and
+//! passes each record to the **tally**, which computes figures, and to the **ledger**, which checks
+//! answers.
 
 mod latency;
 mod leads;
@@ -26,17 +27,17 @@ use crate::record::{Call, HostIndex, Kind, Outcome, Record};
 use crate::report::{Event, Observer, Report};
 use crate::testbed::{Testbed, median};
 
-/// How long calls and jobs have to end once the load has, unless a backlog is draining, and how long
-/// workers have to stop once told.
+/// How long calls and jobs get to finish after the load ends, unless a backlog is draining. Workers
+/// also get this long to stop.
 const DRAIN_TIMEOUT: Micros = 60 * SECOND;
-/// A backlog is draining while calls end at this share of the offered rate, or faster. Without a
+/// A backlog is draining while calls end at this fraction of the offered rate, or faster. Without a
 /// floor, a cluster that has collapsed to a few commits a second would keep a run going for days.
 const MIN_DRAIN_SHARE: f64 = 0.01;
 const STARTING: Micros = 300 * SECOND;
 /// Long enough for an order to reach every worker, or a worker's report to reach the controller.
 const DELIVERY: Micros = 300 * MILLISECOND;
 
-/// What a round is to be.
+/// The parameters of a round.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Load {
     pub rate: Option<f64>,
@@ -87,9 +88,9 @@ pub struct Harness<'a, L> {
     is_stopping: bool,
     round_trips: Vec<Micros>,
     rounds: u32,
-    /// When the latest call ended.
+    /// When the most recent call ended.
     last_ended: Micros,
-    /// How many workers have said that they are so.
+    /// How many workers have reported that they are ready.
     ready: u32,
     quiet: u32,
     stopped: u32,
@@ -171,7 +172,8 @@ impl<'a, L: Ledger> Harness<'a, L> {
         Ok(std::mem::take(&mut self.tally))
     }
 
-    /// Waits for the calls and jobs that a load left at its `end`. Says whether they all ended.
+    /// Waits for the calls and jobs that were open at the load's `end`. Returns whether they all
+    /// ended.
     async fn drain(&mut self, end: Micros, load: Load) -> Result<bool> {
         let is_over = |this: &Self| this.quiet == this.clients() && this.ledger.is_settled();
         let limit = self.common.drain_limit.map(|seconds| end + Micros::from(seconds) * SECOND);
@@ -218,12 +220,13 @@ impl<'a, L: Ledger> Harness<'a, L> {
         Ok(())
     }
 
-    /// Stops the workers, and takes in their last records. Fails unless it has them all.
+    /// Stops the workers, and receives their last records. Fails if any records are missing.
     pub async fn stop(&mut self) -> Result<()> {
         self.halt().await?.map_or(Ok(()), |why| bail!(why))
     }
 
-    /// The same, but if some records are missing it returns why, and the rest can still be reported.
+    /// Like `stop`, but if some records are missing it returns the reason, so that the rest can
+    /// still be reported.
     pub async fn halt(&mut self) -> Result<Option<String>> {
         if !std::mem::replace(&mut self.is_stopping, true) {
             self.pool.order(&Order::Stop).await?;
@@ -235,7 +238,7 @@ impl<'a, L: Ledger> Harness<'a, L> {
         Ok(self.unstopped.clone())
     }
 
-    /// Takes in records until `is_done`, or else `deadline`. Says whether it was done.
+    /// Receives records until `is_done` or until `deadline`. Returns whether it was done.
     async fn listen(&mut self, deadline: Micros, is_done: impl Fn(&Self) -> bool) -> Result<bool> {
         while !is_done(self) && now() < deadline {
             if let Ok(records) = timeout(until(deadline), self.pool.records()).await {
@@ -300,7 +303,8 @@ impl<'a, L: Ledger> Harness<'a, L> {
         }
     }
 
-    /// The time given to a call that never ended. None that did can have taken as long.
+    /// The latency that is charged to a call that never ended. It exceeds that of any call that
+    /// did.
     fn slowest(&self) -> Micros {
         now() - self.tally.window.start
     }
@@ -310,13 +314,13 @@ impl<'a, L: Ledger> Harness<'a, L> {
         self.pool.place_of(worker)
     }
 
-    /// The most by which a time that spans two machines may be wrong.
+    /// The largest possible error in a duration that spans two machines.
     pub fn clock_error(&self) -> Micros {
-        // Each of the two is within half its round trip of place 0.
+        // Each of the two clocks is within half its round trip of place 0's.
         self.round_trips.iter().copied().max().unwrap_or(0)
     }
 
-    /// The memory of all the nodes, divided by the copies that they keep of each host.
+    /// The memory of all the nodes, divided by the number of replicas of each host.
     pub fn rss_bytes_per_copy(&self, tally: &Tally) -> f64 {
         self.meter.rss_bytes(&tally.window) as f64 / self.testbed.hosts[0].copies as f64
     }

@@ -1,7 +1,8 @@
-//! What the loss of a node did to the calls around it.
+//! Measures how the loss of a node affected the calls around that time.
 //!
-//! A node that is killed from outside is noticed only later, so the last few seconds' calls are
-//! always kept. It is then taken to have died when the longest silence of its host began.
+//! A node that is killed from outside is noticed only later, so the calls of the last few seconds
+//! are always kept. The node is assumed to have died when its host's longest gap between commits
+//! began.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -29,7 +30,7 @@ struct Loss {
     /// The host that the node was the home of.
     host: HostIndex,
     noticed: Micros,
-    /// Whether it died just when it was noticed to.
+    /// Whether the time of death is known exactly.
     is_exact: bool,
 }
 
@@ -44,9 +45,10 @@ struct Trace {
 
 pub struct Failover {
     pub host: HostIndex,
-    /// Until a commit that was sent to the host after the loss succeeded.
+    /// The time from the loss until the first success of a commit that was sent to the host after
+    /// it.
     pub took: Micros,
-    /// The calls due in that time that used neither the host nor its node.
+    /// The latency of the calls that were due in that time, and used neither the host nor its node.
     pub bystanders: Latency,
 }
 
@@ -66,7 +68,7 @@ impl Outage {
         self.keep(Trace { due: timing.due, sent, ended: timing.ended, hosts, via });
     }
 
-    /// `via` is the submitter's, since the claimer sits at the job's host.
+    /// `via` is the submitter's host, since the claimer is attached to the job's host.
     pub fn enter_wait(&mut self, wait: Wait, via: HostIndex) {
         let Wait { from, until, host, .. } = wait;
         self.keep(Trace { due: from, sent: from, ended: until, hosts: smallvec![host], via });
@@ -84,7 +86,7 @@ impl Outage {
         self.traces.push_back(trace);
     }
 
-    /// If a node was lost during `window`.
+    /// The failover figures, if a node was lost during `window`.
     pub fn failover(&self, window: &Range<Micros>) -> Option<Failover> {
         let loss = self.loss?;
         let on_host = || self.traces.iter().filter(|trace| trace.hosts.contains(&loss.host));

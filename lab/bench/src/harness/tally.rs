@@ -21,13 +21,14 @@ pub struct Tally {
     fed: Vec<bool>,
     errors: u64,
     unfinished: u64,
-    /// Calls that committed, at whatever time.
+    /// How many calls committed, inside or outside the window.
     ended: u64,
     /// The bystanders' calls, which are in no other figure.
     light: Latency,
-    /// The most of any worker, but for `held_back`, which is of all together. None in a closed loop.
+    /// The maximum over the workers, except that `held_back` is their sum. `None` in a closed loop.
     offered: Option<Offered>,
-    /// From the end of the load until no call was open and no job waited. None if that never came.
+    /// The time from the end of the load until no call was open and no job waited. `None` if that
+    /// never happened.
     pub drained_after: Option<Micros>,
 }
 
@@ -41,12 +42,12 @@ struct Counts {
     latency: Latency,
 }
 
-/// Of the calls that were due in the window, however late they ended.
+/// Figures for the calls that were due in the window, however late they ended.
 #[derive(Clone, Copy, Default)]
 pub struct Begun {
     pub commits: u64,
     pub max_attempts: u32,
-    /// The same, not counting the attempts that followed a park.
+    /// The most attempts of any call, not counting those that followed a park.
     pub max_attempts_but_wakes: u32,
 }
 
@@ -55,9 +56,9 @@ pub struct Begun {
 struct Slice {
     done: u64,
     picked: u64,
-    /// The first second's includes the warm-up's.
+    /// The change in the number of queued jobs. The first second includes the warm-up.
     backlog_change: i64,
-    /// The calls that fell due less those that ended. The first second's includes the warm-up's.
+    /// The calls that fell due, minus those that ended. The first second includes the warm-up.
     waiting_change: i64,
     latency: Latency,
 }

@@ -1,4 +1,4 @@
-//! The nodes' CPU time and memory, and the machines' packets, from readings taken now and then.
+//! The nodes' CPU time and memory, and the machines' packet counts, from periodic readings.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -11,7 +11,7 @@ use crate::record::{Packets, Usage};
 #[derive(Default)]
 pub struct Meter {
     readings: BTreeMap<NodeId, Vec<Usage>>,
-    /// By place.
+    /// Indexed by place.
     packets: BTreeMap<usize, Vec<Packets>>,
 }
 
@@ -24,7 +24,7 @@ impl Meter {
         self.packets.entry(packets.place).or_default().push(packets);
     }
 
-    /// What all machines sent during `window`, if their kernels say.
+    /// The packets that all machines sent during `window`, if their kernels report it.
     pub fn packets(&self, window: &Range<Micros>) -> Option<f64> {
         let between = |[before, after]: &[Packets; 2]| {
             after.sent.saturating_sub(before.sent) as f64 * share(before.at..after.at, window)
@@ -33,10 +33,10 @@ impl Meter {
         places.flat_map(|readings| readings.array_windows().map(between)).reduce(|a, b| a + b)
     }
 
-    /// What all nodes used during `window`.
+    /// The CPU time that all nodes used during `window`.
     pub fn cpu_us(&self, window: &Range<Micros>) -> f64 {
         let between = |[before, after]: &[Usage; 2]| {
-            // A reading that goes down is of a restarted process, which began at zero.
+            // A lower reading means that the process restarted, and counted again from zero.
             let used = after.cpu_us.checked_sub(before.cpu_us).unwrap_or(after.cpu_us);
             used as f64 * share(before.at..after.at, window)
         };
@@ -52,7 +52,8 @@ impl Meter {
     }
 }
 
-/// How much of the time between two readings lies in `window`. Use is taken to be even in that time.
+/// The fraction of the time between two readings that lies in `window`. Use is assumed to be even
+/// between readings.
 fn share(between: Range<Micros>, window: &Range<Micros>) -> f64 {
     let overlap = between.end.min(window.end) - between.start.max(window.start);
     overlap.max(0) as f64 / (between.end - between.start).max(1) as f64

@@ -1,4 +1,4 @@
-//! The variable on a taker's own host, in which `--remote-hand` has it keep what it took.
+//! With `--remote-hand`, a taker records what it took in a variable on its own host: its **hand**.
 
 use std::cell::RefCell;
 
@@ -13,7 +13,7 @@ pub struct Hand {
     last: RefCell<LastTakes>,
 }
 
-/// The acknowledged takes that no other take certainly came after.
+/// The acknowledged takes that may have been the last.
 #[derive(Default)]
 struct LastTakes(Vec<(Serial, Commit)>);
 

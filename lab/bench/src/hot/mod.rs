@@ -115,7 +115,7 @@ impl Variable {
         })
     }
 
-    /// Makes it one larger.
+    /// Increments the variable, or adds an item to it.
     async fn put(&self, tx: &Tx, item: Serial) -> Attempt<Operation> {
         match self {
             Self::Var(var) => {
@@ -174,7 +174,7 @@ impl Work {
     }
 }
 
-/// One of each pair of workers, such that every node has both sorts.
+/// One worker of each pair takes, chosen so that every node has both putters and takers.
 fn is_taker(worker: &Worker) -> bool {
     let configuration = worker.configuration();
     let flip = if configuration.homes.len().is_multiple_of(2) {
@@ -193,7 +193,7 @@ async fn put(worker: &Worker, variable: &Variable, due: Micros) -> Result<()> {
     Ok(())
 }
 
-/// When the putters stop, takes may be left parked. Their worker then puts for them itself.
+/// When the putters stop, some takes may be left parked. Their worker then puts items for them.
 async fn take_all(
     worker: &Worker,
     variable: &Variable,

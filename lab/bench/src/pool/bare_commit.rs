@@ -1,8 +1,8 @@
 //! The least time that a replicated commit on several hosts can take on these machines, right now.
 //!
-//! A **bare commit** is the packets and flushes of a transfer among 2 to 8 hosts, with no other work
-//! and none of Tessel's code. The caller asks each host's machine at once. Each of those flushes a
-//! page, tells the next two machines to do the same, and answers once one of them has.
+//! A **bare commit** is just the packets and flushes of a transfer among 2 to 8 hosts, without any
+//! of Tessel's code. The caller sends a request to each host's machine at once. Each of those
+//! flushes a page, tells the next two machines to do the same, and answers once one of them has.
 //!
 //! Machines differ from hour to hour, so a run's tail is judged as a multiple of a bare commit's.
 
@@ -25,11 +25,11 @@ use crate::clock::{Micros, SECOND, now, until};
 
 /// How many bare commits each machine makes in a second.
 const RATE: Micros = 8;
-/// A machine calls on this many others at most, since each link takes a thread at both ends.
+/// A machine connects to at most this many others, since each link takes a thread at both ends.
 const NEIGHBOURS: usize = 80;
 /// The time that all machines have to make their links, before any is timed.
 const LINKING: Micros = SECOND;
-/// An answer that has not come by then is counted as if it had.
+/// An answer that takes longer than this is counted as taking this long.
 const PATIENCE: Duration = Duration::from_secs(5);
 const FRAME_BYTES: usize = 200;
 
@@ -47,7 +47,8 @@ pub struct Probe {
 
 struct Machine {
     log: File,
-    /// The mirrors have links of their own, so a flush never queues behind a request that waits for it.
+    /// Requests to followers have their own links, so that a flush never queues behind a request
+    /// that is waiting for it.
     mirrors: OnceLock<Vec<Link>>,
 }
 

@@ -17,7 +17,7 @@ pub fn start(part: &str, variables: &[(&str, &str)]) -> Result<(Child, UnixStrea
         .envs(variables.iter().copied())
         .stdin(OwnedFd::from(theirs))
         .stdout(Stdio::null())
-        // Ctrl-C is for the controller alone.
+        // Only the controller should receive Ctrl-C.
         .process_group(0)
         .spawn()?;
     Ok((process, ours))

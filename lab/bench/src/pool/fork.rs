@@ -1,9 +1,11 @@
 //! Worker processes that are forked from one parent, as a server's usually are.
 //!
-//! Their code is then at the same addresses, and they share its tables. So a worker that has just
-//! been woken finds the processor's caches and predictions as the last one left them, and not cold.
+//! Forked workers have their code at the same addresses, and share its page tables. So a worker
+//! that has just been woken finds the processor's caches and branch predictors still warm from the
+//! last one.
 //!
-//! The parent forks once for each link that it is sent. When it has gone its children are ours.
+//! The parent forks once for each link that it is sent. When it exits, the controller adopts its
+//! children.
 
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
@@ -27,7 +29,7 @@ use super::child;
 
 /// Dropping it kills and reaps the processes.
 pub struct ForkGroup {
-    /// Its id is also that of the group that they are all in.
+    /// The parent's id is also that of the workers' process group.
     parent: Child,
     orders: Option<UnixStream>,
 }
@@ -51,7 +53,7 @@ impl ForkGroup {
         Ok(ours)
     }
 
-    /// Waits until all have been forked, and lets their parent go.
+    /// Waits until all workers have been forked, and lets their parent exit.
     pub fn complete(&mut self) -> Result<()> {
         self.orders = None;
         ensure!(self.parent.wait()?.success(), "not all could be forked");
@@ -68,8 +70,8 @@ impl Drop for ForkGroup {
     }
 }
 
-/// The parent's part, which must come before it starts any thread. It returns in each child with
-/// that one's link, and at last in the parent with none.
+/// Runs in the parent, before it starts any thread. It returns in each child with that child's
+/// link, and finally in the parent with `None`.
 #[allow(unsafe_code)]
 pub fn fork_each() -> Result<Option<UnixStream>> {
     while let Some(link) = next_link().context("only `tessel bench` itself starts workers")? {
@@ -77,7 +79,7 @@ pub fn fork_each() -> Result<Option<UnixStream>> {
         match unsafe { libc::fork() } {
             -1 => return Err(io::Error::last_os_error().into()),
             0 => {
-                // Or the controller would not notice if the parent gave up.
+                // Otherwise the controller would not notice if the parent gave up.
                 rustix::stdio::dup2_stdin(&link)?;
                 return Ok(Some(link.into()));
             }
@@ -97,5 +99,6 @@ fn next_link() -> io::Result<Option<OwnedFd>> {
     })
 }
 
-/// It is set for worker processes. They use the system's allocator, as the library's users mostly do.
+/// This variable is set for worker processes. They use the system's allocator, as most of the
+/// library's users do.
 pub const WORKER_VARIABLE: &CStr = c"TESSEL_BENCH_WORKER";

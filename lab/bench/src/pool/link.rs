@@ -1,4 +1,4 @@
-//! Messages on a stream: each is its length, and then itself.
+//! Length-prefixed messages on a stream.
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
@@ -7,7 +7,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 const LARGEST: usize = 256 << 20;
 
-/// `message` as it is sent.
+/// Encodes `message` with its length.
 pub fn frame(message: &impl Serialize) -> Result<Vec<u8>> {
     let mut frame = postcard::to_extend(message, vec![0; 4])?;
     let len = u32::try_from(frame.len() - 4)?;

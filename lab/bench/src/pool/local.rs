@@ -28,14 +28,15 @@ pub struct LocalPool {
     tasks: JoinSet<()>,
 }
 
-/// The way to one worker process, or to its replacement.
+/// The link to one worker process, or to its replacement.
 struct Link {
     to: OwnedWriteHalf,
     last_order: Option<Order>,
 }
 
 impl LocalPool {
-    /// Starts the workers of `endpoints`, which stand in the configuration from `first_endpoint` on.
+    /// Starts the workers of `endpoints`, whose indexes in the configuration start at
+    /// `first_endpoint`.
     pub async fn start(
         common: &Common,
         plan: &Plan,
@@ -141,8 +142,8 @@ async fn fork(
     Ok((from, to))
 }
 
-/// Passes on a process's records until all its workers have stopped. A process that was meant to die
-/// is replaced, and the new one takes up what is left of the round.
+/// Forwards a process's records until all its workers have stopped. A process that was killed on
+/// purpose is replaced, and the new one runs the rest of the round.
 async fn attend(
     mut from: OwnedReadHalf,
     link: &Mutex<Link>,
@@ -166,7 +167,7 @@ async fn attend(
     Ok(())
 }
 
-/// Passes on records until all `workers` have stopped, or the process has died as it said it would.
+/// Forwards records until all `workers` have stopped, or the process has died as it announced.
 /// Returns how many serials it had used by then.
 async fn listen(
     mut from: OwnedReadHalf,

@@ -26,7 +26,7 @@ pub struct Hello {
     pub endpoints: Vec<Endpoint>,
 }
 
-/// Place 0's part: it waits for every other place, and hands each to `admit` as it comes.
+/// Runs at place 0. Waits for every other place, and passes each to `admit` as it connects.
 pub async fn gather(
     common: &Common,
     tessel: &Tessel,
@@ -56,7 +56,7 @@ pub async fn gather(
     gathered
 }
 
-/// Any other place's part. Returns its own endpoints, and its connection to place 0.
+/// Runs at every other place. Returns that place's endpoints, and its connection to place 0.
 pub async fn join(common: &Common) -> Result<(Vec<Endpoint>, TcpStream)> {
     let endpoints = endpoints_at(&common.address).await?;
     let meet = meeting_point(common, &Tessel::connect(common.address.clone()).await?).await?;
@@ -94,7 +94,8 @@ async fn meeting_point(common: &Common, tessel: &Tessel) -> Result<String> {
     Ok(format!("{host}:{DEFAULT_PORT}"))
 }
 
-/// A name may mean another interface here than on other machines, so for a name it listens on all.
+/// A name may resolve to a different interface here than on other machines. So for a name, this
+/// listens on all interfaces.
 async fn listen(meet: &str) -> Result<TcpListener> {
     let (host, port) = meet.rsplit_once(':').context("--meet must be HOST:PORT")?;
     let is_exact = host == "localhost" || host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok();

@@ -5,8 +5,8 @@
 //!                      └─ TCP ─ relay (each other place) ─ socket pair ─ worker process ...
 //! ```
 //!
-//! [`Order`]s go down and [`Record`]s come up. A process exits when its link closes, so none
-//! outlives the controller, however that ends.
+//! The controller sends [`Order`]s and receives [`Record`]s. A process exits when its link closes,
+//! so none outlives the controller, however the controller ends.
 
 mod bare_commit;
 pub mod child;

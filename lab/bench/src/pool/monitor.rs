@@ -1,4 +1,4 @@
-//! Keeps asking a node what it has used and who leads its hosts, and so notices when it has gone.
+//! Polls a node for its resource use and its hosts' leaders, and notices when the node is lost.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -14,10 +14,10 @@ use crate::record::{Lead, Packets, Record, RecordSender, Usage};
 use crate::testbed::Endpoint;
 
 const PERIOD: Duration = Duration::from_millis(250);
-/// A machine that loses power closes no connection, so only silence tells.
+/// A machine that loses power closes no connection, so only a timeout can detect it.
 const SILENCE: Duration = Duration::from_secs(3);
 
-/// Posts the usage of the node at `endpoint` until no one listens.
+/// Sends the usage of the node at `endpoint` until the receiver is dropped.
 pub async fn monitor(endpoint: Endpoint, sender: RecordSender) {
     let mut connection = None;
     let mut has_answered = false;
@@ -49,7 +49,7 @@ pub async fn monitor(endpoint: Endpoint, sender: RecordSender) {
     }
 }
 
-/// Posts the packets that this machine has sent, until no one listens.
+/// Sends this machine's packet count until the receiver is dropped.
 pub async fn count_packets(place: usize, sender: RecordSender) {
     while let Some(sent) = packets_sent()
         && sender.send(vec![Record::Packets(Packets { place, at: now(), sent })]).await.is_ok()

@@ -1,7 +1,7 @@
 //! Both ends of the connection between place 0 and each other machine.
 //!
-//! Every time on the connection is on place 0's clock. A relay keeps measuring its own against that
-//! by round trips, and converts orders as they come down and records as they go up.
+//! Every time on the connection is on place 0's clock. The **relay** on each other machine keeps
+//! measuring its clock's offset by round trips, and converts the times in orders and records.
 //!
 //! A relay's first message, after its hello, is the address of its [`Probe`].
 
@@ -34,11 +34,12 @@ use crate::testbed::Endpoint;
 /// How often a relay compares clocks at first, and in a small fleet.
 const MIN_PERIOD: Duration = Duration::from_millis(100);
 const MAX_PERIOD: Duration = Duration::from_millis(2_500);
-/// How often place 0 hears from some relay in a large fleet. It has nodes and workers of its own to run.
+/// In a large fleet, the mean time between any two relays' reports. Place 0 also has nodes and
+/// workers of its own to run.
 const REPORT_GAP: Duration = Duration::from_millis(10);
 /// A machine that says nothing for this long has lost its power or its network.
 const SILENCE: Duration = Duration::from_secs(60);
-/// The longest that bare commits are timed for. A shorter run times them for as long as itself.
+/// The longest that bare commits are timed for. A shorter run times them for its own length.
 const BARE_SECONDS: u32 = 10;
 
 #[derive(Serialize, Deserialize)]
@@ -60,7 +61,7 @@ pub fn relay_period(machines: usize) -> Duration {
     (REPORT_GAP * machines as u32).clamp(MIN_PERIOD, MAX_PERIOD)
 }
 
-/// Place 0's end. Dropping it lets the relays go.
+/// Place 0's end of the connections. Dropping it ends the relays.
 #[derive(Default)]
 pub struct Places {
     places: BTreeMap<usize, Place>,
@@ -137,7 +138,8 @@ impl Places {
         Ok(parts.into_iter().collect::<Result<Vec<_>, _>>().map(|parts| parts.concat()))
     }
 
-    /// Has each place start its workers. Their endpoints stand in the configuration from `first_endpoint` on.
+    /// Has each place start its workers. Their endpoints' indexes in the configuration start at
+    /// `first_endpoint`.
     pub async fn assign(&self, plan: &Plan, mut first_endpoint: usize) -> Result<()> {
         for place in self.places.values() {
             let assign = Down::Assign { plan: plan.clone(), first_endpoint };
@@ -228,7 +230,7 @@ pub async fn relay(common: &Common) -> Result<()> {
     Ok(())
 }
 
-/// Sends records up, until place 0 has gone.
+/// Sends records to place 0 until it closes the connection.
 async fn forward(
     mut batches: mpsc::Receiver<Vec<Record>>,
     to: &mut OwnedWriteHalf,
@@ -238,7 +240,7 @@ async fn forward(
     let mut period = MIN_PERIOD;
     loop {
         period = full_period.min(period * 5 / 4);
-        // The ping goes on an idle connection, half a period from the records on either side.
+        // The ping is sent midway between two batches of records, when the connection is idle.
         send(to, &Up::Ping(now())).await?;
         sleep(period / 2).await;
         let best = offset.borrow().best();

@@ -1,4 +1,4 @@
-//! Small transactions on the storm's host that have nothing to do with it.
+//! Small transactions on the storm's host that do not touch the storm's variable.
 
 use anyhow::Result;
 use rand::SeedableRng;
@@ -11,7 +11,7 @@ use crate::harness::Latency;
 use crate::testbed::Host;
 
 const RATE: f64 = 500.0;
-/// So many that two calls seldom want the same.
+/// There are enough variables that two calls seldom use the same one.
 const VARIABLES: u64 = 4096;
 
 /// Times them for `seconds`, on a thread and a connection that the storm's workers do not share.

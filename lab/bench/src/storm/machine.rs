@@ -17,16 +17,17 @@ use crate::options::Common;
 use crate::pool::meeting::GATHERING;
 use crate::pool::{child, meeting, raise_file_limit, receive, receive_reply, reply, send};
 
-/// Asking wakes every process, which must not get in the way of the wakes that are being timed.
+/// An order wakes every process, so it is delayed this long to keep clear of the wakeups that are
+/// being timed.
 const RELEASE: Duration = Duration::from_millis(500);
 
 /// What place 0 asks of another machine.
 #[derive(Serialize, Deserialize)]
 pub enum Request {
-    /// The reply says whether it can kill and restart the node of its last endpoint.
+    /// The reply says whether the machine can kill and restart the node of its last endpoint.
     Fill(Assignment),
     Obey(Order),
-    /// The reply is its clock's reading.
+    /// The reply is the machine's current time.
     Time,
     Kill,
     Restart,

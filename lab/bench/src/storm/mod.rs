@@ -1,8 +1,8 @@
 //! `tessel bench storm`: many workers parked on one variable, and how soon each sees it change.
 //!
-//! The workers are tasks of this process, or on a fleet processes of their own. Each writes down its
-//! parks, and the controller and the takers of jobs write down their changes. Only at the end are the
-//! two compared, so that a wakeup that was late, or had no cause, cannot go unseen.
+//! The workers are tasks of this process or, on a fleet, separate processes. Each worker records
+//! its parks. The controller and the workers that take jobs record their changes. The two are
+//! compared at the end, which reveals every wakeup that was late or had no cause.
 
 mod bystander;
 mod machine;
@@ -35,7 +35,7 @@ use crate::testbed::{Testbed, survey};
 
 /// Jobs a second, unless there is a `--rate`.
 const JOB_RATE: f64 = 20.0;
-/// Longer than any wakeup may take, so that one that is missed cannot be hidden by the next change.
+/// This is longer than any wakeup may take, so that the next change cannot hide a missed wakeup.
 const QUIET_TIME: Duration = Duration::from_millis(1500);
 
 struct Storm<'a> {
@@ -46,7 +46,7 @@ struct Storm<'a> {
     board: TVar<Board>,
     /// Counts the controller's own calls.
     shared: Shared,
-    /// Whom each job was for.
+    /// The worker that each job was offered to.
     offers: Vec<u32>,
     wake_log: WakeLog,
     rng: SmallRng,
@@ -153,7 +153,7 @@ impl<'a> Storm<'a> {
         self.stream(Phase::Failover, half).await?;
         self.settle().await?;
 
-        // Nothing changes while the node comes back and takes over, so no one may wake.
+        // Nothing changes while the node restarts and takes back the lead, so no worker may wake.
         match self.testbed.is_local() {
             true => drop(self.testbed.restart_busiest()?),
             false => self.pool.command(node, Request::Restart).await?,
@@ -200,7 +200,7 @@ impl<'a> Storm<'a> {
         };
         let version = waiter::call_until_done(&self.testbed.tessel, &self.shared, body).await?;
         let version = version.context("the run has stopped")?;
-        // An isolated write is timed from before it is sent, as other systems' are.
+        // An isolated write is timed from before it is sent, as other systems time theirs.
         self.wake_log.changed(version, if phase == Phase::Release { began } else { now() });
         self.wake_log.enter_phase(phase, version);
         Ok(())

@@ -6,7 +6,7 @@ use crate::options::Common;
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "storm")]
 pub struct Options {
-    /// Have each worker that is let go also commit a write on its own host
+    /// Have each worker that is woken also commit a write on its own host
     #[arg(long)]
     pub commit: bool,
     /// The process of the last node in --address, which the run may kill if it is the busiest

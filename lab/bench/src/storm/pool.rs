@@ -6,8 +6,8 @@
 //!                          └─ TCP ─ machine (each other place) ─ process ...
 //! ```
 //!
-//! Each machine keeps its wake logs by its own clock. The controller compares clocks at every lull, and
-//! at the end moves each time by the comparison that is nearest to it.
+//! Each machine keeps its wake logs by its own clock. The controller compares clocks whenever the
+//! run is quiet. At the end it corrects each time by the nearest comparison.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -29,7 +29,8 @@ use crate::pool::{meeting, receive_reply, send};
 use crate::report::Report;
 use crate::testbed::{Endpoint, Testbed, median};
 
-/// Longer than a process waits for its workers, so that it is the process that says what went wrong.
+/// This is longer than a process waits for its workers, so that the process reports the failure
+/// first.
 const SILENCE: Duration = Duration::from_secs(120);
 const TRIPS: usize = 20;
 
@@ -46,12 +47,12 @@ enum Own {
 struct Place {
     number: usize,
     link: TcpStream,
-    /// The node that it can kill and restart.
+    /// The node that this machine can kill and restart.
     controls: Option<NodeId>,
     clock: Comparisons,
 }
 
-/// Each with when it was made, by the other clock.
+/// Clock comparisons, each with its time on the other machine's clock.
 #[derive(Default)]
 struct Comparisons(Vec<(Micros, Trip)>);
 
@@ -92,7 +93,7 @@ impl Pool {
         Ok(Self { own: Own::Processes(machine), others })
     }
 
-    /// Returns once it is so on every machine.
+    /// Sends an order, and returns once every machine has carried it out.
     pub async fn obey(&mut self, order: Order) -> Result<Response> {
         let own = async {
             match &mut self.own {
@@ -135,7 +136,7 @@ impl Pool {
     }
 }
 
-/// The workers of `place`. All are dealt in turn to every place's `endpoints`.
+/// The workers of `place`. Workers are assigned in rotation to all places' `endpoints`.
 fn deal(
     common: &Common,
     endpoints: &BTreeMap<usize, Vec<Endpoint>>,
@@ -170,14 +171,14 @@ impl Place {
 }
 
 impl Comparisons {
-    /// From the other clock to this one.
+    /// Converts a time from the other clock to this one.
     fn correct(&self, time: Micros) -> Micros {
         let nearest = self.0.iter().min_by_key(|(at, _)| at.abs_diff(time));
         time - nearest.map_or(0, |(_, trip)| trip.ahead)
     }
 
-    /// Twice the most by which a corrected time can be wrong, since a wait has two ends: a round
-    /// trip, and what the clocks drifted from one comparison to the next.
+    /// The largest possible error in a wait. Each of its two ends can be wrong by half a round
+    /// trip, plus the drift between two comparisons.
     fn error(&self) -> Micros {
         let between =
             |[(_, a), (_, b)]: &[(_, Trip); 2]| a.took.max(b.took) + (a.ahead - b.ahead).abs();

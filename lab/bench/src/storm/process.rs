@@ -18,7 +18,7 @@ use crate::pool::{child, receive, reply};
 use crate::testbed::Endpoint;
 use crate::worker::NICENESS;
 
-/// Who is to park, and on what.
+/// Which workers are to park, and on what variable.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Assignment {
     pub board: String,
@@ -27,16 +27,16 @@ pub struct Assignment {
     pub workers: Vec<(u32, Endpoint)>,
 }
 
-/// What the controller wants of every process. Each answers once it is so.
+/// An order to every process. A process answers once the stated condition holds.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Order {
     /// Every worker has passed the latest gate.
     Passed,
-    /// They have been sent back to park.
+    /// The workers have been told to park again.
     Resumed,
-    /// Every worker is parked, and has taken its jobs. These are whom all jobs so far were for.
+    /// Every worker is parked, and has taken its jobs. The list has the worker of each job so far.
     Settled(Vec<u32>),
-    /// Nothing but the response.
+    /// No condition: the process only reports its counts.
     Counted,
     Stopped,
 }
@@ -45,7 +45,7 @@ pub enum Order {
 #[derive(Default, Serialize, Deserialize)]
 pub struct Response {
     pub calls: Calls,
-    /// Empty until they have stopped.
+    /// Empty until the workers have stopped.
     pub wake_log: WakeLog,
 }
 
@@ -58,7 +58,7 @@ impl Response {
 
 pub struct Process {
     waiters: JoinSet<Result<WakeLog>>,
-    /// In order.
+    /// The workers' numbers, in order.
     numbers: Vec<u32>,
     shared: Arc<Shared>,
     connections: BTreeMap<NodeId, (Tessel, TVar<Board>)>,
@@ -83,7 +83,8 @@ impl Process {
         Ok(Self { waiters, numbers, shared, connections })
     }
 
-    /// A connection is enrolled at a host when its first call ends, which is no cost of a wake.
+    /// A connection enrols at a host when its first call ends. That must not be counted as the cost
+    /// of a wakeup.
     async fn warm_up(self) -> Result<Self> {
         for (tessel, board) in self.connections.values() {
             tessel.atomically(async |tx| board.read(tx).await).await?;
@@ -115,7 +116,7 @@ impl Process {
         Ok(Response { calls: self.shared.calls(), wake_log })
     }
 
-    /// A process with few workers is one of hundreds on its machine, and so looks less often.
+    /// A process with few workers is one of hundreds on its machine, and so polls less often.
     async fn wait(&mut self, to: &str, is_done: impl Fn(&Shared) -> bool) -> Result<()> {
         let period = Duration::from_millis(if self.numbers.len() < 100 { 200 } else { 10 });
         let done = async {
@@ -131,7 +132,7 @@ impl Process {
     }
 }
 
-/// A process that is a process of its own. It ends when the link on its standard input does.
+/// The entry point of a separate storm process. It ends when the link on its standard input closes.
 pub fn main() -> Result<()> {
     rustix::process::nice(NICENESS)?;
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {

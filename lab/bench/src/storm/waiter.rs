@@ -1,4 +1,5 @@
-//! One of the storm's workers. It parks on the board until the gate opens or a job suits it.
+//! One of the storm's workers. It parks on the board until the gate opens or a job is offered to
+//! it.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize};
@@ -14,11 +15,11 @@ use tokio_util::sync::CancellationToken;
 use super::wake_log::{Version, WakeLog};
 use crate::clock::now;
 
-/// The one variable.
+/// The variable that all workers park on.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Board {
     pub version: Version,
-    /// Each time this goes up, all may go on.
+    /// The gate opens each time that this rises, and all workers then proceed.
     pub gate: u32,
     pub jobs: Vec<Job>,
 }
@@ -26,7 +27,7 @@ pub struct Board {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Job {
     pub number: usize,
-    /// The one worker that it suits.
+    /// The only worker that may take the job.
     pub worker: u32,
 }
 
@@ -36,7 +37,7 @@ impl Board {
     }
 }
 
-/// What can be seen of a process's workers while they run.
+/// The state that a process's workers share with the code that observes them.
 #[derive(Default)]
 pub struct Shared {
     pub stop: CancellationToken,
@@ -68,7 +69,7 @@ impl Shared {
         self.passed.load(Relaxed)
     }
 
-    /// Sends those that have passed the gate back to park.
+    /// Lets the workers that have passed the gate park again.
     pub fn resume(&self) {
         self.passed.store(0, Relaxed);
         self.resumed.send_modify(|gates| *gates += 1);
@@ -101,7 +102,7 @@ struct Waiter {
     wake_log: Mutex<WakeLog>,
 }
 
-/// Returns what it saw, once the run stops.
+/// Runs one worker until the run stops, and returns its wake log.
 pub async fn run(
     number: u32,
     tessel: Tessel,
@@ -169,14 +170,14 @@ impl Waiter {
     }
 }
 
-/// Runs `body` until it commits, through any spell in which its host is unreachable, or else until
-/// the run stops. By then every job is taken, so no commit that writes can be in doubt.
+/// Runs `body` until it commits or the run stops, repeating it while its host is unreachable. Every
+/// job is taken before the run stops, so no commit that writes can be left in doubt.
 pub async fn call_until_done<T>(
     tessel: &Tessel,
     shared: &Shared,
     body: impl AsyncFnOnce(&Tx) -> Attempt<T> + Clone,
 ) -> Result<Option<T>> {
-    // A token of its own keeps the workers from all waiting in one list.
+    // Each worker has its own token, so that they do not all wait in one list.
     let stop = shared.stop.child_token();
     loop {
         match tessel.atomically_until(stop.cancelled(), body.clone()).await {

@@ -1,7 +1,7 @@
-//! Who slept through what.
+//! Records each park and each change, and checks the wakeups against them.
 //!
-//! The board counts its own changes, so a worker knows which it parked after. It is owed a rerun
-//! within a second of the next, and none if there is no next.
+//! The board counts its own changes, so a worker knows which change it parked after. It must rerun
+//! within a second of the next change, and must not rerun if there is none.
 
 use std::collections::BTreeMap;
 
@@ -62,7 +62,7 @@ impl WakeLog {
         self.parked = Some((saw, at));
     }
 
-    /// Ends the park, if there is one, and says whether there was.
+    /// Ends the current park, and returns whether there was one.
     pub fn wake(&mut self, found: Option<Version>, at: Micros) -> bool {
         let Some((saw, since)) = self.parked.take() else { return false };
         self.parks.push(Park { saw, since, until: at, found });
@@ -96,7 +96,7 @@ impl WakeLog {
         self.own_vars.push(gates);
     }
 
-    /// Takes in a worker's wake log.
+    /// Merges in a worker's wake log.
     pub fn merge(&mut self, other: Self) {
         self.parks.extend(other.parks);
         self.changes.extend(other.changes);
@@ -105,14 +105,15 @@ impl WakeLog {
         self.own_vars.extend(other.own_vars);
     }
 
-    /// Puts it on another clock.
+    /// Converts all times to another clock.
     pub fn move_times(&mut self, moved: impl Fn(Micros) -> Micros) {
         let parks = self.parks.iter_mut().flat_map(|park| [&mut park.since, &mut park.until]);
         let commits = self.commits.iter_mut().map(|(_, at)| at);
         parks.chain(commits).chain(self.changes.values_mut()).for_each(|time| *time = moved(*time));
     }
 
-    /// For each park that was owed a rerun: the change that made it so, and how long it then went on.
+    /// For each park that had to rerun: the change that required it, and how long the park lasted
+    /// after that change.
     fn lags(&self) -> impl Iterator<Item = (u32, Micros)> {
         self.parks.iter().filter_map(|park| {
             let change = park.saw.changes + 1;

@@ -11,7 +11,7 @@ pub use self::shape::Shape;
 pub use self::stock::Stock;
 use crate::record::{Bin, Change};
 
-/// The first of `bins` gives to each of the others, as much as `units` says.
+/// Moves stock from the first of `bins` to each of the others. `units` chooses each amount.
 pub fn share_out(bins: &[Bin], mut units: impl FnMut() -> i8) -> Vec<Change> {
     let mut changes: Vec<_> = bins.iter().map(|&bin| Change { bin, units: 0 }).collect();
     for taker in 1..changes.len() {

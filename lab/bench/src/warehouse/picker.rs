@@ -1,7 +1,7 @@
 //! Chooses hosts and bins at random, as unevenly as a real warehouse does.
 //!
-//! A bin's **rank** is its place in order of popularity on its host. Over all bins, ranks are dealt
-//! to the hosts in turn, so the first host always has the busiest.
+//! A bin's **rank** is its place in order of popularity on its host. Over all bins, ranks are
+//! assigned to the hosts in rotation, so the first host always has the busiest.
 
 use rand::Rng;
 use rand::seq::SliceRandom;
@@ -19,7 +19,7 @@ const SCRAMBLER: u64 = 4_294_967_291;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "snake_case")]
 pub enum Skew {
-    /// A host, one in ten twice as often, and then Zipf 0.99 within it
+    /// Choose a host, with one host in ten twice as likely, and then a bin by Zipf 0.99
     Host,
     /// Zipf 0.99 over all bins
     Global,
@@ -56,7 +56,7 @@ impl Picker {
     pub fn host(&self, rng: &mut impl Rng) -> HostIndex {
         let hosts = self.shape.hosts;
         match self.skew {
-            // The draws beyond the last host come round to the first ones again.
+            // Draws beyond the last host wrap round to the first hosts.
             Skew::Host => rng.random_range(0..hosts + (hosts / 10).max(1)) % hosts,
             Skew::Global | Skew::None => self.bin(rng).host,
         }
@@ -109,7 +109,7 @@ fn distinct<K: Eq>(count: usize, mut draw: impl FnMut() -> Bin, key: fn(Bin) -> 
     bins
 }
 
-/// Busy bins tend to be drawn first, and would be drained if the first were always the giver.
+/// Busy bins tend to be drawn first, and would be drained if the first bin always gave stock.
 fn shuffled(mut bins: Vec<Bin>, rng: &mut impl Rng) -> Vec<Bin> {
     bins.shuffle(rng);
     bins

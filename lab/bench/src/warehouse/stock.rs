@@ -18,14 +18,14 @@ use crate::testbed::{Host, Testbed};
 /// Bins in one transaction.
 const BATCH: u32 = 4096;
 const HOSTS_AT_ONCE: usize = 16;
-/// A run that is wrong in more bins of a host than this is no less wrong for it.
+/// At most this many wrong bins are reported for each host.
 const MOST_FAULTS: usize = 1000;
 
 const CLAIM: &str = "every bin holds its start plus exactly the acknowledged moves";
 
 pub struct Stock {
     start: i64,
-    /// By host and index.
+    /// The net change of each bin, by host and index.
     moved: Vec<Vec<i32>>,
 }
 

@@ -1,5 +1,5 @@
-//! A backup is one state of the cluster: each transaction is wholly in it or wholly out, and all
-//! that were acknowledged before it began are in.
+//! Checks that a backup is one state of the cluster. Each transaction must be wholly in it or
+//! wholly out, and all that were acknowledged before it began must be in.
 //!
 //! The writes to a value are applied in order, so the value in the backup shows which of them are
 //! in. Changes to counters and bags commute, so a backup may hold any subset of those that were
@@ -37,7 +37,7 @@ pub fn check(history: &History, backup: &Backup) -> Verdict {
         if was_freed || (commutes && !is_quiet) {
             continue;
         }
-        // Each place is a number of changes after which the key held what the backup has.
+        // Each position is a number of changes after which the key held the backup's value.
         let held = once(&first).chain(changes.iter().map(|change| &change.thing));
         let places: Vec<_> = (0..).zip(held).filter(|(_, it)| is_same(it, found)).collect();
         let (Some(&(fewest, _)), Some(&(most, _))) = (places.first(), places.last()) else {

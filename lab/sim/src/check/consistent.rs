@@ -1,8 +1,9 @@
-//! P2, for every attempt: a body sees one state, even if it is then rerun.
+//! Checks P2 for every attempt: a body sees one state, even if it is then rerun.
 //!
-//! That state is a prefix of the serial order. A leader that is about to be deposed may add some
-//! commits of its own, which are then dropped, but even those are seen whole or not at all. So are
-//! the commits whose speculative values the attempt was shown, which must have followed on from that same state.
+//! That state is a prefix of the serial order, with two exceptions. A leader that is about to be
+//! deposed may add commits that are later dropped, and an attempt may be shown the speculative
+//! values of its batch. Such commits must still be seen whole or not at all, and must follow from
+//! that same state.
 
 use std::collections::BTreeSet;
 
@@ -30,7 +31,8 @@ pub fn check(history: &History, serial: &Serial) -> Verdict {
     Ok(())
 }
 
-/// All that was done by the commits behind an attempt's speculative values, and behind theirs, and then by it.
+/// The operations of the commits behind an attempt's speculative values, recursively, followed by
+/// the attempt's own.
 fn after_speculative_values(history: &History, attempt: &Attempt) -> Vec<Op> {
     let (mut writers, mut next) = (BTreeSet::new(), attempt.speculative_values.clone());
     while let Some(id) = next.pop() {
@@ -54,7 +56,8 @@ fn saw_dropped_commits(history: &History, serial: &Serial, id: AttemptId, ops: &
     };
     serial.moments(id, &read).into_iter().any(|timestamp| {
         read.chunk_by(|a, b| a.host() == b.host()).all(|keys| {
-            // One leader's commits are a run of its node's. Their timestamps may mingle with another's.
+            // One leader's commits are consecutive among its node's. Their timestamps may
+            // interleave with another leader's.
             let is_explained = |dropped: Vec<&[Op]>| {
                 let mut runs =
                     (0..=dropped.len()).flat_map(|end| (0..=end).map(move |start| start..end));

@@ -1,8 +1,9 @@
 //! One checker for each promise.
 //!
-//! All but [`residue`] and half of [`reclaimed`] judge a [`History`]: what workers sent and got. Commit timestamps are used only
-//! to guess at a serial order, which is then replayed on the [model](crate::model). A wrong timestamp can
-//! therefore fail a sound run, but cannot pass an unsound one.
+//! All but [`residue`] and half of [`reclaimed`] check a [`History`]: what workers sent and
+//! received. Commit timestamps are used only to guess a serial order, which is then replayed on the
+//! [model](crate::model). So a wrong timestamp can fail a correct run, but cannot pass an incorrect
+//! one.
 
 pub mod backup;
 pub mod consistent;

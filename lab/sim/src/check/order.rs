@@ -1,8 +1,8 @@
-//! P2: some serial order explains every transaction that ended, and agrees with real time.
+//! Checks P2: some serial order explains every transaction that ended, and agrees with real time.
 //!
-//! The order of the timestamps comes close, but may run against real time between transactions that
-//! commute. So this searches for an order, keeping to the timestamps wherever two transactions conflict.
-//! It passes a history only by finding one and replaying it.
+//! Timestamp order is nearly such an order, but it may contradict real time between transactions
+//! that commute. So this searches for an order that follows the timestamps wherever two
+//! transactions conflict. A history passes only if an order is found and replayed.
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use tessel_core::Time;
@@ -14,7 +14,7 @@ use crate::model;
 use crate::model::{Act, Op, Thing};
 use crate::verdict::{Promise, Verdict};
 
-/// A sound history needs next to none. An unsound one could use any number.
+/// A correct history needs almost no backtracking. An incorrect one could need any amount.
 const MAX_DEAD_ENDS: usize = 20_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -87,10 +87,10 @@ fn transactions<'a>(history: &'a History, serial: &Serial) -> Verdict<Vec<Transa
     Ok(transactions)
 }
 
-/// How its use of `key`, which held `before`, ties a transaction to the order of the timestamps.
+/// How a transaction's use of `key`, which held `before`, constrains it to timestamp order.
 fn access(key: Key, before: &Thing, ops: &[Op], effect: Effect) -> Access {
     let is_exact = |(on, act): (Key, &Act)| match act {
-        // Anything else is its own write.
+        // Any other value is the transaction's own write.
         Act::Read(value) => on == key && *before == Thing::Value(value.clone()),
         Act::Short(_) | Act::Overflow(_) | Act::Count(_) | Act::Room(false) => on == key,
         _ => false,
@@ -175,7 +175,7 @@ impl Search<'_> {
     /// What `next` would change, if it can come next.
     fn outcome(&mut self, next: &Transaction) -> Option<Vec<(Key, Thing)>> {
         let mut changed = Vec::new();
-        // A caller's error must not come of going past a deduction that would have retried.
+        // A body's error must not result from running past a deduction that would have retried.
         let decides = |act: &Act| act.observes() || matches!(act, Act::Deduct(1..));
         for key in model::keys(next.ops, |act| next.effect != Effect::Dropped || decides(act)) {
             let before = self.state.entry(key).or_insert_with(|| Thing::at_first(key));

@@ -1,6 +1,6 @@
-//! P6: while nothing is in trouble, a call commits or parks within a bounded number of attempts.
+//! Checks P6: while there is no fault, a call commits or parks within a bounded number of attempts.
 //!
-//! That every call ends once the faults have stopped is checked by waiting for it.
+//! The end of each run also waits for every call to end, once the faults have stopped.
 
 use tessel_core::Time;
 use tessel_wire::worker::Reason;
@@ -8,9 +8,10 @@ use tessel_wire::worker::Reason;
 use crate::history::{Attempt, Call, Draw, History};
 use crate::verdict::{Promise, Verdict};
 
-/// For the first, optimistic attempt, turns that expire under a slow body, and a failover.
+/// These allow for the first, optimistic attempt, for locks that expire under a slow body, and for
+/// a failover.
 const SPARE_ATTEMPTS: usize = 8;
-/// An older call may take a turn once before it too has met a conflict, and once after.
+/// An older call may take the lock twice: once before it has met a conflict itself, and once after.
 const ATTEMPTS_A_RIVAL: usize = 2;
 
 /// See the [module](self).
@@ -21,7 +22,8 @@ pub fn check(history: &History) -> Verdict {
             lost && history.troubles.is_calm(call.worker, a.began, b.began)
         };
         for streak in call.attempts.chunk_by(in_a_row).filter(|s| s.len() > SPARE_ATTEMPTS) {
-            // Only calls that were open when it began, or could not know of it, may be older.
+            // The only calls that may be older are those that were open when this one began, or
+            // could not know of it.
             let began = streak[0].began;
             let was_open = |other: &&Call| other.began <= began && began <= other.ended();
             let rivals = history.calls.iter().filter(was_open).count() - 1
@@ -39,7 +41,8 @@ pub fn check(history: &History) -> Verdict {
     Ok(())
 }
 
-/// How many later calls drew an older priority than this one's, from clocks that nothing had set since.
+/// How many later calls drew an older priority than this one's, because their workers' clocks had
+/// not been updated since.
 fn older_unawares(history: &History, call: usize, began: Time) -> usize {
     let is_own =
         |draw: &Draw| draw.attempt.0 == call && history.attempt(draw.attempt).began <= began;

@@ -1,7 +1,7 @@
-//! P5: what can be reached is never deleted, and what cannot is deleted in time.
+//! Checks P5: a reachable variable is never deleted, and an unreachable one is deleted in time.
 //!
-//! The graph is the true one: the references in the [`Serial`] replay, from the names and from the
-//! handles that programs had. It owes nothing to what gateways or collectors believed.
+//! The graph comes from the [`Serial`] replay, starting at the names and at the handles that
+//! programs had. It does not depend on what gateways or collectors believed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -31,13 +31,13 @@ pub fn reachable(
     reached
 }
 
-/// Nothing was deleted that could be reached then, or that anyone has reached since.
+/// Checks that no variable was deleted while it was reachable, or was reached after its deletion.
 pub fn never_early(history: &History, serial: &Serial) -> Verdict {
     let mut sweeps = BTreeMap::<Time, Vec<VarId>>::new();
     history.freed.iter().for_each(|(&var, &time)| sweeps.entry(time).or_default().push(var));
     sweeps.insert(Time::NEVER, history.freed.keys().copied().collect());
     for (time, freed) in sweeps {
-        // This may take in commits that came later, but garbage stays garbage.
+        // This may include later commits, which is harmless because garbage stays garbage.
         let sent = history.commits.values().filter(|commit| commit.sent <= time);
         let timestamp = sent.filter_map(|commit| commit.timestamp()).max().unwrap_or_default();
         let reached = reachable(history, serial, time, timestamp);

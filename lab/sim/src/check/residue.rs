@@ -1,4 +1,5 @@
-//! Once all is quiet, a host's replicas are equal and nothing is left behind.
+//! Checks that once the cluster is quiet, a host's replicas are equal and no transaction state is
+//! left.
 
 use tessel_core::state::State;
 use tessel_wire::TxId;
@@ -17,7 +18,7 @@ pub enum Fences {
     MustGo,
 }
 
-/// How far one replica's count of the time that its host has been led may trail another's.
+/// How far one replica's count of its host's led time may lag behind another's.
 const MAX_LED_LAG_MS: u64 = 500;
 
 /// Whether two replicas are equal, but for the newest entries that only log the time. Collections may
@@ -85,7 +86,7 @@ fn is_orphan(world: &World, id: TxId) -> bool {
     world.history().committer(id).is_some_and(|worker| !world.workers().contains(&worker))
 }
 
-/// Whether, for all that the cluster knows, someone has yet to learn this commit's outcome.
+/// Whether the cluster must assume that some worker has yet to learn this commit's outcome.
 fn may_be_asked_about(world: &World, id: TxId) -> bool {
     let history = world.history();
     let Some(commit) = history.commits.get(&id) else { return false };

@@ -1,4 +1,4 @@
-//! P1 and P3: what a caller is told is what happened, and it stays so.
+//! Checks P1 and P3: a caller is told what happened, and that outcome never changes.
 
 use std::collections::BTreeMap;
 
@@ -14,7 +14,7 @@ use crate::model::{Act, Thing};
 use crate::verdict::{Promise, Verdict};
 use crate::work::Step;
 
-/// No commit of a worker that is still `alive` was called forgotten.
+/// Checks that no commit of a worker that is still `alive` was reported as forgotten.
 pub fn only_the_gone_are_forgotten(history: &History, alive: &[usize]) -> Verdict {
     let is_alive = |id| history.committer(id).is_some_and(|worker| alive.contains(&worker));
     match history.resolutions.iter().find(|&&(id, it)| it == Resolution::Forgotten && is_alive(id))
@@ -26,11 +26,13 @@ pub fn only_the_gone_are_forgotten(history: &History, alive: &[usize]) -> Verdic
     }
 }
 
-/// Everyone is told the same of a commit, and a call applies only if it ends as that allows.
+/// Checks that everyone is told the same outcome of a commit, and that it matches how the call
+/// ended.
 pub fn outcomes_agree(history: &History) -> Verdict {
     let mut applied = BTreeMap::new();
     for (id, commit) in &history.commits {
-        // A new leader votes afresh on a prepare, and a member may be in one for its batch's sake.
+        // A new leader votes afresh on a prepare. A one-host member is prepared too if its batch
+        // spans hosts.
         let was_prepared = commit.hosts.len() > 1 || history.members.contains_key(id);
         let agrees =
             |verdict: Option<Timestamp>| match was_prepared && history.elected >= commit.sent {
@@ -58,7 +60,7 @@ pub fn outcomes_agree(history: &History) -> Verdict {
     Ok(())
 }
 
-/// The programs are correct, so few errors can befall them.
+/// Checks that every error has a cause. The programs are correct, so few errors are possible.
 pub fn errors_have_causes(history: &History, serial: &Serial) -> Verdict {
     for (number, call) in history.calls.iter().enumerate() {
         let Some((ended, End::Error(error))) = &call.end else { continue };
@@ -85,7 +87,7 @@ pub fn errors_have_causes(history: &History, serial: &Serial) -> Verdict {
     Ok(())
 }
 
-/// A body that looks at everything that any attempt touched and is still reachable, and changes nothing.
+/// A body that reads every reachable variable that any attempt touched, and changes nothing.
 pub fn audit(history: &History, serial: &Serial) -> Vec<Step> {
     let mut keys: Vec<_> =
         history.attempts().flat_map(|(_, attempt)| model::keys(&attempt.ops, |_| true)).collect();
@@ -107,7 +109,8 @@ pub fn audit(history: &History, serial: &Serial) -> Vec<Step> {
     vec![Step::ReadMany(values), Step::OrElse(steps, Vec::new()), Step::Fail]
 }
 
-/// The [`audit`] that ran as `call`, after all else, found exactly what the commits add up to.
+/// Checks that the [`audit`], which ran last as `call`, found exactly the result of all the
+/// commits.
 pub fn all_is_there(history: &History, serial: &Serial, call: usize) -> Verdict {
     let call = &history.calls[call];
     let (Some(found), Some((_, End::Failed))) = (call.attempts.last(), &call.end) else {

@@ -25,7 +25,7 @@ pub struct Change<'a> {
 }
 
 impl<'a> Serial<'a> {
-    /// Fails if some commit saw what it could not have seen in its place.
+    /// Fails if some commit saw a state that it could not have seen at its position in the order.
     pub fn replay(history: &'a History) -> Verdict<Self> {
         let mut commits: Vec<_> =
             history.commits.values().filter_map(|c| Some((c.timestamp()?, c))).collect();
@@ -100,7 +100,7 @@ impl<'a> Serial<'a> {
         self.place_of(id, &self.history.attempt(id).ops)
     }
 
-    /// The same, as if it had done `ops`.
+    /// Like `place`, as if the attempt had done `ops`.
     pub(super) fn place_of(&self, id: AttemptId, ops: &[Op]) -> Option<Timestamp> {
         let read = model::keys(ops, Act::observes);
         self.moments(id, &read).into_iter().find(|&timestamp| self.explains(ops, &read, timestamp))

@@ -1,9 +1,10 @@
-//! Timers and leases, judged by what the transactions that used them saw.
+//! Checks timers and leases, from what the transactions that used them saw.
 //!
 //! - An item that a timer was armed with is either received or cancelled, exactly once.
 //! - A job is claimed with one try after another, and ends exactly once: finished by its last claim,
 //!   or in the dead letters after its last try.
-//! - While every wall clock is right, no timer fires early, and in calm none is a second late.
+//! - While every wall clock is right, no timer fires early, and without faults none is a second
+//!   late.
 //!
 //! No worker sees a firing, so these transactions are not in the [model](crate::model).
 
@@ -20,9 +21,9 @@ use crate::verdict::{Promise, Verdict};
 /// A timer event of a transaction that committed, or that wrote nothing and was confirmed.
 #[derive(Clone, Copy, Debug)]
 pub struct CommittedEvent {
-    /// What was done.
+    /// What the attempt did or saw.
     pub timer_event: TimerEvent,
-    /// By whom.
+    /// The worker that ran the attempt.
     pub worker: usize,
     /// The timer event's place in the serial order.
     pub timestamp: Timestamp,
@@ -114,7 +115,8 @@ fn check_jobs(
 
 /// `life` is one payload's events, in the serial order.
 fn check_times(history: &History, life: &[CommittedEvent]) -> Verdict {
-    // A report of a lost lease has no place in the order, so it may follow any of its delays.
+    // A report of a lost lease has no position in the order, so it may follow any of the lease's
+    // delays.
     let (mut earliest, mut ever_earliest) = (Time(0), Time::NEVER);
     let mut latest = Time::NEVER;
     let may_wait = life

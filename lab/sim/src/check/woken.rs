@@ -1,4 +1,5 @@
-//! P4: a parked call reruns within a second of a change to what it read, and never for nothing.
+//! Checks P4: a parked call reruns within a second of a change to what it read, and never without
+//! one.
 
 use std::time::Duration;
 
@@ -11,11 +12,11 @@ use crate::model;
 use crate::model::Act;
 use crate::verdict::{Promise, Verdict};
 
-/// How long a rerun may take, while nothing is in trouble.
+/// How long a rerun may take while there is no fault.
 pub const SECOND: Duration = Duration::from_secs(1);
 
-/// The second starts when the body has retried, some worker has been told of the commit, and no
-/// trouble is left.
+/// The second starts when the body has retried, some worker has been told of the commit, and all
+/// faults have ended.
 pub fn on_time(history: &History, serial: &Serial) -> Verdict {
     for (id @ (number, nth), attempt) in history.attempts() {
         let Some(retried) = attempt.retried else { continue };
@@ -34,7 +35,7 @@ pub fn on_time(history: &History, serial: &Serial) -> Verdict {
     Ok(())
 }
 
-/// The first acknowledged of the changes that the attempt surely did not see.
+/// The first change to be acknowledged, among those that the attempt certainly did not see.
 fn first_news<'a>(serial: &'a Serial, id: AttemptId, attempt: &Attempt) -> Option<&'a Change<'a>> {
     let read = model::keys(&attempt.ops, Act::observes);
     let changes = |keys: Vec<Key>| keys.into_iter().flat_map(|key| serial.changes(key));

@@ -1,4 +1,4 @@
-//! Runs [`Step`]s in a transaction, and writes down everything that they see.
+//! Runs [`Step`]s in a transaction, and records everything that they see.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -267,7 +267,7 @@ impl Body<'_> {
         Value::new(self.fresh().bytes(), vars.into_iter().collect())
     }
 
-    /// A value that names its call, its attempt and its place there.
+    /// A unique value, which identifies its call, its attempt and its position in the attempt.
     fn fresh(&self) -> Value {
         let place = self.made.replace(self.made.get() + 1);
         format!("{}.{}.{place} ", self.id.0, self.id.1).as_bytes().into()
@@ -283,7 +283,7 @@ impl Body<'_> {
         Ok(())
     }
 
-    /// For an operation whose retry or overflow says what it `found`.
+    /// Records an operation. If it retries or overflows, what it `found` is recorded instead.
     fn record_or<T>(
         &self,
         key: Key,

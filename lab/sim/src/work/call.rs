@@ -22,7 +22,7 @@ use crate::timer_events::TimerEvent;
 pub enum Patience {
     /// Until the run ends.
     Endless,
-    /// It cancels the call after this long, and learns what there is to learn.
+    /// It cancels the call after this long, and is told the outcome or that it is in doubt.
     Deadline(Duration),
     /// It drops the call after this long, and learns nothing.
     WalksAway(Duration),
@@ -101,7 +101,7 @@ impl Context {
         doubt
     }
 
-    /// Runs a transaction that writes down timer events instead of operations, for at most `limit`.
+    /// Runs a transaction that records timer events instead of operations, for at most `limit`.
     pub async fn call_with_timer_events<T>(
         &self,
         body: impl AsyncFn(&Tx, &RefCell<Vec<TimerEvent>>) -> Result<T, Stop>,
@@ -151,7 +151,7 @@ impl Context {
     }
 
     pub async fn resolve(&self, doubt: &InDoubt) {
-        // An error here is no outcome, and the end of the run asks again.
+        // An error here says nothing of the outcome. The end of the run asks again.
         if let Ok(resolution) = self.worker.resolve(doubt).await {
             self.history.borrow_mut().resolved(doubt.id, resolution);
         }

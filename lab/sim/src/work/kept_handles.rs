@@ -28,7 +28,7 @@ pub struct HandleUse {
 }
 
 impl KeptHandles {
-    /// The `nth` handle, counting round, unless there is none.
+    /// The `nth` handle, modulo their number, if there is any.
     pub fn lend(&self, nth: usize, handle_use: &HandleUse) -> Option<VarId> {
         let captured = self.0.partition_point(|(.., place)| *place < handle_use.known);
         let (var, hold, _) = self.0[..captured].get(nth % captured.max(1))?;

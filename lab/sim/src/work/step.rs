@@ -5,7 +5,7 @@ use std::time::Duration;
 use tessel_core::worker::Items;
 use tessel_wire::{HostId, Key, Shape, VarId};
 
-/// One step of a transaction's body. Whatever it writes or puts is unlike any other value in the run.
+/// One step of a transaction's body. Every value that it writes or puts is unique in the run.
 #[derive(Clone, Debug)]
 pub enum Step {
     /// Creates a variable of any kind.
@@ -14,7 +14,7 @@ pub enum Step {
     Read(Key),
     /// Reads several in one batch.
     ReadMany(Vec<Key>),
-    /// Runs steps side by side. None of them may branch.
+    /// Runs steps concurrently. None of them may branch.
     Join(Vec<Step>),
     /// Adds to the list in a variable.
     Append(Key),
@@ -73,7 +73,7 @@ pub enum Step {
     Len(Items),
     /// Fills a slot of a table, and counts that as a map does if it was empty.
     Insert(Key),
-    /// Empties one, likewise.
+    /// Empties a slot of a table, and counts that as a map does.
     Remove(Key),
     /// Lists a table's filled slots, and reads them.
     Entries(VarId),
@@ -85,6 +85,6 @@ pub enum Step {
     Retry,
     /// Fails with an error of the body's own.
     Fail,
-    /// Takes its time.
+    /// Sleeps for this long.
     Sleep(Duration),
 }

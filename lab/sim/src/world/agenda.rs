@@ -1,4 +1,4 @@
-//! True time, and the clocks that processes have instead.
+//! The event queue in true time, and each process's own clock.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -8,7 +8,7 @@ use tessel_core::Time;
 
 use crate::dice::Dice;
 
-/// What is to happen, by time. Events at one time happen in the order they were added.
+/// Future events, by time. Events at the same time happen in the order in which they were added.
 pub struct Agenda<E> {
     now: Time,
     added: u64,
@@ -78,7 +78,7 @@ impl LocalClock {
         Self::ORDINARY_PACE.contains(&self.pace)
     }
 
-    /// Leaps ahead, then goes on at `pace`.
+    /// Jumps ahead, and then runs at `pace`.
     pub fn skew(&mut self, now: Time, leap: Duration, pace: u64) {
         *self = Self { reading: self.read(now) + leap, read_at: now, pace };
     }

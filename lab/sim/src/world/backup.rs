@@ -57,7 +57,7 @@ impl Operator {
     }
 }
 
-/// A connection to a host's leader, which ends if the node restarts.
+/// A connection to a host's leader. It ends if the node restarts.
 #[derive(Clone, Copy)]
 struct Line {
     node: NodeId,
@@ -170,7 +170,7 @@ impl World {
     }
 
     /// Founds a cluster with a backup's data, and a node for each of its hosts. For odd seeds the
-    /// map lists the members as earlier builds did, under the complements of their tokens.
+    /// map lists the members as earlier versions did, under the complements of their tokens.
     pub fn restored(hardware: Hardware, seed: u64, backup: &Backup) -> Self {
         let hardware = Hardware { nodes: backup.hosts.len(), ..hardware };
         let listed = |member: Member| match seed % 2 {

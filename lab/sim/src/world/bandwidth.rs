@@ -1,6 +1,6 @@
-//! Links of limited speed. Messages pass through the shipped [`Pieces`], and every frame takes its
-//! time and is held to the real limit. A message that is whole again goes on into the network,
-//! where it meets the latency and the faults.
+//! Links of limited speed. Messages pass through the shipped [`Pieces`]. Every frame takes time to
+//! send, and must respect the real size limit. A reassembled message then enters the network, which
+//! adds latency and faults.
 
 use std::collections::BTreeMap;
 
@@ -15,7 +15,7 @@ use crate::dice::us;
 /// Both ends of every link.
 #[derive(Default)]
 pub struct Ends {
-    /// By the node that it is on, and the peer.
+    /// Indexed by the end's node, and then by its peer.
     ends: BTreeMap<(NodeId, NodeId), End>,
     /// How many times each node has started.
     starts: BTreeMap<NodeId, u32>,

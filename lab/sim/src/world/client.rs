@@ -33,21 +33,22 @@ pub struct Client {
     pub context: Context,
     pub clock: LocalClock,
     pub schedule: Schedule,
-    /// The node whose machine it runs on.
+    /// The node on whose machine the worker runs.
     pub seat: NodeId,
     pub conn: Option<ConnId>,
     /// Whether the node has spoken on that connection.
     pub welcomed: bool,
-    /// Nothing once it has been killed.
+    /// `None` once the worker has been killed.
     pub tasks: Option<LocalPool>,
-    /// Its share of its session's liveness lock, and the lock itself, which children may keep held.
+    /// The worker's reference to its session's liveness lock, and the lock itself, which its
+    /// children may keep held.
     pub share: Option<Arc<()>>,
     pub liveness: Weak<()>,
-    /// The locks of its ancestors that it has a share of, until it has enrolled.
+    /// The locks of its ancestors, which it holds until it has enrolled.
     inherited: std::rc::Weak<Vec<Arc<()>>>,
     hooks: Arc<Hooks>,
     inbox: Vec<Arrival>,
-    /// While it has no connection: when it next dials, and whom if not just anyone.
+    /// While the worker has no connection: when it next dials, and which node, if that is fixed.
     redial: (Time, Option<NodeId>),
     /// When its keeper next runs, by its own clock.
     keeper: Time,
@@ -160,7 +161,8 @@ impl World {
         self.run_worker_at(to, self.now());
     }
 
-    /// Ends a worker's process. If it `closes` its session first, its node reads its last words.
+    /// Ends a worker's process. If it `closes` its session first, its node receives its last
+    /// messages.
     pub(super) fn end_worker(&mut self, worker: usize, closes: bool) {
         let (now, client) = (self.now(), &mut self.clients[worker]);
         let was_alive = client.tasks.take().is_some();

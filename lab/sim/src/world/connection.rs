@@ -18,11 +18,11 @@ use crate::dice::{ms, us};
 pub struct Connection {
     pub worker: usize,
     pub node: NodeId,
-    /// The node's life when it was made.
+    /// The node's incarnation when the connection was made.
     pub life: u32,
     /// Whatever is sent from now on is lost.
     pub broken: bool,
-    /// So is whatever was on its way.
+    /// Whatever was in flight is lost too.
     pub reset: bool,
     /// Its worker is told when it goes quiet, as on a node's own machine.
     pub watched: bool,

@@ -1,4 +1,4 @@
-//! Hashing states for the consistency check, and making a replica differ so that it has work to do.
+//! Hashes states for the consistency check, and can make a replica diverge to test that check.
 
 use rustc_hash::FxHashMap;
 use tessel_core::disk::{CheckId, DiskEvent};
@@ -13,7 +13,7 @@ use crate::dice::{ms, us};
 /// The simulator compares the digests too, so a difference fails a run even if it does not last.
 #[derive(Default)]
 pub struct Digests {
-    /// The first that was computed for each check.
+    /// The first digest that was computed for each check.
     first: FxHashMap<(HostId, CheckId), Digest>,
     diverged: Option<HostId>,
 }

@@ -1,8 +1,8 @@
 //! The time that work takes, so that a run can be overloaded.
 //!
-//! A node has one core, and does not run again until it has paid for its last turn. All nodes share
-//! one network, which carries a packet at a time from a queue that never drops. As over TCP, the
-//! messages of one turn for one peer share a packet, so a busy node pays less for each.
+//! A node has one core, and does not run again until the cost of its last turn has elapsed. All
+//! nodes share one network, which carries one packet at a time from an unbounded queue. As over
+//! TCP, one turn's messages to one peer share a packet, so a busy node pays less per message.
 
 use std::time::Duration;
 

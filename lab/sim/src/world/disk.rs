@@ -1,7 +1,7 @@
 //! One node's disk: a log that its replicas share, and a snapshot for each.
 //!
 //! A crash keeps what was flushed and any prefix of the rest. A saved snapshot drops the records
-//! that it covers, and a rewrite drops those before it, so recovery cannot lean on them.
+//! that it covers, and a rewrite drops those before it, so recovery cannot rely on them.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -39,7 +39,7 @@ pub struct Disk {
     /// How many of `unflushed` the running flush covers.
     flushing: usize,
     unsaved: VecDeque<(HostId, Snapshot)>,
-    /// Chores, which a crash may find undone.
+    /// Background work, which a crash may leave undone.
     pub next_map: Option<Arc<ClusterMap>>,
     pub discards: Vec<HostId>,
 }
@@ -180,7 +180,7 @@ impl Files {
         replica
     }
 
-    /// Drops the oldest records, as far as a snapshot at `point` stands for them.
+    /// Drops the oldest records, as far as a snapshot at `point` covers them.
     fn drop_covered(&mut self, point: Point) {
         let covered = |record: &&Record| match record {
             Record::Entries(entries) | Record::Rewrite(_, entries) => {

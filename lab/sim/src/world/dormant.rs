@@ -1,4 +1,5 @@
-//! What a machine does for reclaiming, and what the checker is told of it.
+//! The machine's side of reclaiming (dormant variables on disk), and what the checker records of
+//! it.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -17,7 +18,7 @@ use super::World;
 #[derive(Default)]
 pub struct DormantReads {
     all: Arc<AtomicU64>,
-    /// Those that a node waited for.
+    /// The reads that blocked a node.
     pub by_nodes: u64,
 }
 
@@ -43,12 +44,12 @@ impl World {
         leader.expect("its host is led").state().heap().residence(var)
     }
 
-    /// How often a node has stood still to read a dormant variable from its disk.
+    /// How often a node has blocked to read a dormant variable from its disk.
     pub fn dormant_stalls(&self) -> u64 {
         self.dormant_reads.by_nodes
     }
 
-    /// Gives the first worker's node an operator's word that `machine` is gone for good.
+    /// Sends the first worker's node an operator's declaration that `machine` is gone for good.
     pub fn condemn(&mut self, machine: &str) {
         let request = Request::Condemn(machine.into());
         self.spawn(0, async move |context| drop(context.worker.request(request).await));

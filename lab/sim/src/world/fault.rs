@@ -1,7 +1,8 @@
-//! Everything that can be done to the world.
+//! Every fault that can be injected into the world.
 //!
-//! A fault that does not apply, such as pausing a node that is down, does nothing. Nor does one
-//! that the promises do not cover: a host never has two replicas short of their disks, or its only one.
+//! A fault that does not apply, such as pausing a node that is down, does nothing. Nor does a fault
+//! that the promises do not cover: a host never loses the disks of two replicas, or of its only
+//! one.
 
 use std::time::Duration;
 
@@ -17,7 +18,8 @@ use crate::dice::{ms, us};
 pub enum Fault {
     /// The node's process dies, and its connections close.
     Kill(NodeId),
-    /// The node's machine dies, and no one is told. If its disk was stalled, all since is lost.
+    /// The node's machine dies, and no connection is closed. If its disk was stalled, every write
+    /// since the stall began is lost.
     PowerOff(NodeId),
     /// The node is told to hand over and stop.
     Retire(NodeId),
@@ -29,7 +31,7 @@ pub enum Fault {
     BackUp(NodeId),
     /// The node stops running. Its input waits for it.
     Pause(NodeId),
-    /// It runs again.
+    /// The node runs again.
     Resume(NodeId),
     /// Nothing passes from the first nodes to the second.
     Cut(Vec<NodeId>, Vec<NodeId>),
@@ -57,7 +59,7 @@ pub enum Fault {
     ExitWorker(usize),
     /// The worker stops running.
     PauseWorker(usize),
-    /// It runs again.
+    /// The worker runs again.
     ResumeWorker(usize),
     /// The worker's clock leaps ahead.
     SkewWorker(usize, Duration),
@@ -74,9 +76,9 @@ pub enum Comeback {
     Intact,
     /// What it held at its last [`Fault::BackUp`].
     Old,
-    /// The same, and it is started without its seeds. No promise covers that.
+    /// Like `Old`, and the node is started without its seeds. No promise covers that.
     Ancient,
-    /// Nothing.
+    /// An empty disk.
     Empty,
     /// One of its replicas is unreadable, and so blank.
     Damaged,
@@ -260,7 +262,7 @@ impl World {
             replica == node || !(machine(replica).suspect || self.is_dying(replica))
         };
         let is_alone = |map: &ClusterMap| map.replicas_on(node).any(|it| map.hosts[&it].len() == 1);
-        // Once replicas move, any two nodes may share a host, or once have.
+        // Once replicas have moved, any two nodes may share a host, or may have shared one.
         let mut company = match self.ordered {
             true => self.all_nodes(),
             false => self.map.replicas_on(node).flat_map(|host| self.map.holders(host)).collect(),

@@ -10,14 +10,14 @@ use crate::dice::us;
 /// The machines of one run.
 #[derive(Clone, Debug)]
 pub struct Hardware {
-    /// Below three, each host has one replica.
+    /// With fewer than three nodes, each host has one replica.
     pub nodes: usize,
-    /// Worker `i` first connects to node `i + 1`, counting round.
+    /// Worker `i` first connects to node `i + 1`, wrapping round.
     pub workers: usize,
     /// The longest that a message takes between healthy nodes.
     pub latency: Duration,
-    /// Whether they overtake each other even then. Over TCP only a broken link lets them, but the
-    /// protocols may lose nothing by it except time.
+    /// Whether messages overtake each other even between healthy nodes. Over TCP that takes a
+    /// broken link, but reordering may cost the protocols only time.
     pub reorders: bool,
     /// The speed of each link between nodes, each way. Without one, size costs a message no time.
     pub mbit_per_second: Option<u64>,
@@ -27,16 +27,18 @@ pub struct Hardware {
     pub log_limit: usize,
     /// Whether messages and snapshots pass through their encoding.
     pub encodes: bool,
-    /// How often each host collects garbage. A run of seconds needs it far quicker than it is shipped.
+    /// How often each host collects garbage. A run of seconds needs a far shorter period than the
+    /// default.
     pub pace: Pace,
     /// How long nodes and the network take over their work.
     pub costs: Costs,
-    /// For how many periods a dead worker's outcomes are kept. With few, they go amid the faults.
+    /// For how many periods a dead worker's outcomes are kept. With few, they are dropped during
+    /// the faults.
     pub retention: Retention,
 }
 
 impl Hardware {
-    /// Quick, ordinary machines, for a story to go wrong on.
+    /// Fast, ordinary machines, for stories.
     pub fn plain(nodes: usize, workers: usize) -> Self {
         Self {
             nodes,

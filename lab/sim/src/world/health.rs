@@ -1,8 +1,8 @@
-//! When the promises about time are owed.
+//! Tracks when the promises' time limits apply.
 //!
-//! They are owed while every host has a working majority, messages and disks are prompt, and the
-//! worker can reach a working node. One node's outage is therefore no excuse, but another hard on
-//! its heels starts the wait afresh.
+//! The limits apply while every host has a working majority, messages and disks are prompt, and the
+//! worker can reach a working node. So one node's outage is no excuse, but a second outage soon
+//! after it restarts the limit.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -14,7 +14,7 @@ use tessel_wire::status::Role;
 use super::{Event, Weather, World};
 use crate::dice::ms;
 
-/// How often recovery is looked at, while something is ailing.
+/// How often recovery is checked while some node is unhealthy.
 const REVIEW_EVERY: Duration = ms(20);
 /// Outages closer together than this are not single failovers.
 const APART: Duration = ms(1000);
@@ -22,7 +22,7 @@ const APART: Duration = ms(1000);
 #[derive(Default)]
 pub struct Health {
     ailing: BTreeSet<NodeId>,
-    /// When a node last began or ceased to ail.
+    /// When a node last became healthy or unhealthy.
     changed: Option<Time>,
     review_booked: bool,
     /// Whether the limits on time and attempts are suspended, however healthy the nodes are.
@@ -83,7 +83,7 @@ impl World {
         }
     }
 
-    /// Notes a trouble that takes no time, for one worker or for all.
+    /// Records an instantaneous fault that affects one worker, or all.
     pub(super) fn note_jolt(&mut self, worker: Option<usize>) {
         self.history.borrow_mut().troubles.set(worker, true, self.now());
     }
@@ -91,7 +91,7 @@ impl World {
     fn ails(&mut self, id: NodeId) -> bool {
         let caught_up = self.node(id).is_some_and(|node| {
             let replicas = node.status().copies;
-            // A newcomer, or a replica that has been left out, takes nothing from its host by lagging.
+            // A new replica, or one that has been removed, does not weaken its host by lagging.
             let mut voting = replicas.iter().filter(|hosted| self.has_vote(hosted.host, id));
             voting.all(|hosted| matches!(hosted.replica.role, Role::Follower | Role::Leader))
         });

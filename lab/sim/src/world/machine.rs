@@ -19,7 +19,7 @@ const EPOCH_US: u64 = 1_800_000_000_000_000;
 
 pub struct Machine {
     pub process: Option<Process>,
-    /// How many times it has started. Events meant for an earlier life are dropped.
+    /// How many times the node has started. Events for an earlier incarnation are dropped.
     pub life: u32,
     pub disk: Disk,
     /// Nothing is flushed or saved before this.
@@ -28,13 +28,13 @@ pub struct Machine {
     pub extra_flush: Duration,
     /// The machine runs its node for this long, then stops it for as long, and so on.
     pub time_slice: Duration,
-    /// What an old disk comes back as.
+    /// The saved contents with which an old disk comes back.
     pub backup: DurableState,
     /// It has lost part of its disk, and has not yet caught up.
     pub suspect: bool,
     /// An order to declare it gone has been given, and may have taken effect.
     pub condemned: bool,
-    /// The nodes whose addresses it is started with.
+    /// The nodes whose addresses the node is started with.
     pub seeds: Vec<NodeId>,
     pub wall_clock_ahead_ms: i64,
 }

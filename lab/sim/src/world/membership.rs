@@ -17,7 +17,7 @@ use super::{Comeback, Fault, World};
 use crate::dice::ms;
 
 const MOST_NODES: usize = 8;
-/// No one reads the answers on it.
+/// The operator's connection. Nothing reads the answers on it.
 const OPERATOR: ConnId = ConnId(u64::MAX);
 
 /// A change to the map.
@@ -44,7 +44,7 @@ impl World {
         (1..=self.machines.len() as u32).map(NodeId).collect()
     }
 
-    /// Whether every node knows that nothing is moving, and no one has cause to move anything.
+    /// Whether every node knows that no replica is moving, and none needs to move.
     pub fn is_in_shape(&self) -> bool {
         let mut next = ClusterMap::clone(&self.map);
         placement::plan(&mut next);
@@ -112,7 +112,7 @@ impl World {
         self.machines[node.0 as usize - 1].condemned && self.map.members.contains_key(&node)
     }
 
-    /// Whether its host, which was born on its disk alone, is yet to reach any other.
+    /// Whether the node's host is so far stored only on that node's disk.
     pub(super) fn is_newborn(&self, node: NodeId) -> bool {
         let host = placement::home_host(node);
         let has_it = |other: NodeId| self.machines[other.0 as usize - 1].disk.has_snapshot(host);
@@ -154,7 +154,8 @@ impl World {
         }
     }
 
-    /// A replica that restarts before a gone node is replaced waits for it, until an operator says not to.
+    /// A replica that restarts before a gone node is replaced waits for that node, until an
+    /// operator overrides it.
     pub(super) fn stop_waiting_for_the_gone(&mut self) {
         let map = self.map.clone();
         for &gone in map.members.keys().filter(|&&node| map.has_dismissed(node)) {
@@ -199,7 +200,7 @@ impl World {
         }
     }
 
-    /// Switches off the machines whose nodes were removed, with the workers that they still have.
+    /// Switches off the machines whose nodes were removed, and their remaining workers.
     pub(crate) fn scrap_removed_machines(&mut self) {
         for worker in self.workers() {
             if self.map.has_dismissed(self.clients[worker].seat) {
@@ -208,7 +209,7 @@ impl World {
         }
     }
 
-    /// No node is left on a scrapped machine to find out that its workers have died.
+    /// A removed machine has no node left that could find out that its workers have died.
     pub(crate) fn give_up_on_removed_machines(&mut self) {
         let map = self.map.clone();
         for node in self.all_nodes().into_iter().filter(|&node| map.has_dismissed(node)) {

@@ -1,7 +1,7 @@
-//! A cluster and its workers in one thread, on made-up time.
+//! A cluster and its workers in one thread, on simulated time.
 //!
-//! Everything that happens is an event on one agenda, and every choice is a throw of seeded dice,
-//! so the same calls on a [`World`] always tell the same story.
+//! Everything that happens is an event in one queue, and every choice comes from a seeded
+//! generator. So the same calls on a [`World`] always give the same run.
 
 mod agenda;
 mod backup;
@@ -62,7 +62,7 @@ enum Event {
     Frame(Frame),
     Up(ConnId, Input),
     Down(ConnId, Arrival),
-    /// For this life of the node only.
+    /// It applies only to this incarnation of the node.
     Flushed(NodeId, u32),
     Saved(NodeId, u32),
     Chores(NodeId, u32),
@@ -80,7 +80,7 @@ enum Event {
     ReviewHealth,
 }
 
-/// A delicate moment in some protocol, and the nodes that it concerns.
+/// A protocol step at which a fault could do harm, and the nodes that take part in it.
 #[derive(Clone, Copy)]
 pub(crate) struct Sighting {
     pub moment: &'static str,
@@ -90,7 +90,7 @@ pub(crate) struct Sighting {
 /// A simulated cluster and its workers.
 pub struct World {
     hardware: Hardware,
-    /// The newest that any node has seen.
+    /// The newest map that any node has seen.
     map: Arc<ClusterMap>,
     /// Whether an operator has ever given an order.
     ordered: bool,
@@ -106,12 +106,12 @@ pub struct World {
     connections: Vec<Connection>,
     health: Health,
     history: Rc<RefCell<History>>,
-    /// The node, and its life, that each commit's release last reached.
+    /// The node, and its incarnation, that each commit's release last reached.
     releases: FxHashMap<TxId, (NodeId, u32)>,
     dormant_reads: DormantReads,
     digests: Digests,
     operator: Operator,
-    /// During the last step.
+    /// The protocol steps that were seen during the last event.
     pub(crate) sightings: Vec<Sighting>,
     pub(crate) probes: Probes,
     pub(crate) trace: Trace,
@@ -193,7 +193,7 @@ impl World {
         self.machines[id.0 as usize - 1].process.as_ref().map(|process| &process.node)
     }
 
-    /// The replica that leads `host` in the latest term that any replica does.
+    /// The leader of `host` with the highest term.
     pub fn leader(&self, host: HostId) -> Option<NodeId> {
         let reigns = self.map.holders(host).filter_map(|id| {
             let hosted = self.node(id)?.status().copies.into_iter().find(|c| c.host == host)?;
@@ -285,7 +285,7 @@ impl World {
         self.call_with(worker, steps, Patience::Endless)
     }
 
-    /// As [`Self::call`], for a caller that may not wait.
+    /// Like [`Self::call`], for a caller that may give up.
     pub fn call_with(
         &mut self,
         worker: usize,

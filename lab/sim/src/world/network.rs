@@ -1,8 +1,8 @@
-//! Messages between nodes: lost, delayed and reordered, but never delivered twice.
+//! Messages between nodes. They may be lost, delayed and reordered, but are never delivered twice.
 //!
-//! As over TCP, a message is lost only with its link. Nodes learn of that as late as any driver may
-//! tell them: not until a later message gets through. A message that is long overdue breaks its
-//! link too, and may then arrive all the same.
+//! As over TCP, a message is lost only when its link breaks. Nodes learn of the break as late as a
+//! driver may tell them, which is when a later message gets through. A long overdue message also
+//! breaks its link, and may still arrive afterwards.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -27,7 +27,7 @@ pub struct Packet {
     pub from: NodeId,
     pub to: NodeId,
     pub message: PeerMessage,
-    /// Counts the messages of a run.
+    /// A serial number within the run.
     number: u64,
 }
 
@@ -43,10 +43,10 @@ pub struct Weather {
     pub lateness: f64,
     /// How late it may be.
     pub delay: Duration,
-    /// Spares all messages but those of this step of a protocol.
+    /// If set, only the messages of this protocol step are affected.
     pub only: Option<&'static str>,
-    /// Requests lose the clock that they carry, so hosts' clocks drift apart. It is there for speed,
-    /// and would otherwise hide the want of a rule that raises one.
+    /// Requests lose the clock that they carry, so hosts' clocks drift apart. Carrying the clock is
+    /// only an optimisation, and would otherwise hide a missing rule that raises a clock.
     pub muffles_clocks: bool,
 }
 
@@ -91,7 +91,7 @@ impl Packet {
         }
     }
 
-    /// The step of a protocol that it stands for, if that is a bad moment for a fault.
+    /// The protocol step that the message belongs to, if a fault there could do harm.
     fn moment(&self) -> Option<&'static str> {
         if let PeerMessage::Reclaim(_) = &self.message {
             return match self.collecting()? {

@@ -36,7 +36,7 @@ fn a_body_that_is_too_slow_for_a_batch_tries_only_one() {
     });
 }
 
-/// Has these calls of node 3 all lose `A` to a slow one. They then go as a batch.
+/// Makes these calls of node 3 all lose `A` to a slow call. They then commit as a batch.
 fn line_up(world: &mut World, bodies: &[Vec<Step>]) -> Verdict<Vec<usize>> {
     let holder = world.call(0, [Read(A), Sleep(ms(30)), Append(A)]);
     // This sets the worker's clock, so that its priorities are the younger.
@@ -79,7 +79,7 @@ fn a_change_that_its_batch_undoes_still_wakes() {
     });
 }
 
-/// Its gateway, or one of its hosts, fails at each moment of its round.
+/// The batch's gateway, or one of its hosts, fails at each moment of its commit.
 #[test]
 fn a_batch_commits_whole_or_not_at_all_and_is_forgotten() {
     let faults = |node| [Fault::PowerOff(node), Fault::Pause(node), Fault::Isolate(node)];

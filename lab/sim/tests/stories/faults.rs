@@ -58,7 +58,8 @@ fn a_call_behind_a_slow_link_keeps_its_lock_for_longer_each_time() {
     }
 }
 
-/// Its hosts wait longer before they fence it out, but not before they look whether it has committed.
+/// The call's hosts wait longer before they fence it, but not before they check whether it has
+/// committed.
 #[test]
 fn a_slow_call_whose_node_dies_before_its_decision_still_wakes_others_in_time() {
     tell(|world| {
@@ -203,7 +204,8 @@ fn a_long_park_sleeps_through_restarts_and_wakes_for_a_change() {
     });
 }
 
-/// The stand-in's own gateway seeks the outcome, and has never had a reason to learn who leads.
+/// The interim leader's own gateway runs the recovery, and has never had a reason to learn who
+/// leads.
 #[test]
 fn a_stand_in_drops_an_aborted_prepare_while_the_home_stays_silent() {
     tell(|world| {

@@ -1,4 +1,4 @@
-//! Keeping a lock and a place, however slow the call.
+//! A call keeps its lock and its position in the wait queue, however slow it is.
 
 use super::*;
 
@@ -26,7 +26,7 @@ fn a_call_keeps_its_place_in_a_long_line_when_its_worker_moves() {
     const THREE: NodeId = NodeId(3);
     for fault in [Fault::Kill(THREE), Fault::PowerOff(THREE), Fault::Pause(THREE)] {
         tell(|world| {
-            // Twice round, so that every worker has heard the fastest clock.
+            // Two passes, so that every worker has heard the fastest clock.
             for worker in [0, 1, 2].repeat(2) {
                 world.complete(worker, [Set(A)])?;
             }

@@ -1,10 +1,11 @@
-//! Promises about load, crowds and long waits, which random seeds are too short or too small to try.
+//! Promises about load, many callers and long waits, which random seeds are too short or too small
+//! to test.
 
 mod backlogs;
 mod batches;
 mod faults;
 mod large;
-mod lines;
+mod wait_queues;
 mod locks;
 mod slow_machines;
 
@@ -28,7 +29,7 @@ const B: Key = VarId::root(HostId(2)).at(0);
 const C: Key = VarId::root(HostId(3)).at(0);
 const ONE: NodeId = NodeId(1);
 
-/// Tells a story on three nodes, each with a worker, and holds it to every promise.
+/// Runs a story on three nodes, each with a worker, and checks every promise.
 fn tell(story: impl Fn(&mut World) -> Verdict) {
     for seed in 0..4 {
         let verdict = World::ready(3, 3, seed).and_then(|mut world| {

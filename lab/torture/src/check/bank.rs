@@ -1,4 +1,5 @@
-//! No attempt sees half a transfer (P2), and the books hold exactly the transfers that committed (P1).
+//! Checks that no attempt sees half a transfer (P2), and that the balances reflect exactly the
+//! transfers that committed (P1).
 
 use crate::findings::{Findings, Promise};
 use crate::journal::Job;

@@ -1,4 +1,5 @@
-//! Both halves of P5: an owner finds its chain whole, and what has no owner is reclaimed in time.
+//! Checks both halves of P5: an owner finds its chain whole, and a chain with no owner is reclaimed
+//! in time.
 
 use std::collections::HashMap;
 
@@ -9,7 +10,7 @@ use crate::findings::{Findings, Promise, Violation};
 use crate::reclaim_wait::Goal;
 use crate::record::{ChainRecord, Record};
 
-/// As shipped, five minutes are this many periods.
+/// With the default collection period, five minutes are this many periods.
 const LIMIT: Nanos = 15 * COLLECT_EVERY;
 const OUT_OF_MEMORY: Limit =
     Limit { promise: Promise::P5, most: LIMIT, figure: "slowest_eviction_ms" };
@@ -44,7 +45,7 @@ pub fn check_reclaim_waits(record: &Record, health: &Health, findings: &mut Find
         let what = || format!("some links with no live owner were {still}");
         health.time(reclaim_wait.span.clone(), &health.unsettled, limit, findings, what);
     }
-    // Or else no walk could have failed.
+    // If nothing was ever reclaimed, no walk could have failed, and the run proves nothing.
     if let Some(first) = record.reclaim_waits.first() {
         findings.most("knots_deleted_in_run", first.deleted_before as u64);
         if first.deleted_before == 0 {

@@ -1,8 +1,9 @@
-//! Bags and queues, against their sequential model (P1, P2).
+//! Checks bags and queues against their sequential model (P1, P2).
 //!
-//! Items are unique, so a history fits the model if each item is taken exactly once and not before
-//! it was put, no item of a queue overtakes one that was surely ahead of it, and every count, "empty"
-//! included, lies between the items that were surely there and those that may have been.
+//! Items are unique, so a history fits the model if three things hold. Each item is taken exactly
+//! once, and not before it was put. No item of a queue overtakes one that was certainly ahead of
+//! it. Every count, including "empty", lies between the items that were certainly there and those
+//! that may have been.
 
 use std::collections::BTreeMap;
 
@@ -33,7 +34,7 @@ pub fn check(record: &Record, findings: &mut Findings) {
     }
 }
 
-/// In the order of the items, and so in the order that one call put them.
+/// The result is sorted by item, which is also the order in which one call put its items.
 fn stays<'a>(record: &'a Record, container: usize, findings: &mut Findings) -> Vec<Stay<'a>> {
     let puts = record
         .committed()
@@ -84,7 +85,8 @@ fn check_order(container: usize, stays: &[Stay], findings: &mut Findings) {
             together[place + 1..].iter().for_each(|behind| compare(ahead, behind));
         }
     }
-    // Of the items that were in before a put began, only the one taken last need be compared.
+    // Of the items that were present before a put began, only the one taken last needs to be
+    // compared.
     let (mut by_start, mut by_end): (Vec<_>, Vec<_>) =
         stays.iter().map(|stay| (stay, stay)).unzip();
     by_start.sort_by_key(|stay| stay.put.start);

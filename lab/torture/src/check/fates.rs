@@ -1,8 +1,8 @@
-//! Every call has one outcome, and it is the one that its caller was told (P1, P3).
+//! Checks that every call has one outcome, which is the one that its caller was told (P1, P3).
 //!
-//! Most calls that write also add one to their task's tally. So the tallies show a commit that was
-//! lost, applied twice, or applied though it failed; and they tell what became of the call that a
-//! killed task had open.
+//! Most calls that write also add one to their task's **tally**, a counter. So the tallies reveal a
+//! commit that was lost, applied twice, or applied although it failed. They also show the outcome
+//! of the call that a killed task had open.
 
 use std::collections::HashMap;
 
@@ -10,10 +10,10 @@ use crate::findings::{Findings, Promise};
 use crate::journal::{Ending, Job};
 use crate::record::{Fate, Record};
 
-/// The outcomes that one fault may strand: those of the commits that were under way.
+/// How many outcome records one fault may leave behind: those of the commits that were in flight.
 const STRANDED_BY_A_FAULT: u64 = 50;
 
-/// Gives a fate to each call that was left without one, where the record shows it.
+/// Works out the fate of each call whose caller did not learn it, where the record shows it.
 pub fn settle(record: &mut Record, findings: &mut Findings) {
     for call in &mut record.calls {
         if let Some((_, Ending::Broken(error))) = &call.returned {
@@ -38,7 +38,7 @@ fn check_tallies(record: &mut Record, findings: &mut Findings) {
     let before = record.calls.iter_mut().filter(|call| call.start < final_read.start);
     for call in before.filter(|call| !matches!(call.job, Job::Lists(_))) {
         let left = unexplained.entry((call.process, call.task)).or_default();
-        // It was its task's last, so all the others have been counted.
+        // This was its task's last call, so all the task's other calls have been counted.
         if call.returned.is_none() {
             call.fate = if call.saw().tallied && *left == 1 { Fate::Ok } else { Fate::Fail };
         }
@@ -55,8 +55,9 @@ fn check_tallies(record: &mut Record, findings: &mut Findings) {
     }
 }
 
-/// The most outcomes that a replica may remember once the load has ended. It may keep each doubt, and
-/// a few for each fault, but nothing that grows with the number of commits.
+/// The most outcomes that a replica may remember once the load has ended. It may keep one for each
+/// commit in doubt and a few for each fault, but the number must not grow with the number of
+/// commits.
 pub fn outcomes_allowed(doubts: u64, faults: u64) -> u64 {
     doubts + STRANDED_BY_A_FAULT * (faults + 1)
 }

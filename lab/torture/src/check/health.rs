@@ -1,8 +1,8 @@
-//! Which time counts against a promise that has a limit.
+//! Decides which time counts against a promise's time limit.
 //!
-//! The limit starts afresh whenever a trouble that the promise excuses ends, so what counts is the
-//! longest stretch without one. If that is over the limit by less than the machine itself stalled
-//! in it, the run says so, and blames no one.
+//! A limit starts afresh whenever a fault that the promise excuses ends, so what counts is the
+//! longest period without such a fault. If that period exceeds the limit by less than the machine
+//! itself stalled during it, the run reports that, and does not fail.
 
 use std::collections::HashMap;
 use std::ops::Range;
@@ -17,9 +17,9 @@ pub struct Spans(Vec<Range<Nanos>>);
 
 pub struct Health {
     excuses: HashMap<usize, Spans>,
-    /// Whenever the cluster was not whole and settled.
+    /// The periods in which a node was missing or the cluster had not settled.
     pub unsettled: Spans,
-    /// Whenever some host may have had no majority, or messages were being lost.
+    /// The periods in which some host may have had no majority, or messages were being lost.
     pub outages: Spans,
     pub stalls: Spans,
     /// In an overloaded run, when each process waited for a core.
@@ -55,18 +55,19 @@ impl Health {
         Some(Self { excuses, unsettled, outages, stalls, without_core })
     }
 
-    /// When a process was paused or cut off, or a host may have had no majority.
+    /// The periods in which `process` was paused or cut off, or a host may have had no majority.
     pub fn excuses(&self, process: usize) -> &Spans {
         &self.excuses[&process]
     }
 
-    /// What can explain a late wakeup of `process`. Overload itself holds up the probes that find the
-    /// machine's stalls, and it is no excuse. So only the process's own waits for a core count then.
+    /// The stalls that can explain a late wakeup of `process`. Overload delays the probes that
+    /// detect the machine's stalls, but overload is no excuse. So in an overloaded run only the
+    /// process's own waits for a core count.
     pub fn stalls_of(&self, process: usize) -> &Spans {
         self.without_core.as_ref().map_or(&self.stalls, |waits| &waits[&process])
     }
 
-    /// Holds a wait to a limit.
+    /// Checks a wait against a limit.
     pub fn time(
         &self,
         wait: Range<Nanos>,
@@ -78,7 +79,7 @@ impl Health {
         Self::time_beside(&self.stalls, wait, excuses, limit, findings, what);
     }
 
-    /// The same, with other `stalls` than the machine's.
+    /// Like `time`, but with the given `stalls` in place of the machine's.
     pub fn time_beside(
         stalls: &Spans,
         wait: Range<Nanos>,

@@ -13,7 +13,8 @@ use crate::record::{Call, Fate, Record};
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Entry {
-    /// Its calls never overlap. A task that leaves a call in doubt goes on under a new number.
+    /// One process's calls never overlap. A task that leaves a call in doubt continues under a new
+    /// number.
     pub process: usize,
     pub start_ns: Nanos,
     /// When its outcome was first known, or else the end of the history.

@@ -1,4 +1,5 @@
-//! The hot variable counts its commits: each saw the one before, in the order of real time (P2).
+//! Checks the hot variable, which counts its commits. Each commit must have seen the one before, in
+//! real-time order (P2).
 
 use crate::findings::{Findings, Promise};
 use crate::journal::Job;

@@ -1,4 +1,4 @@
-//! What the last reading of the lists must hold. It covers what `adya` does not look for: invented
+//! Checks the final contents of the lists. This covers what `adya` does not look for: invented
 //! elements, and a transaction's own appends out of order.
 
 use std::collections::{BTreeMap, HashMap};

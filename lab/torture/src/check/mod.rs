@@ -1,4 +1,4 @@
-//! Judging a record against the promises. Nothing here talks to a cluster.
+//! Checks a run's record against the promises. Nothing here talks to a cluster.
 
 mod bank;
 pub mod chains;

@@ -1,5 +1,5 @@
-//! P6 under overload: it makes callers wait, it never lowers the rate of commits for long, and it
-//! ends when the load does.
+//! Checks P6 under overload. Overload may make callers wait, but it must not lower the rate of
+//! commits for long, and it must end when the load does.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -10,13 +10,14 @@ use crate::findings::{Findings, Promise, Violation};
 use crate::flood::output::TICK;
 use crate::flood::{CALM, FloodRecord};
 
-/// Between two commits of the flood, by any of its clients. It leaves room for one failover.
+/// The longest gap between two commits of the flood, by any of its clients. It allows for one
+/// failover.
 const STANDSTILL: Limit =
     Limit { promise: Promise::P6, most: 2 * SECOND, figure: "flood_standstill_ms" };
-/// The share of the capacity that every [`CALM`] of settled time must keep. The capacity is measured
-/// for a few seconds only, and faults leave the clients unevenly spread over the nodes.
+/// The percentage of the capacity that every [`CALM`] of settled time must keep. The capacity is
+/// measured for a few seconds only, and faults leave the clients unevenly spread over the nodes.
 const MIN_RATE_PERCENT: u64 = 50;
-/// The share of the capacity at which the backlog must drain. The last client may drain alone.
+/// The percentage of the capacity at which the backlog must drain. The last client may drain alone.
 const MIN_DRAIN_PERCENT: u64 = 25;
 /// A run was overloaded if the open calls were, on average, this many seconds' worth of commits.
 const MIN_BACKLOG_SECONDS: u64 = 3;

@@ -1,4 +1,5 @@
-//! P6: every call commits or parks soon, in few attempts, whoever is paused or killed.
+//! Checks P6: every call commits or parks soon and in few attempts, whichever process is paused or
+//! killed.
 
 use std::mem;
 use std::ops::Range;
@@ -9,15 +10,16 @@ use crate::findings::{Findings, Promise, Violation};
 use crate::journal::Job;
 use crate::record::{Call, Record};
 
-/// From a call's start or wakeup until it returns or parks, or moves up in its [`Queue`]. It leaves
-/// room for one failover.
+/// The limit from a call's start or wakeup until it returns, parks or moves up in its [`Queue`]. It
+/// allows for one failover.
 const CALL: Limit =
     Limit { promise: Promise::P6, most: 2 * SECOND, figure: "longest_standstill_ms" };
-/// The whole of that wait may be longer by this much for each commit ahead of it. So a line that
-/// crawls fails, as well as one that stands still.
+/// The total wait may be longer by this much for each commit ahead of the call. So a queue that
+/// moves too slowly fails, as well as one that stands still.
 const PER_COMMIT_AHEAD: Nanos = 200 * MILLISECOND;
-/// From the halt of a turn's holder to the next commit of that variable. The turn is lost within
-/// 100 ms, and the next in line, which may be a long transaction, must then run and commit.
+/// The limit from the halt of a lock's holder to the next commit of that variable. The lock expires
+/// within 100 ms. The next call in the wait queue, which may be a long transaction, must then run
+/// and commit.
 const HANDOVER: Limit =
     Limit { promise: Promise::P6, most: 500 * MILLISECOND, figure: "slowest_handover_ms" };
 /// A rerun loses only to an older transaction, and few are older.
@@ -40,8 +42,9 @@ pub fn check(record: &Record, health: &Health, findings: &mut Findings) {
     }
 }
 
-/// The commits that their callers were told of, in order. A call may wait for the older ones in its line, so long as they keep
-/// committing. A younger one's commit is no excuse, and nor is a stranger's.
+/// The acknowledged commits that contend with a call, in order. A call may wait for older calls in
+/// its wait queue, as long as they keep committing. The commit of a younger or unrelated call is no
+/// excuse.
 struct Queue<'a>(Vec<&'a Call>);
 
 impl<'a> Queue<'a> {
@@ -52,7 +55,7 @@ impl<'a> Queue<'a> {
         Self(commits)
     }
 
-    /// Cuts a call's wait at each commit of one that was ahead of it.
+    /// Splits a call's wait at each commit of a call that was ahead of it.
     fn split(&self, call: &Call, wait: Range<Nanos>) -> Vec<Range<Nanos>> {
         let later = &self.0[self.0.partition_point(|other| other.known <= wait.start)..];
         let meanwhile = later.iter().take_while(|other| other.known < wait.end);
@@ -65,7 +68,7 @@ impl<'a> Queue<'a> {
 }
 
 fn contend(one: &Job, other: &Job) -> bool {
-    // Long transactions join all the accounts and the hot variable in one line.
+    // Long transactions join all the accounts and the hot variable into one wait queue.
     let joined =
         |job: &Job| matches!(job, Job::Transfer { .. } | Job::Audit { .. } | Job::Bump { .. });
     match (one, other) {
@@ -98,7 +101,8 @@ fn check_call(call: &Call, line: &Queue, health: &Health, findings: &mut Finding
         let start = if place == 0 { call.start } else { first.start };
         time(start..if last.saw.parked { last.end } else { call.ended() }, findings);
 
-        // An attempt that a fault or a stall met may have lost its turns through no one's failing.
+        // An attempt that overlapped a fault or a stall may have lost its locks for that reason, so
+        // it is not counted.
         let lost = run.windows(2).map(|pair| pair[0].start..pair[1].start);
         let disturbances = [excuses, &health.unsettled, &health.stalls];
         let attempts = 1 + lost

@@ -1,6 +1,7 @@
-//! A restored cluster holds one state of the old one: every call that was acknowledged before the
-//! backup began, none that began after it ended, and no part of a call without the rest (P1).
-//! It still holds that state after an old folder has come back.
+//! Checks that a restored cluster holds one consistent state of the old one (P1). It must have
+//! every call that was acknowledged before the backup began, none that began after the backup
+//! ended, and no partial call. It must still hold that state after a node has come back with an old
+//! folder.
 
 use std::collections::{HashMap, HashSet};
 

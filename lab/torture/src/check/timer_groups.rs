@@ -1,8 +1,9 @@
-//! Timers and leases lose nothing and double nothing (P1, P2), whatever the clocks do.
+//! Checks that timers and leases lose nothing and duplicate nothing (P1, P2), whatever the clocks
+//! do.
 //!
-//! Each item that a timer was armed with is received or cancelled, once. Each job is claimed with one
-//! try after another, and ends once: finished by its last claim, or buried after its last try. A lease
-//! that was reported lost, or whose job was claimed again, does nothing more.
+//! Each item that a timer was armed with is received or cancelled, once. Each job is claimed with
+//! one try after another, and ends once: finished by its last claim, or given up after its last
+//! try. A lease that was reported lost, or whose job was claimed again, does nothing more.
 
 use std::collections::BTreeMap;
 

@@ -1,4 +1,5 @@
-//! Both halves of P4: a parked transaction reruns within a second of a change, and never without one.
+//! Checks both halves of P4: a parked transaction reruns within a second of a change, and never
+//! without one.
 
 use std::collections::HashMap;
 
@@ -18,8 +19,9 @@ enum Watched {
     Container(usize),
 }
 
-/// Something that rises with each change of a variable, and when that change was known to be done.
-/// For a trigger it is the count that the change found, and for a container the time that it began.
+/// A number that rises with each change of a variable, and the time when that change was known to
+/// be done. For a trigger the number is the count that the change found. For a container it is the
+/// change's start time.
 type Change = (u64, Nanos);
 
 pub fn check_delays(record: &Record, health: &Health, findings: &mut Findings) {
@@ -78,7 +80,8 @@ fn changes(record: &Record) -> HashMap<Watched, Vec<Change>> {
     all
 }
 
-/// What a parked attempt read, and the least mark of a change that it cannot have seen.
+/// The variables that a parked attempt read, each with the lowest change number that it cannot have
+/// seen.
 fn watches(call: &Call, attempt: &Attempt) -> Vec<(Watched, u64)> {
     let container = |&container: &usize| (Watched::Container(container), attempt.end);
     match &call.job {
@@ -96,8 +99,8 @@ fn counts(triggers: &[usize], counts: &[i64]) -> impl Iterator<Item = (Watched, 
         .map(|(&trigger, count)| (Watched::Trigger(trigger), count.cast_unsigned()))
 }
 
-/// A waiter may rerun only if it then sees another count, or if a raise was under way, which it may
-/// have seen before it was durable. That holds whatever reason the rerun is given.
+/// A waiter may rerun only if it then sees a different count, or if an increment was in flight,
+/// which it may have seen before it was durable. This holds whatever reason the rerun reports.
 pub fn check_causes(record: &Record, findings: &mut Findings) {
     let raises = record.calls.iter().filter(|call| call.fate != Fate::Fail).filter_map(|call| {
         match &call.job {

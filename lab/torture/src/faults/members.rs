@@ -1,7 +1,7 @@
 //! Changes of membership, made with the operator's own commands.
 //!
-//! Each leaves the cluster with the nodes that it had, though not with its replicas where they were.
-//! So the old disks of later faults remember other members than there are.
+//! Each change leaves the cluster with the same nodes, but with its replicas in other places. So
+//! the old disks that later faults restore have outdated configurations.
 
 use std::process::{Command, Stdio};
 use std::thread;
@@ -42,7 +42,7 @@ impl NodeFaults<'_> {
         if dies {
             self.kill(newcomer);
             self.carry_out("replace", newcomer, &["--gone", "--with", &(node + 1).to_string()])?;
-            // It must be turned away, and say so.
+            // The replaced node must be refused when it returns, and must report that.
             self.cluster.node_mut(newcomer).restart()?;
         } else {
             self.carry_out("remove", newcomer, &[])?;
@@ -52,13 +52,13 @@ impl NodeFaults<'_> {
         })
     }
 
-    /// Repeats an order until it is done.
+    /// Repeats an operator's command until it has finished.
     fn carry_out(&self, verb: &str, node: usize, flags: &[&str]) -> Result<()> {
         let what = format!("`tessel {verb} {}` did not finish", node + 1);
         wait_until(&what, || self.order(verb, node, flags))
     }
 
-    /// Says whether nothing is left to do.
+    /// Runs an operator's command once, and returns whether it has finished.
     fn order(&self, verb: &str, node: usize, flags: &[&str]) -> Result<bool> {
         let addresses = self.cluster.addresses()[..self.nodes].join(",");
         let mut command = Command::new(tessel_launch::server_program()?);

@@ -1,8 +1,8 @@
-//! The faults, and the seeded schedule that deals them.
+//! The faults, and the seeded schedule that injects them.
 //!
-//! Faults of nodes and faults of workers come from two decks, dealt side by side. Each deck holds
-//! every kind once and is shuffled anew when it runs out. A fault's choices come from a seed of its
-//! own, so the schedule does not depend on how long anything took.
+//! Node faults and worker faults run concurrently, each from its own **deck**: a shuffled list that
+//! has every kind once, and is reshuffled when it runs out. Each fault makes its choices from its
+//! own seed, so the schedule does not depend on how long anything took.
 
 mod members;
 mod nodes;

@@ -26,7 +26,8 @@ use crate::record::Scope;
 use Fault::*;
 
 const ALWAYS: [Fault; 4] = [KillAll, PauseAll, JumpClock, FullDisk];
-/// Below three nodes a host has one replica.
+/// These faults need followers. In a cluster of fewer than three nodes, a host has only one
+/// replica.
 const WITH_FOLLOWERS: [Fault; 19] = [
     KillNode,
     KillSeveral,
@@ -49,14 +50,15 @@ const WITH_FOLLOWERS: [Fault; 19] = [
     ReplaceNode,
 ];
 
-/// Longer than any limit that is checked, so that nothing is on time only because the fault ended.
+/// This is longer than any limit that is checked, so that no call meets its limit only because the
+/// fault ended.
 const LONG_MS: std::ops::Range<u64> = 2_400..2_800;
 const ANY_MS: std::ops::Range<u64> = 100..1_500;
 
 pub struct NodeFaults<'a> {
     pub injector: &'a Injector,
     pub cluster: &'a mut Cluster,
-    /// How many it was founded with. Those that join later do not stay.
+    /// How many nodes the cluster was founded with. Nodes that join later are removed again.
     pub nodes: usize,
     /// Commits a change that parked transactions wait for, on the host of the node at this index.
     pub raise: &'a dyn Fn(usize),
@@ -82,7 +84,7 @@ impl NodeFaults<'_> {
             CutLink => 2,
             EmptyDisk | OldDisk | DamagedDisk if rng.random_ratio(3, 4) => {
                 nodes = self.replicas(nodes[0])?;
-                // The last is to lag, so it must not be the leader.
+                // The last victim will be made to lag, so it must not be the leader.
                 nodes[1..].shuffle(rng);
                 nodes[..2].shuffle(rng);
                 nodes.len()
@@ -152,8 +154,9 @@ impl NodeFaults<'_> {
         Ok(true)
     }
 
-    /// With all three replicas of a host as victims, this is the worst that the promise covers: the third lags, so only the
-    /// first two have the latest commits, and the first is back without them before the second is.
+    /// With all three replicas of a host as victims, this is the worst case that the promise
+    /// covers. The third replica lags, so only the first two have the latest commits. The first
+    /// then returns without those commits, before the second returns.
     fn swap_disk(&mut self, fault: Fault, victims: &[usize], rng: &mut StdRng) -> Result<()> {
         if let [first, second, laggard] = *victims {
             self.sever(&[laggard], &[first, second]);
@@ -177,7 +180,7 @@ impl NodeFaults<'_> {
     /// A node whose write fails must stop, and say why rather than crash.
     fn fill(&mut self, node: usize, rng: &mut StdRng) -> Result<bool> {
         let process = self.cluster.node_mut(node);
-        // There is room for its last words.
+        // The limit leaves room for the node to log its error.
         let room = fs::metadata(process.log())?.len() + rng.random_range(2_000..20_000);
         disks::fill(process.pid().context("a settled node is running")?, room)?;
         let deadline = Instant::now() + Duration::from_secs(5);
@@ -256,7 +259,8 @@ impl NodeFaults<'_> {
         Ok(())
     }
 
-    /// Waits until every replica counts towards its host's majority: it is up and has been answered.
+    /// Waits until every replica counts towards its host's majority, which it does once it is up
+    /// and the other replicas have answered it.
     fn wait_for_answers(&self) {
         let counts = |role: &Role| !matches!(role, Role::Waiting(_) | Role::Blank);
         let deadline = Instant::now() + HEALED_TIMEOUT;
@@ -274,9 +278,9 @@ impl NodeFaults<'_> {
         }
     }
 
-    /// Keeps a copy of a running node's folder, to hand back later.
+    /// Keeps a copy of a running node's folder, to restore later as an old disk.
     fn back_up(&self, node: usize) -> Result<()> {
-        // Files come and go under the copy, which is then tried again.
+        // Files may be created or deleted during the copy, in which case it is repeated.
         let copy = || disks::copy(self.cluster.node(node).dir(), &self.backup(node));
         if !(0..20).any(|_| copy().is_ok()) {
             bail!("the folder of node {} could not be copied", node + 1);

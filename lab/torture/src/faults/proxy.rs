@@ -1,8 +1,10 @@
-//! The network between processes: a proxy for every way into a node.
+//! The network between processes. Every connection to a node goes through a proxy that can inject
+//! faults.
 //!
-//! Nodes advertise their proxies, and say who they are in their hello. Each worker has proxies of
-//! its own. A cut is silent, as when packets vanish: nothing is refused or reset, and what was sent
-//! arrives late if the cut heals, even if its sender has hung up meanwhile.
+//! Nodes advertise their proxies' addresses, and identify themselves in their hello. Each worker
+//! has its own proxies. A cut is silent, as when packets vanish, so nothing is refused or reset.
+//! Data that was sent during a cut arrives when the cut heals, even if its sender has closed the
+//! connection.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -24,19 +26,20 @@ use tokio::time::{Instant, sleep_until};
 pub enum End {
     Node(usize),
     Worker(usize),
-    /// Someone who only asks for the map.
+    /// A client that only asks for the map.
     Stranger,
 }
 
 #[derive(Default)]
 pub struct Conditions {
-    /// From and to.
+    /// The cut directions, as pairs of sender and receiver.
     pub cuts: BTreeSet<(End, End)>,
-    /// The share of messages between nodes that vanish.
+    /// The fraction of messages between nodes that are dropped.
     pub loss: f64,
     /// The speed of each link between nodes, each way, if it is limited.
     pub mbit_per_second: Option<u32>,
-    /// Workers whose next message, either way, vanishes. Since TCP never skips, the connection breaks.
+    /// Workers whose next message, in either direction, is dropped. TCP never skips data, so the
+    /// connection breaks too.
     pub losing: BTreeSet<End>,
 }
 
@@ -45,7 +48,7 @@ pub struct Network {
     conditions: watch::Sender<Conditions>,
 }
 
-/// A way into one node.
+/// A proxy in front of one node.
 pub struct Proxy {
     pub listener: TcpListener,
     pub node: usize,
@@ -56,7 +59,7 @@ pub struct Proxy {
 /// The worker that a proxy is kept for.
 pub struct WorkerRoute {
     pub slot: usize,
-    /// Whether it may move to the node's Unix socket, where no cut can reach it.
+    /// Whether the worker may move to the node's Unix socket, which no cut affects.
     pub local: bool,
     /// Each advertised address, and this worker's proxy to the same node.
     pub proxies: Vec<(String, String)>,
@@ -107,7 +110,7 @@ impl Network {
         Ok(())
     }
 
-    /// Carries frames one way. Returning drops `output`, which hangs up.
+    /// Forwards frames in one direction. Returning drops `output`, which closes the connection.
     async fn carry(
         &self,
         from: End,
@@ -120,7 +123,7 @@ impl Network {
         let mut busy_until = Instant::now();
         loop {
             let frame = whole_frame(&mut input).await;
-            // Not even a hang-up crosses a cut.
+            // A cut also delays the closing of a connection.
             self.passage(from, to).await;
             if self.takes_loss(from) || self.takes_loss(to) {
                 return Ok(());
@@ -160,7 +163,8 @@ impl Network {
 }
 
 impl WorkerRoute {
-    /// Makes a welcome name this worker's own proxies, so that it cannot slip round a cut.
+    /// Rewrites a welcome to name this worker's own proxies, so that the worker cannot bypass a
+    /// cut.
     fn reroute(&self, mut frame: &[u8]) -> io::Result<Vec<u8>> {
         let message = frame::take::<ToWorker>(&mut frame, FRAME_BYTES).map_err(io::Error::other)?;
         let mut message = message.expect("the frame is whole");

@@ -20,7 +20,7 @@ use crate::findings::{Promise, Violation};
 use crate::forker::fork_worker;
 use crate::record::{Scope, Trouble};
 
-/// A run at least this long goes on until every kind has been dealt.
+/// A run at least this long continues until every kind of fault has been injected.
 pub const FULL_RUN: Nanos = 60 * SECOND;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -53,7 +53,7 @@ pub enum Fault {
     DrainNode,
     /// A node joins, is given replicas, and is removed.
     AddNode,
-    /// The same, but it dies and is replaced.
+    /// A node joins and is given replicas, but then dies and is replaced.
     ReplaceNode,
     KillWorker,
     PauseWorker,
@@ -69,7 +69,7 @@ pub enum Fault {
     ForkWorker,
 }
 
-/// What all decks act through and write to.
+/// The state that all decks share: the means to inject faults, and the record of them.
 pub struct Injector {
     pub network: Network,
     pub shim: Shim,
@@ -87,7 +87,8 @@ pub struct Log {
 }
 
 impl Injector {
-    /// Deals `deck` until the time is up. `strike` says whether its fault took effect.
+    /// Injects faults from `deck` until the time is up. `strike` returns whether its fault took
+    /// effect.
     pub(super) fn deal(
         &self,
         mut deck: Vec<Fault>,

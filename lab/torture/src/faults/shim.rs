@@ -1,9 +1,9 @@
 //! Clocks that jump, for one process at a time and without privileges.
 //!
-//! A small library is preloaded into every node and worker. It adds to the monotonic and the wall
-//! clock whatever it finds in a file named after the process, which the run overwrites. The
-//! monotonic clock only jumps forward, since the kernel promises that much, and so every timeout
-//! and lease in the process ends at once. The wall clock jumps both ways.
+//! A small library is preloaded into every node and worker. It reads offsets from a file named
+//! after the process, which the run overwrites, and adds them to the monotonic and wall clocks. The
+//! monotonic clock only jumps forward, as the operating system promises, which ends every timeout
+//! and lease in the process at once. The wall clock jumps both ways.
 
 use std::fs::{self, File};
 use std::io;

@@ -24,7 +24,7 @@ const DECK: [Fault; 8] = [
     Fault::PauseLockHolder,
 ];
 
-/// How long a worker gets to win the turn that it is to be stopped with.
+/// How long a worker gets to win the lock that it must hold when it is stopped.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(4);
 
 pub struct WorkerFaults<'a> {
@@ -66,7 +66,7 @@ impl WorkerFaults<'_> {
                 if halted && fault == Fault::PauseLockHolder {
                     self.pause(slot, start, rng);
                 } else {
-                    // One that has not halted yet still might, so it is killed too.
+                    // A worker that has not halted yet might still do so, so it is killed too.
                     self.kill(slot, start)?;
                 }
                 return Ok(halted);
@@ -104,7 +104,7 @@ impl WorkerFaults<'_> {
         self.injector.trouble(Scope::Process(self.pool.slots[slot].process), start);
     }
 
-    /// Loses a few messages, and with each the connection.
+    /// Drops a few messages. Each loss also breaks the connection.
     fn lose(&self, slot: usize, rng: &mut StdRng) -> bool {
         let (worker, start, mut lost) = (End::Worker(slot), now(), false);
         for _ in 0..8 {

@@ -35,10 +35,10 @@ const BASELINE_CALLS: usize = 256;
 /// In overload a client keeps open this many times the most that it has committed in a second.
 const OVERLOAD_FACTOR: u64 = 4;
 const MIN_OVERLOAD_CALLS: usize = 5_000;
-/// A flood is to overload the cluster, and not to take the cores of the nodes and the usual workers.
+/// A flood must overload the cluster without taking the cores of the nodes and the usual workers.
 const NICENESS: i32 = 10;
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(50);
-/// One fault can make thousands of answers wrong. A client writes down this many.
+/// One fault can make thousands of answers wrong. A client records at most this many.
 const MAX_WRONGS: u32 = 100;
 const GROUPS_READ_AT_ONCE: usize = 256;
 
@@ -58,7 +58,7 @@ enum Phase {
 /// What a client's tasks share. Each task makes one call after another.
 struct Shared {
     tessel: Tessel,
-    /// For each host. A group has the element of its own number in some of these.
+    /// One pair of arrays for each host. Group `n` uses element `n` in some of them.
     arrays: Vec<(TArray<TVar<i64>>, TArray<TCounter>)>,
     ledgers: RefCell<Vec<Ledger>>,
     phase: watch::Receiver<Phase>,
@@ -117,7 +117,7 @@ impl Client {
 }
 
 impl Shared {
-    /// Adds tasks as the phase and the rate call for them, and returns when all have ended.
+    /// Adds tasks as the phase and the rate require, and returns when all have ended.
     async fn load(self: &Rc<Self>) -> Result<()> {
         let mut tasks = JoinSet::new();
         loop {
@@ -155,7 +155,7 @@ impl Shared {
         };
         let (start, cells) = (now(), &self.cells(group)?);
         let before = self.enter(group, |ledger| ledger.begun += i64::from(raises));
-        // Kept on the side, because a commit that was in doubt returns no value.
+        // The result is saved here, because a commit that was in doubt returns no value.
         let last_seen = &Cell::new(None);
         let body = async |tx: &Tx| {
             // A counter is raised without being read.

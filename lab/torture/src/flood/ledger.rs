@@ -1,5 +1,6 @@
-//! A flood client's account of one group: one to three variables, on different hosts, that every
-//! commit raises by one together. No other process uses them, so the client knows what each may hold.
+//! A flood client's record of one **group**: one to three variables on different hosts, which every
+//! commit increments together. No other process uses them, so the client knows what values they may
+//! have.
 
 use crate::findings::Promise;
 
@@ -8,9 +9,9 @@ pub type Wrong = (Promise, String);
 
 #[derive(Clone, Copy, Default)]
 pub struct Ledger {
-    /// Calls that set out to raise the group, whatever became of them.
+    /// The calls that began to increment the group, whatever their outcome.
     pub begun: i64,
-    /// Those known to have committed, and those known not to have.
+    /// The calls that are known to have committed, and those that are known not to have.
     pub committed: i64,
     pub failed: i64,
 }

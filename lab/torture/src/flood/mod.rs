@@ -8,8 +8,8 @@
 //! 3. When the faults have ended, the overload goes on for a while in a settled cluster.
 //! 4. The clients make no more calls, wait for the open ones, and read their variables once more.
 //!
-//! There are too many calls to record each. So a client checks its own answers, in a [`Ledger`], and
-//! writes down only what was wrong and how many calls ended in each tenth of a second.
+//! There are too many calls to record each. So a client checks its own answers, in a [`Ledger`],
+//! and records only what was wrong and how many calls ended in each tenth of a second.
 //!
 //! [`Ledger`]: ledger::Ledger
 
@@ -85,7 +85,7 @@ impl Flood {
         thread::sleep(MEASURING);
         flood.baseline = start..now();
         for orders in flood.clients.iter_mut().filter_map(|client| client.stdin.as_mut()) {
-            // A client that has died is blamed at the end.
+            // A client that has died is reported at the end.
             _ = writeln!(orders, "overload");
         }
         Ok(flood)
@@ -128,7 +128,7 @@ impl Flood {
         Ok(record)
     }
 
-    /// Without a last line that is still being written.
+    /// Reads a client's output, except for a last line that is still being written.
     fn entries(&self, number: usize) -> Result<Vec<Entry>> {
         let text = fs::read_to_string(self.path(number, "jsonl"))?;
         let whole = text.split_inclusive('\n').filter(|line| line.ends_with('\n'));

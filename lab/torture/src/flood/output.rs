@@ -8,7 +8,7 @@ use crate::findings::Promise;
 /// Every client counts its calls over the same periods of this length.
 pub const TICK: Nanos = 100 * MILLISECOND;
 
-/// What a client writes down, one to a line.
+/// A line of a client's output.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Entry {
     Tick(Tick),

@@ -15,7 +15,7 @@ use crate::timer_group::TimerCall;
 use crate::world;
 use crate::world::{ACCOUNTS, BRANCH_ACCOUNTS};
 
-/// How many raises a waiter stays for.
+/// How many increments a waiter waits for.
 const RAISES: i64 = 3;
 
 #[derive(Clone, Copy)]
@@ -65,14 +65,14 @@ impl Body<'_> {
 
     async fn transfer(self, tx: &Tx, from: usize, to: usize, amount: i64) -> Attempt<()> {
         let accounts = &self.client.world.accounts;
-        // Paying in first leaves a write for `or_else` to drop when the payer is short.
+        // The credit comes first, so that `or_else` has a write to discard when the payer is short.
         let pay = async |tx: &Tx| {
             accounts[to].add(tx, amount).await?;
             accounts[from].take(tx, amount).await?;
             self.tally(tx, &accounts[from])
         };
         tx.or_else(pay, async |_| Ok(())).await?;
-        // Some look at the whole branch through their own writes.
+        // Some transfers also read the whole branch, including their own writes.
         if amount % 4 == 0 { self.audit(tx, from / BRANCH_ACCOUNTS, false).await } else { Ok(()) }
     }
 
@@ -142,7 +142,7 @@ impl Body<'_> {
                 return Err(Abort::new("a non change"));
             }
         }
-        // A real write beside it, so that there is a commit to wake someone by mistake.
+        // A real write is added, so that there is a commit that could wake a waiter by mistake.
         self.tally(tx, trigger)
     }
 
@@ -169,7 +169,7 @@ impl Body<'_> {
         self.tally(tx, hot)
     }
 
-    /// Only a rerun takes turns, so a first attempt dawdles until someone overtakes it.
+    /// Only a rerun takes locks, so a first attempt waits until another call has invalidated it.
     async fn halt_with_lock(self, tx: &Tx) {
         if tx.attempt() == 1 {
             return sleep(Duration::from_millis(20)).await;

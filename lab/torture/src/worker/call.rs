@@ -1,4 +1,4 @@
-//! Makes a call, and records all that it sent and got.
+//! Makes a call, and records all that it sent and received.
 
 use std::cell::{Cell, RefCell};
 use std::future::pending;
@@ -10,7 +10,7 @@ use super::client::Client;
 use crate::clock::{Nanos, now};
 use crate::journal::{Attempt, Ending, Event, Job, Saw};
 
-/// Writes an attempt down however it ends, even if a deadline drops it halfway.
+/// Records an attempt however it ends, even if a deadline cancels it halfway.
 struct AttemptRecorder<'a> {
     client: &'a Client,
     task: usize,

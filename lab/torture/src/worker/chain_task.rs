@@ -1,7 +1,7 @@
-//! The task that builds chains, trades them at roots, and drops them.
+//! The task that builds chains, swaps them at roots, and drops them.
 //!
-//! It keeps a few, and for each is the only reason that it exists. It walks every one before it
-//! parts with it, so whatever was reclaimed too soon is missed by someone.
+//! The task keeps a few chains, and holds the only reference to each. It walks each chain before
+//! giving it up, so it notices any link that was reclaimed too soon.
 
 use std::future::pending;
 use std::time::Duration;
@@ -97,7 +97,7 @@ impl<'a> ChainTask<'a> {
         self.kept.push(chain);
     }
 
-    /// A call in doubt leaves its references in flight, with no one holding them.
+    /// A call in doubt leaves its references in flight, where no process holds them.
     async fn recover(&self, failure: Failure) -> Result<()> {
         match failure {
             Failure::InDoubt(doubt) => self.worker.share_doubt(&doubt.to_string())?,
@@ -110,7 +110,7 @@ impl<'a> ChainTask<'a> {
         Ok(())
     }
 
-    /// One call in eight is given up, about when its commit is out.
+    /// One call in eight is cancelled, at about the time when its commit is in flight.
     fn deadline(&mut self) -> impl Future<Output = ()> + use<> {
         let limit = Duration::from_micros(self.rng.random_range(0..10_000));
         let limit = Some(limit).filter(|_| self.rng.random_ratio(1, 8));
@@ -124,7 +124,7 @@ impl<'a> ChainTask<'a> {
 }
 
 impl Client {
-    /// Walks and drops whatever hangs on a root.
+    /// Walks and drops the chain that is in a root.
     pub async fn clear(&self, root: &Root) -> tessel::Result<()> {
         let take = async || self.tessel.atomically(async |tx| root.swap(tx, None).await).await;
         if let Some(chain) = persist(take).await? {
@@ -138,7 +138,7 @@ impl Client {
         self.note(&chain, Action::Dropped);
     }
 
-    /// Says whether it could.
+    /// Walks a chain, and returns whether that succeeded.
     async fn walk(&self, chain: &Chain) -> bool {
         let walk = async || self.tessel.atomically(async |tx| chain::walk(tx, chain).await).await;
         let met = persist(walk).await.map_err(|error| error.to_string());

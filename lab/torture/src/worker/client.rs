@@ -13,7 +13,7 @@ pub struct Client {
     pub world: World,
     pub journal: Journal,
     pub process: usize,
-    /// Set when the process is to stop itself the next time it holds the hot variable's turn.
+    /// Set when the process must stop itself the next time that it holds the hot variable's lock.
     pub must_halt: Cell<bool>,
     /// The lease of the last attempt that claimed a job.
     pub lease: RefCell<Option<Lease>>,

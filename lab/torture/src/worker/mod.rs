@@ -125,7 +125,7 @@ impl Worker {
     }
 }
 
-/// Notes each node that the worker moves to and its waits for a core, and passes on orders.
+/// Records each node that the worker moves to and its waits for a core, and forwards orders.
 async fn attend(client: &Client, mut halts: mpsc::Receiver<()>) {
     let (mut attached, run_queue) = (None, RunQueue::of_this_thread());
     let waited = || run_queue.waited().map_or(0, |waited| waited.as_nanos() as Nanos);

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use tokio::sync::watch;
 
-/// The order to stop itself while it holds a turn.
+/// The order to stop while holding a lock.
 pub const HALT: &str = "halt";
 
 #[derive(clap::Args, Clone, Debug)]

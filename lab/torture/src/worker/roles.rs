@@ -59,7 +59,8 @@ impl<'a> Script<'a> {
         Duration::from_millis(self.rng.random_range(0..most_ms))
     }
 
-    /// One call in eight has a deadline, many of them short enough to end while a commit is out.
+    /// One call in eight has a deadline, many of them short enough to end while a commit is in
+    /// flight.
     pub fn deadline(&mut self) -> Option<Duration> {
         let most_us = if self.rng.random_ratio(1, 8) { 3_000 } else { 300_000 };
         let limit = Duration::from_micros(self.rng.random_range(0..most_us));
@@ -90,7 +91,8 @@ impl<'a> Script<'a> {
         let era = ((now() - self.world.born) / ERA).min(self.world.eras - 1);
         let (keys, hosts) = (self.world.keys(era), self.world.hosts.len() as u64);
         if self.rng.random_ratio(1, 3) {
-            // Two hosts, each only read by half of these calls: the makings of write skew.
+            // Each call reads on one host and writes on the other, in either direction. That would
+            // expose write skew.
             let (read, written) = if self.rng.random() { (0, 1) } else { (1, 0) };
             let step = |offset, append| Step { key: keys.start + offset, append };
             return Job::Lists(vec![step(read, None), step(written, Some(self.next_unique()))]);
@@ -130,7 +132,7 @@ impl<'a> Script<'a> {
         Job::Take { containers: self.few(CONTAINERS), wait: self.rng.random_ratio(2, 3), pass_on }
     }
 
-    /// One or two different places out of `count`.
+    /// One or two different indexes below `count`.
     fn few(&mut self, count: usize) -> Vec<usize> {
         let how_many = self.rng.random_range(1..=2);
         sample(&mut self.rng, count, how_many).into_vec()

@@ -1,4 +1,5 @@
-//! The network on real sockets, turned by hand so that each test picks its own interleaving.
+//! The network on real sockets. Each test runs the event loop's turns by hand, to pick its own
+//! interleaving.
 
 mod links;
 mod shm_channels;

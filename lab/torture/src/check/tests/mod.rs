@@ -1,4 +1,5 @@
-//! Each check, on a small record that is sound and on one with a planted fault. Times are in ms.
+//! Each check is run on a small correct record, and on one with a planted violation. Times are in
+//! ms.
 
 mod overloaded;
 mod reclaiming;
@@ -29,7 +30,7 @@ fn attempt(ms: Range<u64>, reason: Reason, saw: Saw) -> Attempt {
 }
 
 fn ending(ms: Range<u64>, job: Job, saw: Saw, ending: Ending) -> Call {
-    // A task of its own, so that calls may overlap.
+    // Each call has its own task, so that calls may overlap.
     let mut call = Call::new(1, (ms.start * 31 + ms.end) as usize, ms.start * MILLISECOND, job);
     call.attempts.push(attempt(ms.start..ms.start, Reason::First, saw));
     call.end(ms.end * MILLISECOND, ending);

@@ -1,4 +1,4 @@
-//! The checks of an overloaded run, each shown a record that breaks it.
+//! Tests that each check of an overloaded run rejects a record that violates it.
 
 use super::timing::{raise, timed, waiter};
 use super::*;
@@ -7,7 +7,8 @@ use crate::flood::output::Tick;
 
 const OVERLOAD: Range<u64> = 3_000..40_000;
 
-/// It commits 1,000 a second, but `commits` in each tick of `slow`. It has 4,000 calls open.
+/// A flood with 4,000 open calls. It commits 1,000 a second, except for `commits` in each tick of
+/// `slow`.
 fn flood(slow: Range<u64>, commits: u64) -> FloodRecord {
     let tick = |ms| {
         let commits = if slow.contains(&ms) { commits } else { 100 };

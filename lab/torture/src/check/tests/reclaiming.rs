@@ -1,4 +1,4 @@
-//! The check of reclaiming, shown records that break it.
+//! Tests that the check of reclaiming rejects records that violate it.
 
 use tessel::HostId;
 use tessel_wire::VarId;

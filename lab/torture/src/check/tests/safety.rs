@@ -1,4 +1,4 @@
-//! The checks of what was committed, each shown a record that breaks it.
+//! Tests that each check of committed data rejects a record that violates it.
 
 use super::*;
 

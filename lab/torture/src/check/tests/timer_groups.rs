@@ -1,4 +1,4 @@
-//! The check of timers and leases, shown each way to break it.
+//! Tests that the check of timers and leases rejects each kind of violation.
 
 use super::*;
 use crate::timer_group::Effect::{self, *};

@@ -1,4 +1,4 @@
-//! The checks of wakeups and progress, each shown a record that breaks it.
+//! Tests that each check of wakeups and progress rejects a record that violates it.
 
 use super::*;
 

@@ -1,4 +1,4 @@
-//! Who waits for whom in a line, and what the waiting costs.
+//! The order of calls in a wait queue, and the cost of waiting.
 
 use super::*;
 
@@ -76,7 +76,7 @@ fn a_call_that_waits_for_one_host_does_not_hold_up_another() {
     });
 }
 
-/// Each of them gives `B` back while it waits for `A`, and then takes it from the younger call.
+/// Each older call releases `B` while it waits for `A`, and then takes `B` from the younger call.
 #[test]
 fn a_call_does_not_lose_an_attempt_to_each_of_a_long_line_of_older_ones() {
     tell(|world| {
