@@ -16,7 +16,7 @@ const RATE: f64 = 2000.0;
 pub fn run() -> Result<ExitCode> {
     say(format_args!(
         "A warehouse on Tessel. {BINS} bins of stock and their queues of jobs are spread over\n\
-         {NODES} node processes, with three copies of everything. {WORKERS} worker processes submit, claim\n\
+         {NODES} node processes, with three replicas of everything. {WORKERS} worker processes submit, claim\n\
          and pick jobs and move stock, each step one durable transaction, at a steady {RATE} a second.\n"
     ))?;
     let options = options();
@@ -49,7 +49,7 @@ fn narrate(event: &Event) -> String {
              99% within {p99_ms:>6.1} ms"
         ),
         Event::Killed(node) => {
-            format!("  >> kill -9 of node {node}, the busiest. A mirror stands in for it.")
+            format!("  >> kill -9 of node {node}, the busiest. A follower takes over.")
         }
         Event::Restarted(node) => {
             format!("  >> Node {node} restarts. It catches up, and takes the lead back.")

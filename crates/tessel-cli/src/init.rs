@@ -25,7 +25,7 @@ impl Init {
     pub fn run(self) -> Result<()> {
         let map = tessel_node::found_cluster(&self.nodes, self.timeout)?;
         if map.hosts.values().any(|replicas| replicas.len() == 1) {
-            note("With fewer than three nodes each host has one copy, whose disk must survive.");
+            note("With fewer than three nodes each host has one replica, whose disk must survive.");
         }
         let (cluster, size) = (map.cluster.to_string(), map.members.len() as u64);
         if self.json {

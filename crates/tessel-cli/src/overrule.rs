@@ -44,7 +44,7 @@ impl Override {
             );
         }
         let waiting = self.waiting_replicas(&survey, member);
-        ensure!(!waiting.is_empty(), "no copy is waiting for node {gone}; see `tessel status`");
+        ensure!(!waiting.is_empty(), "no replica is waiting for node {gone}; see `tessel status`");
         if !self.accept_data_loss {
             bail!(
                 "nothing was changed: if the disk of {} is old or was emptied, transactions that \
@@ -66,7 +66,7 @@ impl Override {
                 say(json!({ "node": node, "host": host, "gone": gone }))?;
             } else {
                 say(format_args!(
-                    "Node {node}'s copy of host {host} no longer waits for node {gone}."
+                    "Node {node}'s replica of host {host} no longer waits for node {gone}."
                 ))?;
             }
         }

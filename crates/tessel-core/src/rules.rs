@@ -258,6 +258,17 @@ impl Rule {
         true
     }
 
+    /// Whether the code is to follow every rule. An assertion that rests on several rules holds only
+    /// then.
+    #[inline]
+    pub fn all_kept() -> bool {
+        #[cfg(feature = "sabotage")]
+        if BROKEN.get().is_some() {
+            return false;
+        }
+        true
+    }
+
     /// Runs `test` with this rule switched off on this thread.
     #[cfg(feature = "sabotage")]
     pub fn broken_in<T>(self, test: impl FnOnce() -> T) -> T {

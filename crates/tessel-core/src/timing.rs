@@ -5,6 +5,8 @@
 //! [`MIN_TIMEOUT`] and [`MAX_TIMEOUT`]. The rest are derived here, and the relations that must hold
 //! between them are checked as this file is compiled.
 //!
+//! A driver's own durations, such as how long it polls or waits for a socket, are in the driver.
+//!
 //! No safety rule rests on any of them. A wrong value can cost time, but cannot cause a wrong
 //! answer.
 
@@ -230,6 +232,31 @@ pub const ELECTION_TICKS: u32 = 6;
 pub const IDLE_HEARTBEAT_TICKS: u32 = ELECTION_TICKS / 3;
 /// The ticks for which a worker waits for the answer to a ping, at first.
 pub const PING_TICKS: u32 = 5;
+
+// A replica's other waits, in ticks of one heartbeat.
+
+/// How long a candidate waits for votes at first. The wait doubles with each failed election, for
+/// slow disks and links.
+pub const CANDIDATE_TICKS: usize = ELECTION_TICKS as usize / 2;
+/// A replica whose disk has finished nothing for this long answers no poll.
+pub const DISK_STALL_TICKS: usize = 2;
+/// A leader steps down if its disk finishes nothing for this long while its followers' disks work.
+pub const STUCK_DISK_TICKS: usize = 20;
+/// A leader tells a follower that it is behind, once it has acknowledged nothing for this long.
+pub const LAGGARD_TICKS: usize = 20;
+/// A leader stops keeping entries for a follower that has been silent for this long.
+pub const ABSENCE_TICKS: usize = 60;
+/// How long a successor must have kept up before the first try at transferring the lead to it.
+pub const STEADY_TICKS: u32 = ELECTION_TICKS;
+/// How long the first try at transferring the lead may take. Each later one gets a tick more.
+pub const DRAIN_TICKS: u32 = 3;
+/// A stalled window of a snapshot's chunks is sent again after this long, and then at doubling gaps.
+pub const RESEND_TICKS: u32 = 4;
+/// The longest of those gaps.
+pub const LONGEST_RESEND_TICKS: u32 = 32;
+/// A stall of a node's event loop is logged if it is this long. After a slightly longer one, the
+/// node's followers stand for election.
+pub const LONG_STALL: Duration = times(HEARTBEAT, ELECTION_TICKS - 1);
 
 const _: () = {
     // A wakeup is in time, though its prefetch is slow or its consumer's watch was put off.

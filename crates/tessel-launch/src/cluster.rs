@@ -113,7 +113,7 @@ impl Cluster {
                 Some(host) => {
                     let replicas =
                         survey.replicas(host).map(|(node, hosted)| (node.0, &hosted.replica.role));
-                    Err(format!("host {host}'s copies are {:?}", replicas.collect::<Vec<_>>()))
+                    Err(format!("host {host}'s replicas are {:?}", replicas.collect::<Vec<_>>()))
                 }
                 None => Ok(survey),
             }

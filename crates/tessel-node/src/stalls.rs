@@ -4,10 +4,10 @@
 
 use std::time::{Duration, Instant};
 
+use tessel_core::timing::LONG_STALL;
+
 use crate::system;
 
-/// A stall this long is logged. After a slightly longer one, the node loses its leaderships.
-const LONG_STALL: Duration = Duration::from_millis(250);
 /// Reading the thread's CPU time is a system call, so most turns skip it.
 const LOOK_EVERY: Duration = Duration::from_millis(4);
 /// The reactor rounds a sleep up to this.

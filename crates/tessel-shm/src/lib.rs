@@ -181,7 +181,9 @@ impl WorkerEnd {
         let Ok([rings, board, node_bell, bell, watchdog]) =
             <[_; DESCRIPTORS]>::try_from(descriptors)
         else {
-            return Err(io::Error::other("this process has too many open files for a lane"));
+            return Err(io::Error::other(
+                "this process has too many open files for a shared-memory channel",
+            ));
         };
         let (responses, requests) = ring::worker_ends(Shared::map(&rings)?);
         let (board, seat) = (Shared::map(&board)?, seat % SEATS);

@@ -32,7 +32,7 @@ pub enum StoreError {
     #[error("{path} is damaged: {problem}")]
     Damaged { path: PathBuf, problem: String },
     #[error(
-        "{damage}. Host {host} has no other copy to be refilled from, so nothing was changed; \
+        "{damage}. Host {host} has no other replica to be rebuilt from, so nothing was changed; \
          restore the folder from a backup"
     )]
     OnlyReplica { host: HostId, damage: Box<StoreError> },

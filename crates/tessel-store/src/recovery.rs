@@ -46,7 +46,9 @@ pub fn recover(dir: &OwnedDir, map: &ClusterMap) -> Result<(Appender, Stored)> {
             }
             Err(damage) if alone => return Err(only_replica(host, damage)),
             Err(damage) => {
-                tracing::warn!("{damage}; THIS COPY OF HOST {host} IS LOST, and will be refilled");
+                tracing::warn!(
+                    "{damage}; THIS REPLICA OF HOST {host} IS LOST, and will be rebuilt"
+                );
                 damaged.push(snapshot::name(host));
                 stored.insert(host, blank);
             }
@@ -99,7 +101,7 @@ fn start_over(dir: &OwnedDir, map: &ClusterMap, damage: StoreError) -> Result<Re
     if let Some(&host) = map.hosts.keys().find(|&&host| is_only_replica(dir, map, host)) {
         return Err(only_replica(host, damage));
     }
-    tracing::warn!("{damage}; EVERY COPY ON THIS NODE IS LOST, and will be refilled");
+    tracing::warn!("{damage}; EVERY REPLICA ON THIS NODE IS LOST, and will be rebuilt");
     let mut names = file::names(&dir.path)?;
     names.retain(|name| log::owns(name) || snapshot::host_of(name).is_some());
     set_aside(dir, names)?;

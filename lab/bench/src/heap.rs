@@ -122,7 +122,7 @@ pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
     report.set_ratio("tps", latency.count() as f64, in_seconds(now() - start));
     report.set_ratio("attempts_per_commit", heap.attempts.get() as f64, latency.count() as f64);
     report.set_ratio("node_cpu_us_per_commit", cpu_us as f64, latency.count() as f64);
-    let replicas = heap.len() * run.testbed.hosts[0].copies as u64;
+    let replicas = heap.len() * run.testbed.hosts[0].replicas as u64;
     let bytes = usage(&run.survey).1.saturating_sub(usage(&empty).1);
     report.set_ratio("bytes_per_variable", bytes as f64, replicas as f64);
 

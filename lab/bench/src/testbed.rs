@@ -55,7 +55,7 @@ impl Endpoint {
 pub struct Host {
     pub id: HostId,
     pub home: Endpoint,
-    pub copies: usize,
+    pub replicas: usize,
 }
 
 pub struct Testbed {
@@ -177,7 +177,7 @@ impl Testbed {
         report.set("scenario", scenario);
         report.set("seed", self.seed);
         report.set("nodes", self.hosts.len());
-        report.set("copies", self.hosts[0].copies);
+        report.set("copies", self.hosts[0].replicas);
         report.set("workers", common.workers);
         report.set("workers_per_process", common.workers_per_process);
         report.set("seconds", common.seconds);
@@ -237,11 +237,11 @@ async fn wait_until_settled(addresses: &[String]) -> Result<()> {
 
 /// The hosts of the permanent nodes, from the last node's to the first's.
 fn hosts_of(map: &ClusterMap) -> Vec<Host> {
-    let host = |(&id, copies): (&HostId, &Vec<NodeId>)| {
-        let node = *copies.first()?;
+    let host = |(&id, nodes): (&HostId, &Vec<NodeId>)| {
+        let node = *nodes.first()?;
         let member = map.members.get(&node).filter(|member| member.permanent)?;
         let home = Endpoint { node, address: member.address.clone() };
-        (id != HostId::DIRECTORY).then_some(Host { id, home, copies: copies.len() })
+        (id != HostId::DIRECTORY).then_some(Host { id, home, replicas: nodes.len() })
     };
     let mut hosts: Vec<_> = map.hosts.iter().filter_map(host).collect();
     hosts.sort_by_key(|host| Reverse(host.id));

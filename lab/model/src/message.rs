@@ -22,8 +22,8 @@ pub enum Message {
 }
 
 impl Message {
-    pub fn to_host(gateway: NodeId, copy: NodeId, message: ToHost) -> Interned<Self> {
-        let term = Term((copy.0 % 10).into());
+    pub fn to_host(gateway: NodeId, leader: NodeId, message: ToHost) -> Interned<Self> {
+        let term = Term((leader.0 % 10).into());
         Interned::new(Self::ToHost(gateway, term, ToHost { clock: Timestamp::NEVER, ..message }))
     }
 

@@ -93,7 +93,7 @@ impl World {
     /// Ends every fault, and waits until the cluster has recovered and each call has ended or parked.
     pub fn settle(&mut self) -> Verdict {
         self.mend();
-        self.run_until("every copy to catch up and every host to be led", |world| {
+        self.run_until("every replica to catch up and every host to be led", |world| {
             world.is_healthy()
                 && world.is_in_shape()
                 && world.map().hosts.keys().all(|&host| world.leader(host).is_some())
@@ -212,15 +212,15 @@ impl World {
         let speculative_values = history.attempts().flat_map(|(_, it)| &it.speculative_values);
         let speculative_values = speculative_values.map(|id| &history.commits[id]);
         paths.extend(speculative_values.map(|writer| match writer.timestamp() {
-            Some(_) => "draft shown, and committed",
-            None => "draft shown, then dropped",
+            Some(_) => "speculative value shown, and committed",
+            None => "speculative value shown, then dropped",
         }));
         paths.extend(history.batched_pops.iter().map(|id| match history.commits[id].timestamp() {
             Some(_) => "batched pop: committed",
             None => "batched pop: refused",
         }));
         paths.extend(history.members.keys().map(|id| match &history.commits[id] {
-            member if member.timestamp().is_none() => "rider across hosts: refused",
+            member if member.timestamp().is_none() => "batch member across hosts: refused",
             member
                 if history.troubles.is_calm(
                     history.calls[member.attempt.0].worker,
@@ -228,9 +228,9 @@ impl World {
                     member.verdicts[0].0,
                 ) =>
             {
-                "rider across hosts: committed"
+                "batch member across hosts: committed"
             }
-            _ => "rider across hosts: committed amid faults",
+            _ => "batch member across hosts: committed amid faults",
         }));
         let dropped =
             history.commits.values().filter(|c| c.shown.is_some() && c.timestamp().is_none());

@@ -314,7 +314,7 @@ impl History {
     pub(crate) fn told(&mut self, id: TxId, verdict: Option<Timestamp>) {
         match self.commits.get_mut(&id) {
             Some(commit) => commit.verdicts.push((self.now, verdict)),
-            None => assert!(verdict.is_none(), "a commit that was never sent has a stamp"),
+            None => assert!(verdict.is_none(), "a commit that was never sent has a timestamp"),
         }
         verdict.inspect(|&timestamp| self.timestamp_batch_of(id, timestamp));
     }

@@ -27,7 +27,7 @@ pub(crate) struct Nemesis<'a> {
 impl<'a> Nemesis<'a> {
     pub fn new(plan: &'a Plan, dice: Dice) -> Self {
         let mut moments = vec!["sent: commit acknowledged", "sent: new leader", "node restarted"];
-        moments.extend(["sent: roster"; 6].iter().filter(|_| plan.reshapes));
+        moments.extend(["sent: configuration"; 6].iter().filter(|_| plan.reshapes));
         Self { plan, dice, moments }
     }
 

@@ -358,7 +358,7 @@ fn a_watch_or_a_lagging_replica_is_noticed() {
     assert!(!is_tidy(&mut world), "a call is parked");
     world.inflict(Fault::Isolate(NodeId(3)));
     world.complete(0, [Step::Set(X)]).unwrap();
-    assert!(!is_tidy(&mut world), "a mirror is behind");
+    assert!(!is_tidy(&mut world), "a follower is behind");
     world.mend();
     assert!(is_tidy(&mut world));
 }

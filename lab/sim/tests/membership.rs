@@ -216,7 +216,7 @@ fn a_leaver_that_misses_its_removal_finds_out() {
     tell(4, |world| {
         let leaver = NodeId(4);
         order(world, Order::Stand(leaver, Standing::Leaving))?;
-        world.run_until("its copies to go", |world| {
+        world.run_until("its replicas to go", |world| {
             world.node(leaver).is_some_and(|node| node.map().is_spent(leaver))
         })?;
         world.inflict(Fault::Isolate(leaver));

@@ -17,7 +17,7 @@ const RARE_PATHS: &[&str] = &[
     "call: in doubt, and not applied",
     "call: overflowed",
     "commit shown by a leader, then dropped",
-    "draft shown, then dropped",
+    "speculative value shown, then dropped",
     "link broken",
     "node came back with an old, empty or damaged disk",
     "node crashed, losing writes",
@@ -26,8 +26,8 @@ const RARE_PATHS: &[&str] = &[
     "reclaim: deleted",
     "reclaim: went dormant",
     "reclaim: woke",
-    "rider across hosts: committed amid faults",
-    "rider across hosts: refused",
+    "batch member across hosts: committed amid faults",
+    "batch member across hosts: refused",
     "sent: absent",
     "sent: deposed, unknown",
     "sent: new leader",
@@ -44,7 +44,8 @@ fn seeds_keep_every_promise_and_reach_the_rare_paths() {
 
 #[test]
 fn so_do_they_while_nodes_come_and_go() {
-    let paths = ["node joined", "node removed", "node retired", "copy discarded", "sent: roster"];
+    let paths =
+        ["node joined", "node removed", "node retired", "replica discarded", "sent: configuration"];
     check_seeds(Options { reshapes: true, ..Options::default() }, &paths);
 }
 
@@ -58,7 +59,7 @@ fn safety_does_not_depend_on_the_scheduler() {
         "scheduler: refused",
         "scheduler: chose any item",
         "attempt: woken",
-        "rider across hosts: committed amid faults",
+        "batch member across hosts: committed amid faults",
     ];
     check_seeds(Options { random_scheduler: true, ..Options::default() }, &paths);
 }

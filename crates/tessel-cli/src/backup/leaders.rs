@@ -69,7 +69,7 @@ impl Cut {
                     drop(self.lines.remove(&host))
                 }
                 Report::Mutations(mutations) => parts.push((host, mutations)),
-                _ => bail!("the copy of host {host} that was being read has moved"),
+                _ => bail!("the replica of host {host} that was being read has moved"),
             }
         }
         Ok(parts)

@@ -33,7 +33,7 @@ const GAUGES: [Metric<NodeStatus>; 8] = [
 ];
 
 const REPLICA_GAUGES: [Metric<CopyStatus>; 12] = [
-    ("tessel_copy_leads", "Whether this copy leads its host", |it| it.leader.is_some().into()),
+    ("tessel_copy_leads", "Whether this replica leads its host", |it| it.leader.is_some().into()),
     ("tessel_copy_takes_part", "Whether it counts towards a majority", |it| {
         matches!(it.replica.role, Role::Leader | Role::Follower).into()
     }),
@@ -50,7 +50,7 @@ const REPLICA_GAUGES: [Metric<CopyStatus>; 12] = [
     ("tessel_copy_dormant_variables", "Variables kept only on disk", |it| it.dormant),
     ("tessel_copy_undecided", "Prepared transactions that await a decision", |it| it.undecided),
     ("tessel_copy_outcomes", "Outcomes and fences remembered", |it| it.outcomes),
-    ("tessel_copy_waiting", "Requests waiting in a line", |it| {
+    ("tessel_copy_waiting", "Requests in wait queues", |it| {
         it.leader.as_ref().map_or(0, |leader| leader.waiting)
     }),
 ];
@@ -114,7 +114,7 @@ impl Collector for Report {
             family(&mut out, name, help, replicas)?;
         }
         let oldest = status.activity.oldest.first().map_or(0.0, |it| it.age_us as f64 / 1e6);
-        let help = "The age of the oldest transaction that is committing or has turns";
+        let help = "The age of the oldest transaction that is committing or holds locks";
         out.encode_descriptor("tessel_oldest_transaction_seconds", help, None, MetricType::Gauge)?
             .encode_gauge(&oldest)?;
         let help = "From a commit's arrival at this node to its success";

@@ -4,7 +4,7 @@
 //! HTTP client can hold up the event loop. It keeps no history, has no timer and changes nothing.
 //! With no client it does nothing.
 
-mod door;
+mod access;
 mod gauges;
 mod metrics;
 
@@ -70,7 +70,7 @@ impl Console {
     ) -> Result<Arc<Self>> {
         let (member, cache) = Default::default();
         let console = Arc::new(Self { address, folder, member, started: Instant::now(), cache });
-        door::open(http, insecure, console.clone())?;
+        access::open(http, insecure, console.clone())?;
         Ok(console)
     }
 

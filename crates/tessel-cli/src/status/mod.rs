@@ -47,7 +47,7 @@ fn print_words(survey: &Survey, activity: &Activity, names: &Names) -> io::Resul
     let problems = problems::find(survey);
     let under_way = under_way::find(survey);
     let verdict = match (survey.is_served(), problems.is_empty()) {
-        (true, true) if !survey.map.moves.is_empty() => "serves every host, and is moving copies",
+        (true, true) if !survey.map.moves.is_empty() => "serves every host, and is moving replicas",
         (true, true) => "is healthy",
         (true, false) => "serves every host, but needs attention",
         (false, _) => "is not serving every host",
@@ -115,6 +115,7 @@ fn host_row(survey: &Survey, host: HostId) -> String {
         Some(Role::Waiting(on)) if !on.is_empty() => {
             format!("{node} waiting for {}", listed("node", on))
         }
+        Some(Role::Follower) => format!("{node} follower"),
         role => format!("{node} {}", role_name(role)),
     });
     let (variables, undecided) = (survey.variables(host), undecided(survey, host));
@@ -203,6 +204,7 @@ fn role(survey: &Survey, host: HostId, node: NodeId) -> Option<&Role> {
     survey.replica(host, node).map(|hosted| &hosted.replica.role)
 }
 
+/// The role as `--json` has always spelt it.
 fn role_name(role: Option<&Role>) -> &'static str {
     match role {
         Some(Role::Leader) => "leader",

@@ -33,7 +33,7 @@ fn stalled_log(survey: &Survey, host: HostId) -> Option<String> {
     if stalled.contains(&leader) {
         return Some(format!(
             "Host {host} has stopped committing: its leader, node {leader}, has had entries waiting \
-             for several seconds. Check the disks of its copies, and the network between them."
+             for several seconds. Check the disks of its replicas, and the network between them."
         ));
     }
     (!stalled.is_empty()).then(|| {
@@ -53,16 +53,16 @@ fn is_excused(survey: &Survey, node: NodeId) -> bool {
 fn silent_node(survey: &Survey, node: NodeId, why: &str) -> String {
     let map = &survey.map;
     if map.has_dismissed(node) {
-        return format!("Node {node} is gone, and its copies are yet to be rebuilt.");
+        return format!("Node {node} is gone, and its replicas are yet to be rebuilt.");
     }
     let folder = if map.replicas_on(node).next().is_none() {
         &format!(
-            "Its copies were rebuilt elsewhere. If it is gone for good, run `tessel remove {node}`."
+            "Its replicas were rebuilt elsewhere. If it is gone for good, run `tessel remove {node}`."
         )
     } else if map.replicas_on(node).all(|host| map.hosts[&host] != [node]) {
-        "If its folder is lost, start it on an empty one with --peers, and it will be refilled."
+        "If its folder is lost, start it on an empty one with --peers, and it will be rebuilt."
     } else {
-        "Its folder holds the only copy of its variables."
+        "Its folder holds the only replica of its variables."
     };
     let address = &map.members[&node].address;
     format!(
@@ -135,7 +135,7 @@ fn divergence(survey: &Survey, host: HostId) -> Option<String> {
         _ => Some(format!(
             "The replicas of host {host} on {nodes} have diverged from each other, and serve \
              nothing. Start the host's other replicas, which may show which is right. Otherwise see \
-             \"When replicas diverge\" in the operator's guide."
+             \"Replace a diverged replica\" in docs/operating.md."
         )),
     }
 }
@@ -152,7 +152,7 @@ fn host_trouble(survey: &Survey, host: HostId) -> Option<String> {
         )),
         None if survey.replicas(host).any(|(_, hosted)| hosted.replica.role == Role::Blank) => {
             Some(format!(
-                "Host {host} is not served: no copy that answers has its data. Restore the folder \
+                "Host {host} is not served: no replica that answers has its data. Restore the folder \
                  of one of {}.",
                 listed("node", replicas)
             ))
@@ -163,10 +163,10 @@ fn host_trouble(survey: &Survey, host: HostId) -> Option<String> {
                 .filter(|(_, hosted)| matches!(hosted.replica.role, Role::Leader | Role::Follower));
             let (ready, all) = (ready.count(), replicas.len());
             let why = if ready > all / 2 {
-                "its copies are electing a leader. If this lasts, check the network between them"
+                "its replicas are electing a leader. If this lasts, check the network between them"
                     .to_owned()
             } else {
-                format!("it needs {} of its copies, and has {ready} of {all}", all / 2 + 1)
+                format!("it needs {} of its replicas, and has {ready} of {all}", all / 2 + 1)
             };
             Some(format!("Host {host} is not served: {why}."))
         }

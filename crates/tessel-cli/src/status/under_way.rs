@@ -24,11 +24,11 @@ pub fn describe_node(map: &ClusterMap, node: NodeId, standing: Standing) -> Stri
         Standing::Gone => format!("Node {node} was declared gone."),
     };
     let moving = (!moving.is_empty())
-        .then(|| format!(" Its copies of {} are moving.", listed("host", moving)));
+        .then(|| format!(" Its replicas of {} are moving.", listed("host", moving)));
     let staying = (!staying.is_empty()).then(|| {
         format!(
             " It keeps {} for now: a host can move only while it is served, and to a machine that \
-             has no copy of it. `tessel node --join` adds one.",
+             has no replica of it. `tessel node --join` adds one.",
             listed("host", staying)
         )
     });
@@ -40,7 +40,7 @@ pub fn ask_for_peers(map: &ClusterMap, node: NodeId) -> String {
     let others = map.members.iter().filter(|(other, it)| **other != node && it.permanent);
     let addresses: Vec<_> = others.map(|(_, it)| it.address.as_str()).collect();
     format!(
-        "Node {node}'s hosts keep one copy until it is restarted with `--peers {}` (a program gives \
+        "Node {node}'s hosts keep one replica until it is restarted with `--peers {}` (a program gives \
          them to `join`). Keep that setting: without it, an old copy of its folder would serve old data.",
         addresses.join(",")
     )
@@ -59,7 +59,7 @@ fn describe_move(survey: &Survey, host: HostId, Move { to, .. }: &Move) -> Strin
             "it waits for its node to be restarted with --peers".to_owned()
         }
         (Some(Some(Hindrance::Witnesses(behind))), ..) => format!(
-            "it has one copy, so it waits for {} to hear of this, or else for `tessel override`",
+            "it has one replica, so it waits for {} to hear of this, or else for `tessel override`",
             listed("node", behind)
         ),
         (_, [_, ..], _) => format!("it waits for {} to answer", listed("node", silent)),

@@ -100,7 +100,7 @@ async fn a_folder_from_before_a_restore_is_refused_if_no_one_could_rebuild_it() 
     let mut restored = Restored::new(2).await;
     restored.bring_back_old_folder();
     let command: Vec<_> = restored.cluster.node(1).command().iter().map(String::as_str).collect();
-    tessel(&command[1..]).fails_with("host 2 has no other copy");
+    tessel(&command[1..]).fails_with("host 2 has no other replica");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

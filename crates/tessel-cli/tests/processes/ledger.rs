@@ -19,18 +19,18 @@ const CLERKS: usize = 12;
 const BINS_PER_HOST: usize = 4;
 const STOCK: i64 = 1000;
 
-/// The bins, and each clerk's tallies.
+/// The bins, and each teller's tallies.
 type Books = (Vec<TVar<i64>>, Vec<[TVar<i64>; 2]>);
 
 pub struct Ledger {
     /// The handles came through this connection, and keep their variables only while it is open.
     _founder: Tessel,
     bins: Arc<[TVar<i64>]>,
-    clerks: Vec<(Arc<Clerk>, JoinHandle<Option<DoubtId>>)>,
+    tellers: Vec<(Arc<Teller>, JoinHandle<Option<DoubtId>>)>,
     stop: watch::Sender<bool>,
 }
 
-struct Clerk {
+struct Teller {
     number: usize,
     bins: Arc<[TVar<i64>]>,
     tallies: [TVar<i64>; 2],
@@ -39,7 +39,7 @@ struct Clerk {
 }
 
 impl Ledger {
-    /// Starts the clerks, spread over the nodes at `addresses`.
+    /// Starts the tellers, spread over the nodes at `addresses`.
     pub async fn start(addresses: &[String]) -> Self {
         let founder = Tessel::connect(addresses.to_vec()).await.unwrap();
         let hosts = founder.hosts().await.unwrap();
@@ -50,10 +50,10 @@ impl Ledger {
             bins.push(var(at, STOCK).await);
         }
         let (_founder, stop) = (founder.clone(), watch::Sender::new(false));
-        let mut ledger = Self { _founder, bins: bins.into(), clerks: Vec::new(), stop };
+        let mut ledger = Self { _founder, bins: bins.into(), tellers: Vec::new(), stop };
         for number in 0..CLERKS {
             let tallies = [var(number, 0).await, var(number + 1, 0).await];
-            let clerk = Arc::new(Clerk {
+            let teller = Arc::new(Teller {
                 number,
                 bins: ledger.bins.clone(),
                 tallies,
@@ -62,25 +62,25 @@ impl Ledger {
             });
             let worker =
                 Tessel::connect(addresses[number % addresses.len()].as_str()).await.unwrap();
-            let task = tokio::spawn(clerk.clone().work(worker, ledger.stop.subscribe()));
-            ledger.clerks.push((clerk, task));
+            let task = tokio::spawn(teller.clone().work(worker, ledger.stop.subscribe()));
+            ledger.tellers.push((teller, task));
         }
         ledger
     }
 
     /// Names the bins and the tallies, so that they can be found in a backup.
     pub async fn register(&self, worker: &Tessel) {
-        let tallies = self.clerks.iter().map(|(clerk, _)| clerk.tallies.clone());
+        let tallies = self.tellers.iter().map(|(teller, _)| teller.tallies.clone());
         let books: Books = (self.bins.to_vec(), tallies.collect());
         worker.register("books", &worker.var(books).await.unwrap()).await.unwrap();
     }
 
-    /// How many commits each clerk has been told of.
+    /// How many commits each teller has been told of.
     pub fn acknowledged(&self) -> Vec<u64> {
-        self.clerks.iter().map(|(clerk, _)| clerk.acknowledged()).collect()
+        self.tellers.iter().map(|(teller, _)| teller.acknowledged()).collect()
     }
 
-    /// Checks a restored cluster against what the clerks had been told before and after its backup.
+    /// Checks a restored cluster against what the tellers had been told before and after its backup.
     pub async fn audit_restored(auditor: &Tessel, before: &[u64], after: &[u64]) {
         let books: TVar<Books> = in_time(auditor.lookup("books")).await.unwrap();
         let (bins, tallies) = auditor.atomically(async |tx| books.read(tx).await).await.unwrap();
@@ -92,44 +92,46 @@ impl Ledger {
         count_stock(auditor, &bins).await;
     }
 
-    /// Waits until every clerk has committed some more.
+    /// Waits until every teller has committed some more.
     #[track_caller]
     pub fn expect_progress(&self) {
         let before = self.acknowledged();
-        for ((clerk, task), before) in self.clerks.iter().zip(before) {
-            eventually("every clerk commits", || {
-                assert!(!task.is_finished(), "clerk {} has failed", clerk.number);
-                (clerk.acknowledged() >= before + 10).then_some(())
+        for ((teller, task), before) in self.tellers.iter().zip(before) {
+            eventually("every teller commits", || {
+                assert!(!task.is_finished(), "teller {} has failed", teller.number);
+                (teller.acknowledged() >= before + 10).then_some(())
             });
         }
     }
 
     /// How many calls have ended in an error so far.
     pub fn failures(&self) -> u64 {
-        self.clerks.iter().map(|(clerk, _)| clerk.failed.load(Ordering::Relaxed)).sum()
+        self.tellers.iter().map(|(teller, _)| teller.failed.load(Ordering::Relaxed)).sum()
     }
 
-    /// Cancels the clerks' calls, wherever they have got to.
+    /// Cancels the tellers' calls, wherever they have got to.
     pub fn stop(&self) {
         self.stop.send_replace(true);
     }
 
-    /// Stops the clerks, and checks the cluster against what they were told.
+    /// Stops the tellers, and checks the cluster against what they were told.
     pub async fn audit(self, auditor: &Tessel) {
         self.stop();
         let mut expected = Vec::new();
-        for (clerk, task) in self.clerks {
+        for (teller, task) in self.tellers {
             let last = match in_time(task).await.unwrap() {
                 Some(doubt) => in_time(auditor.resolve(&doubt)).await.unwrap(),
                 None => Outcome::NotApplied,
             };
-            expected
-                .push((clerk.acknowledged() as i64 + i64::from(last == Outcome::Committed), clerk));
+            expected.push((
+                teller.acknowledged() as i64 + i64::from(last == Outcome::Committed),
+                teller,
+            ));
         }
-        for (commits, clerk) in expected {
+        for (commits, teller) in expected {
             let tallies =
-                [read(auditor, &clerk.tallies[0]).await, read(auditor, &clerk.tallies[1]).await];
-            assert_eq!(tallies, [commits; 2], "the tallies of clerk {}", clerk.number);
+                [read(auditor, &teller.tallies[0]).await, read(auditor, &teller.tallies[1]).await];
+            assert_eq!(tallies, [commits; 2], "the tallies of teller {}", teller.number);
         }
         count_stock(auditor, &self.bins).await;
     }
@@ -143,7 +145,7 @@ async fn count_stock(auditor: &Tessel, bins: &[TVar<i64>]) {
     assert_eq!(stock, STOCK * bins.len() as i64, "the stock in all bins");
 }
 
-impl Clerk {
+impl Teller {
     fn acknowledged(&self) -> u64 {
         self.acknowledged.load(Ordering::Relaxed)
     }
@@ -165,7 +167,7 @@ impl Clerk {
                     self.failed.fetch_add(1, Ordering::Relaxed);
                     tokio::time::sleep(Duration::from_millis(10)).await;
                 }
-                Err(error) => panic!("clerk {}: {error}", self.number),
+                Err(error) => panic!("teller {}: {error}", self.number),
             }
         }
         None

@@ -18,7 +18,7 @@ fn add(rig: &mut Rig, flags: &[&str]) {
 
 /// Waits until nothing is wrong, and nothing has moved for a moment.
 fn rest(rig: &mut Rig) {
-    eventually("the copies stop moving", || {
+    eventually("the replicas stop moving", || {
         let before = rig.settle().map.epoch;
         thread::sleep(Duration::from_millis(300));
         (rig.settle().map.epoch == before).then_some(())

@@ -90,7 +90,7 @@ async fn each_node_in_turn_is_rebuilt_after_its_command_restarts_it_on_an_emptie
         assert!(survey().unwrap().report(id).is_none(), "a node that dies stays dead");
 
         restarted.push(Process::start(Command::new(&node.command[0]).args(&node.command[1..])));
-        eventually("it is refilled", || {
+        eventually("it is rebuilt", || {
             survey().filter(|now| now.report(id).is_some() && now.is_settled())
         });
     }

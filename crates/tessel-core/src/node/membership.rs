@@ -250,7 +250,7 @@ impl Node {
         };
         for (host, hosted) in self.replicas.extract_if(.., is_surplus) {
             hosted.discard(now, &mut self.from_leaders);
-            tracing::info!(%host, "discarding this node's copy");
+            tracing::info!(%host, "discarding this node's replica");
             self.discarding.insert(host);
             self.outbox.discard(host);
         }

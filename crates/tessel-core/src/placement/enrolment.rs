@@ -31,7 +31,7 @@ pub struct Enrolment {
 /// An emptied folder cannot take a member's place, because no other replica could rebuild it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "it should hold node {node}'s data, and host {host} has no other copy; restore it from a \
+    "it should hold node {node}'s data, and host {host} has no other replica; restore it from a \
      backup, or join as a new node with an empty folder and another address"
 )]
 pub struct OnlyReplica {

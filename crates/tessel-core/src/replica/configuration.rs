@@ -132,7 +132,7 @@ impl Replica {
         let place =
             |node: &NodeId| self.assignment.replicas.iter().take_while(|&it| it != node).count();
         configuration.voters.sort_by_key(place);
-        tracing::info!(host = %self.host, ?configuration.voters, ?configuration.learners, "moving copies");
+        tracing::info!(host = %self.host, ?configuration.voters, ?configuration.learners, "moving replicas");
         self.speculative.mutation(Mutation::Configuration(Box::new(configuration)));
         self.append_batch(now);
     }
@@ -193,6 +193,6 @@ impl Replica {
     fn tell_raft(&mut self, node: NodeId, change_type: ConfChangeType) {
         let one = ConfChangeSingle { change_type, node_id: codec::id(node), ..Default::default() };
         let change = ConfChangeV2 { changes: vec![one].into(), ..Default::default() };
-        self.raft.apply_conf_change(&change).expect("a roster has a voter");
+        self.raft.apply_conf_change(&change).expect("a configuration has a voter");
     }
 }

@@ -29,12 +29,8 @@ pub const ELECTION_TIMEOUT_TICKS: usize = timing::ELECTION_TICKS as usize;
 /// failure detector's timeout, so a spare, which hears from its leader less often, cannot depose
 /// the leader by itself.
 const LEADER_LEASE_TICKS: usize = ELECTION_TIMEOUT_TICKS - 1;
-/// How long a candidate waits for votes at first. The wait doubles with each failed election, for
-/// slow disks and links.
-const CANDIDATE_TICKS: usize = 3;
+/// How often a candidate's wait for votes may double.
 const CANDIDATE_DOUBLINGS: u32 = 4;
-/// A replica whose disk has finished nothing for this long answers no poll.
-const STALL_TICKS: usize = 2;
 
 /// This replica's member of the Raft group.
 pub fn member(me: NodeId, log: Log, sizes: Sizes) -> Raft<Log> {
@@ -75,7 +71,8 @@ impl Replica {
         if self.raft.state != StateRole::Candidate || self.is_flushed() {
             self.raft.election_elapsed += 1;
         }
-        let candidate_ticks = (CANDIDATE_TICKS + self.rank(self.me)) << self.failed_elections;
+        let candidate_ticks =
+            (timing::CANDIDATE_TICKS + self.rank(self.me)) << self.failed_elections;
         match self.raft.state {
             StateRole::PreCandidate => self.campaign(),
             StateRole::Candidate if self.raft.election_elapsed >= candidate_ticks => {
@@ -132,8 +129,8 @@ impl Replica {
     ) {
         // A replica that granted both the others' pre-votes, and then cast no vote, would split the
         // election.
-        let cannot_vote =
-            kind == ElectionKind::PreVote && self.writer.stalled_ticks() >= STALL_TICKS;
+        let cannot_vote = kind == ElectionKind::PreVote
+            && self.writer.stalled_ticks() >= timing::DISK_STALL_TICKS;
         // Raft makes the same check, but its lease is fixed.
         let is_loyal = kind == ElectionKind::PreVote
             && term > self.term()

@@ -26,6 +26,7 @@ use super::snapshot_transfer::Outgoing;
 use super::{Replica, codec};
 use crate::rules::Rule;
 use crate::state::{FULL_BATCH_BYTES, Position, SpeculativeState};
+use crate::timing::{ABSENCE_TICKS, STUCK_DISK_TICKS};
 use crate::{Time, timing};
 
 /// While this many entries are uncommitted, the next batch stays open and grows.
@@ -39,10 +40,6 @@ const FULL_ENTRIES_IN_FLIGHT: usize = 4;
 /// bytes of them. That bounds the memory that they take, and the time that the disk needs to catch up.
 const MAX_UNFLUSHED_ENTRIES: usize = 512;
 const MAX_UNFLUSHED_BYTES: usize = 4 * FULL_BATCH_BYTES;
-/// A leader steps down if its disk finishes nothing for this long while its followers' disks work.
-const STUCK_DISK_TICKS: usize = 20;
-/// The leader stops keeping entries for a follower that has been silent for this long.
-const ABSENCE_TICKS: usize = 60;
 
 /// See the [module](self).
 pub struct LeaderState {
@@ -408,10 +405,10 @@ impl Replica {
     }
 
     pub(super) fn progress(&self, node: NodeId) -> &raft::Progress {
-        self.raft.prs().get(codec::id(node)).expect("Raft tracks every copy")
+        self.raft.prs().get(codec::id(node)).expect("Raft tracks every replica")
     }
 
     pub(super) fn progress_mut(&mut self, node: NodeId) -> &mut raft::Progress {
-        self.raft.mut_prs().get_mut(codec::id(node)).expect("Raft tracks every copy")
+        self.raft.mut_prs().get_mut(codec::id(node)).expect("Raft tracks every replica")
     }
 }

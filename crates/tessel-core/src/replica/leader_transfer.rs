@@ -10,11 +10,9 @@ use tessel_wire::NodeId;
 use tessel_wire::replica::Body;
 
 use super::Replica;
+use crate::timing::{DRAIN_TICKS, STEADY_TICKS};
 
-/// How long the successor must have kept up, at the first try.
-const STEADY_TICKS: u32 = 6;
-/// How long the first try may take. Each later one gets a tick more.
-const DRAIN_TICKS: u32 = 3;
+/// How often the wait for a steady successor may double, after failed tries.
 const DOUBLINGS: u32 = 6;
 
 /// See the [module](self).

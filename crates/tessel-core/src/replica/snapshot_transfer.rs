@@ -16,12 +16,10 @@ use tessel_wire::{NodeId, Term, frame};
 use super::{Replica, codec};
 use crate::disk::Snapshot;
 use crate::state::{SpeculativeState, State};
+use crate::timing::{LONGEST_RESEND_TICKS, RESEND_TICKS};
 
 /// The most chunks that may be sent and not yet acknowledged.
 const WINDOW: usize = 8;
-/// A stalled window is sent again after this long, then at doubling gaps up to the longest.
-const RESEND_TICKS: u32 = 4;
-const LONGEST_RESEND_TICKS: u32 = 32;
 
 /// The leader's end.
 pub struct Outgoing {

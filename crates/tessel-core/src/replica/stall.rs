@@ -11,6 +11,7 @@ use tessel_wire::replica::Body;
 
 use super::Replica;
 use crate::Time;
+use crate::timing::LAGGARD_TICKS;
 use crate::timing::STALL_TIMEOUT;
 
 /// See the [module](self).
@@ -57,7 +58,6 @@ impl Replica {
     /// Tells each follower that lacks entries, and has acknowledged nothing for a second, that it
     /// is behind.
     pub(super) fn tell_laggards(&mut self) {
-        const TICKS: usize = 20;
         let end = self.end().index;
         for node in self.follower_nodes() {
             let matched = self.progress(node).matched;
@@ -65,7 +65,7 @@ impl Replica {
             let is_stuck = std::mem::replace(&mut follower.matched, matched) == matched;
             follower.stuck_ticks =
                 if is_stuck && matched < end { follower.stuck_ticks + 1 } else { 0 };
-            if follower.stuck_ticks % TICKS == TICKS - 1 {
+            if follower.stuck_ticks % LAGGARD_TICKS == LAGGARD_TICKS - 1 {
                 self.tell(node, Body::Behind { end });
             }
         }

@@ -78,9 +78,12 @@ impl Heap {
     /// Where a variable is, if anywhere.
     pub fn residence(&self, var: VarId) -> Residence {
         match (self.live.get(&var).is_some(), self.dormant.contains_key(&var)) {
-            (true, _) => Residence::Live,
-            (_, true) => Residence::Dormant,
-            _ => Residence::Gone,
+            (true, is_dormant) => {
+                debug_assert!(!is_dormant, "a variable is never both live and dormant");
+                Residence::Live
+            }
+            (false, true) => Residence::Dormant,
+            (false, false) => Residence::Gone,
         }
     }
 

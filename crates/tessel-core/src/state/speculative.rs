@@ -110,11 +110,13 @@ impl SpeculativeState {
     /// Notes that the batch that reached `position` is durable, though perhaps not on this
     /// replica's disk.
     pub fn note_durable(&mut self, position: Position) {
+        debug_assert!(position <= self.head(), "only mutations that were made become durable");
         self.durable = self.durable.max(position);
     }
 
     /// Notes that the batch that reached `position` is durable, and on this replica's disk.
     pub fn settle(&mut self, position: Position) {
+        assert!((self.settled..=self.head()).contains(&position), "batches settle in order");
         let settled = self.undo.drain(..(position.0 - self.settled.0) as usize);
         settled.for_each(|undo| self.state.settle(undo));
         self.settled = position;
@@ -132,7 +134,7 @@ impl SpeculativeState {
 
     /// Applies mutations that some leader has committed.
     pub fn follow(&mut self, mutations: Vec<Mutation>) {
-        assert!(self.undo.is_empty(), "a copy rolls back before it follows");
+        assert!(self.undo.is_empty(), "a replica rolls back before it follows");
         self.state.apply_all(mutations);
     }
 

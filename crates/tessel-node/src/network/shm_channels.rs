@@ -57,7 +57,7 @@ impl ShmChannels {
     pub fn open(&mut self, id: ConnId, socket: &Socket) -> io::Result<(usize, NodeEnd)> {
         let seat = self.vacant.last().copied().unwrap_or(self.seats.len());
         if seat == SEATS {
-            return Err(io::Error::other("every seat is taken"));
+            return Err(io::Error::other("the node has no room for another shared-memory channel"));
         }
         let mut greeting = Vec::new();
         handshake::put(&Greeting::SharedMemory { seat }, &mut greeting);

@@ -67,7 +67,8 @@ impl Workload {
     pub fn check(&self, stored: &Stored) -> Result<(), String> {
         self.0.iter().try_for_each(|(host, story)| {
             let replica = &stored[host];
-            let Snapshot { point, state } = replica.snapshot.as_ref().ok_or("a copy is blank")?;
+            let Snapshot { point, state } =
+                replica.snapshot.as_ref().ok_or("a replica is blank")?;
             let fits =
                 |log: &Log| log.ballot == replica.ballot && log.after(*point) == replica.entries;
             let good = *point >= story.saved

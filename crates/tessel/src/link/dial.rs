@@ -15,8 +15,8 @@ use tessel_node::{Node, with_advice};
 use tessel_wire::HostId;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::detour::dial_reaching;
 use super::random;
-use super::scout::dial_reaching;
 use super::socket::Connection;
 use crate::{Error, Result};
 
@@ -25,7 +25,7 @@ const FIRST_HEAD_START: Duration = Duration::from_secs(1);
 /// The head start after a connection is lost. A parked transaction has a second to be woken in.
 const HEAD_START: Duration = Duration::from_millis(100);
 /// A first connection gives up once every address has failed and this much time has passed.
-const FIRST_PATIENCE: Duration = Duration::from_secs(2);
+const FIRST_TIMEOUT: Duration = Duration::from_secs(2);
 /// How often, at most, a worker that has had to move tries its first node again.
 const RETURN_EVERY: Duration = Duration::from_secs(2);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -106,9 +106,7 @@ impl Routes {
     pub(super) async fn dial(&self) -> Result<Dialled> {
         match self.attach().await {
             Some(dialled) => Ok(dialled),
-            None => {
-                race(&self.given, FIRST_HEAD_START, Some(Instant::now() + FIRST_PATIENCE)).await
-            }
+            None => race(&self.given, FIRST_HEAD_START, Some(Instant::now() + FIRST_TIMEOUT)).await,
         }
     }
 

@@ -17,17 +17,16 @@ use tessel_core::Time;
 use super::Link;
 
 const STACK_BYTES: usize = 256 << 10;
-const TEND_EVERY: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Errand {
+pub(super) enum Duty {
     /// Keep the locks of the bodies that are running.
     KeepAlive,
     /// Run the worker's timers until it has none.
     RunTimers,
 }
 
-type Job = (Errand, Weak<Link>);
+type Job = (Duty, Weak<Link>);
 
 /// A process's keeper. A forked child inherits this struct but not the thread, so it appends a
 /// keeper of its own.
@@ -43,7 +42,7 @@ impl Keeper {
         let builder = thread::Builder::new().name("tessel-keeper".into()).stack_size(STACK_BYTES);
         if let Err(error) = builder.spawn(move || run(&jobs)) {
             tracing::warn!(
-                "could not start a thread, so slow bodies may lose their turns: {error}"
+                "could not start a thread, so slow bodies may lose their locks: {error}"
             );
         }
         Self { process: process::id(), jobs: sender, child: OnceLock::new() }
@@ -51,13 +50,13 @@ impl Keeper {
 }
 
 /// Gives the keeper a job. The first call starts the thread.
-pub(super) fn ask(errand: Errand, link: Weak<Link>) {
+pub(super) fn ask(duty: Duty, link: Weak<Link>) {
     static FIRST: LazyLock<Keeper> = LazyLock::new(Keeper::start);
     let mut keeper = &*FIRST;
     while keeper.child.get().is_some() || keeper.process != process::id() {
         keeper = keeper.child.get_or_init(|| Box::new(Keeper::start()));
     }
-    _ = keeper.jobs.send((errand, link));
+    _ = keeper.jobs.send((duty, link));
 }
 
 fn run(jobs: &Receiver<Job>) {
@@ -93,8 +92,8 @@ impl Agenda {
     fn visit(&mut self, job: Job) {
         let Some(link) = job.1.upgrade() else { return };
         let again = match job.0 {
-            Errand::KeepAlive => link.then_flush(|| link.worker.keep_alive()),
-            Errand::RunTimers => run_timers(&link),
+            Duty::KeepAlive => link.then_flush(|| link.worker.keep_alive()),
+            Duty::RunTimers => run_timers(&link),
         };
         if let Some(due) = again.and_then(|time| link.instant(time)) {
             self.serial += 1;
@@ -105,9 +104,9 @@ impl Agenda {
 
 fn run_timers(link: &Link) -> Option<Time> {
     // Cleared first, so that a call that ends during the flush asks again.
-    link.minded.store(false, Ordering::SeqCst);
+    link.keeper_runs_timers.store(false, Ordering::SeqCst);
     let timer = tend(link).min(link.flush());
-    (timer != Time::NEVER && !link.minded.swap(true, Ordering::SeqCst)).then_some(timer)
+    (timer != Time::NEVER && !link.keeper_runs_timers.swap(true, Ordering::SeqCst)).then_some(timer)
 }
 
 /// Runs the link's task briefly if it has work. Otherwise a program that is idle when its node
@@ -118,5 +117,5 @@ fn tend(link: &Link) -> Time {
         return Time::NEVER;
     }
     runtime.block_on(tokio::task::yield_now());
-    Time(link.started.elapsed().as_micros() as u64) + TEND_EVERY
+    Time(link.started.elapsed().as_micros() as u64) + tessel_core::timing::KEEPALIVE
 }

@@ -9,9 +9,9 @@
 //! The worker is polled, and told of a connection's start and end, only under the outbox's lock.
 //! What it sends on one connection therefore goes out in order, and never on another.
 
+mod detour;
 mod dial;
 mod keeper;
-mod scout;
 mod shm;
 mod socket;
 pub(crate) mod task;
@@ -27,7 +27,7 @@ use std::time::{Duration, Instant};
 
 pub use dial::Addresses;
 pub(crate) use dial::Routes;
-use keeper::Errand;
+use keeper::Duty;
 use parking_lot::Mutex;
 use shm::Outlet;
 use socket::{Connection, Sender, SharedSession};
@@ -57,13 +57,13 @@ pub(crate) struct Link {
     started: Instant,
     outbox: Mutex<Outbox>,
     /// Notified when there is something to send, or the timer has moved.
-    stirred: Notify,
+    has_work: Notify,
     /// Notified when the socket did not accept all there was to send.
-    clogged: Notify,
+    is_backed_up: Notify,
     /// The host that a node last said it could not reach.
     unreachable: watch::Sender<HostId>,
     /// Whether the keeper has been asked to run the timers.
-    minded: AtomicBool,
+    keeper_runs_timers: AtomicBool,
     /// The task's runtime, if that runs only when someone asks it to.
     pub(crate) idle_runtime: OnceLock<Weak<Runtime>>,
 }
@@ -94,10 +94,10 @@ impl Link {
             liveness: liveness.map(Arc::new),
             started,
             outbox: Mutex::default(),
-            stirred: Notify::new(),
-            clogged: Notify::new(),
+            has_work: Notify::new(),
+            is_backed_up: Notify::new(),
             unreachable: watch::Sender::default(),
-            minded: AtomicBool::new(false),
+            keeper_runs_timers: AtomicBool::new(false),
             idle_runtime: OnceLock::new(),
         })
     }
@@ -123,8 +123,8 @@ impl Link {
 
     /// The task will not run for a while, so the keeper must send whatever falls due.
     pub(crate) fn leave_unattended(self: &Arc<Self>) {
-        if !self.minded.swap(true, Ordering::SeqCst) {
-            keeper::ask(Errand::RunTimers, Arc::downgrade(self));
+        if !self.keeper_runs_timers.swap(true, Ordering::SeqCst) {
+            keeper::ask(Duty::RunTimers, Arc::downgrade(self));
         }
     }
 
@@ -153,7 +153,7 @@ impl Link {
     fn flush_soon(&self) {
         match self.outbox.try_lock().filter(|outbox| outbox.shm.is_some()) {
             Some(mut outbox) => drop(self.flush_locked(&mut outbox)),
-            None => self.stirred.notify_one(),
+            None => self.has_work.notify_one(),
         }
     }
 
@@ -168,14 +168,14 @@ impl Link {
         } else if !outbox.write() {
             // A shared-memory channel's bell rings when there is room, and the task then flushes.
             if outbox.shm.is_none() {
-                self.clogged.notify_one();
+                self.is_backed_up.notify_one();
             }
         } else if outbox.closing {
             outbox.shut_down(Shutdown::Write);
         }
         if next.timer != outbox.alarm {
             outbox.alarm = next.timer;
-            self.stirred.notify_one();
+            self.has_work.notify_one();
         }
         next.timer
     }
@@ -283,7 +283,7 @@ impl Driver for Hooks {
     }
 
     fn wake_keeper(&self) {
-        keeper::ask(Errand::KeepAlive, self.link.clone());
+        keeper::ask(Duty::KeepAlive, self.link.clone());
     }
 
     fn process(&self) -> Process {

@@ -18,8 +18,8 @@ use tokio::select;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, sleep_until};
 
+use super::detour::await_detour;
 use super::dial::{Dialled, await_return, backoff};
-use super::scout::await_detour;
 use super::socket::{Connection, Heard, watch};
 use super::{Link, Routes};
 use crate::Result;
@@ -53,7 +53,7 @@ async fn flush_when_due(link: &Link) -> Infallible {
                 armed = Time::NEVER;
                 link.outbox.lock().alarm = armed;
             }
-            () = link.stirred.notified() => {}
+            () = link.has_work.notified() => {}
         }
         link.flush();
         let alarm = link.outbox.lock().alarm;
@@ -158,7 +158,7 @@ async fn listen(link: &Link, mut connection: Connection) -> io::Result<Infallibl
 
 async fn unclog(link: &Link, socket: &Socket) -> io::Result<Infallible> {
     loop {
-        link.clogged.notified().await;
+        link.is_backed_up.notified().await;
         let watched = watch(socket.try_clone()?, Interest::WRITABLE)?;
         _ = watched.writable().await?;
         link.flush();

@@ -93,12 +93,12 @@ async fn a_host_that_has_run_is_never_founded_again() {
     fs::remove_dir_all(second.join("store")).unwrap();
     fs::write(second.join("token"), token).unwrap();
     let error = refusal(options.clone()).await;
-    assert!(error.contains("no other copy"), "{error}");
+    assert!(error.contains("no other replica"), "{error}");
 
     // An emptied folder is known by its address.
     fs::remove_dir_all(&second).unwrap();
     let error = refusal(options.listen(ports[0].address())).await;
-    assert!(error.contains("no other copy"), "{error}");
+    assert!(error.contains("no other replica"), "{error}");
 }
 
 #[tokio::test]

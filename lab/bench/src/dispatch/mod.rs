@@ -32,7 +32,7 @@ pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
     let Options { kill_at, restart_at, burst, ref common, .. } = *options;
     if let Some(kill_at) = kill_at {
         let seconds = f64::from(common.seconds);
-        ensure!(common.nodes >= 3, "--kill-at needs 3 nodes, for a host to have mirrors");
+        ensure!(common.nodes >= 3, "--kill-at needs 3 nodes, for a host to have followers");
         ensure!((0.0..seconds).contains(&kill_at), "--kill-at must be within --seconds");
         let is_in_order = restart_at.is_none_or(|at| kill_at < at && at < seconds);
         ensure!(is_in_order, "--restart-at must be after --kill-at and within --seconds");

@@ -322,7 +322,7 @@ impl<'a, L: Ledger> Harness<'a, L> {
 
     /// The memory of all the nodes, divided by the number of replicas of each host.
     pub fn rss_bytes_per_copy(&self, tally: &Tally) -> f64 {
-        self.meter.rss_bytes(&tally.window) as f64 / self.testbed.hosts[0].copies as f64
+        self.meter.rss_bytes(&tally.window) as f64 / self.testbed.hosts[0].replicas as f64
     }
 
     /// The figures and checks that every scenario has.

@@ -49,14 +49,14 @@ struct Machine {
     log: File,
     /// Requests to followers have their own links, so that a flush never queues behind a request
     /// that is waiting for it.
-    mirrors: OnceLock<Vec<Link>>,
+    followers: OnceLock<Vec<Link>>,
 }
 
 impl Probe {
     /// Listens at `address`, and flushes in `dir`.
     pub fn listen(address: IpAddr, dir: &Path) -> Result<Self> {
         std::fs::create_dir_all(dir)?;
-        let machine = Machine { log: tempfile::tempfile_in(dir)?, mirrors: OnceLock::new() };
+        let machine = Machine { log: tempfile::tempfile_in(dir)?, followers: OnceLock::new() };
         let (listener, machine) = (TcpListener::bind((address, 0))?, Arc::new(machine));
         let (accepting, server) = (listener.try_clone()?, machine.clone());
         thread::spawn(move || {
@@ -82,8 +82,8 @@ impl Probe {
         let (machine, start) = (self.machine.clone(), now() + LINKING);
         machines.rotate_left(place);
         let timing = tokio::task::spawn_blocking(move || {
-            let mirrors = Link::dial_all(machines.iter().cycle().skip(1).take(2))?;
-            machine.mirrors.get_or_init(|| mirrors);
+            let followers = Link::dial_all(machines.iter().cycle().skip(1).take(2))?;
+            machine.followers.get_or_init(|| followers);
             let hosts = Link::dial_all(machines.iter().take(NEIGHBOURS))?;
             Ok(time_commits(&hosts, start, seconds))
         });
@@ -95,7 +95,7 @@ impl Drop for Probe {
     /// Ends the threads here, and those that serve this machine elsewhere.
     fn drop(&mut self) {
         _ = rustix::net::shutdown(&self.listener, rustix::net::Shutdown::Both);
-        self.machine.mirrors.get_or_init(Vec::new).iter().for_each(Link::close);
+        self.machine.followers.get_or_init(Vec::new).iter().for_each(Link::close);
     }
 }
 
@@ -126,7 +126,10 @@ impl Machine {
             link.read_exact(&mut frame)?;
             let (flushed, first_mirror) = channel();
             if frame[0] == Request::FlushWithMirror as u8 {
-                self.mirrors.wait().iter().for_each(|it| it.send(Request::Flush, flushed.clone()));
+                self.followers
+                    .wait()
+                    .iter()
+                    .for_each(|it| it.send(Request::Flush, flushed.clone()));
             }
             drop(flushed);
             self.log.write_all_at(&[1; 4096], 0)?;

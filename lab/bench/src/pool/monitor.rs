@@ -29,8 +29,8 @@ pub async fn monitor(endpoint: Endpoint, sender: RecordSender) {
                 has_answered = true;
                 let (at, cpu_us, rss_bytes) = (now(), process.cpu_us, process.rss_bytes);
                 records.push(Record::Usage(Usage { node, at, cpu_us, rss_bytes }));
-                for copy in replicas.iter().filter(|copy| copy.replica.leader.is_some()) {
-                    let (host, term) = (copy.host, copy.replica.term.0);
+                for hosted in replicas.iter().filter(|hosted| hosted.replica.leader.is_some()) {
+                    let (host, term) = (hosted.host, hosted.replica.term.0);
                     if terms_seen.insert((host, term)) {
                         records.push(Record::Lead(Lead { host, term, at }));
                     }

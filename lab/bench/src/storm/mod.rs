@@ -64,7 +64,7 @@ pub async fn run(options: &Options, observer: Observer<'_>) -> Result<Report> {
     storm.isolated_write(&mut report).await?;
     storm.stream_beside_bystander(&mut report).await?;
     let host = &storm.testbed.hosts[0];
-    if host.copies > 1 && (storm.testbed.is_local() || storm.pool.controls(host.home.node)) {
+    if host.replicas > 1 && (storm.testbed.is_local() || storm.pool.controls(host.home.node)) {
         storm.failover().await?;
     } else {
         storm.stage("no kill: that takes three nodes or more, and the means to restart one");
@@ -232,8 +232,8 @@ impl<'a> Storm<'a> {
     async fn host_messages(&self) -> Result<u64> {
         let host = &self.testbed.hosts[0];
         let status = Tessel::connect(host.home.address.as_str()).await?.status().await?;
-        let copy = status.copies.iter().find(|copy| copy.host == host.id);
-        Ok(copy.and_then(|copy| copy.leader.as_ref()).context("the host has moved")?.messages)
+        let hosted = status.copies.iter().find(|hosted| hosted.host == host.id);
+        Ok(hosted.and_then(|hosted| hosted.leader.as_ref()).context("the host has moved")?.messages)
     }
 
     async fn cpu_us(&self) -> Result<u64> {

@@ -57,7 +57,7 @@ pub fn check(world: &World, fences: Fences) -> Verdict {
             replicas.iter().map(|&id| Some(node(id).state(host)?.state())).collect();
         let is_alike = |other: &Option<&State>| states[0].zip(*other).is_some_and(are_alike);
         let Some(state) = states[0].filter(|_| states.iter().all(is_alike)) else {
-            return Promise::Tidy.broken(format!("the copies of host {host} differ"));
+            return Promise::Tidy.broken(format!("the replicas of host {host} differ"));
         };
         let may_stay = |(id, outcome): &(TxId, &Outcome)| match outcome {
             Outcome::Prepared(..) | Outcome::Arrived(_) => false,

@@ -202,7 +202,7 @@ impl World {
                 self.note_map(id, map);
             }
             Effect::Disk(DiskJob::Discard(host)) => {
-                self.sight("copy discarded", id, id);
+                self.sight("replica discarded", id, id);
                 self.machine(id).disk.discards.push(host);
                 self.start_chores(id);
             }

@@ -111,12 +111,12 @@ impl Packet {
                     )
             };
             let holds_configuration = matches!(body, replica::Body::Append { entries, .. } if entries.iter().any(is_configuration));
-            return holds_configuration.then_some("sent: roster");
+            return holds_configuration.then_some("sent: configuration");
         }
         Some(match (self.request(), self.reply()) {
             (Some(Request::Commit(proposal)), _) if proposal.hosts.len() > 1 => "sent: prepare",
             (Some(Request::Commit(_)), _) => "sent: one-host commit",
-            (Some(Request::QueryAndFence(_)), _) => "sent: inquiry",
+            (Some(Request::QueryAndFence(_)), _) => "sent: status query",
             (Some(Request::Decide(..)), _) => "sent: decision",
             (Some(Request::Forget(_)), _) => "sent: forget",
             (Some(Request::Watch(_)), _) => "sent: watch",

@@ -258,7 +258,7 @@ fn a_body_sees_the_lost_commits_of_only_one_of_two_cut_off_leaders() {
 fn a_fence_is_swept_by_a_later_leader_that_no_one_speaks_to() {
     let outcomes = |world: &World| {
         let replica = world.node(NodeId(3)).and_then(|node| node.state(HostId(2)));
-        replica.expect("node 3 mirrors host 2").state().outcomes().count()
+        replica.expect("node 3 has a replica of host 2").state().outcomes().count()
     };
     tell(|world| {
         world.inflict(Fault::SkewWorker(0, Duration::from_secs(86_400)));
@@ -288,7 +288,7 @@ fn a_silent_leader_is_seldom_probed_and_its_successor_answers_unasked() -> Verdi
     let call = world.call(stranger.0 as usize - 1, [Set(A)]);
     world.run_for(ms(200));
     let probes = std::mem::take(world.held());
-    assert_eq!(probes.len(), 2 * 3, "each copy is asked twice");
+    assert_eq!(probes.len(), 2 * 3, "each replica is asked twice");
     // No election is over yet, and no later probe arrives.
     probes.into_iter().for_each(|probe| world.pass(probe));
     world.run_for(ms(400));

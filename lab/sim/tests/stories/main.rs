@@ -5,9 +5,9 @@ mod backlogs;
 mod batches;
 mod faults;
 mod large;
-mod wait_queues;
 mod locks;
 mod slow_machines;
+mod wait_queues;
 
 use std::cell::Cell;
 use std::rc::Rc;

@@ -67,7 +67,7 @@ pub fn check_outcomes(kept: u64, allowed: u64, findings: &mut Findings) {
     findings.most("outcomes_allowed", allowed);
     if kept > allowed {
         let what =
-            format!("a copy kept {kept} outcomes beside a paused worker, not {allowed} at most");
+            format!("a replica kept {kept} outcomes beside a paused worker, not {allowed} at most");
         findings.broke(Promise::P3, what);
     }
 }

@@ -131,7 +131,7 @@ function copiesOn(state, node) {
   return state.hosts.flatMap(({ host, copies }) =>
     copies.filter((copy) => copy.node === node).map(({ role }) => {
       const kind = ["leader", "mirror", "down"].includes(role) ? role : "behind";
-      return Object.assign(element("span", `copy ${kind}`, hostName(host)), { title: role });
+      return Object.assign(element("span", `copy ${kind}`, hostName(host)), { title: role === "mirror" ? "follower" : role });
     }),
   );
 }
@@ -168,7 +168,7 @@ function drawPlaces(state, now) {
     ["node", (it) => it.node],
     ["address", (it) => element("code", "", it.address)],
     ["state", (it) => element("span", `pill ${it.up ? "good" : "bad"}`, it.up ? "up" : "down")],
-    ["copies", (it) => copiesOn(state, it.node)],
+    ["replicas", (it) => copiesOn(state, it.node)],
     ["workers", (it) => whole(it.gateway?.workers), "number"],
     ["parked", (it) => whole(it.gateway?.parked), "number"],
     ["commits/s", (it) => whole(rate(it)?.commits), "number"],
@@ -195,7 +195,7 @@ function drawActivity(state) {
     ["writes/s", (it) => whole(it.writes_per_s), "number"],
     ["conflicts/s", (it) => whole(it.conflicts_per_s), "number"],
   ]);
-  table("oldest", state.oldest, "No transaction is committing, or has a turn.", [
+  table("oldest", state.oldest, "No transaction is committing, or holds a lock.", [
     ["worker", (it) => it.worker],
     ["doing", (it) => it.doing],
     ["hosts", (it) => it.hosts.join(", ")],

@@ -61,7 +61,7 @@ impl Demand {
             _ => {}
         }
         at_most(demand.keys, limits::KEYS, "keys in one request")?;
-        require(demand.max_timestamp < Timestamp::LIMIT, "a stamp is out of range")?;
+        require(demand.max_timestamp < Timestamp::LIMIT, "a timestamp is out of range")?;
         Ok(demand)
     }
 
@@ -135,7 +135,7 @@ impl Demand {
     fn add_park(&mut self, Park { reads, next, prefetch, .. }: &Park) -> Verdict {
         let only_reads =
             |(_, query): &(_, Query)| matches!(query, Query::Read { at: Timestamp::NEVER, .. });
-        require(prefetch.iter().all(only_reads), "a forecast must be of first reads")?;
+        require(prefetch.iter().all(only_reads), "a prefetch may have only first reads")?;
         require(!reads.is_empty(), "a park must name a variable")?;
         self.keys += reads.len();
         self.max_host = reads.iter().map(|read| read.key.host()).max().unwrap_or_default();

@@ -191,6 +191,18 @@ pub fn versions_match(state: &State, part: &Part) -> bool {
         && taken(part).all(|key| state.version(key) != Timestamp::NEVER)
 }
 
+/// Whether the versions that the part read are still current. Tables are left out, because purging
+/// may change the version of an empty element without changing its value.
+pub fn reads_are_current(state: &State, part: &Part) -> bool {
+    part.conditions.iter().all(|condition| match *condition {
+        ReadCondition::Version(key, version) => {
+            state.version(key) == version
+                || matches!(state.variable(key.var), Some(Variable::Table(..)))
+        }
+        ReadCondition::Within(..) | ReadCondition::LeftBy(..) => true,
+    })
+}
+
 /// Whether the queue items that the part takes are at the front. They were when they were reserved,
 /// but a pop that never became durable puts an item back.
 pub fn keeps_queue_order(state: &State, accesses: &[KeyAccess]) -> bool {

@@ -157,7 +157,13 @@ impl Participant {
             Write::Put(var, value) => {
                 step.speculative.mutation(Mutation::Item(var.at(version.0), Some(value.clone())))
             }
-            Write::Take(item) => step.speculative.mutation(Mutation::Item(*item, None)),
+            Write::Take(item) => {
+                debug_assert!(
+                    step.state().version(*item) != Timestamp::NEVER || !Rule::all_kept(),
+                    "an item is taken at most once"
+                );
+                step.speculative.mutation(Mutation::Item(*item, None))
+            }
             Write::Set(..) | Write::Add(..) => {}
         }
         Some(key)

@@ -48,7 +48,13 @@ impl Outbox {
             && held.all(|(_, reply)| *reply == Reply::Done)
     }
 
+    /// Sends a reply that no crash or failover can make false.
     pub fn now(&mut self, asker: Asker, reply: Reply) {
+        debug_assert!(
+            !matches!(reply, Reply::Vote(Vote::Committed(_) | Vote::Absent))
+                || !Rule::VoteWaitsForDisk.kept(),
+            "a vote that reports a logged outcome waits for the disk"
+        );
         self.ready.push((asker, reply));
     }
 

@@ -104,6 +104,11 @@ impl Participant {
         step: &mut Step,
     ) -> Option<Resolved> {
         let prepared = self.remove_prepared(id, step)?;
+        debug_assert!(
+            super::access::reads_are_current(step.state(), &prepared.proposal.part)
+                || !Rule::all_kept(),
+            "a part's intents keep its read conditions true until it is decided"
+        );
         if Rule::DecisionRaisesClock.kept() {
             self.clock.raise(timestamp, step);
         }

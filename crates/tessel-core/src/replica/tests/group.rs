@@ -116,7 +116,7 @@ impl Group {
     }
 
     pub fn replica(&mut self, member: usize) -> &mut Replica {
-        self.machines[member].replica.as_mut().expect("the copy is running")
+        self.machines[member].replica.as_mut().expect("the replica is running")
     }
 
     pub fn role(&self, member: usize) -> Option<Role> {

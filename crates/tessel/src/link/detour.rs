@@ -15,15 +15,15 @@ use super::dial::{Dialled, jittered};
 use super::socket::Connection;
 use super::{Link, Routes};
 
-const PATIENCE: Duration = Duration::from_secs(2);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The pause after a search that finds nothing. It doubles each time, since every worker may be
 /// searching.
-const LEAST_REST: Duration = Duration::from_secs(2);
-const MOST_REST: Duration = Duration::from_secs(60);
+const MIN_BACKOFF: Duration = Duration::from_secs(2);
+const MAX_BACKOFF: Duration = Duration::from_secs(60);
 
 /// Waits until the node at `current` says that it cannot reach a host, and another node can.
 pub(super) async fn await_detour(link: &Link, routes: &Routes, current: &str) -> (Dialled, HostId) {
-    let mut rest = LEAST_REST;
+    let mut backoff = MIN_BACKOFF;
     loop {
         let mut reports = link.unreachable.subscribe();
         reports.changed().await.expect("the link keeps the sender");
@@ -35,8 +35,8 @@ pub(super) async fn await_detour(link: &Link, routes: &Routes, current: &str) ->
                 return ((connection, Some(address)), host);
             }
         }
-        sleep(jittered(rest)).await;
-        rest = MOST_REST.min(2 * rest);
+        sleep(jittered(backoff)).await;
+        backoff = MAX_BACKOFF.min(2 * backoff);
     }
 }
 
@@ -46,19 +46,19 @@ pub(super) async fn dial_reaching(address: &str, host: HostId) -> io::Result<Con
         confirm_nothing(Connection::to(address).await?, host).await?;
         Connection::to(address).await
     };
-    timeout(PATIENCE, dial).await?
+    timeout(PROBE_TIMEOUT, dial).await?
 }
 
 /// Has `host` confirm an empty transaction. Only a leader that a majority follows can do that.
-async fn confirm_nothing(mut scout: Connection, host: HostId) -> io::Result<()> {
+async fn confirm_nothing(mut probe: Connection, host: HostId) -> io::Result<()> {
     let queries = vec![(host, Query::Confirm { conditions: Vec::new(), at: Timestamp::NEVER })];
     let request = Request::Query { priority: Priority::default(), attempt: 1, queries };
     let (id, mut bytes) = (RequestId(1), Vec::new());
     frame::put(&FromWorker { id, request }, &mut bytes);
-    scout.write_opening(&bytes)?;
+    probe.write_opening(&bytes)?;
     loop {
-        match scout.take::<ToWorker>()? {
-            None => _ = scout.read().await?,
+        match probe.take::<ToWorker>()? {
+            None => _ = probe.read().await?,
             Some(other) if other.id != id => {}
             Some(ToWorker { response: Response::Answers(_), .. }) => return Ok(()),
             Some(_) => return Err(io::ErrorKind::HostUnreachable.into()),
